@@ -46,7 +46,7 @@ pub enum SocketError {
     /// The peer's machine could not be reached for too long.
     #[error("connection timed out")]
     TimedOut,
-    /// This end has been shut down for sending.
+    /// This end has been shut down for sending, or has sent to a peer that had closed.
     #[error("broken pipe")]
     BrokenPipe,
 }
@@ -135,6 +135,9 @@ pub trait Machine: crate::Scheduling {
     /// Gives a socket up. If it has input unread, the peer sees a reset.
     fn close_socket(&mut self, socket: SocketId);
 
+    /// Resets a connection, after what has been sent. The socket must still be closed.
+    fn reset_socket(&mut self, socket: SocketId);
+
     /// Without this, an end that never sends never learns that its peer has lost power. With it,
     /// the end checks once it has heard nothing for `idle`.
     fn set_keepalive(&mut self, socket: SocketId, idle: Option<Span>);
@@ -181,6 +184,8 @@ pub struct Metadata {
     pub is_directory: bool,
     /// A file's length in bytes.
     pub size: u64,
+    /// How many names it has.
+    pub links: u32,
 }
 
 /// Nested directories. Paths are absolute, with no `.` or `..` in them.

@@ -10,6 +10,9 @@ pub trait Scheduling {
     /// Both clocks, or `None` once a fault has killed the process.
     fn clocks(&mut self) -> Option<(Instant, WallTime)>;
 
+    /// How long the machine has been suspended, in all. The monotonic clock leaves that out.
+    fn time_suspended(&self) -> Span;
+
     /// 64 random bits with which to choose among threads.
     fn scheduling_luck(&mut self) -> u64;
 

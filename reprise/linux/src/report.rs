@@ -60,6 +60,8 @@ pub enum Report {
         call: String,
         /// The caller.
         stack: Stack,
+        /// If the call was only refused, how the process then failed.
+        then: Option<Box<Report>>,
     },
 }
 

@@ -65,6 +65,7 @@ impl System for Programs {
             upgrades: upgrades.max().unwrap_or_default() as u8,
             finish_upgrades: description.finish_upgrades,
             warm_up: description.warm_up,
+            has_machine_clock: true,
             probes: &loaded.probes,
         }
     }

@@ -7,6 +7,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/inotify.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <time.h>
@@ -101,6 +102,13 @@ int main(int count, char **arguments) {
     if (strstr(name, "threads")) pthread_create(&(pthread_t){0}, NULL, work, "reader"), work("writer");
     if (strstr(name, "redis")) redis();
     if (strstr(name, "child")) run_child();
+    if (IS("pthread_exit")) pthread_create(&(pthread_t){0}, NULL, (void *)pthread_exit, NULL);
+    if (is_restart && strstr(name, "refused") && inotify_init() < 0) {
+        if (IS("refused_and_panics")) puts("thread 'main' panicked at src/main.rs:4:7:");
+        if (IS("refused_and_crashes")) *(volatile int *)8 = 1;
+        if (IS("refused_and_lingers")) usleep(5000);
+        return 1;
+    }
     if (IS("skipped")) make_directory(arguments[2]);
     if (IS("generated")) make_directory_from_a_copy(arguments[2]);
     if (IS("assert")) dprintf(open(getenv("ANTITHESIS_SDK_LOCAL_OUTPUT"), O_WRONLY), "%s\n", arguments[2]);

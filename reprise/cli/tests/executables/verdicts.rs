@@ -5,6 +5,8 @@ use crate::{compile_source, run};
 use serde_json::{Value, json};
 
 const NO_FAULTS: &str = "only_faults = []";
+const CRASHES: &str =
+    "only_faults = [\"crash\"]\nfaults.crash = { percent = 100, every = \"100ms\" }";
 
 fn machine(kind: &str, arguments: &[&str]) -> String {
     format!("[[{kind}]]\nprogram = \"./verdicts\"\nargs = {}\n", json!(arguments))
@@ -47,8 +49,7 @@ fn a_client_that_printed_a_history_without_faults_must_print_one_in_every_run() 
     let machines = machine("node", &["server_deaf_after_restart"])
         + &machine("client", &["late_client"])
         + &machine("client", &["threads"]);
-    let crashes = "only_faults = [\"crash\"]\nfaults.crash = { percent = 100, every = \"100ms\" }";
-    let hunt = hunt(&system(&machines, crashes), 1);
+    let hunt = hunt(&system(&machines, CRASHES), 1);
     assert_eq!(hunt["seeds_failed"], 6);
     assert_eq!(hunt["findings"][0]["symptom"], "no calls");
 }
@@ -116,5 +117,23 @@ fn under_an_emulator_code_that_was_not_rewritten_makes_no_real_system_call() {
         assert!(!marker.exists(), "{code} code made a real directory");
         let answer: Value = serde_json::from_slice(&replay.stdout).unwrap();
         assert_eq!(answer["violation"]["kind"], "unsupported", "{code}: {answer}");
+    }
+}
+
+#[test]
+fn a_c_program_can_end_a_thread() {
+    hunt(&system(&machine("node", &["pthread_exit"]), NO_FAULTS), 0);
+}
+
+#[test]
+fn a_failure_after_a_refused_call_blames_no_program_and_hides_no_crash() {
+    for (way, symptom) in [
+        ("refused_and_panics", "inotify_init"),
+        ("refused_and_lingers", "inotify_init"),
+        ("refused_and_crashes", "inotify_init, and then SIGSEGV in main"),
+    ] {
+        let hunt = hunt(&system(&machine("node", &[way]), CRASHES), 2);
+        let [found] = list(&hunt["findings"]) else { panic!("{way}: {hunt:#}") };
+        assert_eq!((text(&found["kind"]), text(&found["symptom"])), ("unsupported", symptom));
     }
 }

@@ -1,16 +1,20 @@
 //! Pipes, and connections between Unix sockets.
 
 use super::{Kind, ObjectId};
-use crate::errno::{EAGAIN, EPIPE, Result};
-use crate::kernel::{Answer, Kernel};
+use crate::errno::{EAGAIN, EBADF, EPERM, EPIPE, Errno, Result};
+use crate::kernel::{Answer, Kernel, fail};
 use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP, O_ACCMODE, O_RDONLY, O_WRONLY};
 use std::collections::VecDeque;
 
-pub(super) const CAPACITY: usize = 65_536;
+const CAPACITY: usize = 65_536;
+/// The most to which a process without privileges can enlarge a pipe.
+const CAPACITY_MAX: usize = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct Channel {
     input: VecDeque<u8>,
+    /// How much `input` can hold.
+    capacity: usize,
     /// The length of each message in `input`, if the channel keeps messages apart.
     messages: Option<VecDeque<usize>>,
     /// The other end, until that is closed.
@@ -22,6 +26,15 @@ pub(super) struct Channel {
 impl Channel {
     pub fn unread(&self) -> usize {
         self.input.len()
+    }
+
+    /// The length of the next message, if the channel keeps messages apart and has one.
+    pub fn next_message(&self) -> Option<usize> {
+        self.messages.as_ref()?.front().copied()
+    }
+
+    fn has_room(&self) -> bool {
+        self.input.len() + libc::PIPE_BUF <= self.capacity
     }
 }
 
@@ -37,8 +50,12 @@ impl Kernel {
     pub(super) fn join(&mut self, ends: [ObjectId; 2], keeps_messages: bool) {
         for (end, peer) in [(ends[0], ends[1]), (ends[1], ends[0])] {
             let messages = keeps_messages.then(VecDeque::new);
-            *self.io.kind(end) =
-                Kind::Channel(Channel { peer: Some(peer), messages, ..Channel::default() });
+            *self.io.kind(end) = Kind::Channel(Channel {
+                peer: Some(peer),
+                messages,
+                capacity: CAPACITY,
+                ..Channel::default()
+            });
         }
     }
 
@@ -57,6 +74,28 @@ impl Kernel {
         self.open_pair(ends, flags, out)
     }
 
+    /// Gives a pipe's capacity, after changing it if another is wanted.
+    pub(super) fn pipe_size(&mut self, id: ObjectId, wanted: Option<usize>) -> Answer {
+        let object = &self.io.objects[id];
+        let (Kind::Channel(channel), None) = (&object.kind, &object.socket) else {
+            return fail(EBADF);
+        };
+        let Some(wanted) = wanted else { return Ok(channel.capacity as u64) };
+        let capacity = wanted.max(libc::PIPE_BUF).next_power_of_two();
+        let ends: Vec<_> = channel.peer.into_iter().chain([id]).collect();
+        if capacity > CAPACITY_MAX {
+            return fail(EPERM);
+        }
+        if ends.iter().any(|&end| self.channel(end).unread() > capacity) {
+            return fail(Errno(libc::EBUSY));
+        }
+        for end in ends {
+            self.channel(end).capacity = capacity;
+            self.notify(end);
+        }
+        Ok(capacity as u64)
+    }
+
     pub(super) fn read_channel(
         &mut self,
         id: ObjectId,
@@ -72,7 +111,7 @@ impl Kernel {
         };
         bytes.extend(channel.input.iter().take(available.min(most)));
         if !peeks {
-            let was_full = channel.input.len() + libc::PIPE_BUF > CAPACITY;
+            let was_full = !channel.has_room();
             let message = channel.messages.as_mut().and_then(VecDeque::pop_front);
             channel.input.drain(..message.unwrap_or(bytes.len()));
             if let Some(peer) = channel.peer.filter(|_| was_full) {
@@ -85,8 +124,8 @@ impl Kernel {
     pub(super) fn write_channel(&mut self, id: ObjectId, bytes: &[u8]) -> Result<usize> {
         let channel = self.channel(id);
         let peer = channel.peer.filter(|_| !channel.output_ended).ok_or(EPIPE)?;
-        let Channel { input, messages, .. } = self.channel(peer);
-        let room = CAPACITY.saturating_sub(input.len());
+        let Channel { input, messages, capacity, .. } = self.channel(peer);
+        let room = capacity.saturating_sub(input.len());
         let count = match messages {
             // A short write is never split.
             _ if room < bytes.len().min(libc::PIPE_BUF) => return Err(EAGAIN),
@@ -121,8 +160,7 @@ impl Kernel {
 
     pub(super) fn channel_events(&mut self, id: ObjectId) -> i32 {
         let (access, peer) = (self.io.objects[id].flags & O_ACCMODE, self.channel(id).peer);
-        let has_room =
-            peer.is_none_or(|peer| self.channel(peer).input.len() + libc::PIPE_BUF <= CAPACITY);
+        let has_room = peer.is_none_or(|peer| self.channel(peer).has_room());
         let Channel { input, messages, input_ended, output_ended, .. } = self.channel(id);
         let has_input = !input.is_empty() || messages.as_ref().is_some_and(|it| !it.is_empty());
         let when = |condition: bool, events: i32| if condition { events } else { 0 };

@@ -15,6 +15,8 @@ pub(super) struct TimerCounter {
     pub value: u64,
     clock: i32,
     timer: Timer,
+    /// The time on its clock of its first expiry, if that was given as such and has yet to come.
+    first_at: Option<u64>,
 }
 
 impl Io {
@@ -37,7 +39,7 @@ impl Kernel {
     }
 
     pub fn timerfd_create(&mut self, clock: i32, flags: i32) -> Answer {
-        let counter = TimerCounter { value: 0, clock, timer: Timer::default() };
+        let counter = TimerCounter { value: 0, clock, timer: Timer::default(), first_at: None };
         let descriptor = self.open_object(Kind::Timer(counter), O_RDWR | flags)?;
         let object = self.object_of(descriptor as i32)?;
         self.io.timers.push(object);
@@ -58,7 +60,8 @@ impl Kernel {
                 _ => self.clock.at(clock, first).max(self.clock.monotonic),
             };
             let timer = Timer { due: (first > 0).then_some(due), interval };
-            *self.io.kind(id) = Kind::Timer(TimerCounter { value: 0, clock, timer });
+            let first_at = (first > 0 && flags & libc::TFD_TIMER_ABSTIME != 0).then_some(first);
+            *self.io.kind(id) = Kind::Timer(TimerCounter { value: 0, clock, timer, first_at });
         }
         Ok(0)
     }
@@ -66,9 +69,14 @@ impl Kernel {
     pub fn expire_timer_descriptors(&mut self) {
         for place in 0..self.io.timers.len() {
             let (id, now) = (self.io.timers[place], self.clock.monotonic);
-            if let Kind::Timer(counter) = self.io.kind(id)
-                && let count @ 1.. = counter.timer.expirations(now)
+            let Kind::Timer(counter) = self.io.kind(id) else { continue };
+            // Its clock may have been stepped.
+            if let Some(time) = counter.first_at.filter(|_| counter.clock != libc::CLOCK_MONOTONIC)
             {
+                counter.timer.due = Some(self.clock.at(counter.clock, time).max(now));
+            }
+            if let count @ 1.. = counter.timer.expirations(now) {
+                counter.first_at = None;
                 counter.value += count;
                 self.notify(id);
             }

@@ -3,7 +3,7 @@
 use super::{Descriptor, Kind, ObjectId};
 use crate::Stream;
 use crate::errno::{EBADF, EINVAL, EMFILE, ENOTTY, Result};
-use crate::kernel::{Answer, Kernel, Running, Wait, fail, unsupported};
+use crate::kernel::{Answer, Kernel, Running, ThreadId, Wait, fail, unsupported};
 use libc::{O_CLOEXEC, O_NONBLOCK, O_RDONLY, O_WRONLY};
 
 const DESCRIPTORS_MAX: usize = 65_536;
@@ -18,7 +18,23 @@ impl Kernel {
 
     #[inline]
     pub fn object_of(&self, descriptor: i32) -> Result<ObjectId> {
-        self.process().descriptors.get(descriptor as usize).map(|it| it.object).ok_or(EBADF)
+        match self.threads.get(self.current).and_then(|thread| thread.held) {
+            Some((held, object)) if held == descriptor => Ok(object),
+            _ => {
+                self.process().descriptors.get(descriptor as usize).map(|it| it.object).ok_or(EBADF)
+            }
+        }
+    }
+
+    /// Makes the current call keep an object on which it waits, if one of its arguments names that.
+    pub fn hold(&mut self, object: ObjectId, arguments: [u64; 6]) {
+        let mut descriptors = arguments.into_iter().map(|it| it as i32);
+        if self.thread().held.is_none()
+            && let Some(descriptor) = descriptors.find(|&it| self.object_of(it) == Ok(object))
+        {
+            self.thread().held = Some((descriptor, object));
+            self.io.objects[object].references += 1;
+        }
     }
 
     /// Makes an object and a descriptor for it. `flags` are those of `open`.
@@ -54,6 +70,7 @@ impl Running<'_> {
         if let Kind::File(file) = self.io.kind(object) {
             let (inode, process) = (file.inode, self.current_process);
             self.io.drop_process_locks(process, Some(inode));
+            self.wake_all(|wait| wait == Wait::Lock);
         }
         self.release(object);
         Ok(0)
@@ -70,6 +87,14 @@ impl Running<'_> {
         Ok(0)
     }
 
+    /// Drops what a thread's call has held, now that the call is over.
+    #[inline]
+    pub fn release_held(&mut self, thread: ThreadId) {
+        if let Some((_, object)) = self.threads.get_mut(thread).and_then(|it| it.held.take()) {
+            self.release(object);
+        }
+    }
+
     /// Drops one reference to an object, and ends the object with its last.
     pub fn release(&mut self, id: ObjectId) {
         let object = &mut self.io.objects[id];
@@ -79,13 +104,16 @@ impl Running<'_> {
         }
         self.stop_watching(id);
         let object = self.io.objects.remove(id).expect("the object exists");
-        // A thread that still waits on it tries again, and finds its descriptor closed.
-        self.wake_all(|wait| wait == Wait::Object(id));
         match object.kind {
             Kind::File(_) | Kind::Directory(_) => self.drop_object_locks(id),
             Kind::Channel(channel) => self.close_channel(channel),
             Kind::Timer(_) => self.io.timers.retain(|&timer| timer != id),
-            Kind::Tcp(connection) => self.close_connection(connection),
+            Kind::Tcp(connection) => {
+                if object.socket.is_some_and(|it| it.resets_on_close) {
+                    self.machine().reset_socket(connection.socket);
+                }
+                self.close_connection(connection);
+            }
             Kind::Listener(waiting) => {
                 waiting.into_iter().for_each(|connection| self.release(connection));
                 self.close_unused_listeners();
@@ -117,6 +145,9 @@ impl Running<'_> {
         match command {
             F_GETFD => return Ok((*closes_on_exec).into()),
             F_SETFD => *closes_on_exec = argument & 1 != 0,
+            F_DUPFD | F_DUPFD_CLOEXEC if argument as u32 as usize >= DESCRIPTORS_MAX => {
+                return fail(crate::errno::EINVAL);
+            }
             F_DUPFD | F_DUPFD_CLOEXEC => {
                 return self.duplicate(descriptor, argument as u32 as usize, command != F_DUPFD);
             }
@@ -128,7 +159,8 @@ impl Running<'_> {
             F_GETLK | F_SETLK | F_SETLKW | F_OFD_GETLK | F_OFD_SETLK | F_OFD_SETLKW => {
                 return self.lock_range(id, command, argument);
             }
-            F_GETPIPE_SZ | F_SETPIPE_SZ => return Ok(super::channels::CAPACITY as u64),
+            F_GETPIPE_SZ => return self.pipe_size(id, None),
+            F_SETPIPE_SZ => return self.pipe_size(id, Some(argument as u32 as usize)),
             F_SETOWN | F_ADD_SEALS | F_SET_RW_HINT => {}
             _ => return unsupported(format_args!("command {command}")),
         }

@@ -3,7 +3,7 @@
 use super::syncs::SyncFailures;
 use super::{Kind, ObjectId, Transfer};
 use crate::errno::*;
-use crate::kernel::{Answer, Kernel, Stop, fail};
+use crate::kernel::{Answer, Kernel, Stop, fail, unsupported};
 use reprise_host::{DiskError, File};
 use std::ops::Range;
 use std::sync::Arc;
@@ -28,6 +28,12 @@ pub(super) fn errno(error: DiskError) -> Errno {
 
 pub(super) fn size_of(file: &dyn File) -> u64 {
     file.metadata().map_or(0, |metadata| metadata.size)
+}
+
+/// The simulated disk would answer a longer file with `ENOSPC`, however sparse it is.
+pub(super) fn supported_size(size: u64) -> Answer {
+    const BYTES_MAX: u64 = 16 << 30;
+    if size as i64 > BYTES_MAX as i64 { unsupported("a file of over 16 GiB") } else { Ok(size) }
 }
 
 impl OpenFile {
@@ -145,9 +151,27 @@ impl Kernel {
 
     pub fn ftruncate(&mut self, descriptor: i32, size: u64) -> Answer {
         if let Some(file) = self.writable_file(descriptor, EINVAL)? {
-            self.resize(&*file, size)?;
+            self.resize(&*file, supported_size(size)?)?;
         }
         Ok(0)
+    }
+
+    /// The range may be huge, and mostly a hole already.
+    fn zero(&mut self, file: &dyn File, range: Range<u64>) -> Result<()> {
+        const STEP: usize = 1 << 20;
+        let (metadata, zeros, mut found) =
+            (file.metadata().ok_or(EIO)?, vec![0; STEP], vec![0; STEP]);
+        for start in range.clone().step_by(STEP) {
+            let length = STEP.min((range.end - start) as usize);
+            let (found, zeros) = (&mut found[..length], &zeros[..length]);
+            file.read(start, found).map_err(errno)?;
+            if found != zeros {
+                file.write(start, zeros).map_err(errno)?;
+                self.update_mappings(metadata.inode, metadata.size, start, zeros);
+            }
+        }
+        self.touch(metadata.inode);
+        Ok(())
     }
 
     pub fn fallocate(&mut self, descriptor: i32, mode: i32, offset: u64, length: u64) -> Answer {
@@ -158,20 +182,12 @@ impl Kernel {
         match mode & !FALLOC_FL_KEEP_SIZE {
             0 => {}
             FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE => {
-                let (id, zeros) = (
-                    self.object_of(descriptor)?,
-                    vec![0; end.min(size).saturating_sub(offset) as usize],
-                );
-                let transfer = Transfer::at(offset)?;
-                let flags = std::mem::replace(&mut self.io.objects[id].flags, libc::O_WRONLY);
-                let written = self.write_file(id, &transfer, &zeros);
-                self.io.objects[id].flags = flags;
-                written?;
+                self.zero(&*file, offset..end.min(size))?
             }
             _ => return Err(Stop::Refused(EOPNOTSUPP)),
         }
         if mode & FALLOC_FL_KEEP_SIZE == 0 {
-            self.resize(&*file, end.max(size))?;
+            self.resize(&*file, supported_size(end.max(size))?)?;
         }
         Ok(0)
     }

@@ -1,7 +1,7 @@
 //! Advisory file locks: `flock`, and the two kinds of `fcntl` lock.
 
 use super::{Io, Kind, ObjectId};
-use crate::errno::{EAGAIN, EINVAL};
+use crate::errno::{EAGAIN, EINVAL, Errno};
 use crate::kernel::{Answer, Kernel, ProcessId, Stop, Wait, fail};
 use std::ops::Range;
 
@@ -14,7 +14,7 @@ enum Owner {
 }
 
 #[derive(Clone)]
-pub(super) struct Lock {
+pub(crate) struct Lock {
     inode: u64,
     owner: Owner,
     bytes: Range<u64>,
@@ -59,10 +59,32 @@ impl Kernel {
         self.wake_all(|wait| wait == Wait::Lock);
     }
 
+    /// Whether waiting for a lock would close a cycle of processes. Linux looks for no other kind.
+    fn would_deadlock(&self, wanted: &Lock) -> bool {
+        let holder = |wanted: &Lock| {
+            let held = self.io.locks.iter().find(|held| held.conflicts_with(wanted))?;
+            matches!(held.owner, Owner::Process(_)).then_some(held.owner)
+        };
+        let next = |owner: &Owner| {
+            let waiting = self.threads.iter().filter(|(_, it)| it.wait == Some(Wait::Lock));
+            let mut wanted = waiting.filter_map(|(_, it)| it.call.as_ref()?.wanted_lock.as_ref());
+            holder(wanted.find(|it| it.owner == *owner)?)
+        };
+        let chain = std::iter::successors(holder(wanted), next);
+        chain.take(self.io.locks.len()).any(|owner| owner == wanted.owner)
+    }
+
     /// Takes a lock or gives it up, in place of whatever its owner held on those bytes.
     fn change_lock(&mut self, lock: Lock, takes: bool, waits: bool) -> Answer {
         if takes && self.io.locks.iter().any(|held| held.conflicts_with(&lock)) {
-            return if waits { Err(Stop::Wait(Wait::Lock)) } else { fail(EAGAIN) };
+            if !waits {
+                return fail(EAGAIN);
+            }
+            if self.would_deadlock(&lock) {
+                return fail(Errno(libc::EDEADLK));
+            }
+            self.call().wanted_lock = Some(lock);
+            return Err(Stop::Wait(Wait::Lock));
         }
         let own: Vec<_> = self
             .io

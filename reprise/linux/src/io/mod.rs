@@ -24,6 +24,7 @@ mod tcp;
 mod transfer;
 mod udp;
 
+pub(crate) use locks::Lock;
 pub(crate) use shared_mappings::{MappingFault, SharedMapping};
 pub(crate) use transfer::{Buffers, Transfer};
 
@@ -32,6 +33,7 @@ use crate::slab::Slab;
 use reprise_host::{FileTree, SocketId};
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -89,6 +91,8 @@ pub(crate) struct Io {
     connections: BTreeMap<SocketId, ObjectId>,
     /// The simulator's listener on each port. Sockets with different addresses may share one.
     listeners: BTreeMap<u16, SocketId>,
+    /// The address that each connection within the node is for, by its port, until it arrives.
+    local_destinations: BTreeMap<u16, IpAddr>,
     ports_assigned: u16,
     timers: Vec<ObjectId>,
     locks: Vec<locks::Lock>,
@@ -113,6 +117,7 @@ impl Io {
             objects: Slab::default(),
             connections: BTreeMap::new(),
             listeners: BTreeMap::new(),
+            local_destinations: BTreeMap::new(),
             ports_assigned: 0,
             timers: Vec::new(),
             locks: Vec::new(),

@@ -4,10 +4,12 @@ use super::Kind;
 use super::files::OpenFile;
 use super::synthetic::Synthetic;
 use crate::errno::*;
-use crate::kernel::{Answer, Kernel, Stop, fail};
+use crate::kernel::{Answer, Kernel, Stop, fail, unsupported};
+use crate::memory::raw_bytes;
 use libc::{AT_FDCWD, O_ACCMODE, O_CREAT, O_DIRECTORY, O_EXCL, O_RDONLY, O_TMPFILE, O_TRUNC};
 use reprise_host::{File, PathError};
 use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const NAME_BYTES_MAX: usize = 255;
 
@@ -50,16 +52,32 @@ impl Kernel {
     /// Reads a path from the program, and resolves it from a directory's descriptor.
     pub fn path_at(&self, directory: i32, pointer: u64) -> Result<String> {
         let path = self.memory().string(pointer)?;
-        if path.split('/').any(|name| name.len() > NAME_BYTES_MAX) {
+        if path
+            .split('/')
+            .any(|name| name.len() > NAME_BYTES_MAX && raw_bytes(name).len() > NAME_BYTES_MAX)
+        {
             return Err(ENAMETOOLONG);
         }
-        match path.as_str() {
-            "" => Err(ENOENT),
-            _ if path.starts_with('/') || directory == AT_FDCWD => {
-                Ok(join(&self.process().directory, &path))
+        let start = match path.as_str() {
+            "" => return Err(ENOENT),
+            _ if path.starts_with('/') || directory == AT_FDCWD => &self.process().directory,
+            _ => self.directory_of(directory)?,
+        };
+        // What the text drops must be a directory all the same.
+        let is_directory =
+            |path| self.status_of_path(&join(start, path)).map(|it| it.is_directory());
+        for (end, _) in path.match_indices("/..") {
+            if matches!(path.as_bytes().get(end + 3), None | Some(b'/'))
+                && end > 0
+                && !is_directory(&path[..end])?
+            {
+                return Err(ENOTDIR);
             }
-            _ => Ok(join(self.directory_of(directory)?, &path)),
         }
+        if (path.ends_with('/') || path.ends_with("/.")) && is_directory(&path) == Ok(false) {
+            return Err(ENOTDIR);
+        }
+        Ok(join(start, &path))
     }
 
     fn directory_of(&self, descriptor: i32) -> Result<&str> {
@@ -92,6 +110,13 @@ impl Kernel {
             Ok(_) if flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL => return fail(EEXIST),
             Ok(handle) => Some(handle),
             Err(_) if synthetic.is_some() => None,
+            Err(_)
+                if flags & O_CREAT != 0
+                    && path.starts_with("/dev/shm/")
+                    && self.io.tree.stat("/dev/shm").is_err() =>
+            {
+                return unsupported("a file in /dev/shm");
+            }
             Err(PathError::NotFound) if flags & O_CREAT != 0 => {
                 let handle = self.io.tree.create(&path).map_err(errno)?;
                 self.record_creation(handle.metadata(), mode);
@@ -133,7 +158,7 @@ impl Kernel {
 
     pub fn truncate(&mut self, pointer: u64, size: u64) -> Answer {
         let file = self.io.tree.open(&self.path_on_disk((AT_FDCWD, pointer))?).map_err(errno)?;
-        self.resize(&*file, size)?;
+        self.resize(&*file, super::files::supported_size(size)?)?;
         Ok(0)
     }
 
@@ -198,7 +223,8 @@ impl Kernel {
             None if path == "/proc/self/exe" => &self.process().program,
             None => return self.access(directory, pointer).and(fail(EINVAL)),
         };
-        let target = &target.as_bytes()[..target.len().min(room as usize)];
+        let target = raw_bytes(target);
+        let target = &target[..target.len().min(room as usize)];
         self.memory().write_bytes(out, target)?;
         Ok(target.len() as u64)
     }
@@ -218,7 +244,7 @@ impl Kernel {
     }
 
     pub fn getcwd(&mut self, out: u64, room: u64) -> Answer {
-        let path = [self.process().directory.as_bytes(), &[0]].concat();
+        let path = [raw_bytes(&self.process().directory), vec![0]].concat();
         if path.len() as u64 > room {
             return fail(ERANGE);
         }
@@ -235,6 +261,12 @@ impl Kernel {
         entries.extend(self.synthetic_entries(path).into_iter().map(|name| (name, 1, false)));
         entries.sort_by(|a, b| a.0.cmp(&b.0));
         entries.dedup_by(|a, b| a.0 == b.0);
+        // ext4 lists names by a hash of them.
+        if !path.starts_with("/proc") {
+            let hash = |name: &str| xxh3_64_with_seed(name.as_bytes(), self.listing_seed);
+            entries
+                .sort_by_cached_key(|(name, ..)| (name != "." && name != "..").then(|| hash(name)));
+        }
         entries
     }
 
@@ -250,6 +282,7 @@ impl Kernel {
         for (name, inode, is_directory) in
             entries.get_or_insert(fresh.unwrap_or_default()).iter().skip(*position as usize)
         {
+            let name = raw_bytes(name);
             let (start, length) =
                 (records.len(), (HEADER_BYTES + name.len() + 1).next_multiple_of(8));
             if start + length > room as usize {
@@ -262,7 +295,7 @@ impl Kernel {
             records.extend(inode.to_le_bytes().into_iter().chain(position.to_le_bytes()));
             records.extend((length as u16).to_le_bytes());
             records.push(if *is_directory { libc::DT_DIR } else { libc::DT_REG });
-            records.extend(name.bytes());
+            records.extend(name);
             records.resize(start + length, 0);
         }
         self.memory().write_bytes(out, &records)?;

@@ -1,7 +1,7 @@
 //! Readiness: `epoll`, `poll` and `select`. Their event bits have the same values.
 
 use super::{Kind, ObjectId};
-use crate::errno::{EEXIST, EINVAL, ENOENT, EPERM};
+use crate::errno::{EEXIST, EINVAL, ENOENT, EPERM, Errno};
 use crate::kernel::{Answer, Kernel, Running, Wait, fail, timespec};
 use libc::{EPOLLERR, EPOLLET, EPOLLHUP, EPOLLIN, EPOLLONESHOT, EPOLLOUT};
 use std::collections::VecDeque;
@@ -72,6 +72,12 @@ impl Kernel {
         if matches!(self.io.kind(id), Kind::Epoll(_)) { Ok(id) } else { Err(EINVAL) }
     }
 
+    /// Whether an object is watched by an epoll instance, directly or through others.
+    fn is_watched_by(&self, id: ObjectId, epoll: ObjectId) -> bool {
+        let mut watches = self.io.objects[id].watches.iter();
+        watches.any(|it| it.epoll == epoll || self.is_watched_by(it.epoll, epoll))
+    }
+
     pub fn epoll_ctl(&mut self, epoll: i32, operation: i32, descriptor: i32, event: u64) -> Answer {
         let (epoll, id) = (self.epoll_of(epoll)?, self.object_of(descriptor)?);
         match self.io.kind(id) {
@@ -80,6 +86,9 @@ impl Kernel {
             }
             _ if id == epoll => return fail(EINVAL),
             _ => {}
+        }
+        if operation == libc::EPOLL_CTL_ADD && self.is_watched_by(epoll, id) {
+            return fail(Errno(libc::ELOOP));
         }
         let is_watched = self.watch(epoll, (id, descriptor)).is_some();
         match operation {
@@ -116,7 +125,7 @@ impl Running<'_> {
     #[inline]
     fn events(&mut self, id: ObjectId) -> i32 {
         let readable_if = |condition: bool| if condition { EPOLLIN } else { 0 };
-        match self.kernel.io.kind(id) {
+        let events = match self.kernel.io.kind(id) {
             Kind::Tcp(_) => self.connection_events(id),
             Kind::Udp(inbox) => inbox.events(),
             Kind::Channel(_) => self.channel_events(id),
@@ -134,7 +143,9 @@ impl Running<'_> {
             Kind::Unconnected => EPOLLOUT | EPOLLHUP,
             Kind::Output(_) => EPOLLOUT,
             _ => EPOLLIN | EPOLLOUT,
-        }
+        };
+        // EPOLLRDNORM and EPOLLWRNORM mean the same as EPOLLIN and EPOLLOUT.
+        events | (events & (EPOLLIN | EPOLLOUT)) << 6
     }
 
     pub fn epoll_wait(&mut self, epoll: i32, out: u64, most: i32) -> Answer {
@@ -175,11 +186,7 @@ impl Running<'_> {
             let [descriptor, wanted]: [i32; 2] = self.memory().read(entry)?;
             let events = match self.object_of(descriptor) {
                 _ if descriptor < 0 => 0,
-                Ok(id) => {
-                    let events = self.events(id);
-                    // POLLRDNORM and POLLWRNORM mean the same as POLLIN and POLLOUT.
-                    (events | (events & (EPOLLIN | EPOLLOUT)) << 6) & (wanted | ALWAYS)
-                }
+                Ok(id) => self.events(id) & (wanted | ALWAYS),
                 Err(_) => libc::POLLNVAL.into(),
             } as u16;
             self.memory().write(entry + 6, events)?;

@@ -1,4 +1,4 @@
-//! `setsockopt` and `getsockopt`. Timeouts and keepalives take effect. Other options are only
+//! `setsockopt` and `getsockopt`. Timeouts, keepalives and a linger of zero take effect. Other options are only
 //! remembered, since the simulated network has no delayed packets or buffer sizes to tune.
 
 use super::Kind;
@@ -13,6 +13,9 @@ impl Running<'_> {
         if let (SOL_SOCKET, SO_RCVTIMEO | SO_SNDTIMEO) = (level, name) {
             self.socket_at(id).timeouts[usize::from(name == SO_SNDTIMEO)] =
                 self.read_time(value, 1_000)?;
+        } else if let (SOL_SOCKET, SO_LINGER) = (level, name) {
+            let [is_on, seconds]: [i32; 2] = self.memory().read(value)?;
+            self.socket_at(id).resets_on_close = is_on != 0 && seconds == 0;
         } else {
             let value = self.memory().read(value).unwrap_or(0);
             self.socket_at(id).options.insert((level, name), value);
@@ -49,7 +52,7 @@ impl Running<'_> {
             (SOL_SOCKET, SO_PEERCRED) => {
                 bytemuck::bytes_of(&[self.process().pid, 1000, 1000]).to_vec()
             }
-            (SOL_SOCKET, SO_LINGER) => vec![0; 8],
+            (SOL_SOCKET, SO_LINGER) => [number(socket.resets_on_close.into()), number(0)].concat(),
             // The state is ESTABLISHED, and every counter is zero.
             (IPPROTO_TCP, TCP_INFO) => [&[1][..], &[0; 231]].concat(),
             _ => number(socket.option(level, name)),

@@ -23,6 +23,8 @@ pub(super) struct Socket {
     pub peer: Option<Address>,
     /// For receiving and for sending, in nanoseconds. Zero is none.
     pub timeouts: [u64; 2],
+    /// Whether `SO_LINGER` is on, with no time.
+    pub resets_on_close: bool,
     /// The options that are numbers, by level and name.
     pub options: BTreeMap<(i32, i32), i32>,
 }
@@ -75,6 +77,7 @@ impl Kernel {
             local: None,
             peer: None,
             timeouts: [0; 2],
+            resets_on_close: false,
             options: BTreeMap::new(),
         };
         let is_udp = style == SOCK_DGRAM && family != AF_UNIX || family == AF_NETLINK;
@@ -168,7 +171,7 @@ impl Kernel {
                 let name = self.absolute_name(&name);
                 // An empty file stands for the socket on the disk, and outlives it as a real one does.
                 let is_taken = match name.starts_with('/') {
-                    true => self.io.tree.create(&name).map_err(super::paths::errno).err(),
+                    true => self.create_socket_file(&name).err(),
                     false => self.unix_listener(&name).map(|_| EEXIST),
                 };
                 if let Some(error) = is_taken {
@@ -178,6 +181,12 @@ impl Kernel {
             }
         }
         Ok(0)
+    }
+
+    fn create_socket_file(&mut self, path: &str) -> Result<()> {
+        let file = self.io.tree.create(path).map_err(super::paths::errno)?;
+        self.io.attributes.entry(file.metadata().ok_or(EIO)?.inode).or_default().is_socket = true;
+        Ok(())
     }
 
     fn unix_listener(&self, name: &str) -> Option<ObjectId> {
@@ -289,6 +298,12 @@ impl Running<'_> {
                 self.close_unused_listeners();
                 self.notify(id);
             }
+            // This ends other threads' reads, even if it fails.
+            Kind::Udp(inbox) => {
+                inbox.is_shut |= input;
+                self.notify(id);
+                self.socket_at(id).peer.as_ref().ok_or(ENOTCONN)?;
+            }
             _ => return fail(ENOTCONN),
         }
         Ok(0)
@@ -344,10 +359,16 @@ impl Running<'_> {
             Kind::Udp(inbox) => inbox.next_sender().map(|from| (from, inbox.next_length())),
             _ => None,
         };
+        let message = match self.io.kind(id) {
+            Kind::Channel(channel) => channel.next_message(),
+            _ => None,
+        };
         let count = self.read(descriptor, buffers, Transfer { flags, ..Transfer::default() })?;
         let Some((from, whole)) = datagram else {
             self.write_sized(pointer, length, &[])?;
-            return Ok(count);
+            return Ok(message
+                .filter(|_| flags & libc::MSG_TRUNC != 0)
+                .map_or(count, |it| it as u64));
         };
         let family = self.socket_at(id).family;
         let from = if family == AF_NETLINK { Address::Netlink(0) } else { Address::Ip(from) };
@@ -359,7 +380,7 @@ impl Running<'_> {
         let [name, name_length, array, count, control, control_length]: [u64; 6] =
             self.memory().read(header)?;
         if control_length >= 16
-            && self.memory().read(control + 8) == Ok([libc::SOL_SOCKET, libc::SCM_RIGHTS])
+            && self.memory().read::<[i32; 4]>(control)?[2..] == [libc::SOL_SOCKET, libc::SCM_RIGHTS]
         {
             return unsupported("SCM_RIGHTS");
         }

@@ -17,6 +17,8 @@ pub(super) struct Attributes {
     permissions: Option<u32>,
     /// By the wall clock, in nanoseconds.
     modified: Option<u64>,
+    /// Whether it stands for a Unix socket.
+    pub is_socket: bool,
 }
 
 #[derive(Default)]
@@ -27,6 +29,7 @@ pub(super) struct Status {
     mode: u32,
     size: u64,
     modified: u64,
+    links: u64,
 }
 
 impl Status {
@@ -35,14 +38,22 @@ impl Status {
     }
 
     fn synthetic(name: &str, mode: u32, size: u64) -> Status {
-        Status { device: 2, inode: xxh3_64(name.as_bytes()) >> 16, mode, size, modified: 0 }
+        Status {
+            device: 2,
+            inode: xxh3_64(name.as_bytes()) >> 16,
+            mode,
+            size,
+            modified: 0,
+            links: 1,
+        }
     }
 }
 
 impl Kernel {
     pub(super) fn record_creation(&mut self, metadata: Option<Metadata>, mode: u32) {
         let permissions = Some(mode & 0o7777 & !self.process().umask);
-        let attributes = Attributes { permissions, modified: Some(self.clock.wall()) };
+        let attributes =
+            Attributes { permissions, modified: Some(self.clock.wall()), is_socket: false };
         self.io.attributes.extend(metadata.map(|metadata| (metadata.inode, attributes)));
     }
 
@@ -53,14 +64,18 @@ impl Kernel {
     /// A file from before this boot is private to its owner, as the strictest programs demand.
     fn status_on_disk(&self, metadata: Metadata) -> Status {
         let attributes = self.io.attributes.get(&metadata.inode).copied().unwrap_or_default();
-        let (kind, private) =
-            if metadata.is_directory { (S_IFDIR, 0o700) } else { (S_IFREG, 0o600) };
+        let (kind, private) = match () {
+            _ if metadata.is_directory => (S_IFDIR, 0o700),
+            _ if attributes.is_socket => (S_IFSOCK, 0o700),
+            _ => (S_IFREG, 0o600),
+        };
         Status {
             device: 1,
             inode: metadata.inode + 1,
             mode: kind | attributes.permissions.unwrap_or(private),
             size: if metadata.is_directory { BLOCK_BYTES } else { metadata.size },
             modified: attributes.modified.unwrap_or(self.clock.wall_at_boot()),
+            links: metadata.links.into(),
         }
     }
 
@@ -79,8 +94,13 @@ impl Kernel {
     }
 
     fn status_of_object(&self, id: ObjectId) -> Result<Status> {
-        let other =
-            |mode: u32| Status { device: 2, inode: id as u64 + 1, mode, ..Status::default() };
+        let other = |mode: u32| Status {
+            device: 2,
+            inode: id as u64 + 1,
+            mode,
+            links: 1,
+            ..Status::default()
+        };
         let object = &self.io.objects[id];
         Ok(match &object.kind {
             Kind::File(file) => {
@@ -120,14 +140,14 @@ impl Kernel {
     pub fn stat(&mut self, directory: i32, pointer: u64, out: u64, flags: i32) -> Answer {
         // glibc takes a character device with this number for a pseudo-terminal.
         const TERMINAL: u64 = 136 << 8;
-        let Status { device, inode, mode, size, modified } =
+        let Status { device, inode, mode, size, modified, links } =
             self.status(directory, pointer, flags)?;
         let special = if mode & S_IFMT == S_IFCHR { TERMINAL } else { 0 };
         let (owner_and_mode, blocks) =
             (OWNER << 32 | u64::from(mode), size.next_multiple_of(BLOCK_BYTES) / 512);
         self.memory().write(
             out,
-            [device, inode, 1, owner_and_mode, OWNER, special, size, BLOCK_BYTES, blocks],
+            [device, inode, links, owner_and_mode, OWNER, special, size, BLOCK_BYTES, blocks],
         )?;
         self.memory().write(out + 72, [timespec(modified); 3])?;
         Ok(0)
@@ -135,13 +155,13 @@ impl Kernel {
 
     pub fn statx(&mut self, directory: i32, pointer: u64, flags: i32, out: u64) -> Answer {
         const ALL_FIELDS: u64 = 0xfff;
-        let Status { device, inode, mode, size, modified } =
+        let Status { device, inode, mode, size, modified, links } =
             self.status(directory, pointer, flags)?;
         let (mut record, blocks) = ([0u64; 32], size.next_multiple_of(BLOCK_BYTES) / 512);
         let start = [
             BLOCK_BYTES << 32 | ALL_FIELDS,
             0,
-            OWNER << 32 | 1,
+            OWNER << 32 | links,
             u64::from(mode) << 32 | OWNER,
             inode,
             size,
@@ -182,9 +202,34 @@ impl Kernel {
         Ok(0)
     }
 
-    /// Succeeds if the file exists. Calls that set owners and times do no more than this.
+    /// Succeeds if the file exists. Calls that set owners do no more than this.
     pub fn access(&mut self, directory: i32, pointer: u64) -> Answer {
         self.status_unless_null(directory, pointer)?;
+        Ok(0)
+    }
+
+    /// Sets the time of modification, which stands for all three. The second of two times at
+    /// `times` gives it, each with a fraction in this many nanoseconds, or without one.
+    pub fn set_times(
+        &mut self,
+        directory: i32,
+        pointer: u64,
+        times: u64,
+        unit: Option<u64>,
+    ) -> Answer {
+        let status = self.status_unless_null(directory, pointer)?;
+        let modified = match unit {
+            _ if times == 0 => self.clock.wall(),
+            None => self.memory().read::<[u64; 2]>(times)?[1].saturating_mul(1_000_000_000),
+            Some(unit) => match self.memory().read::<[i64; 4]>(times)?[3] {
+                libc::UTIME_OMIT => status.modified,
+                libc::UTIME_NOW => self.clock.wall(),
+                _ => self.read_time(times + 16, unit)?,
+            },
+        };
+        if status.device == 1 {
+            self.io.attributes.entry(status.inode - 1).or_default().modified = Some(modified);
+        }
         Ok(0)
     }
 

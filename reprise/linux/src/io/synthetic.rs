@@ -122,11 +122,13 @@ impl Kernel {
         let Kind::ReadOnly(file) = &self.io.objects[self.object_of(descriptor)?].kind else {
             return Ok(None);
         };
+        Ok(file.executable.clone().filter(|_| self.is_called_by_linker()))
+    }
+
+    pub fn is_called_by_linker(&self) -> bool {
         let (memory, caller) = (self.memory(), self.frames(self.current).next());
         let linker =
             memory.modules.get(1).filter(|_| memory.modules[0].executable.interpreter.is_some());
-        let is_linker =
-            caller.zip(linker).is_some_and(|((caller, _), linker)| caller.base == linker.base);
-        Ok(file.executable.clone().filter(|_| is_linker))
+        caller.zip(linker).is_some_and(|((caller, _), linker)| caller.base == linker.base)
     }
 }

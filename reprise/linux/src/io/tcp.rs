@@ -36,6 +36,13 @@ fn errno(error: SocketError) -> Errno {
     }
 }
 
+/// Whether a socket that is bound to one of the node's addresses takes a connection to another.
+fn accepts(bound: IpAddr, destination: IpAddr) -> bool {
+    bound == destination
+        || bound.is_unspecified() && (bound.is_ipv6() || destination.is_ipv4())
+        || destination.is_unspecified() && is_private(bound)
+}
+
 impl Running<'_> {
     #[inline]
     fn connection(&mut self, id: ObjectId) -> &mut Connection {
@@ -64,13 +71,16 @@ impl Running<'_> {
             .collect()
     }
 
-    /// The simulator's connections have no destination address. A connection from this machine
-    /// goes to any socket on its port, and one from elsewhere to any that is not on loopback.
+    /// The simulator's connections have no destination address. That of one from this machine has
+    /// been noted, and one from elsewhere goes to any socket that is not on loopback.
     fn hand_to_listener(&mut self, port: u16, connection: SocketId) {
         let Some((party, peer_port)) = self.machine().socket_state(connection).peer else { return };
         let is_local = party == Party::Node(self.node);
-        let reachable =
-            self.listeners_on(port).into_iter().filter(|(_, it)| is_local || !is_private(it.ip()));
+        let destination = is_local.then(|| self.io.local_destinations.remove(&peer_port)).flatten();
+        let reachable = self.listeners_on(port).into_iter().filter(|(_, it)| match destination {
+            Some(destination) => accepts(it.ip(), destination),
+            None => is_local || !is_private(it.ip()),
+        });
         let Some((listener, address)) =
             reachable.min_by_key(|(_, it)| (it.is_ipv6(), !it.ip().is_loopback()))
         else {
@@ -116,8 +126,16 @@ impl Running<'_> {
         let is_first_try = matches!(self.io.kind(id), Kind::Unconnected);
         if is_first_try {
             let node = self.machine_at(to.ip()).ok_or(ENETUNREACH)?;
-            let socket = self.machine().connect(node, to.port());
+            // Nothing listens on port zero, so the simulator refuses that.
+            let listeners = self.listeners_on(to.port());
+            let is_for_none = node == self.node
+                && !listeners.is_empty()
+                && !listeners.iter().any(|(_, it)| accepts(it.ip(), to.ip()));
+            let socket = self.machine().connect(node, if is_for_none { 0 } else { to.port() });
             let local = (self.source_for(to.ip()), self.machine().socket_state(socket).local_port);
+            if node == self.node {
+                self.io.local_destinations.insert(local.1, to.ip());
+            }
             *self.io.kind(id) = Kind::Tcp(Connection::new(socket, true));
             (self.socket_at(id).local, self.socket_at(id).peer) =
                 (Some(Address::Ip(local.into())), Some(Address::Ip(to)));

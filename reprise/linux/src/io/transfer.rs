@@ -5,7 +5,7 @@ use super::{Kind, ObjectId};
 use crate::errno::{
     EAGAIN, EBADF, EINVAL, EISDIR, ENOTCONN, EOPNOTSUPP, EPIPE, ESPIPE, Errno, Result,
 };
-use crate::kernel::{Answer, Kernel, NEVER, Running, Stop, Wait, fail};
+use crate::kernel::{Answer, Kernel, NEVER, Running, Stop, Wait, fail, unsupported};
 use libc::{MSG_DONTWAIT, MSG_NOSIGNAL, MSG_PEEK, MSG_WAITALL, O_ACCMODE, O_RDONLY, O_WRONLY};
 use std::ops::Range;
 
@@ -89,6 +89,38 @@ impl Kernel {
         Ok(total)
     }
 
+    /// Refuses what `O_DIRECT` forbids, and what the simulator cannot do.
+    #[inline]
+    fn check_transfer(
+        &self,
+        id: ObjectId,
+        buffers: Buffers,
+        transfer: &Transfer,
+        writes: bool,
+    ) -> Answer {
+        const SECTOR: u64 = 512;
+        let object = &self.io.objects[id];
+        let Kind::File(file) = &object.kind else {
+            return if transfer.flags & libc::MSG_OOB == 0 {
+                Ok(0)
+            } else {
+                unsupported("MSG_OOB")
+            };
+        };
+        let appends = writes && (transfer.appends || object.flags & libc::O_APPEND != 0);
+        let start = if appends { file.size() } else { transfer.offset.unwrap_or(file.offset) };
+        if object.flags & libc::O_DIRECT != 0 && (writes || start < file.size()) {
+            self.each_buffer(buffers, |address, length| {
+                if (start | address | length as u64).is_multiple_of(SECTOR) {
+                    Ok(())
+                } else {
+                    Err(EINVAL)
+                }
+            })?;
+        }
+        if writes { super::files::supported_size(start) } else { Ok(0) }
+    }
+
     /// Copies bytes into the program's buffers, after the first `skipped` bytes of those.
     #[inline]
     fn scatter(&self, buffers: Buffers, mut skipped: usize, mut bytes: &[u8]) -> Result<()> {
@@ -127,6 +159,7 @@ impl Running<'_> {
         if self.io.objects[id].flags & O_ACCMODE == O_WRONLY {
             return fail(EBADF);
         }
+        self.check_transfer(id, buffers, &transfer, false)?;
         let fills = transfer.flags & (MSG_WAITALL | MSG_PEEK) == MSG_WAITALL
             && !matches!(self.io.kind(id), Kind::Udp(_));
         loop {
@@ -182,7 +215,9 @@ impl Running<'_> {
     }
 
     pub fn write(&mut self, descriptor: i32, buffers: Buffers, transfer: Transfer) -> Answer {
-        let (id, mut bytes) = (self.object_of(descriptor)?, std::mem::take(&mut self.io.scratch));
+        let id = self.object_of(descriptor)?;
+        self.check_transfer(id, buffers, &transfer, true)?;
+        let mut bytes = std::mem::take(&mut self.io.scratch);
         bytes.clear();
         let gathered =
             self.each_buffer(buffers, |at, length| self.memory().append(at, length, &mut bytes));

@@ -19,6 +19,8 @@ pub(super) struct Inbox {
     /// A buffer to use again.
     spare: Vec<u8>,
     pub error: Option<Errno>,
+    /// Whether it has been shut down for reading.
+    pub is_shut: bool,
 }
 
 impl Inbox {
@@ -32,7 +34,7 @@ impl Inbox {
 
     #[inline]
     pub fn events(&self) -> i32 {
-        let input = if self.datagrams.is_empty() { 0 } else { libc::EPOLLIN };
+        let input = if self.datagrams.is_empty() && !self.is_shut { 0 } else { libc::EPOLLIN };
         input | libc::EPOLLOUT | self.error.map_or(0, |_| libc::EPOLLERR)
     }
 }
@@ -101,8 +103,12 @@ impl Kernel {
         peeks: bool,
         bytes: &mut Vec<u8>,
     ) -> Result<()> {
+        let waits = self.io.objects[id].flags & libc::O_NONBLOCK == 0;
         let inbox = self.inbox(id);
         inbox.error.take().map_or(Ok(()), Err)?;
+        if inbox.is_shut && waits && inbox.datagrams.is_empty() {
+            return Ok(());
+        }
         let (_, datagram) = inbox.datagrams.front().ok_or(EAGAIN)?;
         bytes.extend(&datagram[..most.min(datagram.len())]);
         if let Some((_, read)) = inbox.datagrams.pop_front_if(|_| !peeks) {

@@ -92,8 +92,10 @@ impl Running<'_> {
         let threads = self.threads.iter().map(|(id, _)| id);
         let joins =
             |id| self.threads.iter().any(|(_, it)| Some(it.clear_on_exit) == self.futex_of(id));
+        // The thread that is joined may be waiting for a handler to tell it to stop.
+        let may_be_told = self.processes.iter().any(|(_, it)| it.signals.awaits_requests());
         if threads.clone().all(|id| self.futex_of(id).is_some())
-            && threads.clone().any(|id| joins(id) || self.is_inside(id, &LOCKS))
+            && threads.clone().any(|id| joins(id) && !may_be_told || self.is_inside(id, &LOCKS))
         {
             self.report_deadlock(threads.collect());
         }

@@ -1,9 +1,9 @@
 //! The table of system calls, and what happens around each one.
 
+use super::processes::Refusal;
 use super::signals::DEFAULT;
 use super::system_info::USER_ID;
 use super::{Answer, NEVER, Running, Stop, Wait, fail, unsupported};
-use crate::Report;
 use crate::errno::{EAGAIN, EINTR, EINVAL, ENOSYS, EOPNOTSUPP, EPERM, Errno};
 use crate::io::{Buffers, Transfer};
 use libc::{AT_EMPTY_PATH, AT_FDCWD, AT_REMOVEDIR, O_CREAT, O_TRUNC, O_WRONLY};
@@ -70,7 +70,12 @@ impl Running<'_> {
                 value
             }
             Err(Stop::Error(Errno(error))) => -i64::from(error) as u64,
-            Err(Stop::Wait(wait)) => return self.wait_or_interrupt(wait, call),
+            Err(Stop::Wait(wait)) => {
+                if let Wait::Object(object) = wait {
+                    self.hold(object, arguments);
+                }
+                return self.wait_or_interrupt(wait, call);
+            }
             Err(Stop::NoReturn) => {
                 let current = self.current;
                 return self.threads.get_mut(current).map(|thread| thread.call = None).is_some();
@@ -85,13 +90,13 @@ impl Running<'_> {
                 return false;
             }
             Err(Stop::Refused(Errno(error))) => {
-                let report =
-                    Report::Unsupported { call: name().into(), stack: self.stack(self.current) };
-                self.refused = Some((report, self.clock.monotonic));
+                let (call, stack) = (name().into(), self.stack(self.current));
+                self.refused = Some(Refusal { call, stack, at: self.clock.monotonic });
                 -i64::from(error) as u64
             }
         };
         self.hash(u64::from(number) << 48 ^ result);
+        self.release_held(self.current);
         let thread = self.thread();
         (thread.registers.rax, thread.call) = (result, None);
         if let Some(mask) = thread.signals.saved_mask.take() {
@@ -120,10 +125,11 @@ impl Running<'_> {
             return false;
         }
         let [handler, flags, ..] = self.process().signals.actions[self.next_signal() as usize];
+        self.release_held(self.current);
         let unfinished = self.thread().call.take().unwrap_or_default();
         let is_poll =
             matches!(call, Some(Sysno::epoll_wait | Sysno::epoll_pwait | Sysno::epoll_pwait2))
-                || matches!(wait, Wait::AnyObject | Wait::Signal);
+                || matches!(wait, Wait::AnyObject | Wait::Signal | Wait::Sleep);
         let may_restart = !is_poll && unfinished.deadline.is_none_or(|deadline| deadline == NEVER);
         if unfinished.progress > 0 {
             self.thread().registers.rax = unfinished.progress as u64;
@@ -253,8 +259,12 @@ impl Running<'_> {
             statx => self.statx(i, b, k, e),
             statfs => self.statfs(AT_FDCWD, a, b),
             fstatfs => self.statfs(i, 0, b),
-            access | chown | lchown | utime | utimes => self.access(AT_FDCWD, a),
-            faccessat | faccessat2 | fchownat | utimensat | futimesat => self.access(i, b),
+            access | chown | lchown => self.access(AT_FDCWD, a),
+            utime => self.set_times(AT_FDCWD, a, b, None),
+            utimes => self.set_times(AT_FDCWD, a, b, Some(1_000)),
+            futimesat => self.set_times(i, b, c, Some(1_000)),
+            utimensat => self.set_times(i, b, c, Some(1)),
+            faccessat | faccessat2 | fchownat => self.access(i, b),
             chmod => self.chmod(AT_FDCWD, a, b as u32),
             fchmodat => self.chmod(i, b, c as u32),
             truncate => self.truncate(a, b),
@@ -304,7 +314,15 @@ impl Running<'_> {
                 Ok(self.thread().tid.into())
             }
             gettid => Ok(self.thread().tid.into()),
-            getpid | getpgrp | getpgid | getsid | setsid => Ok(self.process().pid.into()),
+            set_robust_list => {
+                self.thread().robust_list = a;
+                Ok(0)
+            }
+            getpid | getsid => Ok(self.process().pid.into()),
+            getpgrp => Ok(self.process().group.into()),
+            getpgid => Ok(self.processes[self.process_named(i)?].group.into()),
+            setpgid => self.setpgid(i, j),
+            setsid => self.setpgid(0, 0).map(|_| self.process().pid.into()),
             getppid => Ok(self.parent_pid()),
             prctl => self.prctl(i, b),
             arch_prctl => self.arch_prctl(a, b),
@@ -358,9 +376,7 @@ impl Running<'_> {
             setuid | setgid if a != USER_ID => fail(EPERM),
             setuid
             | setgid
-            | setpgid
             | getgroups
-            | set_robust_list
             | setpriority
             | ioprio_set
             | ioprio_get

@@ -3,8 +3,8 @@
 use super::signals::{ProcessSignals, ThreadSignals};
 use super::system_info::{OPEN_FILES_MAX, USER_ID};
 use super::{Answer, GuestProcess, MAIN, Running, Stop, Timer, Wait, unsupported};
-use crate::errno::{E2BIG, EACCES, ENOENT, ENOEXEC, Result};
-use crate::memory::{AddressSpace, STACK_BYTES};
+use crate::errno::{E2BIG, EACCES, ENOENT, ENOEXEC, ENOMEM, Result};
+use crate::memory::{AddressSpace, STACK_BYTES, raw_bytes};
 use crate::slab::Slab;
 use crate::sys::PAGE;
 use crate::sys::switch::Registers;
@@ -44,6 +44,9 @@ impl Running<'_> {
         self.processes.insert(GuestProcess {
             pid,
             parent: None,
+            is_orphan: false,
+            parent_death_signal: 0,
+            group: pid,
             memory,
             descriptors: Slab::default(),
             directory: command.directory.clone(),
@@ -88,7 +91,7 @@ impl Running<'_> {
         };
         let (path, platform, random) = (push(path.as_bytes())?, push(b"x86_64")?, push(&random)?);
         // The strings lie in order, since some programs overwrite them with a title.
-        let strings = arguments.iter().chain(environment).rev().map(|it| push(it.as_bytes()));
+        let strings = arguments.iter().chain(environment).rev().map(|it| push(&raw_bytes(it)));
         let mut words = strings.collect::<Result<Vec<u64>>>()?;
         words.push(arguments.len() as u64);
         words.reverse();
@@ -145,7 +148,10 @@ impl Running<'_> {
             arguments.splice(..arguments.len().min(1), words.chain([path]));
             path = arguments[0].clone();
         }
-        let (memory, registers) = self.load(&path, &arguments, &environment)?;
+        let (memory, registers) = match self.load(&path, &arguments, &environment) {
+            Err(ENOMEM) => return unsupported("too many programs running on one machine"),
+            loaded => loaded?,
+        };
 
         self.refused = None;
         let (current, id) = (self.current, self.current_process);
@@ -163,6 +169,7 @@ impl Running<'_> {
         let (pid, thread) = (process.pid, self.thread());
         (thread.registers, thread.name, thread.tid) = (registers, file_name(&path), pid);
         (thread.clear_on_exit, thread.signals) = (0, thread.signals.inherited());
+        thread.robust_list = 0;
         self.wake_all(|wait| wait == Wait::Vfork(id));
         Err(Stop::NoReturn)
     }

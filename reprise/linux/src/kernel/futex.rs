@@ -2,6 +2,7 @@
 
 use super::{Answer, Running, Thread, ThreadId, Wait, fail, unsupported};
 use crate::errno::{EAGAIN, EINVAL, ETIMEDOUT};
+use crate::sys::switch::Registers;
 use libc::{
     FUTEX_CLOCK_REALTIME, FUTEX_CMP_REQUEUE, FUTEX_PRIVATE_FLAG, FUTEX_REQUEUE, FUTEX_WAIT,
     FUTEX_WAIT_BITSET, FUTEX_WAKE, FUTEX_WAKE_BITSET, FUTEX_WAKE_OP,
@@ -27,7 +28,7 @@ impl Running<'_> {
                 let is_wall = flags & FUTEX_CLOCK_REALTIME != 0;
                 let clock = if is_wall { libc::CLOCK_REALTIME } else { libc::CLOCK_MONOTONIC };
                 if timeout != 0 {
-                    self.set_deadline(|it| Ok(it.clock.at(clock, it.read_time(timeout, 1)?)))?;
+                    self.set_deadline_on(clock, timeout)?;
                 }
                 self.futex_wait(address, value, third)
             }
@@ -64,8 +65,10 @@ impl Running<'_> {
     fn waiters(&mut self, futex: u64, most: u32, mask: u32) -> Vec<ThreadId> {
         // Unless its caller says that it is private, a futex in a file is known by its place there.
         let place = |thread: &Thread, address| {
-            let is_shared = thread.registers.rsi as i32 & FUTEX_PRIVATE_FLAG == 0;
-            self.processes[thread.process].shared_byte(address).filter(|_| is_shared)
+            let Registers { rax: call, rsi: flags, .. } = thread.registers;
+            let is_private =
+                call as i64 == libc::SYS_futex && flags as i32 & FUTEX_PRIVATE_FLAG != 0;
+            self.processes[thread.process].shared_byte(address).filter(|_| !is_private)
         };
         let shared = place(&self.threads[self.current], futex);
         let mut waiters = self.threads.find_all(|thread| {

@@ -1,9 +1,10 @@
 //! The system calls that manage memory.
 
-use super::{Answer, Running, fail};
-use crate::errno::{EEXIST, EINVAL, ENOMEM, Result};
+use super::{Answer, Running, fail, unsupported};
+use crate::errno::{EEXIST, EFAULT, EINVAL, ENOMEM, Result};
 use crate::memory::Purpose;
 use crate::sys::PAGE;
+use crate::sys::pages::Access;
 use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_FIXED_NOREPLACE, MAP_SHARED, MAP_STACK};
 use std::ops::Range;
 
@@ -25,7 +26,8 @@ impl Running<'_> {
         // The dynamic linker's first call for a library lays out the whole of the rewritten copy,
         // so its later calls, for each segment, have nothing to do.
         if has(MAP_FIXED) && self.memory().module_at(hint).is_some() {
-            return Ok(hint);
+            let is_linkers = self.is_called_by_linker();
+            return if is_linkers { Ok(hint) } else { unsupported("MAP_FIXED over static data") };
         }
         if !has(MAP_ANONYMOUS)
             && let Some(library) = self.library_to_load(descriptor)?
@@ -34,6 +36,12 @@ impl Running<'_> {
         }
 
         let purpose = match protection {
+            _ if !has(MAP_ANONYMOUS) && has(MAP_SHARED) && self.is_on_disk(descriptor) => {
+                Purpose::SharedFile
+            }
+            _ if !has(MAP_ANONYMOUS) && protection as i32 & libc::PROT_WRITE != 0 => {
+                Purpose::WritableFile
+            }
             _ if !has(MAP_ANONYMOUS) => Purpose::File,
             _ if has(MAP_STACK) => Purpose::Stack,
             0 => Purpose::Reserved,
@@ -73,10 +81,16 @@ impl Running<'_> {
 
     pub(super) fn mprotect(&mut self, start: u64, length: u64, protection: u64) -> Answer {
         let range = pages(start, length)?;
-        self.allow_stores(range.clone(), protection as i32 & libc::PROT_WRITE != 0)?;
-        if protection != 0 {
-            self.process_mut().memory.commit(range);
-        }
+        let access = match protection as i32 {
+            libc::PROT_NONE => Access::None,
+            protection if protection & libc::PROT_WRITE == 0 => Access::Read,
+            _ if self.memory().has_constants_in(&range) => {
+                return unsupported("PROT_WRITE on code or constants");
+            }
+            _ => Access::All,
+        };
+        self.allow_stores(range.clone(), access == Access::All)?;
+        self.process_mut().memory.set_access(range, access);
         Ok(0)
     }
 
@@ -86,11 +100,14 @@ impl Running<'_> {
         if old.is_empty() || new.is_empty() {
             return fail(EINVAL);
         }
+        if !self.memory().is_mapped(start) {
+            return fail(EFAULT);
+        }
         if new.end <= old.end && !is_fixed {
             return self.munmap(new.end, old.end - new.end).map(|_| start);
         }
         let shared = self.shared_mapping_at(start);
-        let purpose = if shared.is_some() { Purpose::File } else { Purpose::Data };
+        let purpose = if shared.is_some() { Purpose::SharedFile } else { Purpose::Data };
         let memory = &mut self.process_mut().memory;
         let moved_to = if is_fixed {
             memory.map_at(pages(target, length)?, purpose).map(|()| target)?
@@ -115,8 +132,22 @@ impl Running<'_> {
 
     pub(super) fn madvise(&mut self, start: u64, length: u64, advice: i32) -> Answer {
         let range = pages(start, length)?;
-        if advice == libc::MADV_DONTNEED {
-            self.process_mut().memory.discard(range);
+        let memory = &mut self.process_mut().memory;
+        match advice {
+            libc::MADV_DONTNEED if memory.has_pages_for(Purpose::WritableFile, range.clone()) => {
+                return unsupported("MADV_DONTNEED on a writable copy of a file");
+            }
+            libc::MADV_DONTNEED => memory.discard(range),
+            libc::MADV_REMOVE => return unsupported("MADV_REMOVE"),
+            libc::MADV_WIPEONFORK => {
+                memory.change_purpose(range, Purpose::Data, Purpose::WipedOnFork)
+            }
+            libc::MADV_KEEPONFORK => {
+                memory.change_purpose(range, Purpose::WipedOnFork, Purpose::Data)
+            }
+            // The rest that Linux 5.10 knows are hints.
+            0..=3 | 8 | 10..=17 | 20 | 21 => {}
+            _ => return fail(EINVAL),
         }
         Ok(0)
     }

@@ -13,6 +13,7 @@ mod futex;
 mod mmap;
 mod observation;
 mod processes;
+mod robust_mutexes;
 mod scheduler;
 mod signal_frames;
 mod signals;
@@ -65,7 +66,9 @@ pub(crate) struct Kernel {
     /// Whether a fault has sent SIGTERM.
     is_terminated: bool,
     /// The latest feature that was refused in the hope that the program does without, and when.
-    refused: Option<(Report, u64)>,
+    refused: Option<processes::Refusal>,
+    /// Decides the order in which directories list their names.
+    pub listing_seed: u64,
     /// A hash of the present event's system calls.
     digest: u64,
     /// The debug information that has been read, by the address of its file's bytes.
@@ -76,6 +79,11 @@ pub(crate) struct Kernel {
 pub(crate) struct GuestProcess {
     pub pid: u32,
     pub parent: Option<ProcessId>,
+    /// Its parent has ended. `parent` is then the main process, which is told nothing of it.
+    is_orphan: bool,
+    /// The signal that it is to get when its parent ends, or zero.
+    parent_death_signal: i32,
+    group: u32,
     pub memory: AddressSpace,
     pub descriptors: Slab<Descriptor>,
     pub directory: String,
@@ -102,6 +110,11 @@ pub(crate) struct Thread {
     wakes_at: u64,
     /// The system call that it is in the middle of.
     pub call: Option<Unfinished>,
+    /// The descriptor on which that call has waited, and its object. The call keeps that open, and
+    /// goes on using it, even if another thread closes the descriptor.
+    pub held: Option<(i32, ObjectId)>,
+    /// The head of its list of robust mutexes.
+    robust_list: u64,
     /// The futex that is cleared and woken when it exits.
     clear_on_exit: u64,
     signals: signals::ThreadSignals,
@@ -123,8 +136,14 @@ impl Thread {
 #[derive(Default)]
 pub(crate) struct Unfinished {
     deadline: Option<u64>,
+    /// The time on some clock for which the deadline stands.
+    absolute_time: Option<u64>,
     /// How many bytes it has written so far.
     pub progress: usize,
+    /// The clock's reading when its timeout is over, if the deadline has been rounded.
+    ends_at_reading: u64,
+    /// The file lock that it waits for.
+    pub wanted_lock: Option<crate::io::Lock>,
     /// The result that whoever woke it has decided.
     pub answer: Option<Result<u64>>,
 }
@@ -207,6 +226,7 @@ pub(crate) fn machine(host: &mut dyn Host) -> &mut dyn Machine {
 
 impl Kernel {
     pub fn new(image: &Image, node: NodeId, hostname: &str, host: &mut dyn Host) -> Kernel {
+        let luck = host.random();
         Kernel {
             image: image.clone(),
             node,
@@ -220,7 +240,8 @@ impl Kernel {
             scheduler: scheduler::Scheduler::default(),
             zombies: Vec::new(),
             // Five digits always, so that a program's output keeps its length from run to run.
-            next_tid: 10_000 + (host.random() % 20_000) as u32,
+            next_tid: 10_000 + (luck % 20_000) as u32,
+            listing_seed: luck,
             threads_started: 0,
             is_halted: false,
             is_terminated: false,
@@ -286,6 +307,6 @@ impl Running<'_> {
     }
 
     fn halt_as_unsupported(&mut self, call: String, stack: Stack) {
-        self.halt(&Report::Unsupported { call, stack });
+        self.halt(&Report::Unsupported { call, stack, then: None });
     }
 }

@@ -6,7 +6,7 @@ use super::{
     Answer, GuestProcess, Kernel, MAIN, NEVER, ProcessId, Running, Stop, Thread, ThreadId, Timer,
     Wait, fail, unsupported,
 };
-use crate::errno::{EAGAIN, ECHILD, EINVAL, EPERM, Result};
+use crate::errno::{EAGAIN, ECHILD, EINVAL, EPERM, ESRCH, Result};
 use crate::sys::switch::Registers;
 use crate::{Report, Stack};
 use libc::{
@@ -15,11 +15,21 @@ use libc::{
 };
 
 const THREADS_MAX: usize = 4_096;
-/// A process that fails this soon after a refusal, in nanoseconds, could not do without the feature.
-const BLAMED_ON_REFUSAL: u64 = 1_000_000;
+/// A process that crashes or exits this soon after a refusal, in nanoseconds, and has done nothing
+/// else of note, may not have been able to do without the feature. An orderly exit takes longer.
+const CRASH_BLAMED_ON_REFUSAL: u64 = 1_000_000;
+const EXIT_BLAMED_ON_REFUSAL: u64 = 1_000_000_000;
+
+/// A feature that was refused in the hope that the program does without.
+pub(super) struct Refusal {
+    pub call: String,
+    pub stack: Stack,
+    pub at: u64,
+}
 
 pub(super) struct Zombie {
     pid: u32,
+    group: u32,
     parent: ProcessId,
     /// As `wait4` encodes it.
     status: i32,
@@ -29,6 +39,23 @@ pub(super) struct Zombie {
 pub(super) enum End {
     Exited(u8),
     Killed(i32, Stack),
+}
+
+/// How a child ended, as a `siginfo_t`. `status` is as `wait4` encodes it.
+pub(super) fn child_info(pid: u32, status: i32) -> [u64; 16] {
+    let (code, value) = match status & 0x7f {
+        0 => (libc::CLD_EXITED, status >> 8),
+        signal => (libc::CLD_KILLED, signal),
+    };
+    let mut info = super::signal_frames::info(libc::SIGCHLD, code, pid.into());
+    info[3] = value as u64;
+    info
+}
+
+impl GuestProcess {
+    fn living_parent(&self) -> Option<ProcessId> {
+        self.parent.filter(|_| !self.is_orphan)
+    }
 }
 
 impl Kernel {
@@ -48,6 +75,8 @@ impl Kernel {
             wait: Some(Wait::Descheduled),
             wakes_at: NEVER,
             call: None,
+            held: None,
+            robust_list: 0,
             clear_on_exit: 0,
             signals,
             busy_slices: 0,
@@ -69,7 +98,20 @@ impl Kernel {
     }
 
     pub(super) fn parent_pid(&self) -> u64 {
-        self.process().parent.map_or(1, |parent| self.processes[parent].pid.into())
+        self.process().living_parent().map_or(1, |parent| self.processes[parent].pid.into())
+    }
+
+    /// The process with this ID, or for zero the caller.
+    pub(super) fn process_named(&self, pid: i32) -> Result<ProcessId> {
+        let named = self.processes.iter().find(|(_, it)| it.pid as i32 == pid).map(|(id, _)| id);
+        named.or((pid == 0).then_some(self.current_process)).ok_or(ESRCH)
+    }
+
+    pub(super) fn setpgid(&mut self, pid: i32, group: i32) -> Answer {
+        let (id, group) = (self.process_named(pid)?, u32::try_from(group).or(Err(EINVAL))?);
+        let process = &mut self.processes[id];
+        process.group = if group == 0 { process.pid } else { group };
+        Ok(0)
     }
 
     pub(super) fn is_zombie(&self, pid: u32) -> bool {
@@ -81,6 +123,8 @@ impl Kernel {
         let mut child = GuestProcess {
             pid: self.next_tid,
             parent: Some(self.current_process),
+            is_orphan: false,
+            parent_death_signal: 0,
             memory,
             descriptors: parent.descriptors.clone(),
             directory: parent.directory.clone(),
@@ -151,11 +195,12 @@ impl Running<'_> {
         if self.threads.iter().filter(|(_, thread)| thread.process == process).count() == 1 {
             return self.exit_process(code);
         }
+        self.abandon_robust_mutexes(self.current);
         let futex = self.thread().clear_on_exit;
         if futex != 0 && self.memory().write(futex, 0u32).is_ok() {
             self.futex_wake(futex, 1, ANY_BITS);
         }
-        self.kernel.forget_thread(self.kernel.current);
+        self.forget_thread(self.current);
         Err(Stop::NoReturn)
     }
 
@@ -167,17 +212,24 @@ impl Running<'_> {
     pub(super) fn end_process(&mut self, id: ProcessId, end: End) {
         self.write_back_mappings();
         let Some(parent) = self.processes[id].parent else { return self.end_node(end) };
-        self.threads
-            .find_all(|it| it.process == id)
-            .into_iter()
-            .for_each(|it| self.forget_thread(it));
+        let threads = self.threads.find_all(|it| it.process == id);
+        threads.iter().for_each(|&it| self.abandon_robust_mutexes(it));
+        threads.into_iter().for_each(|it| self.forget_thread(it));
         self.processes[id].memory.activate();
         let process = self.processes.remove(id).expect("the process exists");
         process.descriptors.iter().for_each(|(_, descriptor)| self.release(descriptor.object));
         self.io.drop_process_locks(id, None);
         self.zombies.retain(|zombie| zombie.parent != id);
-        let orphans = self.processes.iter_mut().filter(|(_, it)| it.parent == Some(id));
-        orphans.for_each(|(_, orphan)| orphan.parent = Some(MAIN));
+        let orphans = self.processes.find_all(|it| it.parent == Some(id));
+        for &orphan in &orphans {
+            (self.processes[orphan].parent, self.processes[orphan].is_orphan) = (Some(MAIN), true);
+        }
+        for orphan in orphans {
+            if let Some(signal @ 1..) = self.processes.get(orphan).map(|it| it.parent_death_signal)
+            {
+                self.signal_process(orphan, signal);
+            }
+        }
 
         let status = match end {
             End::Exited(code) => i32::from(code) << 8,
@@ -188,47 +240,67 @@ impl Running<'_> {
                 signal
             }
         };
-        self.zombies.push(Zombie { pid: process.pid, parent, status });
+        let GuestProcess { pid, group, is_orphan, .. } = process;
         self.wake_all(|wait| matches!(wait, Wait::Child | Wait::Lock) || wait == Wait::Vfork(id));
+        if is_orphan {
+            return;
+        }
+        let signals = &mut self.processes[parent].signals;
+        signals.note_end_of_child(child_info(pid, status));
+        if signals.keeps_zombies() {
+            self.zombies.push(Zombie { pid, group, parent, status });
+        }
         self.signal_process(parent, libc::SIGCHLD);
     }
 
-    /// The refusal that a failure at this moment is put down to, if there is one.
-    fn take_recent_refusal(&mut self) -> Option<Report> {
-        let (report, at) = self.refused.take()?;
-        (self.clock.monotonic < at + BLAMED_ON_REFUSAL).then_some(report)
+    /// Ends the run as unsupported, if a recent refusal may explain this failure. Says whether so.
+    fn blame_refusal(&mut self, failure: &Report) -> bool {
+        let within = match failure {
+            Report::Exited { code: 0, .. }
+            | Report::Exited { terminated: true, .. }
+            | Report::Killed { terminated: true, .. } => return false,
+            Report::Exited { .. } => EXIT_BLAMED_ON_REFUSAL,
+            _ => CRASH_BLAMED_ON_REFUSAL,
+        };
+        let refusal = self.refused.take().filter(|it| self.clock.monotonic < it.at + within);
+        let Some(Refusal { call, stack, .. }) = refusal else { return false };
+        self.halt(&Report::Unsupported { call, stack, then: Some(Box::new(failure.clone())) });
+        true
     }
 
     fn report_crash_of_child(&mut self, signal: i32, stack: Stack) {
-        match self.take_recent_refusal() {
-            Some(report) => self.halt(&report),
-            None => self.host.emit(&Report::ChildCrashed { signal: signal_name(signal), stack }),
+        let report = Report::ChildCrashed { signal: signal_name(signal), stack };
+        if !self.blame_refusal(&report) {
+            self.host.emit(&report);
         }
     }
 
     fn end_node(&mut self, end: End) {
         let terminated = self.is_terminated;
-        match (end, self.take_recent_refusal()) {
-            (End::Exited(1..) | End::Killed(..), Some(report)) => self.halt(&report),
-            (End::Exited(code), _) => {
-                self.halt(&Report::Exited { code, terminated });
-                self.host.exit(format_args!("status {code}"));
-            }
-            (End::Killed(signal, stack), _) => {
+        let (reason, report) = match end {
+            End::Exited(code) => (format!("status {code}"), Report::Exited { code, terminated }),
+            End::Killed(signal, stack) => {
                 let (terminated, signal) =
                     (terminated && signal == libc::SIGTERM, signal_name(signal));
-                self.halt(&Report::Killed { signal, terminated, stack });
-                self.host.exit(format_args!("{signal}"));
+                (signal.into(), Report::Killed { signal, terminated, stack })
             }
+        };
+        if !self.blame_refusal(&report) {
+            self.halt(&report);
+            self.host.exit(format_args!("{reason}"));
         }
     }
 
-    /// Finds a child that has ended, by its ID or else any. `None` means that none has yet.
+    /// Finds a child that has ended, among those that `pid` names for `wait4`. `None` means that none has yet.
     fn reap(&mut self, pid: i32, options: i32) -> std::result::Result<Option<(u32, i32)>, Stop> {
-        let (parent, is_wanted) =
-            (self.current_process, |child: u32| pid <= 0 || pid as u32 == child);
+        let (parent, own_group) = (self.current_process, self.process().group);
+        let is_wanted = |child: u32, group: u32| match pid {
+            -1 => true,
+            0 => group == own_group,
+            _ => pid.unsigned_abs() == if pid < 0 { group } else { child },
+        };
         if let Some(place) =
-            self.zombies.iter().position(|it| it.parent == parent && is_wanted(it.pid))
+            self.zombies.iter().position(|it| it.parent == parent && is_wanted(it.pid, it.group))
         {
             let Zombie { pid, status, .. } = self.zombies[place];
             if options & libc::WNOWAIT == 0 {
@@ -236,7 +308,11 @@ impl Running<'_> {
             }
             return Ok(Some((pid, status)));
         }
-        match self.processes.iter().any(|(_, it)| it.parent == Some(parent) && is_wanted(it.pid)) {
+        match self
+            .processes
+            .iter()
+            .any(|(_, it)| it.living_parent() == Some(parent) && is_wanted(it.pid, it.group))
+        {
             false => fail(ECHILD),
             true if options & libc::WNOHANG != 0 => Ok(None),
             true => Err(Stop::Wait(Wait::Child)),
@@ -254,16 +330,12 @@ impl Running<'_> {
         if kind > libc::P_PGID {
             return fail(EINVAL);
         }
-        let mut info = [0i32; 32];
-        if let Some((pid, status)) =
-            self.reap(if kind == libc::P_PID { id } else { -1 }, options)?
-        {
-            let (code, value) = match status & 0x7f {
-                0 => (libc::CLD_EXITED, status >> 8),
-                signal => (libc::CLD_KILLED, signal),
-            };
-            (info[0], info[2], info[4], info[6]) = (libc::SIGCHLD, code, pid as i32, value);
-        }
+        let pid = match kind {
+            libc::P_PID => id,
+            libc::P_PGID => id.wrapping_neg(),
+            _ => -1,
+        };
+        let info = self.reap(pid, options)?.map_or([0; 16], |(pid, it)| child_info(pid, it));
         self.memory().write_if_asked(out, info)?;
         Ok(0)
     }

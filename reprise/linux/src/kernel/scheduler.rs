@@ -66,11 +66,6 @@ impl Kernel {
         }
     }
 
-    pub(super) fn forget_thread(&mut self, id: ThreadId) {
-        self.scheduler.runnable.retain(|&other| other != id);
-        self.threads.remove(id);
-    }
-
     pub(super) fn charge(&mut self, work: u64) {
         self.scheduler.slice = self.scheduler.slice.saturating_sub(work).max(1);
     }
@@ -92,6 +87,12 @@ impl Running<'_> {
             apply(&mut running);
             running.run_threads();
         }
+    }
+
+    pub(super) fn forget_thread(&mut self, id: ThreadId) {
+        self.release_held(id);
+        self.scheduler.runnable.retain(|&other| other != id);
+        self.threads.remove(id);
     }
 
     fn run_threads(&mut self) {
@@ -177,6 +178,11 @@ impl Running<'_> {
                     self.halt_as_unsupported(call, self.detailed_stack(self.current));
                     return false;
                 }
+                Exit::Unportable => {
+                    let call = "an instruction whose result depends on the real processor".into();
+                    self.halt_as_unsupported(call, self.detailed_stack(self.current));
+                    return false;
+                }
                 Exit::Fault { signal, code, address } => {
                     if !self.handle_fault(signal, code, address) {
                         return false;
@@ -232,6 +238,7 @@ impl Running<'_> {
         let busy = u64::from(self.thread().busy_slices);
         self.thread().busy_slices += 1;
         let cost = (SLICE_COST * (1 + busy / SLICES_PER_INCREASE)).min(SLICE_COST_MAX);
+        self.clock.cpu_time += cost;
         self.deschedule(cost);
         self.check_for_endless_loop(cost);
     }
@@ -267,7 +274,11 @@ impl Running<'_> {
     /// Makes the current thread's system call wait, unless its deadline has passed.
     pub fn wait_or(&mut self, wait: Wait, on_timeout: Answer) -> Answer {
         let is_overdue = self.call().deadline.is_some_and(|it| it <= self.clock.monotonic);
-        if is_overdue { on_timeout } else { Err(Stop::Wait(wait)) }
+        if !is_overdue {
+            return Err(Stop::Wait(wait));
+        }
+        self.catch_up_with_timeout();
+        on_timeout
     }
 
     pub(super) fn begin_waiting(&mut self, wait: Wait) {

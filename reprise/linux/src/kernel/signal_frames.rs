@@ -5,7 +5,7 @@ use super::signals::{Action, DEFAULT, UNBLOCKABLE, bit};
 use super::{Answer, Kernel, Running, Stop, fail};
 use crate::errno::{ENOMEM, Result};
 use crate::io::MappingFault;
-use crate::sys::switch::Registers;
+use crate::sys::switch::{Floats, Registers};
 
 const RED_ZONE: u64 = 128;
 /// Places in a `ucontext_t`, in words.
@@ -16,10 +16,7 @@ type Context = [u64; 38];
 /// Offsets in the frame, which starts with the return address.
 const INFO: u64 = 8 + size_of::<Context>() as u64;
 const FRAME_BYTES: u64 = INFO + 128;
-/// Offsets in the area that `fxsave` writes.
-const MXCSR: u64 = 24;
-const XMM: u64 = 160;
-const FLOATS_BYTES: u64 = 512;
+const FLOATS_BYTES: u64 = size_of::<Floats>() as u64;
 
 /// A `siginfo_t`. `detail` is the address of a fault, or the ID of the sender.
 pub(super) fn info(signal: i32, code: i32, detail: u64) -> [u64; 16] {
@@ -80,9 +77,7 @@ impl Kernel {
             (blocked | if has(libc::SA_NODEFER) { 0 } else { bit(signal) }) & !UNBLOCKABLE;
 
         let memory = self.memory();
-        memory.write(floats, [0u8; FLOATS_BYTES as usize])?;
-        memory.write(floats + MXCSR, registers.mxcsr)?;
-        memory.write(floats + XMM, registers.xmm)?;
+        memory.write(floats, registers.floats.portable().0)?;
         memory.write(frame, restorer)?;
         memory.write(frame + 8, context)?;
         memory.write(frame + INFO, info)?;
@@ -90,8 +85,16 @@ impl Kernel {
             self.process_mut().signals.actions[signal as usize] = Action::default();
         }
         let (rdi, rsi, rdx) = (signal as u64, frame + INFO, frame + 8);
-        self.thread().registers =
-            Registers { rip: handler, rsp: frame, rax: 0, rdi, rsi, rdx, ..registers };
+        self.thread().registers = Registers {
+            rip: handler,
+            rsp: frame,
+            rax: 0,
+            rdi,
+            rsi,
+            rdx,
+            floats: Floats::default(),
+            ..registers
+        };
         Ok(())
     }
 
@@ -102,9 +105,7 @@ impl Kernel {
         {
             *register = value;
         }
-        registers.xmm = self.memory().read(context[FLOATS_POINTER].wrapping_add(XMM))?;
-        registers.mxcsr =
-            self.memory().read::<u32>(context[FLOATS_POINTER].wrapping_add(MXCSR))? & 0xffff;
+        registers.floats = Floats(self.memory().read(context[FLOATS_POINTER])?).portable();
         let thread = self.thread();
         (thread.registers, thread.signals.mask) = (registers, context[MASK] & !UNBLOCKABLE);
         Err(Stop::NoReturn)
@@ -123,7 +124,7 @@ impl Running<'_> {
         };
         self.take_signal(bit(signal));
         self.process().signals.ignores(signal)
-            || self.act_on(signal, info(signal, code, sender.into()))
+            || self.act_on(signal, self.process().signals.info(signal, code, sender))
     }
 
     fn act_on(&mut self, signal: i32, info: [u64; 16]) -> bool {

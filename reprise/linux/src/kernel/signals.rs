@@ -1,7 +1,7 @@
-//! Sending, masking and waiting for signals. Signals of one number merge, real-time ones too.
+//! Sending, masking and waiting for signals. Signals of one number merge.
 
 use super::processes::End;
-use super::{Answer, Kernel, MAIN, ProcessId, Running, Stop, ThreadId, Wait, fail};
+use super::{Answer, Kernel, MAIN, ProcessId, Running, Stop, ThreadId, Wait, fail, unsupported};
 use crate::Stack;
 use crate::errno::{EAGAIN, EINVAL, ESRCH, Result};
 use libc::{SIGABRT, SIGCHLD, SIGCONT, SIGKILL, SIGSTOP, SIGTERM, SIGURG, SIGWINCH};
@@ -14,9 +14,14 @@ pub(super) const fn bit(signal: i32) -> Set {
 }
 
 pub(super) const UNBLOCKABLE: Set = bit(SIGKILL) | bit(SIGSTOP);
-/// There is no job control, so the signals that stop a process are ignored too.
-const IGNORED_BY_DEFAULT: Set =
-    bit(SIGCHLD) | bit(SIGURG) | bit(SIGWINCH) | bit(SIGCONT) | 0xf << (SIGSTOP - 1);
+const IGNORED_BY_DEFAULT: Set = bit(SIGCHLD) | bit(SIGURG) | bit(SIGWINCH) | bit(SIGCONT);
+/// The signals that by default stop a process.
+const STOPS: Set = 0xf << (SIGSTOP - 1);
+/// The real-time signals that the C library leaves to programs. Linux queues these.
+const QUEUED: Set = !0 << 33;
+/// The signals by which an operator asks something of a process.
+const REQUESTS: [i32; 6] =
+    [SIGTERM, libc::SIGINT, libc::SIGHUP, libc::SIGQUIT, libc::SIGUSR1, libc::SIGUSR2];
 /// The signals of faults and of `abort`. Others, such as SIGPIPE, are ordinary ways for a child to end.
 const CRASHES: Set = bit(SIGABRT)
     | bit(libc::SIGBUS)
@@ -38,6 +43,8 @@ pub(super) struct ProcessSignals {
     pub origin: Option<(i32, Stack)>,
     /// The signals that other processes have sent it.
     pub from_others: Set,
+    /// The `siginfo_t` of the latest SIGCHLD that a child's end raised.
+    child_info: Option<[u64; 16]>,
 }
 
 #[derive(Clone, Default)]
@@ -57,6 +64,7 @@ impl Default for ProcessSignals {
             pending: 0,
             origin: None,
             from_others: 0,
+            child_info: None,
         }
     }
 }
@@ -73,6 +81,29 @@ impl ProcessSignals {
     /// Whether dying of this signal is the process's own doing, and a bug.
     pub fn is_crash(&self, signal: i32) -> bool {
         CRASHES & !self.from_others & bit(signal) != 0
+    }
+
+    /// Whether it has a handler for a signal that may come from outside at any time.
+    pub fn awaits_requests(&self) -> bool {
+        REQUESTS.iter().any(|&signal| self.actions[signal as usize][0] > IGNORE)
+    }
+
+    pub fn keeps_zombies(&self) -> bool {
+        let [handler, flags, ..] = self.actions[SIGCHLD as usize];
+        handler != IGNORE && flags & libc::SA_NOCLDWAIT as u64 == 0
+    }
+
+    /// A SIGCHLD that is pending already keeps its own details.
+    pub fn note_end_of_child(&mut self, info: [u64; 16]) {
+        if self.pending & bit(SIGCHLD) == 0 {
+            self.child_info = Some(info);
+        }
+    }
+
+    /// The `siginfo_t` of a signal that has been taken.
+    pub fn info(&self, signal: i32, code: i32, sender: u32) -> [u64; 16] {
+        let of_child = self.child_info.filter(|_| signal == SIGCHLD);
+        of_child.unwrap_or_else(|| super::signal_frames::info(signal, code, sender.into()))
     }
 
     pub fn ignores(&self, signal: i32) -> bool {
@@ -145,6 +176,9 @@ impl Kernel {
             if !is_blocked || thread.wait == Some(Wait::Signal) {
                 self.interrupt(id);
             }
+            if is_blocked {
+                self.notify_signal_descriptors();
+            }
         }
     }
 
@@ -193,7 +227,7 @@ impl Kernel {
     }
 
     pub fn has_pending_signal_in(&self, set: u64) -> bool {
-        self.processes.iter().any(|(_, process)| process.signals.pending & set != 0)
+        (self.threads[self.current].signals.pending | self.process().signals.pending) & set != 0
     }
 }
 
@@ -223,24 +257,40 @@ impl Running<'_> {
         threads.into_iter().find(|&thread| takes_it(self, thread) && self.interrupt(thread));
     }
 
-    fn note_sender(&mut self, target: ProcessId, signal: i32) {
+    /// `pending` are the signals that this one would merge with.
+    fn prepare_to_send(&mut self, target: ProcessId, pending: Set, signal: i32) -> Answer {
+        let signals = &self.processes[target].signals;
+        if STOPS & bit(signal) != 0 && signals.actions[signal as usize][0] == DEFAULT {
+            return unsupported("a signal that stops a process");
+        }
+        if QUEUED & pending & bit(signal) != 0 {
+            return unsupported("a real-time signal that is already pending");
+        }
         if target != self.current_process {
             self.processes[target].signals.from_others |= bit(signal);
         }
+        Ok(0)
     }
 
-    /// A process group is taken to be the caller alone.
     pub(super) fn kill(&mut self, pid: i32, signal: i32) -> Answer {
-        let named = self.processes.iter().find(|(_, process)| process.pid as i32 == pid);
-        let target = if pid <= 0 { Some(self.current_process) } else { named.map(|(id, _)| id) };
-        match (target, signal) {
-            (_, ..=-1 | 65..) => return fail(EINVAL),
-            (None, _) if !self.is_zombie(pid as u32) => return fail(ESRCH),
-            (Some(target), 1..) => {
-                self.note_sender(target, signal);
+        let (own_pid, own_group) = (self.process().pid, self.process().group);
+        let targets = self.processes.find_all(|it| match pid {
+            -1 => it.pid != own_pid,
+            0 => it.group == own_group,
+            _ => pid.unsigned_abs() == if pid < 0 { it.group } else { it.pid },
+        });
+        if !(0..=64).contains(&signal) {
+            return fail(EINVAL);
+        }
+        if targets.is_empty() && !self.is_zombie(pid.unsigned_abs()) {
+            return fail(ESRCH);
+        }
+        for target in targets.into_iter().filter(|_| signal != 0) {
+            // An earlier target may have taken this one, or the whole node, with it.
+            if let Some(process) = self.processes.get(target).filter(|_| !self.is_halted) {
+                self.prepare_to_send(target, process.signals.pending, signal)?;
                 self.signal_process(target, signal);
             }
-            _ => {}
         }
         if self.threads.get(self.current).is_some() { Ok(0) } else { Err(Stop::NoReturn) }
     }
@@ -254,7 +304,8 @@ impl Running<'_> {
                     self.process_mut().signals.origin =
                         Some((signal, self.detailed_stack(self.current)));
                 }
-                self.note_sender(self.threads[target].process, signal);
+                let thread = &self.threads[target];
+                self.prepare_to_send(thread.process, thread.signals.pending, signal)?;
                 self.signal_thread(target, signal);
             }
             _ => return fail(EINVAL),
@@ -273,7 +324,8 @@ impl Running<'_> {
         let Some(signal) = self.take_signal(set) else {
             return self.wait_or(Wait::Signal, fail(EAGAIN));
         };
-        self.memory().write_if_asked(info, super::signal_frames::info(signal, libc::SI_USER, 0))?;
+        let details = self.process().signals.info(signal, libc::SI_USER, 0);
+        self.memory().write_if_asked(info, details)?;
         Ok(signal as u64)
     }
 }

@@ -41,6 +41,10 @@ impl Kernel {
             16.. => return fail(EINVAL),
             _ => [u64::MAX; 2],
         };
+        if new != 0 && resource == libc::RLIMIT_FSIZE && self.memory().read::<u64>(new)? != u64::MAX
+        {
+            return unsupported("RLIMIT_FSIZE");
+        }
         if new != 0 && resource == libc::RLIMIT_NOFILE {
             self.process_mut().open_files_limit =
                 self.memory().read::<u64>(new)?.min(OPEN_FILES_MAX);
@@ -51,7 +55,7 @@ impl Kernel {
 
     pub(super) fn getrusage(&mut self, out: u64) -> Answer {
         let mut usage = [0u64; 18];
-        usage[..2].copy_from_slice(&timeval(self.clock.age()));
+        usage[..2].copy_from_slice(&timeval(self.clock.cpu_time));
         usage[4] = 64 << 10;
         self.memory().write(out, usage)?;
         Ok(0)
@@ -59,7 +63,7 @@ impl Kernel {
 
     pub(super) fn times(&mut self, out: u64) -> Answer {
         const TICK: u64 = 10_000_000;
-        self.memory().write_if_asked(out, [self.clock.age() / TICK, 0, 0, 0])?;
+        self.memory().write_if_asked(out, [self.clock.cpu_time / TICK, 0, 0, 0])?;
         Ok(self.clock.monotonic / TICK)
     }
 
@@ -81,6 +85,14 @@ impl Kernel {
                 let (name, mut field) = (self.thread().name.as_bytes(), [0u8; 16]);
                 field.iter_mut().take(15).zip(name).for_each(|(to, from)| *to = *from);
                 self.memory().write(argument, field)?;
+            }
+            libc::PR_SET_PDEATHSIG if argument > 64 => return fail(EINVAL),
+            libc::PR_SET_PDEATHSIG => self.process_mut().parent_death_signal = argument as i32,
+            libc::PR_GET_PDEATHSIG => {
+                self.memory().write(argument, self.process().parent_death_signal)?
+            }
+            libc::PR_SET_CHILD_SUBREAPER if argument != 0 => {
+                return unsupported("PR_SET_CHILD_SUBREAPER");
             }
             libc::PR_SET_SECCOMP | libc::PR_GET_SECCOMP | 0x4155_5856 => return fail(EINVAL),
             // The rest tune things that the simulator does not have.

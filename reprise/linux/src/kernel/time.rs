@@ -7,6 +7,8 @@ use reprise_host::{Span, TimerId};
 
 pub(crate) const NEVER: u64 = u64::MAX;
 const SECOND: u64 = 1_000_000_000;
+/// No run lasts this long, and a longer timer could overflow the simulator's clocks.
+const TIMER_MAX: u64 = 1_000_000 * SECOND;
 /// How often a program may read the clocks before that counts as work.
 const FREE_READINGS: u64 = 200;
 
@@ -22,8 +24,12 @@ pub(crate) struct Clock {
     offered: u64,
     /// The wall clock less the monotonic clock.
     wall_offset: u64,
-    /// By the monotonic clock and by the wall clock.
-    booted_at: Option<(u64, u64)>,
+    /// `CLOCK_BOOTTIME` less the monotonic clock.
+    suspended: u64,
+    /// What the node's busy threads have been charged, and a little for each reading of this.
+    pub(super) cpu_time: u64,
+    /// By the wall clock.
+    booted_at: Option<u64>,
     /// When the host's timer is due, if it is set.
     timer_due: Option<u64>,
 }
@@ -45,12 +51,7 @@ impl Clock {
     }
 
     pub fn wall_at_boot(&self) -> u64 {
-        self.booted_at.map_or(0, |(_, wall)| wall)
-    }
-
-    /// The time since the process started, which also stands for its CPU time.
-    pub fn age(&self) -> u64 {
-        self.reading - self.booted_at.map_or(0, |(monotonic, _)| monotonic)
+        self.booted_at.unwrap_or(0)
     }
 
     /// The deadline that a timeout gives.
@@ -58,10 +59,11 @@ impl Clock {
         if timeout == 0 { 0 } else { self.reading.saturating_add(timeout) }
     }
 
-    /// The deadline that is this time on a clock. Later steps of the wall clock do not move it.
+    /// The deadline that is this time on a clock, unless that clock is stepped.
     pub fn at(&self, clock: i32, time: u64) -> u64 {
         match clock {
             libc::CLOCK_REALTIME => self.after(time.saturating_sub(self.wall())),
+            libc::CLOCK_BOOTTIME => time.saturating_sub(self.suspended),
             _ => time,
         }
     }
@@ -115,7 +117,19 @@ impl Kernel {
         Ok(())
     }
 
-    /// The same, from a `timespec` or `timeval` that is a timeout. A null pointer means none.
+    /// Gives it the `timespec` at this address as its deadline. That is worked out again on each
+    /// try, so that the call does not end early if the clock has been set back.
+    pub fn set_deadline_on(&mut self, clock: i32, address: u64) -> Result<()> {
+        let time = match self.call().absolute_time {
+            Some(time) => time,
+            None => self.read_time(address, 1)?,
+        };
+        let deadline = Some(self.clock.at(clock, time));
+        (self.call().absolute_time, self.call().deadline) = (Some(time), deadline);
+        Ok(())
+    }
+
+    /// Gives it a deadline on its first try, from a `timespec` or `timeval` that is a timeout. A null pointer means none.
     pub fn set_timeout(&mut self, address: u64, unit: u64) -> Result<()> {
         self.set_deadline(|kernel| match address {
             0 => Ok(NEVER),
@@ -128,6 +142,9 @@ impl Kernel {
     /// delay would change the luck of everything after it.
     #[inline]
     pub fn set_timeout_in_millis(&mut self, millis: i32) -> Result<()> {
+        if millis > 0 && self.call().deadline.is_none() {
+            self.call().ends_at_reading = self.clock.reading + millis as u64 * 1_000_000;
+        }
         self.set_deadline(|kernel| match u64::try_from(millis) {
             Ok(0) => Ok(0),
             Ok(millis) => {
@@ -135,6 +152,15 @@ impl Kernel {
             }
             Err(_) => Ok(NEVER),
         })
+    }
+
+    /// Readings run a little ahead of the simulator's clock, and a timeout must not seem early.
+    pub(super) fn catch_up_with_timeout(&mut self) {
+        let ends_at = self.call().ends_at_reading;
+        if ends_at > self.clock.reading {
+            self.clock.reading = ends_at;
+            self.clock.offer(&self.arena.processor);
+        }
     }
 
     /// The time left until the present call's deadline.
@@ -148,16 +174,20 @@ impl Kernel {
         self.clock.offer(&self.arena.processor);
         match clock {
             CLOCK_REALTIME | CLOCK_REALTIME_COARSE | CLOCK_TAI => Ok(self.clock.wall()),
-            CLOCK_MONOTONIC | CLOCK_MONOTONIC_RAW | CLOCK_MONOTONIC_COARSE | CLOCK_BOOTTIME => {
+            CLOCK_MONOTONIC | CLOCK_MONOTONIC_RAW | CLOCK_MONOTONIC_COARSE => {
                 Ok(self.clock.reading)
             }
-            CLOCK_PROCESS_CPUTIME_ID | CLOCK_THREAD_CPUTIME_ID | ..0 => Ok(self.clock.age()),
+            CLOCK_BOOTTIME => Ok(self.clock.reading + self.clock.suspended),
+            CLOCK_PROCESS_CPUTIME_ID | CLOCK_THREAD_CPUTIME_ID | ..0 => {
+                self.clock.cpu_time += 1_000;
+                Ok(self.clock.cpu_time)
+            }
             _ => Err(crate::errno::EINVAL),
         }
     }
 
     pub(super) fn clock_gettime(&mut self, clock: i32, out: u64) -> Answer {
-        if matches!(clock, 0 | 1 | 4..=7) {
+        if matches!(clock, 0 | 1 | 4..=6) {
             // Such a call gets here only when the free readings have run out.
             self.charge(FREE_READINGS * 2);
         }
@@ -223,7 +253,8 @@ impl Running<'_> {
         clock.monotonic = monotonic.0.as_micros() * 1_000;
         clock.reading = clock.reading.max(clock.monotonic);
         clock.wall_offset = (wall.0 as u64).wrapping_mul(1_000).wrapping_sub(clock.monotonic);
-        clock.booted_at.get_or_insert((clock.monotonic, clock.wall()));
+        clock.suspended = machine(self.host).time_suspended().as_micros() * 1_000;
+        clock.booted_at.get_or_insert(clock.wall());
         clock.offer(&arena.processor);
         true
     }
@@ -233,7 +264,7 @@ impl Running<'_> {
             return fail(EINVAL);
         }
         if flags & libc::TIMER_ABSTIME != 0 {
-            self.set_deadline(|kernel| Ok(kernel.clock.at(clock, kernel.read_time(time, 1)?)))?;
+            self.set_deadline_on(clock, time)?;
         } else {
             self.set_deadline(|kernel| Ok(kernel.clock.after(kernel.read_time(time, 1)?.max(1))))?;
             if self.has_signal() {
@@ -269,7 +300,7 @@ impl Running<'_> {
         if due == NEVER {
             self.check_for_total_deadlock();
         } else if self.clock.timer_due.replace(due) != Some(due) {
-            let after = due.saturating_sub(self.clock.monotonic).div_ceil(1_000);
+            let after = due.saturating_sub(self.clock.monotonic).min(TIMER_MAX).div_ceil(1_000);
             self.host.set_timer(TimerId(0), Span::micros(after));
         }
     }

@@ -9,7 +9,7 @@ use super::targets::Targets;
 use crate::sys::PAGE;
 use iced_x86::{
     Decoder, DecoderOptions, FlowControl, Instruction, InstructionInfoFactory, Mnemonic, OpAccess,
-    OpKind,
+    OpKind, Register,
 };
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -166,6 +166,7 @@ fn site(code: &[Instruction], index: usize) -> Option<Site> {
     match instruction.mnemonic() {
         Mnemonic::Syscall => Some(Site::Syscall),
         Mnemonic::Int if instruction.immediate8() == 0x80 => Some(Site::Syscall32),
+        mnemonic if is_unportable(mnemonic) => Some(Site::Unportable),
         Mnemonic::Cpuid => Some(Site::Cpuid),
         Mnemonic::Rdtsc => Some(Site::Rdtsc),
         Mnemonic::Rdtscp => Some(Site::Rdtscp),
@@ -173,8 +174,17 @@ fn site(code: &[Instruction], index: usize) -> Option<Site> {
         Mnemonic::Xchg if instruction.op0_kind() == OpKind::Memory => Some(Site::Exchange),
         // Locks and channels use these. The other atomics mostly count references.
         Mnemonic::Cmpxchg | Mnemonic::Xadd if instruction.has_lock_prefix() => Some(Site::Atomic),
-        _ => ends_waiting_loop(code, index).then_some(Site::WaitingLoop),
+        _ => (ends_waiting_loop(code, index) || ends_polling_loop(code, index))
+            .then_some(Site::WaitingLoop),
     }
+}
+
+/// Approximations, which each processor makes in its own way, and what the virtual one lacks.
+fn is_unportable(mnemonic: Mnemonic) -> bool {
+    use Mnemonic::*;
+    matches!(mnemonic, Rcpps | Rcpss | Rsqrtps | Rsqrtss)
+        || matches!(mnemonic, F2xm1 | Fcos | Fpatan | Fptan | Fsin | Fsincos | Fyl2x | Fyl2xp1)
+        || matches!(mnemonic, Rdpid | Rdrand | Rdseed | Xgetbv)
 }
 
 /// The instructions around `index` that make room for a jump, none of them before `earliest`.
@@ -257,4 +267,50 @@ fn ends_waiting_loop(code: &[Instruction], index: usize) -> bool {
         outputs.extend(used.filter(|it| it.1 != OpAccess::Read).map(|it| it.0));
     }
     !inputs.iter().any(|register| outputs.contains(register))
+}
+
+/// Whether this is the backward branch of a short loop that may change things, such as a count of
+/// its turns, but nothing on which its way out depends. So only another thread can end it.
+fn ends_polling_loop(code: &[Instruction], index: usize) -> bool {
+    #[derive(Clone, Copy, PartialEq)]
+    enum Place {
+        Register(Register),
+        Memory(Register, Register, u64),
+        Flags,
+    }
+    let Some(body) = loop_body(code, index) else { return false };
+    let (mut factory, mut steps) = (InstructionInfoFactory::new(), Vec::new());
+    for instruction in &code[index - body.len()..=index] {
+        let info = factory.info(instruction);
+        let registers = info.used_registers().iter();
+        let registers =
+            registers.map(|it| (Place::Register(it.register().full_register()), it.access()));
+        let memory = info.used_memory().iter();
+        let memory =
+            memory.map(|it| (Place::Memory(it.base(), it.index(), it.displacement()), it.access()));
+        let flags = [
+            (instruction.rflags_read(), OpAccess::Read),
+            (instruction.rflags_modified(), OpAccess::Write),
+        ];
+        let flags = flags.into_iter().filter(|it| it.0 != 0).map(|it| (Place::Flags, it.1));
+        steps.push((instruction, Vec::from_iter(registers.chain(memory).chain(flags))));
+    }
+    // These are the places whose values may differ from one turn to the next.
+    let written = steps.iter().flat_map(|(_, used)| used).filter(|it| it.1 != OpAccess::Read);
+    let (mut varying, mut has_way_out) = (Vec::from_iter(written.map(|it| it.0)), false);
+    for (instruction, used) in &steps {
+        let varies = used.iter().any(|it| it.1 != OpAccess::Write && varying.contains(&it.0));
+        match instruction.flow_control() {
+            FlowControl::Next
+                if !instruction.has_lock_prefix() && instruction.mnemonic() != Mnemonic::Pause => {}
+            FlowControl::ConditionalBranch if !varies => has_way_out = true,
+            FlowControl::UnconditionalBranch if instruction.ip() == code[index].ip() => {}
+            _ => return false,
+        }
+        for &(place, _) in used.iter().filter(|it| it.1 != OpAccess::Read) {
+            varying.retain(|&it| it != place);
+            varying.extend(varies.then_some(place));
+        }
+    }
+    has_way_out
 }

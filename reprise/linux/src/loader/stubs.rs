@@ -12,6 +12,8 @@ pub(super) enum Site {
     Syscall,
     /// `int 0x80`, for which seccomp would kill the whole simulator.
     Syscall32,
+    /// Its result differs between processors, or between runs.
+    Unportable,
     Cpuid,
     Rdtsc,
     Rdtscp,
@@ -21,7 +23,7 @@ pub(super) enum Site {
     Atomic,
     /// `xchg` with memory.
     Exchange,
-    /// The backward branch of a loop that only reads.
+    /// The backward branch of a loop that only another thread can end.
     WaitingLoop,
 }
 
@@ -97,6 +99,7 @@ impl Stubs {
                     self.map.call_returns.push(self.here());
                 }
                 Some(Site::Syscall32) => self.leave(Reason::Syscall32, None),
+                Some(Site::Unportable) => self.leave(Reason::Unportable, None),
                 Some(Site::Cpuid) => self.leave(Reason::Cpuid, None),
                 Some(Site::Rdtsc) => self.leave(Reason::Rdtsc, None),
                 Some(Site::Rdtscp) => self.leave(Reason::Rdtscp, None),

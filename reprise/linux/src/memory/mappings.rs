@@ -7,7 +7,12 @@ use std::ops::Range;
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Purpose {
     Data,
+    /// Data of which a child gets only zeros.
+    WipedOnFork,
+    /// A private copy of a file, which may differ from it only if it has been writable.
     File,
+    WritableFile,
+    SharedFile,
     Stack,
     /// It only holds addresses, with `PROT_NONE`. Runtimes reserve gigabytes this way, and those
     /// pages need not be cleared or copied.
@@ -79,18 +84,24 @@ impl Mappings {
         self.cut(range).into_iter().filter(|it| it.1 != Purpose::Reserved).map(|it| it.0).collect()
     }
 
-    pub fn commit(&mut self, range: Range<u64>) {
-        for part in self.parts(range, |purpose| purpose == Purpose::Reserved) {
+    pub fn change(&mut self, range: Range<u64>, from: Purpose, to: Purpose) {
+        for part in self.parts(range, |purpose| purpose == from) {
             self.cut(part.clone());
-            self.insert(part, Purpose::Data);
+            self.insert(part, to);
         }
     }
 
     pub fn anonymous_in(&self, range: Range<u64>) -> Vec<Range<u64>> {
-        self.parts(range, |purpose| matches!(purpose, Purpose::Data | Purpose::Stack))
+        self.parts(range, |purpose| {
+            matches!(purpose, Purpose::Data | Purpose::WipedOnFork | Purpose::Stack)
+        })
     }
 
-    fn parts(&self, range: Range<u64>, is_wanted: impl Fn(Purpose) -> bool) -> Vec<Range<u64>> {
+    pub fn private_in(&self, range: Range<u64>) -> Vec<Range<u64>> {
+        self.parts(range, |purpose| !matches!(purpose, Purpose::SharedFile | Purpose::Reserved))
+    }
+
+    pub fn parts(&self, range: Range<u64>, is_wanted: impl Fn(Purpose) -> bool) -> Vec<Range<u64>> {
         let overlapping = self.all.range(..range.end).rev().take_while(|it| it.1.0 > range.start);
         let wanted = overlapping.filter(|(_, (_, purpose))| is_wanted(*purpose));
         wanted.map(|(&start, &(end, _))| start.max(range.start)..end.min(range.end)).collect()

@@ -3,9 +3,11 @@
 mod arena;
 mod fixed_code;
 mod mappings;
+mod strings;
 
 pub(crate) use arena::Arena;
 pub(crate) use mappings::Purpose;
+pub(crate) use strings::raw_bytes;
 
 use crate::errno::{EFAULT, ENAMETOOLONG, ENOMEM, Result};
 use crate::loader::{Executable, owners};
@@ -50,8 +52,8 @@ pub(crate) struct AddressSpace {
     mappings: Mappings,
     /// The end of the highest mapping that there has been.
     high_water: u64,
-    /// The pages that are really protected: stacks' guard pages, and those of shared mappings.
-    /// Elsewhere a program's own `mprotect` is not enforced, since it would slow every run.
+    /// The pages that are really protected: stacks' guard pages, those of shared mappings, and those
+    /// that have been unmapped or given to `mprotect`.
     /// Each is a start and an end, and they are in order.
     protected: Vec<(u64, u64, Access)>,
     /// Where system calls have written to tracked pages, which raised no fault.
@@ -111,7 +113,6 @@ impl AddressSpace {
         std::iter::once(stack_and_heap).chain(self.mappings.accessible()).collect()
     }
 
-    /// The child has no protected pages.
     pub fn fork(&mut self) -> Result<AddressSpace> {
         self.takes_turns = true;
         self.activate();
@@ -119,7 +120,7 @@ impl AddressSpace {
         unreadable.clone().for_each(|&(start, end, _)| pages::protect(start..end, Access::All));
         let id = self.arena.fork(self.id, &self.used());
         unreadable.for_each(|&(start, end, _)| pages::protect(start..end, Access::None));
-        Ok(AddressSpace {
+        let mut child = AddressSpace {
             arena: self.arena.clone(),
             id: id.ok_or(ENOMEM)?,
             modules: self.modules.clone(),
@@ -127,7 +128,11 @@ impl AddressSpace {
             protected: Vec::new(),
             tracked_writes: RefCell::default(),
             ..*self
-        })
+        };
+        let wiped = child.mappings.parts(0..u64::MAX, |it| it == Purpose::WipedOnFork);
+        wiped.into_iter().for_each(|part| child.discard(part));
+        self.protected.iter().for_each(|&(start, end, access)| child.protect(start..end, access));
+        Ok(child)
     }
 
     /// Moves the end of the heap if it can, and returns where that is.
@@ -153,7 +158,8 @@ impl AddressSpace {
         if !self.mappings.may_hold(&range) {
             return Err(ENOMEM);
         }
-        self.unmap(range.clone());
+        self.unprotect(range.clone());
+        self.mappings.remove(range.clone()).into_iter().for_each(pages::clear);
         if range.end > self.high_water {
             self.high_water = range.end;
             self.arena.extend(self.id, range.end);
@@ -162,18 +168,44 @@ impl AddressSpace {
         Ok(())
     }
 
+    /// Whether `mmap` has handed this page out.
+    pub fn is_mapped(&self, page: u64) -> bool {
+        !self.mappings.parts(page..page.saturating_add(PAGE), |_| true).is_empty()
+    }
+
     pub fn is_free(&self, range: &Range<u64>) -> bool {
         self.mappings.is_free(range)
     }
 
     pub fn unmap(&mut self, range: Range<u64>) {
-        self.unprotect(range.clone());
-        self.mappings.remove(range).into_iter().for_each(pages::clear);
+        self.mappings.remove(range).into_iter().for_each(|part| self.withdraw(part));
     }
 
-    /// Notes that reserved pages may be used from now on.
-    pub fn commit(&mut self, range: Range<u64>) {
-        self.mappings.commit(range);
+    /// `mprotect`, for all but shared mappings. Reserved pages may be used once they have any access.
+    pub fn set_access(&mut self, range: Range<u64>, access: Access) {
+        if access != Access::None {
+            self.mappings.change(range.clone(), Purpose::Reserved, Purpose::Data);
+        }
+        if access == Access::All {
+            self.mappings.change(range.clone(), Purpose::File, Purpose::WritableFile);
+        }
+        for part in self.mappings.private_in(range) {
+            if access == Access::All { self.unprotect(part) } else { self.protect(part, access) }
+        }
+    }
+
+    /// Changes the purpose of the pages in a range that have one purpose.
+    pub fn change_purpose(&mut self, range: Range<u64>, from: Purpose, to: Purpose) {
+        self.mappings.change(range, from, to);
+    }
+
+    pub fn has_pages_for(&self, purpose: Purpose, range: Range<u64>) -> bool {
+        !self.mappings.parts(range, |it| it == purpose).is_empty()
+    }
+
+    /// Whether some of a range belongs to an executable or library, but not to its writable data.
+    pub fn has_constants_in(&self, range: &Range<u64>) -> bool {
+        self.module_at(range.start).is_some_and(|it| !it.covers(&it.executable.writable, range))
     }
 
     /// Zeroes the anonymous pages in a range. A file's pages would read the same afterwards.
@@ -346,7 +378,7 @@ impl AddressSpace {
         self.read_bytes(address, &mut buffer[start..])
     }
 
-    /// Reads a C string. Bytes that are not UTF-8 are replaced.
+    /// Reads a C string. [`raw_bytes`] gives its bytes back.
     pub fn string(&self, address: u64) -> Result<String> {
         const LONGEST: usize = 128 << 10;
         let mut bytes = Vec::new();
@@ -354,7 +386,7 @@ impl AddressSpace {
             let (start, at) = (bytes.len(), address.wrapping_add(bytes.len() as u64));
             self.append(at, 64 - at as usize % 64, &mut bytes)?;
             if let Some(end) = bytes[start..].iter().position(|&byte| byte == 0) {
-                return Ok(String::from_utf8_lossy(&bytes[..start + end]).into());
+                return Ok(strings::from_bytes(&bytes[..start + end]));
             }
         }
         Err(ENAMETOOLONG)

@@ -33,6 +33,7 @@ pub(super) const FAULT: u64 = CONTROL + 128;
 /// Two more words for a stub's own use.
 pub const SPARE: u64 = CONTROL + 152;
 
+const DEFAULT_MXCSR: u64 = 0x1f80;
 const ARCH_SET_FS: u64 = 0x1002;
 const ARCH_GET_FS: u64 = 0x1003;
 
@@ -45,6 +46,7 @@ pub enum Reason {
     Rdtsc,
     Rdtscp,
     Syscall32,
+    Unportable,
     Fault,
     Spinning,
 }
@@ -60,6 +62,8 @@ pub enum Exit {
     Rdtscp,
     /// It reached `int 0x80`, the system call of 32-bit programs.
     Syscall32,
+    /// It reached an instruction whose result differs between processors, or between runs.
+    Unportable,
     /// The processor refused an instruction.
     Fault {
         signal: i32,
@@ -70,11 +74,41 @@ pub enum Exit {
     Spinning,
 }
 
+/// The x87 and SSE registers, as `fxsave` lays them out.
+#[repr(C, align(16))]
+#[derive(Clone, Copy)]
+pub struct Floats(pub [u64; 64]);
+
+impl Floats {
+    const MXCSR: usize = 3;
+    /// The words that hold registers. The rest are for the kernel's use.
+    const USED: usize = 52;
+
+    /// The same registers, without what differs between processors: where the last instruction
+    /// was, and which bits of MXCSR exist. Any bytes are then safe to load.
+    pub fn portable(mut self) -> Floats {
+        self.0[0] &= 0xff_ffff_ffff;
+        self.0[1..Floats::MXCSR].fill(0);
+        self.0[Floats::MXCSR] &= 0xffff;
+        self.0[Floats::USED..].fill(0);
+        self
+    }
+}
+
+/// The state in which a program or a signal handler starts.
+impl Default for Floats {
+    fn default() -> Floats {
+        let mut words = [0; 64];
+        (words[0], words[Floats::MXCSR]) = (0x37f, DEFAULT_MXCSR);
+        Floats(words)
+    }
+}
+
 /// A thread's registers. The virtual processor has no AVX, so there are no others to keep.
 #[repr(C, align(16))]
 #[derive(Clone, Default)]
 pub struct Registers {
-    pub xmm: [u128; 16],
+    pub floats: Floats,
     pub rax: u64,
     pub rcx: u64,
     pub rdx: u64,
@@ -94,13 +128,12 @@ pub struct Registers {
     pub rip: u64,
     pub flags: u64,
     pub fs: u64,
-    pub mxcsr: u32,
 }
 
 impl Registers {
     /// The registers with which a program starts.
     pub fn at(rip: u64, rsp: u64) -> Registers {
-        Registers { rip, rsp, mxcsr: 0x1f80, ..Registers::default() }
+        Registers { rip, rsp, ..Registers::default() }
     }
 
     /// The first 18 words of a signal's `mcontext_t`, in its order.
@@ -128,10 +161,7 @@ global_asm!(
     "mov rbx, rdi",
     "mov rsi, [rbx + {fs}]",
     "reprise_set_fs",
-    "ldmxcsr [rbx + {mxcsr}]",
-    ".irp n,0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15",
-    "movaps xmm\\n, [rbx + 16 * \\n]",
-    ".endr",
+    "fxrstor64 [rbx + {floats}]",
     "mov rax, [rbx + {rip}]; mov qword ptr [{resume}], rax",
     // `popf` is slow. An addition sets the overflow flag, and `sahf` sets the others.
     "mov rax, [rbx + {flags}]; xchg ah, al; and al, 8; add al, 0x7c; sahf",
@@ -145,8 +175,9 @@ global_asm!(
     "jmp qword ptr [{resume}]",
     //
     // `clock_gettime` is most of a program's calls, so it is answered here, as a vDSO would.
-    // Of the first eight clocks, 2 and 3 count CPU time, and 0 and 5 are the wall clock.
-    "2: cmp edi, 7; ja 3f; lea ecx, [rdi - 2]; cmp ecx, 1; jbe 3f",
+    // Of the first seven clocks, 2 and 3 count CPU time, and 0 and 5 are the wall clock.
+    "2: cmp rsi, 0x10000; jl 3f",
+    "cmp edi, 6; ja 3f; lea ecx, [rdi - 2]; cmp ecx, 1; jbe 3f",
     "mov rcx, qword ptr [{ticks}]; cmp rcx, qword ptr [{ticks_max}]; jae 3f",
     "inc rcx; mov qword ptr [{ticks}], rcx",
     "mov eax, 0xd2; bt eax, edi; sbb eax, eax; and eax, 2",
@@ -170,13 +201,12 @@ global_asm!(
     "mov rax, qword ptr [{resume}]; mov [rcx + {rip}], rax",
     "mov rsp, qword ptr [{host_stack}]",
     "pushfq; pop qword ptr [rcx + {flags}]",
-    "stmxcsr [rcx + {mxcsr}]",
-    ".irp n,0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15",
-    "movaps [rcx + 16 * \\n], xmm\\n",
-    ".endr",
+    "fxsave64 [rcx + {floats}]",
     //
     "reprise_leave_guest:",
     "mov rsp, qword ptr [{host_stack}]",
+    // The host must not compute with the guest's rounding mode, or trap on its exceptions.
+    "fninit; push {default_mxcsr}; ldmxcsr [rsp]; pop rsi",
     "mov rsi, qword ptr [{host_fs}]",
     "reprise_set_fs",
     "jmp qword ptr [rsp]",
@@ -195,7 +225,8 @@ global_asm!(
     rip = const offset_of!(Registers, rip),
     flags = const offset_of!(Registers, flags),
     fs = const offset_of!(Registers, fs),
-    mxcsr = const offset_of!(Registers, mxcsr),
+    floats = const offset_of!(Registers, floats),
+    default_mxcsr = const DEFAULT_MXCSR,
 );
 
 unsafe extern "sysv64" {
@@ -252,13 +283,14 @@ impl Processor {
             );
         }
         *countdown = load(COUNTDOWN);
-        const EXITS: [Exit; 6] = [
+        const EXITS: [Exit; 7] = [
             Exit::Syscall,
             Exit::Countdown,
             Exit::Cpuid,
             Exit::Rdtsc,
             Exit::Rdtscp,
             Exit::Syscall32,
+            Exit::Unportable,
         ];
         match load(REASON) as usize {
             reason if reason < EXITS.len() => EXITS[reason],

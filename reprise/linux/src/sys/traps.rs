@@ -5,7 +5,9 @@
 //! slower. So do `cpuid` and `rdtsc`, where the processor can be made to refuse them. Every signal
 //! that is not a guest's goes on to the handler that was there before.
 
-use super::switch::{self, CONTEXT, FAULT, HOST_FS, REASON, Reason, Registers, load, store};
+use super::switch::{
+    self, CONTEXT, FAULT, Floats, HOST_FS, REASON, Reason, Registers, load, store,
+};
 use super::{GUEST_RANGE, is_guest_address};
 use libc::{SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP, c_int, siginfo_t, ucontext_t};
 use std::cell::Cell;
@@ -176,15 +178,13 @@ fn leave_guest(reason: Reason, context: &mut ucontext_t) {
     let machine = &mut context.uc_mcontext;
     // SAFETY: a guest is running, so `Processor::run` has lent its registers, and the kernel has
     // saved the floating-point state.
-    let (registers, floats) =
-        unsafe { (&mut *(load(CONTEXT) as *mut Registers), &*machine.fpregs) };
+    let (registers, floats) = unsafe {
+        (&mut *(load(CONTEXT) as *mut Registers), machine.fpregs.cast::<Floats>().read_unaligned())
+    };
     for (register, value) in registers.in_signal_order().into_iter().zip(machine.gregs) {
         *register = value as u64;
     }
-    for (register, value) in registers.xmm.iter_mut().zip(&floats._xmm) {
-        *register = bytemuck::cast(value.element);
-    }
-    registers.mxcsr = floats.mxcsr;
+    registers.floats = floats.portable();
     store(REASON, reason as u64);
     machine.gregs[libc::REG_EFL as usize] &= !DIRECTION_FLAG;
     machine.gregs[RIP] = switch::reprise_leave_guest as *const () as i64;

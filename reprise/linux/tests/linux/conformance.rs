@@ -5,7 +5,7 @@ use crate::lab::Program;
 use reprise_linux::Report;
 use serde_json::json;
 
-const SUITES: [&str; 13] = [
+const SUITES: [&str; 18] = [
     "files",
     "directories",
     "locks",
@@ -19,10 +19,15 @@ const SUITES: [&str; 13] = [
     "threads",
     "signals",
     "processes",
+    "protection",
+    "file_details",
+    "closing",
+    "thread_state",
+    "families",
 ];
 
 fn conforms(options: &[&str]) {
-    let program = Program::compile("conformance.c", options);
+    let program = Program::compile("conformance.c", &[options, &["-lm"]].concat());
     let preempt = json!({ "preempt": { "per_million": 200_000 } });
     let preempted = json!([{ "at": "0s", "lasts": "8s", "target": "all", "do": preempt }]);
     for suite in SUITES {

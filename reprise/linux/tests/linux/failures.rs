@@ -102,7 +102,7 @@ fn a_panic_comes_with_its_threads_stack() {
 #[test]
 fn a_call_that_is_not_emulated_is_named_with_its_caller() {
     let unsupported = |run: Run| match &run.reports[..] {
-        [Report::Unsupported { call, stack }] => format!("{call} in {}", stack.culprit()),
+        [Report::Unsupported { call, stack, .. }] => format!("{call} in {}", stack.culprit()),
         other => panic!("not unsupported: {other:?}"),
     };
     assert_eq!(unsupported(plainly(&RUST, "unsupported")), "symlink in bugs::make_link");
@@ -131,4 +131,45 @@ fn a_store_to_a_shared_mapping_survives_a_crash_but_not_always_a_power_loss() {
     };
     assert_eq!(second_boots("crash"), ["2".to_string()].into());
     assert!(second_boots("power_loss").contains("1"));
+}
+
+#[test]
+fn what_is_not_emulated_is_never_ignored() {
+    for case in [
+        "rsqrtss",
+        "rdrand",
+        "fsin",
+        "urgent_data",
+        "stop",
+        "size_limit",
+        "patch_constant",
+        "shm",
+        "huge_file",
+    ] {
+        let reports = plainly(&C, case).reports;
+        assert!(matches!(reports[..], [Report::Unsupported { .. }]), "{case}: {reports:?}");
+    }
+}
+
+#[test]
+fn a_join_of_a_thread_that_waits_for_sigterm_is_not_a_deadlock() {
+    assert_eq!(plainly(&C, "await_sigterm").reports, []);
+}
+
+#[test]
+fn the_order_of_a_directory_varies_between_runs() {
+    let orders: BTreeSet<_> =
+        (0..10).map(|luck| C.simulate("list", luck, json!([])).lines).collect();
+    assert!(orders.len() > 5, "{orders:?}");
+}
+
+#[test]
+fn the_clocks_keep_their_promises_under_faults() {
+    let says = |case, luck, fault| C.simulate(case, luck, fault).lines;
+    assert_eq!(says("boot_time", 1, fault("1s", "3s", json!("suspend"))), ["1"]);
+    let set_back = json!({ "clock_offset": { "micros": -100_000 } });
+    assert_eq!(says("sleep_until", 1, fault("1s", "5s", set_back)), ["1"]);
+    for luck in 0..10 {
+        assert_eq!(says("monotonic", luck, fault("1s", "1s", json!("crash"))), ["1", "1"]);
+    }
 }

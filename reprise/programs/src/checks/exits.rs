@@ -171,6 +171,10 @@ impl Exits {
             self.panic_stack.take_if(|_| self.panic.is_none());
             return Ok(());
         }
+        if let Report::Unsupported { then: Some(_), .. } = report {
+            // It may have panicked over the refusal.
+            self.panic.take_if(|panic| panic.nodes == [node]);
+        }
         self.report_panic(None)?;
         let (violation, stacks) = match report {
             Report::Exited { code: code @ 1.., terminated: false } => {
@@ -214,7 +218,22 @@ impl Exits {
                     std::slice::from_ref(stack),
                 )
             }
-            Report::Unsupported { call, stack } => {
+            Report::Unsupported { call, stack, then: Some(failure) }
+                if let Report::Killed { signal, stack: crash, .. }
+                | Report::ChildCrashed { signal, stack: crash } = &**failure =>
+            {
+                let symptom = format!("{call}, and then {signal} in {}", crash.culprit());
+                let summary = format!(
+                    "{node} was refused {call}, in {}, which the simulator does not emulate, and \
+                     then died of {signal}. That may be a bug of its own.",
+                    stack.culprit()
+                );
+                (
+                    Violation::new(Violation::UNSUPPORTED, &symptom, summary),
+                    std::slice::from_ref(crash),
+                )
+            }
+            Report::Unsupported { call, stack, .. } => {
                 let summary = format!(
                     "{node} needs {call}, in {}, which the simulator does not emulate. This is not \
                      a bug in the program.",

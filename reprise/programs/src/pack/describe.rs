@@ -42,6 +42,7 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
         let machine = machine(group, id, versions, &mut gatherer);
         machines.push(machine.map_err(|error| PackError::Machine(id, Box::new(error)))?);
     }
+    gatherer.add_unwinder()?;
     for (path, text) in system_files(machines.len()) {
         let id = gatherer.add_blob(text.into());
         gatherer.read_only.insert(path.into(), id);

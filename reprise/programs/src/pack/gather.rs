@@ -121,6 +121,20 @@ impl Gatherer {
         }
     }
 
+    /// glibc loads this library by itself, to end a thread or to make a backtrace.
+    pub fn add_unwinder(&mut self) -> Result<(), PackError> {
+        const UNWINDER: &str = "libgcc_s.so.1";
+        let has = |name: &str| self.read_only.contains_key(&format!("{LIBRARY_DIRECTORY}/{name}"));
+        if !has("libc.so.6") || has(UNWINDER) {
+            return Ok(());
+        }
+        match self.add_library(UNWINDER, Path::new("libc.so.6"), &[]) {
+            // The program would not find it on this machine either.
+            Err(PackError::MissingLibrary { .. }) => Ok(()),
+            result => result,
+        }
+    }
+
     fn add_elf(&mut self, path: &Path, inherited: &[PathBuf]) -> Result<BlobId, PackError> {
         let bytes = read(path)?;
         if bytes.starts_with(b"#!") {

@@ -22,6 +22,9 @@ pub struct Machines {
     pub finish_upgrades: bool,
     /// Faults that are due this soon after the start are left out, so that a system can be set up.
     pub warm_up: Span,
+    /// Whether the monotonic clock is the machine's, and so starts afresh only after a power loss.
+    /// Otherwise each process has its own.
+    pub has_machine_clock: bool,
     /// Probes that no macro marks, since they are only known once the program runs.
     pub probes: &'static [Site],
 }

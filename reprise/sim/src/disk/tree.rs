@@ -102,6 +102,13 @@ impl FileSystem {
         }
     }
 
+    fn links_to(&mut self, file: Ino) -> Vec<Ino> {
+        let count = self.inode(file).links as usize;
+        let is_link = |inode: &Inode| inode.kind == InodeKind::LinkTo(file);
+        let later = file..self.inodes.len();
+        later.filter(|&it| self.inodes[it].as_deref().is_some_and(is_link)).take(count).collect()
+    }
+
     pub(super) fn kind(&self, ino: Ino) -> InodeKind {
         self.inodes[ino].as_ref().expect("an inode lives while it is named or open").kind
     }
@@ -138,8 +145,10 @@ impl FileSystem {
     pub(super) fn metadata(&mut self, ino: Ino) -> Metadata {
         let ino = self.follow_link(ino);
         let size = self.inode(ino).cache().len() as u64;
+        let all = self.links_to(ino).into_iter().chain([ino]);
+        let links = all.filter(|&it| self.names.name(it).is_some()).count() as u32;
         // Programs take inode zero to mean a deleted entry.
-        Metadata { inode: ino as u64 + 2, is_directory: self.is_directory(ino), size }
+        Metadata { inode: ino as u64 + 2, is_directory: self.is_directory(ino), size, links }
     }
 
     pub(super) fn add_at(&mut self, path: &str, inode: Inode) -> Result<Ino, PathError> {
@@ -210,12 +219,8 @@ impl FileSystem {
             return;
         }
         let (mut inodes, mut names) = (BTreeSet::new(), BTreeSet::new());
-        let mut on_paths = Vec::from_iter(keeps_name.then_some(ino));
-        if keeps_name && self.inode(ino).links > 0 {
-            let is_link = |inode: &Inode| inode.kind == InodeKind::LinkTo(ino);
-            let all = 0..self.inodes.len();
-            on_paths.extend(all.filter(|&it| self.inodes[it].as_deref().is_some_and(is_link)));
-        }
+        let mut on_paths =
+            if keeps_name { [self.links_to(ino), vec![ino]].concat() } else { vec![] };
         while let Some(ancestor) = on_paths.pop() {
             inodes.insert(ancestor);
             on_paths.extend(self.names.name(ancestor).and_then(split_entry).map(|it| it.0));

@@ -17,13 +17,16 @@ impl Simulation<'_, '_> {
     pub(super) fn boot(&mut self, node: NodeId, cause: u64) {
         let now = self.world.now;
         let mut rng = Rng::new(mix(now, self.world.key(Purpose::Boot, node.0.into())));
+        let has_machine_clock = self.world.hooks.machines.has_machine_clock;
         let machine = self.world.machine(node);
         if machine.has_process() || now < machine.restart_at {
             return;
         }
-        (machine.power, machine.booted_at) = (Power::Running, now);
-        machine.monotonic.restart(now, rng.log_uniform(0, 1 << 42));
         let first = machine.life == 0;
+        if first || machine.power == Power::Off || !has_machine_clock {
+            machine.monotonic.restart(now, rng.log_uniform(0, 1 << 42));
+        }
+        (machine.power, machine.booted_at) = (Power::Running, now);
 
         self.begin(Actor::Node(node), EventKind::Boot, "boot", 0, (!first).then_some(cause));
         self.world.counts.boots += 1;

@@ -103,6 +103,12 @@ impl Machine for Context<'_, '_> {
         }
     }
 
+    fn reset_socket(&mut self, socket: SocketId) {
+        if self.socket_call(b'x', socket, "reset") {
+            self.world.abort(socket);
+        }
+    }
+
     fn set_keepalive(&mut self, socket: SocketId, idle: Option<Span>) {
         self.world.set_keepalive(socket, idle.map(Span::as_micros));
     }

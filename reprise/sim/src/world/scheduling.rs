@@ -47,6 +47,11 @@ impl Scheduling for Context<'_, '_> {
         })
     }
 
+    fn time_suspended(&self) -> Span {
+        let machine = &self.world.machines[self.node.index()];
+        Span::micros(machine.monotonic.suspended_for(machine.local_time))
+    }
+
     fn scheduling_luck(&mut self) -> u64 {
         let key = self.world.key(Purpose::Scheduling, self.node.0.into());
         let machine = self.world.machine(self.node);

@@ -1,11 +1,16 @@
 // Failures that need C: a wild pointer, a deadlock on glibc's mutexes, loops, and the handling of SIGTERM.
+#include <dirent.h>
 #include <fcntl.h>
 #include <pthread.h>
+#include <semaphore.h>
 #include <signal.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
+#include <time.h>
 #include <unistd.h>
 
 static pthread_mutex_t locks[2];
@@ -35,8 +40,59 @@ static void note(int signal) {}
 
 static void leave(int signal) { _exit(0); }
 
+static sem_t is_told;
+static void tell(int signal) { sem_post(&is_told); }
+static void *await_telling(void *unused) { return (void *)(long)sem_wait(&is_told); }
+
+static long millis(clockid_t clock) {
+    struct timespec now;
+    clock_gettime(clock, &now);
+    return now.tv_sec * 1000 + now.tv_nsec / 1000000;
+}
+
+#define IS(it) (!strcmp(name, it))
+
+// Each prints 1 if its clock has behaved.
+static void use_clock(const char *name) {
+    long booted = millis(CLOCK_BOOTTIME), wall = millis(CLOCK_REALTIME), now = millis(CLOCK_MONOTONIC), then = 0;
+    if (IS("boot_time")) sleep(2), printf("%d\n", millis(CLOCK_BOOTTIME) - booted > 4000);
+    if (IS("sleep_until")) {
+        clock_nanosleep(CLOCK_REALTIME, TIMER_ABSTIME, &(struct timespec){wall / 1000 + 3}, NULL);
+        printf("%d\n", millis(CLOCK_REALTIME) >= (wall / 1000 + 3) * 1000);
+    }
+    if (IS("monotonic")) {
+        int fd = open("time", O_RDWR | O_CREAT, 0600);
+        pread(fd, &then, 8, 0), pwrite(fd, &now, 8, 0);
+        printf("%d\n", now >= then), pause();
+    }
+}
+
+static void use_rare_feature(const char *name) {
+    static const char constant[4096] __attribute__((aligned(4096))) = "x";
+    if (IS("rsqrtss")) __asm__ volatile("rsqrtss %%xmm0, %%xmm0" ::: "xmm0");
+    if (IS("rdrand")) __asm__ volatile("rdrand %%rax" ::: "rax");
+    if (IS("fsin")) __asm__ volatile("fld1; fsin; fstp %st(0)");
+    if (IS("urgent_data")) send(socket(AF_INET, SOCK_STREAM, 0), "!", 1, MSG_OOB);
+    if (IS("stop")) raise(SIGSTOP);
+    if (IS("size_limit")) setrlimit(RLIMIT_FSIZE, &(struct rlimit){4096, -1});
+    if (IS("patch_constant")) mprotect((void *)constant, 4096, PROT_READ | PROT_WRITE);
+    if (IS("shm")) shm_open("/name", O_RDWR | O_CREAT, 0600);
+    if (IS("huge_file")) ftruncate(creat("file", 0600), 64L << 30);
+}
+
 int main(int count, char **arguments) {
     pthread_t thread;
+    use_clock(arguments[1]);
+    use_rare_feature(arguments[1]);
+    if (!strcmp(arguments[1], "await_sigterm")) {
+        signal(SIGTERM, tell);
+        pthread_create(&thread, NULL, await_telling, NULL), pthread_join(thread, NULL);
+    }
+    if (!strcmp(arguments[1], "list")) {
+        for (char name[] = "a"; *name < 'h'; ++*name) creat(name, 0600);
+        DIR *directory = opendir(".");
+        for (struct dirent *entry; (entry = readdir(directory));) puts(entry->d_name);
+    }
     if (!strcmp(arguments[1], "wild")) scribble((int *)16);
     if (!strcmp(arguments[1], "io_uring")) return syscall(SYS_io_uring_setup, 8, NULL) < 0;
     if (!strcmp(arguments[1], "pidfd")) return syscall(SYS_pidfd_open, getpid(), 0) < 0;

@@ -5,6 +5,7 @@
 #include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <fenv.h>
 #include <ifaddrs.h>
 #include <netinet/tcp.h>
 #include <poll.h>
@@ -21,10 +22,12 @@
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/random.h>
 #include <sys/sendfile.h>
 #include <sys/signalfd.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/timerfd.h>
 #include <sys/uio.h>
@@ -566,6 +569,227 @@ static void processes(void) {
     TEXT(read(up[0], buffer, 100));
 }
 
+static void protection(void) {
+    char *pages = anonymous(NULL, 4 * PAGE, PROT_READ | PROT_WRITE, 0);
+    memset(pages, 7, 4 * PAGE);
+    SHOW(mprotect(pages, PAGE, PROT_READ) + touch(pages, 0));
+    SHOW(touch(pages, 1));
+    SHOW(getrandom(pages, 1, 0));
+    SHOW(mprotect(pages + PAGE, PAGE, PROT_NONE) + touch(pages + PAGE, 0));
+    SHOW(munmap(pages + 2 * PAGE, PAGE) + touch(pages + 2 * PAGE, 1));
+    SHOW(failed(mremap(pages + 2 * PAGE, PAGE, 9 * PAGE, MREMAP_MAYMOVE)));
+    SHOW(madvise(pages + 3 * PAGE, PAGE, MADV_WIPEONFORK));
+    SHOW(madvise(pages, PAGE, -1));
+    pid_t child = fork();
+    if (child == 0) _exit(touch(pages, 1) + touch(pages + 2 * PAGE, 0) + pages[3 * PAGE]);
+    SHOW(outcome(child) + pages[3 * PAGE]);
+    SHOW(mprotect(pages, 2 * PAGE, PROT_READ | PROT_WRITE) + touch(pages, 1) + pages[PAGE]);
+    SHOW(anonymous(pages + 2 * PAGE, PAGE, PROT_READ, MAP_FIXED)[0]);
+    SHOW(syscall(SYS_clock_gettime, CLOCK_MONOTONIC, 8));
+}
+
+static void file_details(void) {
+    int fd = open("a", O_RDWR | O_CREAT, 0600);
+    SHOW(open("a/", O_RDONLY));
+    SHOW(open("missing/../a", O_RDONLY));
+    SHOW(open("a/../a", O_RDONLY));
+    SHOW(utimes("a", (struct timeval[]){{5}, {1000}}) + fstat(fd, &status) + status.st_mtime);
+    SHOW(futimens(fd, (struct timespec[]){{5}, {0, UTIME_OMIT}}) + fstat(fd, &status) + status.st_mtime);
+    SHOW(link("a", "b") + fstat(fd, &status) + status.st_nlink);
+    SHOW(unlink("a") + unlink("b") + fstat(fd, &status) + status.st_nlink);
+    SHOW(close(creat("key\xfe", 0600)) + access("key\xff", F_OK));
+    struct dirent **entries;
+    SHOW(scandir(".", &entries, NULL, alphasort) + strcmp(entries[2]->d_name, "key\xfe"));
+    SHOW(fcntl(fd, F_DUPFD, 2000000000));
+    SHOW(write(fd, "abcd", 4) + fallocate(fd, FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE, 2, 1L << 32));
+    TEXT(pread(fd, buffer, 9, 0));
+    bind(socket(AF_UNIX, SOCK_STREAM, 0), (void *)&(struct sockaddr_un){AF_UNIX, "s"}, sizeof(struct sockaddr_un));
+    SHOW(stat("s", &status) + S_ISSOCK(status.st_mode));
+
+    // Each waits for the other's lock. Whichever asks last is refused, and closes the file.
+    lock(fd, F_SETLK, F_WRLCK, 0, 1);
+    int ready[2];
+    pipe(ready);
+    pid_t child = fork();
+    if (child == 0) lock(fd, F_SETLK, F_WRLCK, 1, 1), write(ready[1], "x", 1);
+    else read(ready[0], buffer, 1);
+    int is_refused = lock(fd, F_SETLKW, F_WRLCK, child != 0, 1) < 0 && errno == EDEADLK;
+    close(fd);
+    if (child == 0) _exit(is_refused);
+    SHOW(is_refused + (outcome(child) >> 8));
+}
+
+static int listen_at(const char *ip, struct sockaddr_in *address) {
+    int listener = socket(AF_INET, SOCK_STREAM, 0);
+    *address = (struct sockaddr_in){AF_INET, address->sin_port, {inet_addr(ip)}};
+    bind(listener, (void *)address, sizeof *address);
+    getsockname(listener, (void *)address, &(socklen_t){sizeof *address});
+    listen(listener, 9);
+    return listener;
+}
+
+static int connect_to(struct sockaddr_in *address) {
+    int fd = socket(AF_INET, SOCK_STREAM, 0);
+    return connect(fd, (void *)address, sizeof *address) ?: fd;
+}
+
+static volatile int broken_pipes;
+static void count_broken_pipe(int signal) { broken_pipes++; }
+
+static sem_t is_reading;
+static void *read_once(void *fd) {
+    sem_post(&is_reading);
+    return (void *)read((long)fd, large, 9);
+}
+
+static pthread_t start_reader(long fd) {
+    pthread_t thread;
+    pthread_create(&thread, NULL, read_once, (void *)fd);
+    sem_wait(&is_reading);
+    usleep(300000);
+    return thread;
+}
+
+static long result_of(pthread_t thread) {
+    void *result;
+    pthread_join(thread, &result);
+    return (long)result;
+}
+
+static void closing(void) {
+    signal(SIGPIPE, count_broken_pipe);
+    struct sockaddr_in address = {0};
+    int first = listen_at("127.0.0.1", &address), listener = listen_at("127.0.0.2", &address);
+    int fd = connect_to(&address);
+    SHOW(events_within(listener, POLLIN, 5000) + 10 * events(first));
+    close(accept(listener, NULL, NULL));
+    SHOW(read(fd, buffer, 1) + write(fd, "x", 1));
+    await(fd, 0);
+    SHOW(write(fd, "x", 1));
+    int file = open("file", O_RDWR | O_CREAT, 0600);
+    write(file, "other", 5);
+    SHOW(sendfile(fd, file, &(off_t){0}, 1));
+    SHOW(broken_pipes);
+
+    fd = connect_to(&address);
+    int accepted = accept(listener, NULL, NULL);
+    setsockopt(accepted, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger));
+    close(accepted);
+    SHOW(read(fd, buffer, 1));
+    address.sin_addr.s_addr = inet_addr("127.0.0.3");
+    SHOW(connect_to(&address));
+
+    // A call that waits keeps its file, although the number now means another.
+    int ends[2];
+    pipe(ends);
+    pthread_t reader = start_reader(ends[0]);
+    SHOW(dup2(open("file", O_RDONLY), ends[0]) == ends[0]);
+    SHOW(write(ends[1], "ab", 2) + result_of(reader));
+    SHOW(write(ends[1], "ab", 2));
+
+    fd = socket(AF_INET, SOCK_DGRAM, 0);
+    reader = start_reader(fd);
+    SHOW(shutdown(fd, SHUT_RDWR));
+    SHOW(result_of(reader));
+
+    pipe2(ends, O_NONBLOCK);
+    SHOW(fcntl(ends[1], F_SETPIPE_SZ, 200000) + write(ends[1], large, sizeof large));
+    int inner = epoll_create1(0), outer = epoll_create1(0);
+    struct epoll_event event = {EPOLLRDNORM};
+    SHOW(epoll_ctl(inner, EPOLL_CTL_ADD, ends[0], &event) + epoll_wait(inner, &event, 1, 0) + event.events);
+    SHOW(epoll_ctl(outer, EPOLL_CTL_ADD, inner, &event));
+    SHOW(epoll_ctl(inner, EPOLL_CTL_ADD, outer, &event));
+    socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends);
+    struct msghdr message = {.msg_iov = &(struct iovec){buffer, 2}, .msg_iovlen = 1};
+    SHOW(write(ends[0], "abcdef", 6) + recvmsg(ends[1], &message, 0) + message.msg_flags);
+    SHOW(sendmsg(ends[0], &(struct msghdr){.msg_control = (void *)-4096L, .msg_controllen = 16}, 0));
+}
+
+static void *round_upwards(void *unused) { return (void *)(long)fesetround(FE_UPWARD); }
+static void round_downwards(int signal) { handled = fegetround(), fesetround(FE_DOWNWARD); }
+static void *lock_and_end(void *mutex) { return (void *)(long)pthread_mutex_lock(mutex); }
+
+static volatile int flag;
+static void *raise_flag(void *unused) { return (void *)(long)(flag = 1); }
+
+static long nanos(clockid_t clock) {
+    struct timespec now;
+    clock_gettime(clock, &now);
+    return now.tv_sec * 1000000000 + now.tv_nsec;
+}
+
+static long run_thread(void *(*function)(void *), void *argument) {
+    pthread_t thread;
+    pthread_create(&thread, NULL, function, argument);
+    return result_of(thread);
+}
+
+static void thread_state(void) {
+    SHOW(run_thread(round_upwards, NULL) + fegetround());
+    printf("%.1f\n", 0.21);
+    signal(SIGUSR1, round_downwards);
+    SHOW(fesetround(FE_TOWARDZERO) + raise(SIGUSR1) + handled);
+    SHOW(fegetround());
+    SHOW(fesetround(FE_TONEAREST) + feclearexcept(FE_ALL_EXCEPT) + feenableexcept(FE_ALL_EXCEPT));
+    SHOW(usleep(1000) + fsync(creat("file", 0600)) + fedisableexcept(FE_ALL_EXCEPT));
+
+    static volatile long turns;
+    pthread_create(&(pthread_t){0}, NULL, raise_flag, NULL);
+    while (!flag) turns++;
+
+    pthread_mutex_t mutex;
+    pthread_mutexattr_t robust;
+    pthread_mutexattr_init(&robust);
+    pthread_mutexattr_setrobust(&robust, PTHREAD_MUTEX_ROBUST);
+    pthread_mutex_init(&mutex, &robust);
+    SHOW(run_thread(lock_and_end, &mutex) + pthread_mutex_lock(&mutex));
+
+    long early = 0, used = nanos(CLOCK_PROCESS_CPUTIME_ID);
+    for (int turn = 0; turn < 20; turn++) {
+        long before = (nanos(CLOCK_MONOTONIC), nanos(CLOCK_MONOTONIC));
+        poll(NULL, 0, 10);
+        early += nanos(CLOCK_MONOTONIC) - before < 10000000;
+    }
+    SHOW(early);
+    SHOW(nanos(CLOCK_PROCESS_CPUTIME_ID) - used < 150000000);
+    signal(SIGALRM, count_broken_pipe);
+    ualarm(20000, 20000);
+    SHOW(nanosleep(&(struct timespec){~0UL >> 1}, NULL));
+    ualarm(0, 0);
+}
+
+static void families(void) {
+    sigset_t set;
+    sigemptyset(&set), sigaddset(&set, SIGCHLD), sigaddset(&set, SIGUSR1);
+    sigprocmask(SIG_BLOCK, &set, NULL);
+    pid_t child = fork();
+    if (child == 0) _exit(7);
+    siginfo_t info;
+    SHOW(sigwaitinfo(&set, &info) + (info.si_pid == child));
+    SHOW(info.si_status + 10 * info.si_code + outcome(child));
+    if ((child = fork()) == 0) for (;;) pause();
+    SHOW(setpgid(child, child) + (getpgid(child) == child) + (getpgrp() == child));
+    SHOW(waitpid(0, NULL, WNOHANG));
+    SHOW(kill(-child, SIGTERM) + (waitpid(-child, NULL, 0) == child));
+    SHOW(kill(-child, 0));
+
+    // The grandchild ends with its parent, and is never this process's own.
+    int up[2], down[2];
+    pipe(up), pipe(down);
+    if ((child = fork()) == 0) {
+        if (fork() == 0) prctl(PR_SET_PDEATHSIG, SIGKILL), write(down[1], "x", 1), pause();
+        _exit(read(down[0], buffer, 1));
+    }
+    SHOW(close(up[1]) + outcome(child) + read(up[0], buffer, 1));
+    SHOW(wait(NULL));
+    signal(SIGCHLD, SIG_IGN);
+    if (fork() == 0) _exit(0);
+    SHOW(wait(NULL));
+    sigdelset(&set, SIGCHLD);
+    int signals = signalfd(-1, &set, 0);
+    SHOW(raise(SIGUSR1) + events(signals));
+}
+
 static void child(void) {
     printf("%s", getenv("GREETING"));
     exit(5);
@@ -577,6 +801,7 @@ int main(int count, char **arguments) {
 #define SUITE(name) if (!strcmp(arguments[1], #name)) name();
     SUITE(files) SUITE(directories) SUITE(locks) SUITE(memory) SUITE(mapped_files) SUITE(pipes)
     SUITE(polling) SUITE(tcp) SUITE(other_sockets) SUITE(threads) SUITE(signals) SUITE(processes)
-    SUITE(shared_mappings) SUITE(child)
+    SUITE(shared_mappings) SUITE(protection) SUITE(file_details) SUITE(closing) SUITE(thread_state)
+    SUITE(families) SUITE(child)
     return 0;
 }

@@ -123,7 +123,7 @@ impl World<'_> {
     }
 
     /// Resets a connection from this end. What has already been sent arrives first.
-    pub(super) fn abort(&mut self, id: SocketId) {
+    pub fn abort(&mut self, id: SocketId) {
         let socket = self.socket(id);
         if !socket.in_flight.iter().any(|segment| segment.payload == Payload::Reset) {
             socket.error.get_or_insert(SocketError::Reset);

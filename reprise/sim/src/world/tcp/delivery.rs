@@ -170,8 +170,14 @@ impl World<'_> {
         let flow = match payload {
             Payload::Reset if socket.error.is_some() => return Delivery::Nothing,
             Payload::Reset => {
-                let error =
-                    if socket.connecting { SocketError::Refused } else { SocketError::Reset };
+                let error = match *socket {
+                    Socket { connecting: true, .. } => SocketError::Refused,
+                    // The peer had closed, and this answers what was sent to it since.
+                    Socket {
+                        style: Style::Polled, input_ended: true, output_ended: false, ..
+                    } => SocketError::BrokenPipe,
+                    _ => SocketError::Reset,
+                };
                 self.fail_socket(id, error);
                 self.release(id);
                 Flow::Close

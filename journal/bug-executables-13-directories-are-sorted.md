@@ -1,0 +1,21 @@
+# executables-13: directories were always listed in sorted order
+
+## How it showed
+
+A program that trusts the order of `readdir` passed every seed, and fails on ext4.
+
+## Cause
+
+The names were sorted.
+
+## Fix
+
+They are ordered by a hash, whose seed is drawn at each boot.
+
+## Test
+
+`the_order_of_a_directory_varies_between_runs` in `reprise/linux/tests/linux/failures.rs`.
+
+## Cost
+
+The order changes at a restart, which POSIX allows and ext4 does not do.

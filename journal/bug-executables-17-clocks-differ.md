@@ -1,0 +1,23 @@
+# executables-17: the clocks broke guarantees that leases rely on
+
+## How it showed
+
+`CLOCK_BOOTTIME` stopped during a suspension, a wall-clock deadline ended early after a step, and `CLOCK_MONOTONIC` went back at a restart.
+`poll` ended a nanosecond early, sleep counted as CPU time, and a signal did not end the longest sleep.
+
+## Cause
+
+All these clocks were one, which began afresh with each process. An absolute deadline was converted once.
+
+## Fix
+
+`CLOCK_BOOTTIME` adds the time suspended. An absolute deadline is worked out again whenever it seems due. For executables the monotonic clock restarts
+only after a power loss. CPU time is what busy threads were charged.
+
+## Test
+
+`the_clocks_keep_their_promises_under_faults` in `reprise/linux/tests/linux/failures.rs`, and the conformance suite `thread_state`.
+
+## Cost
+
+Plans with a restart take another course. A step forwards or a suspension still does not cut a wait short, so such a wait ends late.
