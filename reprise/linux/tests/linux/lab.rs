@@ -127,7 +127,11 @@ impl System for Lab {
     fn machines() -> Machines {
         let data =
             reprise::InitialEntry { path: "/data".into(), contents: None, has_settings: false };
-        Machines { initial_files: vec![vec![data]].leak(), ..Machines::default() }
+        Machines {
+            initial_files: vec![vec![data]].leak(),
+            has_machine_clock: true,
+            ..Machines::default()
+        }
     }
 
     fn new(_: &Setup<'_>) -> Result<Lab, PlanError> {

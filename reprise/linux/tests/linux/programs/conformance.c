@@ -637,7 +637,9 @@ static volatile int broken_pipes;
 static void count_broken_pipe(int signal) { broken_pipes++; }
 
 static sem_t is_reading;
+static char reader_call[64];
 static void *read_once(void *fd) {
+    sprintf(reader_call, "/proc/self/task/%d/syscall", gettid());
     sem_post(&is_reading);
     return (void *)read((long)fd, large, 9);
 }
@@ -646,7 +648,12 @@ static pthread_t start_reader(long fd) {
     pthread_t thread;
     pthread_create(&thread, NULL, read_once, (void *)fd);
     sem_wait(&is_reading);
-    usleep(300000);
+    // Linux says when it has begun to wait. In the simulator a moment is enough.
+    for (int state, is_waiting = 0; !is_waiting; close(state)) {
+        usleep(1000);
+        state = open(reader_call, O_RDONLY);
+        is_waiting = read(state, buffer, 2) != 2 || !strncmp(buffer, "0 ", 2);
+    }
     return thread;
 }
 
@@ -709,8 +716,8 @@ static void *round_upwards(void *unused) { return (void *)(long)fesetround(FE_UP
 static void round_downwards(int signal) { handled = fegetround(), fesetround(FE_DOWNWARD); }
 static void *lock_and_end(void *mutex) { return (void *)(long)pthread_mutex_lock(mutex); }
 
-static volatile int flag;
-static void *raise_flag(void *unused) { return (void *)(long)(flag = 1); }
+static volatile int is_released;
+static void *release(void *unused) { return (void *)(long)(is_released = 1); }
 
 static long nanos(clockid_t clock) {
     struct timespec now;
@@ -734,8 +741,8 @@ static void thread_state(void) {
     SHOW(usleep(1000) + fsync(creat("file", 0600)) + fedisableexcept(FE_ALL_EXCEPT));
 
     static volatile long turns;
-    pthread_create(&(pthread_t){0}, NULL, raise_flag, NULL);
-    while (!flag) turns++;
+    pthread_create(&(pthread_t){0}, NULL, release, NULL);
+    while (!is_released) turns++;
 
     pthread_mutex_t mutex;
     pthread_mutexattr_t robust;
