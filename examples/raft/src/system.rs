@@ -83,6 +83,10 @@ impl System for Store {
         self.invariants.observe(world, &seen)
     }
 
+    fn last_progress(&self) -> Option<reprise::Span> {
+        self.clients.last_progress()
+    }
+
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
         self.clients.check(world).and_then(|()| self.invariants.finish())
     }

@@ -131,6 +131,10 @@ impl System for Programs {
         if is_allowed { Survival::Everything } else { Survival::Nothing }
     }
 
+    fn last_progress(&self) -> Option<reprise::Span> {
+        self.redis.as_ref()?.last_progress()
+    }
+
     fn stats(&self, stats: &mut BTreeMap<String, u64>) {
         if let Some(redis) = &self.redis {
             redis.stats(stats);

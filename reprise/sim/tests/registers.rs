@@ -5,7 +5,8 @@ use reprise::*;
 use reprise_plan::{Outcome, Plan, ReadAfterWrite, Seed};
 use std::collections::BTreeMap;
 
-const FLAWS: [&str; 4] = ["none", "ignores_some_writes", "applies_refused_writes", "never_reads"];
+const FLAWS: [&str; 5] =
+    ["none", "ignores_some_writes", "applies_refused_writes", "never_reads", "slow"];
 
 /// A protocol of the store's own, in which every byte of a frame is inverted.
 fn inverted(bytes: &[u8]) -> Vec<u8> {
@@ -23,6 +24,9 @@ impl Node for Store {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
         let Event::Received { conn, bytes } = event else { return };
         for Request { id, op } in self.inbox.feed(conn, &(self.dialect)(bytes)).unwrap() {
+            if self.flaw == "slow" {
+                (0..4).for_each(|_| host.disk().sync().unwrap());
+            }
             let register = self.registers.entry(op.key()).or_default();
             let reply = match (self.flaw, op, id % 8) {
                 ("ignores_some_writes", Op::Write { .. }, 0) => Reply::Done(0),
@@ -50,7 +54,7 @@ impl<const INVERTS: bool, const NODES: u8> System for Unreplicated<INVERTS, NODE
             nodes: NODES,
             operations: registers::OPERATIONS,
             properties: &[registers::LINEARIZABILITY, registers::LIVENESS],
-            settings: vec![Setting { name: "flaw".into(), default: 0, min: 0, max: 3 }],
+            settings: vec![Setting { name: "flaw".into(), default: 0, min: 0, max: 4 }],
             reference_profile: "duration = '20s'\ncalm = '3s'\nonly_faults = ['pause']\n\
                 bursts.count = 0\nworkload = { keys = 3, omit_percent = 0 }\n\
                 faults.pause = { every = '5s', lasts = '700ms' }",
@@ -78,6 +82,10 @@ impl<const INVERTS: bool, const NODES: u8> System for Unreplicated<INVERTS, NODE
     fn drive(&mut self, clients: &mut dyn Clients, event: ClientEvent) -> Result<(), Violation> {
         self.1.drive(clients, &event);
         Ok(())
+    }
+
+    fn last_progress(&self) -> Option<Span> {
+        self.1.last_progress()
     }
 
     fn finish(&mut self, _: &dyn Inspector) -> Result<(), Violation> {
@@ -109,6 +117,17 @@ fn a_sound_store_passes_with_no_hints_although_requests_time_out() {
         assert_eq!(outcome.violation, None);
         assert!(outcome.stats["writes_acked"] > 20);
     }
+}
+
+#[test]
+fn the_final_reads_do_not_swamp_a_slow_store_with_many_keys() {
+    type Lone = Unreplicated<false>;
+    let mut plan = reprise::expand::<Lone>(&reprise::Profile::reference::<Lone>(), Seed(0));
+    plan.settings = [("flaw".into(), 4)].into();
+    (plan.workload.keys, plan.workload.rate, plan.faults) = (2_000, 1, Vec::new());
+    let outcome = reprise::run::<Lone>(&plan, &mut ()).unwrap();
+    assert_eq!((outcome.violation, outcome.stats["ops_unanswered"]), (None, 0));
+    assert!(outcome.stats["ops_ok"] > 2_000);
 }
 
 #[test]

@@ -13,8 +13,10 @@ const FIRST_VALUE: Value = 700_000_000;
 const TIMEOUT: Span = Span::millis(500);
 /// A node that was paused or deposed should still find directed requests waiting when it returns.
 const DIRECTED_TIMEOUT: Span = Span::secs(10);
-/// Directed writes may use many keys. Reading all of those at once would swamp a slow store.
-const READ_BACKS_IN_FLIGHT_MAX: usize = 4;
+/// Reading every key at once would swamp a slow store. So this many are read at first, and one more
+/// for each reply that comes within `PROMPT`.
+const READ_BACK_WINDOW_MIN: usize = 4;
+const PROMPT: Span = Span::millis(100);
 /// How often the final operations that have not succeeded are made again.
 const AUDIT_PERIOD: Span = Span::millis(250);
 /// The second audit reads only so many keys, since it has less time than the first.
@@ -40,9 +42,12 @@ pub struct RegisterClients {
     /// The keys that wait their turn to be read back, and those whose turn it is.
     to_read_back: BTreeMap<u32, Source>,
     reading_back: BTreeSet<u32>,
+    read_back_window: usize,
     /// The keys that have yet to be read since faults stopped, and whether a write has succeeded.
     unread: BTreeSet<u32>,
     has_written: bool,
+    /// When one of those keys was last read.
+    last_audited: Option<Span>,
     /// When the audit is to begin again, since a store may recover and then stop serving.
     second_audit_at: Option<Span>,
     answered: u64,
@@ -90,8 +95,10 @@ impl RegisterClients {
             changed: BTreeSet::new(),
             to_read_back: BTreeMap::new(),
             reading_back: BTreeSet::new(),
+            read_back_window: READ_BACK_WINDOW_MIN,
             unread: (0..keys).collect(),
             has_written: false,
+            last_audited: None,
             second_audit_at: Some(setup.ends_at - second_audit_lasts),
             answered: 0,
             written: 0,
@@ -152,6 +159,12 @@ impl RegisterClients {
         ))
     }
 
+    /// For [`System::last_progress`](crate::System::last_progress), so that a slow store has time
+    /// to answer a read of every key.
+    pub fn last_progress(&self) -> Option<Span> {
+        self.last_audited.filter(|_| !self.unread.is_empty())
+    }
+
     /// Adds `ops_ok`, `writes_acked` and `ops_unanswered`.
     pub fn stats(&self, stats: &mut BTreeMap<String, u64>) {
         stats.insert("ops_ok".into(), self.answered);
@@ -203,7 +216,7 @@ impl RegisterClients {
     }
 
     fn read_back(&mut self, clients: &mut dyn Clients) {
-        while self.reading_back.len() < READ_BACKS_IN_FLIGHT_MAX
+        while self.reading_back.len() < self.read_back_window
             && let Some((key, source)) = self.to_read_back.pop_first()
         {
             if self.reading_back.insert(key) {
@@ -219,17 +232,16 @@ impl RegisterClients {
             self.unread.extend(0..self.keys.min(KEYS_AUDITED_AGAIN));
             self.has_written = false;
         }
-        let write = Op::Write { key: self.keys, value: self.fresh_value() };
-        let reads = self.unread.range(..self.keys).map(|&key| Op::Read { key });
-        let ops: Vec<Op> = (!self.has_written).then_some(write).into_iter().chain(reads).collect();
-        self.to_read_back =
-            self.unread.range(self.keys..).map(|&key| (key, Source::Audit)).collect();
-        if !ops.is_empty() || !self.unread.is_empty() {
+        if !self.has_written || !self.unread.is_empty() {
             clients.set_timer(0, AUDIT_PERIOD);
         } else if let Some(at) = self.second_audit_at {
             clients.set_timer(0, at - clients.now());
         }
-        ops.into_iter().for_each(|op| self.begin(clients, 0, op, Source::Audit));
+        if !self.has_written {
+            let write = Op::Write { key: self.keys, value: self.fresh_value() };
+            self.begin(clients, 0, write, Source::Audit);
+        }
+        self.to_read_back = self.unread.iter().map(|&key| (key, Source::Audit)).collect();
         self.read_back(clients);
     }
 
@@ -292,9 +304,14 @@ impl RegisterClients {
         let is_read_back =
             matches!(source, Source::Audit | Source::Directed(Directed::ReadAll { .. }));
         if is_read_back && self.reading_back.remove(&op.key()) {
-            // A store that is not serving is left alone until the next read-back or audit.
-            if !matches!(reply, Some(Reply::Done(_))) {
+            if matches!(reply, Some(Reply::Done(_))) {
+                self.read_back_window += usize::from(clients.now() - sent_at < PROMPT);
+                self.last_audited =
+                    self.last_audited.max((source == Source::Audit).then(|| clients.now()));
+            } else {
+                // A store that is not serving is left alone until the next read-back or audit.
                 self.to_read_back.clear();
+                self.read_back_window = READ_BACK_WINDOW_MIN;
             }
             self.read_back(clients);
         }
