@@ -16,6 +16,8 @@ pub(crate) enum JobOutput {
     SegmentsRemoved(Result<(), DiskError>),
     /// So is the mark of a restored directory.
     RestoreForgotten(Result<(), DiskError>),
+    /// The room on the disk.
+    FreeSpace(Option<u64>),
     /// One step of a large checkpoint is done, and more are to come.
     Staged(Staging),
     Checkpointed(Result<Opened, StorageError>),

@@ -1,8 +1,14 @@
 //! A directory in memory, which fails only when told to.
 
 use reprise_host::{Disk, DiskError, File};
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
+
+thread_local! {
+    /// Counts the calls that ask a disk for something.
+    pub(crate) static READS: Cell<u64> = const { Cell::new(0) };
+}
 
 /// A directory in memory.
 #[derive(Default)]
@@ -64,6 +70,12 @@ impl Disk for Memory {
         Ok(())
     }
 
+    fn free_bytes(&self) -> Option<u64> {
+        READS.set(READS.get() + 1);
+        let files = self.0.lock().unwrap();
+        Some((1 << 40) - files.values().map(|it| it.0.lock().unwrap().len() as u64).sum::<u64>())
+    }
+
     fn remove(&self, name: &str) -> Result<(), DiskError> {
         self.0.lock().unwrap().remove(name).map(drop).ok_or(DiskError::NotFound)
     }
@@ -79,6 +91,7 @@ impl File for Contents {
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError> {
+        READS.set(READS.get() + 1);
         let (bytes, start) = (self.0.lock().unwrap(), offset as usize);
         buffer.copy_from_slice(bytes.get(start..start + buffer.len()).ok_or(DiskError::PastEnd)?);
         Ok(())

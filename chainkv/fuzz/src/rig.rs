@@ -1,6 +1,6 @@
 //! Five replicas in one thread, where time passes only when asked to.
 
-use crate::disk::Memory;
+use crate::disk::{Memory, READS};
 use chainkv_core::engine::StorageError;
 use chainkv_core::{Config, NODES, Replica, Secrets, Settings};
 use reprise_host::{
@@ -33,6 +33,7 @@ pub(crate) struct World {
     pending: VecDeque<(usize, Pending)>,
     clients: Vec<Client>,
     is_partitioned: bool,
+    longest_message: usize,
     /// One message of each kind that has been sent.
     pub(crate) samples: BTreeMap<u8, Vec<u8>>,
 }
@@ -79,6 +80,21 @@ impl Rig {
             Replica::try_boot(&mut world, config(node, settings))
         };
         Ok(Rig { replicas: (0..NODES).map(boot).collect::<Result<_, _>>()?, world })
+    }
+
+    /// How often handlers, and not jobs, have read a disk since this was last asked.
+    pub fn take_handler_reads(&mut self) -> u64 {
+        READS.take()
+    }
+
+    /// The size of the longest message so far.
+    pub fn longest_message(&self) -> usize {
+        self.world.longest_message
+    }
+
+    /// A node's status.
+    pub fn status(&self, node: usize) -> String {
+        self.replicas[node].status()
     }
 
     /// The nodes' disks.
@@ -231,6 +247,7 @@ impl Host for World {
     }
 
     fn send(&mut self, to: NodeId, bytes: &[u8]) {
+        self.longest_message = self.longest_message.max(bytes.len());
         self.samples.entry(bytes[1]).or_insert_with(|| bytes.into());
         if !self.is_partitioned {
             let message = Pending::Message(NodeId(self.node as u8), bytes.into());
@@ -269,7 +286,9 @@ impl Host for World {
     }
 
     fn spawn(&mut self, job: Job) {
+        let reads = READS.get();
         let answer = Event::JobDone(job(self));
+        READS.set(reads);
         self.pending.push_back((self.node, Pending::Answer(answer)));
     }
 

@@ -6,6 +6,9 @@ use alloc::sync::Arc;
 use core::any::Any;
 use core::fmt;
 
+/// The longest message that [`Host::send`] delivers.
+pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
+
 /// A node's only access to the outside world. In simulation, the process may be paused or killed at
 /// any of these calls.
 pub trait Host: Instruments {
@@ -23,7 +26,8 @@ pub trait Host: Instruments {
     fn set_timer(&mut self, timer: TimerId, after: Span);
 
     /// Sends a message to a peer, never to oneself. It may be lost, delayed, repeated, reordered
-    /// or corrupted, and may reach a later process on that machine.
+    /// or corrupted, and may reach a later process on that machine. One that is longer than
+    /// [`MESSAGE_BYTES_MAX`] is always lost.
     fn send(&mut self, to: NodeId, bytes: &[u8]);
 
     /// Opens a TCP connection to a peer, which can be written to at once. The peer gets

@@ -24,7 +24,7 @@ mod time;
 pub mod wire;
 
 pub use disk::{Disk, DiskError, File};
-pub use host::{Host, Instruments, Job, JobHost, Level};
+pub use host::{Host, Instruments, Job, JobHost, Level, MESSAGE_BYTES_MAX};
 pub use machine::{
     FileTree, Machine, Metadata, Party, PathError, SocketError, SocketId, SocketState, address_of,
     node_at,

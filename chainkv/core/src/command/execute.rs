@@ -14,10 +14,25 @@ pub(crate) const LONG_BYTES: usize = REPLIES_BYTES / 2;
 /// One command cannot be answered in parts, so it is allowed more.
 pub(crate) const VALUES_BYTES_MAX: usize = 4 << 20;
 
+/// Asks for all of a value.
+pub(crate) const WHOLE: usize = usize::MAX;
+/// One more than the longest integer has, so this much of a longer value is no integer either.
+pub(super) const INTEGER_BYTES: usize = 21;
+
 /// Keys and their values.
 pub(crate) trait Keyspace {
-    /// Passes a key's value to `look`.
-    fn get<T>(&self, key: &[u8], look: impl FnOnce(Option<&[u8]>) -> T) -> Result<T, StorageError>;
+    /// Passes a key's value to `look`. It may be cut short anywhere after the first `bytes` bytes.
+    fn get<T>(
+        &self,
+        key: &[u8],
+        bytes: usize,
+        look: impl FnOnce(Option<&[u8]>) -> T,
+    ) -> Result<T, StorageError>;
+
+    /// Whether it has had to make up an answer, which is then worthless.
+    fn has_missed(&self) -> bool {
+        false
+    }
 
     /// Sets a key's value, or with `None` deletes it.
     fn put(&mut self, key: &[u8], value: Option<&[u8]>);
@@ -34,7 +49,11 @@ pub(crate) fn read_some(
         if replies.len() > limit || !fitted {
             return Ok(partial(answered, &replies));
         }
+        let before = replies.len();
         fitted = read(keys, &command, &mut replies)?;
+        if keys.has_missed() {
+            return Ok(partial(answered, &replies[..before]));
+        }
     }
     Ok(replies)
 }
@@ -47,7 +66,7 @@ fn read(
     replies: &mut Vec<u8>,
 ) -> Result<bool, StorageError> {
     let reply_with_value = |key: &[u8], replies: &mut Vec<u8>| {
-        keys.get(key, |value| {
+        keys.get(key, WHOLE, |value| {
             codec::encode(&value.map_or(Reply::Nil, Reply::Value), replies);
         })
     };
@@ -68,7 +87,7 @@ fn read(
         Command::Exists(wanted) => {
             let mut present = 0;
             for key in wanted {
-                present += i64::from(keys.get(key, |value| value.is_some())?);
+                present += i64::from(holds(keys, key, Condition::Present)?);
             }
             codec::encode(&Reply::Integer(present), replies);
         }
@@ -120,9 +139,11 @@ pub(crate) fn write(
             Command::Delete(names) => delete(keys, &names)?,
             Command::Increment { key, by } => increment(keys, key, by)?,
             Command::Transfer { from, to, amount } => transfer(keys, from, to, amount)?,
-            Command::TransferOnce { from, to, amount, id } => {
+            Command::TransferOnce { from, to, amount, id }
+            | Command::OldTransferOnce { from, to, amount, id } => {
                 let transfer = |keys: &mut _| transfer(keys, from, to, amount);
-                transfer_ids::once(keys, id, ((from, to), amount), transfer, replies)?;
+                let is_bounded = matches!(command, Command::TransferOnce { .. });
+                transfer_ids::once(keys, id, is_bounded, ((from, to), amount), transfer, replies)?;
                 continue;
             }
             Command::Get(_) | Command::GetMany(_) | Command::Exists(_) if may_read => {
@@ -154,11 +175,12 @@ pub(crate) fn partial(executed: u32, replies: &[u8]) -> Vec<u8> {
 }
 
 fn holds(keys: &impl Keyspace, key: &[u8], condition: Condition<'_>) -> Result<bool, StorageError> {
+    let bytes = condition.bytes_read();
     match condition {
         Condition::Always => Ok(true),
-        Condition::Missing => keys.get(key, |value| value.is_none()),
-        Condition::Present => keys.get(key, |value| value.is_some()),
-        Condition::Equals(expected) => keys.get(key, |value| value == Some(expected)),
+        Condition::Missing => keys.get(key, bytes, |value| value.is_none()),
+        Condition::Present => keys.get(key, bytes, |value| value.is_some()),
+        Condition::Equals(expected) => keys.get(key, bytes, |value| value == Some(expected)),
     }
 }
 
@@ -208,7 +230,7 @@ fn transfer(
 
 /// A key's value as a number: zero if it is missing, `None` if it is something else.
 fn counter(keys: &impl Keyspace, key: &[u8]) -> Result<Option<i64>, StorageError> {
-    keys.get(key, |value| value.map_or(Some(0), integer))
+    keys.get(key, INTEGER_BYTES, |value| value.map_or(Some(0), integer))
 }
 
 fn set_counter(keys: &mut impl Keyspace, key: &[u8], value: i64) {

@@ -14,14 +14,16 @@
 //! 5. List it in `docs/chainkv/clients.md`.
 
 mod execute;
-mod transfer_ids;
+pub(crate) mod transfer_ids;
 
 pub(crate) use execute::{
-    Keyspace, LONG_BYTES, REPLIES_BYTES, VALUES_BYTES_MAX, integer, partial, read_some, write,
+    Keyspace, LONG_BYTES, REPLIES_BYTES, VALUES_BYTES_MAX, WHOLE, integer, partial, read_some,
+    write,
 };
 
 use crate::codec::{self, layout};
 use alloc::vec::Vec;
+use execute::INTEGER_BYTES;
 
 /// Keys that begin with this are the store's own. No UTF-8 text does.
 pub(crate) const RESERVED_PREFIX: &[u8] = b"\xffchainkv:";
@@ -51,6 +53,8 @@ pub enum Command<'a> {
     Transfer { from: &'a [u8], to: &'a [u8], amount: i64 },
     /// `TRANSFER` with an `ID`.
     TransferOnce { from: &'a [u8], to: &'a [u8], amount: i64, id: &'a [u8] },
+    /// The same in a log of format 1, which put no bound on a bucket of IDs.
+    OldTransferOnce { from: &'a [u8], to: &'a [u8], amount: i64, id: &'a [u8] },
     /// Not a client's command, and has no reply. It ends a logged request whose reads are not part
     /// of a transaction: execution stops at the first read that follows this many bytes of replies.
     ReplyLimit(u32),
@@ -69,10 +73,11 @@ layout!(enum Command<'a> {
     5: Delete(keys),
     6: Increment { key, by },
     7: Transfer { from, to, amount },
-    8: TransferOnce { from, to, amount, id },
+    8: OldTransferOnce { from, to, amount, id },
     9: ReplyLimit(bytes),
     10: Scan { from, count, pattern },
     11: Count { from, count, so_far },
+    12: TransferOnce { from, to, amount, id },
 });
 
 /// When a `SET` takes effect.
@@ -89,6 +94,13 @@ pub enum Condition<'a> {
 }
 
 layout!(enum Condition<'a> { 0: Always, 1: Missing, 2: Present, 3: Equals(old) });
+
+impl Condition<'_> {
+    /// How much of a value decides it.
+    fn bytes_read(self) -> usize {
+        if let Condition::Equals(expected) = self { expected.len() + 1 } else { 0 }
+    }
+}
 
 /// A command's reply, or one part of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -165,24 +177,27 @@ impl<'a> Command<'a> {
         matches!(self, Command::Scan { .. } | Command::Count { .. })
     }
 
-    /// Whether `test` holds of any key whose value the command may have to know.
-    pub(crate) fn any_key_read(&self, mut test: impl FnMut(&[u8]) -> bool) -> bool {
+    /// Whether `test` holds of any key whose value the command may have to know, and of how
+    /// many of that value's bytes.
+    pub(crate) fn any_key_read(&self, mut test: impl FnMut(&[u8], usize) -> bool) -> bool {
         match self {
             Command::Set { only_if: Condition::Always, .. }
             | Command::SetMany(_)
             | Command::ReplyLimit(_) => false,
             Command::Scan { .. } | Command::Count { .. } => false,
-            Command::Get(key) | Command::Set { key, .. } | Command::Increment { key, .. } => {
-                test(key)
+            Command::Get(key) => test(key, WHOLE),
+            Command::GetMany(keys) => keys.iter().any(|key| test(key, WHOLE)),
+            Command::Exists(keys) | Command::Delete(keys) => keys.iter().any(|key| test(key, 0)),
+            Command::Set { key, only_if, .. } => test(key, only_if.bytes_read()),
+            Command::Increment { key, .. } => test(key, INTEGER_BYTES),
+            Command::Transfer { from, to, .. } => {
+                test(from, INTEGER_BYTES) || test(to, INTEGER_BYTES)
             }
-            Command::Transfer { from, to, .. } => test(from) || test(to),
-            Command::TransferOnce { from, to, id, .. } => {
-                [from, to, &transfer_ids::bucket_key(id)[..], transfer_ids::COUNT_KEY]
-                    .into_iter()
-                    .any(test)
-            }
-            Command::GetMany(keys) | Command::Exists(keys) | Command::Delete(keys) => {
-                keys.iter().any(|key| test(key))
+            Command::TransferOnce { from, to, id, .. }
+            | Command::OldTransferOnce { from, to, id, .. } => {
+                test(from, INTEGER_BYTES)
+                    || test(to, INTEGER_BYTES)
+                    || transfer_ids::any_key(id, |key| test(key, WHOLE))
             }
         }
     }
@@ -195,7 +210,7 @@ impl<'a> Command<'a> {
             _ if self.is_read() => {}
             // The other writes change only keys that they have read.
             _ => {
-                self.any_key_read(|key| {
+                self.any_key_read(|key, _| {
                     visit(key);
                     false
                 });
@@ -209,8 +224,10 @@ impl<'a> Command<'a> {
         match self {
             Command::Set { key, .. } => is_reserved(key),
             Command::SetMany(pairs) => pairs.iter().any(|(key, _)| is_reserved(key)),
-            Command::TransferOnce { from, to, .. } => is_reserved(from) || is_reserved(to),
-            _ => self.any_key_read(is_reserved),
+            Command::TransferOnce { from, to, .. } | Command::OldTransferOnce { from, to, .. } => {
+                is_reserved(from) || is_reserved(to)
+            }
+            _ => self.any_key_read(|key, _| is_reserved(key)),
         }
     }
 
@@ -218,7 +235,9 @@ impl<'a> Command<'a> {
     pub(crate) fn key_count(&self) -> usize {
         match self {
             Command::Get(_) | Command::Set { .. } | Command::Increment { .. } => 1,
-            Command::Transfer { .. } | Command::TransferOnce { .. } => 2,
+            Command::Transfer { .. }
+            | Command::TransferOnce { .. }
+            | Command::OldTransferOnce { .. } => 2,
             Command::GetMany(keys) | Command::Exists(keys) | Command::Delete(keys) => keys.len(),
             Command::SetMany(pairs) => pairs.len(),
             Command::ReplyLimit(_) => 0,

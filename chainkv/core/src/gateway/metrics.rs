@@ -2,7 +2,6 @@
 //! requests come to the clients' port, and so share its TLS and its limits.
 
 use super::connection::Context;
-use crate::io::Io;
 use alloc::format;
 use alloc::string::String;
 use alloc::vec::Vec;
@@ -191,7 +190,7 @@ pub(super) fn is_http(words: &[&[u8]]) -> bool {
 }
 
 /// The whole response, after which the connection ends, or `None` if the request is incomplete.
-pub(super) fn respond(io: &mut Io<'_>, input: &[u8], context: &mut Context<'_>) -> Option<Vec<u8>> {
+pub(super) fn respond(input: &[u8], context: &mut Context<'_>) -> Option<Vec<u8>> {
     let mut headers = [httparse::EMPTY_HEADER; 64];
     let mut request = httparse::Request::new(&mut headers);
     let (status, body): (_, String) = match request.parse(input) {
@@ -206,7 +205,7 @@ pub(super) fn respond(io: &mut Io<'_>, input: &[u8], context: &mut Context<'_>) 
         }
         Ok(_) => (
             "200 OK",
-            context.metrics.scrape(&context.protocol.describe(), io.host.disk().free_bytes()),
+            context.metrics.scrape(&context.protocol.describe(), context.protocol.free_bytes()),
         ),
     };
     let response = format!(

@@ -6,7 +6,7 @@ use super::lanes::Load;
 use super::resp::REQUEST_BYTES_MAX;
 use crate::{Command, codec};
 
-/// A replica does nothing else while it applies an entry, and each key may cost it a disk read.
+/// Later entries wait while a replica looks up this one's keys, and each may cost it a disk read.
 const KEYS_MAX: usize = 4096;
 
 #[derive(Debug, thiserror::Error)]

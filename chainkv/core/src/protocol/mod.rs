@@ -159,6 +159,7 @@ impl Protocol {
         self.tick_health(io, now);
         self.tick_replication(io);
         self.tick_reads(io);
+        self.store.free_space.tick(io.host);
         self.tick_reconfiguration(io, now);
         self.catch_up.tick(io, &self.store, self.membership.is_some(), now);
         let is_due = self.ticks.is_multiple_of(2)
@@ -222,6 +223,7 @@ impl Protocol {
         match output {
             JobOutput::SegmentCreated(file) => store.log.segment_created(io.host, file?),
             JobOutput::SegmentsRemoved(removed) | JobOutput::RestoreForgotten(removed) => removed?,
+            JobOutput::FreeSpace(bytes) => store.free_space.measured(bytes),
             JobOutput::Staged(staging) => store.stage(io.host, staging),
             JobOutput::Checkpointed(done) => {
                 store.end_checkpoint(io.host, done?, self.sender.pinned())

@@ -36,6 +36,11 @@ impl Role {
 }
 
 impl Protocol {
+    /// The room on the disk, as it was about a second ago.
+    pub(crate) fn free_bytes(&self) -> Option<u64> {
+        self.store.free_space.bytes
+    }
+
     pub(crate) fn has_role(&self, role: Role) -> bool {
         let place = match &self.membership {
             None => Role::NonMember,

@@ -1,22 +1,25 @@
 //! Reading the engine without waiting for the disk. Before commands are carried out, an IO task
 //! looks up those of their keys that are not in memory, and the table keeps what it found.
 //!
-//! That changes no result. If a key is missing from memory all the same, the table reads the
-//! engine.
+//! A lookup keeps only as much of each value as its command needs, and stops keeping long ones once
+//! it has a few megabytes. A read is then answered in part. An entry is applied as a whole, so it
+//! gets further rounds, until a trial run finds all that it needs in memory.
 
-use super::Store;
 use super::key::Key;
-use super::table::Values;
+use super::trial::Trial;
+use super::values::Values;
+use super::{Store, replies};
+use crate::command::{self, VALUES_BYTES_MAX, WHOLE};
 use crate::engine::{StorageError, View};
 use crate::job::{self, JobOutput};
 use crate::{Command, Entry, Position, codec};
 use alloc::vec::Vec;
 use reprise_host::{Host, buggify, sometimes};
 
-/// A lookup ends once it holds this much. A request that needs more reads the rest in its handler.
-const WEIGHT_MAX: usize = 2 << 20;
-/// What a key in memory weighs beyond its bytes.
-const KEY_WEIGHT: usize = 96;
+/// A lookup keeps this much of any value, in case another command wants it.
+const SHORT_BYTES: usize = 256;
+/// It passes over keys of which more is needed, once it holds this much of such values.
+const LONG_BYTES_MAX: usize = 2 << 20;
 /// What has been found is kept, up to this fraction of `cache_bytes`.
 const CACHE_DIVISOR: u64 = 32;
 /// Each IO task is a thread, so their number must be bounded even if the disk hangs.
@@ -31,11 +34,10 @@ const TASK_KEYS_MIN: usize = 16;
 #[derive(Default)]
 pub(super) struct Lookups {
     under_way: usize,
-    /// How many of them are for the next entry to be applied, and what those that ended have found.
+    /// How many of them are for the next entry to be applied.
     pub(super) for_writes: usize,
-    found_for_writes: Option<Found>,
-    /// Whether that entry has just had its lookup.
-    pub(super) next_is_looked_up: bool,
+    /// The index that had been applied when the last round of those began.
+    pub(super) last_round: Option<u64>,
     /// Ticks since one ended, or since there was none.
     ticks_waited: u64,
 }
@@ -44,25 +46,29 @@ pub(super) struct Lookups {
 pub(crate) struct Found {
     /// The checkpoint that was read.
     of: Position,
-    values: Result<(Values, usize), StorageError>,
+    values: Result<Values, StorageError>,
 }
 
-impl Found {
-    /// Both parts of one round, which read the same checkpoint.
-    fn merge(self, other: Found) -> Found {
-        let values = self.values.and_then(|(mut values, weight)| {
-            let (more, more_weight) = other.values?;
-            values.extend(more);
-            Ok((values, weight + more_weight))
-        });
-        Found { of: self.of, values }
+/// A key to look up.
+pub(crate) struct Wanted {
+    key: Key,
+    /// How much of its value is needed.
+    bytes: usize,
+    /// Whether it belongs to a read's first command, which must be answered.
+    is_required: bool,
+}
+
+impl Wanted {
+    fn new((key, bytes): (Key, usize)) -> Wanted {
+        Wanted { key, bytes, is_required: false }
     }
 }
 
 impl Store {
     /// Whether these encoded commands need a key that is not in memory.
     pub(crate) fn lacks(&self, commands: &[u8]) -> bool {
-        Command::decode_all(commands).any(|it| it.any_key_read(|key| !self.table.knows(key)))
+        let is_lacking = |key: &[u8], bytes| self.table.in_memory(key, bytes).is_none();
+        Command::decode_all(commands).any(|command| command.any_key_read(is_lacking))
     }
 
     pub(crate) fn can_look_up(&self) -> bool {
@@ -72,15 +78,18 @@ impl Store {
     /// Adds the keys that these commands need of the engine. Those found earlier are among them,
     /// since they may be gone by the time the rest have come.
     /// Stops before a command that would bring them beyond `limit`, and gives its offset.
-    pub(crate) fn list_keys(&self, commands: &[u8], limit: usize, keys: &mut Vec<Key>) -> usize {
+    pub(crate) fn list_keys(&self, commands: &[u8], limit: usize, keys: &mut Vec<Wanted>) -> usize {
         let mut rest = commands;
         loop {
             let (offset, listed) = (commands.len() - rest.len(), keys.len());
             let Some(command) = codec::take::<Command<'_>>(&mut rest) else {
                 return commands.len();
             };
-            command.any_key_read(|key| {
-                keys.extend((!self.table.has_changed(key)).then(|| Key::new(key).into_owned()));
+            command.any_key_read(|key, bytes| {
+                if !self.table.has_changed(key) {
+                    let key = Key::new(key).into_owned();
+                    keys.push(Wanted { key, bytes, is_required: offset == 0 });
+                }
                 false
             });
             if listed > 0 && keys.len() > limit.max(listed) {
@@ -94,12 +103,12 @@ impl Store {
     pub(crate) fn look_up(
         &mut self,
         host: &mut dyn Host,
-        keys: Vec<Key>,
+        keys: Vec<Wanted>,
         output: impl FnOnce(Found) -> JobOutput + Send + 'static,
     ) {
         let (of, view, values) =
             (self.checkpoint, self.table.view().clone(), self.table.no_values());
-        let limit = if buggify!(host, "read.short_lookup") { 1 } else { WEIGHT_MAX };
+        let limit = if buggify!(host, "read.short_lookup") { 1 } else { LONG_BYTES_MAX };
         self.lookups.under_way += 1;
         job::spawn_io(host, move |_| {
             output(Found { of, values: find(&*view, keys, values, limit) })
@@ -112,17 +121,25 @@ impl Store {
         host: &mut dyn Host,
         found: Found,
     ) -> Result<bool, StorageError> {
+        let Some(values) = self.end_lookup(host, found)? else { return Ok(false) };
+        self.table.learn(values, self.cache_limit());
+        Ok(true)
+    }
+
+    fn end_lookup(
+        &mut self,
+        host: &mut dyn Host,
+        found: Found,
+    ) -> Result<Option<Values>, StorageError> {
         let lookups = &mut self.lookups;
         (lookups.under_way, lookups.ticks_waited) = (lookups.under_way - 1, 0);
-        lookups.next_is_looked_up = false;
-        let (values, weight) = found.values?;
-        if found.of != self.checkpoint {
-            sometimes!(host, "lookup.outdated");
-            return Ok(false);
-        }
-        let limit = self.config.settings.cache_bytes / CACHE_DIVISOR;
-        self.table.learn(values, weight, limit as usize);
-        Ok(true)
+        let is_outdated = found.of != self.checkpoint;
+        sometimes!(host, is_outdated, "lookup.outdated");
+        Ok(Some(found.values?).filter(|_| !is_outdated))
+    }
+
+    fn cache_limit(&self) -> usize {
+        (self.config.settings.cache_bytes / CACHE_DIVISOR) as usize
     }
 
     /// Whether the next entry has its keys in memory. If not, a lookup for it is under way.
@@ -130,19 +147,16 @@ impl Store {
         if self.lookups.for_writes > 0 {
             return false;
         }
-        // Entries that have yet to commit are looked up too, which hides the wait behind their
-        // syncs.
-        let mut entries = self.log.unapplied_after(self.applied().index);
-        let next = entries.next().map_or(&[][..], Entry::commands);
-        if core::mem::take(&mut self.lookups.next_is_looked_up) || !self.lacks(next) {
+        let (applied, mut keys) = (Some(self.applied().index), self.wanted_by_next());
+        if keys.is_empty() {
             return true;
         }
-        let mut keys = Vec::new();
-        self.list_keys(next, usize::MAX, &mut keys);
-        while let Some(later) = entries.next().filter(|_| keys.len() < WRITE_KEYS) {
-            self.list_keys(later.commands(), usize::MAX, &mut keys);
+        let is_further = core::mem::replace(&mut self.lookups.last_round, applied) == applied;
+        sometimes!(host, is_further, "lookup.further_round");
+        if !is_further {
+            self.table.release(self.cache_limit());
         }
-        drop(entries);
+        keys.iter_mut().for_each(|wanted| wanted.is_required = false);
         let share = keys.len().div_ceil(WRITE_TASKS).max(TASK_KEYS_MIN);
         while !keys.is_empty() {
             sometimes!(host, self.lookups.for_writes > 0, "lookup.shared_out");
@@ -156,22 +170,45 @@ impl Store {
         false
     }
 
+    /// The keys for another round of lookups, if the next entry needs one.
+    fn wanted_by_next(&self) -> Vec<Wanted> {
+        let (applied, mut keys) = (self.applied().index, Vec::new());
+        let mut entries = self.log.unapplied_after(applied);
+        let Some(Entry::Request { request, commands }) = entries.next() else { return keys };
+        // A retry is not executed, but answered again.
+        if let Some(lane) = self.summary.used_lane(*request)
+            && lane.sequence == request.sequence
+        {
+            let key = lane.has_long_replies.then(|| replies::key(*request));
+            let key = key.filter(|key| self.table.in_memory(key, WHOLE).is_none());
+            keys.extend(key.map(|key| Wanted::new((Key::new(&key).into_owned(), WHOLE))));
+            return keys;
+        }
+        if !self.lacks(commands) {
+            return keys;
+        }
+        if self.lookups.last_round == Some(applied) {
+            let mut trial = Trial::of(&self.table);
+            command::write(&mut trial, commands, &mut Vec::new()).expect("it reads only memory");
+            return trial.missed.into_inner().into_iter().map(Wanted::new).collect();
+        }
+        // Entries that have yet to commit are looked up too, which hides the wait behind their
+        // syncs.
+        self.list_keys(commands, usize::MAX, &mut keys);
+        while let Some(later) = entries.next().filter(|_| keys.len() < WRITE_KEYS) {
+            self.list_keys(later.commands(), usize::MAX, &mut keys);
+        }
+        keys
+    }
+
     pub(crate) fn writes_looked_up(
         &mut self,
         host: &mut dyn Host,
         found: Found,
     ) -> Result<(), StorageError> {
         self.lookups.for_writes -= 1;
-        // A round's results are cached together, so that one part cannot evict another.
-        let found = match self.lookups.found_for_writes.take() {
-            Some(earlier) => earlier.merge(found),
-            None => found,
-        };
-        if self.lookups.for_writes > 0 {
-            self.lookups.under_way -= 1;
-            self.lookups.found_for_writes = Some(found);
-        } else {
-            self.lookups.next_is_looked_up = self.learn(host, found)?;
+        if let Some(values) = self.end_lookup(host, found)? {
+            self.table.hold(values);
         }
         Ok(())
     }
@@ -195,17 +232,19 @@ impl Store {
 
 fn find(
     view: &dyn View,
-    keys: Vec<Key>,
+    keys: Vec<Wanted>,
     mut values: Values,
     limit: usize,
-) -> Result<(Values, usize), StorageError> {
-    let mut weight = 0;
-    for key in keys {
-        if weight < limit && !values.contains_key(&key) {
+) -> Result<Values, StorageError> {
+    let mut long_bytes = 0;
+    for Wanted { key, bytes, is_required } in keys {
+        // A command that reads more than it may is refused without a look at its other keys.
+        let has_room = long_bytes < if is_required { VALUES_BYTES_MAX } else { limit };
+        if (bytes <= SHORT_BYTES || has_room) && values.get(&Key::new(&key), bytes).is_none() {
             let value = view.get(&key)?;
-            weight += KEY_WEIGHT + key.len() + value.as_ref().map_or(0, |value| value.len());
-            values.insert(key, value);
+            let kept = values.insert(key, value, bytes.max(SHORT_BYTES));
+            long_bytes += if bytes > SHORT_BYTES { kept } else { 0 };
         }
     }
-    Ok((values, weight))
+    Ok(values)
 }

@@ -7,6 +7,7 @@ mod backup;
 mod batch;
 mod directory;
 mod entry;
+mod free_space;
 mod incoming;
 mod key;
 mod log;
@@ -14,12 +15,15 @@ mod lookups;
 mod offline;
 mod outgoing;
 mod prefetch;
+mod replies;
 mod scan;
 mod sealed;
 mod segment_format;
 mod segments;
 mod summary;
 mod table;
+mod trial;
+mod values;
 mod version;
 mod version_1;
 
@@ -45,11 +49,13 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::cmp::Ordering;
 use directory::trust;
+use free_space::FreeSpace;
 use log::Log;
 use lookups::Lookups;
 use reprise_host::{Disk, Host, Instant, Instruments, Span, buggify, emit, sometimes};
 use summary::{Owner, Summary};
 use table::Table;
+use trial::Trial;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// With more entries than this waiting for a lookup, a node takes no more.
@@ -84,6 +90,9 @@ pub(crate) struct Store {
     /// Jobs that hold a view of the engine.
     viewers: usize,
     lookups: Lookups,
+    /// Holds the long replies of the entry that was applied last.
+    long_replies: Vec<u8>,
+    pub(crate) free_space: FreeSpace,
 }
 
 /// What the gateway that submitted an entry should be told.
@@ -114,6 +123,7 @@ impl Store {
             recovered => recovered?,
         };
         store.upgrade(host)?;
+        store.free_space.measured(host.disk().free_bytes());
         Ok(store)
     }
 
@@ -146,6 +156,8 @@ impl Store {
             found_incoming,
             viewers: 0,
             lookups: Lookups::default(),
+            long_replies: Vec::new(),
+            free_space: FreeSpace::default(),
             found_damage: false,
         })
     }
@@ -293,19 +305,23 @@ impl Store {
                     instruments,
                     CheckEvent::Applied { request, index, executed, reply_hash: xxh3_64(replies) }
                 );
+                lane.keep_replies(request, &mut self.table);
+                sometimes!(instruments, lane.has_long_replies, "session.long_replies");
             }
         }
-        Ok(Applied::Written { request, replies: Some(&lane.replies) })
+        let replies = lane.replies(request, &self.table, &mut self.long_replies)?;
+        Ok(replies.map_or(Applied::Nothing, |it| Applied::Written { request, replies: Some(it) }))
     }
 
-    /// The encoded replies to encoded reads, or to the first of them, from the applied state.
+    /// The encoded replies to encoded reads, or to the first of them, from the applied state. It
+    /// stops at a read whose keys are not in memory.
     pub(crate) fn read(
         &self,
         host: &mut dyn Host,
         commands: &[u8],
     ) -> Result<Vec<u8>, StorageError> {
         let limit = if buggify!(host, "read.answer_in_part") { 16 } else { command::REPLIES_BYTES };
-        command::read_some(&self.table, commands, limit)
+        command::read_some(&Trial::of(&self.table), commands, limit)
     }
 
     /// Starts to make the log's changes durable.
@@ -340,7 +356,7 @@ impl Store {
     ) {
         let changes = self.table.frozen().clone();
         self.table.end_checkpoint(done);
-        self.lookups.next_is_looked_up = false;
+        self.lookups.last_round = None;
         self.checkpoint = self.next_checkpoint;
         sometimes!(host, self.is_full(), "checkpoint.held_up_writes");
         emit!(host, CheckEvent::Checkpointed { index: self.checkpoint.index });

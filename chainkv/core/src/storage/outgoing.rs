@@ -5,13 +5,13 @@
 //! keys already sent that the log has written to since. The sender thus needs no memory of the
 //! transfer: the [`Cursor`] and the log are enough, and any replica has both.
 
-use super::Store;
 use super::log::Log;
 use super::segments::{LogRange, ReadError};
 use super::summary::{Owner, Summary};
+use super::{Store, replies};
 use crate::codec::layout;
 use crate::engine::{Change, StorageError, View};
-use crate::{Command, Entry, Position, Settings, codec};
+use crate::{Command, Entry, Position, RequestId, Settings, codec};
 use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -141,12 +141,14 @@ impl Outgoing {
     /// ends.
     pub(crate) fn read(mut self, disk: &dyn Disk) -> Result<Chunk, ReadError> {
         let (is_first, mut changes, mut size) = (!self.cursor.has_begun(), Vec::new(), 0);
-        let log = self.log.take();
+        let (log, summary) = (self.log.take(), Summary::decode(&self.view.summary()?, self.owner)?);
         let is_up_to_date = match log {
-            Some(log) => self.repeat_written_keys(&log.read(disk)?, &mut changes, &mut size)?,
+            Some(log) => {
+                self.repeat_written_keys(&log.read(disk)?, &summary, &mut changes, &mut size)?
+            }
             None => true,
         };
-        let Outgoing { view, owner, mut cursor, limit, .. } = self;
+        let Outgoing { view, mut cursor, limit, .. } = self;
         if let Some(first) = cursor.next_key.take_if(|_| is_up_to_date && size < limit) {
             view.scan(&first, &mut |key, value| {
                 assert!(key >= &first[..], "a scan goes forwards");
@@ -159,11 +161,11 @@ impl Outgoing {
         }
         assert!(size - changes.last().map_or(0, weight) < limit, "a chunk is cut off at its limit");
         cursor.bytes += size;
-        let mut summary = Vec::new();
-        if cursor.is_complete() {
-            codec::encode(&Summary::decode(&view.summary()?, owner)?, &mut summary);
-        }
-        let summary = cursor.is_complete().then(|| summary.into());
+        let summary = cursor.is_complete().then(|| {
+            let mut bytes = Vec::new();
+            codec::encode(&summary, &mut bytes);
+            bytes.into()
+        });
         Ok(Chunk { is_first, changes, next: cursor, summary, total_bytes: view.file_bytes() })
     }
 
@@ -172,6 +174,7 @@ impl Outgoing {
     fn repeat_written_keys(
         &mut self,
         entries: &[Entry],
+        summary: &Summary,
         changes: &mut Vec<Change>,
         size: &mut u64,
     ) -> Result<bool, StorageError> {
@@ -181,6 +184,12 @@ impl Outgoing {
             for command in Command::decode_all(entry.commands()) {
                 command.for_each_key_written(|key| keys.push(Bytes::copy_from_slice(key)));
             }
+            // A later request on its lane will have the replies sent again. This key comes last, so
+            // that leaving it out does not change what `keys_done` counts.
+            let is_last = |request: &RequestId| {
+                summary.used_lane(*request).is_none_or(|lane| lane.sequence <= request.sequence)
+            };
+            keys.extend(entry.request().filter(is_last).map(|it| replies::key(it).into()));
             for key in keys.drain(..).skip(cursor.keys_done) {
                 if *size >= self.limit {
                     return Ok(false);

@@ -3,6 +3,7 @@
 use super::directory::STATE;
 use super::version::{self, DISK_VERSION};
 use super::version_1;
+use crate::chain::all_nodes;
 use crate::codec::layout;
 use crate::engine::StorageError;
 use crate::{BootId, Chain, Config, Member, NODES, Position, RequestId, codec};
@@ -36,10 +37,12 @@ layout!(struct Session { id, boot, lanes });
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Lane {
     pub(super) sequence: u64,
+    /// Empty if they are long; see `replies.rs`.
     pub(super) replies: Vec<u8>,
+    pub(super) has_long_replies: bool,
 }
 
-layout!(struct Lane { sequence, replies });
+layout!(struct Lane { sequence, replies, has_long_replies });
 
 /// Whose data a directory holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,6 +87,23 @@ impl Summary {
             session.lanes.resize_with(lane + 1, Lane::default);
         }
         Some(&mut session.lanes[lane])
+    }
+
+    /// The same, if the lane has had a request.
+    pub(super) fn used_lane(&self, request: RequestId) -> Option<&Lane> {
+        let session = self.sessions[request.node.index()].as_ref()?;
+        session.lanes.get(usize::from(request.lane)).filter(|_| session.id == request.session)
+    }
+
+    /// Every lane, with its last request.
+    pub(super) fn lanes(&mut self) -> impl Iterator<Item = (RequestId, &mut Lane)> {
+        let sessions = all_nodes().zip(&mut self.sessions);
+        sessions.filter_map(|(node, it)| Some((node, it.as_mut()?))).flat_map(|(node, it)| {
+            let session = it.id;
+            (0..=u8::MAX).zip(&mut it.lanes).map(move |(lane, last)| {
+                (RequestId { node, session, lane, sequence: last.sequence }, last)
+            })
+        })
     }
 
     /// The bytes that the engine keeps.

@@ -1,6 +1,7 @@
 //! The keys: recent changes in memory, over the engine's last checkpoint.
 
 use super::key::Key;
+use super::values::Values;
 use crate::command::Keyspace;
 use crate::engine::{Change, Engine, StorageError, View};
 use crate::job::{self, JobOutput};
@@ -14,9 +15,6 @@ use reprise_host::{Host, sometimes};
 
 /// Never iterated without sorting, so its order cannot leak into a run.
 pub(super) type Changes = hashbrown::HashMap<Key, Option<Vec<u8>>, FixedState>;
-
-/// What a view holds for some keys. It is never iterated to any effect.
-pub(super) type Values = hashbrown::HashMap<Key, Option<Bytes>, FixedState>;
 
 /// An engine with a view of its latest checkpoint. Making one reads the disk, so jobs do that.
 pub(crate) struct Opened {
@@ -34,9 +32,10 @@ pub(super) struct Table {
     recent: Changes,
     /// The changes that a checkpoint job is writing.
     frozen: Option<Arc<Changes>>,
-    /// What lookups have lately found in `view`, and its weight.
+    /// What lookups have lately found in `view`.
     found: Values,
-    found_weight: usize,
+    /// What they have found for the next entries. Other lookups cannot push it out.
+    held: Values,
     view: Arc<dyn View>,
     /// `None` while that job owns it. Declared after `view`, which must be dropped first.
     engine: Option<Box<dyn Engine>>,
@@ -55,8 +54,8 @@ impl Table {
     /// `hash_key` should be secret, so that clients cannot choose keys that collide.
     pub(super) fn new(Opened { view, engine }: Opened, hash_key: u64) -> Table {
         let recent = Changes::with_hasher(FixedState::with_seed(hash_key));
-        let found = Values::with_hasher(FixedState::with_seed(hash_key));
-        Table { recent, frozen: None, found, found_weight: 0, view, engine: Some(engine) }
+        let [found, held] = [(); 2].map(|()| Values::new(FixedState::with_seed(hash_key)));
+        Table { recent, frozen: None, found, held, view, engine: Some(engine) }
     }
 
     pub(super) fn view(&self) -> &Arc<dyn View> {
@@ -73,22 +72,38 @@ impl Table {
         self.recent.contains_key(key) || self.frozen.as_ref().is_some_and(|it| it.contains_key(key))
     }
 
-    /// Whether a key can be read without the engine now.
-    pub(super) fn knows(&self, key: &[u8]) -> bool {
-        self.has_changed(key) || self.found.contains_key(&Key::new(key))
+    /// A key's value, if its first `bytes` bytes can be read without the engine now.
+    pub(super) fn in_memory(&self, key: &[u8], bytes: usize) -> Option<Option<&[u8]>> {
+        let key = &Key::new(key);
+        let changed = self.recent.get(key).or_else(|| self.frozen.as_ref()?.get(key));
+        let found = || self.found.get(key, bytes).or_else(|| self.held.get(key, bytes));
+        changed.map(Option::as_deref).or_else(found)
     }
 
     pub(super) fn no_values(&self) -> Values {
-        Values::with_hasher(self.found.hasher().clone())
+        Values::new(self.recent.hasher().clone())
     }
 
     /// Keeps values from the present view. Earlier ones stay too, unless all weigh over `limit`.
-    pub(super) fn learn(&mut self, values: Values, weight: usize, limit: usize) {
-        self.found_weight += weight;
-        if self.found_weight > limit {
-            (self.found, self.found_weight) = (values, weight);
+    pub(super) fn learn(&mut self, values: Values, limit: usize) {
+        if self.found.weight + values.weight > limit {
+            self.found = values;
         } else {
             self.found.extend(values);
+        }
+    }
+
+    /// Keeps values from the present view until [`Table::release`].
+    pub(super) fn hold(&mut self, values: Values) {
+        self.held.extend(values);
+    }
+
+    /// Treats the held values like any others that were found.
+    pub(super) fn release(&mut self, limit: usize) {
+        let none = self.no_values();
+        let held = core::mem::replace(&mut self.held, none);
+        if held.weight <= limit {
+            self.learn(held, limit);
         }
     }
 
@@ -156,8 +171,7 @@ impl Table {
 
     pub(super) fn end_checkpoint(&mut self, Opened { view, engine }: Opened) {
         self.view = view;
-        self.found.clear();
-        self.found_weight = 0;
+        (self.found, self.held) = (self.no_values(), self.no_values());
         self.frozen = None;
         self.engine = Some(engine);
     }
@@ -172,11 +186,14 @@ fn sorted(changes: &Changes) -> Vec<Change> {
 }
 
 impl Keyspace for Table {
-    fn get<T>(&self, key: &[u8], look: impl FnOnce(Option<&[u8]>) -> T) -> Result<T, StorageError> {
-        let wanted = &Key::new(key);
-        let changed = self.recent.get(wanted).or_else(|| self.frozen.as_ref()?.get(wanted));
-        let changed = changed.map(Option::as_deref);
-        match changed.or_else(|| self.found.get(wanted).map(Option::as_deref)) {
+    /// A running node looks keys up first, so only offline tools come to read the engine here.
+    fn get<T>(
+        &self,
+        key: &[u8],
+        bytes: usize,
+        look: impl FnOnce(Option<&[u8]>) -> T,
+    ) -> Result<T, StorageError> {
+        match self.in_memory(key, bytes) {
             Some(value) => Ok(look(value)),
             None => Ok(look(self.view.get(key)?.as_deref())),
         }

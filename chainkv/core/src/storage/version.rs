@@ -9,10 +9,13 @@
 //!    different checkpoints, so one that began at boot would make them differ.
 //! 4. Add a directory that the last release wrote to `chainkv/server/tests/fixtures`.
 
-use super::Store;
 use super::summary::Owner;
+use super::{Store, replies};
+use crate::command::{RESERVED_PREFIX, transfer_ids};
 use crate::engine::StorageError;
 use crate::io::info;
+use crate::{Command, Entry};
+use alloc::collections::BTreeSet;
 use alloc::format;
 use alloc::vec::Vec;
 use reprise_host::Instruments;
@@ -44,9 +47,35 @@ impl Store {
         if self.version == DISK_VERSION {
             return Ok(());
         }
-        self.table.checkpoint_now(Vec::new(), &self.summary.encode(Owner::of(&self.config)))?;
+        self.check_reserved_keys()?;
+        let mut changes = Vec::new();
+        for (request, lane) in self.summary.lanes() {
+            let value = lane.take_long_replies(request);
+            changes.extend(value.map(|it| (replies::key(request).into(), Some(it.into()))));
+        }
+        self.table.checkpoint_now(changes, &self.summary.encode(Owner::of(&self.config)))?;
         let earlier = core::mem::replace(&mut self.version, DISK_VERSION);
         info!(instruments, "upgraded the data directory from format {earlier} to {DISK_VERSION}");
         Ok(())
+    }
+
+    /// The first programs of format 1 let clients store keys that are now the store's own. Those
+    /// would be out of reach, or be taken for records of transfers.
+    fn check_reserved_keys(&self) -> Result<(), StorageError> {
+        let mut clients_keys = transfer_ids::other_reserved_keys(&**self.table.view())?;
+        let logged = self.log.unapplied_after(self.applied().index).map(Entry::commands);
+        for command in logged.flat_map(Command::decode_all).filter(Command::names_reserved_key) {
+            command.for_each_key_written(|key| match command {
+                Command::Delete(_) => drop(BTreeSet::remove(&mut clients_keys, key)),
+                _ => clients_keys.extend(key.starts_with(RESERVED_PREFIX).then(|| key.to_vec())),
+            });
+        }
+        let Some(first) = clients_keys.first() else { return Ok(()) };
+        Err(StorageError::Foreign(format!(
+            "a client stored the key \"{}\", and keys that begin with \"{}\" are now reserved; nothing \
+             was changed, so move and delete those keys with the program that stored them",
+            first.escape_ascii(),
+            RESERVED_PREFIX.escape_ascii(),
+        )))
     }
 }

@@ -64,8 +64,11 @@ layout!(struct Session { id, boot, lanes });
 pub(super) fn summary(bytes: &[u8]) -> Option<summary::Summary> {
     let Summary { applied, chain, sessions } = codec::decode(bytes)?;
     let session = |Session { id, boot, lanes }| {
-        let lanes =
-            lanes.into_iter().map(|(sequence, replies)| summary::Lane { sequence, replies });
+        let lanes = lanes.into_iter().map(|(sequence, replies)| summary::Lane {
+            sequence,
+            replies,
+            has_long_replies: false,
+        });
         summary::Session { id, boot, lanes: lanes.collect() }
     };
     let sessions = sessions.map(|it| it.map(session));

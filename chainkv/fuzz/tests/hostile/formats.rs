@@ -131,6 +131,67 @@ fn nodes_that_are_killed_as_they_begin_their_first_new_log_file_go_on() {
 }
 
 #[test]
+fn an_upgrade_moves_long_replies_out_of_the_summary() {
+    let disk = Memory::of(FORMAT_1[0].clone());
+    assert!(boot(&disk).is_ok());
+    let engine = chainkv_engine::open(disk.open("state").unwrap(), 1 << 20, u64::MAX).unwrap();
+    let view = engine.view().unwrap();
+    assert!(view.summary().unwrap().len() < 1_000);
+    let replies = view.get(b"\xffchainkv:replies\x03\x00").unwrap().unwrap();
+    assert!(replies.ends_with(&[b'v'; 3_000]));
+}
+
+#[test]
+fn an_upgrade_refuses_a_clients_key_that_is_now_reserved() {
+    let count = &b"\xffchainkv:"[..];
+    for (key, value) in
+        [(count, "mine"), (count, "5"), (b"\xffchainkv:abc", ""), (b"\xffchainkv:other", "1")]
+    {
+        let disk = Memory::of(FORMAT_1[0].clone());
+        let mut engine =
+            chainkv_engine::open(disk.open("state").unwrap(), 1 << 20, u64::MAX).unwrap();
+        let summary = engine.view().unwrap().summary().unwrap();
+        engine.checkpoint(vec![(key.into(), Some(value.into()))], &summary).unwrap();
+        drop(engine);
+        assert_refused_unharmed(&disk.files(), "are now reserved");
+    }
+}
+
+#[test]
+fn an_upgrade_goes_by_the_last_logged_write_of_a_reserved_key() {
+    // A batch of format 1 with one request, which follows the log's last.
+    let append = |files: &mut Files, command: &[u8]| {
+        let last = recover(files).unwrap().last_position;
+        let (name, log) = files.iter_mut().nth_back(1).unwrap();
+        let mut rest = &log[..];
+        let mut number = 0;
+        while let Some((length, _)) = rest.get(4..).and_then(<[u8]>::split_first_chunk) {
+            number = u64::from(rest[16] & 0x7f) | u64::from(rest[17]) << 7;
+            rest = &rest[16 + u32::from_le_bytes(*length) as usize..];
+        }
+        let varint = |number: u64| [number as u8 | 0x80, (number >> 7) as u8];
+        let epoch =
+            [&[last.epoch.counter as u8][..], &last.epoch.proposer.0.to_le_bytes()].concat();
+        let request = [1, 2, 0, 1, 0, 1, command.len() as u8];
+        let body =
+            [&varint(number + 1)[..], &epoch, &[0], &epoch, &varint(last.index), &request, command]
+                .concat();
+        let checksum =
+            xxh3_64_with_seed(&body, segment_number(name).unwrap() << 32 ^ log.len() as u64);
+        log.extend(
+            [&b"\xc7kv1"[..], &(body.len() as u32).to_le_bytes(), &checksum.to_le_bytes(), &body]
+                .concat(),
+        );
+    };
+    let mut files = FORMAT_1[0].clone();
+    append(&mut files, b"\x03\x0a\xffchainkv:k\x01v\x00");
+    assert_refused_unharmed(&files, "are now reserved");
+    append(&mut files, b"\x05\x01\x0a\xffchainkv:k");
+    assert!(boot(&Memory::of(files.clone())).is_ok());
+    assert!(recover(&files).is_ok());
+}
+
+#[test]
 fn a_checkpoint_of_a_later_format_is_refused_unharmed() {
     let disk = Memory::of(written_by(b"SET a 1\n"));
     let mut engine = chainkv_engine::open(disk.open("state").unwrap(), 1 << 20, u64::MAX).unwrap();

@@ -2,5 +2,7 @@
 
 mod clients;
 mod formats;
+mod long_values;
 mod mutations;
 mod stopping;
+mod transfer_ids;

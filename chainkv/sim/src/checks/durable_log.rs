@@ -241,7 +241,10 @@ pub fn logged_command(command: &core::Command<'_>) -> Option<Command> {
             values.all(|(nth, value)| value == Some(first.for_key(nth))).then_some(())?;
             Command::SetMany(keys(pairs.iter().map(|(name, _)| &name[..]))?, first)
         }
-        core::Command::ReplyLimit(_) | core::Command::Scan { .. } | core::Command::Count { .. } => {
+        core::Command::OldTransferOnce { .. }
+        | core::Command::ReplyLimit(_)
+        | core::Command::Scan { .. }
+        | core::Command::Count { .. } => {
             return None;
         }
         core::Command::Increment { key, by } => Command::Add(Key::parse(key)?, *by),

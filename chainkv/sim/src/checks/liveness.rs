@@ -8,7 +8,6 @@
 //! It does not check progress while faults last, and after so many wipes that the store must stop.
 
 use super::Chains;
-use super::excuses::has_fired;
 use crate::record::Record;
 use crate::workload::{Goal, Workload};
 use chainkv_core::{NODES, ReadMode};
@@ -25,15 +24,12 @@ const ANSWER_SLACK: Span = Span::secs(5);
 
 /// `op` has waited this long for its turn's answer, on a connection that no fault has touched.
 pub fn check_answered(
-    world: &dyn Inspector,
     record: &Record,
     op: OpId,
     waited: Span,
     timeout: Span,
 ) -> Result<(), Violation> {
-    // Lookups that were cut short on purpose leave handlers seconds of reading to do on a slow disk.
-    let lately = world.now().saturating_sub(waited + ANSWER_SLACK);
-    if waited <= timeout + ANSWER_SLACK || has_fired(world, "read.short_lookup", lately) {
+    if waited <= timeout + ANSWER_SLACK {
         return Ok(());
     }
     let (command, node) = (record.history.input(op), record.details(op).node);

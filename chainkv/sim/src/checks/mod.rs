@@ -174,7 +174,7 @@ impl Checks {
             availability: Availability::new(&config.settings),
             churn: Churn::new(&config.settings),
             files: Files::new(&config.settings),
-            handlers: Handlers::new(setup),
+            handlers: Handlers::default(),
             rebuilds: Rebuilds::new(&config.settings),
             silence: Silence::new(&config.settings),
             single_fault: SingleFault::new(&config.settings),

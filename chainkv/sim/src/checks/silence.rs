@@ -39,11 +39,7 @@ impl Silence {
                 && fired.nodes.contains(&node)
                 && fired.until + self.gap_max >= since
         };
-        // A lookup that was cut short holds up a handler only when it ends, perhaps a heartbeat later.
-        let earlier = since.saturating_sub(self.gap_max);
-        if world.fired_faults().iter().any(stopped_it)
-            || has_fired(world, "heartbeat.skip", since)
-            || has_fired(world, "read.short_lookup", earlier)
+        if world.fired_faults().iter().any(stopped_it) || has_fired(world, "heartbeat.skip", since)
         {
             return Ok(());
         }

@@ -239,7 +239,7 @@ impl Connections {
             let Some(&oldest) = unanswered.iter().flatten().next() else { continue };
             let waited = now.saturating_sub(connection.waiting_since);
             if connection.opened_at >= self.calm_at + SETTLING {
-                liveness::check_answered(clients, record, oldest, waited, self.request_timeout)?;
+                liveness::check_answered(record, oldest, waited, self.request_timeout)?;
             } else if waited >= TIMEOUTS[connection.lane.client as usize % TIMEOUTS.len()] {
                 clients.close(conn);
                 let before = record.in_flight;

@@ -76,3 +76,17 @@ fn a_rebuild_survives_the_loss_of_its_sender_and_being_put_in_a_chain() {
         ]);
     }
 }
+
+/// The replies are kept under keys that no command names, and retries need them from the disk.
+#[test]
+fn a_rebuilt_node_has_the_long_replies_that_were_given_while_it_copied() {
+    let plan = include_str!("../../../../zoo/snapshot-keeps-old-replies.plan.json");
+    for luck in 0..4 {
+        let mut plan: Value = serde_json::from_str(plan).unwrap();
+        plan["luck"] = luck.to_string().into();
+        let plan = reprise::plan::Plan::from_json(&plan.to_string()).unwrap();
+        let outcome = run::<chainkv_sim::ChainKv>(&plan);
+        assert_eq!(outcome.violation, None);
+        assert!(outcome.stats["snapshots_installed"] > 0);
+    }
+}

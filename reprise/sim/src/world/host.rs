@@ -262,7 +262,8 @@ impl Host for Context<'_, '_> {
         });
         world.resume_hostless(hostless);
         self.observe(Observation::Sent { from, to, bytes });
-        if !self.postpone(Outgoing::Message(to), digest, bytes) {
+        let fits = bytes.len() <= reprise_host::MESSAGE_BYTES_MAX;
+        if fits && !self.postpone(Outgoing::Message(to), digest, bytes) {
             let cause = self.world.recorder.current();
             self.world.transmit(OutgoingMessage { from, to, kind, cause, digest, bytes });
         }

@@ -120,6 +120,10 @@ fn messages_arrive_whole_whatever_their_size(s: &mut Script) {
             s.hear(conns[to], &format!("{length} bytes from n{from}"));
         }
     }
+    // Up to a limit, beyond which they are lost and do no other harm.
+    s.tell(conns[0], &format!("send 1 {}", reprise_host::MESSAGE_BYTES_MAX + 1));
+    s.tell(conns[0], "send 1 7");
+    s.hear(conns[1], "7 bytes from n0");
 }
 
 fn a_stream_keeps_its_order(s: &mut Script) {

@@ -215,7 +215,7 @@ impl Connection {
                 }
             };
             if self.commands_taken == 0 && metrics::is_http(&words) {
-                let response = metrics::respond(io, rest, context);
+                let response = metrics::respond(rest, context);
                 self.finished = response.map(|response| output.extend(response)).is_some();
                 break;
             }

@@ -18,7 +18,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// The most that may wait for one peer, and so the size of the largest message.
-const QUEUE_BYTES: usize = 64 << 20;
+const QUEUE_BYTES: usize = crate::MESSAGE_BYTES_MAX;
 
 const MAGIC: [u8; 8] = *b"reprise\0";
 const STREAM_MAGIC: [u8; 8] = *b"reprise\x01";

@@ -4,7 +4,7 @@ use super::{Addresses, Hello, QUEUE_BYTES};
 use crate::os::socket::{Source, Stream, new_socket};
 use crate::os::tls::HEADROOM;
 use crate::os::{Setup, Tls};
-use crate::{Instant, NodeId, Span};
+use crate::{Instant, MESSAGE_BYTES_MAX, NodeId, Span};
 use bytes::BytesMut;
 use mio::Registry;
 use mio::net::TcpStream;
@@ -55,11 +55,13 @@ impl Outbound {
         Outbound((0..setup.peers.count() as u8).map(link).collect())
     }
 
-    /// Queues a message, or drops it if the queue is full.
+    /// Queues a message, or drops it if it is too long or the queue is full.
     pub fn send(&mut self, to: NodeId, message: &[u8]) {
         let link = &mut self.0[to.index()];
         assert!(to != link.hello.from, "a node must not send to itself");
-        assert!(message.len() <= QUEUE_BYTES, "a message of {} bytes is too large", message.len());
+        if message.len() > MESSAGE_BYTES_MAX {
+            return;
+        }
         if link.stream.is_none() && link.output.is_empty() {
             link.output.extend_from_slice(&link.hello.encode());
         }

@@ -1,0 +1,17 @@
+# operator-15: chosen transfer IDs stalled all five nodes
+
+## How it showed
+24,000 IDs with the same hash made another client wait over 4 s, and changed the chain.
+
+## Cause
+They shared one bucket, which had no bound, and which every transfer decoded and rewrote in each replica's handler.
+
+## Fix
+A bucket takes 32 records. A further one gets a key of its own, which every transfer also consults. That needs no secret, so existing buckets stay where they are.
+It begins with a new command in the log; the old command keeps its old meaning, so replicas that replay from different checkpoints agree.
+
+## Test
+`colliding_ids_are_all_remembered_and_no_value_grows_with_their_number` in `chainkv/fuzz/tests/hostile/transfer_ids.rs`. The simulator's clients do not choose IDs, so the zoo has no patch.
+
+## Cost
+Disk format 2 and protocol 7. One more key is looked up for each transfer with an ID. A record with its own key never expires.

@@ -1,0 +1,17 @@
+# upgrade-4: an old key that is now reserved crashed all five nodes
+
+## How it showed
+An early version accepted the key `\xffchainkv:`. After an upgrade it could not be read, and the first transfer with an ID ended every node, again at each restart.
+
+## Cause
+The prefix was reserved with no check of existing data, and the records of transfers were decoded with `expect`.
+
+## Fix
+The upgrade from format 1 reads every reserved key, and the log after the checkpoint. It refuses the directory unchanged, with status 2, if one holds anything
+but the store's records. A transfer that meets other bytes all the same gets an error, and changes nothing.
+
+## Test
+`an_upgrade_refuses_a_clients_key_that_is_now_reserved` and `an_upgrade_goes_by_the_last_logged_write_of_a_reserved_key` in `chainkv/fuzz/tests/hostile/formats.rs`.
+
+## Cost
+The first boot reads all transfer IDs once. Such a key must be deleted with the program that stored it.
