@@ -11,9 +11,12 @@ Recovery takes a sound batch after a bad one as proof of damage. The checksum wa
 Each log file begins with a header that holds a random 128-bit key, and is synced before the first batch. A batch's length, checksum and offset are signed
 with it (SipHash-1-3). The search for a later batch checks only signatures, so false markers cannot make it slow either.
 A bad header with anything after it is damage. An upgrade begins a new file, so nothing is ever added to one without a key.
+The last file of format 1 may hold such a torn value. There, a batch is not believed if it lies within a bad one that claims the rest of the file,
+unless that one's checksum shows that only its length is wrong. That cannot help if the tear also took the bad batch's first 16 bytes, so stop the old program cleanly.
 
 ## Test
-`a_torn_value_that_holds_batches_is_only_a_torn_write`, `a_changed_byte_anywhere_before_the_last_batch_is_damage` and
+`a_torn_value_that_holds_batches_is_only_a_torn_write`, `an_upgrade_survives_such_a_value_too_and_still_sees_damage`,
+`a_changed_byte_anywhere_before_the_last_batch_is_damage` and
 `nodes_that_are_killed_as_they_begin_their_first_new_log_file_go_on`, in `chainkv/fuzz/tests/hostile/formats.rs`.
 The simulator's clients cannot choose such bytes, so the zoo has no patch.
 

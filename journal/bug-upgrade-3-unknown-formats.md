@@ -16,6 +16,8 @@ A boot saves a checkpoint of format 2 before it writes any batch, so older progr
 ## Test
 `chainkv/fuzz/tests/hostile/formats.rs` has each refusal, and cuts the upgrade short at every write.
 `chainkv/server/tests/processes/upgrades.rs` opens five directories and a backup that 3b9bb35 wrote under load.
+By hand, 40 real upgrades were killed just after their first write, and 3b9bb35 was then started on each. It ran on 13 and refused 27, and the next upgrade found every key and ID.
+It refused all 40 upgraded directories with status 2, and changed no byte.
 
 ## Cost
 A downgrade needs a backup from before the upgrade. The first boot makes one more checkpoint, with no changed keys.

@@ -131,7 +131,23 @@ impl SegmentFormat {
                     None => size_at(at).is_some(),
                 }
         };
-        if (end + 1..segment.len()).any(was_written) { Remainder::Damaged } else { Remainder::Torn }
+        match (end + 1..segment.len()).find(|&at| was_written(at)) {
+            Some(later) if !self.may_be_in_a_value(segment, end, later) => Remainder::Damaged,
+            _ => Remainder::Torn,
+        }
+    }
+
+    /// In version 1 a value can pass for a frame. The one at `later` is taken for a value if the bad
+    /// frame at `bad` claims the rest of the segment, unless only its length is wrong.
+    fn may_be_in_a_value(&self, segment: &[u8], bad: usize, later: usize) -> bool {
+        let Some((front, body)) = segment[bad..later].split_at_checked(UNSIGNED_BYTES) else {
+            return false;
+        };
+        let claimed_end = bad + UNSIGNED_BYTES + u32::from_le_bytes(field(front, 4)) as usize;
+        self.is_version_1()
+            && front.starts_with(&MARKER)
+            && claimed_end >= segment.len()
+            && self.checksum(body, bad as u64) != u64::from_le_bytes(field(front, 8))
     }
 
     fn checksum(&self, body: &[u8], offset: u64) -> u64 {

@@ -252,6 +252,24 @@ fn a_torn_value_that_holds_batches_is_only_a_torn_write() {
 }
 
 #[test]
+fn an_upgrade_survives_such_a_value_too_and_still_sees_damage() {
+    let mut files = FORMAT_1[0].clone();
+    let last = recover(&files).unwrap().last_position;
+    let (name, log) = files.iter_mut().nth_back(1).unwrap();
+    log.extend(b"\xc7kv1\xff\xff\0\0checksum and the front of a value");
+    let place = segment_number(name).unwrap() << 32 ^ log.len() as u64;
+    let checksum = xxh3_64_with_seed(&[0; 22], place).to_le_bytes();
+    log.extend([&b"\xc7kv1\x16\0\0\0"[..], &checksum, &[0; 22]].concat());
+    assert_eq!(recover(&files).unwrap().last_position, last);
+
+    for at in 0..200 {
+        let mut files = FORMAT_1[0].clone();
+        files.values_mut().nth_back(1).unwrap()[at] ^= 0x80;
+        assert!(matches!(recover(&files), Err(StorageError::Damaged(_))), "byte {at}");
+    }
+}
+
+#[test]
 fn a_changed_byte_anywhere_before_the_last_batch_is_damage() {
     let sound = written_by(b"SET a 1\nSET b 2\n");
     for at in 0..*offsets(&sound[FIRST_LOG]).last().unwrap() {
