@@ -3,7 +3,9 @@
 use crate::{IgnoredFinding, SeedRange};
 use reprise_driver::runner::{BuildId, Input, Run, RunError, Runner};
 use reprise_driver::triage::FailureType;
-use reprise_plan::{Catalog, Failure, FailureKind, Plan, Reporting, Seed, Violation};
+use reprise_plan::{
+    Catalog, Failure, FailureKind, IgnoredSymptom, Plan, Reporting, Seed, Violation,
+};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::str::FromStr;
@@ -55,6 +57,13 @@ impl Profile {
         profile.as_ref().map(|profile| profile.toml.as_str())
     }
 
+    /// All that bears on what its runs do, if it can be read.
+    pub fn without_report(profile: &Option<Profile>) -> Option<toml::Table> {
+        let mut table: toml::Table = Profile::text(profile).unwrap_or_default().parse().ok()?;
+        table.remove("report");
+        Some(table)
+    }
+
     /// Its `[report]` table, into which `--properties` and `--ignore` are written.
     pub fn reporting(profile: &Option<Profile>) -> Reporting {
         let table = Profile::text(profile).and_then(|text| text.parse::<toml::Table>().ok());
@@ -96,6 +105,9 @@ pub struct Goal {
     /// Findings whose failures are counted, but end no search. The profile names them too.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ignore: Vec<IgnoredFinding>,
+    /// The symptoms that the user's own profile ignores, to the same effect.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ignored_by_profile: Vec<IgnoredSymptom>,
     /// Stop at the first failure that is not ignored.
     pub first: bool,
     /// Shrink a failure of each finding.
@@ -123,6 +135,7 @@ impl Goal {
             budget: None,
             time_limit: None,
             ignore: Vec::new(),
+            ignored_by_profile: Vec::new(),
             first: false,
             shrink: true,
             recheck: false,
@@ -142,6 +155,14 @@ impl Goal {
     /// Whether failures with this symptom are to be ignored.
     pub fn ignores(&self, failure_type: &FailureType) -> bool {
         self.ignore.iter().any(|finding| finding.failure_type == *failure_type)
+            || self.profile_ignores(failure_type)
+    }
+
+    pub(crate) fn profile_ignores(
+        &self,
+        FailureType { property, symptom, .. }: &FailureType,
+    ) -> bool {
+        self.ignored_by_profile.iter().any(|it| it.property == *property && it.symptom == *symptom)
     }
 
     /// Whether a failure is one that the campaign was asked to report, as a run would judge it.
@@ -168,9 +189,7 @@ impl Goal {
     pub fn corpus_name(&self, system: &str) -> Option<String> {
         let plain = |it: char| if it.is_ascii_alphanumeric() { it } else { '-' };
         let mut name: String = system.chars().take(64).map(plain).collect();
-        let text = Profile::text(&self.profile).unwrap_or_default();
-        let mut profile: toml::Table = text.parse().ok()?;
-        profile.remove("report");
+        let profile = Profile::without_report(&self.profile)?;
         if !profile.is_empty() {
             name +=
                 &format!("-{:016x}", xxhash_rust::xxh3::xxh3_64(profile.to_string().as_bytes()));

@@ -72,7 +72,7 @@ pub enum Label {
     New,
     /// It was seen on this build before, or a recheck shows that its bug is still there.
     Known,
-    /// It was seen on another build, and a recheck on this one did not find its bug.
+    /// It was seen on another build. On this one its bug is absent, and all its failures pass.
     Gone,
 }
 

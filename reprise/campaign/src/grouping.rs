@@ -118,7 +118,8 @@ impl Grouping {
     /// Says that no more seeds will be checked and no more rechecks made. A symptom that only a
     /// recheck has shown then becomes a finding too.
     pub fn end_search(&mut self) {
-        for remaining in self.rechecks.values().flat_map(|recheck| &recheck.remaining) {
+        let remaining = self.rechecks.values().flat_map(|recheck| &recheck.remaining);
+        for remaining in remaining.filter(|it| self.goal.selects(&it.failure)) {
             let failure_type = FailureType::of(&remaining.failure);
             let Some(plan) =
                 remaining.plan.as_ref().filter(|_| !self.symptoms.contains_key(&failure_type))
@@ -200,6 +201,7 @@ impl Grouping {
     fn is_ignored(&self, failure_type: &FailureType) -> bool {
         let stands = |it: &IgnoredFinding| self.presence(&it.id) != Presence::Absent;
         self.goal.ignore.iter().any(|it| it.failure_type == *failure_type && stands(it))
+            || self.goal.profile_ignores(failure_type)
     }
 
     fn is_looked_for(&self, failure_type: &FailureType) -> bool {
@@ -309,7 +311,7 @@ impl Grouping {
             .find(|id| !is_anothers(id) && taken.insert(id.clone()))
             .expect("names do not run out");
         let recognised = self.earlier.iter().filter(|it| {
-            it.failure_type == *failure_type
+            it.failure_type.covers(failure_type)
                 && (it.build_id == self.build || self.presence(&it.id) == Presence::Present)
         });
         let label = if recognised.clone().next().is_some() { Label::Known } else { Label::New };

@@ -17,7 +17,7 @@ mod hunt;
 mod lock;
 pub mod numbers;
 mod range;
-mod recheck;
+pub mod recheck;
 mod report;
 mod state;
 mod tally;

@@ -4,7 +4,7 @@
 //! A campaign passes only if it did what it was asked and saw no failure that counts.
 
 use crate::numbers::{counted, grouped};
-use crate::{CampaignStatus, Presence, Report};
+use crate::{CampaignStatus, Presence, Profile, Report};
 use reprise_driver::triage::{FailureType, FindingId};
 use reprise_plan::Failure;
 
@@ -42,7 +42,8 @@ impl Report {
         let failures: Vec<_> = listed.chain(reproduced).collect();
         // Findings lag behind failures in a campaign that is running or was killed.
         let is_lagging = self.totals.seeds_failed > findings.map(|it| it.seeds).sum();
-        let may_be_harmless = !self.campaign.goal.ignore.is_empty() || !failures.is_empty();
+        let may_be_harmless = !Profile::reporting(&self.campaign.goal.profile).ignore.is_empty()
+            || !failures.is_empty();
         match self.shortfall() {
             _ if failures.iter().any(|failure| failure.kind.is_bug()) => Verdict::Failed,
             Some(why) if !is_lagging || may_be_harmless => Verdict::Incomplete(why),

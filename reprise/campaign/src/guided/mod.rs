@@ -15,4 +15,4 @@ mod searcher;
 
 pub use corpus::{Change, Corpus, Entry, EntryId};
 pub use file::CorpusFile;
-pub use searcher::{Searcher, Shared, failure_id};
+pub use searcher::{Searcher, Shared, failure_id, may_be_failure_id};

@@ -62,6 +62,11 @@ pub fn failure_id(plan: &Plan) -> Seed {
     Seed(xxhash_rust::xxh3::xxh3_64(&json) | 1 << 63)
 }
 
+/// Whether a number could be a [`failure_id`]. A user may name such a seed too.
+pub fn may_be_failure_id(seed: Seed) -> bool {
+    seed.0 >> 63 == 1
+}
+
 /// Drives one search process at a time, and replaces it when it dies.
 #[derive(Debug)]
 pub struct Searcher {

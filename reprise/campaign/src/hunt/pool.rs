@@ -217,7 +217,7 @@ impl ThreadPool {
     }
 
     fn recheck(&self, runner: &mut Runner, task: &RecheckTask) -> Result<(), Error> {
-        let recheck = task.run(runner, &self.campaign.goal.profile, |cpu| {
+        let recheck = task.run(runner, |cpu| {
             self.pool_state().charge_rechecking(cpu);
             !self.is_stopped()
         })?;

@@ -2,9 +2,7 @@
 
 use super::column::{Json, json};
 use super::{State, replace_file};
-use crate::{
-    Campaign, CampaignId, EarlierFinding, Error, Finding, Goal, Recheck, RecheckTask, StoredFinding,
-};
+use crate::{Campaign, CampaignId, EarlierFinding, Error, Finding, Goal, StoredFinding};
 use reprise_driver::triage::FindingId;
 use reprise_plan::Seed;
 use rusqlite::Params;
@@ -80,28 +78,6 @@ impl State {
         })
     }
 
-    /// The rechecks that a campaign has yet to make: of the findings that were last seen on other
-    /// builds of its system, and are not gone.
-    pub(crate) fn recheck_tasks(&self, campaign: &Campaign) -> Result<Vec<RecheckTask>, Error> {
-        let (done, mut tasks) = (self.rechecks(campaign.id)?, Vec::new());
-        for seen in if campaign.goal.recheck { self.latest_findings()? } else { Vec::new() } {
-            if done.len() + tasks.len() < Recheck::MAX
-                && seen.campaign < campaign.id
-                && seen.build_id != campaign.build_id
-                && done.iter().all(|recheck| recheck.id != seen.finding.id)
-                && !self.is_gone(&seen)?
-                && self.campaign(seen.campaign)?.catalog.system == campaign.catalog.system
-            {
-                let seeds = self.seeds_of(seen.campaign, &seen.finding.id)?;
-                let history = self.history(&seen.finding.id)?.into_iter();
-                let finding = seen.finding.with_shrunk_plan(history.map(|it| it.finding));
-                let guided_plan = |id| self.guided_plan(id).map(|found| Some(found?.1));
-                tasks.push(RecheckTask::new(finding, seen.profile, seeds, guided_plan)?);
-            }
-        }
-        Ok(tasks)
-    }
-
     /// The seeds that failed for one finding, in order. None, if the campaign did not see it.
     pub fn seeds_of(&self, campaign: CampaignId, id: &FindingId) -> Result<Vec<Seed>, Error> {
         let query = "SELECT seeds FROM findings WHERE campaign = ?1 AND (finding ->> 'id' = ?2
@@ -111,21 +87,6 @@ impl State {
         let mut seeds: Vec<_> = numbers.map(|&bytes| Seed(u64::from_le_bytes(bytes))).collect();
         seeds.sort_unstable();
         Ok(seeds)
-    }
-
-    /// What a campaign learnt of other builds' findings by running their plans.
-    pub fn rechecks(&self, campaign: CampaignId) -> Result<Vec<Recheck>, Error> {
-        let query = "SELECT recheck FROM rechecks WHERE campaign = ?";
-        self.rows(query, [campaign], |row| json(row, 0))
-    }
-
-    /// Whether the finding's bug was absent when it was last rechecked after this occurrence.
-    pub fn is_gone(&self, stored: &StoredFinding) -> Result<bool, Error> {
-        let query = "SELECT recheck ->> 'presence' = 'absent' FROM rechecks
-                     WHERE finding = ? AND campaign > ? ORDER BY campaign DESC LIMIT 1";
-        let parameters = (Json(&stored.finding.id), stored.campaign);
-        let latest: Vec<bool> = self.rows(query, parameters, |row| row.get(0))?;
-        Ok(latest == [true])
     }
 
     fn select(&self, clauses: &str, parameters: impl Params) -> Result<Vec<StoredFinding>, Error> {

@@ -7,6 +7,7 @@ mod campaigns;
 mod column;
 mod findings;
 mod import;
+mod rechecks;
 mod results;
 
 pub use import::{Import, Origin};

@@ -23,7 +23,10 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
     let mut findings = Vec::new();
     for stored in state.latest_findings()? {
         let finding = &stored.finding;
-        let label = if state.is_gone(&stored)? { Label::Gone } else { finding.label };
+        let gone_on = state.gone_on(&stored)?;
+        let label = if gone_on.is_some() { Label::Gone } else { finding.label };
+        let place =
+            gone_on.as_ref().map_or(String::new(), |build| format!(" on {}", build.short()));
         let shrinking = match (finding.shrunk, finding.minimal) {
             (true, true) => "",
             (true, false) => " (shrinking stopped early)",
@@ -31,14 +34,16 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
         };
         table.row([
             finding.id.to_string(),
-            show::label(label),
+            show::label(label) + &place,
             show::campaign_name(&state, stored.campaign),
             stored.build_id.short().into(),
             grouped(finding.seeds),
             finding.plan.faults.len().to_string(),
             show::headline(&finding.failure) + shrinking,
         ]);
-        findings.push(show::finding_json(&state, &stored, label));
+        let mut json = show::finding_json(&state, &stored, label);
+        json["gone_on"] = json!(gone_on);
+        findings.push(json);
     }
     let text = if findings.is_empty() { "No findings.\n".into() } else { table.to_string() };
     Ok(Answer { exit: Exit::Clean, text, json: json!({ "findings": findings }) })

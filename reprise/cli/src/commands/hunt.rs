@@ -10,9 +10,11 @@ use crate::show::{self, Detail, ProgressView, note};
 use crate::{Answer, Context, subject};
 use anyhow::{Context as _, Result, bail};
 use reprise_campaign::{
-    Campaign, Finding, Goal, IgnoredFinding, Origin, Report, Resources, SeedRange, State,
+    Campaign, Goal, IgnoredFinding, Origin, Profile, Report, Resources, SeedRange, State,
+    StoredFinding,
 };
 use reprise_driver::runner::{Build, Runner};
+use reprise_driver::triage::FailureType;
 use reprise_farm::api::{Client, Key, Priority, Submission};
 use reprise_plan::{Catalog, IgnoredSymptom, Seed};
 use std::time::Duration;
@@ -163,23 +165,23 @@ fn on_farm(cx: &Context, state: &State, farm: &Farm, args: &Args) -> Result<Answ
 
 fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
     let unlimited = args.seeds.is_none() && args.budget.is_none() && !args.background;
-    let (mut ignore, mut symptoms) = (Vec::new(), Vec::new());
-    for name in &args.ignore {
-        let stored = subject::find(cx, name, None).context("--ignore")?;
-        if cx.state()?.is_gone(&stored)? {
-            note(format_args!(
-                "note: {name} is gone, so its symptom would be another bug, and is not ignored"
-            ));
-            continue;
-        }
-        let Finding { id, failure_type, .. } = stored.finding;
-        let (property, symptom) = (failure_type.property.clone(), failure_type.symptom.clone());
-        symptoms.push(IgnoredSymptom { property, symptom });
-        ignore.push(IgnoredFinding { id, failure_type });
-    }
+    let to_ignore =
+        args.ignore.iter().map(|name| subject::find(cx, name, None).context("--ignore"));
+    let to_ignore: Vec<_> = to_ignore.collect::<Result<_>>()?;
+    let profile = args.profile.read()?;
+    let optimised = args.build.optimised || args.farm.farm.is_some() || is_long(args);
+    let build = BuildChoice { optimised, ..args.build.clone() }.get(cx)?;
+
+    let ignore = still_there(cx, &to_ignore, &build)?;
+    let symptom = |IgnoredFinding { failure_type, .. }: &IgnoredFinding| IgnoredSymptom {
+        property: failure_type.property.clone(),
+        symptom: failure_type.symptom.clone(),
+    };
+    let symptoms = Vec::from_iter(ignore.iter().map(symptom));
     let goal = Goal {
         seeds: args.seeds.map_or_else(fresh_seeds, Ok)?,
-        profile: profile::extend_report(args.profile.read()?, "ignore", &symptoms)?,
+        ignored_by_profile: Profile::reporting(&profile).ignore,
+        profile: profile::extend_report(profile, "ignore", &symptoms)?,
         ignore,
         mode: args.search.mode(args.seeds.is_some()),
         isolated: args.search.isolated,
@@ -189,14 +191,37 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
         shrink: !args.no_shrink,
         recheck: true,
     };
-    let optimised = args.build.optimised || args.farm.farm.is_some() || is_long(args);
-    let build = BuildChoice { optimised, ..args.build.clone() }.get(cx)?;
     if goal.profile.is_some() {
         // A profile that the build refuses should leave no campaign behind.
         profile::expand(&build, Seed(goal.seeds.numbers().start), &goal.profile)?;
     }
     let catalog = Runner::new(&build).catalog()?;
     Ok((goal, build, catalog))
+}
+
+/// Those of the findings whose bugs this build has. The symptom of any other would be another bug,
+/// and must not be ignored. It is settled before the hunt, since a run cannot report later what it
+/// was told to ignore, and here, since a farm does not know this state directory's findings.
+fn still_there(
+    cx: &Context,
+    findings: &[StoredFinding],
+    build: &Build,
+) -> Result<Vec<IgnoredFinding>> {
+    let (state, mut runner, mut present) = (cx.state()?, Runner::new(build), Vec::new());
+    for stored in findings {
+        let id = stored.finding.id.clone();
+        let _spinner = show::spinner("Rechecking", id.to_string());
+        let reproduced = state.recheck_task(stored)?.reproduce(&mut runner)?;
+        let was_seen_here = state.history(&id)?.iter().any(|it| it.build_id == *build.id());
+        let recorded = was_seen_here.then(|| stored.finding.failure_type.clone());
+        match reproduced.as_ref().map(FailureType::of).or(recorded) {
+            Some(failure_type) => present.push(IgnoredFinding { id, failure_type }),
+            None => note(format_args!(
+                "note: this build does not show {id}, so its symptom would be another bug, and is not ignored"
+            )),
+        }
+    }
+    Ok(present)
 }
 
 /// Whether cheaper runs would repay an optimised build, which costs a few core-minutes.

@@ -8,7 +8,7 @@ use crate::subject::{Named, SubjectChoice, build_of_plan, own_build};
 use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result, bail};
 use console::style;
-use reprise_campaign::{Profile, RecheckTask, StoredFinding};
+use reprise_campaign::{Profile, StoredFinding};
 use reprise_driver::runner::{Build, Input, Runner};
 use reprise_driver::triage::{
     BuildOracle, Counterexample, Difference, FailureType, Hardened, Oracle, OtherBug, Source,
@@ -152,19 +152,20 @@ fn seed_plans(
 ) -> Result<impl Iterator<Item = Plan> + use<>> {
     let (mut failures, mut profile) = (Vec::new(), None);
     if let Some(seen) = stored {
-        let state = cx.state()?;
-        let seeds = state.seeds_of(seen.campaign, &seen.finding.id)?;
-        let guided_plan = |id| state.guided_plan(id).map(|found| found.map(|(_, plan)| plan));
-        let task = RecheckTask::new(seen.finding, seen.profile, seeds, guided_plan)?;
-        (failures, profile) = (task.failures, task.profile);
+        let task = cx.state()?.recheck_task(&seen)?;
+        failures.extend(
+            task.failures().map(|(seed, plan, profile)| (seed, plan.cloned(), profile.clone())),
+        );
+        profile = seen.profile;
     }
     // Far from the seeds that people type, and the same each time.
     let first = (1 << 62) + (plan.luck.0 << 32 >> 12);
     let mut failures = failures.into_iter();
-    let seeds =
-        (first..).flat_map(move |new| failures.next().into_iter().chain([(Seed(new), None)]));
+    let seeds = (first..).flat_map(move |new| {
+        failures.next().into_iter().chain([(Seed(new), None, profile.clone())])
+    });
     let (mut runner, report) = (Runner::new(build), plan.report.clone());
-    Ok(seeds.map_while(move |(seed, plan)| {
+    Ok(seeds.map_while(move |(seed, plan, profile)| {
         let plan = plan.map_or_else(|| runner.expand(seed, Profile::text(&profile)), Ok);
         let plan =
             plan.map_err(|error| note(format_args!("note: no more seeds are tried: {error}")));

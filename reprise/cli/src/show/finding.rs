@@ -75,31 +75,36 @@ pub fn finding_text(
 
 /// What came of running other builds' findings on a campaign's build.
 pub fn earlier_text(cx: &Context, report: &Report) -> String {
-    if report.earlier.is_empty() {
+    if news(report).next().is_none() {
         return String::new();
     }
     let mut text =
         format!("\n{}\n", style("Findings of other builds, run again on this one").bold());
-    for (recheck, StoredFinding { finding, .. }) in &report.earlier {
+    for (recheck, StoredFinding { finding, .. }) in news(report) {
         let labelled = recheck.label().map_or("undecided".into(), label);
         text += &format!("  {}  {labelled}  {}\n", finding.id, headline(&finding.failure));
         let evidence = match (recheck.presence, finding.variations.is_decisive()) {
             (Presence::Present, _) => "its bug is still there",
+            (Presence::Absent, _) if recheck.reruns.is_some_and(|it| it.symptom_seen) => {
+                "its plan no longer shows it, but other runs still have its symptom"
+            }
             (Presence::Absent, false) => "its plan passes, which alone proves little",
             (Presence::Absent, true) => "its plan and its variations no longer show it",
             (Presence::Unknown, _) => {
                 "its plan no longer shows it, but too few runs pass to call it gone"
             }
         };
-        let (had, fate) = (grouped(finding.seeds), recheck.describe(listed(report)));
+        let had = recheck.reruns.map_or(finding.seeds, |it| it.recorded);
+        let fate = recheck.describe(listed(report));
         let line = match recheck.rerun {
             0 => evidence.into(),
-            all if all == finding.seeds => format!("{evidence}; {fate}"),
-            _ => format!("{evidence}; it had {had}, and {fate}"),
+            // A count that is out of reach is not known.
+            all if all == had || had == u64::MAX => format!("{evidence}; {fate}"),
+            _ => format!("{evidence}; it had {}, and {fate}", grouped(had)),
         };
         text.extend(paragraph(&line).lines().map(|line| format!("  {line}\n")));
     }
-    if report.earlier.iter().any(|(recheck, _)| recheck.presence == Presence::Absent) {
+    if news(report).any(|(recheck, _)| recheck.presence == Presence::Absent) {
         text += &format!("  To be sure of a fix: {}\n", style(cx.command("verify FINDING")).cyan());
     }
     text
@@ -108,10 +113,13 @@ pub fn earlier_text(cx: &Context, report: &Report) -> String {
 /// Other builds' findings that a campaign does not list itself: gone, or still there though none
 /// of its seeds showed them.
 pub fn unlisted(report: &Report) -> impl Iterator<Item = (Label, &StoredFinding)> {
-    let earlier = report.earlier.iter();
     let unlisted =
-        earlier.filter(|(recheck, _)| !listed(report).any(|it| it.is_called(&recheck.id)));
+        news(report).filter(|(recheck, _)| !listed(report).any(|it| it.is_called(&recheck.id)));
     unlisted.filter_map(|(recheck, stored)| Some((recheck.label()?, stored)))
+}
+
+fn news(report: &Report) -> impl Iterator<Item = &(Recheck, StoredFinding)> {
+    report.earlier.iter().filter(|(recheck, _)| recheck.is_news())
 }
 
 fn listed(report: &Report) -> impl Iterator<Item = &Finding> + Clone {
@@ -129,11 +137,13 @@ pub fn recheck_json(report: &Report, recheck: &Recheck) -> Value {
             "property": failure_type.property,
             "symptom": failure_type.symptom,
             "failures": remaining.count,
+            "variations": remaining.variations,
         })
     });
     json!({
         "id": recheck.id,
         "bug": recheck.presence,
+        "gone": recheck.is_gone(),
         "rerun": recheck.rerun,
         "passed": recheck.passed,
         "remaining": remaining.collect::<Vec<_>>(),

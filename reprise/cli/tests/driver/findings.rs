@@ -115,10 +115,11 @@ fn failures_that_outlive_a_fix_become_a_new_finding_though_no_seed_hits_it() {
     let both = workdir.json(1, &format!("{hunt} --build BUGGY --seeds {start}..200"));
     let [finding] = list(&both["findings"]) else { panic!("{both:#}") };
 
-    // A hunt under another profile lists them too, since the first finding is not rerun once gone.
+    // A hunt under another profile lists them too. The first finding is not gone while they fail.
     workdir.json(1, &format!("{hunt} --build BUGGY --seeds {start}..200 --state other"));
     let elsewhere = workdir.json(1, "hunt --build CLEAN --seeds 0..1 -j1 --state other");
-    assert_eq!(elsewhere["earlier_findings"][0]["label"], "gone");
+    let recheck = &elsewhere["rechecks"][0];
+    assert!(recheck["bug"] == "absent" && recheck["gone"] == false, "{recheck:#}");
     workdir.json(1, &format!("replay {} --state other", text(&elsewhere["findings"][0]["id"])));
 
     let after = workdir.json(1, &format!("{hunt} --build CLEAN --seeds {start}..{}", start + 1));

@@ -167,6 +167,10 @@ impl Reply {
         json
     }
 
+    pub fn succeeded(&self) -> bool {
+        self.0.status.success()
+    }
+
     pub fn errors(&self) -> String {
         String::from_utf8_lossy(&self.0.stderr).into()
     }

@@ -39,7 +39,7 @@ pub struct Overview {
 pub struct FindingSummary {
     /// Its name.
     pub id: FindingId,
-    /// Gone, if that campaign is over and its bug was absent when it was last rechecked. Otherwise
+    /// Gone, if that campaign is over and each user who had it has since seen it gone. Otherwise
     /// as that campaign saw it.
     pub label: Label,
     /// The latest campaign that saw it.

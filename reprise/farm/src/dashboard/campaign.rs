@@ -64,10 +64,11 @@ fn tiles(Results { status, totals, .. }: &Results) -> Markup {
 
 fn rechecks(Results { status, findings, rechecks, .. }: &Results) -> Markup {
     let listed = findings.iter().filter(|it| it.campaign == status.id).map(|it| &it.finding);
+    let rechecks = Vec::from_iter(rechecks.iter().filter(|it| it.is_news()));
     let table = html! {
         table {
             tr { th { "Finding" } th {} th { "What became of its failures" } }
-            @for it in rechecks { tr {
+            @for it in &rechecks { tr {
                 @if let Some(state) = it.label() {
                     td { a href=(finding_address(status.id, &it.id)) { code { (it.id) } } }
                     td { (label(state)) }

@@ -1,7 +1,7 @@
 //! From failures to findings.
 
 use crate::farm::*;
-use reprise_campaign::{IgnoredFinding, Label};
+use reprise_campaign::{IgnoredFinding, Label, Profile};
 use reprise_driver::triage::{FailureType, FindingId};
 use reprise_farm::api::{Ending, FarmId, Task};
 use reprise_farm::database::{Grouper, Settings};
@@ -14,6 +14,8 @@ on_both_databases!(
     a_finding_ends_with_the_plan_of_its_lowest_seed_although_that_was_reported_last,
     findings_are_new_then_known_then_gone,
     failures_that_outlive_a_fix_are_shrunk_as_a_new_finding,
+    a_colleagues_hunt_neither_ends_a_findings_rechecks_nor_makes_it_gone,
+    the_failures_of_every_campaign_are_rechecked_over_as_many_hunts_as_that_takes,
     rechecks_spend_neither_the_budget_nor_the_time,
     an_ignored_finding_is_counted_and_does_not_end_a_search_for_the_first_failure,
     an_unsupported_run_does_not_end_a_search_for_the_first_bug,
@@ -105,12 +107,64 @@ fn failures_that_outlive_a_fix_are_shrunk_as_a_new_finding(database: TestDatabas
     farm.finish(fixed, &mut fake_workers(2, |seed| (seed.0 == 31).then(|| "stale".into())));
 
     let results = farm.db.results(fixed).unwrap();
-    let [new, gone] = &results.findings[..] else { panic!("not two") };
-    assert_eq!((new.label, gone.label), (Label::New, Label::Gone));
+    let [new] = &results.findings[..] else { panic!("not one") };
+    assert_eq!((new.label, results.rechecks[0].label()), (Label::New, None));
+    assert!(farm.db.overview().unwrap().findings.iter().all(|it| it.label != Label::Gone));
     assert!(new.finding.shrunk && new.finding.example_seed == Seed(31));
     let told = results.rechecks[0].describe([&new.finding].into_iter());
     let expected = format!("49 are fixed, and 1 remains as the new finding {}", new.finding.id);
     assert!(told.ends_with(&expected), "{told}");
+}
+
+/// Runs a hunt with rechecks. Gives the labels in its results, and the first in the farm's list.
+fn hunt_for(
+    farm: &mut Farm,
+    owner: &str,
+    build: &str,
+    symptom: fn(Seed) -> Option<String>,
+) -> (Vec<Label>, Label) {
+    let id = farm.submit_with(owner, "1..3", |it| {
+        (it.build_id, it.goal.recheck) = (fake::build(build).0, true);
+    });
+    farm.finish(id, &mut fake_workers(2, symptom));
+    let labels = farm.db.results(id).unwrap().findings.into_iter().map(|it| it.label).collect();
+    (labels, farm.db.overview().unwrap().findings[0].label)
+}
+
+fn a_colleagues_hunt_neither_ends_a_findings_rechecks_nor_makes_it_gone(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    farm.finish(farm.submit("ann", "0..10"), &mut fake_workers(2, sevenths));
+    assert_eq!(hunt_for(&mut farm, "bob", "new", never), (vec![Label::Gone], Label::New));
+    assert_eq!(hunt_for(&mut farm, "ann", "edited", sevenths), (vec![Label::Known], Label::New));
+
+    // Nor does the owner's own hunt of another branch.
+    assert_eq!(hunt_for(&mut farm, "ann", "new", never), (vec![Label::Gone], Label::Gone));
+    assert_eq!(hunt_for(&mut farm, "bob", "edited", sevenths), (vec![Label::Known], Label::Gone));
+    assert_eq!(hunt_for(&mut farm, "ann", "old", sevenths), (vec![], Label::New));
+    assert_eq!(hunt_for(&mut farm, "ann", "edited", sevenths), (vec![Label::Known], Label::New));
+
+    // Its plans might not suit a colleague's profile.
+    let id = farm.submit_with("bob", "1..3", |it| {
+        (it.build_id, it.goal.recheck) = (fake::build("edited").0, true);
+        it.goal.profile = Some(Profile { name: "mild".into(), toml: "duration = '1s'".into() });
+    });
+    farm.finish(id, &mut fake_workers(2, sevenths));
+    assert_eq!(farm.db.results(id).unwrap().rechecks, []);
+}
+
+fn the_failures_of_every_campaign_are_rechecked_over_as_many_hunts_as_that_takes(
+    database: TestDatabase,
+) {
+    let mut farm = Farm::on(database);
+    let mut workers = fake_workers(8, |_| Some("stale".into()));
+    workers.iter_mut().for_each(|worker| worker.seed_time = Duration::from_millis(5));
+    for seeds in ["0..10100", "0..5"] {
+        farm.finish(farm.submit("ann", seeds), &mut workers);
+    }
+    // A campaign is open until its diagrams are drawn.
+    (0..3).for_each(|_| farm.round(&mut workers));
+    assert_eq!(hunt_for(&mut farm, "ann", "new", never), (vec![], Label::Known));
+    assert_eq!(hunt_for(&mut farm, "ann", "new", never), (vec![Label::Gone], Label::Gone));
 }
 
 fn rechecks_spend_neither_the_budget_nor_the_time(database: TestDatabase) {

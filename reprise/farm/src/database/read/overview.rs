@@ -55,11 +55,22 @@ fn campaigns(sql: &mut Sql, now: i64) -> Result<Vec<Status>, Error> {
     Ok(sql.rows(query, values![])?.into_iter().map(status).collect())
 }
 
+/// A finding is gone once it is so for every user who has had it: by that user's latest recheck,
+/// unless the user has since gone back to a build that showed it.
 fn findings(sql: &mut Sql) -> Result<Vec<FindingSummary>, Error> {
-    let query = "SELECT summary, coalesce(
-                     (SELECT still_fails FROM rechecks WHERE finding = seen.id AND seen_in = seen.campaign
-                      AND seen_in NOT IN (SELECT campaign FROM progress WHERE open = 1)
-                      ORDER BY rechecks.campaign DESC LIMIT 1), 1)
+    let query = "SELECT summary, (
+                     SELECT count(*) FROM (
+                         SELECT 1 FROM findings AS had JOIN campaigns AS own ON own.id = had.campaign
+                         WHERE had.system = seen.system AND had.id = seen.id AND 1 = coalesce(
+                             (SELECT still_fails
+                              FROM rechecks JOIN campaigns AS later ON later.id = rechecks.campaign
+                              WHERE rechecks.finding = seen.id AND seen_in = seen.campaign
+                                  AND seen_in NOT IN (SELECT campaign FROM progress WHERE open = 1)
+                                  AND later.owner = own.owner
+                                  AND later.id > (SELECT max(id) FROM campaigns
+                                                  WHERE build = own.build AND owner = own.owner)
+                              ORDER BY rechecks.campaign DESC LIMIT 1), 1)
+                         LIMIT 1) AS unfixed)
                  FROM (SELECT id, max(campaign) AS campaign FROM findings WHERE system <> ''
                        GROUP BY system, id) AS latest
                  JOIN findings AS seen ON seen.campaign = latest.campaign AND seen.id = latest.id

@@ -43,7 +43,7 @@ impl Database {
             let mut rechecks = Vec::new();
             for (seen_in, Json(recheck), Json(finding)) in earlier {
                 let is_listed = findings.iter().any(|view| view.finding.is_called(&finding.id));
-                if let Some(label) = recheck.label().filter(|_| !is_listed) {
+                if let Some(label) = recheck.label().filter(|_| recheck.is_news() && !is_listed) {
                     findings.push(view(sql, seen_in, label, finding)?);
                 }
                 rechecks.push(recheck);

@@ -2,13 +2,9 @@
 
 use super::Transaction;
 use crate::api::{Ending, FarmId, Priority, Role, Status, Submission, TokenInfo};
-use crate::database::grouper::from_gaps;
-use crate::database::sql::{Json, Packed, values};
+use crate::database::sql::{Json, values};
 use crate::database::state::{JobKind, Progress};
 use crate::database::{Database, Error, read};
-use reprise_campaign::{Finding, Goal, Recheck, RecheckTask};
-use reprise_plan::{Plan, Seed};
-use std::collections::{BTreeMap, BTreeSet};
 
 /// Every transaction reads every open campaign, so no one user may make that slow.
 const UNFINISHED_MAX: usize = 100;
@@ -72,62 +68,10 @@ impl Transaction<'_> {
             values![id, owner, &*key.0, build_id.as_str(), system, Json(goal), Json(catalog)],
         );
         if goal.recheck {
-            self.add_rechecks(id, submission)?;
+            self.add_rechecks(id, owner, submission)?;
         }
         tracing::info!(campaign = %id, owner, build = %build_id, seeds = %goal.seeds, "submitted");
         Ok(id)
-    }
-
-    /// Of the findings that were last seen on other builds of this system, and are not yet gone.
-    fn add_rechecks(&mut self, id: FarmId, submission: &Submission) -> Result<(), Error> {
-        let rows: Vec<(FarmId, Json<Finding>, _, _)> = self.sql.rows(
-            "SELECT seen.campaign, seen.finding, members, goal
-             FROM (SELECT id, max(campaign) AS campaign FROM findings WHERE system = $1 GROUP BY id)
-                 AS latest
-             JOIN findings AS seen ON seen.campaign = latest.campaign AND seen.id = latest.id
-             JOIN campaigns ON campaigns.id = seen.campaign
-             WHERE build <> $2 AND 1 = coalesce(
-                 (SELECT still_fails FROM rechecks WHERE finding = seen.id AND seen_in = seen.campaign
-                  ORDER BY rechecks.campaign DESC LIMIT 1), 1)
-             ORDER BY seen.campaign DESC, place LIMIT $3",
-            values![&*submission.catalog.system, submission.build_id.as_str(), Recheck::MAX],
-        )?;
-        for (seen_in, Json(mut finding), Packed(gaps), Json(goal)) in rows {
-            if !finding.shrunk {
-                let earlier: Vec<Json<Finding>> = self.sql.rows(
-                    "SELECT finding FROM findings WHERE system = $1 AND id = $2
-                     ORDER BY campaign DESC LIMIT 20",
-                    values![&*submission.catalog.system, &*finding.id.0],
-                )?;
-                finding = finding.with_shrunk_plan(earlier.into_iter().map(|Json(it)| it));
-            }
-            let task = self.recheck_task(seen_in, finding, goal, from_gaps(gaps))?;
-            self.add_job(id, JobKind::Recheck(seen_in, task.finding.id.clone()), None, &task);
-            self.campaigns.row(id).rechecking += 1;
-        }
-        Ok(())
-    }
-
-    fn recheck_task(
-        &mut self,
-        seen_in: FarmId,
-        finding: Finding,
-        goal: Goal,
-        mut seeds: Vec<Seed>,
-    ) -> Result<RecheckTask, Error> {
-        let as_keys = |seeds: &[Seed]| Vec::from_iter(seeds.iter().map(|it| it.0.cast_signed()));
-        seeds.truncate(RecheckTask::FAILURES_MAX);
-        // Short runs outside the sample are left out, so their plans need not be read.
-        let query = "SELECT seed FROM plans WHERE seed = ANY($1) AND campaign = $2";
-        let guided =
-            BTreeSet::<Seed>::from_iter(self.sql.rows(query, values![as_keys(&seeds), seen_in])?);
-        seeds.retain(|seed| !guided.contains(seed));
-        let query = "SELECT seed, plan FROM plans WHERE seed = ANY($1) AND campaign = $2";
-        let plans: Vec<(Seed, Json<Plan>)> =
-            self.sql.rows(query, values![as_keys(&finding.sample), seen_in])?;
-        let mut plans = BTreeMap::from_iter(plans);
-        let guided_plan = |seed| Ok(plans.remove(&seed).map(|Json(plan)| plan));
-        RecheckTask::new(finding, goal.profile, seeds, guided_plan)
     }
 
     /// Stops a campaign at once. Its results so far are kept, and grouped one last time. Its

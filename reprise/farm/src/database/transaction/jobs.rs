@@ -6,7 +6,7 @@ use crate::database::sql::{Json, Packed, values};
 use crate::database::state::{
     FAILURE_PENALTY, Job, JobKind, Mismatch, Origin, PENALTY_MAX, Worker,
 };
-use reprise_campaign::{Analysis, Presence, Recheck};
+use reprise_campaign::{Analysis, Recheck};
 use serde::Serialize;
 
 impl Transaction<'_> {
@@ -70,7 +70,7 @@ impl Transaction<'_> {
                 if let [recheck] = &batch.rechecks[..]
                     && recheck.id == finding =>
             {
-                self.add_recheck(campaign, seen_in, recheck);
+                self.record_recheck(campaign, seen_in, recheck);
             }
             (JobKind::Diagram(seed), End::Drawn(page), _) => self.sql.change(
                 "INSERT INTO diagrams VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
@@ -102,20 +102,11 @@ impl Transaction<'_> {
                 }
                 JobKind::Locate(mismatch) => self.record_mismatch(campaign, &mismatch),
                 JobKind::Recheck(seen_in, finding) => {
-                    self.add_recheck(campaign, seen_in, &Recheck::given_up(finding, why))
+                    self.record_recheck(campaign, seen_in, &Recheck::given_up(finding, why))
                 }
                 _ => {}
             }
         }
-    }
-
-    fn add_recheck(&mut self, campaign: FarmId, seen_in: FarmId, recheck: &Recheck) {
-        let still_fails = recheck.presence != Presence::Absent;
-        self.sql.change(
-            "INSERT INTO rechecks VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING",
-            values![campaign, &*recheck.id.0, seen_in, still_fails, Json(recheck)],
-        );
-        self.campaigns.row(campaign).end_recheck(self.now);
     }
 
     fn add_analysis(&mut self, campaign: FarmId, analysis: &Analysis) {

@@ -16,6 +16,7 @@ mod jobs;
 mod late;
 mod leases;
 mod mismatch;
+mod rechecks;
 mod results;
 mod schedule;
 mod suspects;

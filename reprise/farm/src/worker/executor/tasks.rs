@@ -38,7 +38,7 @@ pub fn perform(
             report.charge(run.cpu);
             return Ok(End::Located(bisect_step.filter(|_| run.trace_hash == *trace_hash)));
         }
-        Task::Recheck(task) => recheck(runner, goal, task, report)?,
+        Task::Recheck(task) => recheck(runner, task, report)?,
         Task::Diagram(finding) => return draw(runner, assignment, finding, report),
         Task::Expand(seed) => return Ok(End::Expanded(Box::new(goal.plan(runner, *seed)?))),
     }
@@ -71,14 +71,9 @@ fn shrink(
     Ok(())
 }
 
-fn recheck(
-    runner: &mut Runner,
-    goal: &Goal,
-    task: &RecheckTask,
-    report: &mut Report,
-) -> Result<(), LeaseError> {
+fn recheck(runner: &mut Runner, task: &RecheckTask, report: &mut Report) -> Result<(), LeaseError> {
     let (began, mut sent) = (Instant::now(), Ok(()));
-    let mut recheck = task.run(runner, &goal.profile, |cpu| {
+    let mut recheck = task.run(runner, |cpu| {
         report.charge(cpu);
         sent = report.send_if_due();
         sent.is_ok() && began.elapsed() < SHRINKING_MAX

@@ -1,0 +1,19 @@
+# FARM-12 and security-4: a colleague's hunt made a live bug `gone`
+
+## How it showed
+A colleague hunted a build that never had a user's bug. The farm listed it as `gone`, and did not run it on the user's next build, which still had it.
+
+## Cause
+The farm had its own copy of the rule that tester-15 broke: the latest recheck by anyone decided, and ended all rechecks.
+
+## Fix
+The farm chooses and builds its rechecks with `reprise_campaign::recheck`, from the submitter's own earlier rechecks. It lists a finding as gone only when every user who had it has seen it gone.
+A reproduced finding now fails a hunt, so another user's finding is rechecked only if it is of the same profile, as a corpus is shared.
+
+## Test
+`a_colleagues_hunt_neither_ends_a_findings_rechecks_nor_makes_it_gone`, in `reprise/farm/tests/database/findings.rs`.
+`findings_are_new_then_known_then_gone` is unchanged.
+
+## Cost
+A submission reads more rows, and gone findings still cost recheck jobs. A bug that two users find under different profiles has two IDs.
+A finding stays open on the farm's list if one of the users who had it never hunts a fixed build.

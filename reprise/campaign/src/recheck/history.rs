@@ -1,0 +1,177 @@
+//! Which findings a campaign rechecks, and which of their recorded failures.
+
+use super::task::{RERUN_CPU_AFTER_A_FIX, RecheckTask, RecordedFailures};
+use super::{Presence, Recheck, Reruns};
+use crate::guided::may_be_failure_id;
+use crate::{Finding, Profile};
+use reprise_driver::runner::BuildId;
+use reprise_plan::{Plan, Seed};
+use std::collections::BTreeMap;
+
+/// The most rechecks that one campaign makes, so that a long history cannot hold up a short hunt.
+const RECHECKS_MAX: usize = 64;
+/// Once this many of a finding's failures have been read, those of older campaigns are not. Such a
+/// finding is never called gone.
+const FAILURES_READ_MAX: usize = 2_000_000;
+
+/// A finding that was last seen on another build. `Campaign` orders campaigns by age.
+pub struct Candidate<Name, Campaign> {
+    /// How to find it again.
+    pub name: Name,
+    /// The campaign that last rechecked it, if any has since it was seen.
+    pub rechecked_in: Option<Campaign>,
+    /// Whether it was gone then.
+    pub was_gone: bool,
+}
+
+impl<Name, Campaign: Ord + Copy> Candidate<Name, Campaign> {
+    /// Those to recheck, and among how many gone findings the time for such is shared. Open findings
+    /// come first. If there are too many, they take turns from hunt to hunt.
+    pub fn choose(mut candidates: Vec<Self>) -> (Vec<Name>, usize) {
+        candidates.sort_by_key(|it| (it.was_gone, it.rechecked_in));
+        candidates.truncate(RECHECKS_MAX);
+        let gone = candidates.iter().filter(|it| it.was_gone).count();
+        (candidates.into_iter().map(|it| it.name).collect(), gone)
+    }
+}
+
+/// What is on record about one finding.
+pub struct History<Campaign> {
+    /// Its latest occurrence, with a shrunk plan if it ever had one.
+    pub finding: Finding,
+    /// Each campaign that saw it, the latest first, with that campaign's profile.
+    pub occurrences: Vec<(Campaign, Option<Profile>)>,
+    /// Its latest recheck since then, and that recheck's build.
+    pub last_recheck: Option<(Recheck, BuildId)>,
+    /// The latest such on the build that is now to be rechecked.
+    pub last_recheck_here: Option<Recheck>,
+}
+
+/// Where a finding's failures are kept: in a state directory, or in a farm's database.
+pub trait Records {
+    /// A campaign's name.
+    type Campaign: Copy + Ord;
+    /// Why something could not be read.
+    type Error;
+    /// How much one task may carry.
+    const TASK_SIZE: TaskSize;
+
+    /// The failures that a campaign listed under a finding.
+    fn failures(
+        &mut self,
+        campaign: Self::Campaign,
+        finding: &Finding,
+    ) -> Result<Vec<Seed>, Self::Error>;
+    /// The plans of those among a campaign's failures that are short runs.
+    fn plans(
+        &mut self,
+        campaign: Self::Campaign,
+        failures: &[Seed],
+    ) -> Result<Vec<(Seed, Plan)>, Self::Error>;
+}
+
+/// The most failures in one [`RecheckTask`]. Later rechecks go on with the rest.
+#[derive(Clone, Copy, Debug)]
+pub struct TaskSize {
+    /// Of any kind.
+    pub failures: usize,
+    /// Of short runs, whose plans are large.
+    pub plans: usize,
+}
+
+/// A recorded failure: the first of the occurrences with its profile, its seed, and its own
+/// occurrence.
+type Entry = (usize, Seed, usize);
+
+impl<Campaign: Copy + Ord> History<Campaign> {
+    /// The next recheck. `gone` is the count from [`Candidate::choose`].
+    pub fn task<R: Records<Campaign = Campaign>>(
+        self,
+        records: &mut R,
+        gone: usize,
+    ) -> Result<RecheckTask, R::Error> {
+        let (ring, is_whole) = self.ring(records)?;
+        let reruns = self.reruns_so_far(if is_whole { ring.len() as u64 } else { u64::MAX });
+        let gone_on = self.last_recheck.as_ref().and_then(|(it, build)| it.gone_on(build));
+        let sharers = if gone_on.is_some() { gone.max(1) } else { 1 };
+
+        let (before, after) = ring.split_at(reruns.next as usize % ring.len().max(1));
+        let room = (R::TASK_SIZE.failures.div_ceil(sharers) as u64).min(reruns.left());
+        let mut plans_left = R::TASK_SIZE.plans.div_ceil(sharers) + 1;
+        let has_room = |(_, seed, _): &&Entry| {
+            plans_left -= usize::from(may_be_failure_id(*seed));
+            plans_left > 0
+        };
+        let part: Vec<_> =
+            after.iter().chain(before).take(room as usize).take_while(has_room).collect();
+
+        let mut wanted = BTreeMap::<Campaign, Vec<Seed>>::new();
+        for &&(_, seed, occurrence) in part.iter().filter(|(_, seed, _)| may_be_failure_id(*seed)) {
+            wanted.entry(self.occurrences[occurrence].0).or_default().push(seed);
+        }
+        let mut plans = BTreeMap::new();
+        for (campaign, seeds) in wanted {
+            plans.extend(records.plans(campaign, &seeds)?);
+        }
+        let recorded = part.chunk_by(|a, b| a.0 == b.0).map(|entries| RecordedFailures {
+            profile: self.occurrences[entries[0].0].1.clone(),
+            failures: entries
+                .iter()
+                .map(|(_, seed, _)| (*seed, plans.get(seed).cloned()))
+                .collect(),
+        });
+        let recorded = recorded.collect();
+        let gone_before =
+            gone_on.map(|build| (build.clone(), RERUN_CPU_AFTER_A_FIX / sharers as u32));
+        let is_clean = |it: Recheck| it.is_gone() && it.remaining.is_empty();
+        let has_passed_here =
+            self.last_recheck_here.is_some_and(|it| it.reruns == Some(reruns) && is_clean(it));
+        Ok(RecheckTask { finding: self.finding, recorded, reruns, gone_before, has_passed_here })
+    }
+
+    /// Every campaign's failures, each once, with the unusual ones of the finding's sample first.
+    /// Also says whether that is all of them.
+    fn ring<R: Records<Campaign = Campaign>>(
+        &self,
+        records: &mut R,
+    ) -> Result<(Vec<Entry>, bool), R::Error> {
+        let (mut ring, mut profiles, mut is_whole) = (Vec::new(), BTreeMap::new(), true);
+        for (occurrence, (campaign, profile)) in self.occurrences.iter().enumerate() {
+            if ring.len() >= FAILURES_READ_MAX {
+                is_whole = false;
+                break;
+            }
+            let profile = *profiles.entry(Profile::text(profile)).or_insert(occurrence);
+            let seeds = records.failures(*campaign, &self.finding)?;
+            ring.extend(seeds.into_iter().map(|seed| (profile, seed, occurrence)));
+        }
+        ring.sort();
+        ring.dedup_by_key(|&mut (profile, seed, _)| (profile, seed));
+        let places: BTreeMap<_, _> = self.finding.sample.iter().zip(0..).collect();
+        let (mut sample, rest): (Vec<Entry>, Vec<Entry>) = ring
+            .into_iter()
+            .partition(|(profile, seed, _)| *profile == 0 && places.contains_key(seed));
+        sample.sort_by_key(|(_, seed, _)| places[seed]);
+        Ok(([sample, rest].concat(), is_whole))
+    }
+
+    /// Passes count only on the build that they were made on, and only while the ring is the same.
+    /// A new build starts where the last one stopped, if that one had no time to finish, so that
+    /// every failure gets its turn even if no build is hunted twice.
+    fn reruns_so_far(&self, recorded: u64) -> Reruns {
+        let fresh = Reruns::new(recorded);
+        let unfinished = |it: &Recheck| it.presence == Presence::Absent && !it.is_gone();
+        let elsewhere = self.last_recheck.as_ref().map(|(it, _)| it).filter(|it| unfinished(it));
+        match (
+            self.last_recheck_here.as_ref().and_then(|it| it.reruns),
+            elsewhere.and_then(|it| it.reruns),
+        ) {
+            (Some(here), _) if here.recorded == recorded => here,
+            (Some(here), _) => Reruns { symptom_seen: here.symptom_seen, ..fresh },
+            (None, Some(last)) if last.recorded == recorded && !last.symptom_seen => {
+                Reruns { next: last.next, ..fresh }
+            }
+            (None, _) => fresh,
+        }
+    }
+}

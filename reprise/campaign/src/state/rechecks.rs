@@ -1,0 +1,110 @@
+//! What rechecks have shown, and which are due. The rules are those of [`crate::recheck`].
+
+use super::State;
+use super::column::{Json, json};
+use crate::recheck::{Candidate, History, Records, TaskSize};
+use crate::{Campaign, CampaignId, Error, Finding, Recheck, RecheckTask, StoredFinding};
+use reprise_driver::runner::BuildId;
+use reprise_plan::{Plan, Seed};
+
+impl State {
+    /// What a campaign learnt of other builds' findings by running their plans.
+    pub fn rechecks(&self, campaign: CampaignId) -> Result<Vec<Recheck>, Error> {
+        let query = "SELECT recheck FROM rechecks WHERE campaign = ?";
+        self.rows(query, [campaign], |row| json(row, 0))
+    }
+
+    /// The build on which a finding is gone, if no run has shown its symptom since, and no hunt has
+    /// gone back to a build that has shown it.
+    pub fn gone_on(&self, latest: &StoredFinding) -> Result<Option<BuildId>, Error> {
+        let Some((campaign, recheck, build)) = self.last_recheck(latest, None)? else {
+            return Ok(None);
+        };
+        let query = "SELECT 1 FROM campaigns WHERE id > ? AND build IN (
+                         SELECT build FROM findings JOIN campaigns ON campaigns.id = campaign
+                         WHERE findings.id = ?)";
+        let returns: Vec<bool> =
+            self.rows(query, (campaign, Json(&latest.finding.id)), |row| row.get(0))?;
+        Ok(recheck.gone_on(&build).filter(|_| returns.is_empty()).cloned())
+    }
+
+    /// The rechecks that a campaign has yet to make, of the findings that were last seen on other
+    /// builds of its system. The last is to be made first.
+    pub(crate) fn recheck_tasks(&self, campaign: &Campaign) -> Result<Vec<RecheckTask>, Error> {
+        let (done, mut candidates) = (self.rechecks(campaign.id)?, Vec::new());
+        for seen in if campaign.goal.recheck { self.latest_findings()? } else { Vec::new() } {
+            if seen.campaign < campaign.id
+                && seen.build_id != campaign.build_id
+                && done.iter().all(|recheck| recheck.id != seen.finding.id)
+                && self.campaign(seen.campaign)?.catalog.system == campaign.catalog.system
+            {
+                let last = self.last_recheck(&seen, None)?;
+                let was_gone =
+                    last.as_ref().is_some_and(|(_, it, build)| it.gone_on(build).is_some());
+                candidates.push(Candidate {
+                    name: seen,
+                    rechecked_in: last.map(|it| it.0),
+                    was_gone,
+                });
+            }
+        }
+        let (chosen, gone) = Candidate::choose(candidates);
+        let task =
+            |seen| self.whole_history(seen, Some(&campaign.build_id))?.task(&mut &*self, gone);
+        chosen.iter().rev().map(task).collect()
+    }
+
+    /// A recheck of a finding that starts afresh, whatever earlier ones have shown.
+    pub fn recheck_task(&self, seen: &StoredFinding) -> Result<RecheckTask, Error> {
+        self.whole_history(seen, None)?.task(&mut &*self, 0)
+    }
+
+    /// Without a build, it has no rechecks.
+    fn whole_history(
+        &self,
+        seen: &StoredFinding,
+        build: Option<&BuildId>,
+    ) -> Result<History<CampaignId>, Error> {
+        let history = self.history(&seen.finding.id)?;
+        let occurrences = history.iter().map(|it| (it.campaign, it.profile.clone())).collect();
+        let finding =
+            seen.finding.clone().with_shrunk_plan(history.into_iter().map(|it| it.finding));
+        let (mut last_recheck, mut last_recheck_here) = (None, None);
+        if build.is_some() {
+            last_recheck =
+                self.last_recheck(seen, None)?.map(|(_, recheck, build)| (recheck, build));
+            last_recheck_here = self.last_recheck(seen, build)?.map(|(_, recheck, _)| recheck);
+        }
+        Ok(History { finding, occurrences, last_recheck, last_recheck_here })
+    }
+
+    /// The latest after this occurrence, on this build or on any, with its campaign and build.
+    fn last_recheck(
+        &self,
+        seen: &StoredFinding,
+        on: Option<&BuildId>,
+    ) -> Result<Option<(CampaignId, Recheck, BuildId)>, Error> {
+        let query = "SELECT campaign, recheck, build FROM rechecks JOIN campaigns ON id = campaign
+                     WHERE finding = ? AND campaign > ? AND build = coalesce(?, build)
+                     ORDER BY campaign DESC LIMIT 1";
+        let parameters = (Json(&seen.finding.id), seen.campaign, on.map(Json));
+        let mut found: Vec<_> =
+            self.rows(query, parameters, |row| Ok((row.get(0)?, json(row, 1)?, json(row, 2)?)))?;
+        Ok(found.pop())
+    }
+}
+
+impl Records for &State {
+    type Campaign = CampaignId;
+    type Error = Error;
+    const TASK_SIZE: TaskSize = TaskSize { failures: 50_000, plans: 5_000 };
+
+    fn failures(&mut self, campaign: CampaignId, finding: &Finding) -> Result<Vec<Seed>, Error> {
+        self.seeds_of(campaign, &finding.id)
+    }
+
+    fn plans(&mut self, _: CampaignId, failures: &[Seed]) -> Result<Vec<(Seed, Plan)>, Error> {
+        let plan = |&id| Ok(self.guided_plan(id)?.map(|(_, plan)| (id, plan)));
+        failures.iter().map(plan).filter_map(Result::transpose).collect()
+    }
+}

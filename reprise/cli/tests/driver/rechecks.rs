@@ -1,0 +1,131 @@
+//! A finding is gone only on a build on which all its failures pass, and whatever a recheck sees
+//! fail is reported.
+
+use crate::workdir::{Workdir, list, number, text};
+use serde_json::Value;
+
+const ALWAYS: &str = "0..10000/1/fresh_reads/stale/An old answer.";
+
+/// A bug with that symptom which only this seed meets.
+fn only(workdir: &Workdir, seed: u64) -> String {
+    let lot = workdir.lot(seed);
+    format!("{lot}..{}/1/fresh_reads/stale/An old answer.", lot + 1)
+}
+
+fn first_id(hunt: &Value) -> String {
+    text(&hunt["findings"][0]["id"]).into()
+}
+
+fn listed(workdir: &Workdir, id: &str) -> Value {
+    list(&workdir.json(0, "findings")["findings"]).iter().find(|it| it["id"] == id).unwrap().clone()
+}
+
+#[test]
+fn a_few_failing_variations_are_a_finding_and_keep_the_old_one_from_being_gone() {
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &[ALWAYS]);
+    let found = workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1"));
+    let (id, plan) = (first_id(&found), text(&found["findings"][0]["plan"]));
+    // Half a fix, under which the plan and the seed both pass.
+    let halves = (7..20).map(|one_in| ALWAYS.replace("/1/", &format!("/{one_in}/")));
+    let passes = |words: String| workdir.run(&words).succeeded();
+    let mut halves = halves.map(|bug| workdir.plant("half", &[&bug]));
+    let half = halves
+        .find(|half| {
+            passes(format!("replay 0 {half}")) && passes(format!("replay {plan} --build ./half"))
+        })
+        .unwrap();
+
+    let hunt = workdir.json(1, &format!("hunt {half} --seeds 0..1 -j1"));
+    assert!(hunt["seeds_failed"] == 0 && hunt["rechecks"][0]["gone"] == false, "{hunt:#}");
+    assert_ne!(listed(&workdir, &id)["label"], "gone");
+    workdir.json(1, &format!("replay {}", first_id(&hunt)));
+}
+
+#[test]
+fn gone_is_a_fact_about_one_build() {
+    let workdir = Workdir::new();
+    let bug = only(&workdir, 0);
+    let [buggy, edited] = ["buggy", "edited"].map(|name| workdir.plant(name, &[&bug]));
+    let [elsewhere, later] = ["elsewhere", "later"].map(|name| workdir.plant(name, &[]));
+    let id = first_id(&workdir.json(1, &format!("hunt {buggy} --seeds 0..1 -j1")));
+    let hunt =
+        |status, build: &str| workdir.json(status, &format!("hunt {build} --seeds 1..3 -j1"));
+
+    let fixed = hunt(0, &elsewhere);
+    assert_eq!(listed(&workdir, &id)["gone_on"], fixed["build_id"]);
+    // It is run again, but is no news.
+    let quiet = hunt(0, &later);
+    assert_eq!((list(&quiet["rechecks"]).len(), list(&quiet["earlier_findings"]).len()), (1, 0));
+    hunt(0, &buggy);
+    assert_ne!(listed(&workdir, &id)["label"], "gone");
+    assert_eq!(hunt(1, &edited)["earlier_findings"][0]["label"], "known");
+    assert_ne!(listed(&workdir, &id)["label"], "gone");
+    assert_eq!(hunt(0, &elsewhere)["earlier_findings"][0]["label"], "gone");
+}
+
+#[test]
+fn the_failures_of_every_campaign_are_run_again() {
+    let workdir = Workdir::new();
+    let (old, rest) =
+        (workdir.plant("old", &[ALWAYS]), workdir.plant("rest", &[&only(&workdir, 15)]));
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..20 -j2")));
+    workdir.json(1, &format!("hunt {old} --seeds 0..5 -j2"));
+
+    assert!(!workdir.run(&format!("verify {id} --build ./rest -j2")).succeeded());
+    let hunt = workdir.json(1, &format!("hunt {rest} --seeds 0..1 -j1"));
+    assert_eq!(
+        (number(&hunt["rechecks"][0]["rerun"]), text(&hunt["findings"][0]["example_seed"])),
+        (20, "15")
+    );
+    assert_ne!(listed(&workdir, &id)["label"], "gone");
+}
+
+#[test]
+fn a_finding_is_undecided_until_the_last_of_thousands_of_failures_has_been_run() {
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &[ALWAYS]);
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..2110 -j2")));
+    let clean = workdir.plant("clean", &[]);
+    // On a slow machine, that takes several hunts.
+    let mut rerun = 0;
+    while listed(&workdir, &id)["label"] != "gone" {
+        assert!(rerun < 2_110);
+        let hunt = workdir.json(0, &format!("hunt {clean} --seeds 0..1 -j1"));
+        rerun += number(&hunt["rechecks"][0]["rerun"]);
+    }
+    assert_eq!(rerun, 2_110);
+}
+
+#[test]
+fn ignoring_a_fixed_bug_hides_no_short_run_that_has_its_symptom() {
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &[&only(&workdir, 0)]);
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1")));
+    let others = if workdir.lot(0) < 5_000 { "5000..10000" } else { "0..5000" };
+    let new = workdir.plant("new", &[&ALWAYS.replace("0..10000", others)]);
+    let hunt = workdir
+        .json(1, &format!("hunt {new} --guided --first --budget 20 --no-shrink -j1 --ignore {id}"));
+    assert!(number(&hunt["guided_failed"]) > 0 && hunt["guided_failures_ignored"] == 0, "{hunt:#}");
+}
+
+#[test]
+fn a_bug_in_other_words_does_not_take_a_fixed_bugs_id() {
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &["0..10000/1/fresh_reads/stale/A cached reply was trusted."]);
+    let new = workdir.plant("new", &["0..10000/1/fresh_reads/stale/Recovery skipped one segment."]);
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..5 -j1")));
+    let hunt = workdir.json(1, &format!("hunt {new} --seeds 0..5 -j1 --ignore {id}"));
+    assert!(first_id(&hunt) != id && hunt["findings"][0]["label"] == "new", "{hunt:#}");
+}
+
+#[test]
+fn a_profile_ignores_a_symptom_as_the_option_does() {
+    let workdir = Workdir::new();
+    let build = workdir.plant("old", &[ALWAYS]);
+    let ignore = "report.ignore = [{ property = 'fresh_reads', symptom = 'stale' }]";
+    workdir.write("lots.toml", &format!("{}\n{ignore}", workdir.read("lots.toml")));
+    let hunt = workdir.json(0, &format!("hunt {build} --seeds 0..5 --first --no-shrink -j1"));
+    assert_eq!(hunt["seeds_ignored"], 5);
+    workdir.json(1, &format!("replay {}", first_id(&hunt)));
+}
