@@ -78,7 +78,8 @@ pub enum Mode {
     /// Reference seeds only.
     #[default]
     Blind,
-    /// The guided search's short runs only. A seed stands for a fixed number of them.
+    /// A fixed number of the guided search's short runs for each seed. The seed itself is checked
+    /// only if the user named it.
     Guided,
     /// Each reference seed is followed by short runs, for nearly three times as long as it took.
     Mixed,
@@ -90,6 +91,9 @@ pub enum Mode {
 pub struct Goal {
     /// The seeds, taken in order.
     pub seeds: SeedRange,
+    /// Whether the user named them. Then they are checked in every mode.
+    #[serde(default)]
+    pub named_seeds: bool,
     /// Their profile. By default, the reference profile.
     pub profile: Option<Profile>,
     /// Which kinds of run to make.
@@ -125,10 +129,16 @@ impl Goal {
             && self.time_limit.is_none()
     }
 
+    /// Whether its seeds are checked as reference seeds, and do not only stand for short runs.
+    pub fn checks_seeds(&self) -> bool {
+        self.mode != Mode::Guided || self.named_seeds
+    }
+
     /// Check all these reference seeds, and shrink what fails.
     pub fn new(seeds: SeedRange) -> Goal {
         Goal {
             seeds,
+            named_seeds: false,
             profile: None,
             mode: Mode::Blind,
             isolated: false,

@@ -81,7 +81,7 @@ impl Report {
     /// is not enough.
     pub fn shortfall(&self) -> Option<String> {
         let (goal, totals) = (&self.campaign.goal, &self.totals);
-        let done = totals.seeds_done();
+        let done = if goal.checks_seeds() { totals.seeds_checked } else { totals.guided.seeds };
         let has_limit = goal.budget.is_some() || goal.time_limit.is_some();
         let has_found = self.findings.iter().any(|it| goal.looks_for(&it.finding.failure_type));
         Some(match self.status {
@@ -91,8 +91,10 @@ impl Report {
                 why.unwrap_or_else(|| "was stopped early".into())
             }
             CampaignStatus::Finished if goal.first && has_found => return None,
-            CampaignStatus::Finished if done + totals.guided.runs == 0 => {
-                "ended before any run had a result".into()
+            CampaignStatus::Finished
+                if done == 0 && (goal.checks_seeds() || totals.guided.runs == 0) =>
+            {
+                "ended before any seed had a result".into()
             }
             CampaignStatus::Finished if !has_limit && done < goal.seeds.count() => {
                 let asked = counted(goal.seeds.count(), "seed");

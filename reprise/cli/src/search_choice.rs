@@ -9,7 +9,7 @@ pub struct SearchChoice {
     /// Check only reference seeds: long runs under production-like load
     #[arg(long, conflicts_with_all = ["guided", "corpus", "isolated"])]
     pub blind: bool,
-    /// Make only the guided search's short runs, which are dense with faults
+    /// Make only the guided search's short runs, which are dense with faults, besides any --seeds
     #[arg(long)]
     pub guided: bool,
     /// Where the guided search keeps its plans between hunts [default: `corpus` in the state

@@ -9,7 +9,8 @@ use reprise_driver::runner::{
 };
 use reprise_driver::triage::FailureType;
 use reprise_plan::{
-    Catalog, Failure, GuidedRun, NodeId, Plan, RunPoint, SearchStep, Seed, TraceHash,
+    Actor, Catalog, Failure, FailureKind, GuidedRun, HandlerInfo, NodeId, Plan, RunPoint,
+    SearchStep, Seed, TraceHash,
 };
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -154,11 +155,26 @@ impl Searcher {
             Some(entry) => self.confirm(runner, &entry, &mut results)?,
             None => self.explore(runner, &mut results)?,
         }
+        self.credit -= f64::from(self.mode != Mode::Mixed);
+        Ok(self.account(results))
+    }
+
+    /// Gives the best of the corpus's candidates its second run, unless none is waiting.
+    pub fn confirm_next(&mut self, runner: &mut Runner) -> Result<Option<Batch>, RunError> {
+        let Some(entry) = self.shared().corpus.next_to_confirm() else { return Ok(None) };
+        let mut results = Batch::default();
+        self.confirm(runner, &entry, &mut results)?;
+        Ok(Some(self.account(results)))
+    }
+
+    fn account(&mut self, mut results: Batch) -> Batch {
         self.unshared.drain(..self.unshared.len().saturating_sub(UNSHARED_MAX));
         let totals = &mut results.tally.totals;
         totals.guided.cpu = totals.cpu;
-        self.credit -= if self.mode == Mode::Mixed { totals.cpu.as_secs_f64() } else { 1.0 };
-        Ok(results)
+        if self.mode == Mode::Mixed {
+            self.credit -= totals.cpu.as_secs_f64();
+        }
+        results
     }
 
     /// What it has in common with the hunt's other searchers.
@@ -232,8 +248,9 @@ impl Searcher {
         let mut run = match end {
             StepEnd::Finished(run) => run,
             StepEnd::Died(failure) => {
-                let plan = self.with_whole_calm(runner, parse(&plan)?, batch)?;
-                return self.check_failure(runner, plan, *failure, batch);
+                let plan = self.with_whole_calm(runner, parse(&plan)?, &failure, batch)?;
+                return plan
+                    .map_or(Ok(()), |plan| self.check_failure(runner, plan, *failure, batch));
             }
             // Only a failure that other processes repeat is the system's fault, and a system need
             // not recover within a shortened calm.
@@ -316,6 +333,8 @@ impl Searcher {
             totals.plans_diverged += u64::from(refreshed.is_some() && run.diverged.is_some());
             self.unshared.extend(refreshed.filter(|it| it.confirmed));
         } else if run.trace_hash == entry.trace_hash {
+            // Another process made the first run, so for a candidate this is the second.
+            totals.second_runs += u64::from(!entry.confirmed);
             self.note_confirmed(id, batch);
         } else {
             // What is reported can change the length of a run, so the old hash proves nothing.
@@ -335,7 +354,7 @@ impl Searcher {
         let reports = self.reference_plan(runner)?.report.clone();
         let agrees = match plan_of(entry) {
             Some(plan) if plan.report != reports => return Ok(()),
-            Some(plan) => match self.repeat(runner, *plan, entry.trace_hash, batch) {
+            Some(plan) => match self.repeat_entry(runner, entry, *plan, batch) {
                 Err(RunError::Invalid(_)) => false,
                 agrees => agrees?,
             },
@@ -346,6 +365,24 @@ impl Searcher {
             false => self.shared().corpus.remove(entry.id()),
         }
         Ok(())
+    }
+
+    /// An entry that was replayed on this build has the hash of that run, which was made with that
+    /// hunt's filters and not the plan's own. So only two new runs can show a mismatch.
+    fn repeat_entry(
+        &mut self,
+        runner: &mut Runner,
+        entry: &Entry,
+        plan: Plan,
+        batch: &mut Batch,
+    ) -> Result<bool, RunError> {
+        let mut expected = entry.trace_hash;
+        if entry.change != Change::NotCompared {
+            let run = runner.run(&Input::Plan(&plan))?;
+            batch.tally.totals.cpu += run.cpu;
+            expected = run.trace_hash;
+        }
+        self.repeat(runner, plan, expected, batch)
     }
 
     fn note_confirmed(&mut self, id: EntryId, batch: &mut Batch) {
@@ -374,18 +411,25 @@ impl Searcher {
     }
 
     /// A plan that killed its process may have a shortened calm, in which variations of it could
-    /// not recover. It gets the whole calm back, if it still fails then.
+    /// not recover. It gets the whole calm back, if it still fails then. If it does not, a death in
+    /// the system's checks is no failure: they may assert that the system has recovered.
     fn with_whole_calm(
         &mut self,
         runner: &mut Runner,
         plan: Plan,
+        death: &Failure,
         batch: &mut Batch,
-    ) -> Result<Plan, RunError> {
+    ) -> Result<Option<Plan>, RunError> {
         let calm_for = self.reference_plan(runner)?.calm_for;
         let whole = Plan { calm_for, ..plan.clone() };
         let run = runner.run_with_tight_limits(&Input::Plan(&whole))?;
         batch.tally.totals.cpu += run.cpu;
-        Ok(if run.failure.is_some() { whole } else { plan })
+        let is_check =
+            |it: &HandlerInfo| !matches!(it.actor, Actor::Node(_)) && it.at >= plan.calm_at;
+        let was_too_early = plan.calm_for < calm_for
+            && death.kind != FailureKind::Nondeterminism
+            && death.handler.as_ref().is_some_and(is_check);
+        Ok(if run.failure.is_some() { Some(whole) } else { Some(plan).filter(|_| !was_too_early) })
     }
 
     /// Confirms a failure that the search's process saw, and records it unless its failure type is

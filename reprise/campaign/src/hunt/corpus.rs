@@ -57,7 +57,8 @@ impl HuntCorpus {
         let saved = file.update(|others| {
             let corpus = &mut self.shared[0].lock().expect("no searcher panics over it").corpus;
             corpus.merge(others);
-            (corpus.shares.clone(), corpus.best())
+            // A plan that has run only once may owe its features to nondeterminism.
+            (corpus.shares.clone(), corpus.best().into_iter().filter(|it| it.confirmed).collect())
         });
         let rest = start.elapsed() * IDLE_FACTOR / self.shared.len() as u32;
         self.next_save = Instant::now() + rest.max(SAVE_EVERY);

@@ -166,35 +166,58 @@ impl ThreadPool {
                 self.recheck(&mut runner, &task)?;
                 continue;
             }
-            let Some(seed) = self.pool_state().search.next() else { return Ok(()) };
+            let Some(seed) = self.pool_state().search.next() else {
+                drop(core);
+                return searcher.map_or(Ok(()), |mut it| self.confirm_corpus(&mut runner, &mut it));
+            };
             let is_first_seed = searcher.is_none();
             let searcher = searcher
                 .get_or_insert_with(|| Searcher::new(shared.clone(), catalog.clone(), goal, seed));
-            if is_first_seed && goal.first && goal.mode == Mode::Mixed {
+            // A guided seed gets its result last, so that the result stands for its short runs too.
+            let is_guided = goal.mode == Mode::Guided;
+            if is_guided || (is_first_seed && goal.first && goal.mode == Mode::Mixed) {
                 drop(core);
-                searcher.advance_credit();
+                if is_guided {
+                    searcher.add_credit(Duration::ZERO)
+                } else {
+                    searcher.advance_credit()
+                }
                 self.make_short_runs(&mut runner, searcher, seed)?;
+                if !goal.checks_seeds() {
+                    continue;
+                }
                 core = self.cores.take_to_search();
-                if self.is_stopped() || self.pool_state().search.has_found {
+                if self.is_stopped() || (goal.first && self.pool_state().search.has_found) {
                     self.pool_state().search.finish_seed();
                     return Ok(());
                 }
             }
-            let mut results = Batch::default();
-            if goal.mode != Mode::Guided {
-                let run =
-                    goal.check(&mut runner, seed).map_err(|error| Error::Seed(seed, error))?;
-                results.add(catalog, seed, run);
-                self.pool_state().search.finish_seed();
-            }
-            searcher.add_credit(results.tally.totals.cpu);
+            let run = goal.check(&mut runner, seed).map_err(|error| Error::Seed(seed, error))?;
+            let (mut results, cpu) = (Batch::default(), run.cpu);
+            results.add(catalog, seed, run);
+            self.pool_state().search.finish_seed();
             self.pool_state().add(results);
             drop(core);
-            self.make_short_runs(&mut runner, searcher, seed)?;
+            if !is_guided {
+                searcher.add_credit(cpu);
+                self.make_short_runs(&mut runner, searcher, seed)?;
+            }
         }
     }
 
-    /// Makes the short runs that follow a seed. Each is recorded as it ends, so a hunt that stops
+    /// Gives the corpus's candidates their second runs, without which they are not saved.
+    fn confirm_corpus(&self, runner: &mut Runner, searcher: &mut Searcher) -> Result<(), Error> {
+        loop {
+            let _core = self.cores.take_to_search();
+            if self.is_stopped() || self.pool_state().search.at_limit() {
+                return Ok(());
+            }
+            let Some(results) = searcher.confirm_next(runner)? else { return Ok(()) };
+            self.pool_state().add(results);
+        }
+    }
+
+    /// Makes the short runs that go with a seed. Each is recorded as it ends, so a hunt that stops
     /// in the middle loses none.
     fn make_short_runs(
         &self,
@@ -203,12 +226,15 @@ impl ThreadPool {
         seed: Seed,
     ) -> Result<(), Error> {
         while searcher.has_credit() {
+            if self.pool_state().search.is_nearly_spent() {
+                self.confirm_corpus(runner, searcher)?;
+            }
             let _core = self.cores.take_to_search();
             if self.is_stopped() || self.pool_state().search.at_limit() {
                 return Ok(());
             }
             let mut results = searcher.step(runner).map_err(|error| Error::Seed(seed, error))?;
-            if self.campaign.goal.mode == Mode::Guided && !searcher.has_credit() {
+            if !self.campaign.goal.checks_seeds() && !searcher.has_credit() {
                 results.add_guided_seed(seed);
             }
             self.pool_state().add(results);

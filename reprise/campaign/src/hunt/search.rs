@@ -1,6 +1,6 @@
 //! Which seed comes next, and when to stop.
 
-use crate::{Batch, Goal, Mode, Totals};
+use crate::{Batch, Goal, Totals};
 use rangemap::RangeSet;
 use reprise_plan::Seed;
 use std::ops::Range;
@@ -47,7 +47,7 @@ impl Search {
         let range = self.unchecked.last_mut()?;
         let seed = range.next().expect("empty ranges are dropped");
         self.unchecked.pop_if(|range| range.is_empty());
-        self.in_flight += u32::from(self.goal.mode != Mode::Guided);
+        self.in_flight += u32::from(self.goal.checks_seeds());
         Some(Seed(seed))
     }
 
@@ -66,6 +66,12 @@ impl Search {
         let has_begun = seeds_checked + guided.runs + u64::from(self.in_flight) > 0;
         (has_begun && self.goal.is_spent(cpu + each * self.in_flight, elapsed))
             || (self.goal.first && self.has_found)
+    }
+
+    /// Whether it is in the last tenth of a limit.
+    pub fn is_nearly_spent(&self) -> bool {
+        let (cpu, elapsed) = self.used();
+        self.goal.is_spent(cpu + cpu / 9, elapsed + elapsed / 9)
     }
 
     /// The CPU time and the real time that count against the limits.

@@ -24,8 +24,8 @@ const DEFAULT_TIME: Duration = Duration::from_secs(40);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Check exactly these reference seeds, from A up to but not including B. With --guided, make
-    /// 200 short runs in place of each
+    /// Check exactly these reference seeds, from A up to but not including B. With --guided, also
+    /// make 200 short runs for each
     #[arg(long, value_name = "A..B", allow_hyphen_values = true)]
     seeds: Option<SeedRange>,
     /// Stop searching after this much CPU time, counted over all cores
@@ -180,6 +180,7 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
     let symptoms = Vec::from_iter(ignore.iter().map(symptom));
     let goal = Goal {
         seeds: args.seeds.map_or_else(fresh_seeds, Ok)?,
+        named_seeds: args.seeds.is_some(),
         ignored_by_profile: Profile::reporting(&profile).ignore,
         profile: profile::extend_report(profile, "ignore", &symptoms)?,
         ignore,

@@ -94,7 +94,7 @@ fn overview(state: &State, Report { campaign, totals, coverage, .. }: &Report) -
         profile_name(&campaign.goal)
     );
     let guided = &totals.guided;
-    if campaign.goal.mode != Mode::Guided {
+    if campaign.goal.checks_seeds() {
         let (checked, first) = (grouped(totals.seeds_checked), campaign.goal.seeds.numbers().start);
         let failed = grouped(totals.seeds_failed.saturating_sub(guided.failed));
         text += &line("seeds", &format!("{checked} checked, from {first} on; {failed} failed"));
@@ -171,8 +171,8 @@ fn last_words(cx: &Context, state: &State, report: &Report, verdict: &Verdict) -
     let runs = counted(totals.guided.runs, "short run");
     let checked = match campaign.goal.mode {
         Mode::Blind => seeds,
-        Mode::Guided => runs,
-        Mode::Mixed => format!("{seeds} and {runs}"),
+        _ if !campaign.goal.checks_seeds() => runs,
+        _ => format!("{seeds} and {runs}"),
     };
     let ignored = match seeds_ignored(report) + totals.guided.failures_ignored {
         0 => String::new(),
@@ -181,8 +181,10 @@ fn last_words(cx: &Context, state: &State, report: &Report, verdict: &Verdict) -
     let reproduced = Vec::from_iter(report.reproduced().iter().map(|(id, _)| id.to_string()));
     let mut words = if totals.seeds_failed > 0 || !findings.is_empty() {
         let failed = match campaign.goal.mode {
-            Mode::Mixed => format!("{} in", counted(totals.seeds_failed, "failure")),
-            Mode::Blind | Mode::Guided => format!("{} of", grouped(totals.seeds_failed)),
+            Mode::Mixed | Mode::Guided if campaign.goal.checks_seeds() => {
+                format!("{} in", counted(totals.seeds_failed, "failure"))
+            }
+            _ => format!("{} of", grouped(totals.seeds_failed)),
         };
         format!("{} from {failed} {checked}", counted(findings.len() as u64, "finding"))
     } else if ignored.is_empty() {

@@ -3,6 +3,7 @@
 use crate::workdir::{Workdir, number, wait_until};
 use nix::sys::signal::{Signal::SIGKILL, kill};
 use nix::unistd::Pid;
+use reprise_campaign::guided::{Change, CorpusFile};
 use serde_json::Value;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -169,4 +170,35 @@ fn a_hunt_leaves_alone_the_files_that_it_did_not_write() {
     assert_eq!(outdated.iter().filter(|path| path.exists()).count(), 16);
     let next = workdir.json(1, &format!("{SEARCH} 100..104 --build BUGGY"));
     assert!(number(&next["corpus"]["compared"]) > 10, "{}", next["corpus"]);
+}
+
+fn saved_corpus(workdir: &Workdir) -> CorpusFile {
+    CorpusFile::new(&workdir.path(".reprise/corpus"), "testbed")
+}
+
+#[test]
+fn every_plan_that_is_saved_has_run_twice() {
+    for limit in ["--seeds 0..2", "--budget 1"] {
+        let workdir = Workdir::new();
+        let hunt = workdir.json(0, &format!("hunt --guided --build CLEAN {limit} -j2"));
+        let plans = saved_corpus(&workdir).read().1.len() as u64;
+        assert!((1..=number(&hunt["guided_second_runs"])).contains(&plans), "{plans}: {hunt:#}");
+    }
+}
+
+#[test]
+fn the_hash_of_a_replay_under_other_filters_is_no_sign_of_nondeterminism() {
+    let workdir = Workdir::new();
+    workdir.json(0, "hunt --guided --build CLEAN --seeds 0..1 -j1");
+    // This is what such a replay leaves of a candidate: its plan, with the hash of a different run.
+    let (shares, mut entries) = saved_corpus(&workdir).read();
+    for entry in &mut entries {
+        entry.trace_hash.0 ^= 1;
+        (entry.change, entry.confirmed) = (Change::Unchanged, false);
+    }
+    saved_corpus(&workdir)
+        .update(|_| (shares, entries.into_iter().map(Into::into).collect()))
+        .unwrap();
+    let hunt = workdir.json(0, "hunt --guided --build CLEAN --seeds 1..2 -j1");
+    assert!(number(&hunt["corpus"]["added"]) > 0);
 }

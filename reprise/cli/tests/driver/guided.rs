@@ -33,8 +33,25 @@ fn a_guided_finding_is_a_plan_like_any_other() {
 #[test]
 fn a_sound_system_passes_its_short_runs_although_their_calm_is_cut_short() {
     let hunt = Workdir::new().json(0, "hunt --guided --build CLEAN --seeds 0..8 --jobs 2");
-    assert_eq!(hunt["seeds_checked"], 0, "only reference seeds count");
+    assert_eq!(hunt["seeds_checked"], 8, "only reference seeds count");
     assert!(number(&hunt["guided_runs"]) > 500, "{hunt:#}");
+}
+
+#[test]
+fn a_system_whose_checks_assert_that_it_has_recovered_is_given_the_whole_calm() {
+    let workdir = Workdir::new();
+    let build = workdir.plant("slow", &["# asserts a calm of 2 s"]);
+    workdir.json(0, &format!("hunt --guided {build} --seeds 0..1 --first --no-shrink -j1"));
+}
+
+#[test]
+fn the_seeds_that_are_named_are_checked_too() {
+    let workdir = Workdir::new();
+    let lot = workdir.lot(3);
+    let build = workdir.plant("rare", &[&format!("{lot}..{}/1/fresh_reads/stale/Old.", lot + 1)]);
+    let hunt = workdir.json(1, &format!("hunt --guided {build} --seeds 3..4 --no-shrink -j1"));
+    assert!(hunt["seeds_checked"] == 1 && number(&hunt["guided_runs"]) > 150, "{hunt:#}");
+    assert_eq!(workdir.json(0, "seeds")["failing"][0], "3");
 }
 
 #[test]

@@ -123,7 +123,9 @@ fn a_guided_failure_on_a_farm_is_a_plan_that_replays_here(cluster: Cluster) {
     let campaign = text(&summary["campaign"]);
     let failing = cluster.json(0, &format!("seeds {campaign}"))["failing"].clone();
     assert_eq!(list(&failing).len() as u64, number(&summary["seeds_failed"]));
-    assert_eq!(summary["seeds_failed"], summary["guided_failed"]);
+    let named = list(&failing).iter().filter(|it| text(it).parse::<u64>().unwrap() < 12).count();
+    assert_eq!(summary["seeds_failed"], number(&summary["guided_failed"]) + named as u64);
+    assert_eq!(summary["seeds_checked"], 12);
     for id in list(&failing).iter().take(3) {
         cluster.workdir.json(1, &format!("replay {} --build BUGGY", text(id)));
     }

@@ -3,7 +3,7 @@
 use super::{FeatureDictionary, Suspect, price, span};
 use crate::api::{Ending, FarmId, Priority, Status};
 use rangemap::RangeSet;
-use reprise_campaign::{Goal, Mode, SeedRange};
+use reprise_campaign::{Goal, SeedRange};
 use reprise_driver::runner::BuildId;
 use reprise_plan::Seed;
 use serde::{Deserialize, Serialize};
@@ -362,7 +362,7 @@ impl Progress {
             owner: self.owner,
             system: self.system,
             build_id: self.build,
-            seeds_checked: if goal.mode == Mode::Guided { 0 } else { self.seeds_checked },
+            seeds_checked: if goal.checks_seeds() { self.seeds_checked } else { 0 },
             goal,
             priority: self.priority,
             submitted: self.submitted / 1000,

@@ -55,11 +55,15 @@ pub fn check(
                 report.suspect.take_if(|_| !matches!(error, RunError::Ended(_)));
                 blame(error.into())
             })?;
-            if goal.mode == Mode::Guided && !searcher.has_credit() {
+            if !goal.checks_seeds() && !searcher.has_credit() {
                 results.add_guided_seed(seed);
             }
             report.update.batch.append(results);
             report.send_if_due()?;
+        }
+        // A guided seed gets its result last, so that the result stands for its short runs too.
+        if goal.mode == Mode::Guided && goal.checks_seeds() {
+            check_reference(runner, goal, &catalog, seed, known, report).map_err(blame)?;
         }
     }
     report.suspect = None;

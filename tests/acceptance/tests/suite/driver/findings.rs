@@ -94,7 +94,7 @@ fn an_isolated_guided_search_repeats_and_its_failures_are_ordinary_plans() {
     isolated(|t| {
         let (clean, buggy) = (t.build(Build::Clean), t.build(Build::HalfFixed));
         let passed = t.reprise(0, format!("hunt {clean} --guided --seeds=0..4 -j2"));
-        assert!(passed["seeds_checked"] == 0 && passed["guided_runs"].count() > 0);
+        assert!(passed["seeds_checked"] == 4 && passed["guided_runs"].count() > 0);
         let words = format!("hunt {buggy} --guided --isolated --seeds=0..12 -j1");
         let [one, again] = [(); 2].map(|()| t.reprise(1, &words));
         assert_eq!(one["guided_runs"], again["guided_runs"]);
