@@ -71,9 +71,9 @@ pub struct GuidedTotals {
     pub second_runs: u64,
     /// Those that are on record as failing.
     pub failed: u64,
-    /// Those that failed in a way that was already on record hundreds of times, and were left out.
+    /// Those that failed and were left out, which only earlier versions did.
     pub failures_unrecorded: u64,
-    /// Those that met a violation which the hunt was told to ignore.
+    /// Those that were only counted, since they met a failure which the hunt was told to ignore.
     pub failures_ignored: u64,
     /// Their CPU time, second runs included.
     pub cpu: Duration,
@@ -92,6 +92,14 @@ pub struct GuidedTotals {
 }
 
 impl GuidedTotals {
+    /// Each failing short run is stored with its plan, so a campaign stops once it has this many.
+    pub const FAILED_MAX: u64 = 100_000;
+
+    /// Whether that limit is reached.
+    pub fn has_too_many_failures(&self) -> bool {
+        self.failed >= GuidedTotals::FAILED_MAX
+    }
+
     /// A farm's worker may claim any numbers, so no sum may overflow.
     fn add(&mut self, other: &GuidedTotals) {
         self.cpu = self.cpu.saturating_add(other.cpu);

@@ -86,6 +86,9 @@ impl Report {
         let has_found = self.findings.iter().any(|it| goal.looks_for(&it.finding.failure_type));
         Some(match self.status {
             CampaignStatus::Running => "is still running".into(),
+            CampaignStatus::Stopped if totals.guided.has_too_many_failures() => {
+                "was stopped by too many failures".into()
+            }
             CampaignStatus::Stopped => {
                 let why = self.origin.as_ref().and_then(|origin| origin.why_stopped.clone());
                 why.unwrap_or_else(|| "was stopped early".into())

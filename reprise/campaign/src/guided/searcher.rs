@@ -5,7 +5,7 @@ use super::schedule::{Schedule, Source};
 use crate::{Batch, Goal, Mode, Profile};
 use fastrand::Rng;
 use reprise_driver::runner::{
-    BuildId, Input, RunError, Runner, SearchProcess, StepEnd, StepResult, unrepeated_in_search,
+    BuildId, Input, Run, RunError, Runner, SearchProcess, StepEnd, StepResult, unrepeated_in_search,
 };
 use reprise_driver::triage::FailureType;
 use reprise_plan::{
@@ -41,18 +41,18 @@ pub struct Shared {
     /// The short runs that are on record as failing, by their [IDs](failure_id).
     pub recorded: HashSet<Seed>,
     failures: BTreeMap<FailureType, u64>,
-    recorded_per_failure_type: u64,
+    checked_per_failure_type: u64,
 }
 
 impl Shared {
     /// An empty corpus for a hunt on `build`, and no failures.
     ///
-    /// A common bug can fail short runs by the million. Beyond `recorded_per_class` failures of one
-    /// failure type, the `n`th is recorded with a chance of that number over `n`, and the rest are
-    /// counted.
-    pub fn new(build: &BuildId, recorded_per_failure_type: u64) -> Shared {
+    /// A common bug can fail short runs by the thousand. Beyond `checked_per_failure_type` failures
+    /// of one type, the `n`th is checked in a fresh process with a chance of that number over `n`.
+    /// The rest get an ordinary second run.
+    pub fn new(build: &BuildId, checked_per_failure_type: u64) -> Shared {
         let (recorded, failures) = Default::default();
-        Shared { corpus: Corpus::new(build), recorded, failures, recorded_per_failure_type }
+        Shared { corpus: Corpus::new(build), recorded, failures, checked_per_failure_type }
     }
 }
 
@@ -73,8 +73,8 @@ pub fn may_be_failure_id(seed: Seed) -> bool {
 pub struct Searcher {
     shared: Arc<Mutex<Shared>>,
     catalog: Catalog,
-    profile: Option<Profile>,
-    /// Any plan under that profile, for its calm and for what it reports.
+    goal: Goal,
+    /// Any plan under its profile, for its calm and for what it reports.
     reference_plan: Option<Plan>,
     mode: Mode,
     rng: Rng,
@@ -96,7 +96,7 @@ impl Searcher {
         Searcher {
             shared,
             catalog,
-            profile: goal.profile.clone(),
+            goal: goal.clone(),
             reference_plan: None,
             mode: goal.mode,
             rng: Rng::with_seed(seed.0),
@@ -185,7 +185,7 @@ impl Searcher {
     fn reference_plan(&mut self, runner: &mut Runner) -> Result<&Plan, RunError> {
         Ok(match &mut self.reference_plan {
             Some(plan) => plan,
-            none => none.insert(runner.expand(Seed(0), Profile::text(&self.profile))?),
+            none => none.insert(runner.expand(Seed(0), Profile::text(&self.goal.profile))?),
         })
     }
 
@@ -194,7 +194,10 @@ impl Searcher {
             Some(running) if !running.0.is_retired() => running,
             _ => {
                 let (seed, shares) = (Seed(self.rng.u64(..)), self.shared().corpus.shares.clone());
-                (runner.start_search(seed, Profile::text(&self.profile), shares)?, Schedule::new())
+                (
+                    runner.start_search(seed, Profile::text(&self.goal.profile), shares)?,
+                    Schedule::new(),
+                )
             }
         };
         let source = {
@@ -432,8 +435,8 @@ impl Searcher {
         Ok(if run.failure.is_some() { Some(whole) } else { Some(plan).filter(|_| !was_too_early) })
     }
 
-    /// Confirms a failure that the search's process saw, and records it unless its failure type is
-    /// common.
+    /// Confirms a failure that the search's process saw, and records it. Those of a type that is
+    /// both common and ignored are only counted, as ignored violations are.
     fn check_failure(
         &mut self,
         runner: &mut Runner,
@@ -446,14 +449,19 @@ impl Searcher {
         }
         let failure_type = FailureType::of(&seen);
         let earlier = self.shared().failures.get(&failure_type).copied().unwrap_or(0);
-        let recorded_per_failure_type = self.shared().recorded_per_failure_type;
-        if self.rng.u64(0..=earlier) >= recorded_per_failure_type {
+        let checked_per_failure_type = self.shared().checked_per_failure_type;
+        if self.rng.u64(0..=earlier) >= checked_per_failure_type {
             let run = runner.run(&Input::Plan(&plan))?;
             batch.tally.totals.cpu += run.cpu;
             batch.tally.totals.guided.second_runs += 1;
-            if run.failure.is_some_and(|failure| FailureType::of(&failure) == failure_type) {
-                *self.shared().failures.entry(failure_type).or_default() += 1;
-                batch.tally.totals.guided.failures_unrecorded += 1;
+            if run.failure.as_ref().is_some_and(|failure| FailureType::of(failure) == failure_type)
+            {
+                if self.goal.ignores(&failure_type) {
+                    *self.shared().failures.entry(failure_type).or_default() += 1;
+                    batch.tally.totals.guided.failures_ignored += 1;
+                } else {
+                    self.record(plan, run, batch);
+                }
                 return Ok(());
             }
         }
@@ -482,13 +490,18 @@ impl Searcher {
         if run.failure.is_none() {
             (run.failure, run.outcome, run.replayed) = (otherwise, None, false);
         }
-        let Some(failure) = &run.failure else { return Ok(()) };
+        self.record(plan, run, batch);
+        Ok(())
+    }
+
+    /// Records a run if it failed, unless its plan is on record already.
+    fn record(&self, plan: Plan, run: Run, batch: &mut Batch) {
+        let Some(failure) = &run.failure else { return };
         let (id, mut shared) = (failure_id(&plan), self.shared());
         if shared.recorded.insert(id) {
             *shared.failures.entry(FailureType::of(failure)).or_default() += 1;
             batch.add_guided_failure(&self.catalog, id, plan, run);
         }
-        Ok(())
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 /// See [`Shared::new`].
-const RECORDED_PER_FAILURE_TYPE: u64 = 256;
+const CHECKED_PER_FAILURE_TYPE: u64 = 256;
 /// The least time between saves, and so about the most learning that a kill can waste.
 const SAVE_EVERY: Duration = Duration::from_secs(5);
 /// A save waits at least this many times as long as the last one took, over the number of cores.
@@ -29,7 +29,7 @@ impl HuntCorpus {
         let name = campaign.goal.corpus_name(&campaign.catalog.system);
         let mut file = name.map(|name| CorpusFile::new(resources.corpus, &name));
         let mut new = || {
-            let mut shared = Shared::new(&campaign.build_id, RECORDED_PER_FAILURE_TYPE);
+            let mut shared = Shared::new(&campaign.build_id, CHECKED_PER_FAILURE_TYPE);
             shared.recorded.extend(failed);
             file.iter_mut().for_each(|file| file.load(&mut shared.corpus));
             Arc::new(Mutex::new(shared))

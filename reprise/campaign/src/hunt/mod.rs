@@ -260,7 +260,8 @@ impl Hunt<'_> {
         let published = self.publish();
         let pool = &self.pool;
         error.map_or(published, Err)?;
-        if pool.is_stopped() { Ok(()) } else { self.state.finish(pool.campaign.id) }
+        let is_flooded = pool.pool_state().search.totals.guided.has_too_many_failures();
+        if pool.is_stopped() || is_flooded { Ok(()) } else { self.state.finish(pool.campaign.id) }
     }
 }
 

@@ -66,6 +66,7 @@ impl Search {
         let has_begun = seeds_checked + guided.runs + u64::from(self.in_flight) > 0;
         (has_begun && self.goal.is_spent(cpu + each * self.in_flight, elapsed))
             || (self.goal.first && self.has_found)
+            || guided.has_too_many_failures()
     }
 
     /// Whether it is in the last tenth of a limit.
@@ -124,6 +125,13 @@ mod tests {
         assert_eq!(drain(&mut Search::new(&goal, &RangeSet::new(), &spent)), [0]);
         let rechecked = Totals { recheck_cpu: long, recheck_elapsed: long, ..spent };
         assert_eq!(drain(&mut Search::new(&goal, &RangeSet::new(), &rechecked)), [0, 1, 2]);
+    }
+
+    #[test]
+    fn a_search_ends_when_too_many_short_runs_have_failed() {
+        let mut search = Search::new(&goal("0..100"), &RangeSet::new(), &Totals::default());
+        search.totals.guided.failed = crate::GuidedTotals::FAILED_MAX;
+        assert_eq!(search.next(), None);
     }
 
     #[test]

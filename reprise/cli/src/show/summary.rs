@@ -208,7 +208,7 @@ fn last_words(cx: &Context, state: &State, report: &Report, verdict: &Verdict) -
             let follow = suggest(format!("hunt --resume {name} --farm {url}"));
             format!(" The hunt was still running; to follow it:\n  {follow}")
         }
-        (Some(why), CampaignStatus::Stopped, None) => {
+        (Some(why), CampaignStatus::Stopped, None) if !totals.guided.has_too_many_failures() => {
             format!(" The hunt {why}; to go on:\n  {}", suggest(format!("hunt --resume {name}")))
         }
         (Some(why), ..) => format!(" The hunt {why}."),

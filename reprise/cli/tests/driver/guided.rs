@@ -55,6 +55,21 @@ fn the_seeds_that_are_named_are_checked_too() {
 }
 
 #[test]
+fn every_failing_short_run_is_stored_however_common_its_symptom() {
+    let workdir = Workdir::new();
+    let build = workdir.plant("always", &["0..10000/1/fresh_reads/stale/Old."]);
+    let hunt = workdir.json(1, &format!("hunt --guided {build} --seeds 0..3 --no-shrink -j2"));
+    assert!(
+        number(&hunt["guided_runs"]) > 500 && hunt["guided_failed"] == hunt["guided_runs"],
+        "{hunt:#}"
+    );
+    assert_eq!(
+        list(&workdir.json(0, "seeds")["failing"]).len() as u64,
+        number(&hunt["guided_runs"]) + 3
+    );
+}
+
+#[test]
 fn a_system_that_never_recovers_is_reported_with_the_whole_calm() {
     let workdir = Workdir::new();
     workdir.profile("bug.toml", &["bug_no_resend"]);

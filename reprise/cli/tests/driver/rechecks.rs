@@ -129,3 +129,21 @@ fn a_profile_ignores_a_symptom_as_the_option_does() {
     assert_eq!(hunt["seeds_ignored"], 5);
     workdir.json(1, &format!("replay {}", first_id(&hunt)));
 }
+
+#[test]
+fn the_findings_of_an_earlier_version_are_listed_replayed_and_rechecked() {
+    let workdir = Workdir::new();
+    std::fs::create_dir(workdir.path(".reprise")).unwrap();
+    let record = rusqlite::Connection::open(workdir.path(".reprise/results.sqlite")).unwrap();
+    record
+        .execute_batch(concat!("PRAGMA foreign_keys = OFF;", include_str!("layout-3.sql")))
+        .unwrap();
+    let labels = || ["F-318d8c", "F-544d7c"].map(|id| listed(&workdir, id)["label"].clone());
+    assert_eq!(labels(), ["known", "gone"]);
+    assert_eq!(workdir.json(0, "report hunt-2")["verdict"], "failed");
+
+    let back = workdir.plant("back", &["5000..10000/1/liveness/stuck/No progress."]);
+    workdir.json(1, "replay F-544d7c --build ./back");
+    workdir.json(1, &format!("hunt {back} --seeds 0..1 --no-shrink -j1"));
+    assert!(matches!(labels().each_ref().map(text), [_, "new" | "known"]));
+}

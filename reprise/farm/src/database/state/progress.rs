@@ -3,7 +3,7 @@
 use super::{FeatureDictionary, Suspect, price, span};
 use crate::api::{Ending, FarmId, Priority, Status};
 use rangemap::RangeSet;
-use reprise_campaign::{Goal, SeedRange};
+use reprise_campaign::{Goal, GuidedTotals, SeedRange};
 use reprise_driver::runner::BuildId;
 use reprise_plan::Seed;
 use serde::{Deserialize, Serialize};
@@ -55,6 +55,9 @@ pub struct Progress {
     #[serde(default)]
     pub has_found: bool,
     pub guided_runs: u64,
+    /// Those that are on record as failing.
+    #[serde(default)]
+    pub guided_failed: u64,
     /// Seeds that are on record as failing, by a late report, and are still unissued or leased.
     #[serde(default)]
     pub failed_ahead: RangeSet<u64>,
@@ -143,6 +146,7 @@ impl Progress {
             seeds_checked: 0,
             seeds_failed: 0,
             guided_runs: 0,
+            guided_failed: 0,
             seeds_ignored: 0,
             has_found: false,
             failed_ahead: RangeSet::new(),
@@ -204,7 +208,10 @@ impl Progress {
             || (self.goal.first && self.has_found);
         let reached = if self.seeds_checked == self.goal.seeds.count() {
             Some(Ending::Complete)
-        } else if reported >= FAILURES_MAX || self.seeds_ignored >= IGNORED_FAILURES_MAX {
+        } else if reported >= FAILURES_MAX
+            || self.seeds_ignored >= IGNORED_FAILURES_MAX
+            || self.guided_failed >= GuidedTotals::FAILED_MAX
+        {
             Some(Ending::TooManyFailures)
         } else {
             at_limit.then_some(Ending::Limit)
@@ -390,6 +397,16 @@ fn ignored_failures_do_not_count_towards_the_limit_on_failures() {
     assert_eq!(progress.ending, None);
 
     progress.seeds_failed += 1;
+    progress.settle(0);
+    assert_eq!(progress.ending, Some(Ending::TooManyFailures));
+}
+
+#[test]
+fn failing_short_runs_have_a_lower_limit() {
+    let goal = Goal::new("0..100000000".parse().unwrap());
+    let mut progress = Progress::new("ann", "toy", BuildId::of(&[]), &goal, Priority::Normal, 0);
+    (progress.seeds_failed, progress.guided_failed) =
+        (GuidedTotals::FAILED_MAX, GuidedTotals::FAILED_MAX);
     progress.settle(0);
     assert_eq!(progress.ending, Some(Ending::TooManyFailures));
 }

@@ -161,6 +161,7 @@ impl Transaction<'_> {
             }
             Source::ShortRun(plan) => {
                 totals.guided.failed += 1;
+                progress.guided_failed += 1;
                 self.plans.push(values![seed, campaign, Json(plan)]);
             }
         }

@@ -12,7 +12,6 @@ use crate::api::{End, FarmId, LeaseId, LeaseUpdate, SpotCheck};
 use crate::database::Error;
 use crate::database::sql::{Json, values};
 use crate::database::state::{JobKind, Lease, Mismatch, Work, Worker};
-use reprise_campaign::Mode;
 use reprise_plan::Seed;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -142,9 +141,9 @@ impl Transaction<'_> {
     pub(super) fn count_as_checked(&mut self, campaign: FarmId, seeds: Range<u64>) {
         let (progress, count) = (self.campaigns.row(campaign), seeds.end - seeds.start);
         let totals = &mut self.tallies.entry(campaign).or_default().totals;
-        match progress.goal.mode {
-            Mode::Guided => totals.guided.seeds += count,
-            _ => totals.seeds_checked += count,
+        match progress.goal.checks_seeds() {
+            true => totals.seeds_checked += count,
+            false => totals.guided.seeds += count,
         }
         self.checked.push(values![campaign, seeds.start, seeds.end]);
         progress.unissued.remove(seeds.clone());

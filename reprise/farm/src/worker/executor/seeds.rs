@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 /// See [`Shared::new`]. It is small, since each of a farm's cores counts for itself.
-const RECORDED_PER_FAILURE_TYPE: u64 = 16;
+const CHECKED_PER_FAILURE_TYPE: u64 = 16;
 
 /// A core's guided search, which carries on from one lease of a campaign to the next.
 pub struct CampaignSearch {
@@ -30,7 +30,7 @@ pub fn check(
     let catalog = runner.catalog()?;
     search.take_if(|search| search.campaign != *campaign);
     let CampaignSearch { searcher, .. } = search.get_or_insert_with(|| {
-        let shared = Arc::new(Mutex::new(Shared::new(build_id, RECORDED_PER_FAILURE_TYPE)));
+        let shared = Arc::new(Mutex::new(Shared::new(build_id, CHECKED_PER_FAILURE_TYPE)));
         let searcher = Searcher::new(shared, catalog.clone(), goal, Seed(seeds.numbers().start));
         CampaignSearch { campaign: *campaign, searcher }
     });
