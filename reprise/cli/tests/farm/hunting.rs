@@ -157,11 +157,11 @@ fn ignoring_a_fixed_local_finding_hides_no_new_bug_on_a_farm() {
     let old = workdir.plant("old", &[&format!("{lot}..{}/1/fresh_reads/stale/Old.", lot + 1)]);
     let found = workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1"));
     let ignore = format!("--seeds 0..2 --no-shrink --ignore {}", text(&found["findings"][0]["id"]));
-    assert_eq!(cluster.json(0, &format!("hunt {old} {ignore}"))["seeds_ignored"], 1);
 
     let lot = workdir.lot(1);
     let new = workdir.plant("new", &[&format!("{lot}..{}/1/fresh_reads/stale/Old.", lot + 1)]);
     assert_eq!(cluster.json(1, &format!("hunt {new} {ignore}"))["seeds_ignored"], 0);
+    assert_eq!(cluster.json(0, &format!("hunt {old} {ignore}"))["seeds_ignored"], 1);
 }
 
 #[test]
