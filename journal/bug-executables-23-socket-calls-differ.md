@@ -10,8 +10,8 @@ They were not emulated, and did not say so.
 
 ## Fix
 
-Now emulated: the destination of a connection within a machine, that `shutdown`, `F_SETPIPE_SZ`, `EPOLLRDNORM`, `SO_LINGER` of zero and `MSG_TRUNC`. `MSG_OOB`
-is `unsupported`. Still wrong: `connect` forgets a bound port, there is no TIME_WAIT, and `SIOCOUTQ` is zero.
+Now emulated: the destination of a connection within a machine, that `shutdown`, `F_SETPIPE_SZ`, `EPOLLRDNORM`, `SO_LINGER` of zero, `MSG_TRUNC`,
+a port that was bound before `connect`, and `SIOCOUTQ`. `MSG_OOB` is `unsupported`. Still wrong: there is no TIME_WAIT, so a restarted server needs no `SO_REUSEADDR`.
 
 ## Test
 

@@ -1,4 +1,4 @@
-# executables-24: signals and children silently did something else (partly fixed)
+# executables-24: signals and children silently did something else
 
 ## How it showed
 
@@ -11,7 +11,8 @@ They were not emulated, and did not say so.
 ## Fix
 
 Now emulated: process groups, robust mutexes, SIGCHLD's details and ignoring it, orphans, `PR_SET_PDEATHSIG`, and `signalfd` after `raise`. Now `unsupported`:
-stopping a process, a second pending real-time signal, subreapers, and over eight programs at once. Still wrong: a failed `posix_spawn` shows as a child that exits with 127.
+stopping a process, a second pending real-time signal, subreapers, and over eight programs at once. What a child of `vfork` changes in the top 4 KiB
+of its parent's stack reaches the parent, so a failed `posix_spawn` fails. Its other stores do not.
 
 ## Test
 

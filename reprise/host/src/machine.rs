@@ -79,6 +79,8 @@ pub struct SocketState {
     pub writable: bool,
     /// How many bytes wait to be received, or how many connections to be accepted.
     pub unread: usize,
+    /// How many bytes have been sent, and have yet to arrive.
+    pub undelivered: usize,
     /// The handshake has neither succeeded nor failed yet.
     pub connecting: bool,
     /// The peer will send no more than has already arrived.
@@ -116,7 +118,12 @@ pub trait Machine: crate::Scheduling {
 
     /// Begins to connect. The machine's own number means loopback, which no fault affects. A
     /// machine that does not exist refuses.
-    fn connect(&mut self, to: NodeId, port: u16) -> SocketId;
+    fn connect(&mut self, to: NodeId, port: u16) -> SocketId {
+        self.connect_from(None, to, port)
+    }
+
+    /// The same, from a port to which the caller has bound the socket, if it has.
+    fn connect_from(&mut self, own_port: Option<u16>, to: NodeId, port: u16) -> SocketId;
 
     /// Sends as many of `bytes` as the peer has room for, and says how many that was.
     fn send(&mut self, socket: SocketId, bytes: &[u8]) -> Result<usize, SocketError>;

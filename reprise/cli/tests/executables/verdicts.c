@@ -98,6 +98,7 @@ int main(int count, char **arguments) {
         for (int listener = listen_on(is_deaf ? 5001 : 5000);;) close(accept(listener, NULL, NULL));
     }
     if (IS("patient_client")) patient_client();
+    if (IS("gives_up")) return puts("history: 1 read k"), 0;
     if (IS("late_client")) sleep(2), patient_client();
     if (strstr(name, "threads")) pthread_create(&(pthread_t){0}, NULL, work, "reader"), work("writer");
     if (strstr(name, "redis")) redis();

@@ -41,6 +41,8 @@ fn a_client_that_never_reaches_its_server_does_not_pass() {
     hunt(&system(&(machine("node", &["server"]) + &client), ""), 0);
     let found = finding(&(machine("node", &["deaf_server"]) + &client), 1);
     assert_eq!((text(&found["property"]), text(&found["symptom"])), ("liveness", "no work shown"));
+    let error = refusal(&(machine("node", &["idle"]) + &machine("client", &["gives_up"])));
+    assert!(error.contains("No call succeeded"), "{error}");
 }
 
 #[test]

@@ -191,7 +191,11 @@ impl Running<'_> {
                 self.memory().write(argument, unread as i32)?;
             }
             libc::TIOCOUTQ if self.io.objects[id].socket.is_some() => {
-                self.memory().write(argument, 0i32)?
+                let count = match *self.kernel.io.kind(id) {
+                    Kind::Tcp(it) => self.machine().socket_state(it.socket).undelivered,
+                    _ => 0,
+                };
+                self.memory().write(argument, count as i32)?;
             }
             _ => return fail(ENOTTY),
         }

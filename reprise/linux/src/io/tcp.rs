@@ -131,8 +131,12 @@ impl Running<'_> {
             let is_for_none = node == self.node
                 && !listeners.is_empty()
                 && !listeners.iter().any(|(_, it)| accepts(it.ip(), to.ip()));
-            let socket = self.machine().connect(node, if is_for_none { 0 } else { to.port() });
-            let local = (self.source_for(to.ip()), self.machine().socket_state(socket).local_port);
+            let bound = self.socket_at(id).local_ip();
+            let port = if is_for_none { 0 } else { to.port() };
+            let socket = self.machine().connect_from(bound.map(|it| it.port()), node, port);
+            let ip = bound.map(|it| it.ip()).filter(|ip| !ip.is_unspecified());
+            let ip = ip.unwrap_or_else(|| self.source_for(to.ip()));
+            let local = (ip, self.machine().socket_state(socket).local_port);
             if node == self.node {
                 self.io.local_destinations.insert(local.1, to.ip());
             }

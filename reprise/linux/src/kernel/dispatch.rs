@@ -302,7 +302,7 @@ impl Running<'_> {
             // Threads and processes.
             clone => self.clone(arguments),
             fork => self.clone([0; 6]),
-            vfork => self.clone([libc::CLONE_VFORK as u64, 0, 0, 0, 0, 0]),
+            vfork => self.clone([(libc::CLONE_VM | libc::CLONE_VFORK) as u64, 0, 0, 0, 0, 0]),
             execve => self.execve(a, b, c),
             exit => self.exit_thread(a as u8),
             exit_group => self.exit_process(a as u8),

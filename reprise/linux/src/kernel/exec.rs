@@ -47,6 +47,7 @@ impl Running<'_> {
             is_orphan: false,
             parent_death_signal: 0,
             group: pid,
+            borrowed_stack: None,
             memory,
             descriptors: Slab::default(),
             directory: command.directory.clone(),
@@ -156,6 +157,7 @@ impl Running<'_> {
         self.refused = None;
         let (current, id) = (self.current, self.current_process);
         self.write_back_mappings();
+        self.return_borrowed_stack(id);
         let others = self.threads.find_all(|thread| thread.process == id).into_iter();
         others.filter(|&other| other != current).for_each(|other| self.forget_thread(other));
         for descriptor in self.process().descriptors.find_all(|it| it.closes_on_exec) {

@@ -84,6 +84,8 @@ pub(crate) struct GuestProcess {
     /// The signal that it is to get when its parent ends, or zero.
     parent_death_signal: i32,
     group: u32,
+    /// For a child of `vfork`, the top of its parent's stack as it was: its address and its bytes.
+    borrowed_stack: Option<(u64, Vec<u8>)>,
     pub memory: AddressSpace,
     pub descriptors: Slab<Descriptor>,
     pub directory: String,

@@ -118,6 +118,32 @@ impl Kernel {
         self.zombies.iter().any(|zombie| zombie.pid == pid)
     }
 
+    /// A child of `vfork` gets a copy of its parent's memory, not a share of it. But it reports a
+    /// failure to start through its parent's variables, so those of the nearest callers are shared.
+    fn lend_stack_to(&mut self, child: ProcessId) {
+        const SHARED_BYTES: u64 = 4_096;
+        let top = self.thread().registers.rsp;
+        let words = (top..top + SHARED_BYTES).step_by(8);
+        let bytes = words.map_while(|at| self.memory().read::<[u8; 8]>(at).ok()).flatten();
+        self.processes[child].borrowed_stack = Some((top, bytes.collect()));
+    }
+
+    /// Passes what a child has changed there on to its parent, which is about to run again.
+    pub(super) fn return_borrowed_stack(&mut self, child: ProcessId) {
+        let borrowed = self.processes[child].borrowed_stack.take();
+        let Some(((top, old), parent)) = borrowed.zip(self.processes[child].living_parent()) else {
+            return;
+        };
+        let mut new = Vec::new();
+        if self.processes[child].memory.append(top, old.len(), &mut new).is_ok() {
+            for (at, (_, byte)) in (top..).zip(old.iter().zip(new)).filter(|(_, it)| *it.0 != it.1)
+            {
+                // Another thread of the parent may have unmapped it.
+                let _ = self.processes[parent].memory.write(at, byte);
+            }
+        }
+    }
+
     fn copy_process(&mut self) -> std::result::Result<ProcessId, Stop> {
         let (memory, parent) = (self.process_mut().memory.fork()?, self.process());
         let mut child = GuestProcess {
@@ -125,6 +151,7 @@ impl Kernel {
             parent: Some(self.current_process),
             is_orphan: false,
             parent_death_signal: 0,
+            borrowed_stack: None,
             memory,
             descriptors: parent.descriptors.clone(),
             directory: parent.directory.clone(),
@@ -142,8 +169,6 @@ impl Kernel {
 }
 
 impl Running<'_> {
-    /// A child made by `vfork` gets a copy of its parent's memory, not a share of it. So a failed
-    /// `posix_spawn` shows as a child that exits with 127.
     pub(super) fn clone(
         &mut self,
         [flags, stack, parent_tid, child_tid, tls, _]: [u64; 6],
@@ -183,6 +208,9 @@ impl Running<'_> {
         if has(CLONE_PARENT_SETTID) {
             self.memory().write(parent_tid, tid)?;
         }
+        if has(CLONE_VM) && has(CLONE_VFORK) {
+            self.lend_stack_to(process);
+        }
         if has(CLONE_VFORK) {
             self.call().answer = Some(Ok(tid.into()));
             return Err(Stop::Wait(Wait::Vfork(process)));
@@ -212,6 +240,7 @@ impl Running<'_> {
     pub(super) fn end_process(&mut self, id: ProcessId, end: End) {
         self.write_back_mappings();
         let Some(parent) = self.processes[id].parent else { return self.end_node(end) };
+        self.return_borrowed_stack(id);
         let threads = self.threads.find_all(|it| it.process == id);
         threads.iter().for_each(|&it| self.abandon_robust_mutexes(it));
         threads.into_iter().for_each(|it| self.forget_thread(it));

@@ -27,7 +27,7 @@ pub(super) fn rewrite(
     memory: &mut Layout,
 ) -> (Vec<u8>, StubMap, Vec<Range<u64>>) {
     let mut pieces = pieces_of_code(elf, functions, memory);
-    let targets = Targets::find(memory, &pieces);
+    let targets = Targets::find(memory, &pieces, elf.is_fixed);
     let (mut stubs, mut code) = (Stubs::new(elf.span.end, owners), Vec::new());
     pieces.retain(|piece| {
         code.clear();
@@ -39,7 +39,13 @@ pub(super) fn rewrite(
         (0..code.len())
             .filter_map(|index| endless_loop(&code, index))
             .for_each(|range| stubs.add_endless_loop(range));
-        rewrite_piece(&mut code, &targets, &mut stubs, memory);
+        rewrite_piece(
+            &mut code,
+            constants_from(piece, functions, &targets),
+            &targets,
+            &mut stubs,
+            memory,
+        );
         !code.iter().any(|it| is_system_call(memory.at(it.ip())))
     });
     let (code, map) = stubs.finish();
@@ -120,16 +126,34 @@ fn pieces_of_code(elf: &Elf, functions: &Functions, memory: &Layout) -> Vec<Rang
     pieces
 }
 
+/// Where the part of a piece begins that may be a table of constants: in a short gap after a
+/// function, at the first address that some instruction names.
+fn constants_from(piece: &Range<u64>, functions: &Functions, targets: &Targets) -> u64 {
+    const TABLE_BYTES_MAX: u64 = 16 << 10;
+    let gap =
+        functions.at(piece.start).map_or(piece.start, |it| it.range.end).min(piece.end)..piece.end;
+    let is_short = gap.end - gap.start <= TABLE_BYTES_MAX && !functions.0.is_empty();
+    targets.operands.range(gap).next().copied().filter(|_| is_short).unwrap_or(piece.end)
+}
+
+/// From `constants` on, it rewrites only what would otherwise reach the real machine.
 fn rewrite_piece(
     code: &mut [Instruction],
+    constants: u64,
     targets: &Targets,
     stubs: &mut Stubs,
     memory: &mut Layout,
 ) {
-    let sites: Vec<Option<Site>> = (0..code.len()).map(|index| site(code, index)).collect();
+    let is_essential = |site: &Site| {
+        matches!(site, Site::Syscall | Site::Syscall32 | Site::Cpuid | Site::Rdtsc | Site::Rdtscp)
+    };
+    let site = |index: usize| {
+        site(code, index).filter(|it| code[index].ip() < constants || is_essential(it))
+    };
+    let sites: Vec<Option<Site>> = (0..code.len()).map(site).collect();
 
     // There is one real thread, so a lock only costs time. This prefix has no effect.
-    for instruction in code.iter_mut().filter(|it| it.has_lock_prefix()) {
+    for instruction in code.iter_mut().filter(|it| it.has_lock_prefix() && it.ip() < constants) {
         let bytes = memory.get_mut(instruction.ip()..instruction.next_ip());
         bytes.iter_mut().filter(|byte| **byte == 0xf0).take(1).for_each(|byte| *byte = 0x3e);
         instruction.set_has_lock_prefix(false);

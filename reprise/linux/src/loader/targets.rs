@@ -12,14 +12,19 @@ use std::ops::Range;
 pub(super) struct Targets {
     code: Range<u64>,
     bits: Vec<u64>,
+    /// The addresses within the code that some instruction loads from or computes.
+    pub operands: BTreeSet<u64>,
 }
 
 impl Targets {
     /// `pieces` are the ranges that hold instructions, in order.
-    pub fn find(memory: &Layout, pieces: &[Range<u64>]) -> Targets {
+    pub fn find(memory: &Layout, pieces: &[Range<u64>], is_fixed: bool) -> Targets {
         let code = pieces.first().map_or(0, |it| it.start)..pieces.last().map_or(0, |it| it.end);
-        let mut targets =
-            Targets { bits: vec![0; (code.end - code.start) as usize / 64 + 1], code };
+        let mut targets = Targets {
+            bits: vec![0; (code.end - code.start) as usize / 64 + 1],
+            code,
+            operands: BTreeSet::new(),
+        };
         let (mut tables, mut instruction) = (BTreeSet::new(), Instruction::default());
         for piece in pieces {
             targets.insert(piece.start);
@@ -36,6 +41,11 @@ impl Targets {
                     );
                 if !falls_through {
                     targets.insert(instruction.next_ip());
+                }
+                if targets.code.contains(&instruction.memory_displacement64())
+                    && (is_fixed || instruction.is_ip_rel_memory_operand())
+                {
+                    targets.operands.insert(instruction.memory_displacement64());
                 }
                 if instruction.mnemonic() == Mnemonic::Lea && instruction.is_ip_rel_memory_operand()
                 {

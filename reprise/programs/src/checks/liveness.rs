@@ -140,6 +140,7 @@ impl Liveness {
              that the system serves. Check the address that the client uses, and that it prints \
              and flushes its history."
         );
-        Err(Violation { nodes: vec![client], ..Violation::new(LIVENESS.0, NO_WORK, summary) })
+        let symptom = if calls.is_empty() { NO_WORK } else { "calls stuck" };
+        Err(Violation { nodes: vec![client], ..Violation::new(LIVENESS.0, symptom, summary) })
     }
 }

@@ -55,7 +55,7 @@ impl Machine for Context<'_, '_> {
         Ok(socket)
     }
 
-    fn connect(&mut self, to: NodeId, port: u16) -> SocketId {
+    fn connect_from(&mut self, own_port: Option<u16>, to: NodeId, port: u16) -> SocketId {
         if !self.step() {
             return self.world.dead_socket(self.node);
         }
@@ -63,7 +63,7 @@ impl Machine for Context<'_, '_> {
         self.world.recorder.call(b'o', word, || format!("connect to {to}, port {port}"));
         // That port is for handler nodes, and nothing listens on the one that replaces it.
         let port = if port == super::tcp::PEER_PORT { u16::MAX } else { port };
-        self.world.connect_socket(Party::Node(self.node), to, port)
+        self.world.connect_socket(Party::Node(self.node), own_port, to, port)
     }
 
     fn send(&mut self, socket: SocketId, bytes: &[u8]) -> Result<usize, SocketError> {

@@ -569,7 +569,12 @@ static void processes(void) {
     TEXT(read(up[0], buffer, 100));
 }
 
+// Hand-written assembly keeps constants between its functions. These read as an `xchg` with memory.
+extern const unsigned char table[16];
+__asm__(".pushsection .text; table: .byte 1, 2, 3, 0, 0x87, 7, 8, 9, 10, 11, 12, 13, 0, 0, 0, 0; .popsection");
+
 static void protection(void) {
+    for (volatile int at = 0; at < 16; at++) printf("%x%c", table[at], at < 15 ? ' ' : '\n');
     char *pages = anonymous(NULL, 4 * PAGE, PROT_READ | PROT_WRITE, 0);
     memset(pages, 7, 4 * PAGE);
     SHOW(mprotect(pages, PAGE, PROT_READ) + touch(pages, 0));
@@ -678,11 +683,18 @@ static void closing(void) {
     SHOW(sendfile(fd, file, &(off_t){0}, 1));
     SHOW(broken_pipes);
 
-    fd = connect_to(&address);
-    int accepted = accept(listener, NULL, NULL);
+    struct sockaddr_in own = {AF_INET}, seen;
+    fd = socket(AF_INET, SOCK_STREAM, 0);
+    bind(fd, (void *)&own, sizeof own), getsockname(fd, (void *)&own, &(socklen_t){sizeof own});
+    connect(fd, (void *)&address, sizeof address);
+    int accepted = accept(listener, (void *)&seen, &(socklen_t){sizeof seen}), unsent = 0;
+    SHOW(seen.sin_port == own.sin_port);
     setsockopt(accepted, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger));
     close(accepted);
     SHOW(read(fd, buffer, 1));
+    fd = connect_to(&address);
+    while (send(fd, large, sizeof large, MSG_DONTWAIT) > 0 && !ioctl(fd, TIOCOUTQ, &unsent) && !unsent) {}
+    SHOW(unsent > 0);
     address.sin_addr.s_addr = inet_addr("127.0.0.3");
     SHOW(connect_to(&address));
 
@@ -779,6 +791,8 @@ static void families(void) {
     SHOW(waitpid(0, NULL, WNOHANG));
     SHOW(kill(-child, SIGTERM) + (waitpid(-child, NULL, 0) == child));
     SHOW(kill(-child, 0));
+
+    SHOW(posix_spawn(&child, "/usr/bin/no-such-program", NULL, NULL, (char *[]){"none", NULL}, NULL));
 
     // The grandchild ends with its parent, and is never this process's own.
     int up[2], down[2];

@@ -1,6 +1,6 @@
 //! What a socket's owner can do. See [`Machine`](reprise_host::Machine) for what each call means.
 
-use super::{Payload, Socket, Style, World};
+use super::{Payload, Segment, Socket, Style, World};
 use reprise_host::{NodeId, Party, SocketError, SocketId, SocketState};
 use std::io::Read;
 
@@ -19,8 +19,14 @@ impl World<'_> {
         self.socket(listener).waiting.pop_front().ok_or(SocketError::WouldBlock)
     }
 
-    pub fn connect_socket(&mut self, from: Party, to: NodeId, port: u16) -> SocketId {
-        let local = (from, self.free_port(from));
+    pub fn connect_socket(
+        &mut self,
+        from: Party,
+        own_port: Option<u16>,
+        to: NodeId,
+        port: u16,
+    ) -> SocketId {
+        let local = (from, own_port.unwrap_or_else(|| self.free_port(from)));
         let id = self.new_socket(local, Style::Polled, Some((Party::Node(to), port)));
         self.socket(id).connecting = true;
         self.emit(id, Payload::Connect, 0);
@@ -148,10 +154,13 @@ impl World<'_> {
         let socket = &self.tcp.sockets[id.0 as usize];
         let (failed, unread) = (socket.error.is_some(), socket.input.len() + socket.waiting.len());
         let has_room = socket.remote.is_some() && !socket.connecting && socket.window > 0;
+        let length =
+            |it: &Segment| if let Payload::Bytes(bytes) = &it.payload { bytes.len() } else { 0 };
         SocketState {
             readable: unread > 0 || socket.input_ended || failed,
             writable: has_room || socket.output_ended || failed,
             unread,
+            undelivered: socket.in_flight.iter().map(length).sum(),
             connecting: socket.connecting,
             input_ended: socket.input_ended || failed,
             output_ended: socket.output_ended || failed,

@@ -22,7 +22,7 @@ pub(crate) fn socket_of(conn: ConnId) -> Option<SocketId> {
 impl World<'_> {
     /// Opens a connection that can be written to at once.
     pub fn connect_for_events(&mut self, from: Party, to: NodeId, port: u16) -> ConnId {
-        let id = self.connect_socket(from, to, port);
+        let id = self.connect_socket(from, None, to, port);
         self.socket(id).style = Style::Events { opened: true, reading: true };
         conn_of(id)
     }
