@@ -20,4 +20,5 @@ only after a power loss. CPU time is what busy threads were charged.
 
 ## Cost
 
-Plans with a restart take another course. A step forwards or a suspension still does not cut a wait short, so such a wait ends late.
+Plans with a restart take another course. Of the ten in `examples/published`, one no longer met its rename, and was aimed at another.
+A step forwards or a suspension still does not cut a wait short, so such a wait ends late.

@@ -20,4 +20,4 @@ purpose, and now demands that report.
 ## Cost
 
 A program that crashes a child on purpose has a finding, which `--ignore` can leave out. The audit's case `exit_statuses` is such a program, so
-its comparison with Linux must allow for the report.
+`tests/audit/executables/check` corrects the two promises that use it: it demands both reports, and then compares the rest with Linux.
