@@ -7,7 +7,7 @@ After SIGTERM, `hunt --seeds 0..3000` exited with 0, having checked one or two s
 The exit status ignored the campaign's status. A farm's follower made an exception for Ctrl-C, to match.
 
 ## Fix
-A campaign that is stopped or still running, and has seen no bug, is `incomplete`: exit status 2, and an error in its JUnit report.
+A campaign that is stopped or still running, and has seen no bug, is `incomplete`: exit status 2, with `error` in its JSON and an error in its JUnit report.
 A hunt that ends with an error writes such a report too, so that an earlier green one is not left in place. An interrupted `zoo` that found nothing also exits with 2.
 
 ## Test

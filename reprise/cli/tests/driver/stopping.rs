@@ -35,7 +35,11 @@ fn ctrl_c_keeps_the_results_so_far_and_prints_them() {
     assert!(text(&workdir.json(2, "hunt --resume hunt-1")["error"]).contains("still running"));
 
     hunt.signal(SIGINT);
-    let summary = hunt.finish().json(2);
+    let mut summary = hunt.finish().json(2);
+    assert_eq!(
+        summary.as_object_mut().unwrap().remove("error").unwrap(),
+        "hunt-1 was stopped early"
+    );
     assert_eq!(summary["status"], "stopped");
     assert!(number(&summary["seeds_checked"]) >= seen);
     assert_eq!(workdir.json(0, "report"), summary);

@@ -7,7 +7,7 @@ use crate::api::{FarmId, Submission};
 use crate::database::Error;
 use crate::database::grouper::from_gaps;
 use crate::database::sql::{Json, Packed, Sql, values};
-use crate::database::state::JobKind;
+use crate::database::state::{JobKind, is_unfinished_run};
 use reprise_campaign::recheck::{Candidate, History, Records, TaskSize};
 use reprise_campaign::{Finding, Goal, Profile, Recheck};
 use reprise_driver::runner::BuildId;
@@ -61,10 +61,15 @@ impl Transaction<'_> {
         });
         let (chosen, gone) = Candidate::choose(candidates.collect());
         for (seen_in, name) in chosen {
+            let finding = finding(self.sql, system, &name)?;
+            // Its seed is no bug, and would only hold up more workers until their limit.
+            if is_unfinished_run(&finding.failure) {
+                continue;
+            }
             let last_recheck = last_recheck_by(self.sql, owner, (seen_in, &name), "")?;
             let here = last_recheck_by(self.sql, owner, (seen_in, &name), build.as_str())?;
             let history = History {
-                finding: finding(self.sql, system, &name)?,
+                finding,
                 occurrences: occurrences(self.sql, system, &name, owner, is_alike)?,
                 last_recheck,
                 last_recheck_here: here.map(|(recheck, _)| recheck),
