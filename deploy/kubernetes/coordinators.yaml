@@ -49,7 +49,11 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: tls, mountPath: /tls, readOnly: true}
+            # Every upload and download of a build passes through a temporary file.
+            - {name: tmp, mountPath: /tmp}
       volumes:
+        - name: tmp
+          emptyDir: {}
         - name: tls
           secret: {secretName: reprise-tls}
 ---

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 on_both_databases!(
     a_hunt_carries_on_through_another_coordinator,
     a_copy_has_the_plan_of_every_failing_short_run,
+    one_users_idle_requests_hold_up_neither_workers_nor_other_users,
     each_request_needs_the_right_token,
     a_failure_found_under_a_revoked_token_is_recorded_under_the_new_one,
     a_dump_of_the_database_does_not_open_the_dashboard,
@@ -306,4 +307,42 @@ fn a_copy_has_the_plan_of_every_failing_short_run(database: TestDatabase) {
     (batch.tally.totals.seeds_failed, batch.tally.totals.guided.failed) = (RUNS, RUNS);
     work_until(&user, id, &mut [(client, worker)], |status| status.finished);
     assert_eq!(user.export(id).unwrap().plans.len() as u64, RUNS);
+}
+
+fn one_users_idle_requests_hold_up_neither_workers_nor_other_users(database: TestDatabase) {
+    let coordinator = Coordinator::start(config(&database)).unwrap();
+    let [user, client] = [("ann", Role::User), ("workers", Role::Worker)].map(|(name, role)| {
+        Client::new(coordinator.url(), &token(&database, name, role), None).unwrap()
+    });
+    let head = format!(
+        "POST /v1/corpora HTTP/1.1\r\nhost: farm\r\nauthorization: Bearer {}\r\n\
+         content-length: {}\r\nexpect: 100-continue\r\n\r\n",
+        token(&database, "bob", Role::User),
+        8 << 20,
+    );
+    let idle = [(); 12].map(|()| {
+        let mut stream = TcpStream::connect(&coordinator.url()["http://".len()..]).unwrap();
+        stream.write_all(head.as_bytes()).unwrap();
+        stream.set_nonblocking(true).unwrap();
+        stream
+    });
+    // A request is told to continue once it has its room, and is turned away if it gets none.
+    let answers = || {
+        let answer = |stream: &TcpStream| {
+            let mut start = [0; 12];
+            stream.peek(&mut start).is_ok_and(|it| it == 12).then(|| start.ends_with(b"100"))
+        };
+        Vec::from_iter(idle.iter().filter_map(answer))
+    };
+    until(|| !answers().is_empty());
+    let id = submit(&user, "1..2");
+    work_until(&user, id, &mut [(client, fake_worker("east"))], |status| status.finished);
+    until(|| answers().len() == idle.len());
+    assert!(answers().into_iter().filter(|&has_room| has_room).count() < 4);
+}
+
+#[test]
+fn the_kubernetes_recipe_gives_a_coordinator_a_folder_for_temporary_files() {
+    let recipe = std::fs::read_to_string("../../deploy/kubernetes/coordinators.yaml").unwrap();
+    assert!(recipe.contains("{name: tmp, mountPath: /tmp}") && recipe.contains("emptyDir"));
 }

@@ -3,6 +3,7 @@
 use crate::api::Overview;
 use crate::coordinator::api_error::ApiError;
 use crate::coordinator::batcher::Batcher;
+use crate::coordinator::body::BodyRoom;
 use crate::coordinator::build_cache::BuildCache;
 use crate::coordinator::cached::Cached;
 use crate::coordinator::metrics::Requests;
@@ -14,8 +15,6 @@ use tokio::sync::Semaphore;
 /// Shorter than a client's timeout, so that the client gets an error that says why.
 const TIMEOUT: Duration = Duration::from_secs(5);
 const BULK_TIMEOUT: Duration = Duration::from_secs(120);
-/// The bytes of requests that may be in memory at once.
-const BODY_BYTES: usize = 32 << 20;
 const OVERVIEW_AGE_MAX: Duration = Duration::from_millis(500);
 
 pub(crate) struct App {
@@ -24,7 +23,7 @@ pub(crate) struct App {
     pub batcher: Batcher,
     pub build_cache: BuildCache,
     pub tokens: Cached<Tokens>,
-    pub body_bytes: Arc<Semaphore>,
+    pub body_room: BodyRoom,
     pub requests: Requests,
     /// When a write last succeeded.
     pub swept: Mutex<Instant>,
@@ -50,7 +49,7 @@ impl App {
             db,
             build_cache: BuildCache::default(),
             tokens: Cached::default(),
-            body_bytes: Arc::new(Semaphore::new(BODY_BYTES)),
+            body_room: BodyRoom::default(),
             requests: Requests::default(),
             swept: Mutex::new(Instant::now()),
             overview: Cached::default(),

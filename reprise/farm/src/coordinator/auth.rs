@@ -55,7 +55,9 @@ macro_rules! role_extractors {
             type Rejection = ApiError;
 
             async fn from_request_parts(parts: &mut Parts, app: &Arc<App>) -> Result<Self, ApiError> {
-                app.authorise(&Tokens::fingerprint(bearer(parts)?), &$roles).await.map($name)
+                let token = app.authorise(&Tokens::fingerprint(bearer(parts)?), &$roles).await?;
+                parts.extensions.insert(token.clone());
+                Ok($name(token))
             }
         }
     )*};

@@ -1,6 +1,6 @@
 //! Reads what a request carries, within limits, and only after its token has been checked.
 
-use crate::api::REQUEST_BYTES_MAX;
+use crate::api::{REQUEST_BYTES_MAX, Role, TokenInfo};
 use crate::coordinator::api_error::ApiError;
 use crate::coordinator::app::{App, in_time};
 use axum::body::{Body, Bytes, HttpBody};
@@ -9,10 +9,13 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use futures_util::StreamExt;
 use serde::de::DeserializeOwned;
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+/// The bytes of workers' requests that may be in memory at once, and as many of users'.
+const POOL_BYTES: usize = 32 << 20;
 /// A sender gets this long, and then more for each byte that it sends.
 const HEAD_START: Duration = Duration::from_secs(10);
 const EACH_BYTE: Duration = Duration::from_micros(10);
@@ -20,7 +23,7 @@ const EACH_BYTE: Duration = Duration::from_micros(10);
 /// A body of JSON, and the room in memory that it takes.
 pub(crate) struct Message {
     bytes: Vec<u8>,
-    _room: OwnedSemaphorePermit,
+    _room: Vec<OwnedSemaphorePermit>,
 }
 
 impl Message {
@@ -32,13 +35,46 @@ impl Message {
     }
 }
 
+/// The memory for requests' bodies. A body reserves its declared size before any of it has come, so
+/// workers have room of their own, and no one user can take all of the users'.
+pub(crate) struct BodyRoom {
+    workers: Arc<Semaphore>,
+    users: Arc<Semaphore>,
+    each_user: Mutex<HashMap<String, Arc<Semaphore>>>,
+}
+
+impl Default for BodyRoom {
+    fn default() -> BodyRoom {
+        let [workers, users] = [(); 2].map(|()| Arc::new(Semaphore::new(POOL_BYTES)));
+        BodyRoom { workers, users, each_user: Mutex::default() }
+    }
+}
+
+impl BodyRoom {
+    async fn reserve(&self, sender: &TokenInfo, bytes: usize) -> Vec<OwnedSemaphorePermit> {
+        let pools = if sender.role == Role::Worker {
+            vec![Arc::clone(&self.workers)]
+        } else {
+            let mut each_user = self.each_user.lock().expect("nothing panics over it");
+            let own = each_user.entry(sender.name.clone());
+            let own = own.or_insert_with(|| Arc::new(Semaphore::new(REQUEST_BYTES_MAX)));
+            vec![Arc::clone(own), Arc::clone(&self.users)]
+        };
+        let mut room = Vec::new();
+        for pool in pools {
+            room.push(pool.acquire_many_owned(bytes as u32).await.expect("it is never closed"));
+        }
+        room
+    }
+}
+
 impl FromRequest<Arc<App>> for Message {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, app: &Arc<App>) -> Result<Self, ApiError> {
         let size = declared_size(request.body(), REQUEST_BYTES_MAX)?;
-        let room = Arc::clone(&app.body_bytes).acquire_many_owned(size as u32);
-        let room = in_time(async { Ok(room.await.expect("it is never closed")) }).await?;
+        let sender: &TokenInfo = request.extensions().get().expect("its token has been checked");
+        let room = in_time(async { Ok(app.body_room.reserve(sender, size).await) }).await?;
         let mut bytes = Vec::with_capacity(size);
         let keep = |chunk: Bytes| {
             bytes.extend_from_slice(&chunk);

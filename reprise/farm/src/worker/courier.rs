@@ -78,7 +78,6 @@ impl Courier {
 
     fn files(&self) -> Vec<PathBuf> {
         let mut files = list(&self.spool.folder);
-        files.retain(|file| !self.spool.is_live(file));
         for work_dir in list(&self.workers) {
             // The files were listed first, so if nobody has the folder now, their writers are dead.
             let (left, lock) = (list(&Spool::folder(&work_dir)), work_dir.join("lock"));
@@ -86,6 +85,10 @@ impl Courier {
                 files.extend(left);
             }
         }
+        // This worker's own folder looks free if its lock file has been deleted.
+        files.retain(|file| !self.spool.is_live(file));
+        files.sort();
+        files.dedup();
         files
     }
 
@@ -149,4 +152,16 @@ fn in_order(mut updates: Vec<LeaseUpdate>) -> Vec<LeaseUpdate> {
         }
     }
     ordered
+}
+
+#[test]
+fn a_worker_does_not_deliver_its_own_live_files_after_its_disk_was_wiped() {
+    let workers = tempfile::tempdir().unwrap();
+    let identity = crate::fixtures::FakeWorker::new("wiped", |_| None).exchange();
+    let spool = Arc::new(Spool::new(&workers.path().join("0"), identity.key.clone()));
+    let update = LeaseUpdate::new(crate::api::LeaseId(1), 0);
+    spool.keep(vec![update.clone()], |_, _| false);
+    spool.set_aside(vec![update]);
+    let nowhere = Client::new("http://127.0.0.1:9", "", None).unwrap();
+    assert_eq!(Courier::new(nowhere, identity, spool, workers.path().into()).files().len(), 1);
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 on_both_databases!(
     users_get_equal_time_however_many_campaigns_they_have_and_however_slow,
+    a_build_whose_seeds_take_minutes_does_not_take_every_core,
     a_newcomer_gets_the_next_core_but_no_credit_for_time_away,
     workers_keep_to_the_build_that_they_run_and_leases_stay_long_in_a_busy_farm,
     a_background_background_campaign_gets_only_idle_time,
@@ -46,6 +47,20 @@ fn users_get_equal_time_however_many_campaigns_they_have_and_however_slow(databa
     }
     let equal = times.iter().sum::<f64>() / 40.0;
     assert!(times.iter().all(|time| (time / equal - 1.0).abs() < 0.1), "{times:?}");
+}
+
+fn a_build_whose_seeds_take_minutes_does_not_take_every_core(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    let quick = farm.submit("ann", ENDLESS);
+    let mut workers = fake_workers(4, never);
+    (0..10).for_each(|_| farm.round(&mut workers));
+    farm.submit("bob", ENDLESS);
+    let is_quick = |worker: &FakeWorker| worker.task().is_some() && campaign_of(worker) == quick;
+    for _ in 0..20 {
+        workers.iter_mut().filter(|it| is_quick(it)).for_each(|worker| worker.work(u64::MAX));
+        farm.talk_to_all(&mut workers);
+    }
+    assert_eq!(workers.iter().filter(|it| is_quick(it)).count(), 2);
 }
 
 fn a_newcomer_gets_the_next_core_but_no_credit_for_time_away(database: TestDatabase) {

@@ -203,7 +203,7 @@ impl Progress {
     pub fn settle(&mut self, now: i64) {
         self.worker_errors.retain(|_, at| now - *at < SKIP_AFTER_ERROR);
         self.declined.retain(|_, at| now - *at < SKIP_AFTER_DECLINING);
-        let reported = self.seeds_failed - self.seeds_ignored;
+        let reported = self.seeds_failed.saturating_sub(self.seeds_ignored);
         let at_limit = self.goal.is_spent(self.search_cpu(), self.search_elapsed(now))
             || (self.goal.first && self.has_found);
         let reached = if self.seeds_checked == self.goal.seeds.count() {

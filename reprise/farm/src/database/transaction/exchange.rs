@@ -126,13 +126,12 @@ impl Transaction<'_> {
                 continue;
             };
             let (campaign, since) = (lease.campaign, self.now - lease.renewed);
-            let is_job = matches!(lease.work, Work::Job(_));
             if self.should_drain(lease) {
                 reply.drain.push(id);
             }
             if self.is_due(lease.renewed) {
-                // A job reports only at its end, so its owner pays by the clock until then.
-                let running = if is_job { since.min(millis(self.settings.lease_life)) } else { 0 };
+                // It has reported nothing for a while, so its owner pays by the clock until it does.
+                let running = since.min(millis(self.settings.lease_life));
                 let lease = self.leases.row(id);
                 (lease.renewed, lease.prepaid) = (self.now, lease.prepaid + running);
                 self.charge(campaign, running);

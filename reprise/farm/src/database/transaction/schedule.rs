@@ -13,6 +13,7 @@ use super::Transaction;
 use crate::api::{FarmId, LeaseId};
 use crate::database::state::{Job, Progress, Work, Worker, millis};
 use reprise_driver::runner::BuildId;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -60,6 +61,7 @@ impl Transaction<'_> {
         let has_seeds = |id: FarmId, it: &Progress| {
             it.tier() == tier
                 && it.available() > 0
+                && !self.holds_enough_untried(it)
                 && !it.skips(worker.id, now)
                 && self.offer(id, worker).is_some()
         };
@@ -112,6 +114,16 @@ impl Transaction<'_> {
         let choice = job.map_or(Choice::Seeds(campaign), |&(&id, _)| Choice::Job(id));
         self.farm.shares[tier].rise_to(least);
         Some(choice)
+    }
+
+    /// Nothing is pre-empted, so a campaign whose seeds may take minutes must not get every core.
+    fn holds_enough_untried(&self, progress: &Progress) -> bool {
+        progress.seeds_checked == 0 && progress.seeds_leased > 0 && {
+            let is_rival = |it: &&Progress| it.tier() == progress.tier() && it.ending.is_none();
+            let users = self.campaigns.values().filter(is_rival).map(|it| &it.owner);
+            let users = BTreeSet::from_iter(users).len() as u64;
+            users > 1 && progress.seeds_leased >= self.cores().div_ceil(users)
+        }
     }
 
     fn offer(&self, campaign: FarmId, worker: &Worker) -> Option<Range<u64>> {

@@ -1,0 +1,21 @@
+# security-12: One user's idle requests held up every worker
+
+## How it showed
+
+Twelve requests declared 8 MiB and sent nothing. Another user's hunt nearly stopped, and its leases expired.
+
+## Cause
+
+A body reserves its declared size, from one pool that workers shared with users.
+
+## Fix
+
+Workers have a pool of their own, and each user may hold a quarter of the users'.
+
+## Test
+
+`one_users_idle_requests_hold_up_neither_workers_nor_other_users` in `reprise/farm/tests/coordinator.rs`.
+
+## Cost
+
+Bodies may take 64 MiB of a coordinator's memory, not 32.
