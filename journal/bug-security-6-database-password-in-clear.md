@@ -11,3 +11,5 @@ whoever listened on a dead member's port could ask a standby for the password in
 **Test.** The scenario `a_stranger_listens_on_the_ports_of_a_dead_primary` in `deploy/database/check`, which CI runs, tries both ways.
 
 **Cost.** Replication is encrypted; the cost in CPU was not measured. All three members must be upgraded together. `patronictl` can no longer change anything through the API.
+
+**Review.** After an upgrade from 3b9bb35's recipe both standbys used TLS, and libpq's `verify-full` accepted the primary with another member's `authority.crt`.

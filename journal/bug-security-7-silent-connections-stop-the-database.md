@@ -11,3 +11,6 @@ at most 128 callers, drops the oldest to make room, and passes on only whole `GE
 **Test.** `deploy/database/check/test_server.py`, and the scenario `strangers_hold_silent_connections`. CI runs both.
 
 **Cost.** One more hop on loopback for each request. A user of the member's own machine can still find and tie up Patroni's loopback port.
+
+**Review.** Under load, the database outlasted 100 silent connections to each PostgreSQL, 1,200 to each port of etcd, and 12 unfinished logins of `replicator` while a standby restarted.
+It failed over in 20 s with 1,500 unfinished requests on each HTTP port. No commit was lost.

@@ -9,3 +9,5 @@
 **Test.** `a_renamed_file_keeps_a_name_even_if_its_old_one_is_used_again` in `reprise/sim/src/disk/tests.rs`.
 
 **Cost.** A plan's `crash_point.unsynced` can no longer drop such a rename.
+
+**Review.** A plan's `keeps` could still keep the creation and drop the rename. That is fixed, and `a_change_that_a_plan_keeps_brings_the_rename_that_freed_its_name` failed before.

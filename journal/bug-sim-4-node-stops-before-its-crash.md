@@ -6,8 +6,9 @@
 
 **Fix.** A job is never cut off in advance. If a kill then comes before the job's last change to the disk, the run starts again ([SIM-1](bug-sim-1-kill-waits-for-a-stalled-sync.md)).
 This time the job is held back while handlers go on, and at the kill it runs as far as it would have come. Cutting only the job off would not do, since it may share memory with the handlers.
-A kill that the job's own probe set off still finds it finished, unless it counts calls with `after_calls`.
 
 **Test.** `a_power_loss_cuts_a_slow_job_short_and_handlers_run_until_then` in `reprise/sim/tests/sim/waits.rs`.
 
 **Cost.** Counted under SIM-1.
+
+**Review.** Other kills and other times of recovery broke it in four ways, which are fixed: see [review-1](bug-review-simulator-1-slow-job-outlives-a-kill.md).

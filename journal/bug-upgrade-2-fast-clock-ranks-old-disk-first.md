@@ -11,3 +11,6 @@ All three store that promise before the leader marks its copy. Copies are still 
 **Test.** The scenario `a_cold_start_is_abandoned_by_a_leader_with_a_fast_clock` in `deploy/database/check`, which CI runs.
 
 **Cost.** A cold start begins again if a member leaves before it has promised; before, two could carry on. A member's status has a new field, and old and new members do not start together.
+
+**Review.** A loaded database made by 3b9bb35's recipe was taken over twice, and lost no commit: once after a clean stop, and once a member at a time, followed by
+a cold start with one empty disk and one from before the upgrade. Its generation went on from the old wall time. Upgraded one at a time, it stops from the second member until the third.

@@ -109,6 +109,9 @@ impl FileSystem {
         };
         let (mut harmed, mut torn_write_kind) = (0, 0);
         let mut name_fates = fates(self.unsynced.len(), rng);
+        for &kept in cut.keeps {
+            name_fates.get_mut(kept as usize).into_iter().for_each(|fate| *fate = Fate::Kept);
+        }
         keep_renames_that_free_names(&self.unsynced, &mut name_fates);
         for (change, fate) in self.unsynced.iter().zip(name_fates) {
             let fate = if fate == Fate::Torn { Fate::Dropped } else { fate };

@@ -73,6 +73,18 @@ fn a_renamed_file_keeps_a_name_even_if_its_old_one_is_used_again() {
 }
 
 #[test]
+fn a_change_that_a_plan_keeps_brings_the_rename_that_freed_its_name() {
+    let (mount, _) = disk_with(b"old");
+    mount.directory().rename("data", "data.1").unwrap();
+    mount.directory().create("data").unwrap();
+    let mut files = mount.drive().files.clone();
+    let chosen = &[reprise_plan::Fate::Dropped];
+    let mut cut = super::PowerCut { chosen, keeps: &[1], ..Default::default() };
+    files.lose_power(&mut cut, &mut Rng::new(0));
+    assert_eq!(files.names.list(), ["data", "data.1"]);
+}
+
+#[test]
 fn a_later_removal_can_outlive_an_earlier_creation() {
     let (mount, _) = disk_with(b"old");
     mount.directory().create("next").unwrap();

@@ -10,6 +10,7 @@ use crate::world::{
 use crate::{Arrival, ClientEvent, Directed, Observation};
 use reprise_host::{ConnId, DiskError, Event, NodeId, Span};
 use reprise_plan::{Actor, Effect, EventKind};
+use std::ops::Range;
 
 impl Simulation<'_, '_> {
     /// Handles the inputs that a machine's kernel deals with, and passes the rest on to its
@@ -225,36 +226,40 @@ impl Simulation<'_, '_> {
             self.begin_fault(Actor::Node(node), fault, Some(queued.cause));
             self.world.took_effect(fault, || "a job stalled".into());
             self.world.queue.push(until, queued.due, queued.cause);
-        } else if !self.world.is_held_back(node, job) {
-            self.run_job(node, job, NEVER);
+        } else if !self.world.hold_back(node, job) {
+            self.run_job(node, job, now..NEVER);
         }
     }
 
     /// Runs a job as one event. The time that it spends waiting for the disk delays only its
-    /// answer. It is cut off at a wait that lasts until `killed_at`.
-    pub(super) fn run_job(&mut self, node: NodeId, id: u32, killed_at: u64) {
+    /// answer. Its disk calls begin at the start of `alive`, which is in the past if it was held
+    /// back, and a wait that reaches the end cuts it off.
+    pub(super) fn run_job(&mut self, node: NodeId, id: u32, alive: Range<u64>) {
         self.world.counts.jobs += 1;
         let machine = self.world.machine(node);
         let place = machine.jobs.iter().position(|job| job.id == id).expect("the job was spawned");
         let (job, calls) = (machine.jobs.remove(place), machine.mount.calls());
-        machine.mount.inspect().instructions.job_killed_at = Some(killed_at);
+        let mount = machine.mount.clone();
+        mount.inspect().instructions.job_killed_at = Some(alive.end);
         let label = if job.is_io_task { "io_task" } else { "job" };
         self.begin(Actor::Node(node), EventKind::Job, label, id.into(), Some(job.cause));
         let mut host = Context::enter(&mut self.world, self.checks, node, Task::Job);
+        mount.set_now(alive.start);
         let output = (job.work)(&mut host);
         host.leave();
 
         let (began, machine) = (self.world.now, &mut self.world.machines[node.index()]);
         machine.mount.inspect().instructions.job_killed_at = None;
         let last_change = std::mem::take(&mut machine.mount.inspect().last_change);
-        if last_change > began {
+        let set_off = std::mem::take(&mut machine.set_off_by_job);
+        if last_change > began && machine.power == Power::Running {
             machine.unfinished_jobs.retain(|job| job.last_change > began);
-            machine.unfinished_jobs.push(UnfinishedJob { id, began, last_change });
+            machine.unfinished_jobs.push(UnfinishedJob { id, began, last_change, set_off });
             self.world.recorder.hold_trace(last_change);
         }
         machine.job_calls += machine.mount.calls() - calls;
         machine.outputs.push((id, job.is_io_task, output));
-        let (at, life) = (machine.mount.now() + job.remaining, machine.life);
+        let (at, life) = (machine.mount.now().max(began) + job.remaining, machine.life);
         self.world.schedule(at, Due::Inbound(node, Input::JobDone { life, job: id }));
     }
 

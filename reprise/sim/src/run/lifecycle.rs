@@ -56,7 +56,7 @@ impl Simulation<'_, '_> {
             if damage.is_some_and(|kind| self.fault_budget(node, kind) == Survival::Nothing) {
                 return self.world.withhold(fault, node);
             }
-            let Some(jobs) = self.world.meet_kill(node, fault) else { return };
+            let Some(jobs) = self.world.meet_kill(node) else { return };
             held_jobs = jobs;
         }
         let machine = self.world.machine(node);
@@ -208,7 +208,7 @@ impl Simulation<'_, '_> {
         if machine.power == Power::Running
             && let Some(job) = held.iter().find(|it| machine.jobs.iter().any(|job| job.id == it.id))
         {
-            return self.run_job(node, job.id, now + (now - job.began));
+            return self.run_job(node, job.id, job.began..job.killed_at(fault, now));
         }
         let Some(id) = rng.pick(&machine.jobs).map(|job| job.id) else { return };
         let mut drive = machine.mount.drive();
@@ -218,7 +218,7 @@ impl Simulation<'_, '_> {
                 false => (Impact::Write, rng.log_uniform(1, 300) as u32),
             });
             drop(drive);
-            self.run_job(node, id, NEVER);
+            self.run_job(node, id, now..NEVER);
         }
     }
 

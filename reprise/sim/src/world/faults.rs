@@ -22,7 +22,6 @@ pub(crate) struct FaultState<'a> {
     pub(super) message_kind: Option<u16>,
 
     pub(super) prober: Option<NodeId>,
-    pub(super) probed_in_job: bool,
     pub(super) nodes: NodeSet,
     /// The nodes at the other end of the links that it affects.
     pub(super) far_side: NodeSet,
@@ -56,7 +55,6 @@ impl<'a> FaultState<'a> {
             site,
             message_kind: message_kind.map(|kind| kind as u16),
             prober: None,
-            probed_in_job: false,
             nodes: NodeSet::default(),
             far_side: NodeSet::default(),
             done: NodeSet::default(),

@@ -4,12 +4,13 @@
 //! its later effects are ahead of the world's time. They cannot be undone: the checks have seen
 //! them. If a kill then falls within the wait, the run starts again, knowing of that kill. It is
 //! the same run up to that handler, which is now cut off at its wait. A job is instead held back
-//! until the kill and cut off then, because handlers go on meanwhile and may share its memory.
+//! until the kill and cut off then, because handlers go on meanwhile and may share its memory. If
+//! the kill cuts a handler off too, that memory is spoilt, and the job never runs.
 //!
 //! What was cut off may have been what led to the kill. The run then starts once more, and lets
 //! that kill wait until the handler or job is done.
 
-use super::{Due, Power, World};
+use super::{Due, World};
 use reprise_host::NodeId;
 
 /// What the abandoned attempts at a run have shown.
@@ -33,11 +34,28 @@ struct ForeseenKill {
 }
 
 /// A job that has run, but whose last change to the disk lies in the future.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct UnfinishedJob {
     pub id: u32,
     pub began: u64,
     pub last_change: u64,
+    pub set_off: Vec<TriggeredFault>,
+}
+
+/// A fault whose trigger a job reached.
+#[derive(Clone, Copy)]
+pub(crate) struct TriggeredFault {
+    pub fault: usize,
+    pub fires_at: u64,
+    /// How long the job had waited for the disk by then.
+    pub waited: u64,
+}
+
+impl UnfinishedJob {
+    /// When this fault, which falls now, ends the job's waits. A job gets past its own trigger.
+    pub fn killed_at(&self, fault: usize, now: u64) -> u64 {
+        now + self.set_off.iter().find(|it| it.fault == fault).map_or(0, |it| it.waited + 1)
+    }
 }
 
 impl World<'_> {
@@ -60,23 +78,29 @@ impl World<'_> {
         self.kills_ahead(node).filter(|kill| kill.jobs.is_empty()).map(|kill| kill.at).min()
     }
 
-    pub fn is_held_back(&self, node: NodeId, job: u32) -> bool {
-        self.kills_ahead(node).any(|kill| kill.jobs.iter().any(|held| held.id == job))
+    /// Returns whether a job that is due must wait for a kill. The faults that it would have set
+    /// off still fire on time.
+    pub fn hold_back(&mut self, node: NodeId, job: u32) -> bool {
+        let held = self.kills_ahead(node).flat_map(|kill| &kill.jobs).find(|held| held.id == job);
+        let Some(set_off) = held.map(|held| held.set_off.clone()) else { return false };
+        for TriggeredFault { fault, fires_at, .. } in set_off {
+            self.disarm(fault, node);
+            self.schedule(fires_at, Due::Fire { fault });
+        }
+        true
     }
 
     /// Meets a kill that falls now. Returns the jobs that were held back for it, or `None` if the
     /// run must start again.
-    pub fn meet_kill(&mut self, node: NodeId, fault: usize) -> Option<Vec<UnfinishedJob>> {
+    pub fn meet_kill(&mut self, node: NodeId) -> Option<Vec<UnfinishedJob>> {
         let (now, machine) = (self.now, &self.machines[node.index()]);
         let is_this = |kill: &ForeseenKill| (kill.node, kill.at) == (node, now);
         let is_known = |in_handler: bool| {
             self.foresight.kills.iter().any(|it| is_this(it) && it.jobs.is_empty() == in_handler)
         };
         let in_handler = now < machine.local_time;
-        // Holding a job back would hold back a kill that the job itself set off.
-        let can_hold = machine.power == Power::Running && !self.faults[fault].probed_in_job;
-        let unfinished = |job: &&UnfinishedJob| can_hold && !in_handler && now < job.last_change;
-        let jobs: Vec<_> = machine.unfinished_jobs.iter().filter(unfinished).copied().collect();
+        let unfinished = |job: &&UnfinishedJob| !in_handler && now < job.last_change;
+        let jobs: Vec<_> = machine.unfinished_jobs.iter().filter(unfinished).cloned().collect();
         if (in_handler || !jobs.is_empty()) && !is_known(in_handler) {
             let kill = ForeseenKill { node, at: now, jobs, is_ahead: true, is_mistaken: false };
             self.foresight.kills.push(kill);
@@ -87,7 +111,7 @@ impl World<'_> {
         let mut held = Vec::new();
         for kill in self.foresight.kills.iter_mut().filter(|it| it.is_ahead && is_this(it)) {
             kill.is_ahead = false;
-            held.extend(&kill.jobs);
+            held.extend_from_slice(&kill.jobs);
         }
         self.predict_kills();
         Some(held)

@@ -1,7 +1,7 @@
 //! The implementation of [`Host`] and [`JobHost`] for a running handler or job.
 
 use super::connections::Direction;
-use super::machine::PendingJob;
+use super::machine::{DeadConnection, PendingJob};
 use super::network::OutgoingMessage;
 use super::tcp::{PEER_PORT, socket_of};
 use super::triggers::Boundary;
@@ -161,6 +161,10 @@ impl<'c, 'a> Context<'c, 'a> {
         })
     }
 
+    fn dead_connection(&self, conn: ConnId) -> Option<&DeadConnection> {
+        self.world.machines[self.node.index()].dead_connections.get(&conn)
+    }
+
     fn send_to_client(&mut self, conn: ConnId, flow: Flow, digest: u64, bytes: &[u8]) {
         let conn = conn.0 as u32;
         if !self.postpone(Outgoing::Stream { conn, flow }, digest, bytes) {
@@ -273,15 +277,19 @@ impl Host for Context<'_, '_> {
         let from = self.node;
         assert!(to != from && to.0 < self.world.node_count, "{from} cannot connect to {to}");
         if !self.step() {
-            let machine = self.world.machine(from);
-            machine.dead_connections += 1;
-            return Some(ConnId(u64::MAX - machine.dead_connections));
+            let dead = &mut self.world.machine(from).dead_connections;
+            let conn = ConnId(u64::MAX - dead.len() as u64);
+            dead.insert(conn, DeadConnection { peer: Some(to), unsent: 0 });
+            return Some(conn);
         }
         self.world.recorder.call(b'o', to.0.into(), || format!("connect to {to}"));
         Some(self.world.connect_for_events(Party::Node(from), to, PEER_PORT))
     }
 
     fn peer(&mut self, conn: ConnId) -> Option<NodeId> {
+        if let Some(peer) = self.dead_connection(conn).and_then(|dead| dead.peer) {
+            return Some(peer);
+        }
         match self.world.parties(self.own_socket(conn)?) {
             (_, Some(Actor::Node(peer))) => Some(peer),
             _ => None,
@@ -289,7 +297,10 @@ impl Host for Context<'_, '_> {
     }
 
     fn unsent(&mut self, conn: ConnId) -> usize {
-        self.own_socket(conn).map_or(0, |socket| self.world.unsent_bytes(socket))
+        match self.dead_connection(conn) {
+            Some(dead) => dead.unsent,
+            None => self.own_socket(conn).map_or(0, |socket| self.world.unsent_bytes(socket)),
+        }
     }
 
     fn machine(&mut self) -> Option<&mut dyn Machine> {
@@ -297,7 +308,13 @@ impl Host for Context<'_, '_> {
     }
 
     fn write(&mut self, conn: ConnId, bytes: &[u8]) {
-        if !self.step() || bytes.is_empty() {
+        if !self.step() {
+            // Nothing leaves any more, so a loop that writes until the connection is full ends.
+            let unsent = self.unsent(conn) + bytes.len();
+            self.world.machine(self.node).dead_connections.entry(conn).or_default().unsent = unsent;
+            return;
+        }
+        if bytes.is_empty() {
             return;
         }
         if let Some(client) = self.world.client_of(conn.0, self.node) {

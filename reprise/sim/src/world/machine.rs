@@ -6,6 +6,7 @@
 //! die before the world has caught up. So the handler is cut short at a wait in which it will be
 //! killed: see [`foresight`](super::foresight).
 
+use super::foresight::TriggeredFault;
 use super::timers::Timer;
 use super::triggers::Countdown;
 use super::{Due, Input, NEVER, QueuedEvent, UnfinishedJob, World};
@@ -13,10 +14,10 @@ use crate::clock::{MonotonicClock, WallClock};
 use crate::disk::{Drive, Mount, StrayWrite};
 use crate::luck::{Draws, Purpose, mix};
 use crate::{DiskWork, Rng};
-use reprise_host::{Disk, Job, NodeId};
+use reprise_host::{ConnId, Disk, Job, NodeId};
 use reprise_plan::Effect;
 use std::any::Any;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -73,6 +74,8 @@ pub(crate) struct Machine {
     pub stray_write: Option<StrayWrite>,
     pub jobs: Vec<PendingJob>,
     pub unfinished_jobs: Vec<UnfinishedJob>,
+    /// What the job that is running has set off so far.
+    pub set_off_by_job: Vec<TriggeredFault>,
     /// Each with its job's ID, and whether that was an IO task.
     pub outputs: Vec<(u32, bool, Box<dyn Any + Send>)>,
     pub jobs_spawned: u32,
@@ -88,8 +91,14 @@ pub(crate) struct Machine {
     pub io_task_draws: Draws,
     /// The fault that last stalled its jobs, and when that ends.
     pub job_stall: Option<(usize, u64)>,
-    /// How many connections killed handlers have asked for.
-    pub dead_connections: u64,
+    /// The connections that the rest of a killed handler has opened or written to.
+    pub dead_connections: BTreeMap<ConnId, DeadConnection>,
+}
+
+#[derive(Default)]
+pub(crate) struct DeadConnection {
+    pub peer: Option<NodeId>,
+    pub unsent: usize,
 }
 
 pub(crate) struct PendingJob {
@@ -129,6 +138,7 @@ impl Machine {
             stray_write: None,
             jobs: Vec::new(),
             unfinished_jobs: Vec::new(),
+            set_off_by_job: Vec::new(),
             outputs: Vec::new(),
             jobs_spawned: 0,
             io_tasks_started: 0,
@@ -139,7 +149,7 @@ impl Machine {
             job_draws: Draws::default(),
             io_task_draws: Draws::default(),
             job_stall: None,
-            dead_connections: 0,
+            dead_connections: BTreeMap::new(),
         }
     }
 
@@ -160,6 +170,7 @@ impl Machine {
         self.timers.clear();
         self.jobs.clear();
         self.unfinished_jobs.clear();
+        self.dead_connections.clear();
         self.outputs.clear();
         (self.disk_work, self.job_calls) = (DiskWork::default(), 0);
         self.monotonic.resume(now);

@@ -4,6 +4,7 @@
 //! zero.
 
 use super::faults::kills_in_place;
+use super::foresight::TriggeredFault;
 use super::targets::mentions_role;
 use super::{Due, NodeSet, Power, Task, World};
 use crate::disk::Report;
@@ -51,6 +52,16 @@ impl World<'_> {
         }
     }
 
+    /// Stops a fault waiting for its trigger, as if this node had reached that.
+    pub(super) fn disarm(&mut self, fault: usize, prober: NodeId) {
+        self.faults[fault].prober = Some(prober);
+        if let Some(probe) = self.faults[fault].probe {
+            self.sites.probes[probe].waiting.retain(|&waiting| waiting != fault);
+        }
+        self.machine(prober).countdowns.retain(|countdown| countdown.fault != fault);
+        self.set_drive_deadline(prober);
+    }
+
     /// Starts the countdowns of the faults that waited for this probe.
     #[cold]
     pub(super) fn trigger(&mut self, probe: usize, node: NodeId, task: Task) {
@@ -58,7 +69,6 @@ impl World<'_> {
             let fault = self.faults[index].fault;
             let trigger = fault.on.as_ref().expect("it waited for a probe");
             self.faults[index].prober = Some(node);
-            self.faults[index].probed_in_job = task == Task::Job;
             let here = trigger.delay.as_micros() == 0
                 && self.fixed_targets(fault, Some(node)).contains(node);
             self.start_countdown(node, index, trigger.after_calls, here);
@@ -77,7 +87,8 @@ impl World<'_> {
             && deadline < self.calm_at
             && machine.power == Power::Running
             && !machine.blocked
-            && machine.jobs.is_empty();
+            && machine.jobs.is_empty()
+            && machine.unfinished_jobs.iter().all(|job| job.last_change <= self.now);
         if waits {
             self.start_countdown(node, index, rng.log_uniform(1, WITHIN_CALLS) as u32, true);
             self.schedule(deadline, Due::Land { fault: index, node });
@@ -205,6 +216,12 @@ impl World<'_> {
             self.faults[index].done.insert(node);
         }
         if fault.on.is_some() {
+            if task == Task::Job {
+                let machine = self.machine(node);
+                let (fires_at, waited) =
+                    (local_time + delay, machine.mount.now().saturating_sub(local_time));
+                machine.set_off_by_job.push(TriggeredFault { fault: index, fires_at, waited });
+            }
             if local_time + delay == self.now && !mentions_role(fault) {
                 self.strike(index, &|_| NodeSet::default());
             } else {

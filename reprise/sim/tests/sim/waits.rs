@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use std::sync::Arc;
 
 /// Every node ticks ten times a second. At 1 s the leader, node 0, writes a record and syncs it, in
-/// a job if `IN_JOB`. At 2 s node 1 hits a probe.
+/// a job if `IN_JOB`. At 2 s nodes 0 and 1 each hit a probe.
 struct Saver<const IN_JOB: bool> {
     node: NodeId,
     file: Arc<dyn File>,
@@ -40,7 +40,8 @@ impl<const IN_JOB: bool> Node for Saver<IN_JOB> {
         let file = self.file.clone();
         let save = move || file.write(0, b"record").and_then(|()| file.sync()).unwrap();
         match (self.node.0, self.ticks) {
-            (0, 10) if IN_JOB => host.spawn(Box::new(move |_| {
+            (0, 10) if IN_JOB => host.spawn(Box::new(move |job| {
+                sometimes!(job, "saver.saves");
                 save();
                 Box::new(())
             })),
@@ -48,6 +49,7 @@ impl<const IN_JOB: bool> Node for Saver<IN_JOB> {
                 save();
                 host.send(NodeId(1), b"saved");
             }
+            (0, 20) => sometimes!(host, "saver.here"),
             (1, 20) => sometimes!(host, "saver.elsewhere"),
             _ => {}
         }
@@ -63,12 +65,14 @@ fn power_losses() -> [Value; 5] {
         json!({ "target": { "nodes": [0] }, "at": "0s", "on": { "probe": "saver.elsewhere" } }),
         json!({ "target": { "role": "leader" }, "at": "0s", "on": { "probe": "saver.elsewhere" } }),
     ];
-    aims.map(|aim| {
-        let mut fault =
-            json!({ "at": "2s", "do": "power_loss", "crash_point": { "unsynced": ["dropped"] } });
-        fault.as_object_mut().unwrap().extend(aim.as_object().unwrap().clone());
-        fault
-    })
+    aims.map(power_loss)
+}
+
+fn power_loss(aim: Value) -> Value {
+    let mut fault =
+        json!({ "at": "2s", "do": "power_loss", "crash_point": { "unsynced": ["dropped"] } });
+    fault.as_object_mut().unwrap().extend(aim.as_object().unwrap().clone());
+    fault
 }
 
 fn after<T: Toy>(action: &Value, lasts: &str, kill: &Value) -> Story {
@@ -110,6 +114,82 @@ fn a_power_loss_cuts_a_slow_job_short_and_handlers_run_until_then() {
         assert_record_lost(&story, kill);
         assert_eq!(story.count(0, "tick", 1050, 1950), 9, "before {kill}");
     }
+}
+
+fn slow_by_two_seconds() -> Value {
+    json!({ "disk_slow": { "by": "2s" } })
+}
+
+#[test]
+fn a_slow_job_is_cut_short_even_if_the_disk_recovers_soon_after_the_kill() {
+    for kill in &power_losses() {
+        assert_record_lost(&after::<Saver<true>>(&slow_by_two_seconds(), "2s", kill), kill);
+    }
+}
+
+#[test]
+fn a_kill_inside_a_handler_cuts_a_slow_job_short_too() {
+    let kill =
+        power_loss(json!({ "at": "0s", "on": { "probe": "saver.here" }, "target": "prober" }));
+    assert_record_lost(&after::<Saver<true>>(&slow_by_two_seconds(), "3s", &kill), &kill);
+}
+
+#[test]
+fn a_timed_kill_does_not_wait_for_a_handler_while_a_job_is_under_way() {
+    for luck in 0..10 {
+        let mut plan = plan(json!([
+            { "at": "500ms", "lasts": "3s", "target": "all", "do": slow_by_two_seconds() },
+            { "at": "2s", "target": { "nodes": [0] }, "do": "power_loss" },
+        ]));
+        plan.luck.0 = luck;
+        let story = tell::<Saver<true>>(&plan);
+        assert_eq!(story.outcome.faults[1].between.unwrap().0, ms(2000), "luck {luck}");
+    }
+}
+
+#[test]
+fn a_job_is_cut_short_by_a_kill_that_it_set_off_itself() {
+    for (delay, ticks) in [("0s", 0), ("1s", 9)] {
+        for target in [json!("prober"), json!("all"), json!({ "role": "leader" })] {
+            let on = json!({ "probe": "saver.saves", "delay": delay });
+            let kill = power_loss(json!({ "at": "0s", "on": on, "lasts": "1s", "target": target }));
+            let story = after::<Saver<true>>(&slow_by_two_seconds(), "3s", &kill);
+            let recovered = story.numbers(0, "recovered");
+            assert!(matches!(recovered[..], [(_, 0)]), "{recovered:?} after {kill}");
+            assert_eq!(story.count(0, "tick", 1090, 1950), ticks, "before {kill}");
+        }
+    }
+}
+
+/// At 1 s node 0 syncs, and only then takes the lead.
+struct Usurper(bool);
+
+impl Toy for Usurper {
+    fn boot(node: NodeId, host: &mut dyn Host) -> Option<Usurper> {
+        if node == NodeId(0) && host.disk().open("claim").is_err() {
+            host.set_timer(TimerId(0), ms(1000));
+        }
+        Some(Usurper(false))
+    }
+
+    fn leads(&self) -> bool {
+        self.0
+    }
+}
+
+impl Node for Usurper {
+    fn handle(&mut self, host: &mut dyn Host, _: Event<'_>) {
+        let (file, began) = (host.disk().create("claim").unwrap(), host.now());
+        file.sync().unwrap();
+        self.0 = host.now().since(began) > ms(1000);
+    }
+}
+
+#[test]
+fn a_kill_that_needs_the_rest_of_the_handler_waits_for_it() {
+    let kill = json!({ "at": "2s", "target": { "role": "leader" }, "do": "crash" });
+    let story = after::<Usurper>(&json!("disk_stall"), "3s", &kill);
+    assert!(story.outcome.faults[1].between.unwrap().0 >= ms(3500));
 }
 
 /// What it does holds only if a killed handler still gets answers that a host could give.
@@ -162,13 +242,23 @@ impl Node for Connector {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
         if let Event::Timer(_) = event {
             sometimes!(host, "connector.begins");
-            assert_ne!(host.connect(NodeId(1)), host.connect(NodeId(2)));
+            let conn = host.connect(NodeId(1)).unwrap();
+            assert_ne!(Some(conn), host.connect(NodeId(2)));
+            assert_eq!(host.peer(conn), Some(NodeId(1)));
+            for writes in 0.. {
+                assert!(writes < 10_000, "the connection never fills");
+                host.write(conn, &[0; 4096]);
+                if host.unsent(conn) > 64 << 10 {
+                    break;
+                }
+            }
         }
     }
 }
 
 #[test]
-fn a_killed_handler_never_gets_the_same_connection_twice() {
+fn a_killed_handler_gets_connections_that_differ_and_that_fill() {
+    tell::<Connector>(&plan(json!([])));
     let on = json!({ "probe": "connector.begins" });
     let story = tell::<Connector>(&plan(
         json!([{ "at": "0s", "on": on, "target": "prober", "do": "crash" }]),
