@@ -150,8 +150,11 @@ layout!(struct Chain { epoch, members } if |chain| (1..=NODES).contains(&chain.m
 
 impl Chain {
     pub(crate) fn route(&self) -> Route {
-        let (head, tail) = (self.members[0], self.members[self.members.len() - 1]);
-        Route { epoch: self.epoch, head: head.node, tail: tail.node }
+        Route { epoch: self.epoch, head: self.members[0].node, tail: self.tail().node }
+    }
+
+    pub(crate) fn tail(&self) -> Member {
+        self.members[self.members.len() - 1]
     }
 
     pub(crate) fn nodes(&self) -> impl Iterator<Item = NodeId> {

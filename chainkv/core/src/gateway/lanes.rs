@@ -5,7 +5,7 @@
 use super::resp::REQUEST_BYTES_MAX;
 use crate::deadlines::next_to_serve;
 use crate::protocol::TICK;
-use crate::{Command, Message, ReadMode, Settings, codec};
+use crate::{Command, Message, ReadMode, RequestId, Settings, codec};
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 use reprise_host::{ConnId, Instant, Span};
@@ -102,6 +102,11 @@ impl InFlight {
         }
     }
 
+    /// Its ID, if it goes through the log.
+    pub(super) fn write(&self) -> Option<RequestId> {
+        if let Message::Submit { entry, .. } = &self.message { entry.request() } else { None }
+    }
+
     /// Its encoded commands.
     pub(super) fn commands(&self) -> &[u8] {
         match &self.message {
@@ -163,12 +168,16 @@ impl Lanes {
         (lane < self.count).then_some(lane)
     }
 
-    /// Occupies the lane that [`Lanes::ready_lane`] gave.
+    pub(super) fn is_idle(&self, lane: usize) -> bool {
+        self.in_flight.get(lane).is_none_or(Option::is_none)
+    }
+
+    /// Occupies an idle lane.
     pub(super) fn occupy(&mut self, lane: usize, in_flight: InFlight) {
-        match self.in_flight.get_mut(lane) {
-            Some(place) => *place = Some(in_flight),
-            None => self.in_flight.push(Some(in_flight)),
+        if self.in_flight.len() <= lane {
+            self.in_flight.resize_with(lane + 1, || None);
         }
+        self.in_flight[lane] = Some(in_flight);
     }
 
     /// Moves batches that have too little time left behind the first that has enough, or else behind

@@ -5,6 +5,7 @@
 //! Retried writes take effect once: the gateway registers a session through the log, and every
 //! replica remembers the last request on each of the session's lanes.
 
+mod abandoned;
 mod access;
 mod admission;
 mod connection;
@@ -26,11 +27,12 @@ use crate::{
     BootId, CheckEvent, Command, Config, Entry, Member, Message, ReadId, Refusal, Reply, RequestId,
     Route, Settings, codec,
 };
+use abandoned::Abandoned;
 use admission::Eviction;
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
 use connection::{Connection, Context};
-use lanes::{InFlight, Lanes, Path, Source, time_left_ms};
+use lanes::{Batch, InFlight, Lanes, Path, Source, time_left_ms};
 use long_reads::Throttle;
 use metrics::{Metrics, Outcome};
 use reprise_host::{ConnId, Instant, Span, buggify, emit, sometimes};
@@ -74,6 +76,7 @@ pub(crate) struct Gateway {
     deferred: VecDeque<ConnId>,
     /// Indexed by [`Path::index`].
     paths: [Lanes; Path::ALL.len()],
+    abandoned: Abandoned,
     throttle: Throttle,
     cursors: Cursors,
     stop: Option<Stop>,
@@ -96,6 +99,7 @@ impl Gateway {
             anonymous: BTreeSet::new(),
             deferred: VecDeque::new(),
             paths: Path::ALL.map(|_| Lanes::new(settings.lanes)),
+            abandoned: Abandoned::default(),
             throttle: Throttle::default(),
             cursors: Cursors::default(),
             stop: None,
@@ -145,6 +149,7 @@ impl Gateway {
 
     fn forget(&mut self, conn: ConnId) -> Option<Connection> {
         let connection = self.connections.remove(&conn)?;
+        self.abandoned.forget(conn);
         self.anonymous.remove(&conn);
         self.metrics.connections -= 1;
         self.metrics.held_bytes -= connection.held_bytes();
@@ -173,9 +178,10 @@ impl Gateway {
             && let Some(batch) = connection.next_batch(io, context, output)
         {
             sometimes!(io.host, batch.source.count > 1, "client.pipelined");
-            let Lanes { queue, long_reads, .. } = &mut self.paths[batch.path.index()];
-            let is_long = connection.heard_long_answer && batch.path != Path::Write;
-            if is_long { long_reads } else { queue }.push_back(batch);
+            match self.abandoned.hold(batch) {
+                Some(batch) => enqueue(&mut self.paths, connection, batch),
+                None => sometimes!(io.host, "client.held_after_unknown"),
+            }
         }
         if !output.is_empty() {
             io.host.write(conn, output);
@@ -205,9 +211,38 @@ impl Gateway {
             self.metrics.chains += 1;
             self.resend(io, Span::ZERO);
         }
-        if !self.paths.iter().any(Lanes::has_queued) {
-            return;
+        if self.paths.iter().any(Lanes::has_queued) {
+            self.launch_queued(io, route);
         }
+        self.pass_abandoned(io, route);
+    }
+
+    /// Sends an empty request on each idle lane whose abandoned write holds a connection up.
+    fn pass_abandoned(&mut self, io: &mut Io<'_>, route: Route) {
+        let (lanes, Some(session)) = (&mut self.paths[Path::Write.index()], self.session) else {
+            return;
+        };
+        for lane in self.abandoned.lanes() {
+            if !lanes.is_idle(lane) {
+                continue;
+            }
+            sometimes!(io.host, "gateway.sends_empty_request");
+            self.requests += 1;
+            let (node, sequence, now) = (self.me.node, self.requests, io.host.now());
+            let request = RequestId { node, session, lane: lane as u8, sequence };
+            let deadline = now + Span::millis(self.settings.request_timeout_ms);
+            let entry = Entry::Request { request, commands: Vec::new() };
+            let message = Message::Submit { entry, time_left_ms: time_left_ms(deadline, now) };
+            send(io, route, &message);
+            let sources = Vec::new();
+            lanes.occupy(
+                lane,
+                InFlight { message, sources, deadline, first_sent_at: now, sent_at: now },
+            );
+        }
+    }
+
+    fn launch_queued(&mut self, io: &mut Io<'_>, route: Route) {
         for path in Path::ALL {
             while let Some(lane) = self.paths[path.index()].ready_lane() {
                 if path == Path::Write && self.session.is_none() {
@@ -297,6 +332,15 @@ impl Gateway {
                 sometimes!(io.host, path == Path::Write, "gateway.write_timed_out");
                 let failure =
                     if path == Path::Write { Failure::Unknown } else { Failure::Unavailable };
+                // A session that is already known to be gone can execute nothing more.
+                let write = in_flight.write().filter(|it| Some(it.session) == self.session);
+                for source in &in_flight.sources {
+                    if let Some(write) =
+                        write.filter(|_| self.connections.contains_key(&source.conn))
+                    {
+                        self.abandoned.add(write, source.conn);
+                    }
+                }
                 self.fail(io, protocol, &in_flight.sources, in_flight.commands(), failure);
             }
             while let Some(batch) = self.paths[path.index()].pop_late(now) {
@@ -309,6 +353,9 @@ impl Gateway {
                     Failure::Unavailable,
                 );
             }
+        }
+        for Batch { source, load, .. } in self.abandoned.take_late(now) {
+            self.fail(io, protocol, &[source], &load.commands, Failure::Unavailable);
         }
         self.resend(io, Span::millis(self.settings.retry_ms));
     }
@@ -327,7 +374,10 @@ impl Gateway {
         id: RequestId,
         replies: Option<Vec<u8>>,
     ) {
-        let is_it = |in_flight: &InFlight| matches!(in_flight.message, Message::Submit { entry: Entry::Request { request, .. }, .. } if request == id);
+        for batch in self.abandoned.settle(id, replies.is_none()) {
+            enqueue(&mut self.paths, &self.connections[&batch.source.conn], batch);
+        }
+        let is_it = |in_flight: &InFlight| in_flight.write() == Some(id);
         let Some(mut in_flight) =
             self.paths[Path::Write.index()].take_in_flight(io.host.now(), is_it)
         else {
@@ -504,6 +554,12 @@ impl Gateway {
             connection.heard_long_answer = output.len() >= LONG_BYTES;
         });
     }
+}
+
+fn enqueue(paths: &mut [Lanes], connection: &Connection, batch: Batch) {
+    let Lanes { queue, long_reads, .. } = &mut paths[batch.path.index()];
+    let is_long = connection.heard_long_answer && batch.path != Path::Write;
+    if is_long { long_reads } else { queue }.push_back(batch);
 }
 
 fn send(io: &mut Io<'_>, route: Route, message: &Message) {

@@ -1,6 +1,7 @@
 //! Verifies that one order of all operations, consistent with real time and with each connection's
-//! order, explains every reply. Writes of unknown outcome may take effect at any later time or
-//! never; refused ones must not.
+//! order, explains every reply. A write that got `UNKNOWN` takes effect before its connection's next
+//! command that succeeds, or never. One whose connection broke may do so at any later time. Refused
+//! ones must not.
 //!
 //! It does not check how long operations take, and whether the store's hints were right.
 

@@ -194,6 +194,9 @@ impl Connections {
                         _ if replies::refuses_lease(frame) => {}
                         _ => failed = true,
                     }
+                    if outcome == Outcome::Unknown {
+                        record.history.give_up(op);
+                    }
                     record.end(op, outcome, now);
                 }
                 Some(None) if matches!(frame, Frame::Status(b"OK" | b"QUEUED")) => {}

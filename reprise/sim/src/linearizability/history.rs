@@ -1,6 +1,7 @@
 //! What clients asked and were told.
 
 use crate::linearizability::{Access, Cells, Model};
+use std::collections::BTreeMap;
 
 /// An operation's number. They count up from zero in the order of the calls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,6 +30,8 @@ pub(crate) struct Op<M: Model> {
     pub returned: Tick,
     pub stream: Option<u32>,
     pub hint: Option<u64>,
+    /// Its outcome is unknown, but if it took effect, it did so before this one.
+    pub before: Option<OpId>,
 }
 
 impl<M: Model> Op<M> {
@@ -50,13 +53,15 @@ pub struct History<M: Model> {
     ops: Vec<Op<M>>,
     /// The operations with an output, in the order of their returns.
     pub(crate) returns: Vec<OpId>,
+    /// By stream, the operations that were given up, and that no later one has yet followed.
+    given_up: BTreeMap<u32, Vec<OpId>>,
     now: Tick,
 }
 
 impl<M: Model> History<M> {
     /// An empty history.
     pub fn new(model: M) -> History<M> {
-        History { model, ops: Vec::new(), returns: Vec::new(), now: 0 }
+        History { model, ops: Vec::new(), returns: Vec::new(), given_up: BTreeMap::new(), now: 0 }
     }
 
     /// Makes room for this many more operations, to save copying them as the history grows.
@@ -75,6 +80,7 @@ impl<M: Model> History<M> {
             returned: NEVER,
             stream: None,
             hint: None,
+            before: None,
         });
         OpId(self.ops.len() as u32 - 1)
     }
@@ -93,6 +99,18 @@ impl<M: Model> History<M> {
         self.settle(id, Outcome::Returned(output));
         self.ops[id.0 as usize].returned = self.now;
         self.returns.push(id);
+        if let Some(given_up) = self.op(id).stream.and_then(|it| self.given_up.get_mut(&it)) {
+            for earlier in given_up.extract_if(.., |earlier| *earlier < id) {
+                self.ops[earlier.0 as usize].before = Some(id);
+            }
+        }
+    }
+
+    /// Records that the outcome of a pipelined call is unknown, but that it keeps its place: it takes
+    /// effect before the next operation of its stream that returns, or never.
+    pub fn give_up(&mut self, id: OpId) {
+        let stream = self.op(id).stream.expect("only a call on a stream has a place to keep");
+        self.given_up.entry(stream).or_default().push(id);
     }
 
     /// Records that an operation certainly had no effect.

@@ -69,6 +69,10 @@ fn predecessors<'a, M: Model>(
         let stream = history.op(id).stream.filter(|_| history.op(id).output().is_some());
         earlier.extend(stream.and_then(|stream| last_in_stream.insert(stream, id)));
     }
+    let bounded = earlier.keys().filter_map(|&id| Some((id, history.op(id).before?)));
+    for (id, later) in bounded.collect::<Vec<_>>() {
+        earlier.get_mut(&later).expect("it has returned").push(id);
+    }
     earlier
 }
 

@@ -37,7 +37,7 @@ pub(crate) fn hinted<M: Model>(
             continue;
         }
         let mut position = floor.max(op.hint.unwrap_or(0));
-        if let (Some(stream), Some(_)) = (op.stream, op.output()) {
+        if let Some(stream) = op.stream.filter(|_| op.output().is_some() || op.before.is_some()) {
             stream_floors.resize(stream_floors.len().max(stream as usize + 1), 0);
             position = position.max(stream_floors[stream as usize]);
             stream_floors[stream as usize] = position;

@@ -49,9 +49,12 @@ struct Entry {
     called: Tick,
     /// [`NEVER`] if it is optional.
     deadline: Tick,
+    /// Whether placing it can rule out an order. So it can for a read that some entry precedes.
     writes: bool,
     /// The entry before it in its stream, and any that are pinned before it.
     follows: Vec<usize>,
+    /// The entry after which it can no longer be placed.
+    precedes: Option<usize>,
     placed: bool,
 }
 
@@ -112,7 +115,15 @@ impl<'a, M: Model> Search<'a, M> {
             let stream = op.stream.filter(|_| required);
             let follows = Vec::from_iter(stream.and_then(|it| last_in_stream.insert(it, at)));
             let deadline = if required { op.returned } else { NEVER };
-            entries.push(Entry { id, called: op.called, deadline, writes, follows, placed: false });
+            let (called, precedes) = (op.called, None);
+            entries.push(Entry { id, called, deadline, writes, follows, precedes, placed: false });
+        }
+        for at in 0..entries.len() {
+            if let Some(id) = history.op(entries[at].id).before
+                && let Ok(later) = entries.binary_search_by_key(&id, |entry| entry.id)
+            {
+                (entries[at].precedes, entries[later].writes) = (Some(later), true);
+            }
         }
         Search {
             history,
@@ -207,6 +218,7 @@ impl<'a, M: Model> Search<'a, M> {
             self.steps += 1;
             self.cells.rewind(mark);
             entry.follows.iter().all(|&before| self.entries[before].placed)
+                && entry.precedes.is_none_or(|later| !self.entries[later].placed)
                 && self.history.fits(entry.id, &mut self.cells)
         });
         let Some(&rank) = fitting else {

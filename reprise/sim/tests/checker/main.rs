@@ -2,6 +2,7 @@
 
 mod bank;
 mod brute_force;
+mod given_up;
 mod jepsen;
 mod simulated;
 mod stories;

@@ -11,9 +11,10 @@ use super::selection::{Report, keep_tail, member, select_members};
 use crate::chain::{MAJORITY, NodeSet, all_nodes};
 use crate::io::{Io, Timer, info};
 use crate::protocol::Protocol;
+use crate::protocol::health::Peers;
 use crate::protocol::lease::LEASE_WAIT;
 use crate::protocol::timeouts::{GRACE, PROPOSAL_TIMEOUT};
-use crate::{Chain, CheckEvent, Entry, Epoch, Member, Message, Position, Processes, Status};
+use crate::{Chain, CheckEvent, Entry, Epoch, Member, Message, NODES, Position, Processes, Status};
 use alloc::vec::Vec;
 use reprise_host::{Instant, NodeId, Span, buggify, emit, sometimes};
 
@@ -55,6 +56,22 @@ impl Proposal {
 
     fn has_report(&self, node: NodeId) -> bool {
         self.reports.iter().any(|&(reporter, _)| reporter == node)
+    }
+
+    /// Whether an earlier tail may still hold a lease. `last` is the last chain in the quorum's log.
+    fn lease_may_stand(&self, last: Option<&Chain>, peers: &Peers) -> bool {
+        match last {
+            // Five empty logs found a new cluster.
+            None if self.reports.len() == NODES => false,
+            // The last START was created only after all earlier leases had ended, so only its tail
+            // can hold one. Word from another process of that node proves nothing: it may be a spare.
+            Some(last) if !self.forks => {
+                let is_sealed = self.reports.iter().any(|it| member(it) == last.tail());
+                !is_sealed && !peers.tail_has_left(last)
+            }
+            // A forced quorum may know nothing of the last chain.
+            _ => true,
+        }
     }
 
     /// Sends the present phase's request to those who have not answered it.
@@ -229,11 +246,7 @@ impl Protocol {
         }
         let chain = Chain { epoch: proposal.epoch, members };
 
-        // The last START was created only after all earlier leases had ended. If its tail is
-        // sealed, has restarted or has left, then no lease is left.
-        let lease_may_stand = self.store.last_chain().is_some_and(|last| {
-            !proposal.has_report(last.route().tail) && !self.health.peers.tail_has_left(last)
-        });
+        let lease_may_stand = proposal.lease_may_stand(self.store.last_chain(), &self.health.peers);
         let waits = lease_may_stand || buggify!(io.host, "proposal.wait_anyway");
         let wait = if waits { LEASE_WAIT } else { Span::ZERO };
         sometimes!(io.host, lease_may_stand, "proposal.waits_for_lease");

@@ -1,0 +1,59 @@
+//! Keeps a connection's commands in order after `UNKNOWN`.
+//!
+//! A write that timed out may still be on its way to the log. It can no longer take effect once a
+//! later request on its lane has been executed, or its session has been replaced. Until the gateway
+//! hears of one or the other, it holds back the next commands of that write's connections. Reads
+//! are held too, or one could miss the write and be followed by it.
+
+use super::lanes::Batch;
+use crate::RequestId;
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use reprise_host::{ConnId, Instant};
+
+/// The open connections whose last write was given up, and may yet take effect.
+#[derive(Default)]
+pub(super) struct Abandoned(BTreeMap<ConnId, Hold>);
+
+struct Hold {
+    write: RequestId,
+    next: Option<Batch>,
+}
+
+impl Abandoned {
+    pub(super) fn add(&mut self, write: RequestId, conn: ConnId) {
+        self.0.insert(conn, Hold { write, next: None });
+    }
+
+    pub(super) fn forget(&mut self, conn: ConnId) {
+        self.0.remove(&conn);
+    }
+
+    /// Gives the batch back if it need not wait.
+    pub(super) fn hold(&mut self, batch: Batch) -> Option<Batch> {
+        let Some(hold) = self.0.get_mut(&batch.source.conn) else { return Some(batch) };
+        hold.next = Some(batch);
+        None
+    }
+
+    /// The lanes on which a later request is needed.
+    pub(super) fn lanes(&self) -> impl Iterator<Item = usize> {
+        self.0.values().map(|hold| hold.write.lane.into())
+    }
+
+    /// Notes that `request` was answered, perhaps by saying that its session is gone. Gives the
+    /// batches that need wait no longer.
+    pub(super) fn settle(&mut self, request: RequestId, is_session_gone: bool) -> Vec<Batch> {
+        let is_settled = |_: &ConnId, Hold { write, .. }: &mut Hold| {
+            let is_passed = write.lane == request.lane && write.sequence <= request.sequence;
+            write.session == request.session && (is_session_gone || is_passed)
+        };
+        self.0.extract_if(.., is_settled).filter_map(|(_, hold)| hold.next).collect()
+    }
+
+    /// Takes out the held batches whose time is up. Their connections stay held.
+    pub(super) fn take_late(&mut self, now: Instant) -> Vec<Batch> {
+        let is_late = |batch: &mut Batch| batch.deadline <= now;
+        self.0.values_mut().filter_map(|hold| hold.next.take_if(is_late)).collect()
+    }
+}

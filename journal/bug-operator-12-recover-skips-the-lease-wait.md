@@ -1,0 +1,23 @@
+# operator-12: `recover` did not wait for the old tail's lease
+
+## How it showed
+
+A recovered chain acknowledged `new`. The tail of the last chain, cut off but running, then answered `old`.
+
+## Cause
+
+The proposer skipped the lease wait if the tail of the last chain *in its log* had reported, or if its log named no chain. A forced quorum may never have heard of the last chain.
+
+## Fix
+
+A forced proposal waits in full. The proposal remembers that it was forced, since the order may lapse while it copies a log.
+Only five nodes with empty logs do not wait: they found a new cluster, and no chain of it came before.
+Reads that a round confirms were never exposed, but a tail with `never_frozen` would still have been.
+
+## Test
+
+`a_forced_recovery_waits_for_the_lease_of_a_chain_that_it_never_heard_of` in `chainkv/fuzz/tests/lease_wait.rs`, with `never_frozen` on.
+
+## Cost
+
+`chainkv recover` over existing data takes up to 1.6 s longer. No format changed.

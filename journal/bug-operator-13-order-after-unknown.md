@@ -1,0 +1,27 @@
+# operator-13: a write that got `UNKNOWN` overwrote the connection's next one
+
+## How it showed
+
+The pipeline `SET key 1`, `PING`, `SET key 2` got `UNKNOWN`, `PONG`, `OK`, and the key ended as 1.
+
+## Cause
+
+Only a later request on the same lane voids an abandoned one. The connection's next batch took any free lane, or went to the tail.
+The simulator's check let a write of unknown outcome take effect at any time, as the documents did.
+
+## Fix
+
+The gateway holds that connection's reads and writes until a request on the abandoned write's lane, no older than it, has been answered, or the session is gone.
+It sends an empty request on the lane if no client needs it. Held commands get `UNAVAILABLE` at their deadlines.
+
+`History::give_up` tells the linearizability checker that such a write keeps its place in its stream. That rests only on what clients see.
+
+## Test
+
+`order::*` in `chainkv/sim` and `zoo/abandoned-write-lands-late` delay requests past their timeout, so they do not depend on a queue at the head.
+`chainkv/fuzz/tests/after_unknown.rs` holds a read, lets the empty request time out, and sees the hold end with no client writing.
+`given_up::*` in `reprise/sim` tests the checker.
+
+## Cost
+
+After `UNKNOWN`, that connection can read again only once a write can commit. Each lane that timed out costs up to one empty log entry. No format changed.
