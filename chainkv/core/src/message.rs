@@ -159,9 +159,11 @@ pub struct Delays {
     pub checkpoint_ms: u32,
     /// Its longest recent round of lookups for the keys of logged commands.
     pub lookup_ms: u32,
+    /// How many heartbeats it has lately missed, from the peer with the second most.
+    pub missed_heartbeats: u32,
 }
 
-layout!(struct Delays { sync_ms, round_trip_ms, checkpoint_ms, lookup_ms });
+layout!(struct Delays { sync_ms, round_trip_ms, checkpoint_ms, lookup_ms, missed_heartbeats });
 
 /// What is slow about a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -169,7 +171,7 @@ pub enum Slowness {
     /// Its syncs, or its reads.
     #[error("disk")]
     Disk,
-    /// Its round trips.
+    /// Its round trips, or the messages that it loses.
     #[error("link")]
     Link,
     /// A checkpoint has stopped, and its memory is full.

@@ -32,6 +32,13 @@ pub(super) const RELAPSE: Span = Span::secs(60);
 /// this need only outlast the slowest member's checkpoint.
 pub(super) const CHECKPOINT_MEMORY: Span = Span::secs(30);
 
+/// A heartbeat counts as missed once a tick finds the last one this old. That lies between one
+/// interval and two, and leaves a tick to spare before the second.
+pub(super) const HEARTBEAT_MISSED: Span = Span::millis(750);
+
+/// How long a node reports the heartbeats that it has missed.
+pub(super) const LOSS_MEMORY: Span = Span::secs(7);
+
 /// The longest random wait before proposing, which makes rival proposals rare.
 pub(super) const BACKOFF: Span = Span::millis(200);
 
@@ -42,6 +49,10 @@ pub(super) const GRACE: Span = Span::millis(150);
 /// How long a proposal may go without progress. It is longer than the lease wait, and is lengthened
 /// by what the disks need.
 pub(super) const PROPOSAL_TIMEOUT: Span = Span::secs(2);
+
+/// How long all are kept waiting by a node that they could do without: by a proposer that lacks its
+/// quorum or its log, or by a node that has yet to confirm. It is lengthened by what the disks need.
+pub(super) const PATIENCE: Span = Span::millis(500);
 
 /// A chain gets this long to settle before it is changed merely to grow.
 pub(super) const SETTLING: Span = Span::secs(1);

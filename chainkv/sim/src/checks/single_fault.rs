@@ -108,11 +108,28 @@ impl SingleFault {
 }
 
 /// The node and the time of the one failure that these faults amount to, if it struck a whole chain
-/// whose other members still run. A disk that slows by steps is one failure.
+/// whose other members still run. A disk that slows by steps is one failure, and so are losses that
+/// begin and end together on one node's links.
 fn only_victim(view: &View<'_>, faults: &[FiredFault<'_>]) -> Option<(NodeId, Span)> {
     let began = faults.iter().map(|fault| fault.from).min()?;
-    let &[node] = faults[0].nodes else { return None };
+    let node = match (faults[0].action, faults[0].nodes, &faults[0].far_side[..]) {
+        (_, &[node], _) | (Action::Loss(_), _, &[node]) => node,
+        _ => return None,
+    };
+    // Behind a wrong MTU a node gets no entries, by either route, but all else.
+    let is_lost = |name: &str| {
+        faults.iter().any(|fault| {
+            matches!(fault.action, Action::Loss(Pick { per_million: Chance::CERTAIN, kind: Some(kind), .. })
+                if kind == name && fault.far_side == [node])
+        })
+    };
+    let gets_no_entries = is_lost("append") && is_lost("fetched");
     let is_covered = |fault: &FiredFault<'_>| match fault.action {
+        Action::Loss(Pick { kind, .. }) => {
+            (kind.is_none() || gets_no_entries)
+                && (fault.nodes == [node] || fault.far_side == [node])
+                && (fault.from, fault.until) == (began, faults[0].until)
+        }
         _ if fault.nodes != [node] => false,
         Action::DiskSlow { .. } => true,
         _ if faults.len() > 1 => false,

@@ -6,6 +6,7 @@ mod firing;
 mod guided;
 mod hints;
 mod injected_bug;
+mod lossy;
 mod order;
 mod overload;
 mod porcupine;

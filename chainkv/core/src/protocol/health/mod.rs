@@ -6,6 +6,8 @@
 //! would have. When all nodes are slow or overloaded, none stands out, and the chain stays as it
 //! is.
 
+mod distrust;
+mod losses;
 mod meters;
 mod peers;
 #[cfg(test)]
@@ -16,11 +18,16 @@ pub(super) use peers::{Peers, are_linked};
 use super::timeouts::{PROBATION, PROBATION_MAX, RELAPSE, SLOW_FOR_MIN, STEP_ALLOWANCE, TICK};
 use crate::chain::MAJORITY;
 use crate::{Chain, Delays, NODES, Settings, Slowness};
+use distrust::Distrust;
+use losses::LossMeter;
 use meters::{CheckpointMeter, LookupMeter, SyncMeter};
 use reprise_host::{Instant, NodeId, Span};
 
 /// A delay is too long if it exceeds this many times the usual one, by more than a setting allows.
 const TIMES_USUAL: u64 = 4;
+/// A node may miss this many heartbeats, beyond four times the usual number. Two short faults are
+/// not yet a lossy link.
+const MISSED_MAX: u64 = 2;
 /// An answer may wait for the sync under way and then for its own, and a sync that begins a new log
 /// file is really two.
 const SYNCS_PER_ANSWER: u64 = 4;
@@ -71,9 +78,11 @@ pub(super) struct Health {
     me: NodeId,
     settings: Settings,
     pub(super) peers: Peers,
+    pub(super) distrust: Distrust,
     pub(super) syncs: SyncMeter,
     checkpoints: CheckpointMeter,
     lookups: LookupMeter,
+    losses: LossMeter,
     sample: Sample,
     ticked_at: Instant,
     /// Rises while this node is slow and falls while it is not. Once it is high enough `slow` is
@@ -99,9 +108,11 @@ impl Health {
             me,
             settings,
             peers: Peers::new(me, Span::millis(settings.silence_ms)),
+            distrust: Distrust::default(),
             syncs: SyncMeter::default(),
             checkpoints: CheckpointMeter::default(),
             lookups: LookupMeter::default(),
+            losses: LossMeter::default(),
             sample: Sample::default(),
             ticked_at: Instant(Span::ZERO),
             score: Span::ZERO,
@@ -132,6 +143,7 @@ impl Health {
     pub(super) fn tick(&mut self, now: Instant, sample: Sample) {
         // Time that the process spent paused says nothing about its disk or its links.
         let elapsed = now.since(self.ticked_at).min(TICK + TICK / 4);
+        self.losses.tick(now, &self.peers, elapsed == now.since(self.ticked_at));
         let has_committed = sample.committed > self.sample.committed;
         (self.sample, self.ticked_at) = (sample, now);
         self.checkpoints.tick(now, elapsed, &sample);
@@ -175,13 +187,22 @@ impl Health {
             self.slow = cause.or(self.slow).filter(|_| score > Span::ZERO);
             self.recovered_at = Some(now);
         } else if score >= stall.max(SLOW_FOR_MIN) {
-            let is_relapse = self.recovered_at.is_some_and(|at| now.since(at) < RELAPSE);
+            // Losses are remembered for a while anyway, and show whether the node is in a chain or not.
+            let is_relapse = self.recovered_at.is_some_and(|at| now.since(at) < RELAPSE)
+                && !self.is_lossy(now, 1);
             self.probation = match (is_relapse, &self.watched) {
                 (false, _) => PROBATION,
                 (true, Some(_)) => (self.probation * 2).min(PROBATION_MAX),
                 (true, None) => self.probation,
             };
             (self.slow, self.score) = (cause, self.probation);
+        }
+    }
+
+    /// This node has sealed the others, and then could not hear or copy what it needed from them.
+    pub(super) fn failed_as_proposer(&mut self) {
+        if self.slow.is_none() {
+            (self.slow, self.score) = (Some(Slowness::Link), PROBATION);
         }
     }
 
@@ -197,8 +218,14 @@ impl Health {
         {
             Some(Slowness::Disk)
         } else {
-            (millis(own.round_trip_ms) > round_trip_max / divisor).then_some(Slowness::Link)
+            let is_far = millis(own.round_trip_ms) > round_trip_max / divisor;
+            (is_far || self.is_lossy(now, divisor)).then_some(Slowness::Link)
         }
+    }
+
+    fn is_lossy(&self, now: Instant, divisor: u64) -> bool {
+        let usual = u64::from(self.usual_of(now, |it| it.missed_heartbeats));
+        u64::from(self.losses.missed()) > (MISSED_MAX + usual * TIMES_USUAL) / divisor
     }
 
     fn sync_max(&self, now: Instant) -> Span {
@@ -207,10 +234,14 @@ impl Health {
 
     /// The third shortest of the nodes' delays of one kind, or the longest if fewer are heard.
     fn usual(&self, now: Instant, kind: fn(Delays) -> u32) -> Span {
+        millis(self.usual_of(now, kind))
+    }
+
+    fn usual_of(&self, now: Instant, kind: fn(Delays) -> u32) -> u32 {
         let mut delays = [None; NODES];
         self.all_delays(now).for_each(|(node, it)| delays[node.index()] = Some(kind(it)));
         delays.sort_unstable();
-        millis(delays.into_iter().flatten().take(MAJORITY).last().unwrap_or(0))
+        delays.into_iter().flatten().take(MAJORITY).last().unwrap_or(0)
     }
 
     fn all_delays(&self, now: Instant) -> impl Iterator<Item = (NodeId, Delays)> {
@@ -226,6 +257,7 @@ impl Health {
             round_trip_ms: ms(self.peers.round_trip(now)),
             checkpoint_ms: ms(self.checkpoints.longest_step()),
             lookup_ms: ms(self.lookups.longest()),
+            missed_heartbeats: self.losses.missed(),
         }
     }
 

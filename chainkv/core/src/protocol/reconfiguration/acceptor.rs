@@ -40,6 +40,10 @@ impl Protocol {
             sometimes!(io.host, epoch < promised, "seal.too_low");
             return;
         }
+        if self.is_undisturbed_by(io, from) {
+            sometimes!(io.host, "seal.from_outside_a_sound_chain");
+            return;
+        }
         if epoch > promised {
             sometimes!(io.host, "seal.promised");
             sometimes!(io.host, !self.store.log.is_settled(), "seal.with_appends_pending");

@@ -2,6 +2,7 @@
 //! decision affects availability, but never safety.
 
 mod acceptor;
+mod patience;
 mod proposer;
 mod quorum;
 mod selection;
@@ -28,6 +29,8 @@ pub(super) struct Reconfiguration {
     proposal: Option<Proposal>,
     /// Whether the proposer's timer is running down a backoff.
     backing_off: bool,
+    /// Until when it leaves proposing to others, having kept them waiting.
+    rests_until: Option<Instant>,
     force: Option<Force>,
 }
 
@@ -93,6 +96,8 @@ enum Reason {
     Joining(NodeId),
     #[error("{0} is ahead of the log that it was to confirm")]
     MemberAhead(NodeId),
+    #[error("{0} is taking too long to confirm")]
+    Unconfirmed(NodeId),
     #[error("no chain is serving")]
     NoChain,
     #[error("an operator forced recovery")]
@@ -179,6 +184,7 @@ impl Protocol {
 
     pub(super) fn tick_reconfiguration(&mut self, io: &mut Io<'_>, now: Instant) {
         self.reconfiguration.force.take_if(|force| force.until <= now);
+        self.bound_waits(io, now);
         self.tick_proposal(io, now);
         self.consider_proposing(io, now);
         if self.ticks.is_multiple_of(128)
@@ -219,6 +225,7 @@ impl Protocol {
             sometimes!(io.host, slow == Some(Slowness::Disk), "proposal.to_drop_slow_disk");
             sometimes!(io.host, slow == Some(Slowness::Link), "proposal.to_drop_slow_link");
             sometimes!(io.host, matches!(reason, Reason::Joining(_)), "proposal.to_grow");
+            self.distrust_accused(io, reason);
             self.propose(io, reason);
         }
     }
@@ -236,7 +243,8 @@ impl Protocol {
         // The proposer becomes the head, so a slow node leaves proposing to others if they can do
         // it.
         let yields = self.health.is_suspect(now) && self.health.can_do_without(self.me.node, now);
-        let is_fit = !yields && (self.membership.is_some() || self.is_close(now));
+        let rests = self.reconfiguration.rests_until.is_some_and(|until| now < until);
+        let is_fit = !yields && !rests && (self.membership.is_some() || self.is_close(now));
         (!has_rival && is_fit && (self.reconfiguration.force.is_some() || self.sees_quorum(now)))
             .then_some(reason)
     }
@@ -253,6 +261,7 @@ impl Protocol {
             .peers
             .reachable(now)
             .filter(|&(node, status)| !is_member(node) && status.caught_up && !status.congested)
+            .filter(|&(node, status)| !self.is_on_probation(&(node, *status), now))
             .find(|&non_member| members().all(|member| are_linked(member, non_member)))
             .map(|(node, _)| node)
     }

@@ -7,7 +7,7 @@
 
 use super::Reason;
 use super::quorum::{can_be_forced, is_quorum};
-use super::selection::{Report, keep_tail, member, select_members};
+use super::selection::{Report, is_ready, keep_tail, member, select_members};
 use crate::chain::{MAJORITY, NodeSet, all_nodes};
 use crate::io::{Io, Timer, info};
 use crate::protocol::Protocol;
@@ -21,14 +21,18 @@ use reprise_host::{Instant, NodeId, Span, buggify, emit, sometimes};
 pub(super) struct Proposal {
     epoch: Epoch,
     /// The sealed nodes. Once the phase is past `Sealing`, this is the frozen quorum.
-    reports: Vec<Report>,
-    phase: Phase,
+    pub(super) reports: Vec<Report>,
+    pub(super) phase: Phase,
+    /// Since when the others have been waiting: for the proposer, or else for confirmations.
+    pub(super) waiting_since: Instant,
     /// Whether only an operator's order made them a quorum, so that the chain begins a lineage.
-    forks: bool,
-    progress_at: Instant,
+    pub(super) forks: bool,
+    pub(super) progress_at: Instant,
+    /// The old tail's node, while its lease is being waited out.
+    lease_holder: Option<NodeId>,
 }
 
-enum Phase {
+pub(super) enum Phase {
     Sealing { quorum_since: Option<Instant> },
     Fetching { frozen_at: Instant, source: NodeId, best: Position },
     Confirming { chain: Chain, log: Position, waiting_for: NodeSet, start_at: Instant },
@@ -103,8 +107,15 @@ impl Protocol {
         info!(io.host, "proposing {epoch:?} because {reason}");
         self.promise(io, epoch);
         let phase = Phase::Sealing { quorum_since: None };
-        self.reconfiguration.proposal =
-            Some(Proposal { epoch, reports: Vec::new(), phase, forks: false, progress_at: now });
+        self.reconfiguration.proposal = Some(Proposal {
+            epoch,
+            reports: Vec::new(),
+            phase,
+            forks: false,
+            waiting_since: now,
+            lease_holder: None,
+            progress_at: now,
+        });
         io.send(io.me, Message::Seal { epoch });
     }
 
@@ -124,6 +135,9 @@ impl Protocol {
         if !matches!(proposal.phase, Phase::Sealing { .. }) {
             sometimes!(io.host, !proposal.has_report(from), "proposal.report_too_late");
             return;
+        }
+        if !proposal.is_public() {
+            proposal.waiting_since = io.host.now();
         }
         if !proposal.has_report(from) {
             proposal.note_progress(io.host.now());
@@ -160,6 +174,8 @@ impl Protocol {
             self.reconfiguration.proposal = None;
         } else {
             proposal.ask(io, &self.processes);
+            let holder = proposal.lease_holder.filter(|&node| !proposal.has_report(node));
+            io.send_to_peers(holder, &Message::Seal { epoch: proposal.epoch });
         }
     }
 
@@ -168,6 +184,7 @@ impl Protocol {
             let now = io.host.now();
             self.freeze_quorum(io, now);
             self.pick_chain(io, now);
+            self.end_lease_wait(io, now);
             self.start_chain(io, now);
             self.restart_if_member_is_ahead(io);
         }
@@ -204,7 +221,12 @@ impl Protocol {
                 return;
             }
         }
-        let voters = reports().filter(|status| status.voted_in.is_some()).count();
+        if !is_forced {
+            self.leave_out_probationers(io, now);
+        }
+        let proposal = self.reconfiguration.proposal.as_mut().expect("checked above");
+        let voters =
+            proposal.reports.iter().filter(|(_, status)| status.voted_in.is_some()).count();
         sometimes!(io.host, "proposal.quorum_frozen");
         sometimes!(io.host, !is_forced && voters < MAJORITY, "proposal.quorum_of_all_five");
         sometimes!(io.host, proposal.reports.len() == MAJORITY, "proposal.bare_quorum");
@@ -232,13 +254,7 @@ impl Protocol {
         if log < best || !self.store.log.is_settled() {
             return;
         }
-        let enough = log.index.saturating_sub(self.settings.join_lag_entries);
-        let last_members = self.store.last_chain().map_or(&[][..], |chain| &chain.members);
-        let is_ready = |report @ (_, status): &Report| {
-            // A member of the last chain lacks no more than was on its way down.
-            let is_near = status.caught_up || status.last_position.index >= enough;
-            (is_near || last_members.contains(&member(report))) && status.slow.is_none()
-        };
+        let is_ready = |report: &Report| is_ready(report, log, &self.store);
         let take_all = proposal.forks || self.reconfiguration.force.is_some();
         let mut members = select_members(io, &proposal.reports, is_ready, take_all);
         if let Some(last) = self.store.last_chain().filter(|_| self.store.is_large()) {
@@ -254,11 +270,27 @@ impl Protocol {
 
         let (waiting_for, start_at) =
             (proposal.reports.iter().map(|&(node, _)| node).collect(), frozen_at + wait);
+        proposal.waiting_since = now;
+        let holder = self.store.last_chain().filter(|_| lease_may_stand);
+        proposal.lease_holder = holder.map(|last| last.tail().node);
         proposal.phase = Phase::Confirming { chain, log, waiting_for, start_at };
         proposal.progress_at = now;
         proposal.ask(io, &self.processes);
         io.set_timer(Timer::Proposer, start_at.since(now));
         self.catch_up.stop();
+    }
+
+    /// Word from the old tail ends the wait whenever it comes, so one lost message does not cost
+    /// all of it.
+    fn end_lease_wait(&mut self, io: &mut Io<'_>, now: Instant) {
+        if let Some(proposal) = &mut self.reconfiguration.proposal
+            && proposal.lease_holder.is_some()
+            && !proposal.lease_may_stand(self.store.last_chain(), &self.health.peers)
+            && let Phase::Confirming { start_at, .. } = &mut proposal.phase
+        {
+            sometimes!(io.host, now < *start_at, "proposal.lease_wait_cut_short");
+            (*start_at, proposal.lease_holder) = (now, None);
+        }
     }
 
     fn start_chain(&mut self, io: &mut Io<'_>, now: Instant) {

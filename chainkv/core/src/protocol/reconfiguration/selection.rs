@@ -4,7 +4,8 @@
 use crate::chain::{MAJORITY, NodeSet};
 use crate::io::Io;
 use crate::protocol::health::are_linked;
-use crate::{Chain, Member, NODES, Status};
+use crate::storage::Store;
+use crate::{Chain, Member, NODES, Position, Status};
 use alloc::vec::Vec;
 use core::cmp::Reverse;
 use reprise_host::{NodeId, buggify, sometimes};
@@ -14,6 +15,15 @@ pub(super) type Report = (NodeId, Status);
 
 pub(super) fn member(&(node, status): &Report) -> Member {
     Member { node, boot: status.boot }
+}
+
+/// Whether a node would slow down neither the start of a chain with this log, nor its writes.
+pub(super) fn is_ready(report @ (_, status): &Report, log: Position, store: &Store) -> bool {
+    let enough = log.index.saturating_sub(store.config.settings.join_lag_entries);
+    let is_near = status.caught_up || status.last_position.index >= enough;
+    // A member of the last chain lacks no more than was on its way down.
+    let was_member = store.last_chain().is_some_and(|last| last.members.contains(&member(report)));
+    (is_near || was_member) && status.slow.is_none()
 }
 
 /// This node as head, then as many as possible of those that are ready and linked to each other.

@@ -1,0 +1,105 @@
+//! What a node pays for holding up a chain change. No chain serves during one, so nobody waits long
+//! for a node that the others can do without, and such a node is then put on probation.
+//!
+//! None of this affects safety. A proposal may be given up and a seal lost at any time, and what is
+//! left of a quorum here is still a quorum.
+
+use super::Reason;
+use super::proposer::Phase;
+use super::quorum::is_quorum;
+use super::selection::{Report, is_ready, member};
+use crate::chain::{MAJORITY, all_nodes};
+use crate::io::{Io, warning};
+use crate::protocol::Protocol;
+use crate::protocol::health::{EvictionReason, Verdict};
+use crate::protocol::timeouts::{GRACE, PATIENCE, PROBATION};
+use alloc::vec::Vec;
+use reprise_host::{Instant, NodeId, sometimes};
+
+impl Protocol {
+    /// Ends a proposal that has waited too long for one node, if the others would do better alone.
+    pub(super) fn bound_waits(&mut self, io: &mut Io<'_>, now: Instant) {
+        let Some(proposal) = &self.reconfiguration.proposal else { return };
+        if !proposal.is_public() || proposal.forks || self.reconfiguration.force.is_some() {
+            return;
+        }
+        let allowed = PATIENCE + self.health.answer_time(now, |_| true);
+        let mut waited = now.since(proposal.waiting_since);
+        if let Phase::Confirming { waiting_for, .. } = proposal.phase {
+            let (late, prompt): (Vec<Report>, Vec<Report>) =
+                proposal.reports.iter().partition(|&&(node, _)| waiting_for.contains(node));
+            let Some(&(first, _)) = late.first() else { return };
+            if waited >= allowed && self.are_enough(&prompt) {
+                sometimes!(io.host, "proposal.goes_on_without_late_node");
+                late.iter().for_each(|it| self.health.distrust.add(member(it), now));
+                self.reconfiguration.proposal = None;
+                return self.propose(io, Reason::Unconfirmed(first));
+            }
+            // Nodes that are copying this one's log would have to copy it for any other head too.
+            waited = now.since(proposal.progress_at);
+        }
+        if waited >= allowed + GRACE && self.others_may_do_better(now) {
+            sometimes!(io.host, "proposal.left_to_others");
+            warning!(io.host, "leaving the chain to others: their answers do not arrive in time");
+            self.reconfiguration.proposal = None;
+            self.reconfiguration.rests_until = Some(now + PROBATION);
+            self.health.failed_as_proposer();
+            self.heartbeat(io);
+        }
+    }
+
+    /// Whether three other voters seem to be up, and not slow. This node's own links are in doubt, so
+    /// it takes its peers' word for who is up, and with no such word assumes that all are.
+    fn others_may_do_better(&self, now: Instant) -> bool {
+        let peers = &self.health.peers;
+        let is_up = |node| {
+            peers.heard(now).next().is_none()
+                || peers.heard(now).any(|(peer, it)| peer == node || it.hears.contains(node))
+        };
+        let is_fit = |node| {
+            peers.latest(node).is_some_and(|(it, _)| it.voted_in.is_some() && it.slow.is_none())
+        };
+        all_nodes().filter(|&node| is_up(node) && is_fit(node)).count() >= MAJORITY
+    }
+
+    /// Whether these nodes, with this one among them, can form a chain promptly by themselves.
+    fn are_enough(&self, nodes: &[Report]) -> bool {
+        let best = nodes.iter().map(|(_, status)| status.last_position).max().unwrap_or_default();
+        nodes.iter().any(|&(node, _)| node == self.me.node)
+            && is_quorum(nodes.iter().map(|(node, status)| (*node, status)), &self.processes)
+            && nodes.iter().filter(|it| is_ready(it, best, &self.store)).count() >= MAJORITY
+    }
+
+    pub(super) fn is_on_probation(&self, report @ (_, status): &Report, now: Instant) -> bool {
+        status.slow.is_some() || self.health.distrust.contains(member(report), now)
+    }
+
+    /// Even outside the chain, a node of the quorum is waited for: to confirm, and to send its log.
+    pub(super) fn leave_out_probationers(&mut self, io: &mut Io<'_>, now: Instant) {
+        let Some(proposal) = &self.reconfiguration.proposal else { return };
+        let mut rest = proposal.reports.clone();
+        rest.retain(|it| it.0 == io.me || !self.is_on_probation(it, now));
+        if rest.len() < proposal.reports.len() && self.are_enough(&rest) {
+            sometimes!(io.host, "proposal.leaves_out_node_on_probation");
+            self.reconfiguration.proposal.as_mut().expect("checked above").reports = rest;
+        }
+    }
+
+    /// A member that is dropped for lost messages may well answer the seal. It stays out even so.
+    pub(super) fn distrust_accused(&mut self, io: &mut Io<'_>, reason: Reason) {
+        if let Reason::Evict(node, EvictionReason::Silent | EvictionReason::OneWayLink) = reason
+            && let Some(own) = &self.membership
+            && let Some(&accused) = own.chain.members.iter().find(|it| it.node == node)
+        {
+            self.health.distrust.add(accused, io.host.now());
+        }
+    }
+
+    /// A node proposes from outside a chain only if it hears of no sound one. If this node is in a
+    /// sound chain all the same, it is the proposer that has missed something.
+    pub(super) fn is_undisturbed_by(&self, io: &mut Io<'_>, proposer: NodeId) -> bool {
+        let own = self.membership.as_ref();
+        own.is_some_and(|own| own.chain.nodes().all(|node| node != proposer))
+            && self.health.verdict(io.host.now()) == Some(Verdict::Healthy)
+    }
+}
