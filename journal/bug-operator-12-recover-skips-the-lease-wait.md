@@ -10,7 +10,7 @@ The proposer skipped the lease wait if the tail of the last chain *in its log* h
 
 ## Fix
 
-A forced proposal waits in full. The proposal remembers that it was forced, since the order may lapse while it copies a log.
+A proposal whose quorum rests on an operator's order waits in full.
 Only five nodes with empty logs do not wait: they found a new cluster, and no chain of it came before.
 Reads that a round confirms were never exposed, but a tail with `never_frozen` would still have been.
 

@@ -1,0 +1,30 @@
+# STORE-4 and protocol-8: a node that lost packets stopped writes for over 4 s
+
+## How it showed
+
+With 30 to 60% of one node's packets lost, writes stopped for up to 6.6 s. In simulation the chain changed 131 times in 300 s.
+
+## Cause
+
+As in [STORE-3](bug-store-3-node-that-cannot-copy.md), failing cost the node nothing. It was waited for in full, taken back a second after it was dropped, and often became the head.
+Its round trips were short between the losses, so it never found itself slow.
+
+## Fix
+
+Besides the bounds of STORE-3:
+
+- A node counts the heartbeats that it misses, and declares a slow link if it misses far more than most, from two peers. It stays out while that lasts.
+- A proposer puts a member that it drops as silent or deaf on probation, which doubles. That covers a node whose losses are all on the way out.
+- A member of a sound chain ignores a seal from outside it.
+- The lease wait ends as soon as the old tail's word comes, so one lost seal does not cost all of it.
+
+With the bounds and the probation alone, the chain still changed 82 times in 300 s, because each new head had nobody on probation. With the count of heartbeats it changed about 7 times.
+
+## Test
+
+`lossy::*` in `chainkv/sim`, and `zoo/lossy-node-pays-nothing`. `availability` no longer excuses a lossy node. Before the fix, that plan failed under 12 of 24 lucks.
+
+## Cost
+
+A node rejoins about ten seconds after its losses end. A member that was dropped as silent and has not restarted stays out for 2 s, or up to 16 s if that keeps happening.
+Heartbeats have one more field, in protocol 7. Losses are random, so the limit of 4 s is not certain: the node can still win a proposal or two before it has counted enough.
