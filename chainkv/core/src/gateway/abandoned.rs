@@ -51,9 +51,9 @@ impl Abandoned {
         self.0.extract_if(.., is_settled).filter_map(|(_, hold)| hold.next).collect()
     }
 
-    /// Takes out the held batches whose time is up. Their connections stay held.
-    pub(super) fn take_late(&mut self, now: Instant) -> Vec<Batch> {
+    /// Takes out a held batch whose time is up. Its connection stays held.
+    pub(super) fn pop_late(&mut self, now: Instant) -> Option<Batch> {
         let is_late = |batch: &mut Batch| batch.deadline <= now;
-        self.0.values_mut().filter_map(|hold| hold.next.take_if(is_late)).collect()
+        self.0.values_mut().find_map(|hold| hold.next.take_if(is_late))
     }
 }

@@ -330,18 +330,7 @@ impl Gateway {
             let is_late = |in_flight: &InFlight| impatient || in_flight.deadline <= now;
             while let Some(in_flight) = self.paths[path.index()].take_in_flight(now, is_late) {
                 sometimes!(io.host, path == Path::Write, "gateway.write_timed_out");
-                let failure =
-                    if path == Path::Write { Failure::Unknown } else { Failure::Unavailable };
-                // A session that is already known to be gone can execute nothing more.
-                let write = in_flight.write().filter(|it| Some(it.session) == self.session);
-                for source in &in_flight.sources {
-                    if let Some(write) =
-                        write.filter(|_| self.connections.contains_key(&source.conn))
-                    {
-                        self.abandoned.add(write, source.conn);
-                    }
-                }
-                self.fail(io, protocol, &in_flight.sources, in_flight.commands(), failure);
+                self.give_up(io, protocol, &in_flight);
             }
             while let Some(batch) = self.paths[path.index()].pop_late(now) {
                 sometimes!(io.host, "gateway.never_sent");
@@ -354,10 +343,23 @@ impl Gateway {
                 );
             }
         }
-        for Batch { source, load, .. } in self.abandoned.take_late(now) {
+        while let Some(Batch { source, load, .. }) = self.abandoned.pop_late(now) {
             self.fail(io, protocol, &[source], &load.commands, Failure::Unavailable);
         }
         self.resend(io, Span::millis(self.settings.retry_ms));
+    }
+
+    /// Fails a request that was sent and not answered.
+    fn give_up(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, in_flight: &InFlight) {
+        // A session that is already known to be gone can execute nothing more.
+        if let Some(write) = in_flight.write().filter(|it| Some(it.session) == self.session) {
+            let conns = in_flight.sources.iter().map(|source| source.conn);
+            for conn in conns.filter(|conn| self.connections.contains_key(conn)) {
+                self.abandoned.add(write, conn);
+            }
+        }
+        let why = if in_flight.write().is_some() { Failure::Unknown } else { Failure::Unavailable };
+        self.fail(io, protocol, &in_flight.sources, in_flight.commands(), why);
     }
 
     pub(crate) fn registered(&mut self, io: &mut Io<'_>, boot: BootId, session: u64) {

@@ -109,15 +109,16 @@ impl Gateway {
     /// Fails what is in flight, what is queued, and the commands that were waiting behind those.
     fn fail_all(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, now: Instant) {
         for path in Path::ALL {
-            let why = if path == Path::Write { Failure::Unknown } else { Failure::Unavailable };
             while let Some(in_flight) = self.paths[path.index()].take_in_flight(now, |_| true) {
-                self.fail(io, protocol, &in_flight.sources, in_flight.commands(), why);
+                self.give_up(io, protocol, &in_flight);
             }
         }
         let end_of_time = Instant(Span::micros(u64::MAX));
         for _ in 0..FAILED_MAX {
             let queued = self.paths.iter_mut().find_map(|lanes| lanes.pop_late(end_of_time));
-            let Some(batch) = queued else { return };
+            let Some(batch) = queued.or_else(|| self.abandoned.pop_late(end_of_time)) else {
+                return;
+            };
             self.fail(io, protocol, &[batch.source], &batch.load.commands, Failure::Unavailable);
         }
     }
