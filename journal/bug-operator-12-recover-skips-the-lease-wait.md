@@ -16,7 +16,7 @@ Reads that a round confirms were never exposed, but a tail with `never_frozen` w
 
 ## Test
 
-`a_forced_recovery_waits_for_the_lease_of_a_chain_that_it_never_heard_of` in `chainkv/fuzz/tests/lease_wait.rs`, with `never_frozen` on.
+`a_forced_recovery_waits_for_the_lease_of_a_chain_that_it_never_heard_of` in `chainkv/fuzz/tests/schedules/lease_wait.rs`, with `never_frozen` on.
 
 ## Cost
 

@@ -19,7 +19,7 @@ It sends an empty request on the lane if no client needs it. Held commands get `
 ## Test
 
 `order::*` in `chainkv/sim` and `zoo/abandoned-write-lands-late` delay requests past their timeout, so they do not depend on a queue at the head.
-`chainkv/fuzz/tests/after_unknown.rs` holds a read, lets the empty request time out, and sees the hold end with no client writing.
+`chainkv/fuzz/tests/schedules/after_unknown.rs` holds a read, lets the empty request time out, and sees the hold end with no client writing.
 `given_up::*` in `reprise/sim` tests the checker.
 
 ## Cost

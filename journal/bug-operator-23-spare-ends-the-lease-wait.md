@@ -14,7 +14,7 @@ Only a report or a heartbeat with the tail's own boot ID ends the wait. Reads th
 
 ## Test
 
-`a_spare_with_the_tails_number_does_not_end_the_lease_wait` in `chainkv/fuzz/tests/lease_wait.rs`, with `never_frozen` on.
+`another_process_with_the_tails_number_does_not_end_the_lease_wait` in `chainkv/fuzz/tests/schedules/lease_wait.rs`, with `never_frozen` on.
 
 ## Cost
 

@@ -16,7 +16,7 @@ pub const PASSWORD: &str = "open-sesame";
 /// And its token for metrics.
 pub const TOKEN: &str = "only-looking";
 
-/// A serving cluster. Clients connect to node 0, unless they name another.
+/// A serving cluster. Clients connect to node 0.
 pub struct Rig {
     replicas: Vec<Replica>,
     pub(crate) world: World,
@@ -34,8 +34,6 @@ pub(crate) struct World {
     clients: Vec<Client>,
     is_partitioned: bool,
     longest_message: usize,
-    /// These nodes hear only each other.
-    apart: Vec<usize>,
     /// One message of each kind that has been sent.
     pub(crate) samples: BTreeMap<u8, Vec<u8>>,
 }
@@ -47,7 +45,6 @@ enum Pending {
 
 #[derive(Default)]
 struct Client {
-    node: usize,
     output: Vec<u8>,
     is_paused: bool,
     is_closed: bool,
@@ -109,61 +106,28 @@ impl Rig {
     pub fn serving(settings: Settings) -> Rig {
         let mut rig = Rig::boot(Default::default(), settings).expect("blank disks boot");
         rig.wait(Span::secs(2));
-        let operator = rig.recover(&[0, 1, 2, 3, 4]);
+        let statuses: String = rig.replicas.iter().map(Replica::status).collect();
+        let ids: Vec<_> = statuses.lines().filter_map(|it| it.strip_prefix("boot_id:")).collect();
+        let operator = rig.log_in();
+        assert_eq!(rig.ask(operator, &format!("AUTH operator {PASSWORD}\n")), "+OK\r\n");
+        assert_eq!(rig.ask(operator, &format!("CHAINKV RECOVER {}\n", ids.join(" "))), "+OK\r\n");
         rig.wait(Span::secs(5));
         assert_eq!(rig.ask(operator, "SET founded 1\n"), "+OK\r\n");
         rig.leave(operator);
         rig
     }
 
-    /// Forces recovery with these nodes, through the first. Gives the operator's connection.
-    pub fn recover(&mut self, nodes: &[usize]) -> ConnId {
-        let ids: Vec<_> = nodes.iter().map(|&node| self.field(node, "boot_id")).collect();
-        let operator = self.log_in_at(nodes[0]);
-        assert_eq!(self.ask(operator, &format!("AUTH operator {PASSWORD}\n")), "+OK\r\n");
-        assert_eq!(self.ask(operator, &format!("CHAINKV RECOVER {}\n", ids.join(" "))), "+OK\r\n");
-        operator
-    }
-
-    /// A field of a node's status.
-    pub fn field(&self, node: usize, name: &str) -> String {
-        let status = self.replicas[node].status();
-        let value = status.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'));
-        value.unwrap_or_else(|| panic!("no {name} in {status}")).into()
-    }
-
-    /// Gives a node's number to a new process with an empty disk, and returns the old one.
-    pub fn replace(&mut self, node: usize) -> Replica {
-        (self.world.node, self.world.disks[node]) = (node, Arc::default());
-        let spare = Replica::boot(&mut self.world, config(node, Settings::default()));
-        std::mem::replace(&mut self.replicas[node], spare.expect("it has not exited"))
-    }
-
-    /// Undoes that, as if the old process had been running all along with nobody to hear.
-    pub fn put_back(&mut self, node: usize, old: Replica) {
-        self.replicas[node] = old;
-    }
-
     /// A connection that has said nothing yet.
     pub fn connect(&mut self) -> ConnId {
-        self.connect_to(0)
-    }
-
-    fn connect_to(&mut self, node: usize) -> ConnId {
         let conn = ConnId(self.world.clients.len() as u64);
-        self.world.clients.push(Client { node, ..Client::default() });
-        self.handle(node, Event::Opened(conn));
+        self.world.clients.push(Client::default());
+        self.handle(0, Event::Opened(conn));
         conn
     }
 
     /// A connection that has given the password.
     pub fn log_in(&mut self) -> ConnId {
-        self.log_in_at(0)
-    }
-
-    /// The same, to this node.
-    pub fn log_in_at(&mut self, node: usize) -> ConnId {
-        let conn = self.connect_to(node);
+        let conn = self.connect();
         assert_eq!(self.ask(conn, &format!("AUTH {PASSWORD}\n")), "+OK\r\n");
         conn
     }
@@ -171,9 +135,9 @@ impl Rig {
     /// Returns whether the node took the bytes, which it does unless it has paused or closed.
     pub fn send(&mut self, conn: ConnId, bytes: &[u8]) -> bool {
         let client = self.world.client(conn);
-        let (node, is_read) = (client.node, !client.is_paused && !client.is_closed);
+        let is_read = !client.is_paused && !client.is_closed;
         if is_read {
-            self.handle(node, Event::Received { conn, bytes });
+            self.handle(0, Event::Received { conn, bytes });
         }
         is_read
     }
@@ -200,8 +164,7 @@ impl Rig {
     /// Ends it from the client's side.
     pub fn leave(&mut self, conn: ConnId) {
         if !std::mem::replace(&mut self.world.client(conn).is_closed, true) {
-            let node = self.world.client(conn).node;
-            self.handle(node, Event::Closed(conn));
+            self.handle(0, Event::Closed(conn));
         }
     }
 
@@ -228,11 +191,6 @@ impl Rig {
     /// Loses all messages between nodes, or no longer does.
     pub fn partition(&mut self, is_partitioned: bool) {
         self.world.is_partitioned = is_partitioned;
-    }
-
-    /// Loses all messages between these nodes and the rest, in place of any that were set apart.
-    pub fn set_apart(&mut self, nodes: &[usize]) {
-        self.world.apart = nodes.into();
     }
 
     /// Lets time pass.
@@ -291,8 +249,7 @@ impl Host for World {
     fn send(&mut self, to: NodeId, bytes: &[u8]) {
         self.longest_message = self.longest_message.max(bytes.len());
         self.samples.entry(bytes[1]).or_insert_with(|| bytes.into());
-        let is_split = self.apart.contains(&self.node) != self.apart.contains(&to.index());
-        if !self.is_partitioned && !is_split {
+        if !self.is_partitioned {
             let message = Pending::Message(NodeId(self.node as u8), bytes.into());
             self.pending.push_back((to.index(), message));
         }

@@ -15,6 +15,8 @@ const PATIENCE: Span = Span::secs(30);
 
 /// Machines 0 to 4 are those nodes' first, and [`Lab::add_machine`] makes more.
 pub struct Lab {
+    /// What each process is told from now on, as it starts.
+    pub never_frozen: bool,
     replicas: Vec<Option<Replica>>,
     world: World,
 }
@@ -75,7 +77,7 @@ impl Lab {
             exits: Vec::new(),
             has_exited: false,
         };
-        let mut lab = Lab { replicas: Vec::new(), world };
+        let mut lab = Lab { never_frozen: false, replicas: Vec::new(), world };
         ALL.into_iter().for_each(|node| _ = lab.add_machine(node));
         lab.start(&ALL);
         lab
@@ -108,7 +110,7 @@ impl Lab {
             let config = Config {
                 node: NodeId(self.world.machines[machine].node),
                 cluster: 1,
-                never_frozen: false,
+                never_frozen: self.never_frozen,
                 settings,
                 secrets: Secrets::default(),
                 open_engine: chainkv_engine::open,

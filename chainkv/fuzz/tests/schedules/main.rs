@@ -1,7 +1,9 @@
 //! Schedules that the simulator does not make: forced recovery over data, directories that come
 //! back from an earlier life, and two processes of one node.
 
+mod after_unknown;
 mod lab;
+mod lease_wait;
 mod lineages;
 mod random;
 mod replacements;

@@ -50,5 +50,8 @@ fn a_node_that_loses_messages_stays_out_for_as_long_as_it_does() {
 
 #[test]
 fn a_proposer_that_hears_too_little_to_know_who_is_up_gives_way_too() {
-    play(&[inbound(75, None)], 20);
+    let deaf = (json!({ "nodes": [2, 3] }), inbound(100, Some("heartbeat")).1);
+    let [append, fetched, sealed] =
+        ["append", "fetched", "sealed"].map(|it| inbound(100, Some(it)));
+    play(&[append, fetched, sealed, deaf], 20);
 }

@@ -1,0 +1,75 @@
+//! A new chain takes no write while the old tail can still read by its lease alone.
+
+use crate::lab::{ALL, Lab};
+use reprise_host::Span;
+
+fn founded(seed: u64) -> Lab {
+    let mut lab = Lab::new(seed);
+    lab.never_frozen = true;
+    lab.start(&ALL);
+    lab.recover(&ALL);
+    lab
+}
+
+fn with_role(lab: &Lab, machines: &[usize], role: &str) -> usize {
+    *machines.iter().find(|&&it| lab.field(it, "role") == role).expect("a chain serves")
+}
+
+/// Shows that the tail does read with no help from the others.
+fn assert_reads_alone(lab: &mut Lab, tail: usize) {
+    lab.wait(Span::secs(1));
+    lab.lose(|_, _, kind| kind == "renew");
+    assert_eq!(lab.ask(tail, "GET key"), "old");
+    lab.lose(|_, _, _| false);
+}
+
+#[test]
+fn another_process_with_the_tails_number_does_not_end_the_lease_wait() {
+    let mut tried = 0;
+    for seed in 0..16 {
+        let mut lab = founded(seed);
+        let spare = lab.add_machine(4);
+        let with_spare = [0, 1, 2, 3, spare];
+        lab.split(&[&with_spare, &[4]]);
+        lab.start(&[spare]);
+        lab.await_chain(&with_spare);
+        if lab.field(spare, "role") != "tail" {
+            continue;
+        }
+        let [head, middle] = ["head", "middle"].map(|role| with_role(&lab, &with_spare, role));
+        lab.set(head, "key", "old");
+        assert_reads_alone(&mut lab, spare);
+
+        // A planned stop has a chain proposed at once, and machine 4 answers in the tail's place.
+        lab.split(&[&ALL, &[spare]]);
+        assert_eq!(lab.ask(middle, "CHAINKV RESTART"), "+OK");
+        lab.set(head, "key", "new");
+        assert_ne!(lab.ask(spare, "GET key"), "old", "with seed {seed}");
+        tried += 1;
+    }
+    assert!(tried >= 4, "{tried}");
+}
+
+/// The forced quorum holds the very process that was the tail of the last chain that it knows of.
+#[test]
+fn a_forced_recovery_waits_for_the_lease_of_a_chain_that_it_never_heard_of() {
+    for seed in 0..8 {
+        let mut lab = founded(seed);
+        let first_tail = with_role(&lab, &ALL, "tail");
+        let [behind, others @ ..] = [1, 2, 3, 4].map(|step| (first_tail + step) % 5);
+        lab.split(&[&[first_tail, behind], &others]);
+        lab.await_chain(&others);
+        let [head, tail] = ["head", "tail"].map(|role| with_role(&lab, &others, role));
+        lab.set(head, "key", "old");
+
+        let named = [first_tail, behind, lab.add_machine(head)];
+        lab.split(&[&named, &others]);
+        lab.start(&named[2..]);
+        lab.wait(Span::secs(3));
+        assert_reads_alone(&mut lab, tail);
+        lab.kill(&[head]);
+        assert_eq!(lab.ask(first_tail, &lab.order(&named)), "+OK");
+        lab.set(first_tail, "key", "new");
+        assert_ne!(lab.ask(tail, "GET key"), "old", "with seed {seed}");
+    }
+}
