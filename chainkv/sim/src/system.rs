@@ -100,7 +100,7 @@ impl System for ChainKv {
                         .map(|name| Setting { max: 100, ..switch(name) }),
                 )
                 .chain(
-                    ["scan_every_ms", "restart_every_ms"]
+                    ["scan_every_ms", "restart_every_ms", "force_every_ms"]
                         .map(|name| Setting { max: 600_000, ..switch(name) }),
                 )
                 .collect(),

@@ -113,7 +113,7 @@ fn what_a_recovered_cluster_acknowledges_outlasts_every_old_disk() {
             let mut machines = ALL.to_vec();
             random.shuffle(&mut machines);
             let harmed = random.usize(3..5);
-            match random.u8(..14) {
+            match random.u8(..15) {
                 0 | 1 => lab.start(&machines[..random.usize(1..4)]),
                 2 => old_disks.push((harmed, lab.disk(harmed))),
                 3 => {
@@ -133,6 +133,18 @@ fn what_a_recovered_cluster_acknowledges_outlasts_every_old_disk() {
                     lab.start(&named[..random.usize(..3)]);
                     counter.load(&mut lab, named[0], some_time(&mut random));
                     lab.send(named[0], &lab.order(named));
+                }
+                12 => {
+                    // Two nodes fall behind, and are then recovered from, with a wiped third.
+                    machines.retain(|&it| it < 3);
+                    let (ahead, named) = ([machines[0], 3, 4], [machines[1], machines[2], harmed]);
+                    lab.split(&[&ahead, &named[..2]]);
+                    (0..3).for_each(|_| counter.load(&mut lab, ahead[0], Span::secs(2)));
+                    lab.wipe(&[harmed]);
+                    lab.start(&[harmed]);
+                    lab.split(&[&named, &[ahead[0], 7 - harmed]]);
+                    lab.force(&named);
+                    (0..3).for_each(|_| counter.load(&mut lab, named[0], some_time(&mut random)));
                 }
                 _ => {}
             }

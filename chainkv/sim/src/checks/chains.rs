@@ -28,6 +28,8 @@ struct Machine {
     /// Whether injected corruption may be in the files that it uses.
     corrupt: bool,
     ever_corrupt: bool,
+    /// Whether it has ever lost data, to a fault or to another lineage.
+    ever_harmed: bool,
     /// Whether the process has found damage, and none was injected since. If it goes on to boot,
     /// it has set those files aside.
     found_damage: bool,
@@ -77,6 +79,12 @@ impl Chains {
         self.members().iter().filter(sound).map(|member| member.node)
     }
 
+    /// The running processes of nodes that have never lost data.
+    pub fn unharmed(&self) -> impl Iterator<Item = Member> {
+        let machines = (0..).map(NodeId).zip(&self.machines).filter(|(_, it)| !it.ever_harmed);
+        machines.filter_map(|(node, machine)| Some(Member { node, boot: machine.running? }))
+    }
+
     pub fn is_running(&self, member: Member) -> bool {
         self.machines[member.node.index()].running == Some(member.boot)
     }
@@ -122,6 +130,7 @@ impl Chains {
                 (self.boot_or_exit_at, self.has_had_planned_stop) = (world.now(), true);
             }
             CheckEvent::DamageFound => machine.found_damage = true,
+            CheckEvent::Superseded => machine.ever_harmed = true,
             CheckEvent::Booted(boot) => {
                 self.boot_or_exit_at = self.boot_or_exit_at.max(world.now());
                 machine.running = Some(*boot);
@@ -143,6 +152,7 @@ impl Chains {
     pub(super) fn damaged(&mut self, damage: Damage) {
         let machine = &mut self.machines[damage.node.index()];
         machine.sound_boots.clear();
+        machine.ever_harmed = true;
         machine.found_damage = false;
         machine.ever_corrupt |= damage.kind == DamageKind::Corruption;
         // A rollback may bring back files that had been set aside.

@@ -3,6 +3,7 @@
 mod connections;
 mod directed;
 mod generator;
+mod hasty_operator;
 mod operator;
 mod recovery_client;
 pub mod resp;
@@ -19,6 +20,7 @@ use chainkv_core::{ReadMode, Settings};
 use connections::{Connections, Lane};
 use directed::DirectedClients;
 use generator::Generator;
+use hasty_operator::HastyOperator;
 use operator::Operator;
 use reprise::linearizability::OpId;
 use reprise::plan::{PlanError, Violation};
@@ -32,6 +34,7 @@ const FIRST_BOOT: u64 = 1;
 const PROVE: u64 = 2;
 const SCAN: u64 = 3;
 const RESTART: u64 = 4;
+const FORCE: u64 = 5;
 
 /// A planned stop is over within ten seconds, so none is begun later than this before the calm.
 const RESTART_MARGIN: Span = Span::secs(12);
@@ -55,14 +58,16 @@ pub struct Workload {
     connections: Connections,
     directed: DirectedClients,
     pub operator: Operator,
+    hasty_operator: HastyOperator,
     /// `None` if delays alone could change the chain at any moment.
     status_client: Option<StatusClient>,
     password: Option<&'static str>,
     pub recovery_client: RecoveryClient,
     scanner: Option<Scanner>,
-    /// The time between two scans, and between two planned restarts. Zero stands for none.
+    /// The time between two scans, planned restarts and forced recoveries. Zero stands for none.
     scan_every: Span,
     restart_every: Span,
+    force_every: Span,
     calm_at: Span,
     /// Arrivals that wait for first boot.
     held: Vec<Arrival>,
@@ -86,12 +91,14 @@ impl Workload {
             connections: Connections::new(setup.calm_at, request_timeout, options),
             directed: DirectedClients::new(setup.workload.keys),
             operator: Operator::default(),
+            hasty_operator: HastyOperator::default(),
             status_client: has_low_latency(setup, settings)
                 .then(|| StatusClient::new(options.password)),
             password: options.password,
             recovery_client: RecoveryClient::new(),
             scanner: None,
             restart_every: Span::millis(setup.settings["restart_every_ms"]),
+            force_every: Span::millis(setup.settings["force_every_ms"]),
             scan_every: Span::millis(setup.settings["scan_every_ms"]),
             calm_at: setup.calm_at,
             held: Vec::new(),
@@ -123,7 +130,11 @@ impl Workload {
             ClientEvent::Start => {
                 clients.set_timer(SWEEP, SWEEP_EVERY);
                 clients.set_timer(FIRST_BOOT, POLL_EVERY);
-                let timers = [(SCAN, self.scan_every), (RESTART, self.restart_every)];
+                let timers = [
+                    (SCAN, self.scan_every),
+                    (RESTART, self.restart_every),
+                    (FORCE, self.force_every),
+                ];
                 for (timer, every) in timers.into_iter().filter(|it| it.1 > Span::ZERO) {
                     clients.set_timer(timer, every);
                 }
@@ -175,6 +186,13 @@ impl Workload {
                 if clients.now() + RESTART_MARGIN < self.calm_at {
                     clients.set_timer(RESTART, self.restart_every);
                     self.operator.restart_next(clients, self.password);
+                }
+            }
+            ClientEvent::Timer(FORCE) if clients.now() >= self.calm_at => {}
+            ClientEvent::Timer(FORCE) => {
+                clients.set_timer(FORCE, self.force_every);
+                if self.has_begun() {
+                    self.hasty_operator.force(clients, chains, self.password);
                 }
             }
             ClientEvent::Timer(FIRST_BOOT) if self.has_begun() => {}

@@ -174,7 +174,7 @@ impl Watched {
     }
 }
 
-fn log_in(clients: &mut dyn Clients, node: NodeId, password: Option<&str>) -> ConnId {
+pub(super) fn log_in(clients: &mut dyn Clients, node: NodeId, password: Option<&str>) -> ConnId {
     let conn = clients.connect(FIRST_OWN_CLIENT, node);
     if password.is_some() {
         say(clients, conn, &format!("AUTH operator {OPERATOR_PASSWORD}"));
