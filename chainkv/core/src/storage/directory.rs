@@ -113,8 +113,10 @@ pub(super) fn is_restored(disk: &dyn Disk) -> Result<bool, DiskError> {
 }
 
 pub(super) fn forget_restore(disk: &dyn Disk) -> Result<(), DiskError> {
-    disk.remove(RESTORED)?;
-    disk.sync()
+    match disk.remove(RESTORED) {
+        Err(DiskError::NotFound) => Ok(()),
+        removed => removed.and_then(|()| disk.sync()),
+    }
 }
 
 /// Tells the next process to set the data aside, and start blank.

@@ -132,6 +132,10 @@ impl Log {
                 format!("the log begins after {base:?}, the checkpoint ends at {checkpoint:?}");
             return Err(StorageError::Damaged(hole));
         }
+        if checkpoint.index > 0 && contents.lineage == Lineage::default() {
+            // Only the log says which history the checkpoint is of.
+            return Err(StorageError::Damaged("there is a checkpoint but no log".into()));
+        }
         segments.remove_leftovers(instruments)?;
         let durable = contents.last.index;
         let mut log = Log {

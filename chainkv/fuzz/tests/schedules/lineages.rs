@@ -98,6 +98,18 @@ fn an_absent_node_that_holds_nothing_newer_just_catches_up() {
 }
 
 #[test]
+fn a_checkpoint_that_has_lost_its_log_is_rebuilt_without_an_exit() {
+    let mut lab = Lab::founded(1);
+    fill(&mut lab, 0);
+    let disk = Memory::default();
+    disk.put("state", lab.disk(4).get("state"));
+    lab.put_disk(4, &disk);
+    lab.start(&[4]);
+    lab.await_chain(&ALL);
+    assert!(lab.exits().is_empty());
+}
+
+#[test]
 fn an_old_disk_does_not_replace_a_restored_cluster() {
     let mut lab = Lab::founded(1);
     let backup = backed_up_and_lost(&mut lab);
