@@ -91,8 +91,11 @@ impl Protocol {
             if theirs <= ours || (!theirs.has_majority && self.ticks < TICKS_TO_LISTEN) {
                 return Ok(());
             }
-            // Otherwise its copy may be all that is left, and nobody needs the disk yet.
-            theirs.has_majority || theirs.is_recovering || !self.has_data()
+            // Its copy may be all that is left. A member that awaits its lineage's START is still
+            // blank, and so must not yield to those that have yet to hear of that lineage.
+            let own = self.lineage();
+            let awaits_start = self.store.log.last() == own.fork && own.descends_from(other);
+            !self.has_data() || (!awaits_start && (theirs.has_majority || theirs.is_recovering))
         } else if self.is_superseded_by(other, now) {
             true
         } else {

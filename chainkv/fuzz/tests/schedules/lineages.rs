@@ -271,6 +271,24 @@ fn named_nodes_keep_their_data_though_they_restart_before_the_start_reaches_them
 }
 
 #[test]
+fn a_blank_member_that_awaits_the_start_does_not_go_back_to_the_old_lineage() {
+    let mut lab = Lab::founded(1);
+    lab.set(0, "key", "early");
+    lab.wipe(&[1]);
+    lab.split(&[&[0, 1, 2], &[3, 4]]);
+    lab.start(&ALL);
+    let old = lab.field(0, "lineage");
+    assert_eq!(lab.force(&[0, 1, 2]), "+OK");
+    lab.until(|lab| lab.field(0, "lineage") != old);
+    lab.split(&[&[0, 1]]);
+    lab.lose(|_, _, kind| kind == "append");
+    lab.until(|lab| lab.field(1, "lineage") != old);
+    lab.split(&[&[1, 2, 3, 4]]);
+    lab.wait(LONG);
+    assert_eq!((lab.field(1, "blank"), lab.exits()), ("1".into(), &[][..]));
+}
+
+#[test]
 fn a_repeated_order_begins_one_lineage() {
     let mut lab = after_a_disaster();
     lab.slow_down(Span::millis(20));
