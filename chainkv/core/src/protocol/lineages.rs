@@ -91,11 +91,9 @@ impl Protocol {
             if theirs <= ours || (!theirs.has_majority && self.ticks < TICKS_TO_LISTEN) {
                 return Ok(());
             }
-            // Its copy may be all that is left. A member that awaits its lineage's START is still
-            // blank, and so must not yield to those that have yet to hear of that lineage.
-            let own = self.lineage();
-            let awaits_start = self.store.log.last() == own.fork && own.descends_from(other);
-            !self.has_data() || (!awaits_start && (theirs.has_majority || theirs.is_recovering))
+            // Its copy may be all that is left.
+            let is_needed = theirs.has_majority || theirs.is_recovering;
+            !self.has_data() || (is_needed && !self.may_be_leaving(other))
         } else if self.is_superseded_by(other, now) {
             true
         } else {
@@ -128,6 +126,16 @@ impl Protocol {
         other.is_child_of(own)
             && log.last() == other.fork
             && (log.promised() == other.epoch || was_sealed_again())
+    }
+
+    /// Whether this blank node may be a member of a chain that is taking over from `other`, and has
+    /// yet to serve. It must not yield to those that have not heard of that chain's START.
+    fn may_be_leaving(&self, other: &Lineage) -> bool {
+        let (log, own) = (&self.store.log, self.lineage());
+        let last = log.last();
+        let previous = last.index.checked_sub(1).and_then(|index| log.position(index));
+        let ends_with_start = previous.is_some_and(|previous| previous.epoch != last.epoch);
+        own.descends_from(other) && (last == own.fork || ends_with_start)
     }
 
     /// Whether `other` descends from this node's lineage, and three disks hold its first START. So

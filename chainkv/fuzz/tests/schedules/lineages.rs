@@ -278,11 +278,14 @@ fn a_blank_member_that_awaits_the_start_does_not_go_back_to_the_old_lineage() {
     lab.split(&[&[0, 1, 2], &[3, 4]]);
     lab.start(&ALL);
     let old = lab.field(0, "lineage");
+    lab.lose(|_, _, kind| kind == "append");
     assert_eq!(lab.force(&[0, 1, 2]), "+OK");
     lab.until(|lab| lab.field(0, "lineage") != old);
+    // So node 2 never hears of the lineage, and makes a third used disk of the old one.
+    lab.start(&[2]);
     lab.split(&[&[0, 1]]);
-    lab.lose(|_, _, kind| kind == "append");
     lab.until(|lab| lab.field(1, "lineage") != old);
+    lab.lose(|from, _, _| from == 1);
     lab.split(&[&[1, 2, 3, 4]]);
     lab.wait(LONG);
     assert_eq!((lab.field(1, "blank"), lab.exits()), ("1".into(), &[][..]));
