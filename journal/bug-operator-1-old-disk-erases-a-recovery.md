@@ -25,8 +25,12 @@ Three restored backups and two blank disks made a quorum of all five with no `re
 `chainkv/fuzz/tests/schedules/lineages.rs` has the audit's schedules, and `random.rs` mixes forced recoveries with wipes, old disks and partitions.
 `chainkv/server/tests/processes/recovery.rs` uses real processes. The audit's three scripts hold.
 
+The simulator's profile `forced-recovery` forces recovery over data, but only where nothing may be lost, so it cannot show the bug itself. It did find a mistake in the first
+version of the fix: a blank member set its copy aside for the old lineage (`zoo/blank-member-returns-to-old-lineage`).
+
 ## Cost
 
 Protocol 7, and a field in disk format 2. Each message grows by 8 bytes, and each batch and heartbeat by the lineage: some 40 bytes, and 9 more for each of up to eight earlier recoveries.
 A returning node with later data exits once, and needs room for two copies until an operator deletes `superseded.*`. A blank node must hear a lineage before the others hear it, which can add a heartbeat's time to a rebuild.
+A checkpoint that has lost its whole log now counts as damaged, since only the log names its lineage.
 All directories of format 1 share one lineage, so two histories that both date from before the upgrade still cannot be told apart.
