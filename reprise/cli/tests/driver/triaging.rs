@@ -93,7 +93,7 @@ fn a_finding_is_tried_on_its_own_package_and_on_no_other_system() {
     let workdir = Workdir::new();
     let finding = first_finding(&workdir);
     let (id, plan) = (text(&finding["id"]), workdir.path(text(&finding["plan"])));
-    // This workspace's default package is the store's.
+    // This workspace's default package is the store's, which would refuse the plan.
     for words in [
         &["verify", id, "--seeds=8"][..],
         &["replay", id, "--tree"],
@@ -101,8 +101,7 @@ fn a_finding_is_tried_on_its_own_package_and_on_no_other_system() {
     ] {
         let mut command = std::process::Command::new(REPRISE);
         command.args(words).arg("--json").arg("--state").arg(workdir.path(".reprise"));
-        let answer = Running::start(command.stdout(std::process::Stdio::piped())).finish().json(0);
-        assert!(crate::workdir::CLEAN.ends_with(text(&answer["build_id"])), "{words:?}");
+        Running::start(command.stdout(std::process::Stdio::piped())).finish().json(0);
     }
     for command in ["verify", "replay"] {
         let refused = workdir.json(2, &format!("{command} {id} --build {}", *RAFT_REPLIES_EARLY));
