@@ -19,6 +19,7 @@ pub const PROPERTY: (&str, &str) = ("replies", "Each command gets one well-forme
 
 const NOBODY_WROTE: &str = "value that nobody wrote";
 const WRONG_SHAPE: &str = "reply of the wrong shape";
+const MALFORMED: &str = "malformed reply";
 
 const NOT_AN_INTEGER: &[u8] = b"ERR value is not an integer or out of range";
 const OVERFLOW: &[u8] = b"ERR increment or decrement would overflow";
@@ -76,7 +77,7 @@ pub fn interpret(record: &Record, op: OpId, frame: Frame<'_>) -> Result<Outcome<
 /// operations explains it. So it breaks `linearizability` too, which counts if only that is reported.
 pub fn refile(world: &dyn Inspector, violation: Violation) -> Violation {
     let is_impossible = violation.property == PROPERTY.0
-        && [NOBODY_WROTE, WRONG_SHAPE].contains(&&*violation.symptom);
+        && [NOBODY_WROTE, WRONG_SHAPE, MALFORMED].contains(&&*violation.symptom);
     if is_impossible && !world.reports(PROPERTY.0) {
         return Violation { property: super::linearizability::PROPERTY.0.into(), ..violation };
     }
@@ -145,7 +146,7 @@ pub fn check_login(node: NodeId, expected: &[u8], frame: Frame<'_>) -> Result<()
 
 pub fn malformed(node: NodeId, bytes: &[u8]) -> Violation {
     let summary = format!("{node} sent {}, which is not the Redis protocol", describe::text(bytes));
-    Violation { nodes: vec![node], ..Violation::new(PROPERTY.0, "malformed reply", summary) }
+    Violation { nodes: vec![node], ..Violation::new(PROPERTY.0, MALFORMED, summary) }
 }
 
 pub fn unasked(node: NodeId, bytes: &[u8]) -> Violation {

@@ -18,6 +18,14 @@ fn replies_catches_a_value_with_a_damaged_byte() {
 }
 
 #[test]
+fn an_answer_that_is_not_the_protocol_breaks_linearizability_too() {
+    edits_replies!(GarblesLengths, |bytes| replace(bytes, "$12\r\nv", "$1x\r\nv"));
+    let mut narrow = quiet();
+    narrow.report.properties = vec!["linearizability".into()];
+    fires::<GarblesLengths>(&narrow, "linearizability", "malformed reply");
+}
+
+#[test]
 fn replies_catches_a_status_with_the_wrong_role() {
     edits_replies!(ReportsWrongRole, |bytes| {
         if let Some(at) = bytes.windows(9).position(|line| line == b"role:tail") {
