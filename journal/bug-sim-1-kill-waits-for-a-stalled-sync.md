@@ -19,3 +19,4 @@ Undoing the handler's later effects cannot work, since the checks have seen its 
 
 **Review.** 100 random plans of chainkv with slow disks and kills by role and by probe passed, each with the same hash traced and untraced, and with every event traced once.
 `a_kill_that_needs_the_rest_of_the_handler_waits_for_it` now tests the kill that removes its own cause. Jobs still outlived some kills: see [review-1](bug-review-simulator-1-slow-job-outlives-a-kill.md).
+Redis, as an executable, was cut off inside a paused handler by an `upgrade`, and its traced and untraced runs agreed.

@@ -10,3 +10,5 @@
 **Test.** `the_final_reads_do_not_swamp_a_slow_store_with_many_keys` in `reprise/sim/tests/registers.rs`.
 
 **Cost.** A system that uses these clients must pass on one more method to get the extra time.
+
+**Review.** The omnipaxos example passed 40 seeds with 2,000 keys under faults, and 40 with 5,000 keys and no fault.

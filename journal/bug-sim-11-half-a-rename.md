@@ -11,3 +11,4 @@
 **Cost.** A plan's `crash_point.unsynced` can no longer drop such a rename.
 
 **Review.** A plan's `keeps` could still keep the creation and drop the rename. That is fixed, and `a_change_that_a_plan_keeps_brings_the_rename_that_freed_its_name` failed before.
+The first test was seen to fail without its fix too.

@@ -9,3 +9,5 @@
 **Test.** `a_sync_failure_fails_a_sync_of_the_directory` in `reprise/sim/tests/sim/waits.rs`.
 
 **Cost.** Seeds with that fault have other traces.
+
+**Review.** Read only: the failed sync leaves the names unsynced, and a killed handler does not use the fault up. The clean store passed 30 seeds and 3,928 short runs.

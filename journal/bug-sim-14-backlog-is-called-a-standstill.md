@@ -9,3 +9,5 @@
 **Test.** `a_backlog_is_no_standstill_but_events_that_cause_each_other_are` in `reprise/sim/src/build/observer.rs`.
 
 **Cost.** None seen.
+
+**Review.** The clean store also passed a suspension of a day and, under a light load, a pause of three nodes, a clog and a disk stall, each of more than five hours.

@@ -11,3 +11,5 @@ Joining alone was tried first. It ran out of budget on a correct store with no h
 **Test.** `reprise/sim/tests/checker/brute_force.rs` compares the checker with a search of every order, on 60,000 random histories with true, false and no hints.
 
 **Cost.** None when the hinted order fits, as on the clean store. Otherwise a joined group is a larger search, and is likelier to use up its budget.
+
+**Review.** The comparison with brute force also agreed on a million other histories, of four keys and four connections.

@@ -9,3 +9,6 @@
 **Test.** `replies_catches_a_value_with_a_damaged_byte` in `chainkv/sim/tests/checks/firing/replies.rs`, which now also runs with that one property.
 
 **Cost.** None.
+
+**Review.** An answer that was not the Redis protocol at all still passed. It is now reported in the same way, and
+`an_answer_that_is_not_the_protocol_breaks_linearizability_too` failed before.

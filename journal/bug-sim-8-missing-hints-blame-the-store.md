@@ -9,3 +9,6 @@
 **Test.** `a_history_too_hard_to_check_without_hints_is_neither_passed_nor_blamed` in `chainkv/sim/tests/checks/hints.rs`.
 
 **Cost.** A real violation that the search cannot prove now ends a hunt with status 2, and not 1.
+
+**Review.** With the fix undone, the test fails with "stale read". The check of executables' histories already tells a search that ran out from a proof.
+The register clients' check does not need to, since their values are unique.
