@@ -13,3 +13,4 @@ whoever listened on a dead member's port could ask a standby for the password in
 **Cost.** Replication is encrypted; the cost in CPU was not measured. All three members must be upgraded together. `patronictl` can no longer change anything through the API.
 
 **Review.** After an upgrade from 3b9bb35's recipe both standbys used TLS, and libpq's `verify-full` accepted the primary with another member's `authority.crt`.
+With that file in `PGSSLROOTCERT`, `reprise farm token create` worked; with an authority made from another password, it refused the server.
