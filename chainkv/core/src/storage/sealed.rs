@@ -1,12 +1,10 @@
-//! Small files that hold one value, followed by its checksum.
+//! Files that hold one value, followed by its checksum.
 
 use crate::codec::{self, Decode, Encode};
 use alloc::vec;
 use alloc::vec::Vec;
 use reprise_host::{DiskError, File};
 use xxhash_rust::xxh3::xxh3_64;
-
-const BYTES_MAX: u64 = 4 << 20;
 
 pub(super) fn write(file: &dyn File, value: &impl Encode) -> Result<(), DiskError> {
     let mut bytes = Vec::new();
@@ -17,7 +15,7 @@ pub(super) fn write(file: &dyn File, value: &impl Encode) -> Result<(), DiskErro
 
 /// The value, or `None` if the file is damaged.
 pub(super) fn read<T: for<'a> Decode<'a>>(file: &dyn File) -> Result<Option<T>, DiskError> {
-    let mut bytes = vec![0; file.size()?.min(BYTES_MAX) as usize];
+    let mut bytes = vec![0; file.size()? as usize];
     file.read(0, &mut bytes)?;
     let body = bytes.split_last_chunk().filter(|(body, sum)| xxh3_64(body).to_le_bytes() == **sum);
     Ok(body.and_then(|(body, _)| codec::decode(body)))

@@ -12,6 +12,7 @@
 //! A segment of version 1 has no header, and its frames have no signature.
 
 use super::version::{self, DISK_VERSION};
+use super::version_1;
 use crate::engine::StorageError;
 use alloc::format;
 use alloc::string::String;
@@ -131,23 +132,9 @@ impl SegmentFormat {
                     None => size_at(at).is_some(),
                 }
         };
-        match (end + 1..segment.len()).find(|&at| was_written(at)) {
-            Some(later) if !self.may_be_in_a_value(segment, end, later) => Remainder::Damaged,
-            _ => Remainder::Torn,
-        }
-    }
-
-    /// In version 1 a value can pass for a frame. The one at `later` is taken for a value if the bad
-    /// frame at `bad` claims the rest of the segment, unless only its length is wrong.
-    fn may_be_in_a_value(&self, segment: &[u8], bad: usize, later: usize) -> bool {
-        let Some((front, body)) = segment[bad..later].split_at_checked(UNSIGNED_BYTES) else {
-            return false;
-        };
-        let claimed_end = bad + UNSIGNED_BYTES + u32::from_le_bytes(field(front, 4)) as usize;
-        self.is_version_1()
-            && front.starts_with(&MARKER)
-            && claimed_end >= segment.len()
-            && self.checksum(body, bad as u64) != u64::from_le_bytes(field(front, 8))
+        let skipped = if self.is_version_1() { unsigned_frame_bytes(&segment[end..]) } else { 0 };
+        let is_followed = (end + skipped.max(1)..segment.len()).any(was_written);
+        if is_followed { Remainder::Damaged } else { Remainder::Torn }
     }
 
     fn checksum(&self, body: &[u8], offset: u64) -> u64 {
@@ -166,6 +153,19 @@ impl SegmentFormat {
     fn is_signed(&self, frame: &[u8], offset: u64) -> bool {
         let found = frame.get(UNSIGNED_BYTES..SIGNED_BYTES);
         self.signature(frame, offset).is_some_and(|expected| found == Some(&expected))
+    }
+}
+
+/// How many bytes surely belong to the bad frame of version 1 at the front of `bytes`. They are not
+/// searched, since a value among them can pass for a frame. Its length may be what is damaged, so
+/// that is believed only as far as its entries agree.
+fn unsigned_frame_bytes(bytes: &[u8]) -> usize {
+    match bytes.split_at_checked(UNSIGNED_BYTES) {
+        Some((front, body)) if front.starts_with(&MARKER) => {
+            let length = u32::from_le_bytes(field(front, 4)) as usize;
+            UNSIGNED_BYTES + version_1::entries_end(body).unwrap_or(0).min(length)
+        }
+        _ => 0,
     }
 }
 

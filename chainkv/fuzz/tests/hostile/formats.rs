@@ -251,21 +251,52 @@ fn a_torn_value_that_holds_batches_is_only_a_torn_write() {
     assert_eq!(recover(&files).unwrap().last_position.index, last.index - 1);
 }
 
+/// Node 0's files of format 1, and the front of a batch with one request of this many bytes.
+fn torn_in_format_1(length: usize) -> Files {
+    let mut files = FORMAT_1[0].clone();
+    let epoch = [1; 9];
+    let varint = [length as u8 | 0x80, (length >> 7) as u8 | 0x80, (length >> 14) as u8];
+    let front = [&[9][..], &epoch, &[0], &epoch, &[9, 1, 2, 0, 1, 0, 1], &varint].concat();
+    let claimed = ((front.len() + length) as u32).to_le_bytes();
+    let log = files.values_mut().nth_back(1).unwrap();
+    log.extend([&b"\xc7kv1"[..], &claimed, b"checksum", &front].concat());
+    files
+}
+
 #[test]
 fn an_upgrade_survives_such_a_value_too_and_still_sees_damage() {
-    let mut files = FORMAT_1[0].clone();
-    let last = recover(&files).unwrap().last_position;
-    let (name, log) = files.iter_mut().nth_back(1).unwrap();
-    log.extend(b"\xc7kv1\xff\xff\0\0checksum and the front of a value");
-    let place = segment_number(name).unwrap() << 32 ^ log.len() as u64;
-    let checksum = xxh3_64_with_seed(&[0; 22], place).to_le_bytes();
-    log.extend([&b"\xc7kv1\x16\0\0\0"[..], &checksum, &[0; 22]].concat());
-    assert_eq!(recover(&files).unwrap().last_position, last);
+    let last = recover(&FORMAT_1[0]).unwrap().last_position;
+    // The file may end early, or have its full length with the end unwritten.
+    for unwritten in [0, 500 - 38] {
+        let mut files = torn_in_format_1(500);
+        let (name, log) = files.iter_mut().nth_back(1).unwrap();
+        let place = segment_number(name).unwrap() << 32 ^ log.len() as u64;
+        let checksum = xxh3_64_with_seed(&[0; 22], place).to_le_bytes();
+        log.extend([&b"\xc7kv1\x16\0\0\0"[..], &checksum, &vec![0; 22 + unwritten]].concat());
+        assert_eq!(recover(&files).unwrap().last_position, last);
+    }
 
     for at in 0..200 {
         let mut files = FORMAT_1[0].clone();
         files.values_mut().nth_back(1).unwrap()[at] ^= 0x80;
         assert!(matches!(recover(&files), Err(StorageError::Damaged(_))), "byte {at}");
+    }
+}
+
+#[test]
+fn an_upgrade_cuts_no_batch_off_for_damage_to_the_length_and_checksum_before_it() {
+    let log = FORMAT_1[0].values().nth_back(1).unwrap();
+    let length = |at: usize| u32::from_le_bytes(*log[at + 4..].first_chunk().unwrap()) as usize;
+    let next = |&at: &usize| Some(at + 16 + length(at)).filter(|&next| next < log.len());
+    let offsets: Vec<usize> = std::iter::successors(Some(0), next).collect();
+    assert!(offsets.len() > 2);
+    for &[at, next] in offsets.array_windows().take(8) {
+        for (end, mask) in [(at + 9, 0xff), (at + 16, 0x5a), (at + 20, 0x81), (next, 0x37)] {
+            let mut files = FORMAT_1[0].clone();
+            let log = files.values_mut().nth_back(1).unwrap();
+            log[at + 4..end].iter_mut().for_each(|byte| *byte ^= mask);
+            assert!(matches!(recover(&files), Err(StorageError::Damaged(_))), "{at} to {end}");
+        }
     }
 }
 

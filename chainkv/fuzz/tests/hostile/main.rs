@@ -1,5 +1,6 @@
 //! Input that is malformed, slow or too much.
 
+mod backups;
 mod clients;
 mod formats;
 mod long_values;
