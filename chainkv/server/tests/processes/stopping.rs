@@ -1,6 +1,6 @@
 //! What a planned stop owes the node's own clients.
 
-use crate::harness::{Cluster, eventually, read, redis, signal};
+use crate::harness::{Cluster, eventually, is_gone, read, redis, signal};
 use rustix::process::Signal;
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -26,4 +26,19 @@ fn a_planned_stop_waits_for_a_slow_reader() {
         assert_eq!(replies.matches("$65536").count(), reads);
         assert!(replies.ends_with(":1\r\n"));
     }
+}
+
+#[test]
+fn a_planned_stop_does_not_wait_for_connections_that_are_owed_nothing() {
+    let cluster = Cluster::serving();
+    cluster.await_full_chain();
+    let (pid, mut connections) = (cluster.pids()[2], Vec::new());
+    signal(pid, Signal::TERM);
+    eventually("the node has stopped", || {
+        connections.extend(TcpStream::connect(("127.0.0.1", cluster.port + 2)));
+        connections.retain_mut(|connection| connection.write_all(b"\n").is_ok());
+        is_gone(pid)
+    });
+    let log = std::fs::read_to_string(cluster.dir.path().join("node2.log")).unwrap();
+    assert!(log.contains("stopped by SIGTERM") && !log.contains("clients are not done"));
 }

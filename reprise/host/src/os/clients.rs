@@ -44,6 +44,8 @@ struct Client {
     /// Since then it has been slow to read, or has sent more. So the kernel may still hold replies,
     /// which it would drop if more came once the socket is gone.
     is_behind: bool,
+    /// Without this it has no reply to lose, like a connection that was turned away.
+    was_answered: bool,
     input_ended: bool,
 }
 
@@ -168,6 +170,7 @@ impl Clients {
             reading: true,
             closed: false,
             is_behind: false,
+            was_answered: false,
             input_ended: false,
         };
         self.open.insert(conn, client);
@@ -199,7 +202,7 @@ impl Clients {
             self.to_flush.insert(conn);
             return (!std::mem::replace(&mut client.closed, true)).then_some(Event::Closed(conn));
         };
-        client.is_behind |= client.closed && length > 0;
+        client.is_behind |= client.closed && client.was_answered && length > 0;
         if client.stream.readable || !client.early_input.is_empty() {
             self.to_read.insert(conn);
         }
@@ -260,6 +263,7 @@ impl Clients {
             let queued = client.output.len();
             let sent = client.stream.send(&mut client.output);
             self.output_bytes -= queued - client.output.len();
+            client.was_answered |= client.output.len() < queued;
             client.is_behind |= client.closed && !client.output.is_empty();
             let finished = client.closed && client.output.is_empty();
             let is_hopeless = client.input_ended && client.stream.is_handshaking();
