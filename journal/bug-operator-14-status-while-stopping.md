@@ -21,3 +21,5 @@ A node looks for SIGTERM at every event.
 ## Cost
 
 None.
+
+**Review.** Five addresses that named only four nodes gave exit status 1.

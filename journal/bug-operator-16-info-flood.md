@@ -20,3 +20,6 @@ waited 0.1 s.
 ## Cost
 
 A long pipeline of such commands, or a long transaction, takes several turns of the event loop.
+
+**Review.** 4,000 connections each pipelined 32 KB of `COMMAND`, blank lines, unknown commands or `AUTH` behind a write. On an overloaded machine another client's `PING` waited up to 1.5 s, and the chain stayed.
+An earlier trial with 2,000 connections, which also tried `INFO`, `HELLO` and `CHAINKV STATUS`, reached 2.9 s.

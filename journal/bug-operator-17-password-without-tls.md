@@ -21,3 +21,5 @@ S57 in the audit's `store/check` drops `[tls]` to test a foreign directory, and 
 ## Cost
 
 A node with such a file exits with 2. Add certificates from `chainkv init`, or remove the passwords.
+
+**Review.** A file with only the operators' password and no TLS is refused too.

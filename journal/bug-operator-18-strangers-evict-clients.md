@@ -19,3 +19,5 @@ A connection may send 4 KiB in all before it logs in. At most 4,096 may be waiti
 ## Cost
 
 Strangers' input buffers can take up to 32 MiB beside `client_bytes`.
+
+**Review.** Clients with the password wrote without error while 1,200 strangers sent endless handshakes. The audit's script held again.

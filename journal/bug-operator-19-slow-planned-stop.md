@@ -20,3 +20,5 @@ If no chain has taken over, the node begins to close connections after 4 s. At 4
 ## Cost
 
 A handover has 4.5 s, where it had 5 s.
+
+**Review.** Commands that are held after `UNKNOWN` are failed too, as the test's pipeline shows. The audit's script measured 4.8 s.

@@ -20,3 +20,6 @@ A connection stays open until it has no command left. The stop then waits for `H
 ## Cost
 
 A slow client can make a stop take its full 10 s. One that needs longer still loses replies.
+
+**Review.** The wait also covered connections that had been turned away with no reply, so strangers who kept connecting stretched a stop to 9.5 s, and once to 10.8 s on an overloaded machine.
+It now covers only those that were sent something. `stopping::a_planned_stop_does_not_wait_for_connections_that_are_owed_nothing` failed before.

@@ -20,3 +20,5 @@ killed even after that finds that nothing is left to do. A directory that a node
 ## Cost
 
 `restore` reads the restored files once more.
+
+**Review.** `check-power-cuts` interrupted 117 restores, and none passed for whole. A restore of very many files could not be run at all: see [review-storage-1](bug-review-storage-1-long-manifest.md).

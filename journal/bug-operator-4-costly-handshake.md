@@ -21,3 +21,5 @@ In the audit's script a refusal now took at most 0.1 s, and none of 681 writes f
 ## Cost
 
 A node whose own certificate comes with more than three intermediates refuses to start.
+
+**Review.** About 800 connections fed the peer port endless handshakes, a byte at a time, and 1,200 the client port. All of 40 logins and writes succeeded, within 1.1 s; a backup worked, and a peer rejoined in 3 s.

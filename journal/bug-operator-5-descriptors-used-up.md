@@ -28,3 +28,6 @@ longest of 174 took 0.5 s, and a restarted peer rejoined in 0.7 s.
 
 Under a limit of 4,096 open files, a node takes 3,328 clients, where it took 3,840. It says so as it starts.
 A client must support X25519 or P-256, as TLS 1.3 requires. A flood of more handshakes than one core can answer still delays new connections.
+
+**Review.** With a limit of only 300 descriptors, under a flood of silent connections on both ports, the node kept writing log files, a backup worked, and a peer rejoined in 1.3 s.
+3 of 40 clients failed: with so few places, a flood can displace a client before it has logged in.

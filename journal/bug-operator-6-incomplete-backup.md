@@ -26,10 +26,13 @@ or a warning, and demand that the restored cluster has every write. The audit's 
 Three of the audit's checks have corrected copies in `tests/audit/`:
 
 - S55 in `store/check` demanded exit 0 and a warning for a killed node. It now restores that backup, and demands every write unless it was refused.
-- `upgrade/check-power-cuts` backs up a stopped cluster, so it passes `--salvage`.
-- So does `upgrade/check-upgrades`, where the new program copies a node of a cluster with an older protocol.
+- `upgrade/check-power-cuts` backed up a stopped cluster, which now needs `--salvage`. It also has two cases in which a serving chain completes the copy.
+- `upgrade/check-upgrades` passes `--salvage` where the new program copies a node of a cluster with an older protocol.
 
 ## Cost
 
 A backup needs a serving chain, within reach of its machine. While it runs, the other nodes keep up to `log_pin_bytes` more log. A copy that is older than
 their logs is replaced by a snapshot, which needs room for a second copy of the data. The manifest has one more entry, so 3b9bb35 refuses new backups.
+
+**Review.** A directory of format 1 was backed up three times from an upgraded cluster with 180 MB, under load, while another node was killed. Each restore had every write.
+`check-power-cuts` held in its three cases, with 100 cuts each. One run of the snapshot case was void, because the check of the rig found that a cut had lost nothing.

@@ -18,3 +18,5 @@ that this fix invites instead: `snapshot-keeps-old-replies`.
 
 ## Cost
 Disk format 2 and protocol 7. Long replies are copied twice more on each replica. The last ones of a replaced session stay on the disk until that lane has long replies again.
+
+**Review.** With `lanes = 64`, a short log and transactions that read long values, nodes were killed or wiped eight times under load. Ten snapshots were installed, with no panic and no wrong reply.

@@ -15,3 +15,6 @@ gets no answer and asks again; if it should still be there, that is damage. Trim
 
 ## Cost
 One `open` for each file that a chunk of log is read from.
+
+**Review.** Nodes with a limit of 300 descriptors and `segment_bytes = 2000` kept running under a flood of connections. The fix made room for more log files than a backup's manifest could list:
+see [review-storage-1](bug-review-storage-1-long-manifest.md).

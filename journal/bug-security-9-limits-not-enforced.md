@@ -20,3 +20,5 @@ ended is killed, since an honest one is then exiting anyway. The systemd unit se
 ## Cost
 
 One sleeping thread for each confined process.
+
+**Review.** The audit's script held in its four cases. A reading of the system-call filter found no other way to start a process or to hold memory that the status does not show; no new attack was run.

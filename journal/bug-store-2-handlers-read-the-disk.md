@@ -19,3 +19,6 @@ and the zoo's `handler-reads-what-lookups-left`.
 
 ## Cost
 The disk's work is the same, so such a request can still time out, and later writes wait behind such a transaction. The nodes answer meanwhile.
+
+**Review.** On real processes with a cache of 64 KiB, 69,613 commands on values of up to 65,000 bytes were compared with a model, in pipelines and transactions, while nodes were killed and wiped.
+Many values differed only after the part that a lookup keeps. No reply was wrong. Under `strace`, the event loop made no call to open, read, sync or measure the disk during 20 scrapes of the metrics (operator-22).

@@ -15,3 +15,6 @@ but the store's records. A transfer that meets other bytes all the same gets an 
 
 ## Cost
 The first boot reads all transfer IDs once. Such a key must be deleted with the program that stored it.
+
+**Review.** The refusal's advice lost data. On a directory that 3b9bb35 had used since, going back to the program that stored the key undid 10 of 10 transfers with an ID (upgrade-3).
+The message now warns of that, and `docs/chainkv/operating.md` says how to have them checkpointed first. With those steps the real programs kept all 10, and the upgrade then worked.

@@ -73,7 +73,9 @@ impl Store {
         let Some(first) = clients_keys.first() else { return Ok(()) };
         Err(StorageError::Foreign(format!(
             "a client stored the key \"{}\", and keys that begin with \"{}\" are now reserved; nothing \
-             was changed, so move and delete those keys with the program that stored them",
+             was changed, so move and delete those keys with the program that stored them. If a later \
+             program has run here since, first follow \"Stopping and upgrading\" in \
+             docs/chainkv/operating.md, or the earlier one would undo transfers with an ID",
             first.escape_ascii(),
             RESERVED_PREFIX.escape_ascii(),
         )))

@@ -154,6 +154,7 @@ fn an_upgrade_refuses_a_clients_key_that_is_now_reserved() {
         engine.checkpoint(vec![(key.into(), Some(value.into()))], &summary).unwrap();
         drop(engine);
         assert_refused_unharmed(&disk.files(), "are now reserved");
+        assert_refused_unharmed(&disk.files(), "would undo transfers");
     }
 }
 
