@@ -23,3 +23,5 @@ A slow client can make a stop take its full 10 s. One that needs longer still lo
 
 **Review.** The wait also covered connections that had been turned away with no reply, so strangers who kept connecting stretched a stop to 9.5 s, and once to 10.8 s on an overloaded machine.
 It now covers only those that were sent something. `stopping::a_planned_stop_does_not_wait_for_connections_that_are_owed_nothing` failed before.
+The slow reader's test failed once on an overloaded machine, with 56 of 200 values. Its reads followed a write, so all shared one request timeout and went through the log eight at a time.
+The log shows seven such entries and no cut-off, so the rest had timed out. The test now sends the same reads in batches of eight. That also makes its last commands wait behind unread replies, which one batch never did.

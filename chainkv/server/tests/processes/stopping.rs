@@ -9,12 +9,15 @@ use std::time::Duration;
 #[test]
 fn a_planned_stop_waits_for_a_slow_reader() {
     // The second is more than a node holds for one client, so that its last commands have to wait.
-    for reads in [200, 400] {
+    for (reads, before_stop) in [(200, 200), (400, 248)] {
         let cluster = Cluster::serving();
         cluster.await_full_chain();
         assert_eq!(redis(cluster.port, &format!("SET long {}", "v".repeat(65_536))), "OK");
         let mut client = TcpStream::connect(("127.0.0.1", cluster.port + 2)).unwrap();
-        let pipeline = format!("INCR begun\n{}INCR ended\n", "GET long\n".repeat(reads));
+        // Each `PING` ends a batch, so that they do not all share one `request_timeout_ms`.
+        let gets = |count: usize| format!("PING\n{}", "GET long\n".repeat(8)).repeat(count / 8);
+        let (early, late) = (gets(before_stop), gets(reads - before_stop));
+        let pipeline = format!("{early}INCR begun\n{late}INCR ended\n");
         client.write_all(pipeline.as_bytes()).unwrap();
         eventually("the pipeline has begun", || read(cluster.port, "GET begun") == "1");
         signal(cluster.pids()[2], Signal::TERM);
@@ -23,8 +26,9 @@ fn a_planned_stop_waits_for_a_slow_reader() {
 
         let mut replies = String::new();
         client.read_to_string(&mut replies).unwrap();
-        assert_eq!(replies.matches("$65536").count(), reads);
-        assert!(replies.ends_with(":1\r\n"));
+        let error = replies.lines().find(|line| line.starts_with('-'));
+        assert_eq!((replies.matches("$65536").count(), error), (reads, None));
+        assert!(replies.ends_with(":1\r\n") && replies.matches(":1\r\n").count() == 2);
     }
 }
 
