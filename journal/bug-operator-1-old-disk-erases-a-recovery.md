@@ -14,7 +14,7 @@ Each forced chain begins a [lineage](../docs/chainkv/protocol.md#lineages-lineag
 
 - The new lineage is not made durable at CONFIRM. A process gives up its *vote* there, and enters the lineage when it hears that the START exists; its durable promise and log show that it is meant.
   Either way no named process helps the absent ones to go on. But this way an order that fails before its START leaves all disks in one lineage, and can simply be given again.
-- A node gives up its data when three used disks hold a descendant's START, which is so wherever that serves. Asking for a serving chain would leave all five waiting for
+- A node gives up its data when three used disks hold a descendant's START and show that it committed, which is so wherever that serves. Asking for a serving chain would leave all five waiting for
   an operator after a total outage. One heartbeat that says "serving" could also come from a thawed node.
 - A node whose log does not pass the fork loses nothing, and follows without a restart.
 
@@ -33,4 +33,6 @@ version of the fix: a blank member set its copy aside for the old lineage (`zoo/
 Protocol 7, and a field in disk format 2. Each message grows by 8 bytes, and each batch and heartbeat by the lineage: some 40 bytes, and 9 more for each of up to eight earlier recoveries.
 A returning node with later data exits once, and needs room for two copies until an operator deletes `superseded.*`. A blank node must hear a lineage before the others hear it, which can add a heartbeat's time to a rebuild.
 A checkpoint that has lost its whole log now counts as damaged, since only the log names its lineage.
-All directories of format 1 share one lineage, so two histories that both date from before the upgrade still cannot be told apart.
+
+**Review.** A review found two more ways to lose writes: [disks of format 1](bug-review-protocol-1-format-1-histories.md) and [copies of a START that never committed](bug-review-protocol-2-uncommitted-start-spreads.md).
+It found nothing in 2,200 random schedules each of interrupted first boots, of interrupted recoveries and restores, and of ordinary failures, all of which had to end with five nodes in the chain.

@@ -19,3 +19,5 @@ Only an error reply is a refusal. After anything else the command says that the 
 ## Cost
 
 If that node has died, the command waits for `--wait` before it gives up.
+
+**Review.** A review read each way in which the command can end, and reran the audit's script. It found nothing.

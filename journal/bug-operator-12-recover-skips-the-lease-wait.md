@@ -21,3 +21,5 @@ Reads that a round confirms were never exposed, but a tail with `never_frozen` w
 ## Cost
 
 `chainkv recover` over existing data takes up to 1.6 s longer. No format changed.
+
+**Review.** A review checked the argument against the code, and reran the audit's script. The exception for five empty logs stands: a tail that it misses belongs to another cluster.

@@ -25,3 +25,5 @@ It sends an empty request on the lane if no client needs it. Held commands get `
 ## Cost
 
 After `UNKNOWN`, that connection can read again only once a write can commit. Each lane that timed out costs up to one empty log entry. No format changed.
+
+**Review.** A review traced each way in which a hold can end, with lost sessions, long replies and planned stops, and reran the audit's script. It found no way for a command to overtake.

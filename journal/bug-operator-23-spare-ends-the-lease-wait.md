@@ -20,3 +20,5 @@ Only a report or a heartbeat with the tail's own boot ID ends the wait. Reads th
 
 Nobody can tell a spare from a restart. So when the tail crashes and is back at once, or the whole cluster restarts, writes resume up to 1.6 s later than before.
 A planned stop still needs no wait. No format changed.
+
+**Review.** A review ran 900 random schedules with spares for two nodes, half of them with `never_frozen`, while every machine took reads. None was stale.

@@ -20,3 +20,5 @@ Blank disks alone can be forced only if all five are there and none holds anythi
 ## Cost
 
 Blank disks cannot tell a whole copy from a part, so a whole one is refused too. If its source is lost before `recover`, restore the backup again.
+
+**Review.** A review killed nodes at random during recoveries and restores onto blank disks (2,200 schedules). Repeating the order always gave a cluster, with the last key written before the backup.

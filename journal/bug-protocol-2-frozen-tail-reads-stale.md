@@ -28,3 +28,5 @@ and `zoo/frozen-tail-trusts-its-lease`.
 
 A read takes one or two round trips from the tail to its slowest member, shared by all reads that wait. When a member fails, reads stop at once and not up to a second later.
 `AUTO` reads count as `clock_free_read` in the metrics. No format changed.
+
+**Review.** A review ran 900 random schedules with pauses, partitions and spares while every machine took reads, and reran the audit's scripts. No read was stale.

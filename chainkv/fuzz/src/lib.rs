@@ -5,8 +5,10 @@
 //! on a [`Rig`], with no faults and no delays.
 
 mod disk;
+mod fixtures;
 mod rig;
 pub mod targets;
 
 pub use disk::Memory;
+pub use fixtures::unpack;
 pub use rig::{PASSWORD, Rig, TOKEN, config};

@@ -70,6 +70,7 @@ pub fn findings(answered: &[&Status], members: usize) -> Vec<String> {
             lineages(&used)
         ));
     }
+    lines.extend(doubt(answered.iter().copied()));
     let slow = answered.iter().flat_map(|status| status.field("slow_nodes").split(','));
     for node in slow.filter_map(|name| name.strip_prefix('n')).collect::<BTreeSet<_>>() {
         let own = answered.iter().find(|status| status.field("node") == node);
@@ -102,6 +103,17 @@ pub fn findings(answered: &[&Status], members: usize) -> Vec<String> {
         }
     }
     lines
+}
+
+/// What to do if an upgrade waits because the disks may hold two histories.
+pub fn doubt<'a>(nodes: impl Iterator<Item = &'a Status>) -> Option<String> {
+    let doubtful = nodes.map(|it| it.field("doubtful_nodes")).find(|it| !it.is_empty())?;
+    Some(format!(
+        "The upgrade WAITS: three disks show no sign of the chain in which the log of node {} ends.\n\
+         If that data is from before a `recover` or a restore, move it away and start the node again.\n\
+         If not, move the other nodes' data away, start them, and run `chainkv recover`.",
+        doubtful.replace('n', "").replace(',', " and ")
+    ))
 }
 
 /// Which of these nodes has which lineage.

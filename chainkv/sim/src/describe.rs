@@ -84,6 +84,7 @@ pub fn node(replica: &Replica) -> String {
         "cluster",
         "lineage",
         "other_lineages",
+        "doubtful_nodes",
         "boot_id",
         "serving",
         "role",

@@ -138,11 +138,14 @@ impl Protocol {
         own.descends_from(other) && (last == own.fork || ends_with_start)
     }
 
-    /// Whether `other` descends from this node's lineage, and three disks hold its first START. So
-    /// the recovery has taken effect, and too few disks are left for another chain in this lineage.
+    /// Whether `other` descends from this node's lineage, and three disks hold its first START and
+    /// show that it committed. So too few disks are left for another chain in this lineage. Mere
+    /// copies of a START may have spread from a disk that this lineage has since done without.
     fn is_superseded_by(&self, other: &Lineage, now: Instant) -> bool {
         let holds_start = |(_, peer): &(NodeId, &Status)| {
-            peer.lineage.id == other.id && peer.last_position.epoch >= other.epoch
+            let has_served = peer.last_position.index > other.fork.index + 1
+                || peer.route.is_some_and(|route| route.epoch >= other.epoch);
+            peer.lineage.id == other.id && peer.last_position.epoch >= other.epoch && has_served
         };
         other.descends_from(self.lineage())
             && self.of_other_lineages(now).filter(holds_start).count() >= MAJORITY

@@ -8,6 +8,7 @@
 mod backlog;
 mod backup;
 mod catch_up;
+mod format_1;
 mod health;
 mod lease;
 mod lineages;
@@ -117,6 +118,7 @@ impl Protocol {
                 self.sender.on_fetch(io, &self.store, from, (last, matched))
             }
             Message::Fetched { after, entries, last_position, committed } => {
+                self.check_same_history(after, last_position)?;
                 self.learn_of_start(io, last_position.epoch);
                 let (need, fetched) =
                     (self.need(), Fetched { after, entries, last_position, committed });
@@ -271,7 +273,10 @@ impl Protocol {
     }
 
     fn need(&self) -> Need {
-        self.reconfiguration.need(self.me.node, self.store.log.last())
+        match self.reconfiguration.need(self.me.node, self.store.log.last()) {
+            Need::Best if self.is_of_format_1() => Need::Awaited(None),
+            need => need,
+        }
     }
 
     fn status(&self, now: Instant) -> Status {
@@ -318,7 +323,9 @@ impl Protocol {
             self.learn_route(route);
             self.learn_of_start(io, route.epoch);
         }
-        self.learn_of_start(io, status.last_position.epoch);
+        if !self.is_of_format_1() {
+            self.learn_of_start(io, status.last_position.epoch);
+        }
         if status.slow.is_some() && self.membership.is_some() {
             self.consider_proposing(io, now);
         }

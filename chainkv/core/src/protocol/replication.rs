@@ -121,6 +121,12 @@ impl Protocol {
             if self.store.is_congested() && member.has_started_by(last.index) {
                 return;
             }
+            // An entry after the START of a recovery tells absent nodes that the START committed.
+            let fork = self.store.log.lineage().fork;
+            let is_recovering = fork.index > 0 && member.start == fork.index + 1;
+            if is_recovering && member.upstream.is_none() && self.store.committed() < member.start {
+                return;
+            }
             let entry = if member.upstream.is_some() {
                 let Some((after, entry)) = member.early.take_after(last.index) else { return };
                 always!(io.host, after == last, "members_hold_one_log");

@@ -2,10 +2,9 @@
 
 use chainkv_core::engine::StorageError;
 use chainkv_core::{DISK_VERSION, NODES, Recovered, SegmentFormat, Settings, segment_number};
-use chainkv_fuzz::{Memory, Rig, config};
+use chainkv_fuzz::{Memory, Rig, config, unpack};
 use reprise_host::{Disk, Span};
 use std::collections::BTreeMap;
-use std::process::Command;
 use std::sync::{Arc, LazyLock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -13,21 +12,7 @@ type Files = BTreeMap<String, Vec<u8>>;
 
 const FIRST_LOG: &str = "log.000000000001";
 
-/// The directories in an archive of the server's tests.
-fn unpack(archive: &str) -> [Files; NODES] {
-    let archive = format!("{}/../server/tests/fixtures/{archive}", env!("CARGO_MANIFEST_DIR"));
-    let tar = |arguments: &[&str]| Command::new("tar").args(arguments).output().unwrap().stdout;
-    let paths = String::from_utf8(tar(&["-tzf", &archive])).unwrap();
-    std::array::from_fn(|node| {
-        let file = |path: &str| {
-            let name = path.strip_prefix(&format!("data/{node}/")).filter(|it| !it.is_empty())?;
-            Some((name.into(), tar(&["-xzOf", &archive, path])))
-        };
-        paths.lines().filter_map(file).collect()
-    })
-}
-
-static FORMAT_1: LazyLock<[Files; NODES]> = LazyLock::new(|| unpack("format-1.tar.gz"));
+static FORMAT_1: LazyLock<[Files; NODES]> = LazyLock::new(|| unpack("format-1.tar.gz", "data"));
 
 /// Node 0's files, after these commands.
 fn written_by(commands: &[u8]) -> Files {

@@ -1,7 +1,7 @@
 //! Any number of machines in one thread, with a network that a test can cut between two events.
 
 use chainkv_core::{Config, Message, NODES, Replica, Secrets, Settings};
-use chainkv_fuzz::Memory;
+use chainkv_fuzz::{Memory, config};
 use reprise_host::{
     ConnId, Disk, Event, File, Host, Instant, Instruments, Job, JobHost, Level, Node, NodeId, Span,
     TimerId, WallTime,
@@ -108,12 +108,9 @@ impl Lab {
         for &machine in machines {
             self.kill(&[machine]);
             let config = Config {
-                node: NodeId(self.world.machines[machine].node),
-                cluster: 1,
                 never_frozen: self.never_frozen,
-                settings,
                 secrets: Secrets::default(),
-                open_engine: chainkv_engine::open,
+                ..config(self.world.machines[machine].node.into(), settings)
             };
             self.world.current = machine;
             self.world.machines[machine].is_running = true;

@@ -341,3 +341,29 @@ fn blank_disks_with_part_of_a_copy_cannot_be_forced() {
         assert_eq!(lab.ask(0, "DBSIZE"), keys);
     }
 }
+
+/// The head is replaced, and so all five go on in the old lineage. Nodes 1 and 2 miss that START.
+#[test]
+fn copies_of_a_start_that_never_committed_do_not_supersede_the_old_lineage() {
+    let mut lab = with_a_start_on_the_head_alone();
+    let spare = lab.add_machine(0);
+    lab.lose(|from, to, kind| {
+        let is_left_out = |it| it == 1 || it == 2;
+        (is_left_out(to) && ["append", "fetched"].contains(&kind))
+            || (is_left_out(from) && kind == "seal")
+    });
+    lab.split(&[&[spare, 1, 2, 3, 4]]);
+    lab.start(&[spare]);
+    lab.await_chain(&[spare, 3, 4]);
+    lab.set(3, "key", "acknowledged");
+
+    lab.kill(&[spare]);
+    lab.lose(|_, _, _| false);
+    lab.split(&[&[0, 1, 2], &[3, 4]]);
+    lab.start(&[0, 1, 2]);
+    lab.wait(LONG);
+    lab.split(&[&ALL]);
+    lab.wait(LONG);
+    assert!(lab.exits().is_empty());
+    assert_ne!(lab.persist(3, "GET key").as_deref(), Some("early"));
+}

@@ -7,3 +7,4 @@ mod lease_wait;
 mod lineages;
 mod random;
 mod replacements;
+mod upgrades;

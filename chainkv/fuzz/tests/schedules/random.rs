@@ -7,7 +7,7 @@ use reprise_host::{ConnId, Span};
 use std::collections::BTreeSet;
 
 /// `SCHEDULES=FIRST..END` tries others.
-fn seeds() -> std::ops::Range<u64> {
+pub fn seeds() -> std::ops::Range<u64> {
     let range = std::env::var("SCHEDULES").unwrap_or("0..20".into());
     let (first, end) = range.split_once("..").expect("SCHEDULES is FIRST..END");
     first.parse().unwrap()..end.parse().unwrap()

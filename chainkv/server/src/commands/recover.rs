@@ -87,7 +87,7 @@ fn check(present: &[Status]) -> Result<()> {
          history you do not want, or leave their addresses out",
         report::lineages(&used)
     );
-    Ok(())
+    report::doubt(present.iter()).map_or(Ok(()), |doubt| bail!(doubt))
 }
 
 /// A disk stays blank until its node has been in a chain, whatever it has copied.
