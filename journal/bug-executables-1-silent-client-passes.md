@@ -22,3 +22,6 @@ refusal to build, so that the programs' output can be read in a replay.
 
 A system whose only clients print neither a history nor an assertion no longer passes. List such a load generator as a `[[node]]`.
 A client that is silent even in the trial run, beside another that works, is still taken for a helper.
+
+**Review.** Read for systems that still pass while dead, and ran the five examples, which still pass. Two such systems remain, since nothing tells
+them from helpers: a client that gives up in silence with status 0, and one whose only sign of life is an assertion at its start.

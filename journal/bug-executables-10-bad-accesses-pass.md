@@ -1,4 +1,4 @@
-# executables-10: accesses that kill a program on Linux passed
+# executables-10: accesses that kill a program on Linux passed (partly fixed)
 
 ## How it showed
 
@@ -19,4 +19,8 @@ The conformance suites `protection` and `shared_mappings`.
 
 ## Cost
 
-Each `munmap` and `mprotect` makes real system calls. A private mapping is still writable until its first `mprotect`, and can be read past its file's end.
+Each `munmap` and `mprotect` makes real system calls. So does an `mmap` without `PROT_WRITE`. Still wrong: `mprotect` does nothing to a program's static data
+(`tests/audit/executables/repro/executables-10-static-data-is-not-protected`).
+
+**Review.** The protection given to `mmap` was ignored, as was `PROT_NONE` on a shared mapping, and `MADV_DONTNEED` lifted any protection. A private
+mapping raised no SIGBUS, missed later writes to its file, and grew by zeros. All fixed; tests: the suites `protection` and `private_mappings`.

@@ -19,3 +19,5 @@ The conformance suite `closing`.
 ## Cost
 
 None.
+
+**Review.** A child's write to a closed pipe, and a write after the reader was cancelled, matched Linux.

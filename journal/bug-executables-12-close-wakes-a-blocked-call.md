@@ -19,3 +19,5 @@ The conformance suite `closing`.
 ## Cost
 
 None. A call that waits for a file lock still looks its descriptor up again.
+
+**Review.** Cancelling a blocked reader released its file, and `shutdown` ended a blocked `accept`, as on Linux.

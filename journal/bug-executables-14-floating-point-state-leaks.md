@@ -19,3 +19,5 @@ The conformance suite `thread_state`.
 ## Cost
 
 Each switch takes longer. That was not timed.
+
+**Review.** Read the switch and the signal frames, and compared a dozen functions of `double` and `long double` with Linux. Nothing was found.

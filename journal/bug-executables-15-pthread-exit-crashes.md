@@ -19,3 +19,5 @@ A build that has glibc has that library too.
 ## Cost
 
 Such a build is larger by that file.
+
+**Review.** Cancelling a blocked thread ran its clean-up handler, as on Linux.

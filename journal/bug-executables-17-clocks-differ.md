@@ -21,4 +21,7 @@ only after a power loss. CPU time is what busy threads were charged.
 ## Cost
 
 Plans with a restart take another course. Of the ten in `examples/published`, one no longer met its rename, and was aimed at another.
-A step forwards or a suspension still does not cut a wait short, so such a wait ends late.
+A step forwards or a suspension costs a node one more timer event.
+
+**Review.** A wait on the wall clock or on `CLOCK_BOOTTIME` ended late after a step forwards or a suspension. The simulator now fires the node's timer
+then, and the node works its deadlines out again. Test: `a_step_forwards_or_a_suspension_brings_the_end_of_a_wait_nearer`.

@@ -10,7 +10,8 @@ The loader left these instructions alone.
 
 ## Fix
 
-It rewrites them, and a run that executes one is `unsupported`. Generated code is not rewritten, so there they still run as they are.
+It rewrites them, and a run that executes one is `unsupported`. Generated code is not rewritten, so there they still run as they are
+(`tests/audit/executables/repro/executables-18-generated-code-sees-the-processor`).
 
 ## Test
 
@@ -19,3 +20,6 @@ It rewrites them, and a run that executes one is `unsupported`. Generated code i
 ## Cost
 
 Programs that execute these, as some built with `-ffast-math` do, cannot be tested.
+
+**Review.** `logl` is `unsupported`. The functions of `double`, `sqrtl`, `fmodl`, `strtold` and an unoptimised C++ `uniform_real_distribution` still
+run.

@@ -21,3 +21,6 @@ call. A jump to any other page ends the run as `unsupported`.
 
 Programs that generate code cannot be replayed under an emulator. This stops accidents only: a program shares the simulator's memory, so a
 hostile one needs the farm's sandbox.
+
+**Review.** Under QEMU, code on the stack, on the heap, in static data, in a shared or a private mapping of a file, and in a child made no real
+directory. Each run was `unsupported`.

@@ -19,5 +19,9 @@ The register clients write and read again late in the calm.
 
 ## Cost
 
-A client must try again, within the calm, a kind of call that it left unanswered. Systems that use `RegisterClients` make up to 17 more calls
+A client must try again, within the calm, a kind of call that it left unanswered, if it made such calls all through the trial run. Systems that use `RegisterClients` make up to 17 more calls
 in a run, so their trace hashes change. One stuck writer among several that go on still looks like a timeout.
+
+**Review.** A correct program that gave up on one write during a pause, and then only read, was blamed in 6 of 6 seeds. The trial run now records
+which kinds of call a machine makes all along, and a call of another kind that faults left unanswered is excused. A writer that sticks only after a
+restart is still found. Test: `a_call_that_faults_left_unanswered_is_held_against_a_program_only_if_it_makes_many`.

@@ -19,3 +19,5 @@ The report of a refusal says how the process then failed. It replaces a panic, c
 ## Cost
 
 A real failure to start that comes within a second of a refusal, with no file opened or synced between them, is `unsupported`.
+
+**Review.** Only read. A crash within a millisecond of a refusal keeps its signal and stack. Nothing was found.

@@ -20,3 +20,6 @@ be read makes the run `unsupported`. A malformed reply counts as a value that no
 ## Cost
 
 None.
+
+**Review.** `recovered from panic: runtime error: ...` without a stack passed. Go's `panic: runtime error: ` now counts anywhere in a line; the test
+is in `checks/exits.rs`.

@@ -21,3 +21,7 @@ The conformance suites `files`, `file_details` and `protection`, and `what_is_no
 ## Cost
 
 A socket's file type is forgotten at a restart, as permissions are.
+
+**Review.** Reading through `O_PATH`, copying into a file that appends, and punching a hole without `FALLOC_FL_KEEP_SIZE` succeeded, and now fail as
+on Linux (suite `file_details`). A lowered `RLIMIT_NOFILE` was ignored, and passing it is now `unsupported`. Still ignored: permissions, and the slash
+in creating `name/`.

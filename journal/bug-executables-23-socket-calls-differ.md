@@ -11,7 +11,9 @@ They were not emulated, and did not say so.
 ## Fix
 
 Now emulated: the destination of a connection within a machine, that `shutdown`, `F_SETPIPE_SZ`, `EPOLLRDNORM`, `SO_LINGER` of zero, `MSG_TRUNC`,
-a port that was bound before `connect`, and `SIOCOUTQ`. `MSG_OOB` is `unsupported`. Still wrong: there is no TIME_WAIT, so a restarted server needs no `SO_REUSEADDR`.
+a port that was bound before `connect`, and `SIOCOUTQ`. `MSG_OOB` is `unsupported`. An accepted connection holds its port, also in TIME_WAIT.
+Still wrong: that ends with the node's main process, so a restarted server needs no `SO_REUSEADDR`
+(`tests/audit/executables/repro/executables-23-restart-needs-no-reuseaddr`). The audit's own correct Redis server does not set it.
 
 ## Test
 
@@ -20,3 +22,5 @@ The conformance suite `closing`.
 ## Cost
 
 None.
+
+**Review.** Added TIME_WAIT within one life of a node. Test: the suite `ports`.

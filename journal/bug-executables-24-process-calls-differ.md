@@ -21,3 +21,5 @@ The conformance suites `families` and `thread_state`.
 ## Cost
 
 None.
+
+**Review.** A double fork, a signal to a group, `posix_spawnp` of a missing program and an ignored SIGCHLD matched Linux.

@@ -10,8 +10,8 @@ Ranges were allocated whole, or used unchecked.
 
 ## Fix
 
-Holes are punched a piece at a time, and the others fail as on Linux. `clock_gettime` catches only a pointer near null or a negative one, and `int 0x80` in
-generated code still kills the simulator.
+Holes are punched a piece at a time, and the others fail as on Linux. A fault in the quick `clock_gettime` makes the call again as an ordinary one.
+`int 0x80` in generated code is `unsupported`, except in a farm's sandbox, whose own filter still kills the simulator for it.
 
 ## Test
 
@@ -20,3 +20,6 @@ The conformance suites `file_details`, `protection` and `closing`.
 ## Cost
 
 None.
+
+**Review.** `clock_gettime` with an unmapped pointer was still a crash, and `int 0x80` still killed the simulator. Fixed; tests: the suite
+`protection`, and `a_32_bit_call_from_generated_code_blames_no_program`.

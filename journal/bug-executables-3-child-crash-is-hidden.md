@@ -21,3 +21,6 @@ purpose, and now demands that report.
 
 A program that crashes a child on purpose has a finding, which `--ignore` can leave out. The audit's case `exit_statuses` is such a program, so
 `tests/audit/executables/check` corrects the two promises that use it: it demands both reports, and then compares the rest with Linux.
+
+**Review.** The crash of an orphan, of a child's second thread, of a spawned program, by a stack overflow, by a division, after a handler raised it
+again, and with SIGCHLD ignored was reported each time. A child's SIGPIPE and a SIGABRT sent to its group were not.

@@ -19,3 +19,5 @@ The value that a kept swap expects counts as seen, through any number of swaps.
 ## Cost
 
 None.
+
+**Review.** Read against chains of unanswered swaps, deletes and writes of several keys. Nothing was found.

@@ -21,3 +21,6 @@ failure (`io/syncs.rs`), also of one in `sync`, which now goes on to the other f
 ## Cost
 
 Trace hashes of executables change.
+
+**Review.** A failure that nobody had been told of, because the syncing child was killed, was not reported to a file opened later, as Linux does. A
+correct store got `stale read` in 3 of 30 seeds. Fixed; test: `a_failed_sync_of_which_nobody_was_told_is_reported_to_a_file_that_is_opened_later`.

@@ -19,3 +19,6 @@ The simulated disk could sync only whole files.
 ## Cost
 
 A sync of a range copies the file's unsynced writes if some lie outside it. That was not timed.
+
+**Review.** Logs saved by `O_SYNC`, `O_DSYNC`, `RWF_DSYNC`, a synced write to the page of an unsynced one, or `msync` after a growth or a `pwrite`
+lost nothing in 40 seeds each of power losses. One that used `MS_ASYNC` was found.

@@ -19,3 +19,5 @@ Redis with `appendfsync everysec` corrupted its log under `disk_full`: it rightl
 ## Cost
 
 None.
+
+**Review.** Seven correct logs passed 40 seeds each with full disks, crashes and power losses together.

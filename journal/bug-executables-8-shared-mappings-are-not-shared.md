@@ -20,3 +20,7 @@ The conformance suite `shared_mappings`, and `a_forked_child_saves_through_its_p
 ## Cost
 
 Changing between two mappings of one page takes two faults each time. A string move from one to the other is `unsupported`.
+
+**Review.** A random mix of stores, reads, writes, truncations, holes, `mremap`, `mprotect` and forks over three overlapping mappings matched Linux
+for 6,000 steps. One store that spanned two mappings of a page, as in a ring buffer of one page, hung the simulator. Any instruction that needs both
+is now `unsupported`; test: `what_is_not_emulated_is_never_ignored`.

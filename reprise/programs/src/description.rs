@@ -35,6 +35,8 @@ pub struct Trial {
     pub probes: BTreeMap<String, (String, u32)>,
     /// When each machine that printed a history began it.
     pub first_calls: BTreeMap<u8, reprise_host::Span>,
+    /// Each machine that went on reading to the end, with `false`, or writing, with `true`.
+    pub regular_calls: BTreeSet<(u8, bool)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 // Stores of one value, each of which saves it in its own way. The argument names one.
 #define _GNU_SOURCE
 #include <fcntl.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -50,6 +51,15 @@ static void store_around_a_synced_record(void) {
     for (;; usleep(100000)) page[0]++, page[PAGE - 1]++;
 }
 
+// Nobody learns how the child's sync ends.
+static int sync_after_a_killed_child(int file) {
+    int child = fork();
+    if (child == 0) _exit(fsync(file));
+    int status;
+    usleep(1), kill(child, SIGKILL), wait(&status), usleep(50000);
+    return WIFEXITED(status) ? status : fsync(open("value", O_RDWR));
+}
+
 int main(int count, char **arguments) {
     way = arguments[1];
     setvbuf(stdout, NULL, _IOLBF, 0);
@@ -76,6 +86,7 @@ int main(int count, char **arguments) {
         if (IS("sendfile")) sendfile(syncing, other, &(off_t){0}, 8);
         if (IS("copy_file_range")) copy_file_range(other, &(off_t){0}, syncing, NULL, 8, 0);
         if (IS("fsync_twice") && (pwrite(file, &value, 8, 0), fsync(syncing), fsync(file))) continue;
+        if (IS("sync_and_reopen") && (pwrite(file, &value, 8, 0), sync_after_a_killed_child(file))) continue;
         puts("history: 1 ok");
     }
 }

@@ -47,6 +47,11 @@ fn a_failed_sync_is_reported_to_each_open_file() {
 }
 
 #[test]
+fn a_failed_sync_of_which_nobody_was_told_is_reported_to_a_file_that_is_opened_later() {
+    hunt("sync_and_reopen", &["power_loss", "sync_failure"], SECTORS, 0);
+}
+
+#[test]
 fn msync_and_o_dsync_save_no_other_page() {
     for way in ["msync_other_page", "o_dsync_other_page"] {
         let hunt = hunt(way, &["power_loss"], SECTORS, 1);

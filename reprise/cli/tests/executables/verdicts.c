@@ -15,6 +15,7 @@
 
 #define IS(it) (!strcmp(name, it))
 static const char *name;
+static int is_restart;
 
 static void stay(void) { for (;;) pause(); }
 
@@ -41,8 +42,17 @@ static void *work(void *kind) {
     for (int turn = 0;; turn++, usleep(50000)) {
         reads ? puts("history: r read a") : printf("history: w write b %d\n", turn);
         if (strstr(name, kind) && turn == atoi(getenv("TURNS"))) stay();
+        if (IS("threads_stuck_after_restart") && is_restart && !reads) stay();
         puts(reads ? "history: r ok nil" : "history: w ok");
     }
+}
+
+// It writes once, gives up on that write if it was paused meanwhile, and then only reads.
+static void write_once(void) {
+    int started = time(NULL);
+    puts("history: w write b 1"), sleep(1);
+    if (time(NULL) < started + 2) puts("history: w ok");
+    for (;; usleep(50000)) puts("history: r read a\nhistory: r ok nil");
 }
 
 // Speaks enough of the Redis protocol for the ready-made clients.
@@ -67,6 +77,14 @@ static void redis(void) {
     }
 }
 
+static volatile int is_told;
+static void *tell(void *unused) { return (void *)(long)(is_told = 1); }
+
+static void work_until_told(void) {
+    pthread_create(&(pthread_t){0}, NULL, tell, NULL);
+    for (unsigned state = 1; !is_told;) rand_r(&state);
+}
+
 static void run_child(void) {
     int child = fork();
     if (child == 0) {
@@ -84,20 +102,22 @@ void make_directory(const char *path);
 __asm__(".pushsection .text; .balign 4096; make_directory: mov $83, %eax; mov $0755, %esi; syscall; ret\n"
         ".byte 6; .balign 4096; .popsection");
 
-static void make_directory_from_a_copy(const char *path) {
+static void *generate(const void *code, size_t bytes) {
     void *page = mmap(NULL, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    ((void (*)(const char *))memcpy(page, make_directory, 13))(path);
+    return memcpy(page, code, bytes);
 }
 
 int main(int count, char **arguments) {
     name = arguments[1];
     setvbuf(stdout, NULL, _IOLBF, 0);
-    int is_restart = open("started", O_CREAT | O_EXCL, 0600) < 0;
+    is_restart = open("started", O_CREAT | O_EXCL, 0600) < 0;
     if (strstr(name, "server")) {
         int is_deaf = IS("deaf_server") || IS("server_deaf_after_restart") && is_restart;
         for (int listener = listen_on(is_deaf ? 5001 : 5000);;) close(accept(listener, NULL, NULL));
     }
     if (IS("patient_client")) patient_client();
+    if (IS("work_until_told")) work_until_told();
+    if (IS("write_once")) write_once();
     if (IS("gives_up")) return puts("history: 1 read k"), 0;
     if (IS("late_client")) sleep(2), patient_client();
     if (strstr(name, "threads")) pthread_create(&(pthread_t){0}, NULL, work, "reader"), work("writer");
@@ -111,7 +131,8 @@ int main(int count, char **arguments) {
         return 1;
     }
     if (IS("skipped")) make_directory(arguments[2]);
-    if (IS("generated")) make_directory_from_a_copy(arguments[2]);
+    if (IS("generated")) ((void (*)(const char *))generate(make_directory, 13))(arguments[2]);
+    if (is_restart && IS("generated_32_bit_call")) ((void (*)(void))generate("\xb8\x14\0\0\0\xcd\x80\xc3", 8))();
     if (IS("assert")) dprintf(open(getenv("ANTITHESIS_SDK_LOCAL_OUTPUT"), O_WRONLY), "%s\n", arguments[2]);
     stay();
 }

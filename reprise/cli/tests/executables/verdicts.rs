@@ -71,6 +71,15 @@ fn a_stuck_writer_or_reader_is_found_although_the_other_goes_on() {
 }
 
 #[test]
+fn a_call_that_faults_left_unanswered_is_held_against_a_program_only_if_it_makes_many() {
+    let pauses = "only_faults = [\"pause\"]\n\
+                  faults.pause = { percent = 100, every = \"200ms\", lasts = \"2s\" }";
+    hunt(&system(&machine("node", &["write_once"]), pauses), 0);
+    let hunt = hunt(&system(&machine("node", &["threads_stuck_after_restart"]), CRASHES), 1);
+    assert_eq!(hunt["findings"][0]["symptom"], "writes stuck");
+}
+
+#[test]
 fn a_redis_server_that_stops_answering_during_the_calm_is_not_live() {
     hunt(&system(&(machine("node", &["redis"]) + "[redis]"), NO_FAULTS), 0);
     let error = refusal(&(machine("node", &["redis_wedges"]) + "[redis]"));
@@ -138,4 +147,17 @@ fn a_failure_after_a_refused_call_blames_no_program_and_hides_no_crash() {
         let [found] = list(&hunt["findings"]) else { panic!("{way}: {hunt:#}") };
         assert_eq!((text(&found["kind"]), text(&found["symptom"])), ("unsupported", symptom));
     }
+}
+
+#[test]
+fn a_32_bit_call_from_generated_code_blames_no_program() {
+    let hunt = hunt(&system(&machine("node", &["generated_32_bit_call"]), CRASHES), 2);
+    let [found] = list(&hunt["findings"]) else { panic!("{hunt:#}") };
+    assert_eq!(found["symptom"], "a 32-bit system call (int 0x80)");
+}
+
+#[test]
+fn a_loop_that_keeps_a_runnable_thread_from_ending_it_is_not_called_a_hang() {
+    let error = refusal(&machine("node", &["work_until_told"]));
+    assert!(error.contains("a switch of threads in a loop"), "{error}");
 }

@@ -2,7 +2,7 @@
 
 use super::{Io, Kind, ObjectId};
 use crate::errno::{EAGAIN, EINVAL, Result};
-use crate::kernel::{Answer, Kernel, NEVER, Timer, fail, timespec};
+use crate::kernel::{Answer, Kernel, NEVER, Timer, fail, timespec, unsupported};
 use libc::O_RDWR;
 
 pub(super) struct Counter {
@@ -15,8 +15,8 @@ pub(super) struct TimerCounter {
     pub value: u64,
     clock: i32,
     timer: Timer,
-    /// The time on its clock of its first expiry, if that was given as such and has yet to come.
-    first_at: Option<u64>,
+    /// The time on its clock of its next expiry, if a step or a suspension would move that.
+    next_at: Option<u64>,
 }
 
 impl Io {
@@ -39,7 +39,7 @@ impl Kernel {
     }
 
     pub fn timerfd_create(&mut self, clock: i32, flags: i32) -> Answer {
-        let counter = TimerCounter { value: 0, clock, timer: Timer::default(), first_at: None };
+        let counter = TimerCounter { value: 0, clock, timer: Timer::default(), next_at: None };
         let descriptor = self.open_object(Kind::Timer(counter), O_RDWR | flags)?;
         let object = self.object_of(descriptor as i32)?;
         self.io.timers.push(object);
@@ -51,6 +51,9 @@ impl Kernel {
         let Kind::Timer(TimerCounter { clock, timer, .. }) = *self.io.kind(id) else {
             return fail(EINVAL);
         };
+        if flags & libc::TFD_TIMER_CANCEL_ON_SET != 0 {
+            return unsupported("TFD_TIMER_CANCEL_ON_SET");
+        }
         let remaining = timer.remaining(self.clock.monotonic);
         self.memory().write_if_asked(old, [timespec(timer.interval), timespec(remaining)])?;
         if new != 0 {
@@ -60,8 +63,13 @@ impl Kernel {
                 _ => self.clock.at(clock, first).max(self.clock.monotonic),
             };
             let timer = Timer { due: (first > 0).then_some(due), interval };
-            let first_at = (first > 0 && flags & libc::TFD_TIMER_ABSTIME != 0).then_some(first);
-            *self.io.kind(id) = Kind::Timer(TimerCounter { value: 0, clock, timer, first_at });
+            let next_at = match (clock, flags & libc::TFD_TIMER_ABSTIME) {
+                _ if first == 0 => None,
+                (libc::CLOCK_BOOTTIME, 0) => Some(self.clock.on(clock).saturating_add(first)),
+                (libc::CLOCK_MONOTONIC, _) | (_, 0) => None,
+                _ => Some(first),
+            };
+            *self.io.kind(id) = Kind::Timer(TimerCounter { value: 0, clock, timer, next_at });
         }
         Ok(0)
     }
@@ -70,13 +78,16 @@ impl Kernel {
         for place in 0..self.io.timers.len() {
             let (id, now) = (self.io.timers[place], self.clock.monotonic);
             let Kind::Timer(counter) = self.io.kind(id) else { continue };
-            // Its clock may have been stepped.
-            if let Some(time) = counter.first_at.filter(|_| counter.clock != libc::CLOCK_MONOTONIC)
-            {
-                counter.timer.due = Some(self.clock.at(counter.clock, time).max(now));
-            }
-            if let count @ 1.. = counter.timer.expirations(now) {
-                counter.first_at = None;
+            let count = if counter.next_at.is_some() {
+                let mut own = Timer { due: counter.next_at, ..counter.timer };
+                let count = own.expirations(self.clock.on(counter.clock));
+                counter.next_at = own.due;
+                counter.timer.due = own.due.map(|time| self.clock.at(counter.clock, time));
+                count
+            } else {
+                counter.timer.expirations(now)
+            };
+            if count > 0 {
                 counter.value += count;
                 self.notify(id);
             }

@@ -53,6 +53,9 @@ impl Kernel {
         if number >= DESCRIPTORS_MAX {
             return fail(EMFILE);
         }
+        if number as u64 >= self.process().open_files_limit {
+            return unsupported("a descriptor beyond RLIMIT_NOFILE");
+        }
         self.process_mut().descriptors.put(number, Descriptor { object, closes_on_exec });
         self.io.objects[object].references += 1;
         Ok(number as u64)
@@ -103,6 +106,7 @@ impl Running<'_> {
             return;
         }
         self.stop_watching(id);
+        self.begin_time_wait(id);
         let object = self.io.objects.remove(id).expect("the object exists");
         match object.kind {
             Kind::File(_) | Kind::Directory(_) => self.drop_object_locks(id),

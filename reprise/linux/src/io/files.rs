@@ -181,6 +181,7 @@ impl Kernel {
             (size_of(&*file), offset.checked_add(length).filter(|_| length > 0).ok_or(EINVAL)?);
         match mode & !FALLOC_FL_KEEP_SIZE {
             0 => {}
+            FALLOC_FL_PUNCH_HOLE if mode & FALLOC_FL_KEEP_SIZE == 0 => return fail(EOPNOTSUPP),
             FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE => {
                 self.zero(&*file, offset..end.min(size))?
             }

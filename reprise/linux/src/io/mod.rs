@@ -31,7 +31,6 @@ pub(crate) use transfer::{Buffers, Transfer};
 use crate::Stream;
 use crate::slab::Slab;
 use reprise_host::{FileTree, SocketId};
-use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 use std::rc::Rc;
@@ -94,6 +93,8 @@ pub(crate) struct Io {
     /// The address that each connection within the node is for, by its port, until it arrives.
     local_destinations: BTreeMap<u16, IpAddr>,
     ports_assigned: u16,
+    /// By port, the latest accepted connection to enter TIME_WAIT, and when that ends.
+    time_waits: BTreeMap<u16, (sockets::Socket, u64)>,
     timers: Vec<ObjectId>,
     locks: Vec<locks::Lock>,
     /// By inode. The simulated disk does not keep these, so they last only until a restart.
@@ -102,10 +103,12 @@ pub(crate) struct Io {
     lines: [Vec<u8>; 3],
     /// Whether any process has had a shared mapping that it could change.
     has_writable_mappings: bool,
+    /// The store that last made a page of a shared mapping watched.
+    last_tracked_store: Option<shared_mappings::Instruction>,
     /// By their tokens.
     syncs: Slab<syncs::PendingSync>,
-    /// How many syncs of each inode have failed.
-    sync_failures: BTreeMap<u64, Rc<Cell<u64>>>,
+    /// By inode.
+    sync_failures: BTreeMap<u64, Rc<syncs::FailureCounts>>,
     /// Reused for the bytes of each transfer.
     scratch: Vec<u8>,
 }
@@ -119,11 +122,13 @@ impl Io {
             listeners: BTreeMap::new(),
             local_destinations: BTreeMap::new(),
             ports_assigned: 0,
+            time_waits: BTreeMap::new(),
             timers: Vec::new(),
             locks: Vec::new(),
             attributes: BTreeMap::new(),
             lines: Default::default(),
             has_writable_mappings: false,
+            last_tracked_store: None,
             syncs: Slab::default(),
             sync_failures: BTreeMap::new(),
             scratch: Vec::new(),

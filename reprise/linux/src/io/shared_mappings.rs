@@ -9,12 +9,14 @@
 //!
 //! A process may map one page twice. While one copy is watched the others are *hidden*, so that an
 //! access to them faults and brings them up to date.
+//!
+//! The pages of a private mapping follow the file in the same way, until they can be stored to.
 
 use super::Kind;
 use super::files::{OpenFile, errno, size_of};
 use crate::errno::{EACCES, EINVAL, ENODEV, ENOMEM, Result};
 use crate::kernel::{Answer, GuestProcess, Kernel, ProcessId, Running, fail};
-use crate::memory::AddressSpace;
+use crate::memory::{AddressSpace, Purpose};
 use crate::sys::PAGE;
 use crate::sys::pages::Access;
 use std::collections::BTreeMap;
@@ -24,6 +26,8 @@ use std::ops::Range;
 const WATCHED_MAX: usize = 32;
 
 type Page = [u8; PAGE as usize];
+/// The registers with which an instruction runs, its own address among them.
+pub(super) type Instruction = [u64; 17];
 
 pub(crate) struct SharedMapping {
     range: Range<u64>,
@@ -31,8 +35,10 @@ pub(crate) struct SharedMapping {
     file: OpenFile,
     /// The file's size. The pages after the one that holds its end cannot be accessed.
     size: u64,
-    is_writable: bool,
-    /// Whether the file was opened for writing.
+    /// What the program has asked for: `None`, `Read` or `All`.
+    allowed: Access,
+    is_private: bool,
+    /// Whether stores may reach the file, which must have been opened for writing.
     may_be_writable: bool,
     /// By address, each with the bytes that the file has there.
     watched: BTreeMap<u64, Box<Page>>,
@@ -78,8 +84,20 @@ impl SharedMapping {
         self.addresses_of(0..self.size.next_multiple_of(PAGE)).end
     }
 
+    fn is_writable(&self) -> bool {
+        self.allowed == Access::All
+    }
+
     fn access(&self) -> Access {
-        if self.is_writable { Access::Tracked } else { Access::Read }
+        if self.is_writable() { Access::Tracked } else { self.allowed }
+    }
+
+    pub fn purpose(&self) -> Purpose {
+        match (self.is_private, self.is_writable()) {
+            (false, _) => Purpose::SharedFile,
+            (true, false) => Purpose::File,
+            (true, true) => Purpose::WritableFile,
+        }
     }
 
     /// Makes no page watched or hidden. Any changes must have been written back.
@@ -150,7 +168,17 @@ impl GuestProcess {
     /// The inode and the offset of the byte that is shared at an address.
     pub fn shared_byte(&self, address: u64) -> Option<(u64, u64)> {
         let mapping = self.shared_mappings.iter().find(|it| it.range.contains(&address))?;
-        Some((mapping.file.inode, mapping.offset_of(address)))
+        (!mapping.is_private).then(|| (mapping.file.inode, mapping.offset_of(address)))
+    }
+
+    /// Makes ordinary memory of the pages of private mappings that can be stored to.
+    fn detach_private_pages(&mut self) {
+        let writable = self.shared_mappings.iter().filter(|it| it.is_private && it.is_writable());
+        let ranges = writable.map(|it| it.range.start..it.accessible_end());
+        for range in Vec::from_iter(ranges.filter(|it| !it.is_empty())) {
+            self.take_shared_mappings(&range);
+            self.memory.unprotect(range);
+        }
     }
 
     /// Splits the shared mappings at the ends of a range, and takes those inside it out. Their
@@ -181,34 +209,35 @@ impl Kernel {
         descriptor: i32,
         offset: u64,
         is_shared: bool,
-        protection: i32,
+        allowed: Access,
     ) -> Result<()> {
         let id = self.object_of(descriptor)?;
         let (access, mut bytes) = (self.io.objects[id].flags & libc::O_ACCMODE, Vec::new());
-        let (length, writes) =
-            ((range.end - range.start) as usize, protection & libc::PROT_WRITE != 0);
+        let (length, writes) = ((range.end - range.start) as usize, allowed == Access::All);
         match self.io.kind(id) {
             _ if access == libc::O_WRONLY || is_shared && writes && access != libc::O_RDWR => {
                 return Err(EACCES);
             }
-            Kind::File(file) if is_shared => {
+            Kind::File(file) => {
                 let mapping = SharedMapping {
                     range,
                     size: file.size(),
                     file: OpenFile { offset, ..file.clone() },
-                    is_writable: writes,
-                    may_be_writable: access == libc::O_RDWR,
+                    allowed,
+                    is_private: !is_shared,
+                    may_be_writable: is_shared && access == libc::O_RDWR,
                     watched: BTreeMap::new(),
                     has_hidden_pages: false,
                 };
                 return self.share(mapping);
             }
-            Kind::File(file) => file.read(Some(offset), length, &mut bytes)?,
             Kind::ReadOnly(file) => file.read(Some(offset), length, &mut bytes),
             Kind::Zero => {}
             _ => return Err(ENODEV),
         }
-        self.memory().write_bytes(range.start, &bytes)
+        self.memory().write_bytes(range.start, &bytes)?;
+        self.process_mut().memory.set_access(range, allowed);
+        Ok(())
     }
 
     pub fn share(&mut self, mut mapping: SharedMapping) -> Result<()> {
@@ -227,8 +256,9 @@ impl Kernel {
             }
         }
         mapping.protect(memory);
-        self.io.has_writable_mappings |= mapping.is_writable;
+        self.io.has_writable_mappings |= mapping.is_writable() && mapping.may_be_writable;
         self.process_mut().shared_mappings.push(mapping);
+        self.process_mut().detach_private_pages();
         Ok(())
     }
 
@@ -239,18 +269,21 @@ impl Kernel {
         Some(mapping.part(address, address..mapping.range.end))
     }
 
-    /// Allows or forbids stores to the shared mappings in a range, for `mprotect`.
-    pub fn allow_stores(&mut self, range: Range<u64>, is_writable: bool) -> Result<()> {
-        let (process, mut result) = (self.process_mut(), Ok(()));
+    /// `mprotect`, for the pages in a range that follow a file.
+    pub fn protect_mapped_files(&mut self, range: Range<u64>, allowed: Access) -> Result<()> {
+        let (process, mut result, mut reaches_file) = (self.process_mut(), Ok(()), false);
         for mut mapping in process.take_shared_mappings(&range) {
-            if is_writable && !mapping.may_be_writable {
+            if allowed == Access::All && !mapping.is_private && !mapping.may_be_writable {
                 result = Err(EACCES);
+            } else {
+                mapping.allowed = allowed;
             }
-            mapping.is_writable = is_writable && mapping.may_be_writable;
+            reaches_file |= mapping.is_writable() && mapping.may_be_writable;
             mapping.protect(&mut process.memory);
             process.shared_mappings.push(mapping);
         }
-        self.io.has_writable_mappings |= is_writable;
+        process.detach_private_pages();
+        self.io.has_writable_mappings |= reaches_file;
         result
     }
 
@@ -261,14 +294,20 @@ impl Kernel {
 
     /// Handles the current thread's access to a protected address, if a shared mapping explains it.
     pub fn fault_in_mapping(&mut self, address: u64) -> Option<MappingFault> {
+        let instruction = self.thread().general_registers();
         let GuestProcess { shared_mappings, memory, .. } = self.process_mut();
         let place = shared_mappings.iter().position(|it| it.range.contains(&address))?;
         let (mapping, page) = (&mut shared_mappings[place], address / PAGE * PAGE);
+        if mapping.allowed == Access::None {
+            return None;
+        }
         if page >= mapping.accessible_end() {
             return Some(MappingFault::PastTheEnd);
         }
-        let Ok(known) = memory.read(page) else { return Some(self.reveal_hidden_pages()) };
-        if !mapping.is_writable || mapping.watched.contains_key(&page) {
+        let Ok(known) = memory.read(page) else {
+            return Some(self.reveal_hidden_pages(instruction));
+        };
+        if !mapping.is_writable() || mapping.watched.contains_key(&page) {
             return None;
         }
         mapping.watched.insert(page, Box::new(known));
@@ -281,26 +320,23 @@ impl Kernel {
                 memory.protect(copy, Access::None);
             }
         }
+        self.io.last_tracked_store = Some(instruction);
         Some(MappingFault::Resolved)
     }
 
-    fn reveal_hidden_pages(&mut self) -> MappingFault {
+    fn reveal_hidden_pages(&mut self, instruction: Instruction) -> MappingFault {
         self.write_back_mappings();
-        // A string move needs two pages at once, so it would fault on one or the other for ever.
-        let [rip, from, to] = self.thread().string_move_registers();
-        let page = |at: u64| self.process().shared_byte(at / PAGE * PAGE);
-        let mut code = (rip..).map_while(|at| self.memory().read::<u8>(at).ok());
-        let is_string_move =
-            matches!(code.find(|it| ![0xf3, 0x66, 0x48].contains(it)), Some(0xa4 | 0xa5));
-        if is_string_move && from / PAGE != to / PAGE && page(from) == page(to) {
-            return MappingFault::Unsupported("a string move between two mappings of one page");
+        // One that has just hidden the page itself would fault on one copy or the other for ever.
+        if self.io.last_tracked_store.take() == Some(instruction) {
+            return MappingFault::Unsupported("an instruction that uses two mappings of one page");
         }
         MappingFault::Resolved
     }
 
     /// Brings a file's mappings up to date after a change of its size, or a write of these bytes.
     pub(super) fn update_mappings(&mut self, inode: u64, size: u64, start: u64, bytes: &[u8]) {
-        for (_, GuestProcess { shared_mappings, memory, .. }) in self.processes.iter_mut() {
+        for (_, process) in self.processes.iter_mut() {
+            let GuestProcess { shared_mappings, memory, .. } = process;
             for mapping in shared_mappings.iter_mut().filter(|it| it.file.inode == inode) {
                 mapping.follow_size(memory, size);
                 let range = mapping.addresses_of(start..start + bytes.len() as u64);
@@ -310,6 +346,7 @@ impl Kernel {
                     mapping.update(memory, range.start, bytes);
                 }
             }
+            process.detach_private_pages();
         }
     }
 

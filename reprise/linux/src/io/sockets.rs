@@ -126,7 +126,14 @@ impl Kernel {
                 address.set_port(AUTOMATIC_PORTS.start + self.io.ports_assigned);
             }
             socket.local = Some(Address::Ip(address));
-            if !self.bound_sockets().any(|(_, other)| socket.collides_with(other)) {
+            let reuses = |it: &Socket| it.option(libc::SOL_SOCKET, libc::SO_REUSEADDR) != 0;
+            let holders = self.port_holders().filter(|other| !(reuses(&socket) && reuses(other)));
+            if !self
+                .bound_sockets()
+                .map(|(_, other)| other)
+                .chain(holders)
+                .any(|other| socket.collides_with(other))
+            {
                 *self.socket_at(id) = socket;
                 return Ok(());
             } else if !is_automatic {

@@ -13,20 +13,28 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-/// How many of an inode's syncs have failed, and of how many an open file has been told.
+/// How many of an inode's syncs have failed, and of how many any open file has been told.
+#[derive(Default)]
+pub(super) struct FailureCounts {
+    failed: Cell<u64>,
+    reported: Cell<u64>,
+}
+
+/// An inode's failed syncs, and of how many one open file has been told.
 #[derive(Clone, Default)]
 pub(super) struct SyncFailures {
-    of_inode: Rc<Cell<u64>>,
+    of_inode: Rc<FailureCounts>,
     reported: Rc<Cell<u64>>,
 }
 
 impl SyncFailures {
     fn count(&self) {
-        self.of_inode.set(self.of_inode.get() + 1);
+        self.of_inode.failed.update(|count| count + 1);
     }
 
     fn report(&self) -> Result<()> {
-        let count = self.of_inode.get();
+        let count = self.of_inode.failed.get();
+        self.of_inode.reported.set(count);
         if self.reported.replace(count) == count { Ok(()) } else { Err(EIO) }
     }
 }
@@ -52,10 +60,11 @@ impl OpenFile {
 }
 
 impl Kernel {
-    /// The record for a file that is being opened, which is not told of earlier failures.
+    /// The record for a file that is being opened. It is told of an earlier failure only if
+    /// nobody has been.
     pub(super) fn sync_failures(&mut self, inode: u64) -> SyncFailures {
         let of_inode = self.io.sync_failures.entry(inode).or_default().clone();
-        SyncFailures { reported: Rc::new(Cell::new(of_inode.get())), of_inode }
+        SyncFailures { reported: Rc::new(Cell::new(of_inode.reported.get())), of_inode }
     }
 
     /// Notes the end of a sync. The thread, unless it has gone, is answered after its last one.

@@ -4,10 +4,13 @@ use super::addresses::{Address, is_private, on_network_of};
 use super::sockets::Socket;
 use super::{Kind, ObjectId};
 use crate::errno::*;
-use crate::kernel::{Answer, Running, Stop, fail};
+use crate::kernel::{Answer, Kernel, Running, Stop, fail};
 use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP, IPPROTO_TCP, SOL_SOCKET};
 use reprise_host::{Party, SocketError, SocketId, Span, address_of};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
+/// In nanoseconds.
+const TIME_WAIT: u64 = 60_000_000_000;
 
 #[derive(Clone, Copy)]
 pub(super) struct Connection {
@@ -17,11 +20,20 @@ pub(super) struct Connection {
     /// Whether `connect` has yet to report how the handshake went.
     is_connecting: bool,
     input_shut: bool,
+    /// Whether a listener took it, and so it holds the listener's port.
+    is_accepted: bool,
 }
 
 impl Connection {
     fn new(socket: SocketId, is_connecting: bool) -> Connection {
-        Connection { socket, has_reported_error: false, is_connecting, input_shut: false }
+        let is_accepted = !is_connecting;
+        Connection {
+            socket,
+            has_reported_error: false,
+            is_connecting,
+            input_shut: false,
+            is_accepted,
+        }
     }
 }
 
@@ -41,6 +53,16 @@ fn accepts(bound: IpAddr, destination: IpAddr) -> bool {
     bound == destination
         || bound.is_unspecified() && (bound.is_ipv6() || destination.is_ipv4())
         || destination.is_unspecified() && is_private(bound)
+}
+
+impl Kernel {
+    /// The accepted connections that hold a port, whether they are open or in TIME_WAIT.
+    pub(super) fn port_holders(&self) -> impl Iterator<Item = &Socket> {
+        let objects = self.io.objects.iter().map(|(_, object)| object);
+        let open = objects.filter(|it| matches!(it.kind, Kind::Tcp(it) if it.is_accepted));
+        let waiting = self.io.time_waits.values().filter(|(_, end)| self.clock.monotonic < *end);
+        open.filter_map(|it| it.socket.as_deref()).chain(waiting.map(|(socket, _)| socket))
+    }
 }
 
 impl Running<'_> {
@@ -246,10 +268,26 @@ impl Running<'_> {
         }
         self.connection(id).input_shut |= input;
         if output {
+            self.begin_time_wait(id);
             self.machine().shut_down(socket);
         }
         self.notify(id);
         Ok(())
+    }
+
+    /// An object's output is about to end. If that is a connection's first end, and no reset, the
+    /// port stays taken.
+    pub(super) fn begin_time_wait(&mut self, id: ObjectId) {
+        let Kind::Tcp(Connection { socket, is_accepted: true, .. }) = *self.io.kind(id) else {
+            return;
+        };
+        let (state, end) = (self.machine().socket_state(socket), self.clock.monotonic + TIME_WAIT);
+        let socket = self.socket_at(id).clone();
+        if !(state.input_ended || state.error.is_some() || state.unread > 0)
+            && let Some(local) = socket.local_ip().filter(|_| !socket.resets_on_close)
+        {
+            self.io.time_waits.insert(local.port(), (socket, end));
+        }
     }
 
     pub(super) fn close_connection(&mut self, connection: Connection) {

@@ -100,6 +100,9 @@ impl Kernel {
     ) -> Answer {
         const SECTOR: u64 = 512;
         let object = &self.io.objects[id];
+        if object.flags & libc::O_PATH != 0 {
+            return fail(EBADF);
+        }
         let Kind::File(file) = &object.kind else {
             return if transfer.flags & libc::MSG_OOB == 0 {
                 Ok(0)
@@ -287,7 +290,8 @@ impl Running<'_> {
         Ok(bytes.len())
     }
 
-    /// `sendfile` and `copy_file_range`. Each offset is the address of one, or null.
+    /// `sendfile` and `copy_file_range`. Each offset is the address of one, or null. They refuse
+    /// a target that appends, each with an error of its own.
     pub fn copy_between(
         &mut self,
         from: i32,
@@ -295,11 +299,15 @@ impl Running<'_> {
         to: i32,
         to_offset: u64,
         most: u64,
+        if_appending: Errno,
     ) -> Answer {
         let (source, target) = (self.object_of(from)?, self.object_of(to)?);
         let access = |id: ObjectId| self.io.objects[id].flags & O_ACCMODE;
         if access(source) == O_WRONLY || access(target) == O_RDONLY {
             return fail(EBADF);
+        }
+        if self.is_on_disk(to) && self.io.objects[target].flags & libc::O_APPEND != 0 {
+            return fail(if_appending);
         }
         let offset_at =
             |address: u64| (address != 0).then(|| self.memory().read::<u64>(address)).transpose();

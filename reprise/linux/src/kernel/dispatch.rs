@@ -4,7 +4,7 @@ use super::processes::Refusal;
 use super::signals::DEFAULT;
 use super::system_info::USER_ID;
 use super::{Answer, NEVER, Running, Stop, Wait, fail, unsupported};
-use crate::errno::{EAGAIN, EINTR, EINVAL, ENOSYS, EOPNOTSUPP, EPERM, Errno};
+use crate::errno::{EAGAIN, EBADF, EINTR, EINVAL, ENOSYS, EOPNOTSUPP, EPERM, Errno};
 use crate::io::{Buffers, Transfer};
 use libc::{AT_EMPTY_PATH, AT_FDCWD, AT_REMOVEDIR, O_CREAT, O_TRUNC, O_WRONLY};
 use syscalls::x86_64::Sysno;
@@ -162,8 +162,8 @@ impl Running<'_> {
             pwrite64 => self.write(i, one, Transfer::at(d)?),
             pwritev => self.write(i, many, Transfer::at(d)?),
             pwritev2 => self.write(i, many, Transfer::with_file_flags(d, f as i32)?),
-            sendfile => self.copy_between(j, c, i, 0, d),
-            copy_file_range => self.copy_between(i, b, k, d, e),
+            sendfile => self.copy_between(j, c, i, 0, d, EINVAL),
+            copy_file_range => self.copy_between(i, b, k, d, e, EBADF),
             close => self.close(i),
             close_range => self.close_range(a as u32, b as u32, c as u32),
             dup => self.duplicate(i, 0, false),

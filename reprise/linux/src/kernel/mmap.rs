@@ -13,6 +13,14 @@ pub(super) fn pages(start: u64, length: u64) -> Result<Range<u64>> {
     if start.is_multiple_of(PAGE) { Ok(start..end.ok_or(ENOMEM)?) } else { Err(EINVAL) }
 }
 
+fn access_of(protection: u64) -> Access {
+    match protection as i32 {
+        libc::PROT_NONE => Access::None,
+        protection if protection & libc::PROT_WRITE == 0 => Access::Read,
+        _ => Access::All,
+    }
+}
+
 impl Running<'_> {
     pub(super) fn mmap(
         &mut self,
@@ -35,16 +43,15 @@ impl Running<'_> {
             return Ok(self.process_mut().memory.load(&library)? + library.span.start);
         }
 
-        let purpose = match protection {
+        let access = access_of(protection);
+        let purpose = match access {
             _ if !has(MAP_ANONYMOUS) && has(MAP_SHARED) && self.is_on_disk(descriptor) => {
                 Purpose::SharedFile
             }
-            _ if !has(MAP_ANONYMOUS) && protection as i32 & libc::PROT_WRITE != 0 => {
-                Purpose::WritableFile
-            }
+            Access::All if !has(MAP_ANONYMOUS) => Purpose::WritableFile,
             _ if !has(MAP_ANONYMOUS) => Purpose::File,
             _ if has(MAP_STACK) => Purpose::Stack,
-            0 => Purpose::Reserved,
+            Access::None => Purpose::Reserved,
             _ => Purpose::Data,
         };
         let start = if has(MAP_FIXED | MAP_FIXED_NOREPLACE) {
@@ -59,13 +66,12 @@ impl Running<'_> {
         };
         if has(MAP_ANONYMOUS) {
             self.process_mut().has_shared_memory |= has(MAP_SHARED);
-        } else if let Err(error) = self.map_file(
-            start..start + length,
-            descriptor,
-            offset,
-            has(MAP_SHARED),
-            protection as i32,
-        ) {
+            if access != Access::All {
+                self.process_mut().memory.protect(start..start + length, access);
+            }
+        } else if let Err(error) =
+            self.map_file(start..start + length, descriptor, offset, has(MAP_SHARED), access)
+        {
             self.process_mut().memory.unmap(start..start + length);
             return fail(error);
         }
@@ -80,17 +86,15 @@ impl Running<'_> {
     }
 
     pub(super) fn mprotect(&mut self, start: u64, length: u64, protection: u64) -> Answer {
-        let range = pages(start, length)?;
-        let access = match protection as i32 {
-            libc::PROT_NONE => Access::None,
-            protection if protection & libc::PROT_WRITE == 0 => Access::Read,
-            _ if self.memory().has_constants_in(&range) => {
-                return unsupported("PROT_WRITE on code or constants");
-            }
-            _ => Access::All,
-        };
-        self.allow_stores(range.clone(), access == Access::All)?;
-        self.process_mut().memory.set_access(range, access);
+        let (range, access) = (pages(start, length)?, access_of(protection));
+        if !range.is_empty() && self.memory().is_free(&range) {
+            return fail(ENOMEM);
+        }
+        if access == Access::All && self.memory().has_constants_in(&range) {
+            return unsupported("PROT_WRITE on code or constants");
+        }
+        self.process_mut().memory.set_access(range.clone(), access);
+        self.protect_mapped_files(range, access)?;
         Ok(0)
     }
 
@@ -107,8 +111,11 @@ impl Running<'_> {
             return self.munmap(new.end, old.end - new.end).map(|_| start);
         }
         let shared = self.shared_mapping_at(start);
-        let purpose = if shared.is_some() { Purpose::SharedFile } else { Purpose::Data };
+        let purpose = shared.as_ref().map_or(Purpose::Data, |it| it.purpose());
         let memory = &mut self.process_mut().memory;
+        if memory.has_pages_for(Purpose::WritableFile, old.clone()) {
+            return unsupported("a writable copy of a file");
+        }
         let moved_to = if is_fixed {
             memory.map_at(pages(target, length)?, purpose).map(|()| target)?
         } else if memory.is_free(&(old.end..new.end)) {
@@ -155,7 +162,9 @@ impl Running<'_> {
     /// Every page is said to be in memory.
     pub(super) fn mincore(&mut self, start: u64, length: u64, out: u64) -> Answer {
         let range = pages(start, length)?;
-        self.memory().read::<u8>(start).or(Err(ENOMEM))?;
+        if !self.memory().is_mapped(start) {
+            self.memory().read::<u8>(start).or(Err(ENOMEM))?;
+        }
         self.memory()
             .write_bytes(out, &vec![1; ((range.end - range.start) / PAGE).min(1 << 26) as usize])?;
         Ok(0)

@@ -97,7 +97,7 @@ pub(crate) struct GuestProcess {
     has_shared_memory: bool,
     signals: signals::ProcessSignals,
     alarm: Timer,
-    open_files_limit: u64,
+    pub open_files_limit: u64,
 }
 
 pub(crate) struct Thread {
@@ -128,9 +128,10 @@ pub(crate) struct Thread {
 }
 
 impl Thread {
-    /// The address of its instruction, and those from and to which a string move would copy.
-    pub fn string_move_registers(&self) -> [u64; 3] {
-        [self.registers.rip, self.registers.rsi, self.registers.rdi]
+    /// Its integer registers and the address of its instruction.
+    pub fn general_registers(&mut self) -> [u64; 17] {
+        let [registers @ .., _flags] = self.registers.in_signal_order().map(|it| *it);
+        registers
     }
 }
 
@@ -138,8 +139,8 @@ impl Thread {
 #[derive(Default)]
 pub(crate) struct Unfinished {
     deadline: Option<u64>,
-    /// The time on some clock for which the deadline stands.
-    absolute_time: Option<u64>,
+    /// The clock, and the time on it, for which the deadline stands.
+    absolute_time: Option<(i32, u64)>,
     /// How many bytes it has written so far.
     pub progress: usize,
     /// The clock's reading when its timeout is over, if the deadline has been rounded.

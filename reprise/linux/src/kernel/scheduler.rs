@@ -7,8 +7,8 @@
 
 use super::stacks::common_callers;
 use super::{Answer, Kernel, NEVER, Running, Stop, ThreadId, Wait, machine};
-use crate::Report;
 use crate::sys::switch::Exit;
+use crate::{Report, Stack};
 use reprise_host::{Host, Interest, Span};
 
 /// Work is counted in preemption points, and a system call counts as several.
@@ -191,11 +191,23 @@ impl Running<'_> {
                 Exit::Spinning => {
                     samples.push(self.stack(self.current));
                     if samples.len() == HANG_SAMPLES {
-                        self.halt(&Report::Hung { stack: common_callers(samples) });
+                        self.report_spinning(common_callers(samples));
                         return false;
                     }
                 }
             }
+        }
+    }
+
+    /// On Linux a runnable thread would have had its turn by now, and might have ended the loop.
+    fn report_spinning(&mut self, stack: Stack) {
+        if self.scheduler.runnable.is_empty() {
+            self.halt(&Report::Hung { stack });
+        } else {
+            self.halt_as_unsupported(
+                "a switch of threads in a loop that only computes".into(),
+                stack,
+            );
         }
     }
 

@@ -54,6 +54,15 @@ impl Clock {
         self.booted_at.unwrap_or(0)
     }
 
+    /// The latest reading of the wall clock, `CLOCK_BOOTTIME` or the monotonic clock.
+    pub fn on(&self, clock: i32) -> u64 {
+        match clock {
+            libc::CLOCK_REALTIME => self.wall(),
+            libc::CLOCK_BOOTTIME => self.reading + self.suspended,
+            _ => self.reading,
+        }
+    }
+
     /// The deadline that a timeout gives.
     pub fn after(&self, timeout: u64) -> u64 {
         if timeout == 0 { 0 } else { self.reading.saturating_add(timeout) }
@@ -121,11 +130,11 @@ impl Kernel {
     /// try, so that the call does not end early if the clock has been set back.
     pub fn set_deadline_on(&mut self, clock: i32, address: u64) -> Result<()> {
         let time = match self.call().absolute_time {
-            Some(time) => time,
+            Some((_, time)) => time,
             None => self.read_time(address, 1)?,
         };
         let deadline = Some(self.clock.at(clock, time));
-        (self.call().absolute_time, self.call().deadline) = (Some(time), deadline);
+        (self.call().absolute_time, self.call().deadline) = (Some((clock, time)), deadline);
         Ok(())
     }
 
@@ -177,7 +186,7 @@ impl Kernel {
             CLOCK_MONOTONIC | CLOCK_MONOTONIC_RAW | CLOCK_MONOTONIC_COARSE => {
                 Ok(self.clock.reading)
             }
-            CLOCK_BOOTTIME => Ok(self.clock.reading + self.clock.suspended),
+            CLOCK_BOOTTIME => Ok(self.clock.on(clock)),
             CLOCK_PROCESS_CPUTIME_ID | CLOCK_THREAD_CPUTIME_ID | ..0 => {
                 self.clock.cpu_time += 1_000;
                 Ok(self.clock.cpu_time)
@@ -265,18 +274,29 @@ impl Running<'_> {
         }
         if flags & libc::TIMER_ABSTIME != 0 {
             self.set_deadline_on(clock, time)?;
+        } else if clock == libc::CLOCK_BOOTTIME {
+            let end = self.clock.on(clock).saturating_add(self.read_time(time, 1)?);
+            self.call().absolute_time.get_or_insert((clock, end));
+            self.set_deadline_on(clock, time)?;
         } else {
             self.set_deadline(|kernel| Ok(kernel.clock.after(kernel.read_time(time, 1)?.max(1))))?;
-            if self.has_signal() {
-                let left = timespec(self.time_left());
-                self.memory().write_if_asked(remaining, left)?;
-            }
+        }
+        if flags & libc::TIMER_ABSTIME == 0 && self.has_signal() {
+            let left = timespec(self.time_left());
+            self.memory().write_if_asked(remaining, left)?;
         }
         self.wait_or(Wait::Sleep, Ok(0))
     }
 
+    /// The simulator also fires the timer early, when one of the clocks has jumped.
     pub fn timer_fired(&mut self) {
         self.clock.timer_due = None;
+        let Kernel { threads, clock, .. } = &mut *self.kernel;
+        for (_, thread) in threads.iter_mut().filter(|(_, it)| it.wakes_at != NEVER) {
+            if let Some((on, time)) = thread.call.as_ref().and_then(|call| call.absolute_time) {
+                thread.wakes_at = thread.wakes_at.min(clock.at(on, time));
+            }
+        }
         self.wake_overdue();
         self.expire_timer_descriptors();
         let now = self.clock.monotonic;

@@ -6,6 +6,7 @@
 mod elf;
 mod functions;
 mod lines;
+mod loops;
 pub(crate) mod owners;
 mod rewrite;
 mod stubs;

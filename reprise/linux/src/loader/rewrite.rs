@@ -3,20 +3,16 @@
 
 use super::elf::{Elf, Layout};
 use super::functions::Functions;
+use super::loops::{self, endless_loop, ends_polling_loop, ends_waiting_loop};
 use super::owners;
 use super::stubs::{Site, StubMap, Stubs, Surroundings};
 use super::targets::Targets;
 use crate::sys::PAGE;
-use iced_x86::{
-    Decoder, DecoderOptions, FlowControl, Instruction, InstructionInfoFactory, Mnemonic, OpAccess,
-    OpKind, Register,
-};
+use iced_x86::{Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic, OpKind, Register};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 const JUMP_BYTES: u64 = 5;
-/// The longest loop, in instructions, that is checked for doing nothing but wait.
-const WAITING_LOOP_MAX: usize = 8;
 
 /// Rewrites `memory`, and returns the stubs' code, which belongs just after the file's last page.
 /// Also returns, in order, the ranges in which no system call is left.
@@ -28,6 +24,10 @@ pub(super) fn rewrite(
 ) -> (Vec<u8>, StubMap, Vec<Range<u64>>) {
     let mut pieces = pieces_of_code(elf, functions, memory);
     let targets = Targets::find(memory, &pieces, elf.is_fixed);
+    let short = functions.0.iter().map(|it| &it.range);
+    let short = short.filter(|it| it.end - it.start <= loops::GETTER_BYTES_MAX);
+    let getters = short.filter(|it| loops::is_getter(decode(memory, it))).map(|it| it.start);
+    let getters = BTreeSet::from_iter(getters);
     let (mut stubs, mut code) = (Stubs::new(elf.span.end, owners), Vec::new());
     pieces.retain(|piece| {
         code.clear();
@@ -39,13 +39,12 @@ pub(super) fn rewrite(
         (0..code.len())
             .filter_map(|index| endless_loop(&code, index))
             .for_each(|range| stubs.add_endless_loop(range));
-        rewrite_piece(
-            &mut code,
-            constants_from(piece, functions, &targets),
-            &targets,
-            &mut stubs,
-            memory,
-        );
+        let constants = constants_from(piece, functions, &targets);
+        let mut sites = sites(&code, constants, &getters);
+        if functions.at(piece.start).is_some_and(loops::loads_an_atomic) {
+            sites[0].get_or_insert(Site::AtomicLoad);
+        }
+        rewrite_piece(&mut code, &sites, constants, &targets, &mut stubs, memory);
         !code.iter().any(|it| is_system_call(memory.at(it.ip())))
     });
     let (code, map) = stubs.finish();
@@ -136,22 +135,32 @@ fn constants_from(piece: &Range<u64>, functions: &Functions, targets: &Targets) 
     targets.operands.range(gap).next().copied().filter(|_| is_short).unwrap_or(piece.end)
 }
 
-/// From `constants` on, it rewrites only what would otherwise reach the real machine.
+/// From `constants` on, only what would otherwise reach the real machine is a site, and only if
+/// that part could be a function: it returns, jumps, or sets the number of a call.
+fn sites(code: &[Instruction], constants: u64, getters: &BTreeSet<u64>) -> Vec<Option<Site>> {
+    let may_run = code.iter().filter(|it| it.ip() >= constants).any(|it| {
+        matches!(it.mnemonic(), Mnemonic::Ret | Mnemonic::Jmp)
+            || it.mnemonic() == Mnemonic::Mov
+                && matches!(it.op0_register(), Register::EAX | Register::RAX)
+    });
+    let is_essential = |site: &Site| {
+        matches!(site, Site::Syscall | Site::Syscall32 | Site::Cpuid | Site::Rdtsc | Site::Rdtscp)
+    };
+    let site = |index: usize| {
+        site(code, index, getters)
+            .filter(|it| code[index].ip() < constants || may_run && is_essential(it))
+    };
+    (0..code.len()).map(site).collect()
+}
+
 fn rewrite_piece(
     code: &mut [Instruction],
+    sites: &[Option<Site>],
     constants: u64,
     targets: &Targets,
     stubs: &mut Stubs,
     memory: &mut Layout,
 ) {
-    let is_essential = |site: &Site| {
-        matches!(site, Site::Syscall | Site::Syscall32 | Site::Cpuid | Site::Rdtsc | Site::Rdtscp)
-    };
-    let site = |index: usize| {
-        site(code, index).filter(|it| code[index].ip() < constants || is_essential(it))
-    };
-    let sites: Vec<Option<Site>> = (0..code.len()).map(site).collect();
-
     // There is one real thread, so a lock only costs time. This prefix has no effect.
     for instruction in code.iter_mut().filter(|it| it.has_lock_prefix() && it.ip() < constants) {
         let bytes = memory.get_mut(instruction.ip()..instruction.next_ip());
@@ -185,7 +194,7 @@ fn rewrite_piece(
     }
 }
 
-fn site(code: &[Instruction], index: usize) -> Option<Site> {
+fn site(code: &[Instruction], index: usize, getters: &BTreeSet<u64>) -> Option<Site> {
     let instruction = &code[index];
     match instruction.mnemonic() {
         Mnemonic::Syscall => Some(Site::Syscall),
@@ -198,7 +207,7 @@ fn site(code: &[Instruction], index: usize) -> Option<Site> {
         Mnemonic::Xchg if instruction.op0_kind() == OpKind::Memory => Some(Site::Exchange),
         // Locks and channels use these. The other atomics mostly count references.
         Mnemonic::Cmpxchg | Mnemonic::Xadd if instruction.has_lock_prefix() => Some(Site::Atomic),
-        _ => (ends_waiting_loop(code, index) || ends_polling_loop(code, index))
+        _ => (ends_waiting_loop(code, index) || ends_polling_loop(code, index, getters))
             .then_some(Site::WaitingLoop),
     }
 }
@@ -239,102 +248,4 @@ fn window(
         }
     }
     Some(start..end)
-}
-
-/// If this is the backward branch of a short loop, the loop's other instructions.
-fn loop_body(code: &[Instruction], index: usize) -> Option<&[Instruction]> {
-    let branch = &code[index];
-    let is_branch = branch.is_jcc_short_or_near() || branch.is_jmp_short_or_near();
-    if !is_branch || branch.near_branch_target() > branch.ip() {
-        return None;
-    }
-    let mut recent = index.saturating_sub(WAITING_LOOP_MAX)..=index;
-    let first = recent.find(|&it| code[it].ip() == branch.near_branch_target())?;
-    Some(&code[first..index])
-}
-
-/// The addresses of the loop that ends here, if it stores nothing and has no branch out.
-fn endless_loop(code: &[Instruction], index: usize) -> Option<Range<u64>> {
-    let branch = &code[index];
-    let body = loop_body(code, index).filter(|_| branch.is_jmp_short_or_near())?;
-    let mut factory = InstructionInfoFactory::new();
-    let has_no_effect = |it: &Instruction| {
-        it.flow_control() == FlowControl::Next
-            && factory.info(it).used_memory().iter().all(|it| it.access() == OpAccess::Read)
-    };
-    body.iter().all(has_no_effect).then(|| branch.near_branch_target()..branch.next_ip())
-}
-
-/// Whether this is the backward branch of a short loop that changes nothing, so that only another
-/// thread can end it. Go's runtime has such loops, and relies on the kernel to preempt them.
-fn ends_waiting_loop(code: &[Instruction], index: usize) -> bool {
-    let Some(body) = loop_body(code, index) else { return false };
-    // It changes nothing if it stores nothing, and no register carries a value round the loop.
-    let (mut factory, mut inputs, mut outputs) =
-        (InstructionInfoFactory::new(), Vec::new(), Vec::new());
-    for instruction in body {
-        let info = factory.info(instruction);
-        if !matches!(instruction.flow_control(), FlowControl::Next | FlowControl::ConditionalBranch)
-            || instruction.mnemonic() == Mnemonic::Pause
-            || info.used_memory().iter().any(|memory| memory.access() != OpAccess::Read)
-        {
-            return false;
-        }
-        let only_compares = info.used_memory().is_empty()
-            && matches!(instruction.mnemonic(), Mnemonic::Test | Mnemonic::Cmp);
-        let used =
-            info.used_registers().iter().map(|it| (it.register().full_register(), it.access()));
-        let is_input = |(register, access): &(_, _)| {
-            *access != OpAccess::Write && !only_compares && !outputs.contains(register)
-        };
-        inputs.extend(used.clone().filter(is_input).map(|it| it.0));
-        outputs.extend(used.filter(|it| it.1 != OpAccess::Read).map(|it| it.0));
-    }
-    !inputs.iter().any(|register| outputs.contains(register))
-}
-
-/// Whether this is the backward branch of a short loop that may change things, such as a count of
-/// its turns, but nothing on which its way out depends. So only another thread can end it.
-fn ends_polling_loop(code: &[Instruction], index: usize) -> bool {
-    #[derive(Clone, Copy, PartialEq)]
-    enum Place {
-        Register(Register),
-        Memory(Register, Register, u64),
-        Flags,
-    }
-    let Some(body) = loop_body(code, index) else { return false };
-    let (mut factory, mut steps) = (InstructionInfoFactory::new(), Vec::new());
-    for instruction in &code[index - body.len()..=index] {
-        let info = factory.info(instruction);
-        let registers = info.used_registers().iter();
-        let registers =
-            registers.map(|it| (Place::Register(it.register().full_register()), it.access()));
-        let memory = info.used_memory().iter();
-        let memory =
-            memory.map(|it| (Place::Memory(it.base(), it.index(), it.displacement()), it.access()));
-        let flags = [
-            (instruction.rflags_read(), OpAccess::Read),
-            (instruction.rflags_modified(), OpAccess::Write),
-        ];
-        let flags = flags.into_iter().filter(|it| it.0 != 0).map(|it| (Place::Flags, it.1));
-        steps.push((instruction, Vec::from_iter(registers.chain(memory).chain(flags))));
-    }
-    // These are the places whose values may differ from one turn to the next.
-    let written = steps.iter().flat_map(|(_, used)| used).filter(|it| it.1 != OpAccess::Read);
-    let (mut varying, mut has_way_out) = (Vec::from_iter(written.map(|it| it.0)), false);
-    for (instruction, used) in &steps {
-        let varies = used.iter().any(|it| it.1 != OpAccess::Write && varying.contains(&it.0));
-        match instruction.flow_control() {
-            FlowControl::Next
-                if !instruction.has_lock_prefix() && instruction.mnemonic() != Mnemonic::Pause => {}
-            FlowControl::ConditionalBranch if !varies => has_way_out = true,
-            FlowControl::UnconditionalBranch if instruction.ip() == code[index].ip() => {}
-            _ => return false,
-        }
-        for &(place, _) in used.iter().filter(|it| it.1 != OpAccess::Read) {
-            varying.retain(|&it| it != place);
-            varying.extend(varies.then_some(place));
-        }
-    }
-    has_way_out
 }

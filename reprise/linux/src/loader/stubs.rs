@@ -25,6 +25,8 @@ pub(super) enum Site {
     Exchange,
     /// The backward branch of a loop that only another thread can end.
     WaitingLoop,
+    /// The start of a function that loads an atomic, which such a loop calls if it is not optimised.
+    AtomicLoad,
 }
 
 /// What is known of the function that is being rewritten.
@@ -114,6 +116,10 @@ impl Stubs {
                 Some(Site::Exchange) => {
                     self.count_down_keeping_flags(None);
                     self.exchange_without_lock(instruction)?;
+                }
+                Some(Site::AtomicLoad) => {
+                    self.count_down_keeping_flags(None);
+                    self.encode(instruction)?;
                 }
                 Some(Site::WaitingLoop) => self.count_down_on_branch(instruction)?,
             }

@@ -52,8 +52,8 @@ pub(crate) struct AddressSpace {
     mappings: Mappings,
     /// The end of the highest mapping that there has been.
     high_water: u64,
-    /// The pages that are really protected: stacks' guard pages, those of shared mappings, and those
-    /// that have been unmapped or given to `mprotect`.
+    /// The pages that are really protected: stacks' guard pages, those of shared mappings, those
+    /// that have been unmapped, and those that the program has not asked to write.
     /// Each is a start and an end, and they are in order.
     protected: Vec<(u64, u64, Access)>,
     /// Where system calls have written to tracked pages, which raised no fault.
@@ -213,8 +213,10 @@ impl AddressSpace {
         let heap = range.start.max(self.slot + ANONYMOUS)..range.end.min(self.slot + MAPPINGS);
         for part in self.mappings.anonymous_in(range).into_iter().chain([heap]) {
             if !part.is_empty() {
+                let protected = Vec::from_iter(self.protected_pages(part.clone()));
                 self.unprotect(part.clone());
                 pages::clear(part);
+                protected.into_iter().for_each(|(pages, access)| self.protect(pages, access));
             }
         }
     }

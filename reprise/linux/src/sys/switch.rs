@@ -176,8 +176,9 @@ global_asm!(
     //
     // `clock_gettime` is most of a program's calls, so it is answered here, as a vDSO would.
     // Of the first seven clocks, 2 and 3 count CPU time, and 0 and 5 are the wall clock.
-    "2: cmp rsi, 0x10000; jl 3f",
-    "cmp edi, 6; ja 3f; lea ecx, [rdi - 2]; cmp ecx, 1; jbe 3f",
+    ".globl reprise_clock_gate, reprise_full_syscall",
+    "reprise_clock_gate:",
+    "2: cmp edi, 6; ja 3f; lea ecx, [rdi - 2]; cmp ecx, 1; jbe 3f",
     "mov rcx, qword ptr [{ticks}]; cmp rcx, qword ptr [{ticks_max}]; jae 3f",
     "inc rcx; mov qword ptr [{ticks}], rcx",
     "mov eax, 0xd2; bt eax, edi; sbb eax, eax; and eax, 2",
@@ -186,6 +187,7 @@ global_asm!(
     "xor eax, eax; jmp r11",
     "reprise_syscall_gate:",
     "mov r11, rcx; lea ecx, [rax - 228]; jrcxz 2b",
+    "reprise_full_syscall:",
     "3: mov qword ptr [{reason}], 0; mov qword ptr [{saved}], r11; mov rcx, r11",
     //
     "reprise_gate:",
@@ -231,9 +233,18 @@ global_asm!(
 
 unsafe extern "sysv64" {
     fn reprise_enter_guest();
+    fn reprise_clock_gate();
     fn reprise_syscall_gate();
+    fn reprise_full_syscall();
     fn reprise_gate();
     pub(super) fn reprise_leave_guest();
+}
+
+/// If a fault at this address came from the quick answer to `clock_gettime`, the address at which
+/// that call can be made again as an ordinary one. Its number must be put back first.
+pub(super) fn retry_of_clock_call(rip: u64) -> Option<u64> {
+    let quick = reprise_clock_gate as *const () as u64..reprise_syscall_gate as *const () as u64;
+    quick.contains(&rip).then_some(reprise_full_syscall as *const () as u64)
 }
 
 /// The right to run guests. Its maker ensures that one thread at a time holds one.

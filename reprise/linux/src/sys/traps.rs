@@ -106,6 +106,14 @@ fn refused_instruction(signal: c_int, info: &siginfo_t, rip: u64) -> Option<(Rea
     Some((reason, code.len() as i64))
 }
 
+/// For a SIGSYS that seccomp raised.
+fn is_32_bit_call(info: &siginfo_t) -> bool {
+    const SI_ARCH: usize = 7;
+    const AUDIT_ARCH_I386: u32 = 0x4000_0003;
+    // SAFETY: a `siginfo_t` is 32 such words.
+    unsafe { std::ptr::from_ref(info).cast::<u32>().add(SI_ARCH).read() == AUDIT_ARCH_I386 }
+}
+
 /// The simulator's own code chooses its instructions by what the real processor has.
 fn answer_hosts_cpuid(context: &mut ucontext_t) {
     use libc::{REG_RAX, REG_RBX, REG_RCX, REG_RDX};
@@ -152,7 +160,12 @@ extern "C" fn handle(signal: c_int, info: &siginfo_t, context: &mut ucontext_t) 
     }
     match signal {
         _ if !in_guest => pass_on(signal, info, context),
+        SIGSYS if is_32_bit_call(info) => leave_guest(Reason::Syscall32, context),
         SIGSYS => leave_guest(Reason::Syscall, context),
+        SIGSEGV | SIGBUS if let Some(retry) = switch::retry_of_clock_call(rip) => {
+            context.uc_mcontext.gregs[libc::REG_RAX as usize] = libc::SYS_clock_gettime;
+            context.uc_mcontext.gregs[RIP] = retry as i64;
+        }
         SPINNING if is_guest_address(rip) => leave_guest(Reason::Spinning, context),
         // The thread is half way through a switch. The watchdog will try again.
         SPINNING => {}

@@ -5,13 +5,14 @@ use crate::lab::Program;
 use reprise_linux::Report;
 use serde_json::json;
 
-const SUITES: [&str; 18] = [
+const SUITES: [&str; 20] = [
     "files",
     "directories",
     "locks",
     "memory",
     "mapped_files",
     "shared_mappings",
+    "private_mappings",
     "pipes",
     "polling",
     "tcp",
@@ -22,6 +23,7 @@ const SUITES: [&str; 18] = [
     "protection",
     "file_details",
     "closing",
+    "ports",
     "thread_state",
     "families",
 ];

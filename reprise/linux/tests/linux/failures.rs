@@ -145,6 +145,8 @@ fn what_is_not_emulated_is_never_ignored() {
         "patch_constant",
         "shm",
         "huge_file",
+        "file_limit",
+        "store_across_a_ring",
     ] {
         let reports = plainly(&C, case).reports;
         assert!(matches!(reports[..], [Report::Unsupported { .. }]), "{case}: {reports:?}");
@@ -172,4 +174,20 @@ fn the_clocks_keep_their_promises_under_faults() {
     for luck in 0..10 {
         assert_eq!(says("monotonic", luck, fault("1s", "1s", json!("crash"))), ["1", "1"]);
     }
+}
+
+#[test]
+fn a_step_forwards_or_a_suspension_brings_the_end_of_a_wait_nearer() {
+    let says = |case, fault| C.simulate(case, 1, fault).lines;
+    let step = json!({ "clock_break": { "micros": 2_000_000 } });
+    assert_eq!(says("sleep_past_a_step", fault("1s", "6s", step)), ["1"]);
+    for case in ["sleep_past_a_suspension", "timer_past_a_suspension"] {
+        assert_eq!(says(case, fault("1s", "3s", json!("suspend"))), ["1"], "{case}");
+    }
+}
+
+#[test]
+fn a_debug_build_can_wait_for_an_atomic_flag() {
+    let program = Program::compile("waits.rs", &["-Copt-level=0"]);
+    assert_eq!(plainly(&program, "").reports, [SUCCESS]);
 }

@@ -35,7 +35,7 @@ impl Program {
             directory.path().join("program"),
         );
         let (compiler, usual) = if source.ends_with(".rs") {
-            ("rustc", ["-O", "--edition=2024"])
+            ("rustc", ["-Copt-level=3", "--edition=2024"])
         } else {
             ("cc", ["-O1", "-w"])
         };

@@ -84,7 +84,9 @@ fn panic_symptom(line: &str) -> Option<String> {
             || before.ends_with('"')
             || before.ends_with([' ', '\t']) && before.trim_end().ends_with(ends_prefix)
     };
-    let message = line.split_once("panic: ").filter(|(before, _)| is_prefix(before));
+    let message = line.split_once("panic: ");
+    let message =
+        message.filter(|(before, after)| is_prefix(before) || after.starts_with("runtime error: "));
     message.map(|(_, message)| message).or_else(|| line.strip_prefix("fatal error: ")).map(shape)
 }
 
@@ -350,6 +352,8 @@ mod tests {
         for line in ["on panic: restart", "Options { panic: false }", "exit_on_panic: true"] {
             assert_eq!(panic_symptom(line), None, "{line}");
         }
+        let fault = "worker 3 recovered from panic: runtime error: index out of range [7]";
+        assert_eq!(panic_symptom(fault).unwrap(), "runtime error index out of range");
         let after = |earlier: &str, line| recovered_panic_symptom(&[earlier.into()].into(), line);
         let (header, frame) = ("goroutine 7 [running]:", "panic({0x6b2f40?, 0xc000012345?})");
         assert_eq!(after("recovered from a PANIC in job 3", header).unwrap(), "PANIC in job");

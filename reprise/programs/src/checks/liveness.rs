@@ -4,8 +4,9 @@
 //! is stuck begins no further calls.
 
 use crate::loaded::loaded;
+use crate::pack::trial;
 use reprise::{NodeId, Setup, Span, Violation};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub const LIVENESS: (&str, &str) =
     ("liveness", "Once faults stop, reads and writes succeed again.");
@@ -38,6 +39,7 @@ pub struct Liveness {
     recovered_by: Span,
     /// The start of the calm's last quarter. A machine that was failing then must succeed again.
     last_quarter: Span,
+    ends_at: Span,
     /// Client programs that have done all that they meant to.
     pub finished: BTreeSet<NodeId>,
     /// Machines that have reached an SDK assertion.
@@ -51,6 +53,7 @@ impl Liveness {
         Liveness {
             recovered_by: setup.ends_at - calm / 2,
             last_quarter: setup.ends_at - calm / 4,
+            ends_at: setup.ends_at,
             finished: BTreeSet::new(),
             asserted: BTreeSet::new(),
             had_faults: false,
@@ -63,6 +66,7 @@ impl Liveness {
         calls: &[Attempt],
         describe: impl Fn(usize) -> String,
     ) -> Result<(), Violation> {
+        trial::note_regular_calls(|| self.regular_calls(calls));
         let trial = &loaded().description.trial;
         let is_due = |(_, first_call): &(&u8, &Span)| **first_call < self.recovered_by;
         let expected = trial.first_calls.iter().filter(is_due).map(|(&it, _)| NodeId(it));
@@ -82,6 +86,29 @@ impl Liveness {
             });
         }
         self.check_work_was_shown(calls)
+    }
+
+    /// The machines and kinds of call that, once begun, never paused for a quarter of the calm.
+    fn regular_calls(&self, calls: &[Attempt]) -> BTreeSet<(u8, bool)> {
+        let mut times = BTreeMap::<_, Vec<Span>>::new();
+        for call in calls {
+            times.entry((call.machine.0, call.is_write)).or_default().push(call.at);
+        }
+        times.retain(|_, times| {
+            times.push(self.ends_at);
+            times
+                .is_sorted_by(|&earlier, &later| later - earlier < self.ends_at - self.last_quarter)
+        });
+        times.into_keys().collect()
+    }
+
+    /// Whether a call that is still open may have timed out under faults, and be of a kind that
+    /// its program had no reason to make again.
+    fn may_be_abandoned(&self, call: &Attempt) -> bool {
+        let regular = &loaded().description.trial.regular_calls;
+        self.had_faults
+            && call.at < self.recovered_by
+            && !regular.contains(&(call.machine.0, call.is_write))
     }
 
     /// The symptom, what did not happen and since when, and the call that shows it.
@@ -114,7 +141,8 @@ impl Liveness {
             failing.clone().filter(|call| call.at >= self.recovered_by).count() > FAILURES_MAX;
         let began_in_time = |call: &&&Attempt| call.at < self.last_quarter;
         let none_since = |time: &Span| !calls.iter().any(|call| call.succeeded_since(*time));
-        let is_overdue = failing.filter(began_in_time).any(|call| call.is_open || keeps_failing);
+        let is_stuck = |call: &&Attempt| call.is_open && !self.may_be_abandoned(call);
+        let is_overdue = failing.filter(began_in_time).any(|call| is_stuck(call) || keeps_failing);
         (Some(self.recovered_by).filter(|_| is_overdue || keeps_failing).filter(none_since))
             .or(Some(self.last_quarter).filter(|_| is_overdue).filter(none_since))
     }

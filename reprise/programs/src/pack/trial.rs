@@ -11,6 +11,7 @@ use crate::description::Trial;
 use crate::system::Programs;
 use reprise::{NodeId, Profile, Span};
 use reprise_plan::{Outcome, PlanError, Seed, Violation};
+use std::collections::BTreeSet;
 use std::sync::Mutex;
 
 /// The build's command that makes the run, and prints what it saw as JSON.
@@ -33,6 +34,13 @@ pub fn note_assertion(line: &str) {
 pub fn note_history(machine: NodeId, now: Span) {
     if let Some(trial) = &mut *SEEN.lock().expect("only one thread runs the simulation") {
         trial.first_calls.entry(machine.0).or_insert(now);
+    }
+}
+
+/// Notes the kinds of call that machines have made all along, if this is a trial.
+pub fn note_regular_calls(find: impl FnOnce() -> BTreeSet<(u8, bool)>) {
+    if let Some(trial) = &mut *SEEN.lock().expect("only one thread runs the simulation") {
+        trial.regular_calls = find();
     }
 }
 

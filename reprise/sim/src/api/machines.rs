@@ -23,7 +23,8 @@ pub struct Machines {
     /// Faults that are due this soon after the start are left out, so that a system can be set up.
     pub warm_up: Span,
     /// Whether the monotonic clock is the machine's, and so starts afresh only after a power loss.
-    /// Otherwise each process has its own.
+    /// Otherwise each process has its own. Such a node's timers also fire early after a suspension
+    /// or a step forwards, since it may be waiting on another clock.
     pub has_machine_clock: bool,
     /// Probes that no macro marks, since they are only known once the program runs.
     pub probes: &'static [Site],

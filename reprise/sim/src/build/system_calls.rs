@@ -34,7 +34,15 @@ const HARMLESS: &[i64] = &[
 
 /// Filters this thread's calls from now on, if the kernel allows that.
 pub fn trap(socket: RawFd) {
-    let program = filter(socket).expect("the filter is well formed");
+    apply(filter(socket).expect("the filter is well formed"));
+}
+
+/// seccompiler has a 32-bit call kill the process, which could then not say what had happened.
+fn apply(mut program: BpfProgram) {
+    let kill = (libc::BPF_RET as u16, libc::SECCOMP_RET_KILL_PROCESS);
+    for step in program.iter_mut().filter(|step| (step.code, step.k) == kill) {
+        step.k = libc::SECCOMP_RET_TRAP;
+    }
     let _ = seccompiler::apply_filter(&program);
 }
 
@@ -45,9 +53,8 @@ pub fn trap_shimmed() {
         SeccompFilter::new(calls.into(), SeccompAction::Allow, SeccompAction::Trap, architecture)?
             .try_into()
     });
-    let program: BpfProgram = program.expect("the filter is well formed");
     sys::catch_system_calls();
-    let _ = seccompiler::apply_filter(&program);
+    apply(program.expect("the filter is well formed"));
 }
 
 fn filter(socket: RawFd) -> Result<BpfProgram, seccompiler::BackendError> {

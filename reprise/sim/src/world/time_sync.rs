@@ -72,6 +72,9 @@ impl World<'_> {
         }
         let rate_changed = machine.monotonic.set_drift(now, drift);
         self.retime_timers(node, now);
+        if step > 0 {
+            self.fire_timers_early(node, now);
+        }
         self.recorder.digest.add((error + broken) as u64);
         for fault in causes.into_iter().filter(|_| step != 0 || rate_changed) {
             self.took_effect(fault, || {
@@ -91,6 +94,7 @@ impl World<'_> {
         machine.time_sync.steady_until = machine.time_sync.steady_until.max(until + STEADY_MARGIN);
         machine.monotonic.suspend(from, until);
         self.retime_timers(node, from);
+        self.fire_timers_early(node, until);
         true
     }
 

@@ -85,6 +85,22 @@ impl World<'_> {
         })
     }
 
+    /// A program may be waiting for a time on a clock that has just jumped ahead of the monotonic
+    /// one. So its timers fire at `at`, and it sets them again.
+    pub fn fire_timers_early(&mut self, node: NodeId, at: u64) {
+        if !self.hooks.machines.has_machine_clock {
+            return;
+        }
+        for index in 0..self.machine(node).timers.len() {
+            let machine = self.machine(node);
+            let timer = &mut machine.timers[index];
+            if at < timer.due && timer.due != NEVER {
+                (timer.deadline, timer.due) = (machine.monotonic.read(at), at);
+                self.enqueue_timer(node, TimerId(index as u8));
+            }
+        }
+    }
+
     /// Follows a change in how the monotonic clock runs from `since` on.
     pub fn retime_timers(&mut self, node: NodeId, since: u64) {
         for index in 0..self.machine(node).timers.len() {

@@ -10,6 +10,7 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/timerfd.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -60,6 +61,19 @@ static void use_clock(const char *name) {
         clock_nanosleep(CLOCK_REALTIME, TIMER_ABSTIME, &(struct timespec){wall / 1000 + 3}, NULL);
         printf("%d\n", millis(CLOCK_REALTIME) >= (wall / 1000 + 3) * 1000);
     }
+    if (IS("sleep_past_a_step")) {
+        clock_nanosleep(CLOCK_REALTIME, TIMER_ABSTIME, &(struct timespec){wall / 1000 + 5}, NULL);
+        printf("%d\n", millis(CLOCK_REALTIME) - (wall / 1000 + 5) * 1000 < 500);
+    }
+    if (IS("sleep_past_a_suspension")) {
+        clock_nanosleep(CLOCK_BOOTTIME, 0, &(struct timespec){5}, NULL);
+        printf("%d\n", (millis(CLOCK_BOOTTIME) - booted) / 1000 == 5);
+    }
+    if (IS("timer_past_a_suspension")) {
+        int timer = timerfd_create(CLOCK_BOOTTIME, 0);
+        timerfd_settime(timer, 0, &(struct itimerspec){.it_value = {5}}, NULL), read(timer, &then, 8);
+        printf("%d\n", (millis(CLOCK_BOOTTIME) - booted) / 1000 == 5);
+    }
     if (IS("monotonic")) {
         int fd = open("time", O_RDWR | O_CREAT, 0600);
         pread(fd, &then, 8, 0), pwrite(fd, &now, 8, 0);
@@ -78,6 +92,13 @@ static void use_rare_feature(const char *name) {
     if (IS("patch_constant")) mprotect((void *)constant, 4096, PROT_READ | PROT_WRITE);
     if (IS("shm")) shm_open("/name", O_RDWR | O_CREAT, 0600);
     if (IS("huge_file")) ftruncate(creat("file", 0600), 64L << 30);
+    if (IS("file_limit") && !setrlimit(RLIMIT_NOFILE, &(struct rlimit){3, 3})) dup(0);
+    if (IS("store_across_a_ring")) {
+        int fd = open("ring", O_RDWR | O_CREAT, 0600), access = PROT_READ | PROT_WRITE;
+        char *ring = (ftruncate(fd, 4096), mmap(NULL, 8192, access, MAP_SHARED, fd, 0));
+        mmap(ring + 4096, 4096, access, MAP_SHARED | MAP_FIXED, fd, 0);
+        *(volatile long *)(ring + 4092) = 1;
+    }
 }
 
 int main(int count, char **arguments) {

@@ -572,6 +572,10 @@ static void processes(void) {
 // Hand-written assembly keeps constants between its functions. These read as an `xchg` with memory.
 extern const unsigned char table[16];
 __asm__(".pushsection .text; table: .byte 1, 2, 3, 0, 0x87, 7, 8, 9, 10, 11, 12, 13, 0, 0, 0, 0; .popsection");
+// These read as `syscall`, `cpuid` and `rdtsc`. The functions around them keep them apart from the rest.
+extern const unsigned char calls[6];
+__asm__(".pushsection .text; .cfi_startproc; ret; .cfi_endproc; calls: .byte 0x0f, 0x05, 0x0f, 0xa2, 0x0f, 0x31\n"
+        ".cfi_startproc; ret; .cfi_endproc; .popsection");
 
 static void protection(void) {
     for (volatile int at = 0; at < 16; at++) printf("%x%c", table[at], at < 15 ? ' ' : '\n');
@@ -591,6 +595,35 @@ static void protection(void) {
     SHOW(mprotect(pages, 2 * PAGE, PROT_READ | PROT_WRITE) + touch(pages, 1) + pages[PAGE]);
     SHOW(anonymous(pages + 2 * PAGE, PAGE, PROT_READ, MAP_FIXED)[0]);
     SHOW(syscall(SYS_clock_gettime, CLOCK_MONOTONIC, 8));
+    SHOW(touch(pages + 2 * PAGE, 1));
+    SHOW(syscall(SYS_clock_gettime, CLOCK_MONOTONIC, pages + 2 * PAGE));
+    SHOW(madvise(pages + 2 * PAGE, PAGE, MADV_DONTNEED) + touch(pages + 2 * PAGE, 1));
+    SHOW(munmap(pages, PAGE) + mprotect(pages, PAGE, PROT_READ));
+    SHOW(touch(anonymous(NULL, PAGE, PROT_NONE, 0), 0));
+    for (volatile int at = 0; at < 6; at++) printf("%x%c", calls[at], at < 5 ? ' ' : '\n');
+}
+
+static void private_mappings(void) {
+    int fd = open("file", O_RDWR | O_CREAT, 0600);
+    write(fd, "a", 1);
+    char *view = mmap(NULL, 2 * PAGE, PROT_READ, MAP_PRIVATE, fd, 0);
+    char *copy = mmap(NULL, 2 * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE, fd, 0);
+    SHOW(touch(view, 1));
+    SHOW(touch(view + PAGE, 0) + touch(copy + PAGE, 1));
+    SHOW(touch(copy, 1) + view[0]);
+    SHOW(pwrite(fd, "b", 1, 0) + view[0] + copy[0]);
+    SHOW(pwrite(fd, "c", 1, PAGE) + view[PAGE] + copy[PAGE]);
+    SHOW(pread(fd, copy + PAGE, 1, 0) + view[PAGE] + copy[PAGE]);
+    pwrite(fd, "d", 1, 2 * PAGE);
+    view = mremap(view, 2 * PAGE, 3 * PAGE, MREMAP_MAYMOVE);
+    SHOW(view[2 * PAGE]);
+    SHOW(mprotect(view, PAGE, PROT_READ | PROT_WRITE) + touch(view, 1) + touch(view + PAGE, 1));
+    SHOW(msync(view, PAGE, MS_SYNC) + view[0]);
+    TEXT(pread(fd, buffer, 1, 0));
+    SHOW(ftruncate(fd, 1) + touch(view + PAGE, 0));
+    char *shared = mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+    SHOW(mprotect(shared, PAGE, PROT_NONE) + touch(shared, 0));
+    SHOW(pwrite(fd, "e", 1, 0) + mprotect(shared, PAGE, PROT_READ) + shared[0]);
 }
 
 static void file_details(void) {
@@ -610,6 +643,11 @@ static void file_details(void) {
     TEXT(pread(fd, buffer, 9, 0));
     bind(socket(AF_UNIX, SOCK_STREAM, 0), (void *)&(struct sockaddr_un){AF_UNIX, "s"}, sizeof(struct sockaddr_un));
     SHOW(stat("s", &status) + S_ISSOCK(status.st_mode));
+    SHOW(read(open("key\xfe", O_PATH), buffer, 1));
+    SHOW(fallocate(fd, FALLOC_FL_PUNCH_HOLE, 0, 1));
+    int appending = open("log", O_WRONLY | O_CREAT | O_APPEND, 0600);
+    SHOW(copy_file_range(fd, &(off_t){0}, appending, NULL, 1, 0));
+    SHOW(sendfile(appending, fd, &(off_t){0}, 1));
 
     // Each waits for the other's lock. Whichever asks last is refused, and closes the file.
     lock(fd, F_SETLK, F_WRLCK, 0, 1);
@@ -724,12 +762,34 @@ static void closing(void) {
     SHOW(sendmsg(ends[0], &(struct msghdr){.msg_control = (void *)-4096L, .msg_controllen = 16}, 0));
 }
 
+static int bind_again(struct sockaddr_in *address, int reuses) {
+    int fd = socket(AF_INET, SOCK_STREAM, 0);
+    setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &reuses, sizeof reuses);
+    return bind(fd, (void *)address, sizeof *address) ?: close(fd);
+}
+
+// A connection holds its server's port, and goes on doing so if the server was first to close it.
+static void ports(void) {
+    for (int reuses = 0; reuses < 2; reuses++) {
+        struct sockaddr_in address = {0};
+        int listener = listen_at("127.0.0.1", &address);
+        setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &reuses, sizeof reuses);
+        int client = connect_to(&address), server = accept(listener, NULL, NULL);
+        SHOW(close(listener));
+        SHOW(bind_again(&address, 0));
+        SHOW(close(server) + read(client, buffer, 1) + close(client));
+        SHOW(bind_again(&address, 0));
+        SHOW(bind_again(&address, 1));
+    }
+}
+
 static void *round_upwards(void *unused) { return (void *)(long)fesetround(FE_UPWARD); }
 static void round_downwards(int signal) { handled = fegetround(), fesetround(FE_DOWNWARD); }
 static void *lock_and_end(void *mutex) { return (void *)(long)pthread_mutex_lock(mutex); }
 
 static volatile int is_released;
 static void *release(void *unused) { return (void *)(long)(is_released = 1); }
+__attribute__((noipa)) static int was_released(void) { return is_released; }
 
 static long nanos(clockid_t clock) {
     struct timespec now;
@@ -755,6 +815,9 @@ static void thread_state(void) {
     static volatile long turns;
     pthread_create(&(pthread_t){0}, NULL, release, NULL);
     while (!is_released) turns++;
+    is_released = 0;
+    pthread_create(&(pthread_t){0}, NULL, release, NULL);
+    while (!was_released()) {}
 
     pthread_mutex_t mutex;
     pthread_mutexattr_t robust;
@@ -823,6 +886,6 @@ int main(int count, char **arguments) {
     SUITE(files) SUITE(directories) SUITE(locks) SUITE(memory) SUITE(mapped_files) SUITE(pipes)
     SUITE(polling) SUITE(tcp) SUITE(other_sockets) SUITE(threads) SUITE(signals) SUITE(processes)
     SUITE(shared_mappings) SUITE(protection) SUITE(file_details) SUITE(closing) SUITE(thread_state)
-    SUITE(families) SUITE(child)
+    SUITE(families) SUITE(private_mappings) SUITE(ports) SUITE(child)
     return 0;
 }

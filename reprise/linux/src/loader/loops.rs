@@ -1,0 +1,137 @@
+//! Recognises loops that never end, and loops that only another thread can end. The second kind
+//! needs a preemption point, or that thread would never run.
+
+use super::functions::Function;
+use iced_x86::{FlowControl, Instruction, InstructionInfoFactory, Mnemonic, OpAccess, Register};
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+/// The longest loop, in instructions, that is checked for doing nothing but wait.
+const WAITING_LOOP_MAX: usize = 8;
+pub(super) const GETTER_BYTES_MAX: u64 = 48;
+
+/// Whether this is one of Rust's or C++'s loads of an atomic. Optimised code has them inline.
+pub(super) fn loads_an_atomic(function: &Function) -> bool {
+    const NAMES: [&str; 3] = ["6atomic11atomic_load", "_ZNKSt6atomicI", "_ZNKSt13__atomic_baseI"];
+    function.name.is_some_and(|name| NAMES.iter().any(|it| name.contains(it)))
+}
+
+/// Whether a function runs straight to its return, and stores only to its stack.
+pub(super) fn is_getter(function: impl IntoIterator<Item = Instruction>) -> bool {
+    let mut factory = InstructionInfoFactory::new();
+    function.into_iter().all(|it| {
+        matches!(it.flow_control(), FlowControl::Next | FlowControl::Return)
+            && factory.info(&it).used_memory().iter().all(|it| {
+                it.access() == OpAccess::Read || matches!(it.base(), Register::RSP | Register::RBP)
+            })
+    })
+}
+
+/// If this is the backward branch of a short loop, the loop's other instructions.
+fn loop_body(code: &[Instruction], index: usize) -> Option<&[Instruction]> {
+    let branch = &code[index];
+    let is_branch = branch.is_jcc_short_or_near() || branch.is_jmp_short_or_near();
+    if !is_branch || branch.near_branch_target() > branch.ip() {
+        return None;
+    }
+    let mut recent = index.saturating_sub(WAITING_LOOP_MAX)..=index;
+    let first = recent.find(|&it| code[it].ip() == branch.near_branch_target())?;
+    Some(&code[first..index])
+}
+
+/// The addresses of the loop that ends here, if it stores nothing and has no branch out.
+pub(super) fn endless_loop(code: &[Instruction], index: usize) -> Option<Range<u64>> {
+    let branch = &code[index];
+    let body = loop_body(code, index).filter(|_| branch.is_jmp_short_or_near())?;
+    let mut factory = InstructionInfoFactory::new();
+    let has_no_effect = |it: &Instruction| {
+        it.flow_control() == FlowControl::Next
+            && factory.info(it).used_memory().iter().all(|it| it.access() == OpAccess::Read)
+    };
+    body.iter().all(has_no_effect).then(|| branch.near_branch_target()..branch.next_ip())
+}
+
+/// Whether this is the backward branch of a short loop that changes nothing, so that only another
+/// thread can end it. Go's runtime has such loops, and relies on the kernel to preempt them.
+pub(super) fn ends_waiting_loop(code: &[Instruction], index: usize) -> bool {
+    let Some(body) = loop_body(code, index) else { return false };
+    // It changes nothing if it stores nothing, and no register carries a value round the loop.
+    let (mut factory, mut inputs, mut outputs) =
+        (InstructionInfoFactory::new(), Vec::new(), Vec::new());
+    for instruction in body {
+        let info = factory.info(instruction);
+        if !matches!(instruction.flow_control(), FlowControl::Next | FlowControl::ConditionalBranch)
+            || instruction.mnemonic() == Mnemonic::Pause
+            || info.used_memory().iter().any(|memory| memory.access() != OpAccess::Read)
+        {
+            return false;
+        }
+        let only_compares = info.used_memory().is_empty()
+            && matches!(instruction.mnemonic(), Mnemonic::Test | Mnemonic::Cmp);
+        let used =
+            info.used_registers().iter().map(|it| (it.register().full_register(), it.access()));
+        let is_input = |(register, access): &(_, _)| {
+            *access != OpAccess::Write && !only_compares && !outputs.contains(register)
+        };
+        inputs.extend(used.clone().filter(is_input).map(|it| it.0));
+        outputs.extend(used.filter(|it| it.1 != OpAccess::Read).map(|it| it.0));
+    }
+    !inputs.iter().any(|register| outputs.contains(register))
+}
+
+/// Whether this is the backward branch of a short loop that may change things, such as a count of
+/// its turns, but nothing on which its way out depends. So only another thread can end it.
+/// It may call `getters`, which are given by their addresses.
+pub(super) fn ends_polling_loop(
+    code: &[Instruction],
+    index: usize,
+    getters: &BTreeSet<u64>,
+) -> bool {
+    #[derive(Clone, Copy, PartialEq)]
+    enum Place {
+        Register(Register),
+        Memory(Register, Register, u64),
+        Flags,
+    }
+    let Some(body) = loop_body(code, index) else { return false };
+    let (mut factory, mut steps) = (InstructionInfoFactory::new(), Vec::new());
+    for instruction in &code[index - body.len()..=index] {
+        if instruction.is_call_near() && getters.contains(&instruction.near_branch_target()) {
+            let used = [(Register::RDI, OpAccess::Read), (Register::RAX, OpAccess::Write)];
+            steps.push((instruction, used.map(|it| (Place::Register(it.0), it.1)).to_vec()));
+            continue;
+        }
+        let info = factory.info(instruction);
+        let registers = info.used_registers().iter();
+        let registers =
+            registers.map(|it| (Place::Register(it.register().full_register()), it.access()));
+        let memory = info.used_memory().iter();
+        let memory =
+            memory.map(|it| (Place::Memory(it.base(), it.index(), it.displacement()), it.access()));
+        let flags = [
+            (instruction.rflags_read(), OpAccess::Read),
+            (instruction.rflags_modified(), OpAccess::Write),
+        ];
+        let flags = flags.into_iter().filter(|it| it.0 != 0).map(|it| (Place::Flags, it.1));
+        steps.push((instruction, Vec::from_iter(registers.chain(memory).chain(flags))));
+    }
+    // These are the places whose values may differ from one turn to the next.
+    let written = steps.iter().flat_map(|(_, used)| used).filter(|it| it.1 != OpAccess::Read);
+    let (mut varying, mut has_way_out) = (Vec::from_iter(written.map(|it| it.0)), false);
+    for (instruction, used) in &steps {
+        let varies = used.iter().any(|it| it.1 != OpAccess::Write && varying.contains(&it.0));
+        match instruction.flow_control() {
+            FlowControl::Next
+                if !instruction.has_lock_prefix() && instruction.mnemonic() != Mnemonic::Pause => {}
+            FlowControl::Call if getters.contains(&instruction.near_branch_target()) => {}
+            FlowControl::ConditionalBranch if !varies => has_way_out = true,
+            FlowControl::UnconditionalBranch if instruction.ip() == code[index].ip() => {}
+            _ => return false,
+        }
+        for &(place, _) in used.iter().filter(|it| it.1 != OpAccess::Read) {
+            varying.retain(|&it| it != place);
+            varying.extend(varies.then_some(place));
+        }
+    }
+    has_way_out
+}
