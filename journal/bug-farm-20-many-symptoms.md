@@ -12,12 +12,14 @@ limited to 250.
 ## Fix
 
 The limit is 2,000. Findings are written less often as they grow more numerous, and only the first 300 get a page. Beyond 2,000, symptoms
-still share a finding, which says so. Every failing seed is recorded, and the hunt fails. Removing the limit needs findings that are written
+still share a finding. Every failing seed is recorded, the hunt cannot pass, and it says that its list is not complete. Removing the limit needs findings that are written
 one by one, or one user's build could hold up the whole farm.
 
 ## Test
 
 `a_build_cannot_invent_failure_types_without_end` in `reprise/farm/tests/database`, which expected 251 findings and now expects 2,001.
+`a_list_that_reached_a_farms_limit_is_not_complete_even_if_all_of_it_is_ignored` in `reprise/campaign/tests/verdict.rs`.
+`tests/audit/farm/repro/FARM-20-over-2000-symptoms` shows what remains.
 
 ## Cost
 

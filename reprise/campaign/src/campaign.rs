@@ -57,11 +57,13 @@ impl Profile {
         profile.as_ref().map(|profile| profile.toml.as_str())
     }
 
-    /// All that bears on what its runs do, if it can be read.
-    pub fn without_report(profile: &Option<Profile>) -> Option<toml::Table> {
+    /// A digest of all that bears on what its runs do, if it can be read. That of the reference
+    /// profile is empty.
+    pub fn digest(profile: &Option<Profile>) -> Option<String> {
         let mut table: toml::Table = Profile::text(profile).unwrap_or_default().parse().ok()?;
         table.remove("report");
-        Some(table)
+        let hash = xxhash_rust::xxh3::xxh3_64(table.to_string().as_bytes());
+        Some(if table.is_empty() { String::new() } else { format!("{hash:016x}") })
     }
 
     /// Its `[report]` table, into which `--properties` and `--ignore` are written.
@@ -199,10 +201,9 @@ impl Goal {
     pub fn corpus_name(&self, system: &str) -> Option<String> {
         let plain = |it: char| if it.is_ascii_alphanumeric() { it } else { '-' };
         let mut name: String = system.chars().take(64).map(plain).collect();
-        let profile = Profile::without_report(&self.profile)?;
-        if !profile.is_empty() {
-            name +=
-                &format!("-{:016x}", xxhash_rust::xxh3::xxh3_64(profile.to_string().as_bytes()));
+        let digest = Profile::digest(&self.profile)?;
+        if !digest.is_empty() {
+            name += &format!("-{digest}");
         }
         (self.mode != Mode::Blind && !self.isolated).then_some(name)
     }

@@ -49,6 +49,9 @@ pub struct Finding {
 }
 
 impl Finding {
+    /// The symptom of a finding that stands for all those beyond a farm's limit.
+    pub const MANY_SYMPTOMS: &str = "too many ways of failing to tell apart";
+
     /// Whether this is its name, or was.
     pub fn is_called(&self, id: &FindingId) -> bool {
         self.id == *id || self.aliases.contains(id)

@@ -4,7 +4,7 @@
 //! A campaign passes only if it did what it was asked and saw no failure that counts.
 
 use crate::numbers::{counted, grouped};
-use crate::{CampaignStatus, Presence, Profile, Report};
+use crate::{CampaignStatus, Finding, Presence, Profile, Report};
 use reprise_driver::triage::{FailureType, FindingId};
 use reprise_plan::Failure;
 
@@ -84,6 +84,8 @@ impl Report {
         let done = if goal.checks_seeds() { totals.seeds_checked } else { totals.guided.seeds };
         let has_limit = goal.budget.is_some() || goal.time_limit.is_some();
         let has_found = self.findings.iter().any(|it| goal.looks_for(&it.finding.failure_type));
+        let mut symptoms = self.findings.iter().map(|it| &it.finding.failure_type.symptom);
+        let is_list_cut = symptoms.any(|symptom| symptom == Finding::MANY_SYMPTOMS);
         Some(match self.status {
             CampaignStatus::Running => "is still running".into(),
             CampaignStatus::Stopped if totals.guided.has_too_many_failures() => {
@@ -92,6 +94,11 @@ impl Report {
             CampaignStatus::Stopped => {
                 let why = self.origin.as_ref().and_then(|origin| origin.why_stopped.clone());
                 why.unwrap_or_else(|| "was stopped early".into())
+            }
+            CampaignStatus::Finished if is_list_cut => {
+                "has more symptoms than a farm tells apart, so its list of findings is not \
+                 complete; a local hunt of the same seeds lists them all"
+                    .into()
             }
             CampaignStatus::Finished if goal.first && has_found => return None,
             CampaignStatus::Finished

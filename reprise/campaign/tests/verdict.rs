@@ -1,33 +1,39 @@
 //! A copy of a farm's campaign is judged by its results, and not by the farm's word.
 
 use reprise_campaign::{
-    CampaignStatus, Goal, Import, Origin, Recheck, Report, State, Tally, Verdict,
+    CampaignStatus, Finding, Goal, Import, Origin, Recheck, Report, State, Tally, Verdict,
 };
 use reprise_driver::runner::BuildId;
-use reprise_driver::triage::FindingId;
+use reprise_driver::triage::{FailureType, FindingId, Variations};
+use reprise_plan::{Failure, Seed, Span, Violation};
+use serde_json::{Value, json};
 use std::time::Duration;
 
-/// The verdict of a campaign that a farm calls finished, with so many passes.
 fn verdict(goal: Goal, passes: u64, rechecks: Vec<Recheck>) -> Verdict {
-    let catalog = serde_json::json!({
+    report(goal, passes, rechecks, Vec::new()).verdict()
+}
+
+/// The report of a campaign that a farm calls finished, with so many seeds checked.
+fn report(goal: Goal, passes: u64, rechecks: Vec<Recheck>, findings: Vec<Value>) -> Report {
+    let catalog = json!({
         "system": "toy", "nodes": 1, "roles": [], "message_kinds": [], "operations": [],
         "properties": [], "settings": [], "probes": [], "buggify_sites": [],
     });
     let mut tally = Tally::default();
     tally.totals.seeds_checked = passes;
-    let import = serde_json::json!({
+    let import = json!({
         "build_id": BuildId::of(&[]), "catalog": catalog, "goal": goal, "tally": tally,
         "checked": Vec::from_iter((passes > 0).then(|| format!("0..{passes}"))),
-        "findings": [], "rechecks": rechecks,
+        "findings": findings, "rechecks": rechecks,
     });
-    let origin = serde_json::json!({
+    let origin = json!({
         "name": "farm-1", "submitted": 0, "url": "", "status": CampaignStatus::Finished,
     });
     let import: Import = serde_json::from_value(import).unwrap();
     let origin: Origin = serde_json::from_value(origin).unwrap();
     let directory = tempfile::tempdir().unwrap();
     let state = State::open(directory.path()).unwrap();
-    Report::read(&state, state.import(import, &origin).unwrap().id).unwrap().verdict()
+    Report::read(&state, state.import(import, &origin).unwrap().id).unwrap()
 }
 
 #[test]
@@ -43,4 +49,34 @@ fn a_campaign_does_not_pass_with_no_run_or_with_work_left_undone() {
     {
         assert_eq!(verdict(goal, passes, rechecks).name(), "incomplete");
     }
+}
+
+/// A finding with this symptom, and its one seed.
+fn finding(symptom: &str) -> Value {
+    let failure = Failure::from(Violation::new("safety", symptom, ""));
+    let workload = json!({
+        "clients": 1, "mix": {}, "keys": 1, "key_skew": 1, "value_bytes_min": 1,
+        "value_bytes_max": 1, "rate": 1,
+    });
+    let (seed, second) = (Seed(0), Span::secs(1));
+    let plan = json!({
+        "luck": seed, "calm_at": second, "calm_for": second, "workload": workload, "faults": [],
+    });
+    let finding = json!({
+        "id": "F-1", "aliases": [], "label": "new", "ignored": true, "seeds": 1, "sample": [],
+        "class": FailureType::of(&failure), "example_seed": seed, "plan": plan, "failure": failure,
+        "replayed": true, "faults_before": 0, "shrunk": false, "minimal": false,
+        "variations": Variations::default(),
+    });
+    json!([finding, [seed]])
+}
+
+#[test]
+fn a_list_that_reached_a_farms_limit_is_not_complete_even_if_all_of_it_is_ignored() {
+    let with =
+        |symptom| report(Goal::new("0..1".parse().unwrap()), 1, vec![], vec![finding(symptom)]);
+    assert_eq!(with("stale").verdict(), Verdict::Passed);
+    let cut = with(Finding::MANY_SYMPTOMS);
+    assert_eq!(cut.verdict().name(), "incomplete");
+    assert!(cut.shortfall().unwrap().contains("not complete"));
 }

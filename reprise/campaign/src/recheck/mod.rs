@@ -129,6 +129,25 @@ impl Recheck {
         Recheck { error: Some(why.into()), ..Recheck::new(id) }
     }
 
+    /// What this and another attempt on the same build show together. A failure outweighs a pass.
+    pub fn merged(self, other: Recheck) -> Recheck {
+        let gravity = |it: &Recheck| {
+            let symptom_seen = it.reruns.is_some_and(|reruns| reruns.symptom_seen);
+            let has_failed =
+                (it.presence == Presence::Present, symptom_seen, !it.remaining.is_empty());
+            (has_failed, it.error.is_none(), !it.is_gone())
+        };
+        let (mut graver, milder) =
+            if gravity(&other) > gravity(&self) { (other, self) } else { (self, other) };
+        for remaining in milder.remaining {
+            let failure_type = FailureType::of(&remaining.failure);
+            if graver.remaining.iter().all(|it| FailureType::of(&it.failure) != failure_type) {
+                graver.remaining.push(remaining);
+            }
+        }
+        graver
+    }
+
     /// Whether the finding is gone on the build of this recheck.
     pub fn is_gone(&self) -> bool {
         let all_passed = |it: Reruns| !it.symptom_seen && it.left() == 0;

@@ -145,6 +145,7 @@ fn on_farm(cx: &Context, state: &State, farm: &Farm, args: &Args) -> Result<Answ
         key: Key::random(),
         build_id,
         catalog,
+        profile_digest: Profile::digest(&goal.profile),
         goal,
         priority,
         corpus: corpus.clone(),

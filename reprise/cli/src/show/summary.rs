@@ -239,6 +239,7 @@ fn to_json(state: &State, report: &Report, verdict: &Verdict) -> Value {
         "campaign": campaign_name(state, campaign.id),
         "status": status,
         "verdict": verdict.name(),
+        "shortfall": report.shortfall(),
         "build_id": campaign.build_id,
         "profile": profile_name(&campaign.goal),
         "mode": campaign.goal.mode,

@@ -181,6 +181,7 @@ fn hunt_with_a_lying_worker(cluster: &Cluster) -> (String, String) {
         goal: Goal { shrink: false, ..Goal::new("0..100".parse().unwrap()) },
         priority: Priority::Normal,
         corpus: None,
+        profile_digest: None,
     };
     let campaign = user.submit(&submission).unwrap().id;
 

@@ -150,6 +150,19 @@ fn a_farm_shares_its_corpus_between_users_unless_a_hunt_is_isolated(cluster: Clu
 }
 
 #[test]
+fn a_recheck_on_a_farm_reports_no_property_that_the_hunt_leaves_out() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    let lot = workdir.lot(0);
+    let [old, new] = ["old", "new"].map(|name| {
+        workdir.plant(name, &[&format!("{lot}..{}/1/fresh_reads/{name}/Stale.", lot + 1)])
+    });
+    cluster.json(1, &format!("hunt {old} --seeds 0..1 --no-shrink"));
+    let summary = cluster.json(0, &format!("hunt {new} --seeds 1..2 --properties liveness"));
+    assert_eq!(list(&summary["rechecks"]).len(), 1);
+}
+
+#[test]
 fn ignoring_a_fixed_local_finding_hides_no_new_bug_on_a_farm() {
     let cluster = Cluster::on_sqlite();
     let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));

@@ -52,6 +52,7 @@ fn a_hostile_build_gets_its_owner_one_error_and_the_worker_goes_on(cluster: Clus
             goal: Goal::new("0..1000".parse().unwrap()),
             priority: Priority::Normal,
             corpus: None,
+            profile_digest: None,
         };
         client.submit(&submission).unwrap().id
     };

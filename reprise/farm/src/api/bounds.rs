@@ -59,6 +59,7 @@ impl Submission {
         name("key", &self.key.0)?;
         name("catalog.system", &self.catalog.system)?;
         self.corpus.iter().try_for_each(|corpus| name("corpus", corpus))?;
+        within(128, "`profile_digest`", &self.profile_digest)?;
         require(self.priority != crate::api::Priority::Canary, "only the farm submits canaries")?;
         within(64 << 10, "the goal, with its profile,", &self.goal)?;
         within(1 << 20, "the catalog", &self.catalog)

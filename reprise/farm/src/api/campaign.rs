@@ -25,6 +25,21 @@ pub struct Submission {
     /// profile without parsing that.
     #[serde(default)]
     pub corpus: Option<String>,
+    /// The [digest](reprise_campaign::Profile::digest) of the goal's profile, for the same reason.
+    #[serde(default)]
+    pub profile_digest: Option<String>,
+}
+
+impl Submission {
+    /// What its campaign has in common with those whose runs are alike. If it does not say, only the
+    /// very same text will do.
+    pub(crate) fn profile_digest(&self) -> String {
+        match (&self.goal.profile, &self.profile_digest) {
+            (None, _) => String::new(),
+            (Some(_), Some(digest)) => digest.clone(),
+            (Some(profile), None) => blake3::hash(profile.toml.as_bytes()).to_string(),
+        }
+    }
 }
 
 /// A campaign's scheduling priority.

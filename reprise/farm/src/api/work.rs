@@ -45,7 +45,7 @@ pub struct Exchange {
 }
 
 /// The answer to an [`Exchange`]. It acknowledges all of its updates: each is durably recorded, or
-/// was already, or belongs to a withdrawn lease, of which only the failures are recorded.
+/// was already, or belongs to a withdrawn lease, whose passes are only compared with the record.
 /// The only exception is [`ExchangeReply::unrecorded`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ExchangeReply {
@@ -54,7 +54,7 @@ pub struct ExchangeReply {
     /// Leases to end as [`End::Done`] as soon as the run under way, if any, has its result.
     pub drain: Vec<LeaseId>,
     /// Leases that are not open: ended, cancelled or reissued. Kill their runs, and send only
-    /// those of their updates that have failures.
+    /// those of their updates that [still matter](LeaseUpdate::matters_if_late).
     pub withdrawn: Vec<LeaseId>,
     /// Leases whose failures could not be recorded, since the farm knows of no such work of this
     /// worker's. Keep those updates.
@@ -181,11 +181,18 @@ impl LeaseUpdate {
         self.batch.plans.get(&seed).or_else(|| self.plans.get(&seed))
     }
 
-    /// Whether it has a failure, or a spot check that differs. That may never happen again, so the
-    /// update must not be lost.
+    /// Whether it has a failure, a recheck that shows one, or a repetition that differs. That may
+    /// never happen again, so the update must not be lost.
     pub fn has_failure(&self) -> bool {
         let differs = matches!(&self.end, Some(End::Repeated(it)) if it.plan.is_some());
-        differs || !self.batch.failures.is_empty()
+        let fails_again = self.batch.rechecks.iter().any(|it| !it.remaining.is_empty());
+        differs || fails_again || !self.batch.failures.is_empty()
+    }
+
+    /// Whether it is worth sending after its lease has closed. A pass is, since another run of its
+    /// seed may fail.
+    pub fn matters_if_late(&self) -> bool {
+        self.has_failure() || !self.batch.checked.is_empty()
     }
 
     /// An update with nothing in it yet.
@@ -229,7 +236,7 @@ pub struct Repetition {
     pub trace_hash: TraceHash,
     /// How it failed, if it did.
     pub failure: Option<Failure>,
-    /// The seed's [`Goal::plan`]. It is there only if a seed's check failed or had another hash.
+    /// The plan that was run. It is there only if the run did not repeat the first machine's.
     pub plan: Option<Plan>,
 }
 
@@ -237,5 +244,10 @@ impl Repetition {
     /// Whether it did not repeat this pass.
     pub fn differs_from(&self, pass: SpotCheck) -> bool {
         self.trace_hash != pass.trace_hash || self.failure.is_some()
+    }
+
+    /// Whether it repeated this failure.
+    pub fn confirms(&self, failure: SpotCheck) -> bool {
+        self.trace_hash == failure.trace_hash && self.failure.is_some()
     }
 }

@@ -31,15 +31,17 @@ CREATE TABLE chunks (
     PRIMARY KEY (build, number)
 );
 
--- What never changes about a campaign. A canary's system is empty.
+-- What never changes about a campaign. A canary's system is empty. Campaigns whose runs are alike
+-- have one `profile_digest`, which is empty for the reference profile.
 CREATE TABLE campaigns (
-    id      BIGINT PRIMARY KEY,
-    owner   TEXT NOT NULL,
-    key     TEXT NOT NULL,
-    build   TEXT NOT NULL,
-    system  TEXT NOT NULL,
-    goal    TEXT NOT NULL,
-    catalog TEXT NOT NULL,
+    id             BIGINT PRIMARY KEY,
+    owner          TEXT NOT NULL,
+    key            TEXT NOT NULL,
+    build          TEXT NOT NULL,
+    system         TEXT NOT NULL,
+    goal           TEXT NOT NULL,
+    catalog        TEXT NOT NULL,
+    profile_digest TEXT NOT NULL,
     UNIQUE (owner, key)
 );
 CREATE INDEX campaigns_by_build ON campaigns (build);
@@ -74,17 +76,17 @@ CREATE TABLE leases (
 CREATE INDEX leases_by_worker ON leases (worker);
 
 -- The closed leases under which a failure may yet come, for the first time or again: those that
--- were taken back or cut short, and those that had one. They are kept for good. `spot_check` is the
--- pass that one was to repeat, or `null`. `awaited` is the time at which it was taken back, until
--- its worker is heard from, and otherwise 0.
+-- were taken back or cut short, and those that had one. They are kept for good. `job` is the spot
+-- check, confirmation or recheck that one was to make, or `null`. `awaited` is the time at which it
+-- was taken back, until its worker is heard from, and otherwise 0.
 CREATE TABLE closed_leases (
-    id         BIGINT PRIMARY KEY,
-    worker     BIGINT NOT NULL,
-    campaign   BIGINT NOT NULL,
-    start      BIGINT NOT NULL,
-    until      BIGINT NOT NULL,
-    spot_check TEXT NOT NULL,
-    awaited    BIGINT NOT NULL
+    id       BIGINT PRIMARY KEY,
+    worker   BIGINT NOT NULL,
+    campaign BIGINT NOT NULL,
+    start    BIGINT NOT NULL,
+    until    BIGINT NOT NULL,
+    job      TEXT NOT NULL,
+    awaited  BIGINT NOT NULL
 );
 CREATE INDEX closed_leases_by_campaign ON closed_leases (campaign, awaited);
 

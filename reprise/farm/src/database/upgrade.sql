@@ -3,14 +3,18 @@
 -- Waits for a coordinator of the earlier version to end its transaction.
 UPDATE farm SET layout = 8;
 
+-- A profile cannot be parsed here, so no other campaign counts as having the same.
+ALTER TABLE campaigns ADD COLUMN profile_digest TEXT NOT NULL DEFAULT '';
+UPDATE campaigns SET profile_digest = 'campaign ' || id WHERE goal NOT LIKE '%"profile":null%';
+
 CREATE TABLE closed_leases (
-    id         BIGINT PRIMARY KEY,
-    worker     BIGINT NOT NULL,
-    campaign   BIGINT NOT NULL,
-    start      BIGINT NOT NULL,
-    until      BIGINT NOT NULL,
-    spot_check TEXT NOT NULL,
-    awaited    BIGINT NOT NULL
+    id       BIGINT PRIMARY KEY,
+    worker   BIGINT NOT NULL,
+    campaign BIGINT NOT NULL,
+    start    BIGINT NOT NULL,
+    until    BIGINT NOT NULL,
+    job      TEXT NOT NULL,
+    awaited  BIGINT NOT NULL
 );
 INSERT INTO closed_leases SELECT id, worker, campaign, next, until, 'null', since FROM expired_leases;
 CREATE INDEX closed_leases_by_campaign ON closed_leases (campaign, awaited);

@@ -160,11 +160,11 @@ impl Lease {
         }
     }
 
-    /// Ends it, since the farm has. Only its failures are still wanted: they may not repeat.
+    /// Ends it, since the farm has. Only results that may not repeat are still wanted.
     pub fn withdraw(&mut self) {
         self.end(End::Done);
         self.seal();
-        self.sealed.retain(|sized| sized.update.has_failure());
+        self.sealed.retain(|sized| sized.update.matters_if_late());
     }
 
     /// Whether it has results that are not yet sealed, and should not wait for a heartbeat.

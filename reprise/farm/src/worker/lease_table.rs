@@ -163,6 +163,18 @@ mod tests {
     }
 
     #[test]
+    fn passes_are_still_sent_after_their_lease_is_withdrawn() {
+        let (table, mut update) = (with_one_lease(), LeaseUpdate::new(ID, 0));
+        fake::check(&mut update.batch, Seed(0), Duration::ZERO, None);
+        table.with(ID, |lease| lease.add(SizedUpdate { update, bytes: 100 }));
+        table.apply(&[], ExchangeReply { withdrawn: vec![ID], ..Default::default() });
+        let sent = table.load(9);
+        assert!(sent.iter().any(|update| update.batch.checked.contains(&0)));
+        table.apply(&sent, ExchangeReply::default());
+        assert!(table.leases().is_empty());
+    }
+
+    #[test]
     fn updates_are_not_merged_into_one_that_the_farm_would_refuse() {
         let table = with_one_lease();
         for seed in 0..3 {

@@ -17,6 +17,7 @@ on_both_databases!(
     a_build_that_can_finish_no_seed_ends_its_campaign,
     a_slow_guided_seed_is_not_drained_before_it_is_done,
     a_profile_is_never_parsed,
+    a_profile_is_not_parsed_to_choose_rechecks,
 );
 
 fn the_seeds_of_a_dead_worker_are_checked_although_the_budget_is_spent(database: TestDatabase) {
@@ -154,14 +155,35 @@ fn a_slow_guided_seed_is_not_drained_before_it_is_done(database: TestDatabase) {
 }
 
 /// Parsing this one overflows the stack.
-fn a_profile_is_never_parsed(database: TestDatabase) {
-    let farm = Farm::on(database);
+fn deep_profile() -> Option<Profile> {
     let key = ["a"; 78].join(".");
     let toml = format!("{}b=1{}", format!("{key}={{").repeat(78), "}".repeat(78));
+    Some(Profile { name: "deep.toml".into(), toml })
+}
+
+fn a_profile_is_never_parsed(database: TestDatabase) {
+    let farm = Farm::on(database);
     farm.submit_with("ann", "0..1", |it| {
-        it.goal.profile = Some(Profile { name: "deep.toml".into(), toml: toml.clone() });
+        it.goal.profile = deep_profile();
         (it.goal.mode, it.corpus) = (Mode::Mixed, Some("deep".into()));
     });
     let assignment = farm.hear(&FakeWorker::new("worker", never)).assignments.remove(0);
     assert_eq!(assignment.corpus.unwrap().name, "deep");
+}
+
+/// Neither the submitter's, nor that of a colleague's finding.
+fn a_profile_is_not_parsed_to_choose_rechecks(database: TestDatabase) {
+    let (mut farm, mut workers) = (Farm::on(database), fake_workers(2, sevenths));
+    for (owner, build, profile, rechecks) in [
+        ("ann", "old", deep_profile(), 0),
+        ("bob", "edited", None, 0),
+        ("cat", "new", deep_profile(), 1),
+    ] {
+        let id = farm.submit_with(owner, if owner == "ann" { "0..1" } else { "1..2" }, |it| {
+            (it.build_id, it.goal.recheck) = (fake::build(build).0, true);
+            it.goal.profile = profile.clone();
+        });
+        farm.finish(id, &mut workers);
+        assert_eq!(farm.db.results(id).unwrap().rechecks.len(), rechecks, "{owner}");
+    }
 }

@@ -6,6 +6,7 @@ mod farm;
 mod findings;
 mod guided;
 mod late;
+mod late_answers;
 mod leases;
 mod limits;
 mod maintenance;

@@ -108,7 +108,8 @@ impl Pool {
             sql.change(dialect.lock_schema, values![]);
             let is_new = sql.one::<i64>(dialect.count_farm_tables, values![])? == 0;
             if is_new {
-                sql.connection.script(schema)?;
+                // Each index is synced as it is made, which is slow on a busy disk.
+                sql.connection.long_script(schema)?;
             }
             then(sql, is_new)
         })

@@ -61,6 +61,9 @@ pub struct Progress {
     /// Seeds that are on record as failing, by a late report, and are still unissued or leased.
     #[serde(default)]
     pub failed_ahead: RangeSet<u64>,
+    /// Seeds that have passed by a late report, and are still unissued or leased.
+    #[serde(default)]
+    pub passed_ahead: RangeSet<u64>,
     /// A limit does not stop the seeds below this from being issued. Each lies below a checked one,
     /// or was lost with its lease, and may have failed there.
     #[serde(default)]
@@ -95,6 +98,7 @@ pub struct Progress {
     #[serde(default)]
     pub revisions: u64,
     pub analyses: u64,
+    /// How often the record of a recheck has been made or changed.
     pub rechecks: u64,
     pub shrinking: usize,
     pub findings: usize,
@@ -150,6 +154,7 @@ impl Progress {
             seeds_ignored: 0,
             has_found: false,
             failed_ahead: RangeSet::new(),
+            passed_ahead: RangeSet::new(),
             owed_until: 0,
             suspects: BTreeMap::new(),
             seeds_given_up: 0,
@@ -223,7 +228,8 @@ impl Progress {
     pub fn note_checked(&mut self, seeds: Range<u64>) {
         self.seeds_checked += seeds.end - seeds.start;
         self.suspects.retain(|seed, _| !seeds.contains(seed));
-        self.failed_ahead.remove(seeds);
+        self.failed_ahead.remove(seeds.clone());
+        self.passed_ahead.remove(seeds);
     }
 
     /// Notes that every seed below `until` must get a result, whatever limit is reached.
@@ -354,7 +360,6 @@ impl Progress {
 
     /// Notes that a recheck has been made, or given up.
     pub fn end_recheck(&mut self, now: i64) {
-        self.rechecks += 1;
         self.rechecking = self.rechecking.saturating_sub(1);
         self.recheck_elapsed = self.elapsed(now);
     }

@@ -42,7 +42,7 @@ impl Database {
 
 impl Transaction<'_> {
     pub(super) fn start(&mut self, owner: &str, submission: &Submission) -> Result<FarmId, Error> {
-        let Submission { key, build_id, catalog, goal, priority, corpus } = submission;
+        let Submission { key, build_id, catalog, goal, priority, corpus, .. } = submission;
         let touch = "UPDATE builds SET used = $2 WHERE id = $1 RETURNING bytes";
         if self.sql.maybe::<u64>(touch, values![build_id.as_str(), self.now])?.is_none() {
             return Err(Error::Unknown(format!("build {build_id}")));
@@ -63,9 +63,10 @@ impl Transaction<'_> {
         self.farm.campaigns += 1;
         let id = FarmId(self.farm.campaigns);
         self.campaigns.insert(id, progress);
+        let (build, digest) = (build_id.as_str(), submission.profile_digest());
         self.sql.change(
-            "INSERT INTO campaigns VALUES ($1, $2, $3, $4, $5, $6, $7)",
-            values![id, owner, &*key.0, build_id.as_str(), system, Json(goal), Json(catalog)],
+            "INSERT INTO campaigns VALUES ($1, $2, $3, $4, $5, $6, $7, $8)",
+            values![id, owner, &*key.0, build, system, Json(goal), Json(catalog), &*digest],
         );
         if goal.recheck {
             self.add_rechecks(id, owner, submission)?;

@@ -30,7 +30,7 @@ impl Database {
             let recorded = callers().map(|(id, exchange)| tx.record_exchange(id, exchange));
             let recorded = recorded.collect::<Result<Vec<_>, _>>()?;
             let late = recorded.iter().flat_map(|(by, late)| late.iter().map(move |&it| (by, it)));
-            let unrecorded = tx.take_late_failures(&Vec::from_iter(late))?;
+            let unrecorded = tx.take_late_results(&Vec::from_iter(late))?;
             tx.record_reports()?;
             let held = exchanges.iter().flat_map(|exchange| exchange.holding.iter().copied());
             tx.stop_awaiting(held.filter(|lease| !were_open.contains(lease)));
@@ -85,7 +85,7 @@ impl Transaction<'_> {
         self.now - written >= millis(self.settings.lease_life) / RENEWALS
     }
 
-    /// Also gives the updates that have failures, and did not count.
+    /// Also gives the updates that did not count, and are still of interest.
     fn record_exchange<'a>(
         &mut self,
         id: i64,
@@ -102,7 +102,7 @@ impl Transaction<'_> {
         worker.cores = exchange.cores;
         let mut late = Vec::new();
         for update in &exchange.updates {
-            if !self.take_update(&mut worker, update)? && update.has_failure() {
+            if !self.take_update(&mut worker, update)? && update.matters_if_late() {
                 late.push(update);
             }
         }

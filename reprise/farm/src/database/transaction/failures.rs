@@ -9,7 +9,7 @@ use crate::api::{FarmId, LeaseUpdate};
 use crate::database::Error;
 use crate::database::sql::{Json, values};
 use crate::database::state::{JobKind, Worker, digest, is_unfinished_run};
-use reprise_campaign::Example;
+use reprise_campaign::{Example, Finding};
 use reprise_driver::triage::{FailureFeatures, FailureType};
 use reprise_plan::{Failure, FailureKind, Plan, Seed};
 use std::collections::BTreeMap;
@@ -33,7 +33,7 @@ pub(in crate::database) struct Report {
 pub(in crate::database) enum Source {
     /// The run that made its seed count as checked.
     Result,
-    /// Another run of a seed that is checked, and so has passed unless it has a row.
+    /// Another run of a seed that has had a result, and so has passed unless it has a row.
     Checked,
     /// A run of a seed that is still unissued or leased.
     Ahead,
@@ -66,6 +66,11 @@ impl Report {
         let example = Example { seed, failure, replayed: false, hash: None };
         let sample = Some(Sample::new(example, plan, None));
         Report { seed, sample, features: FailureFeatures::default(), source }
+    }
+
+    /// A pass of a seed that is on record as failing.
+    pub fn pass(seed: Seed) -> Report {
+        Report { seed, sample: None, features: FailureFeatures::default(), source: Source::Checked }
     }
 }
 
@@ -141,7 +146,11 @@ impl Transaction<'_> {
     /// Gives the new row's failure type.
     fn add_failure(&mut self, campaign: FarmId, report: &Report) -> Option<usize> {
         let (seed, sample) = (report.seed, report.sample.as_ref()?);
-        let has_passed = matches!(report.source, Source::Checked);
+        let has_passed = match report.source {
+            Source::Checked => true,
+            Source::Ahead => self.campaigns[&campaign].passed_ahead.contains(&seed.0),
+            Source::Result | Source::ShortRun(_) => false,
+        };
         let failure_type = if has_passed && sample.kind() != FailureKind::Nondeterminism {
             self.failure_type_number(campaign, &unrepeated(report, sample, None))
         } else {
@@ -196,6 +205,8 @@ impl Transaction<'_> {
                 Rc::clone(sample)
             }
             Some(sample) => unrepeated(report, sample, Some(&earlier)),
+            // A seed that was given up has not failed, so a pass does not contradict that.
+            None if is_unfinished_run(&earlier.example.failure) => return Ok(None),
             None => unrepeated(report, &earlier, None),
         };
         tracing::warn!(%campaign, seed = %report.seed, "a seed has ended in two ways");
@@ -234,7 +245,7 @@ impl Transaction<'_> {
             return Err(example);
         }
         if failure_types.len() >= SYMPTOMS_MAX {
-            example.failure.symptom = "too many ways of failing to tell apart".into();
+            example.failure.symptom = Finding::MANY_SYMPTOMS.into();
         }
         if failure_types.len() >= FAILURE_TYPES_MAX && find(digest_of(&example.failure)).is_none() {
             example.failure.property = "various".into();

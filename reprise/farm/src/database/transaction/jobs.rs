@@ -1,7 +1,8 @@
 //! Adds jobs, records their results, and retries or gives up those that fail.
 
 use super::Transaction;
-use crate::api::{Confirmation, End, FarmId, LeaseUpdate, SpotCheck};
+use crate::api::{Confirmation, End, FarmId, LeaseUpdate, Repetition, SpotCheck};
+use crate::database::Error;
 use crate::database::sql::{Json, Packed, values};
 use crate::database::state::{
     FAILURE_PENALTY, Job, JobKind, Mismatch, Origin, PENALTY_MAX, Worker,
@@ -25,7 +26,12 @@ impl Transaction<'_> {
     }
 
     /// Takes the last update of a job's lease.
-    pub(super) fn take_answer(&mut self, id: u64, worker: &Worker, update: &LeaseUpdate) {
+    pub(super) fn take_answer(
+        &mut self,
+        id: u64,
+        worker: &Worker,
+        update: &LeaseUpdate,
+    ) -> Result<(), Error> {
         let Job { campaign, kind, .. } = self.jobs[&id].clone();
         let (batch, end) = (&update.batch, update.end.as_ref().expect("it is the last"));
         match (kind, end, batch.analyses.first()) {
@@ -38,13 +44,7 @@ impl Transaction<'_> {
                 }
             }
             (JobKind::Confirm(spot_check, first), End::Repeated(repetition), _) => {
-                let same =
-                    repetition.trace_hash == spot_check.trace_hash && repetition.failure.is_some();
-                let confirmation = Confirmation { first, second: worker.machine.clone(), same };
-                self.sql.change(
-                    "INSERT INTO confirmations VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
-                    values![campaign, spot_check.seed, Json(confirmation)],
-                );
+                self.record_confirmation(campaign, (spot_check, first), repetition, worker);
             }
             (JobKind::Compare(spot_check, first), End::Repeated(repetition), _) => {
                 match Mismatch::of(spot_check, &first, repetition, &worker.machine) {
@@ -70,7 +70,7 @@ impl Transaction<'_> {
                 if let [recheck] = &batch.rechecks[..]
                     && recheck.id == finding =>
             {
-                self.record_recheck(campaign, seen_in, recheck);
+                self.end_recheck(campaign, seen_in, recheck)?;
             }
             (JobKind::Diagram(seed), End::Drawn(page), _) => self.sql.change(
                 "INSERT INTO diagrams VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
@@ -82,15 +82,37 @@ impl Transaction<'_> {
             }
         }
         self.jobs.remove(&id);
+        Ok(())
     }
 
-    pub(super) fn job_failed(&mut self, id: u64, worker: &Worker, why: &str) {
+    /// Records how a shrunk plan ran on `worker`, after it had failed on the `first` machine. A run
+    /// that differs outweighs one that agrees.
+    pub(super) fn record_confirmation(
+        &mut self,
+        campaign: FarmId,
+        (failure, first): (SpotCheck, String),
+        repetition: &Repetition,
+        worker: &Worker,
+    ) {
+        let same = repetition.confirms(failure);
+        let confirmation = Confirmation { first, second: worker.machine.clone(), same };
+        let insert = match same {
+            true => "INSERT INTO confirmations VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
+            false => {
+                "INSERT INTO confirmations VALUES ($1, $2, $3)
+                 ON CONFLICT (campaign, seed) DO UPDATE SET confirmation = $3"
+            }
+        };
+        self.sql.change(insert, values![campaign, failure.seed, Json(confirmation)]);
+    }
+
+    pub(super) fn job_failed(&mut self, id: u64, worker: &Worker, why: &str) -> Result<(), Error> {
         self.jobs.row(id).avoid = Some(worker.origin());
-        self.requeue(id, FAILURE_PENALTY, why);
+        self.requeue(id, FAILURE_PENALTY, why)
     }
 
     /// Puts a job back in the queue, unless it has failed too often.
-    pub(super) fn requeue(&mut self, id: u64, penalty: u32, why: &str) {
+    pub(super) fn requeue(&mut self, id: u64, penalty: u32, why: &str) -> Result<(), Error> {
         let job = self.jobs.row(id);
         (job.penalty, job.since) = (job.penalty + penalty, self.now);
         if job.penalty >= PENALTY_MAX {
@@ -102,11 +124,12 @@ impl Transaction<'_> {
                 }
                 JobKind::Locate(mismatch) => self.record_mismatch(campaign, &mismatch),
                 JobKind::Recheck(seen_in, finding) => {
-                    self.record_recheck(campaign, seen_in, &Recheck::given_up(finding, why))
+                    self.end_recheck(campaign, seen_in, &Recheck::given_up(finding, why))?
                 }
                 _ => {}
             }
         }
+        Ok(())
     }
 
     fn add_analysis(&mut self, campaign: FarmId, analysis: &Analysis) {

@@ -12,7 +12,6 @@ use reprise_campaign::recheck::{Candidate, History, Records, TaskSize};
 use reprise_campaign::{Finding, Goal, Profile, Recheck};
 use reprise_driver::runner::BuildId;
 use reprise_plan::{Plan, Seed};
-use std::collections::BTreeMap;
 
 /// Only so many of a system's latest findings are considered.
 const CANDIDATES_MAX: u64 = 2_000;
@@ -28,8 +27,7 @@ impl Transaction<'_> {
         submission: &Submission,
     ) -> Result<(), Error> {
         let (system, build) = (&*submission.catalog.system, &submission.build_id);
-        let query = "SELECT seen.campaign, seen.id, latest.is_own,
-                 coalesce(rechecks.campaign, 0), coalesce(still_fails, 1)
+        let query = "SELECT seen.campaign, seen.id, coalesce(rechecks.campaign, 0), coalesce(still_fails, 1)
              FROM (SELECT findings.id, max(campaign) AS campaign,
                        CAST(max(CASE WHEN owner = $3 THEN 1 ELSE 0 END) AS BIGINT) AS is_own
                    FROM findings JOIN campaigns ON campaigns.id = campaign
@@ -40,25 +38,17 @@ impl Transaction<'_> {
                  SELECT made.campaign FROM rechecks AS made JOIN campaigns AS later ON later.id = made.campaign
                  WHERE made.finding = seen.id AND made.seen_in = seen.campaign AND later.owner = $3
                  ORDER BY made.campaign DESC LIMIT 1)
-             WHERE build <> $2 ORDER BY latest.is_own DESC, seen.campaign DESC, place LIMIT $4";
-        let rows: Vec<(FarmId, String, bool, u64, bool)> =
-            self.sql.rows(query, values![system, build.as_str(), owner, CANDIDATES_MAX])?;
-        let others = rows.iter().filter(|row| !row.2).map(|row| i64::from(row.0.0));
-        let goals: Vec<(FarmId, Json<Goal>)> = self.sql.rows(
-            "SELECT id, goal FROM campaigns WHERE id = ANY($1)",
-            values![Vec::from_iter(others)],
-        )?;
-        let profile = Profile::without_report(&submission.goal.profile);
-        let is_alike = |goal: &Goal| Profile::without_report(&goal.profile) == profile;
-        let alike: BTreeMap<_, _> =
-            goals.iter().map(|(id, Json(goal))| (*id, is_alike(goal))).collect();
-
-        let rows = rows.into_iter().filter(|(seen_in, _, is_own, ..)| *is_own || alike[seen_in]);
-        let candidates = rows.map(|(seen_in, name, _, rechecked_in, still_fails)| Candidate {
-            name: (seen_in, name),
-            rechecked_in: (rechecked_in > 0).then_some(rechecked_in),
-            was_gone: !still_fails,
-        });
+             WHERE build <> $2 AND (latest.is_own = 1 OR profile_digest = $5)
+             ORDER BY latest.is_own DESC, seen.campaign DESC, place LIMIT $4";
+        let digest = &*submission.profile_digest();
+        let rows: Vec<(FarmId, String, u64, bool)> =
+            self.sql.rows(query, values![system, build.as_str(), owner, CANDIDATES_MAX, digest])?;
+        let candidates =
+            rows.into_iter().map(|(seen_in, name, rechecked_in, still_fails)| Candidate {
+                name: (seen_in, name),
+                rechecked_in: (rechecked_in > 0).then_some(rechecked_in),
+                was_gone: !still_fails,
+            });
         let (chosen, gone) = Candidate::choose(candidates.collect());
         for (seen_in, name) in chosen {
             let finding = finding(self.sql, system, &name)?;
@@ -70,7 +60,7 @@ impl Transaction<'_> {
             let here = last_recheck_by(self.sql, owner, (seen_in, &name), build.as_str())?;
             let history = History {
                 finding,
-                occurrences: occurrences(self.sql, system, &name, owner, is_alike)?,
+                occurrences: occurrences(self.sql, system, &name, owner, digest)?,
                 last_recheck,
                 last_recheck_here: here.map(|(recheck, _)| recheck),
             };
@@ -81,14 +71,60 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    pub(super) fn record_recheck(&mut self, campaign: FarmId, seen_in: FarmId, recheck: &Recheck) {
+    /// Takes the result of a recheck's job.
+    pub(super) fn end_recheck(
+        &mut self,
+        campaign: FarmId,
+        seen_in: FarmId,
+        recheck: &Recheck,
+    ) -> Result<(), Error> {
+        self.campaigns.row(campaign).end_recheck(self.now);
+        self.record_recheck(campaign, seen_in, recheck)
+    }
+
+    /// Takes a recheck that failed, and whose lease was not waiting for it. Its owner's later hunts
+    /// of that build have relied on the record, and so theirs change too.
+    pub(super) fn take_late_recheck(
+        &mut self,
+        campaign: FarmId,
+        seen_in: FarmId,
+        recheck: &Recheck,
+    ) -> Result<(), Error> {
+        let query = "SELECT campaign FROM rechecks JOIN campaigns ON campaigns.id = campaign
+                     WHERE finding = $1 AND seen_in = $2 AND campaign > $3
+                         AND (owner, build) = (SELECT owner, build FROM campaigns WHERE id = $3)";
+        let later: Vec<FarmId> =
+            self.sql.rows(query, values![&*recheck.id.0, seen_in, campaign])?;
+        [campaign].into_iter().chain(later).try_for_each(|campaign| {
+            self.load_campaign(campaign)?;
+            self.record_recheck(campaign, seen_in, recheck)
+        })
+    }
+
+    /// Adds a recheck to whatever another attempt at it has shown.
+    fn record_recheck(
+        &mut self,
+        campaign: FarmId,
+        seen_in: FarmId,
+        recheck: &Recheck,
+    ) -> Result<(), Error> {
+        let query = "SELECT recheck FROM rechecks WHERE campaign = $1 AND finding = $2";
+        let recorded = self.sql.maybe(query, values![campaign, &*recheck.id.0])?;
+        let recorded: Option<Recheck> = recorded.map(|Json(it)| it);
+        let merged = recorded.clone().map_or(recheck.clone(), |it| it.merged(recheck.clone()));
+        if recorded.as_ref() == Some(&merged) {
+            return Ok(());
+        }
         let progress = self.campaigns.row(campaign);
-        progress.end_recheck(self.now);
-        let still_fails = recheck.gone_on(&progress.build).is_none();
+        progress.rechecks += 1;
+        progress.reopen(self.now);
+        let still_fails = merged.gone_on(&progress.build).is_none();
         self.sql.change(
-            "INSERT INTO rechecks VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING",
-            values![campaign, &*recheck.id.0, seen_in, still_fails, Json(recheck)],
+            "INSERT INTO rechecks VALUES ($1, $2, $3, $4, $5)
+             ON CONFLICT (campaign, finding) DO UPDATE SET still_fails = $4, recheck = $5",
+            values![campaign, &*recheck.id.0, seen_in, still_fails, Json(merged)],
         );
+        Ok(())
     }
 }
 
@@ -101,20 +137,20 @@ fn finding(sql: &mut Sql, system: &str, name: &str) -> Result<Finding, Error> {
     Ok(latest.with_shrunk_plan(earlier.into_iter().map(|Json(it)| it)))
 }
 
-/// The owner's campaigns that saw it, and others whose goals are alike.
+/// The owner's campaigns that saw it, and others whose profile has this digest.
 fn occurrences(
     sql: &mut Sql,
     system: &str,
     name: &str,
     owner: &str,
-    is_alike: impl Fn(&Goal) -> bool,
+    digest: &str,
 ) -> Result<Vec<(FarmId, Option<Profile>)>, Error> {
-    let query =
-        "SELECT campaign, owner, goal FROM findings JOIN campaigns ON campaigns.id = campaign
-                 WHERE findings.system = $1 AND findings.id = $2 ORDER BY campaign DESC";
-    let rows: Vec<(FarmId, String, Json<Goal>)> = sql.rows(query, values![system, name])?;
-    let rows = rows.into_iter().filter(|(_, whose, Json(goal))| whose == owner || is_alike(goal));
-    Ok(rows.map(|(campaign, _, Json(goal))| (campaign, goal.profile)).collect())
+    let query = "SELECT campaign, goal FROM findings JOIN campaigns ON campaigns.id = campaign
+                 WHERE findings.system = $1 AND findings.id = $2
+                     AND (owner = $3 OR profile_digest = $4)
+                 ORDER BY campaign DESC";
+    let rows: Vec<(FarmId, Json<Goal>)> = sql.rows(query, values![system, name, owner, digest])?;
+    Ok(rows.into_iter().map(|(campaign, Json(goal))| (campaign, goal.profile)).collect())
 }
 
 /// A user's latest recheck of an occurrence, on this build or, if that is empty, on any.

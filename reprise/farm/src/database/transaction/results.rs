@@ -35,7 +35,10 @@ impl Transaction<'_> {
             return Ok(false);
         }
         self.account(campaign, update);
-        self.report_failures(campaign, worker, update, |_, _| Source::Result);
+        self.report_failures(campaign, worker, update, |tx, Seed(seed)| {
+            let has_passed = tx.campaigns[&campaign].passed_ahead.contains(&seed);
+            if has_passed { Source::Checked } else { Source::Result }
+        });
         self.take_seeds(campaign, worker, update);
         if let Some(end) = &update.end {
             self.take_end(worker, update, end)?;
@@ -59,7 +62,7 @@ impl Transaction<'_> {
             (End::Failed(why), _) => {
                 self.note_worker_error(campaign, work, worker, stopped_at, why)?
             }
-            (_, Work::Job(job)) => self.take_answer(job, worker, update),
+            (_, Work::Job(job)) => self.take_answer(job, worker, update)?,
             (_, Work::Seeds { start, next, .. }) if start == next => {
                 self.campaigns.row(campaign).declined.insert(worker.id, self.now);
             }
@@ -126,11 +129,7 @@ impl Transaction<'_> {
         let failed_before = ahead.overlapping(seeds).cloned().flatten();
         for seed in failed_before.filter(|seed| seeds.contains(seed)).map(Seed) {
             if batch.failures.iter().all(|(failing, _)| *failing != seed) {
-                let features = Default::default();
-                self.report(
-                    campaign,
-                    Report { seed, sample: None, features, source: Source::Result },
-                );
+                self.report(campaign, Report::pass(seed));
             }
         }
         if !is_canary {
@@ -174,7 +173,7 @@ impl Transaction<'_> {
         let why = format!("{why} (on worker {})", worker.name);
         let progress = self.campaigns.row(campaign);
         match (work, seed) {
-            (Work::Job(job), _) => self.job_failed(job, worker, &why),
+            (Work::Job(job), _) => self.job_failed(job, worker, &why)?,
             (_, Some(seed)) => {
                 // A machine at which every seed fails must not get through them at full speed.
                 if self.farm.worker_counts.workers > 1 {

@@ -60,7 +60,7 @@ impl Transaction<'_> {
             self.farm.leases_expired += 1;
             let why = "the workers that took it fell silent";
             match work {
-                Work::Job(job) => self.requeue(job, 1, why),
+                Work::Job(job) => self.requeue(job, 1, why)?,
                 Work::Seeds { next, until, .. } if next < until => {
                     self.blame_seed(campaign, work, Seed(next), None, why)?;
                 }
@@ -141,6 +141,7 @@ impl Transaction<'_> {
             goal: Goal { shrink: false, ..Goal::new(SeedRange::new(0, 1).expect("it has a seed")) },
             priority: Priority::Canary,
             corpus: None,
+            profile_digest: None,
         };
         self.farm.canary_running = Some(self.start("(canary)", &submission)?);
         Ok(())

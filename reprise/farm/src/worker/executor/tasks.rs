@@ -38,7 +38,7 @@ pub fn perform(
             report.charge(run.cpu);
             return Ok(End::Located(bisect_step.filter(|_| run.trace_hash == *trace_hash)));
         }
-        Task::Recheck(task) => recheck(runner, task, report)?,
+        Task::Recheck(task) => recheck(runner, goal, task, report)?,
         Task::Diagram(finding) => return draw(runner, assignment, finding, report),
         Task::Expand(seed) => return Ok(End::Expanded(Box::new(goal.plan(runner, *seed)?))),
     }
@@ -71,14 +71,23 @@ fn shrink(
     Ok(())
 }
 
-fn recheck(runner: &mut Runner, task: &RecheckTask, report: &mut Report) -> Result<(), LeaseError> {
+fn recheck(
+    runner: &mut Runner,
+    goal: &Goal,
+    task: &RecheckTask,
+    report: &mut Report,
+) -> Result<(), LeaseError> {
     let (began, mut sent) = (Instant::now(), Ok(()));
     let mut recheck = task.run(runner, |cpu| {
         report.charge(cpu);
         sent = report.send_if_due();
         sent.is_ok() && began.elapsed() < SHRINKING_MAX
     })?;
-    recheck.remaining.iter_mut().for_each(|remaining| abridge(&mut remaining.failure));
+    for remaining in &mut recheck.remaining {
+        // A coordinator does not read the profile, and makes a finding of whatever has a plan.
+        remaining.plan.take_if(|_| !goal.selects(&remaining.failure));
+        abridge(&mut remaining.failure);
+    }
     report.update.batch.rechecks.push(recheck);
     sent
 }
@@ -138,9 +147,13 @@ fn repeat(
     };
     report.charge(cpu);
     failure.iter_mut().for_each(abridge);
-    let is_news = plan.is_none() && (failure.is_some() || trace_hash != spot_check.trace_hash);
-    let plan = is_news.then(|| goal.plan(runner, spot_check.seed)).transpose()?;
-    Ok(End::Repeated(Box::new(Repetition { trace_hash, failure, plan })))
+    let mut repetition = Repetition { trace_hash, failure, plan: None };
+    repetition.plan = match plan {
+        Some(plan) => (!repetition.confirms(spot_check)).then(|| plan.clone()),
+        None if repetition.differs_from(spot_check) => Some(goal.plan(runner, spot_check.seed)?),
+        None => None,
+    };
+    Ok(End::Repeated(Box::new(repetition)))
 }
 
 fn draw(
