@@ -25,3 +25,5 @@ an exchange that cannot be recorded is refused with 422, so that its worker sets
 ## Cost
 
 A campaign is grouped from its first row again whenever one of its rows changes type.
+
+**Review.** Its script holds again after the review's changes. The upgrade was killed with SIGKILL 7 times on SQLite and 5 on PostgreSQL, with 3b9bb35's running campaign in it: each kill changed nothing, and the campaign then had every failure.

@@ -22,3 +22,5 @@ again. Files of 3b9bb35 are still delivered, although they cannot be verified.
 ## Cost
 
 The spool's format is version 2. Files that can never be delivered stay until an operator deletes them.
+
+**Review.** 1,500 seeds under dropped, delayed and repeated calls, with workers frozen and killed in one state directory, cut copies of spools and a killed coordinator, gave the failures of a local hunt.

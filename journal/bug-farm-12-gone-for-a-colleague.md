@@ -17,3 +17,5 @@ A reproduced finding now fails a hunt, so another user's finding is rechecked on
 ## Cost
 A submission reads more rows, and gone findings still cost recheck jobs. A bug that two users find under different profiles has two IDs.
 A finding stays open on the farm's list if one of the users who had it never hunts a fixed build.
+
+**Review.** The fix brought security-2 back (review-farm-3). A late recheck could still make a live bug `gone` (review-farm-1). Both are fixed.

@@ -20,3 +20,5 @@ lease keeps the pass that it was to repeat.
 ## Cost
 
 A late mismatch is recorded without the search for the first event that differs.
+
+**Review.** Late rechecks and confirmations were still dropped; see review-farm-1.

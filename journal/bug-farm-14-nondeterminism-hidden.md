@@ -21,3 +21,5 @@ seed that failed and then passed, and now expect nondeterminism.
 ## Cost
 
 Workers must know `expand`. If none can answer it, the finding has an empty plan, whose note says so.
+
+**Review.** A late pass was still dropped; see review-farm-2.

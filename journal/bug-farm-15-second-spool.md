@@ -19,3 +19,5 @@ A worker read only the folder that it had claimed, and only at its start.
 ## Cost
 
 A listing of each folder every two seconds.
+
+**Review.** 1,500 seeds under dropped, delayed and repeated calls, with workers frozen and killed in one state directory, cut copies of spools and a killed coordinator, gave the failures of a local hunt.

@@ -19,3 +19,5 @@ That option is off, for workers and coordinators.
 ## Cost
 
 None.
+
+**Review.** Its script holds again after the review's changes. No other attack was run.

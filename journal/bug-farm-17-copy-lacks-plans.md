@@ -21,3 +21,5 @@ may be from an older copy.
 ## Cost
 
 A request for each 200 plans. A client of the earlier version gets only the plans of findings' examples.
+
+**Review.** A guided hunt whose worker was killed ended with every failing short run in its copy, and the three that were tried replayed.

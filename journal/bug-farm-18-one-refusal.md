@@ -23,3 +23,5 @@ refused twice by itself ends only its own lease, and its failures are set aside 
 ## Cost
 
 After a refusal, a worker's backlog takes one request for each update.
+
+**Review.** A proxy answered 400 to every request for 12 s of a hunt of 600 seeds. It still had the failures of a local hunt, and no other.

@@ -20,3 +20,5 @@ lease has ended. Only syncing and sending are batched. A worker spools everythin
 ## Cost
 
 One unsynced file is written for each failure. A power cut can still take the last second's.
+
+**Review.** 1,500 seeds under dropped, delayed and repeated calls, with workers frozen and killed in one state directory, cut copies of spools and a killed coordinator, gave the failures of a local hunt.

@@ -22,3 +22,5 @@ that 3b9bb35 wrote.
 ## Cost
 
 One more index, and one more query in each transaction that has failures. The database cannot be downgraded.
+
+**Review.** 1,500 seeds under dropped, delayed and repeated calls, with workers frozen and killed in one state directory, cut copies of spools and a killed coordinator, gave the failures of a local hunt. None was recorded twice.

@@ -24,3 +24,5 @@ one by one, or one user's build could hold up the whole farm.
 ## Cost
 
 While a campaign with that many symptoms is open, each transaction reads 40 kB more.
+
+**Review.** Only one finding's `symptom` told of the limit, and a hunt that ignored every finding passed. Now it cannot. Of 2,703 symptoms, 703 were still not listed.

@@ -21,3 +21,5 @@ that its build is gone.
 ## Cost
 
 Builds are kept for longer, within the same quota.
+
+**Review.** Its script holds again after the review's changes. No other attack was run.

@@ -19,3 +19,5 @@ The latest four builds that the disk would not take are kept in memory.
 ## Cost
 
 Memory for four builds, while the disk is full.
+
+**Review.** Its script holds again after the review's changes. No other attack was run.

@@ -14,3 +14,5 @@ Only "complete" and "reached its limit" are `finished`. Any other ending is `sto
 
 ## Cost
 None.
+
+**Review.** The rule for endings was read, and no way to pass was seen. The script was not run again.

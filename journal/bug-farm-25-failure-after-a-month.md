@@ -20,3 +20,5 @@ the update.
 ## Cost
 
 A row of seven small columns stays for each lease that expired, was cut short or had a failure.
+
+**Review.** Its script holds again after the review's changes. No other attack was run.

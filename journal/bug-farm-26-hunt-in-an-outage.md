@@ -19,3 +19,5 @@ Any answer of a coordinator does.
 ## Cost
 
 None.
+
+**Review.** Its script holds again after the review's changes. No other attack was run.

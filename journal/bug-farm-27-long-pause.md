@@ -19,3 +19,5 @@ It is counted in the uploader's ticks.
 ## Cost
 
 None.
+
+**Review.** Its script holds again after the review's changes. No other attack was run.

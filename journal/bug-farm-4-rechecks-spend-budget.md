@@ -14,3 +14,5 @@ Both kinds of hunt call `Goal::is_spent`, with the CPU time less that of recheck
 
 ## Cost
 A campaign uses its budget and its rechecks' time as well. Its owner's share is still charged for both. Its stored progress has three more fields, which are zero in older rows.
+
+**Review.** Its script holds again after the review's changes. No other attack was run.

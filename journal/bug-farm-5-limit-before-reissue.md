@@ -20,3 +20,5 @@ the leases above it, and finishes when none is left. `farm audit` reports a gap 
 ## Cost
 
 A hunt may go on past its limit for as long as its leases take, and waits for a worker if it has none.
+
+**Review.** A hunt of two seconds with a seed over the run limit waited for that seed, and exited with 2.

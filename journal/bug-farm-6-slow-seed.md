@@ -25,3 +25,5 @@ in `worker/executor/abridge.rs`.
 ## Cost
 
 A slow seed takes three times the run limit. A symptom of over 32 KiB differs from a local hunt's.
+
+**Review.** A hunt of two seconds with a seed over the run limit waited for that seed, and exited with 2. A late pass does not turn such a seed into nondeterminism.

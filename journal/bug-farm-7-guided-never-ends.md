@@ -19,3 +19,5 @@ A guided lease is not drained for being overdue until it has finished a seed.
 ## Cost
 
 Such a lease holds its core for as long as one seed takes.
+
+**Review.** A guided hunt whose worker was killed ended with every failing short run in its copy, and the three that were tried replayed.

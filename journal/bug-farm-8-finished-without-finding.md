@@ -21,3 +21,5 @@ findings with failures, and the upgrade reopens campaigns in which they differ.
 ## Cost
 
 None.
+
+**Review.** Its script holds again after the review's changes. A late recheck now reopens a campaign in the same way.

@@ -22,3 +22,5 @@ cancels, and after it has copied the results.
 ## Cost
 
 Lease numbers are longer. One more request at the end of a hunt.
+
+**Review.** Both scripts hold again after the review's changes. No other attack was run.

@@ -19,3 +19,5 @@ The submission carries that name, and a coordinator never parses a profile.
 ## Cost
 
 A campaign with a profile shares no corpus if it was submitted by, or to, the earlier version.
+
+**Review.** The same profile still killed a coordinator if its submission asked for rechecks; see review-farm-3.
