@@ -28,3 +28,5 @@ With the bounds and the probation alone, the chain still changed 82 times in 300
 
 A node rejoins about ten seconds after its losses end. A member that was dropped as silent and has not restarted stays out for 2 s, or up to 16 s if that keeps happening.
 Heartbeats have one more field, in protocol 7. Losses are random, so the limit of 4 s is not certain: the node can still win a proposal or two before it has counted enough.
+
+**Review.** A review ran 240 scripted minutes in which one node lost 20 to 80% of its messages, in either direction or both, a quarter of them with another node dead. A client waited over 4 s twice: 4.2 and 4.5 s, both at 60%.

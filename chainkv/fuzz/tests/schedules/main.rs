@@ -5,6 +5,7 @@ mod after_unknown;
 mod lab;
 mod lease_wait;
 mod lineages;
+mod lost_entries;
 mod random;
 mod replacements;
 mod upgrades;
