@@ -12,7 +12,7 @@ The simulator's check let a write of unknown outcome take effect at any time, as
 ## Fix
 
 The gateway holds that connection's reads and writes until a request on the abandoned write's lane, no older than it, has been answered, or the session is gone.
-It sends an empty request on the lane if no client needs it. Held commands get `UNAVAILABLE` at their deadlines.
+A held write goes on that lane itself; for a held read it sends an empty request ([at first it did so for all](bug-unknown-keeps-a-slow-chain-failing.md)). Held commands get `UNAVAILABLE` at their deadlines.
 
 `History::give_up` tells the linearizability checker that such a write keeps its place in its stream. That rests only on what clients see.
 
@@ -24,6 +24,6 @@ It sends an empty request on the lane if no client needs it. Held commands get `
 
 ## Cost
 
-After `UNKNOWN`, that connection can read again only once a write can commit. Each lane that timed out costs up to one empty log entry. No format changed.
+After `UNKNOWN`, that connection can read again only once a write can commit. A read that is held costs an empty log entry. No format changed.
 
 **Review.** A review traced each way in which a hold can end, with lost sessions, long replies and planned stops, and reran the audit's script. It found no way for a command to overtake.

@@ -3,12 +3,14 @@
 //! A write that timed out may still be on its way to the log. It can no longer take effect once a
 //! later request on its lane has been executed, or its session has been replaced. Until the gateway
 //! hears of one or the other, it holds back the next commands of that write's connections. Reads
-//! are held too, or one could miss the write and be followed by it.
+//! are held too, or one could miss the write and be followed by it. A write may go sooner
+//! only as that later request, on the same lane.
 
-use super::lanes::Batch;
-use crate::RequestId;
-use alloc::collections::BTreeMap;
+use super::lanes::{Batch, Gathered, Path, gather};
+use crate::{RequestId, Settings};
+use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
+use core::cmp::Reverse;
 use reprise_host::{ConnId, Instant};
 
 /// The open connections whose last write was given up, and may yet take effect.
@@ -36,9 +38,24 @@ impl Abandoned {
         None
     }
 
-    /// The lanes on which a later request is needed.
+    /// The lanes on which a batch is waiting for a later request. Idle connections ask for none, or
+    /// those requests would keep a slow chain overloaded long after its clients had stopped.
     pub(super) fn lanes(&self) -> impl Iterator<Item = usize> {
-        self.0.values().map(|hold| hold.write.lane.into())
+        self.0.values().filter(|hold| hold.next.is_some()).map(|hold| hold.write.lane.into())
+    }
+
+    /// Takes the writes that wait for `lane`, as far as they fit in one request. Those with the most
+    /// time left go first. Their connections stay held.
+    pub(super) fn gather_writes(&mut self, lane: usize, settings: &Settings) -> Option<Gathered> {
+        let holds = self.0.values_mut().filter(|hold| usize::from(hold.write.lane) == lane);
+        let mut writes: VecDeque<Batch> =
+            holds.filter_map(|hold| hold.next.take_if(|it| it.path == Path::Write)).collect();
+        writes.make_contiguous().sort_by_key(|batch| Reverse(batch.deadline));
+        let request = (!writes.is_empty()).then(|| gather(&mut writes, settings, false));
+        for batch in writes {
+            self.hold(batch);
+        }
+        request
     }
 
     /// Notes that `request` was answered, perhaps by saying that its session is gone. Gives the

@@ -188,29 +188,6 @@ impl Lanes {
         self.queue.rotate_left(next_to_serve(deadlines, now, needed, settings).unwrap_or(0));
     }
 
-    /// Takes as many queued batches as fit in one request, or with `alone` just one. Gives their
-    /// commands, their sources and the latest of their deadlines, which is within a tick of each.
-    pub(super) fn gather(
-        &mut self,
-        settings: &Settings,
-        alone: bool,
-    ) -> (Vec<u8>, Vec<Source>, Instant) {
-        let Batch { source, mut load, mut deadline, .. } =
-            self.queue.pop_front().expect("one is queued");
-        let (mut sources, mut earliest) = (alloc::vec![source], deadline);
-        while let Some(batch) = self.queue.pop_front_if(|next| {
-            !alone
-                && deadline.max(next.deadline) <= earliest.min(next.deadline) + TICK
-                && load.has_room(next.load.keys, next.load.commands.len(), settings)
-        }) {
-            load.commands.extend_from_slice(&batch.load.commands);
-            load.keys += batch.load.keys;
-            sources.push(batch.source);
-            (earliest, deadline) = (earliest.min(batch.deadline), deadline.max(batch.deadline));
-        }
-        (load.commands, sources, deadline)
-    }
-
     /// Frees the lane of the first request that `is_it` picks.
     pub(super) fn take_in_flight(
         &mut self,
@@ -227,4 +204,25 @@ impl Lanes {
         self.in_flight.truncate(busy);
         Some(in_flight)
     }
+}
+
+/// A request's commands, their sources, and its deadline.
+pub(super) type Gathered = (Vec<u8>, Vec<Source>, Instant);
+
+/// Takes as many queued batches as fit in one request, or with `alone` just one. The deadline is the
+/// latest of theirs, which is within a tick of each.
+pub(super) fn gather(queue: &mut VecDeque<Batch>, settings: &Settings, alone: bool) -> Gathered {
+    let Batch { source, mut load, mut deadline, .. } = queue.pop_front().expect("one is queued");
+    let (mut sources, mut earliest) = (alloc::vec![source], deadline);
+    while let Some(batch) = queue.pop_front_if(|next| {
+        !alone
+            && deadline.max(next.deadline) <= earliest.min(next.deadline) + TICK
+            && load.has_room(next.load.keys, next.load.commands.len(), settings)
+    }) {
+        load.commands.extend_from_slice(&batch.load.commands);
+        load.keys += batch.load.keys;
+        sources.push(batch.source);
+        (earliest, deadline) = (earliest.min(batch.deadline), deadline.max(batch.deadline));
+    }
+    (load.commands, sources, deadline)
 }

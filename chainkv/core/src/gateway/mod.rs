@@ -32,7 +32,7 @@ use admission::Eviction;
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
 use connection::{Connection, Context};
-use lanes::{Batch, InFlight, Lanes, Path, Source, time_left_ms};
+use lanes::{Batch, Gathered, InFlight, Lanes, Path, Source, gather, time_left_ms};
 use long_reads::Throttle;
 use metrics::{Metrics, Outcome};
 use reprise_host::{ConnId, Instant, Span, buggify, emit, sometimes};
@@ -217,28 +217,20 @@ impl Gateway {
         self.pass_abandoned(io, route);
     }
 
-    /// Sends an empty request on each idle lane whose abandoned write holds a connection up.
+    /// Sends a request on each idle lane whose abandoned write holds a connection up. Held writes go
+    /// themselves, since the lane keeps them in order. If they waited for a request of their own, a
+    /// chain that took half of the timeout would answer every one of them too late.
     fn pass_abandoned(&mut self, io: &mut Io<'_>, route: Route) {
-        let (lanes, Some(session)) = (&mut self.paths[Path::Write.index()], self.session) else {
-            return;
-        };
-        for lane in self.abandoned.lanes() {
-            if !lanes.is_idle(lane) {
+        let lanes: Vec<usize> = self.abandoned.lanes().collect();
+        for lane in lanes {
+            if self.session.is_none() || !self.paths[Path::Write.index()].is_idle(lane) {
                 continue;
             }
-            sometimes!(io.host, "gateway.sends_empty_request");
-            self.requests += 1;
-            let (node, sequence, now) = (self.me.node, self.requests, io.host.now());
-            let request = RequestId { node, session, lane: lane as u8, sequence };
-            let deadline = now + Span::millis(self.settings.request_timeout_ms);
-            let entry = Entry::Request { request, commands: Vec::new() };
-            let message = Message::Submit { entry, time_left_ms: time_left_ms(deadline, now) };
-            send(io, route, &message);
-            let sources = Vec::new();
-            lanes.occupy(
-                lane,
-                InFlight { message, sources, deadline, first_sent_at: now, sent_at: now },
-            );
+            let writes = self.abandoned.gather_writes(lane, &self.settings);
+            sometimes!(io.host, writes.is_none(), "gateway.sends_empty_request");
+            let deadline = io.host.now() + Span::millis(self.settings.request_timeout_ms);
+            let request = writes.unwrap_or((Vec::new(), Vec::new(), deadline));
+            self.dispatch(io, route, Path::Write, lane, request);
         }
     }
 
@@ -261,7 +253,19 @@ impl Gateway {
         let (lanes, now) = (&mut self.paths[path.index()], io.host.now());
         lanes.pass_over_late(now, &self.settings);
         let alone = lanes.queue.len() > 1 && buggify!(io.host, "gateway.short_request");
-        let (mut commands, sources, deadline) = lanes.gather(&self.settings, alone);
+        let request = gather(&mut lanes.queue, &self.settings, alone);
+        self.dispatch(io, route, path, lane, request);
+    }
+
+    fn dispatch(
+        &mut self,
+        io: &mut Io<'_>,
+        route: Route,
+        path: Path,
+        lane: usize,
+        (mut commands, sources, deadline): Gathered,
+    ) {
+        let (lanes, now) = (&mut self.paths[path.index()], io.host.now());
         sometimes!(io.host, sources.len() > 1, "gateway.batched");
         self.requests += 1;
         let message = match path {

@@ -45,3 +45,28 @@ fn the_hold_outlasts_the_empty_request() {
     lab.wait(Span::secs(1));
     assert_eq!(lab.reply(conn).unwrap(), "0");
 }
+
+/// Gives the last reply to commands whose first write gets `UNKNOWN`, and how many entries follow.
+fn entries_after_unknown(commands: &str) -> (String, u64) {
+    let mut lab = Lab::founded(1);
+    let node = ALL.into_iter().find(|&it| lab.field(it, "role") == "middle").unwrap();
+    lab.set(node, "key", "0");
+    let last_index = |lab: &Lab| lab.field(node, "last_index").parse::<u64>().unwrap();
+    let before = last_index(&lab);
+    lab.lose(|_, _, kind| kind == "submit");
+    let conn = lab.send(node, commands);
+    lab.until(|lab| lab.reply(conn).is_some());
+    lab.lose(|_, _, _| false);
+    lab.wait(Span::secs(2));
+    (lab.reply(conn).unwrap(), last_index(&lab) - before)
+}
+
+#[test]
+fn an_idle_connection_costs_no_entry() {
+    assert_eq!(entries_after_unknown("SET key 1\r\nPING"), ("+PONG".into(), 0));
+}
+
+#[test]
+fn a_held_write_waits_for_no_other_request() {
+    assert_eq!(entries_after_unknown("SET key 1\r\nPING\r\nSET key 2"), ("+OK".into(), 1));
+}
