@@ -27,6 +27,7 @@ Three restored backups and two blank disks made a quorum of all five with no `re
 
 The simulator's profile `forced-recovery` forces recovery over data, but only where nothing may be lost, so it cannot show the bug itself. It did find a mistake in the first
 version of the fix: a blank member set its copy aside for the old lineage (`zoo/blank-member-returns-to-old-lineage`).
+Variations of that plan showed it again where uncommitted entries followed the START. A head now logs none until the first START of a recovery has committed, and they pass under 3,000 lucks.
 
 ## Cost
 
