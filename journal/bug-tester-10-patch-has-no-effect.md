@@ -22,3 +22,5 @@ those from the folders around the copy.
 ## Cost
 
 One more `cargo metadata` for each patched build. A patch can no longer change `.cargo/config.toml` or `rust-toolchain.toml`.
+
+**Review.** Tried an absolute `#[path]`, an absolute link to a folder, a neighbour that depends on or includes the patched file, and a build script's input. Each was patched or refused. A second patch of a vendored package had no effect: see [review-tester-2](bug-review-tester-2-stale-vendored-packages.md).

@@ -20,3 +20,5 @@ a build's sources.
 ## Cost
 
 Simulation builds do not use the user's build directory.
+
+**Review.** Old dates were noticed with the setting in the environment, with a template in it, and in a `[patch]` dependency. The fix broke every workspace with braces in its path, which builds again (`a_workspace_may_have_braces_in_its_path`). Vendored packages went stale: see [review-tester-2](bug-review-tester-2-stale-vendored-packages.md).

@@ -104,3 +104,30 @@ fn the_manifest_is_read_from_the_patched_copy() {
     tree.restore("manifest.patch", &manifest);
     assert_eq!(tree.run("program", &[tree.path("manifest.patch")]).unwrap(), "clean one");
 }
+
+#[test]
+fn each_patch_and_each_edit_of_a_vendored_package_is_compiled() {
+    let tree = Tree::empty();
+    let (library, file) = ("program/vendor/library", "vendor/library/src/lib.rs");
+    project(&tree, "program", library);
+    tree.edit("program/Cargo.toml", &format!(".path = {:?}", tree.path(library)), " = '*'");
+    tree.restore(format!("{library}/.cargo-checksum.json"), r#"{ "files": {} }"#);
+    let vendored = "source.crates-io.replace-with = 'own'\nsource.own.directory = 'vendor'";
+    tree.restore("program/.cargo/config.toml", vendored);
+    for word in ["two", "three"] {
+        let patch = tree.patch(file, WORD, &WORD.replace("one", word));
+        assert_eq!(tree.run("program", &[patch]).unwrap(), format!("clean {word}"));
+    }
+    assert_eq!(tree.run("program", &[]).unwrap(), "clean one");
+    tree.edit(&format!("program/{file}"), "one", "four");
+    assert_eq!(tree.run("program", &[]).unwrap(), "clean four");
+}
+
+#[test]
+fn a_workspace_may_have_braces_in_its_path() {
+    let tree = Tree::empty();
+    project(&tree, "{a}/program", "library");
+    assert_eq!(tree.run("{a}/program", &[]).unwrap(), "clean one");
+    let patch = tree.patch("src/main.rs", MAIN, PLANTED);
+    assert_eq!(tree.run("{a}/program", &[patch]).unwrap(), "planted one");
+}

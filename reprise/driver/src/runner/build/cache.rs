@@ -138,7 +138,10 @@ impl BuildCache {
             let write = || {
                 fs::create_dir_all(&self.directory)?;
                 // Keeps builds out of commits, and out of the copies that get patched.
-                fs::write(self.directory.join(".gitignore"), "*\n")?;
+                let rules = self.directory.join(".gitignore");
+                if !rules.metadata().is_ok_and(|it| it.len() > 0) {
+                    fs::write(rules, "*\n")?;
+                }
                 let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
                 file.write_all(executable)?;
                 file.as_file().set_permissions(Permissions::from_mode(0o755))?;

@@ -55,7 +55,7 @@ pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
     }
     let names = folder_names(&config, &workspace, &slot.directory)?;
     let output_directory = slot.directory.join("target");
-    let mut cargo = cargo(source, &workspace, &flags(&config, &names)?, &output_directory);
+    let mut cargo = cargo(source, &config, &workspace, &flags(&config, &names)?, &output_directory);
     let Profile(profile, _) = Profile::of(source.mode);
     let path = output_directory.join(TARGET).join(profile).join(&workspace.binary);
 
@@ -106,6 +106,7 @@ impl Profile {
 
 fn cargo(
     source: &Source,
+    config: &Config,
     workspace: &Workspace,
     flags: &[String],
     output_directory: &Path,
@@ -114,7 +115,11 @@ fn cargo(
     let mut cargo = Slot::command(std::env::var_os("CARGO").unwrap_or("cargo".into()));
     cargo.current_dir(&workspace.root);
     // The user's configuration may send intermediate files to where no `Watch` would see them.
-    cargo.env("CARGO_BUILD_BUILD_DIR", output_directory);
+    // Cargo takes braces in this setting for variables, so such a path must rely on the default.
+    if config.build.build_dir.is_some() || !output_directory.to_string_lossy().contains(['{', '}'])
+    {
+        cargo.env("CARGO_BUILD_BUILD_DIR", output_directory);
+    }
     cargo.env("CARGO_BUILD_DEP_INFO_BASEDIR", output_directory.join("no-input-is-here"));
     // This variable overrides the profile, for every package.
     match source.mode {

@@ -15,7 +15,8 @@ pub struct Step {
 }
 
 /// Every step that has left its outputs in `output_directory`.
-/// Downloaded sources never change, and generated ones follow from the rest, so both are left out.
+/// Sources in cargo's home never change, and generated ones follow from the rest, so both are left
+/// out. Vendored ones do change, though cargo never looks at them again.
 pub fn steps(workspace: &Workspace, output_directory: &Path) -> Vec<Step> {
     let mut walk = ignore::WalkBuilder::new(output_directory);
     // A build script's `out` folder may hold `.d` files that are not the compiler's.
@@ -29,7 +30,7 @@ pub fn steps(workspace: &Workspace, output_directory: &Path) -> Vec<Step> {
     for step in &mut steps {
         step.inputs.retain(|input| {
             !input.starts_with(output_directory)
-                && !workspace.downloads.iter().any(|folder| input.starts_with(folder))
+                && !workspace.cached.iter().any(|folder| input.starts_with(folder))
         });
     }
     steps

@@ -21,6 +21,8 @@ pub struct Workspace {
     pub generators: Vec<String>,
     /// The folders into which cargo has put the sources of downloaded packages.
     pub downloads: BTreeSet<PathBuf>,
+    /// Those of them that are in cargo's home, and so are not vendored.
+    pub cached: Vec<PathBuf>,
     /// The folders of path dependencies that lie outside the workspace.
     pub neighbours: Vec<PathBuf>,
     /// The folders of all the packages that are not downloaded.
@@ -49,6 +51,10 @@ impl Workspace {
         let (downloaded, local): (Vec<_>, Vec<_>) =
             metadata.packages.iter().partition(|package| package.source.is_some());
         let downloads = downloaded.into_iter().filter_map(|p| Some(folder(p).parent()?.into()));
+        let downloads: BTreeSet<PathBuf> = downloads.collect();
+        let config = cargo_config2::Config::load_with_cwd(&root).ok();
+        let home = config.as_ref().and_then(|config| config.cargo_home());
+        let cached = downloads.iter().filter(|it| home.is_some_and(|home| it.starts_with(home)));
         let scripted = local.iter().filter(|p| p.targets.iter().any(Target::is_custom_build));
         Ok(Workspace {
             scripted: scripted.map(|p| (p.name.to_string(), folder(p))).collect(),
@@ -57,7 +63,8 @@ impl Workspace {
             binary: binary.name.clone(),
             wrapped: wrapped(&metadata),
             generators: strings(package, "/reprise/generators"),
-            downloads: downloads.collect(),
+            cached: cached.cloned().collect(),
+            downloads,
             neighbours: local.iter().map(|p| folder(p)).filter(|f| !f.starts_with(&root)).collect(),
             local: local.into_iter().map(folder).collect(),
             root,
