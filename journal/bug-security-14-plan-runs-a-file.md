@@ -19,3 +19,5 @@ A plan's note ended in `on build ./server.log`, and `verify` copied that file, m
 ## Cost
 
 None.
+
+**Review.** Tried five paths and names in a plan's note, with `verify`, `replay`, `explain` and `shrink`. None was run.

@@ -20,3 +20,5 @@ or first seen.
 ## Cost
 
 None.
+
+**Review.** A path as a finding's alias, and another build's ID, were refused. A path as the system's name did no harm.

@@ -25,3 +25,5 @@ used it. gdb and emulators need `--unconfined`.
 
 Where seccomp is not allowed, a colleague's finding replays only with `--unconfined`. A user's own build that an earlier version sent to a
 farm is confined until it is compiled again.
+
+**Review.** Named a colleague's build by its ID, a copy, a link, a plan's note and `--before`; used `--debug-at` and an emulator; and deleted the records of provenance. It wrote its marker only under `--unconfined`.

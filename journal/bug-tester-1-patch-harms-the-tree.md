@@ -24,3 +24,5 @@ without following links. The links are then made anew. That also disarms a slot 
 ## Cost
 
 Workspaces that share a target directory copy their tree again when they take turns in a slot.
+
+**Review.** Tried nested workspaces that share a target directory, a linked or relative target directory, a link that becomes a folder, and a patch that makes a link and writes through it. No file of the real tree changed.

@@ -16,3 +16,5 @@ The finding stays under `earlier_findings`, so running the same hunt again reche
 
 ## Cost
 A finding fails the hunts of later builds until it is fixed or ignored, even if it came from another profile.
+
+**Review.** A known panic failed a hunt under `--properties`, and passed it under `--ignore`. An ignored panic of an earlier version failed the hunt: see [review-tester-1](bug-review-tester-1-merged-panics-stop-hunts.md).

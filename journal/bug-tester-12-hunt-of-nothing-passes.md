@@ -16,3 +16,5 @@ if a campaign with no limit lacks any seed's result, or if a farm gave up a rech
 
 ## Cost
 A hunt with `--seconds` lasts longer by the time that its rechecks take. Stored totals have two more fields, which are zero in older records.
+
+**Review.** An empty range was refused. Under a limit of 0.1 ms, a guided hunt still found a bug that fails every run. A hunt in which every run ends at an ignored panic exits with 0, as `--ignore` promises.

@@ -15,3 +15,5 @@ A hunt that ends with an error writes such a report too, so that an earlier gree
 
 ## Cost
 A script that ends a hunt with `timeout` must use `--seconds` instead.
+
+**Review.** SIGTERM and SIGINT gave exit status 2 and no green report. SIGHUP and SIGQUIT left an earlier hunt's green report in place, so a hunt now replaces that as it starts (`a_hunt_that_is_killed_leaves_no_earlier_junit_report_in_place`).

@@ -15,3 +15,5 @@ keeps that finding from being `gone`. A failure is left out only if the hunt's `
 
 ## Cost
 A bug that has become much rarer is listed under a new ID, while its old finding is `undecided`.
+
+**Review.** Half a fix, and an edit that gave the variations another symptom, each failed the hunt and its JUnit report.

@@ -16,3 +16,5 @@ once its symptom shows again, or a hunt goes back to a build that showed it.
 
 ## Cost
 Up to about 8 core-seconds for each hunt, in a state directory that has gone findings. A hunt rechecks at most 64 findings, open ones first; beyond that they take turns.
+
+**Review.** A gone finding that came back at half its rate failed a guided hunt.

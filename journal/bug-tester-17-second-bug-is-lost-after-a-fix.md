@@ -17,3 +17,5 @@ Both tests of failures that outlive a fix expected the old finding to be `gone`,
 
 ## Cost
 A finding with more failures than fit in 8 s takes several hunts of one build to become `gone`. One whose profile the build refuses never does.
+
+**Review.** With a second bug in the 2,901st of 3,000 failures, two hunts in a row both failed.

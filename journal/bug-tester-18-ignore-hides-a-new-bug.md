@@ -15,3 +15,5 @@ Before it starts or submits a campaign, `hunt` runs each ignored finding on the 
 
 ## Cost
 Each ignored finding's plan, and if need be its variations, runs on one core first. A finding whose recheck cannot tell is no longer ignored, so its failures are listed as new.
+
+**Review.** With half a fix, `--ignore` of the old finding hid nothing, and the hunt exited with 1.

@@ -20,3 +20,5 @@ profile's hash. If another file has the corpus's name, the corpus takes `NAME.1.
 ## Cost
 
 A corpus that is damaged in every line stays until the user deletes it. The format is unchanged.
+
+**Review.** Files, and a folder, named like corpora were left alone. A link with the draft's name was written through, and `--state .` overwrote `builds/.gitignore` and emptied `results.lock`. All three are fixed; the test above and `a_state_directory_may_hold_the_users_own_files` show it.

@@ -20,5 +20,7 @@ function, so earlier findings still replay and verify.
 
 ## Cost
 
-An edit of the panicking code itself makes a new finding. A hunt lists an earlier version's panic under a new ID, and `--ignore` needs that
-one. Messages that pass through one `panic!` are still told apart only by their blanked first line.
+An edit of the panicking code itself makes a new finding. An earlier version's ID stays with the panic that its plan shows, and any other that
+it had merged is new. Messages that pass through one `panic!` are still told apart only by their blanked first line.
+
+**Review.** Ten panics, among them two on one line, in closures and in indexing, gave ten findings. Panics that an earlier version had merged stopped every hunt: see [review-tester-1](bug-review-tester-1-merged-panics-stop-hunts.md).

@@ -19,3 +19,5 @@ A variation counts only if `Difference::between` finds it to be the same bug.
 ## Cost
 
 A hardened plan may fail under fewer lucks.
+
+**Review.** Beside a commoner bug with the same symptom and other wording, the hardened plan showed its own bug.

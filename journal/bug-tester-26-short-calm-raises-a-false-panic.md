@@ -14,3 +14,5 @@ Such a crash is dropped if it came in the calm, and from the clients or the chec
 
 ## Cost
 Each such run still ends the search's process, so that system's short runs are slow.
+
+**Review.** A system that asserts a whole calm passed an isolated guided hunt.

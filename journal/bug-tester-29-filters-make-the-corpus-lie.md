@@ -14,3 +14,5 @@ A candidate that has been replayed is confirmed by two new runs. That also mends
 
 ## Cost
 One more run for each such candidate.
+
+**Review.** Guided hunts before, with and after `--properties` on an edited build reported nothing.

@@ -21,3 +21,5 @@ different file has it, the new one gets a suffix from its contents. A file that 
 ## Cost
 
 Two syncs for each plan. The folder must be writable, and not only the file.
+
+**Review.** Tried saving one plan twice, `shrink --out` onto its own plan through a link, and `--trace` onto a link to the plan. Nothing was lost. The power cut was not repeated.

@@ -14,3 +14,5 @@ The goal also lists the symptoms that its profile ignores, and `replay` asks the
 
 ## Cost
 None. Unlike `--ignore`, a profile names a symptom and not a finding, so it applies to every build.
+
+**Review.** A profile's ignored symptom passed a guided hunt and a later build's hunt. A second bug failed it.

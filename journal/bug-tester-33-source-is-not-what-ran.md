@@ -21,3 +21,5 @@ was only rewritten with the same contents is accepted, since a build script may 
 
 One more compilation after such an edit. A build script that writes a different source file into the package each time must now use
 `OUT_DIR`.
+
+**Review.** Put a file back with an old date during a compilation. The program and its stored source both had the new contents.

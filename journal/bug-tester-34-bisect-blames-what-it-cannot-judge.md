@@ -14,3 +14,5 @@ An `unsupported` run and a bad argument exited with 2, which `git bisect run` ta
 
 ## Cost
 None.
+
+**Review.** A missing build, an unknown option, an unknown finding and `verify` of a seed each gave 125.

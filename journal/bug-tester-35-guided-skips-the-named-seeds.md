@@ -14,3 +14,5 @@ A goal records that the user named its seeds. Each is then checked after its sho
 
 ## Cost
 One checked seed for every 200 short runs. A campaign that an earlier version began is resumed as it was.
+
+**Review.** The failing seed was checked with `--isolated`, with `--first`, and under limits of a millisecond.

@@ -22,3 +22,5 @@ verdict cannot be `fixed`.
 ## Cost
 
 A bug whose symptom or wording varies from run to run has fewer catches, so it needs more variations, or is `inconclusive`.
+
+**Review.** Tried a rare and a common bug with one symptom and other wording, and fixed only the common one: `not_fixed`. A build that had shown the finding in an earlier hunt could be called `fixed`; it no longer can (`a_build_that_has_shown_a_finding_is_never_called_fixed`).

@@ -17,3 +17,5 @@ Failures of an ignored symptom are still only counted beyond the sample. A campa
 Up to 100,000 plans for each campaign. A long hunt of a build with a common bug now stops there, and needs `--ignore` to go further.
 
 **Review.** On a farm: a guided hunt whose worker was killed ended with every failing short run in its copy, and the three that were tried replayed.
+
+**Review.** All 800 failing short runs of a hunt were listed, and the last one replayed.

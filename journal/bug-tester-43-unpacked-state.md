@@ -19,3 +19,5 @@ A build whose hash matches is made executable again.
 ## Cost
 
 None.
+
+**Review.** A state directory that was moved, with read-only builds, replayed its finding.

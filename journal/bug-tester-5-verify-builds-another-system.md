@@ -21,3 +21,5 @@ names another. A build whose system has another name than the finding's is refus
 
 A build of an earlier version names no package, so only its system's name protects it. After a package is renamed, `verify` needs
 `--package`. After a system is renamed, its findings need a new hunt.
+
+**Review.** Tried a `--before` that never had the bug, with the finding's own build as the new one: `not_fixed`. By reading, a `--build` of another package is accepted if its system has the same name.

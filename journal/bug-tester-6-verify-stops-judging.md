@@ -23,3 +23,5 @@ are shrunk, in place of three.
 
 A real fix is `inconclusive` while a common second bug has the same symptom and wording, and only a shrunk plan's probes would tell the two
 apart.
+
+**Review.** Half a fix, which left the bug in 3% of seeds, was `inconclusive`.

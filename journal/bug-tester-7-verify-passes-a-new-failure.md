@@ -21,3 +21,5 @@ shrinking. If eight of those fail on the new build and pass on the old, the verd
 
 One shrink for each such failure that the old build does not show at once. A bug that the fixed one always hid makes the verdict
 `inconclusive`.
+
+**Review.** Fixes that added a violation of another property, another symptom or other wording, or that served nobody, were `not_fixed`. One that read the real clock was `inconclusive`. One that made 3% of seeds depend on an address was `fixed`, since `verify` runs its seeds once; a hunt found it.

@@ -23,3 +23,5 @@ again.
 
 A command waits for a killed driver's compilation, and says so after ten seconds. A daemon that such a compilation started, as a compiler's
 cache does, keeps the slot until it ends. Compiling needs `sh`.
+
+**Review.** Killed the driver alone, its whole group, and a patched build, while a build script ran, and put a file back with an old date. No build was stale.

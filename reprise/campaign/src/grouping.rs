@@ -308,17 +308,27 @@ impl Grouping {
             self.earlier.iter().any(|it| it.id == *id && it.failure_type != *failure_type)
         };
         let own = FindingId::candidates(failure_type, &self.build)
-            .find(|id| !is_anothers(id) && taken.insert(id.clone()))
+            .find(|id| !is_anothers(id) && !taken.contains(id))
             .expect("names do not run out");
+        // A panic with no site covers several failure types, and only one can have its name.
+        let has_recurred_as_another = |earlier: &EarlierFinding| {
+            let recheck = self.rechecks.get(&earlier.id);
+            let failure = recheck.and_then(|it| it.own_failure(&earlier.failure_type));
+            failure.is_some_and(|it| FailureType::of(it) != *failure_type)
+        };
         let recognised = self.earlier.iter().filter(|it| {
             it.failure_type.covers(failure_type)
+                && !taken.contains(&it.id)
+                && !has_recurred_as_another(it)
                 && (it.build_id == self.build || self.presence(&it.id) == Presence::Present)
         });
         let label = if recognised.clone().next().is_some() { Label::Known } else { Label::New };
         let mut seen = BTreeSet::new();
         let mut names = recognised.map(|it| &it.id).chain([&own]).filter(|&id| seen.insert(id));
         let id = names.next().expect("it has its own").clone();
-        (label, id, names.cloned().collect())
+        let aliases = names.cloned().collect();
+        taken.extend([id.clone(), own]);
+        (label, id, aliases)
     }
 }
 

@@ -56,7 +56,11 @@ impl Report {
     /// The failures that count and that only a recheck has shown, each with the earlier finding that
     /// was being rechecked. They are in none of the campaign's own findings.
     pub fn reproduced(&self) -> Vec<(&FindingId, &Failure)> {
-        let present = self.earlier.iter().filter(|(it, _)| it.presence == Presence::Present);
+        // An earlier version's recheck did not keep the failure that showed the bug to be present.
+        let present = (self.earlier.iter()).filter(|(it, stored)| {
+            it.presence == Presence::Present
+                && it.own_failure(&stored.finding.failure_type).is_none()
+        });
         let present = present.map(|(recheck, stored)| (&recheck.id, &stored.finding.failure));
         let remaining = (self.rechecks.iter())
             .flat_map(|recheck| recheck.remaining.iter().map(|it| (&recheck.id, &it.failure)));

@@ -77,7 +77,9 @@ impl CorpusFile {
             merge(if self.version() == self.known { Vec::new() } else { self.read().1 });
         // The lock makes one name enough, so a hunt that is killed leaves no litter for long.
         let draft = directory.join(".reprise-corpus-draft");
-        let mut file = BufWriter::new(File::create(&draft)?);
+        // Whoever shares the directory may have left a link there.
+        let _ = fs::remove_file(&draft);
+        let mut file = BufWriter::new(File::create_new(&draft)?);
         encode(&mut file, &shares)?;
         entries.iter().try_for_each(|entry| encode(&mut file, &**entry))?;
         file.into_inner()?.sync_all()?;

@@ -148,6 +148,13 @@ impl Recheck {
         graver
     }
 
+    /// How the bug of the finding, which has this failure type, failed if it is present.
+    pub fn own_failure(&self, finding: &FailureType) -> Option<&Failure> {
+        // A farm also drops the plans of failures that the campaign does not report.
+        let unlisted = self.remaining.iter().filter(|it| it.plan.is_none());
+        unlisted.map(|it| &it.failure).find(|it| finding.covers(&FailureType::of(it)))
+    }
+
     /// Whether the finding is gone on the build of this recheck.
     pub fn is_gone(&self) -> bool {
         let all_passed = |it: Reruns| !it.symptom_seen && it.left() == 0;

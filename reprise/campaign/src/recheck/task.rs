@@ -5,7 +5,7 @@ use crate::guided::failure_id;
 use crate::{Finding, Profile};
 use reprise_driver::runner::{BuildId, Input, Run, RunError, Runner};
 use reprise_driver::triage::{Difference, FailureType};
-use reprise_plan::{Failure, FailureKind, IgnoredSymptom, Plan, Reporting, Seed};
+use reprise_plan::{Catalog, Failure, FailureKind, IgnoredSymptom, Plan, Reporting, Seed};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -72,7 +72,7 @@ impl RecheckTask {
         if self.has_passed_here {
             return Ok(Recheck { presence: Presence::Absent, ..self.begin() });
         }
-        let mut runs = Runs::new(self, runner, charge);
+        let mut runs = Runs::new(self, runner, charge)?;
         let presence = runs.look_for_the_bug()?;
         runs.rerun_failures(match presence {
             Presence::Absent => RERUN_CPU_AFTER_A_FIX,
@@ -84,13 +84,12 @@ impl RecheckTask {
     /// How the finding's bug fails on the runner's build, if it is present there. This makes only
     /// the runs that tell that.
     pub fn reproduce(&self, runner: &mut Runner) -> Result<Option<Failure>, RunError> {
-        let mut runs = Runs::new(self, runner, |_| true);
+        let mut runs = Runs::new(self, runner, |_| true)?;
         let presence = runs.look_for_the_bug()?;
         if presence != Presence::Present && !self.finding.variations.is_decisive() {
             runs.rerun_failures(RERUN_CPU_WHILE_KNOWN)?;
         }
-        let own = runs.conclude(presence).remaining.into_iter().find(|it| it.plan.is_none());
-        Ok(own.map(|it| it.failure))
+        Ok(runs.conclude(presence).own_failure(&self.finding.failure_type).cloned())
     }
 
     fn has_its_symptom(&self, failure: &Failure) -> bool {
@@ -101,6 +100,7 @@ impl RecheckTask {
 struct Runs<'a, Charge> {
     task: &'a RecheckTask,
     runner: &'a mut Runner,
+    catalog: Catalog,
     charge: Charge,
     cpu: Duration,
     stopped: bool,
@@ -113,15 +113,25 @@ struct Runs<'a, Charge> {
 /// How one run ended.
 enum End {
     Passed,
-    Failed(Box<Failure>),
+    /// It also says whether the run missed a probe that the finding's bug reaches.
+    Failed {
+        failure: Box<Failure>,
+        lacks_a_probe: bool,
+    },
     /// The plan names something that this build no longer has.
     Refused,
 }
 
 impl<'a, Charge: FnMut(Duration) -> bool> Runs<'a, Charge> {
-    fn new(task: &'a RecheckTask, runner: &'a mut Runner, charge: Charge) -> Self {
+    fn new(
+        task: &'a RecheckTask,
+        runner: &'a mut Runner,
+        charge: Charge,
+    ) -> Result<Self, RunError> {
+        let catalog = runner.catalog()?;
         let (recheck, reruns, cpu) = (task.begin(), task.reruns, Duration::ZERO);
-        Runs { task, runner, charge, cpu, stopped: false, recheck, reruns, has_recurred: false }
+        let (stopped, has_recurred) = (false, false);
+        Ok(Runs { task, runner, catalog, charge, cpu, stopped, recheck, reruns, has_recurred })
     }
 
     fn look_for_the_bug(&mut self) -> Result<Presence, RunError> {
@@ -132,7 +142,7 @@ impl<'a, Charge: FnMut(Duration) -> bool> Runs<'a, Charge> {
         if self.has_recurred {
             return Ok(Presence::Present);
         }
-        let catalog = self.runner.catalog()?;
+        let catalog = self.catalog.clone();
         let (mut alike, mut passed, mut tried) = (0, usize::from(self.is_clean(plan, own)?), 1);
         for plan in variations.plans(&catalog) {
             if self.must_stop() {
@@ -186,7 +196,7 @@ impl<'a, Charge: FnMut(Duration) -> bool> Runs<'a, Charge> {
         self.recheck.passed += u64::from(matches!(end, End::Passed));
         for _ in 0..OTHERS_IGNORED_MAX {
             let is_own = self.note(&end, Some(seed), &plan);
-            let End::Failed(failure) = &end else { break };
+            let End::Failed { failure, .. } = &end else { break };
             let Failure { kind, property, symptom, .. } = (**failure).clone();
             if is_own || kind != FailureKind::Violation || plan.report.ignores(&property, &symptom)
             {
@@ -201,11 +211,12 @@ impl<'a, Charge: FnMut(Duration) -> bool> Runs<'a, Charge> {
     /// Keeps a run's failure, and says whether it has the finding's symptom. `recorded` is its seed,
     /// if it is one of the recorded failures.
     fn note(&mut self, end: &End, recorded: Option<Seed>, plan: &Plan) -> bool {
-        let End::Failed(failure) = end else { return false };
+        let End::Failed { failure, lacks_a_probe } = end else { return false };
         let is_own = self.task.has_its_symptom(failure);
         self.reruns.symptom_seen |= is_own;
-        self.has_recurred |=
-            is_own && Difference::between(&self.task.finding.failure, failure).is_none();
+        self.has_recurred |= is_own
+            && !lacks_a_probe
+            && Difference::between(&self.task.finding.failure, failure).is_none();
 
         let first = || Remaining {
             count: 0,
@@ -233,9 +244,10 @@ impl<'a, Charge: FnMut(Duration) -> bool> Runs<'a, Charge> {
 
     fn conclude(self, mut presence: Presence) -> Recheck {
         let Runs { task, mut recheck, reruns, has_recurred, .. } = self;
-        let own = recheck.remaining.iter_mut().filter(|it| task.has_its_symptom(&it.failure));
-        let own = own.max_by_key(|it| it.count + it.variations);
-        let alike = own.as_ref().map_or(0, |it| it.count);
+        let is_own = |it: &Remaining| task.has_its_symptom(&it.failure);
+        let alike: u64 = recheck.remaining.iter().filter(|it| is_own(it)).map(|it| it.count).sum();
+        // A panic with no site may now be several. The finding stands for the one of its plan.
+        let own = recheck.remaining.iter_mut().find(|it| is_own(it));
         // Where the variations cannot tell, as for a hang, the failures themselves decide.
         if presence != Presence::Present && !task.finding.variations.is_decisive() {
             if has_recurred && 2 * alike > recheck.rerun {
@@ -272,9 +284,11 @@ impl<'a, Charge: FnMut(Duration) -> bool> Runs<'a, Charge> {
         };
         self.cpu += run.cpu;
         self.stopped |= !(self.charge)(run.cpu);
+        let lacks_a_probe = self.task.finding.variations.lacks_a_probe(&self.catalog, &run);
         // A finding that its own campaign ignored is still failing if its plans note it.
         let ignored = run.outcome.and_then(|outcome| outcome.ignored).map(Failure::from);
         let own = ignored.filter(|failure| self.task.has_its_symptom(failure));
-        Ok(run.failure.or(own).map_or(End::Passed, |failure| End::Failed(Box::new(failure))))
+        let failure = run.failure.or(own).map(Box::new);
+        Ok(failure.map_or(End::Passed, |failure| End::Failed { failure, lacks_a_probe }))
     }
 }

@@ -79,7 +79,7 @@ impl State {
         }
 
         let lock = self.directory.join("import.lock");
-        let _importing = File::create(&lock)
+        let _importing = (File::options().create(true).append(true).open(&lock))
             .and_then(|file| file.lock().map(|()| file))
             .map_err(|error| Error::File(lock, error))?;
         let is_copy = |campaign: &Campaign| {

@@ -42,7 +42,7 @@ impl State {
 
         // SQLite does not wait for its turn to change a new database's journal mode.
         let lock = directory.join("results.lock");
-        let _opening = File::create(&lock)
+        let _opening = (File::options().create(true).append(true).open(&lock))
             .and_then(|file| file.lock().map(|()| file))
             .map_err(|error| Error::File(lock, error))?;
 

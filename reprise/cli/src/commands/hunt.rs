@@ -86,6 +86,7 @@ pub(super) fn seconds(text: &str) -> Result<Duration, &'static str> {
 }
 
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
+    args.detail.report_start();
     let mut answer = hunt(cx, &args).inspect_err(|error| args.detail.report_error(error))?;
     let first = answer.json["findings"][0]["id"].as_str();
     if let Some(id) = first.filter(|_| args.explain && answer.json["status"] != "stopped") {

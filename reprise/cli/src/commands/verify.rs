@@ -16,7 +16,11 @@ use reprise_driver::triage::{
 };
 use reprise_plan::{Failure, FailureKind, Plan, Seed};
 use serde_json::{Value, json};
+use std::cell::Cell;
 use std::path::PathBuf;
+
+/// How many seeds are tried by default, of which up to half are the finding's recorded failures.
+const SEEDS: usize = 2048;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,9 +35,10 @@ pub struct Args {
     /// The most variations to run; fewer are run once the answer is plain
     #[arg(long, value_name = "N", default_value_t = 8192)]
     variations: usize,
-    /// The most seeds to try if the variations pass; fewer are run if they are long
-    #[arg(long, value_name = "N", default_value_t = 2048)]
-    seeds: usize,
+    /// The most seeds to try if the variations pass; fewer are run if they are long [default: 2048,
+    /// and the rest of the finding's recorded failures]
+    #[arg(long, value_name = "N")]
+    seeds: Option<usize>,
     /// If it is fixed, keep a hardened plan in this file or directory, as a regression
     #[arg(long, value_name = "PATH")]
     save: Option<PathBuf>,
@@ -87,22 +92,34 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
 
     let spinner = show::spinner("Verifying", named.to_string());
     let progress = |done| spinner.set_message(format!("{named}: {done} runs"));
-    let seeds = seed_plans(cx, &after, plan, stored.clone())?.take(args.seeds);
+    let not_rerun = Cell::new(0);
+    let seeds = seed_plans(cx, &after, plan, stored.clone(), args.seeds, &not_rerun)?;
     let mut seen = verify(old, &new, plan, former, args.variations, seeds, progress)
         .with_context(|| named.to_string())?;
     if seen.verdict != Verdict::NotFixed {
-        // A nondeterminism may be too rare to show again, but the build that had it still has it.
-        let is_same_build = stored.as_ref().is_some_and(|seen| seen.build_id == *after.id());
-        let unchanged = former.filter(|_| is_same_build).cloned();
-        if let Some(failure) = nondeterminism(&after, plan, former)?.or(unchanged) {
-            (seen.verdict, seen.after.plan_failed) = (Verdict::NotFixed, true);
-            let (plan, source) = (plan.clone(), Source::Variation);
-            seen.counterexample = Some(Counterexample { plan, failure, source });
+        // A failure may be too rare to show again, but a build that had it still has it.
+        let history = match &stored {
+            Some(stored) => cx.state()?.history(&stored.finding.id)?,
+            None => Vec::new(),
+        };
+        let unchanged = history.into_iter().find(|it| it.build_id == *after.id());
+        let unchanged = unchanged.map(|it| (it.finding.plan, it.finding.failure));
+        let differing = nondeterminism(&after, plan, former)?.map(|it| (plan.clone(), it));
+        if let Some((failing, failure)) = differing.or(unchanged) {
+            seen.verdict = Verdict::NotFixed;
+            seen.after.plan_failed |= failing == *plan;
+            let source = Source::Variation;
+            seen.counterexample = Some(Counterexample { plan: failing, failure, source });
         }
     }
     spinner.finish_and_clear();
 
     let mut answer = answer(&named, before.as_ref(), &after, &seen);
+    answer.json["failures_not_rerun"] = not_rerun.get().into();
+    if seen.verdict == Verdict::Fixed && not_rerun.get() > 0 {
+        let failures = counted(not_rerun.get(), "recorded failure");
+        answer.text += &show::paragraph(&format!("Left for later hunts to run again: {failures}."));
+    }
     let stem = format!("{name}-on-{}", after.id().short());
     if let Some(Counterexample { plan, .. }) = &seen.counterexample {
         answer.json["failing_plan"] = keep(cx, &stem, plan, &after, &mut answer.text)?.into();
@@ -144,33 +161,46 @@ fn keep(cx: &Context, stem: &str, plan: &Plan, build: &Build, text: &mut String)
 }
 
 /// The plans of the finding's failures, unusual ones first, taking turns with those of fresh seeds.
-fn seed_plans(
+/// With no `limit`, the rest of the failures follow. `not_rerun` counts those yet to be taken.
+fn seed_plans<'a>(
     cx: &Context,
     build: &Build,
     plan: &Plan,
     stored: Option<StoredFinding>,
-) -> Result<impl Iterator<Item = Plan> + use<>> {
+    limit: Option<usize>,
+    not_rerun: &'a Cell<u64>,
+) -> Result<impl Iterator<Item = Plan> + use<'a>> {
     let (mut failures, mut profile) = (Vec::new(), None);
     if let Some(seen) = stored {
         let task = cx.state()?.recheck_task(&seen)?;
         failures.extend(
             task.failures().map(|(seed, plan, profile)| (seed, plan.cloned(), profile.clone())),
         );
+        not_rerun.set(task.reruns.recorded);
         profile = seen.profile;
     }
+    let rest =
+        if limit.is_none() { failures.split_off(failures.len().min(SEEDS / 2)) } else { vec![] };
+    let [mut failures, rest] = [failures, rest].map(|it| it.into_iter().map(|it| (it, true)));
     // Far from the seeds that people type, and the same each time.
     let first = (1 << 62) + (plan.luck.0 << 32 >> 12);
-    let mut failures = failures.into_iter();
     let seeds = (first..).flat_map(move |new| {
-        failures.next().into_iter().chain([(Seed(new), None, profile.clone())])
+        failures.next().into_iter().chain([((Seed(new), None, profile.clone()), false)])
     });
-    let (mut runner, report) = (Runner::new(build), plan.report.clone());
-    Ok(seeds.map_while(move |(seed, plan, profile)| {
+    let seeds = seeds.take(limit.unwrap_or(SEEDS)).chain(rest);
+    let (mut runner, report, mut has_told) = (Runner::new(build), plan.report.clone(), false);
+    Ok(seeds.filter_map(move |((seed, plan, profile), is_recorded)| {
+        // The build may refuse one campaign's profile, and accept the others.
         let plan = plan.map_or_else(|| runner.expand(seed, Profile::text(&profile)), Ok);
-        let plan =
-            plan.map_err(|error| note(format_args!("note: no more seeds are tried: {error}")));
+        if let Err(error) = &plan
+            && !std::mem::replace(&mut has_told, true)
+        {
+            note(format_args!("note: some seeds are not tried: {error}"));
+        }
         // The campaign may have ignored this very finding, but the finding's own plan does not.
-        Some(Plan { report: report.clone(), ..plan.ok()? })
+        let plan = Plan { report: report.clone(), ..plan.ok()? };
+        not_rerun.set(not_rerun.get() - u64::from(is_recorded));
+        Some(plan)
     }))
 }
 

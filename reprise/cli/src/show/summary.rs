@@ -28,6 +28,13 @@ pub struct Detail {
 }
 
 impl Detail {
+    /// Replaces an earlier hunt's report, which CI would show if this hunt were killed.
+    pub fn report_start(&self) {
+        if self.junit.as_ref().is_some_and(|path| path.is_file()) {
+            self.report_error(&anyhow::anyhow!("the hunt has not finished"));
+        }
+    }
+
     /// Reports a hunt that ended with an error, so that CI does not show an earlier hunt's report.
     pub fn report_error(&self, error: &anyhow::Error) {
         if let Some(path) = &self.junit {

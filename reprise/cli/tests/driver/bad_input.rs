@@ -83,3 +83,13 @@ fn an_output_file_may_not_replace_the_plan_that_is_run() {
     assert_refused(&workdir, "explain plan.json --build CLEAN --html plan.json", "--html");
     assert_eq!(workdir.read("plan.json"), plan);
 }
+
+#[test]
+fn a_state_directory_may_hold_the_users_own_files() {
+    let workdir = Workdir::new();
+    std::fs::create_dir(workdir.path("builds")).unwrap();
+    let files = ["builds/.gitignore", "results.lock"];
+    files.iter().for_each(|name| workdir.write(name, "mine"));
+    workdir.json(0, "hunt --build CLEAN --seeds 0..1 -j1 --state .");
+    assert_eq!(files.map(|name| workdir.read(name)), ["mine"; 2]);
+}

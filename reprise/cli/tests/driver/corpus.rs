@@ -164,6 +164,7 @@ fn a_hunt_leaves_alone_the_files_that_it_did_not_write() {
         (0..20).map(|n| workdir.path(&format!("kept/old-{n:016x}.corpus"))).collect();
     names.iter().for_each(|name| workdir.write(name, "mine"));
     outdated.iter().for_each(|path| std::fs::write(path, &saved).unwrap());
+    std::os::unix::fs::symlink("corpus.draft", workdir.path("kept/.reprise-corpus-draft")).unwrap();
 
     workdir.json(0, &format!("{SEARCH} 0..6 --build CLEAN"));
     names.iter().for_each(|name| assert_eq!(workdir.read(name), "mine", "{name}"));

@@ -98,6 +98,29 @@ fn a_finding_is_undecided_until_the_last_of_thousands_of_failures_has_been_run()
 }
 
 #[test]
+fn verify_runs_more_recorded_failures_than_it_would_fresh_seeds() {
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &[ALWAYS]);
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..1500 -j2")));
+    workdir.plant("clean", &[]);
+    let all = workdir.json(0, &format!("verify {id} --build ./clean -j2"));
+    assert_eq!((number(&all["seeds"]), number(&all["failures_not_rerun"])), (1_500 + 1_024, 0));
+    let some = workdir.json(0, &format!("verify {id} --build ./clean -j2 --seeds 20"));
+    assert_eq!((number(&some["seeds"]), number(&some["failures_not_rerun"])), (20, 1_490));
+}
+
+#[test]
+fn a_build_that_has_shown_a_finding_is_never_called_fixed() {
+    let workdir = Workdir::new();
+    let rare = workdir.plant("rare", &[&only(&workdir, 0)]);
+    let common = workdir.plant("common", &[ALWAYS]);
+    let id = first_id(&workdir.json(1, &format!("hunt {rare} --seeds 0..1 -j1")));
+    assert_eq!(first_id(&workdir.json(1, &format!("hunt {common} --seeds 1..2 -j1"))), id);
+    let verified = workdir.json(1, &format!("verify {id} --build ./rare --seeds 0 -j2"));
+    workdir.json(1, &format!("replay {} --build ./rare", text(&verified["failing_plan"])));
+}
+
+#[test]
 fn ignoring_a_fixed_bug_hides_no_short_run_that_has_its_symptom() {
     let workdir = Workdir::new();
     let old = workdir.plant("old", &[&only(&workdir, 0)]);
@@ -117,6 +140,51 @@ fn a_bug_in_other_words_does_not_take_a_fixed_bugs_id() {
     let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..5 -j1")));
     let hunt = workdir.json(1, &format!("hunt {new} --seeds 0..5 -j1 --ignore {id}"));
     assert!(first_id(&hunt) != id && hunt["findings"][0]["label"] == "new", "{hunt:#}");
+}
+
+#[test]
+fn a_bug_that_reaches_other_probes_does_not_take_a_fixed_bugs_id() {
+    let workdir = Workdir::new();
+    let [old, edited] =
+        ["old", "edited"].map(|it| workdir.plant(it, &["# after a restart with a probe", ALWAYS]));
+    let new = workdir.plant("new", &["# after a restart", ALWAYS]);
+    let crashes = "only_faults = ['crash']\nfaults.crash.every = ['100ms', '200ms']";
+    workdir.write("lots.toml", &format!("{}\n{crashes}", workdir.read("lots.toml")));
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..20 -j2")));
+    workdir.json(0, &format!("hunt {edited} --seeds 0..20 -j2 --ignore {id}"));
+    let hunt = workdir.json(1, &format!("hunt {new} --seeds 0..20 -j2 --ignore {id}"));
+    assert!(first_id(&hunt) != id && hunt["findings"][0]["label"] == "new", "{hunt:#}");
+}
+
+/// Records `two panics` as an earlier version would have: as one finding, with no site.
+fn record_panics_without_a_site(workdir: &Workdir) -> String {
+    let old = workdir.plant("old", &["# two panics"]);
+    let found = workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1"));
+    let symptom = text(&found["findings"][0]["symptom"]);
+    let site = &symptom[symptom.rfind(", site ").unwrap()..];
+    let record = rusqlite::Connection::open(workdir.path(".reprise/results.sqlite")).unwrap();
+    record.execute("UPDATE findings SET finding = replace(finding, ?, '')", [site]).unwrap();
+    first_id(&found)
+}
+
+#[test]
+fn panics_that_an_earlier_version_merged_are_told_apart_and_one_keeps_the_id() {
+    for name in ["old", "edited"] {
+        let workdir = Workdir::new();
+        let id = record_panics_without_a_site(&workdir);
+        let build = workdir.plant(name, &["# two panics"]);
+        let hunt = workdir.json(1, &format!("hunt {build} --seeds 0..20 --no-shrink -j1"));
+        let [one, other] = list(&hunt["findings"]) else { panic!("{hunt:#}") };
+        assert!((one["id"] == id) != (other["id"] == id), "{hunt:#}");
+    }
+}
+
+#[test]
+fn a_panic_that_an_earlier_version_recorded_can_be_ignored() {
+    let workdir = Workdir::new();
+    let id = record_panics_without_a_site(&workdir);
+    let edited = workdir.plant("edited", &["# two panics"]);
+    workdir.json(0, &format!("hunt {edited} --seeds 0..1 -j1 --ignore {id}"));
 }
 
 #[test]

@@ -81,3 +81,13 @@ fn with_bisect_whatever_cannot_be_judged_is_skipped() {
         workdir.json(125, &format!("{words} --bisect"));
     }
 }
+
+#[test]
+fn a_hunt_that_is_killed_leaves_no_earlier_junit_report_in_place() {
+    let workdir = Workdir::new();
+    workdir.json(0, "hunt --build CLEAN --seeds 0..1 -j1 --junit report.xml");
+    let hunt = workdir.start("hunt --build CLEAN --seeds 0..1000000000 -j1 --junit report.xml");
+    wait_until(|| workdir.json(0, "campaigns")["campaigns"][1]["status"] == "running");
+    drop(hunt);
+    assert!(workdir.read("report.xml").contains("<error"));
+}

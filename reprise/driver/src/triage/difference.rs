@@ -1,8 +1,8 @@
 //! What makes two failures the same bug, for shrinking, hardening, rechecks and `verify` alike.
 //!
-//! They must have the same failure type, and be reported in much the same words. Shrinking and
-//! `verify` make many runs, and so can also learn which probes the bug needs. That only ever tells
-//! more failures apart.
+//! They must have the same failure type, and be reported in much the same words. Shrinking,
+//! `verify` and a finding's variations make many runs, and so can also learn which probes the bug
+//! needs. That only ever tells more failures apart.
 
 use crate::triage::{FailureType, Wording};
 use reprise_plan::Failure;

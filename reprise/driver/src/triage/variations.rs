@@ -4,11 +4,14 @@
 //! they do not depend on one build's schedule: about as many of them fail on every build that has
 //! the bug.
 
+use crate::runner::Run;
+use crate::triage::failed_run::probes;
 use crate::triage::parallel::run_all;
 use crate::triage::vary::vary;
 use crate::triage::{FailureType, Oracle, TriageError};
 use reprise_plan::{Catalog, Plan};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 const ROUND: usize = 16;
 /// The most runs in one generation.
@@ -33,6 +36,9 @@ pub struct Variations {
     pub tried: usize,
     /// How many failed with the plan's symptom.
     pub failed: usize,
+    /// The probes that all of those hit, and that the plan does not hit without its faults.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    probes: BTreeSet<String>,
 }
 
 impl Variations {
@@ -43,8 +49,15 @@ impl Variations {
         failure_type: &FailureType,
     ) -> Result<Variations, TriageError> {
         for plan in plans {
-            let list = Variations::descended_from(oracle, plan, failure_type)?;
+            let mut list = Variations::descended_from(oracle, plan, failure_type)?;
             if list.is_decisive() {
+                let faultless = Plan { faults: Vec::new(), ..Plan::clone(plan) };
+                let run = run_all(oracle, &[faultless])?.runs.pop().flatten();
+                // A run that crashed does not say which probes it hit.
+                list.probes = match run.filter(|run| run.outcome.is_some()) {
+                    Some(run) => &list.probes - &probes(oracle.catalog(), &run),
+                    None => BTreeSet::new(),
+                };
                 return Ok(list);
             }
         }
@@ -57,16 +70,16 @@ impl Variations {
         failure_type: &FailureType,
     ) -> Result<Variations, TriageError> {
         let first = (0..).map(|number| vary(plan, oracle.catalog(), number));
-        let (_, mut parents) = failing(oracle, first, failure_type, 1)?;
+        let mut parents = failing(oracle, first, failure_type, 1)?.plans;
         let mut best = Variations::default();
         for _ in 1..GENERATIONS_MAX {
             parents.truncate(PARENTS_MAX);
-            let list = Variations { parents, tried: RUNS_MAX, failed: 0 };
-            let tried;
-            (tried, parents) =
+            let list = Variations { parents, tried: RUNS_MAX, ..Variations::default() };
+            let Failing { tried, plans, probes } =
                 failing(oracle, list.plans(oracle.catalog()), failure_type, FAILURES_ENOUGH)?;
+            parents = plans;
             if parents.len() > best.failed {
-                best = Variations { tried, failed: parents.len(), ..list };
+                best = Variations { tried, failed: parents.len(), probes, ..list };
             }
             if 2 * best.failed >= FAILURES_ENOUGH {
                 break;
@@ -96,17 +109,31 @@ impl Variations {
     pub fn failures_needed(&self) -> usize {
         self.failed / 2
     }
+
+    /// Whether a run, on a build with this catalog, missed a probe that the bug always reached. An
+    /// edit may have removed the probe, and that says nothing.
+    pub fn lacks_a_probe(&self, catalog: &Catalog, run: &Run) -> bool {
+        let (hit, mut declared) = (probes(catalog, run), catalog.probes.iter().map(|it| &it.name));
+        run.outcome.is_some() && declared.any(|it| self.probes.contains(it) && !hit.contains(it))
+    }
 }
 
-/// Runs plans in rounds until `enough` have failed with `failure_type`. Returns how many were run, and
-/// those that failed.
+/// The plans that failed, out of so many, and the probes that all of them hit.
+struct Failing {
+    tried: usize,
+    plans: Vec<Plan>,
+    probes: BTreeSet<String>,
+}
+
+/// Runs plans in rounds until `enough` have failed with `failure_type`.
 fn failing(
     oracle: &dyn Oracle,
     mut plans: impl Iterator<Item = Plan>,
     failure_type: &FailureType,
     enough: usize,
-) -> Result<(usize, Vec<Plan>), TriageError> {
+) -> Result<Failing, TriageError> {
     let (mut tried, mut events, mut failed) = (0, 0, Vec::new());
+    let mut common = BTreeSet::new();
     while failed.len() < enough && tried < RUNS_MAX && events < EVENTS_MAX {
         let round: Vec<_> = plans.by_ref().take(ROUND).collect();
         if round.is_empty() {
@@ -116,10 +143,12 @@ fn failing(
         for (run, plan) in run_all(oracle, &round)?.runs.into_iter().zip(round) {
             let Some(run) = run else { continue };
             events += run.events;
-            if run.failure.is_some_and(|failure| FailureType::of(&failure) == *failure_type) {
+            if run.failure.as_ref().is_some_and(|it| FailureType::of(it) == *failure_type) {
+                let hit = probes(oracle.catalog(), &run);
+                common = if failed.is_empty() { hit } else { &common & &hit };
                 failed.push(plan);
             }
         }
     }
-    Ok((tried, failed))
+    Ok(Failing { tried, plans: failed, probes: common })
 }
