@@ -55,10 +55,11 @@ fn the_drivers_modules_depend_one_way() {
     assert_layers(
         "reprise/driver/src",
         &[
-            ("runner", &[]),
+            ("file", &[]),
+            ("runner", &["file"]),
             ("triage", &["runner"]),
             ("explain", &["runner", "triage"]),
-            ("test", &["runner", "triage", "explain"]),
+            ("test", &["file", "runner", "triage", "explain"]),
         ],
     );
 }
@@ -84,13 +85,17 @@ fn assert_layers(source: &str, layers: &[(&str, &[&str])]) {
     let source = root().join(source);
     for file in rust_files(&source).iter().filter(|file| !file.ends_with("src/lib.rs")) {
         let folder = file.strip_prefix(&source).unwrap().iter().next().unwrap();
+        let folder = Path::new(folder).file_stem().unwrap();
         let layer = layers.iter().find(|(name, _)| folder == *name);
         let (own, allowed) = layer.unwrap_or_else(|| panic!("{folder:?} is in no layer"));
         let text = std::fs::read_to_string(file).unwrap();
         let lines = text.lines().filter(|line| !line.trim_start().starts_with("//"));
         let code = Vec::from_iter(lines).join("\n");
         for (other, _) in layers.iter().filter(|(it, _)| it != own && !allowed.contains(it)) {
-            assert!(!names_module(&code, other), "{} uses `{other}`", file.display());
+            // Fixtures are for tests, which end a file.
+            let tests = ["#[cfg(test)]", "#[test]"].iter().filter_map(|it| code.find(it)).min();
+            let code = &code[..tests.filter(|_| *other == "fixtures").unwrap_or(code.len())];
+            assert!(!names_module(code, other), "{} uses `{other}`", file.display());
         }
     }
 }
