@@ -23,3 +23,6 @@ campaign is grouped again. So are its owner's later hunts of that build, which r
 
 One more query for each recheck, and a small row for good for each that fails. A confirmation that differs carries its plan. A hunt that has ended
 keeps its exit status; `report` shows the new verdict.
+
+**Review.** The cut-off worker and the coordinator were both killed and restarted before the late recheck arrived. The verdicts of its hunt,
+and of a later hunt of that build, became `failed`. A late confirmation was not tried.

@@ -21,3 +21,6 @@ to be run until they have been. A pass does not contradict a seed that was given
 ## Cost
 
 A few more queries in a transaction that has late passes. Passes are still not synced, so one that dies with its worker is not compared.
+
+**Review.** The coordinator was killed and restarted after the hunt had ended, and before the late pass arrived. The violation became a
+`nondeterminism` finding.

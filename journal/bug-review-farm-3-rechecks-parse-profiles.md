@@ -19,3 +19,6 @@ A submission carries its profile's digest, which is stored with the campaign, an
 ## Cost
 
 Layout 8 has one more column. A finding that layout 7 recorded under a profile is rechecked only for its owner. The farm believes the digest.
+
+**Review.** A colleague submitted profiles of 3,000 to 6,000 nested arrays, inline tables and dotted keys, while the farm held a finding to
+recheck. The coordinator kept serving, and a later hunt ended.

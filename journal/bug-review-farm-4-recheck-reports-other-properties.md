@@ -19,3 +19,6 @@ The worker leaves out the plan of such a failure. It is still in the recheck's r
 ## Cost
 
 None.
+
+**Review.** With the property left out by `--properties` or by the profile, a farm passed as a local hunt did. A later hunt of that build
+with all properties reported the failure on both.

@@ -19,3 +19,6 @@ None of its own. Every test on PostgreSQL sets a database up.
 ## Cost
 
 If a server falls silent just then, a coordinator waits for its connection to break, and not for five seconds.
+
+**Review.** With each schema statement delayed by half a second, PostgreSQL was set up in 14 s. Of two coordinators that started together,
+the second waited and then served. A `token create` during the set-up gave up after 5 s, with a clear error.

@@ -18,3 +18,6 @@ that the recheck saw.
 
 ## Cost
 The other panics are new findings, and each needs its own `--ignore`.
+
+**Review.** 3b9bb35 recorded three `unwrap`s as one finding. Plain and guided hunts in that directory then gave three, one with the old ID,
+and each plan showed its own. Ignoring the old ID gave exit status 1, and ignoring all three gave 0.

@@ -15,3 +15,6 @@ Only packages in cargo's home are left out of that check.
 
 ## Cost
 Each build reads the vendored sources that it uses twice more. Cargo refuses an edit that contradicts a package's `.cargo-checksum.json`.
+
+**Review.** In a vendored package, these were all compiled: an edit of an included file that kept its size and time, two patches of it,
+edits of a build script, and an edit of that script's input.

@@ -24,3 +24,7 @@ add none of them.
 
 A new field in plans, left out when it is empty and never sent to a build. An earlier driver or farm refuses a plan that has it, so upgrade
 those first. An earlier build's plans forbid nothing.
+
+**Review.** With crashes ruled out by `--profile`, plain and guided hunts gave plans of pauses alone, which passed and verified on the fixed
+build. `verify` still stretches an allowed fault beyond the profile's `lasts`, as it means to: a build that survives only pauses of 7 s was
+`not_fixed` under a profile of 1.5 s.

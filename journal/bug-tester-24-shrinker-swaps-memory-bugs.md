@@ -19,3 +19,7 @@ That holds only under tight limits. Under the real ones, a plan must show the or
 ## Cost
 
 A leak that meets the limit in a different function in each run shrinks less.
+
+**Review.** A large allocation beside a gradual leak, beside a legal one of 600 MiB, and beside an event storm: each plan showed its
+finding's symptom. Two functions whose headers start with an attribute are one finding, under the name of the function above them. That is
+open, as review-44.

@@ -14,3 +14,6 @@ The choice between 1 and 2 looked at ignored findings too.
 
 ## Cost
 None.
+
+**Review.** The status was 2 with `--guided`, `--first`, `--junit`, other seeds, and `--properties` in place of `--ignore`. It was 1 with
+only the unsupported runs ignored, and 0 with both.

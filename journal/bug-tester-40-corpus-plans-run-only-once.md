@@ -15,3 +15,6 @@ A candidate that another core's process replays is confirmed by that run, which 
 
 ## Cost
 Up to a tenth of a hunt with a limit, while its corpus is young. A hunt that is stopped, or ends at `--first`, loses the candidates that were still waiting.
+
+**Review.** Five guided hunts, of 1 to 30 seeds or 1 to 3 seconds, on one core or four, each made more second runs than it saved plans. Only
+the counts were compared.

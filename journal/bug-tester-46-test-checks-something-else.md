@@ -23,3 +23,6 @@ shows a bug.
 
 One more `cargo metadata` for each test program. The record is cargo's own, and a test checks that it is still there. A dependency's feature
 that is named on cargo's command line is not seen.
+
+**Review.** A real `cargo test`, with `REPRISE_PACKAGE` naming another package, checked the right build under the default features,
+`--features`, `--no-default-features` and `--all-features`. Neither a stale patch nor a bad profile satisfied `expect_failure`.
