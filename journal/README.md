@@ -126,3 +126,8 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Auditing the finished build](auditing-the-frozen-build.md)
 - [A node that loses packets](a-lossy-node.md), and three rules that did not help
 - [Do more machines find a bug sooner?](waiting-for-the-first-finding.md)
+
+## The audit's bugs
+
+Each bug that [the audit](../docs/audit/README.md) found, and that has been fixed, has a file `bug-ID-short-name.md`: how it showed, its cause, the fix, its test, its cost,
+and what a review tried against the fix. A bug with several IDs has one file, which names them all. The files `bug-review-*` are bugs that those reviews found.

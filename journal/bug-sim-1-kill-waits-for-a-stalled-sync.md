@@ -15,7 +15,8 @@ Undoing the handler's later effects cannot work, since the checks have seen its 
 **Test.** `reprise/sim/tests/sim/waits.rs`: `a_stalled_sync_never_outlives_a_power_loss_however_that_is_aimed` and `a_wipe_or_an_upgrade_cuts_a_stalled_handler_short`.
 `a_triggered_kill_cuts_a_paused_handler_short` replaces a test that demanded the old delay.
 
-**Cost.** Each such kill repeats the run up to that point. Of 300 reference seeds of chainkv, 30 started again, at most three times, which made 8% more events in all. The driver's protocol is at version 2.
+**Cost.** Each such kill repeats the run up to that point. Of 300 reference seeds of chainkv, 30 started again, at most three times, which made 8% more events in all. With the store's other fixes, the slowest of 1,000 seeds
+went from 1.0 s to between 2.5 and 3.3 s (228acfd), which is the known issue review-60. The fix stays, since a false pass is worse. The driver's protocol is at version 2.
 
 **Review.** 100 random plans of chainkv with slow disks and kills by role and by probe passed, each with the same hash traced and untraced, and with every event traced once.
 `a_kill_that_needs_the_rest_of_the_handler_waits_for_it` now tests the kill that removes its own cause. Jobs still outlived some kills: see [review-1](bug-review-simulator-1-slow-job-outlives-a-kill.md).
