@@ -271,10 +271,7 @@ fn an_upgrade_survives_such_a_value_too_and_still_sees_damage() {
 
 #[test]
 fn an_upgrade_cuts_no_batch_off_for_damage_to_the_length_and_checksum_before_it() {
-    let log = FORMAT_1[0].values().nth_back(1).unwrap();
-    let length = |at: usize| u32::from_le_bytes(*log[at + 4..].first_chunk().unwrap()) as usize;
-    let next = |&at: &usize| Some(at + 16 + length(at)).filter(|&next| next < log.len());
-    let offsets: Vec<usize> = std::iter::successors(Some(0), next).collect();
+    let offsets = batch_offsets();
     assert!(offsets.len() > 2);
     for &[at, next] in offsets.array_windows().take(8) {
         for (end, mask) in [(at + 9, 0xff), (at + 16, 0x5a), (at + 20, 0x81), (next, 0x37)] {
@@ -284,6 +281,29 @@ fn an_upgrade_cuts_no_batch_off_for_damage_to_the_length_and_checksum_before_it(
             assert!(matches!(recover(&files), Err(StorageError::Damaged(_))), "{at} to {end}");
         }
     }
+}
+
+/// The known issue review-21. Such a batch looks just like a torn one whose value holds batches.
+#[test]
+#[should_panic(expected = "later batches were cut off")]
+fn an_upgrade_cuts_no_batch_off_for_damage_to_two_lengths_before_it() {
+    for bit in 0..40 * 8 {
+        for at in batch_offsets().into_iter().rev().skip(1).take(8) {
+            let mut files = FORMAT_1[0].clone();
+            let log = files.values_mut().nth_back(1).unwrap();
+            log[at + 6] ^= 16;
+            log[at + 16 + bit / 8] ^= 1 << (bit % 8);
+            assert!(recover(&files).is_err(), "later batches were cut off");
+        }
+    }
+}
+
+/// Where the batches of node 0's last log file of format 1 begin.
+fn batch_offsets() -> Vec<usize> {
+    let log = FORMAT_1[0].values().nth_back(1).unwrap();
+    let length = |at: usize| u32::from_le_bytes(*log[at + 4..].first_chunk().unwrap()) as usize;
+    let next = |&at: &usize| Some(at + 16 + length(at)).filter(|&next| next < log.len());
+    std::iter::successors(Some(0), next).collect()
 }
 
 #[test]

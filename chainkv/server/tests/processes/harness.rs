@@ -116,8 +116,13 @@ impl Cluster {
     }
 
     pub fn serving_at(port: u16) -> Cluster {
+        Cluster::serving_with(port, &[])
+    }
+
+    pub fn serving_with(port: u16, options: &[&str]) -> Cluster {
         let dir = TempDir::new().unwrap();
-        let supervisor = Cluster::launch(dir.path(), port);
+        let mut command = Cluster::command(dir.path(), port);
+        let supervisor = Process(command.args(options).stdout(Stdio::piped()).spawn().unwrap());
         let mut cluster = Cluster { supervisor, port, dir };
         cluster.await_announcement();
         cluster

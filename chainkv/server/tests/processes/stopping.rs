@@ -1,6 +1,6 @@
 //! What a planned stop owes the node's own clients.
 
-use crate::harness::{Cluster, eventually, is_gone, read, redis, signal};
+use crate::harness::{Cluster, eventually, free_ports, is_gone, read, redis, signal};
 use rustix::process::Signal;
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -10,26 +10,37 @@ use std::time::Duration;
 fn a_planned_stop_waits_for_a_slow_reader() {
     // The second is more than a node holds for one client, so that its last commands have to wait.
     for (reads, before_stop) in [(200, 200), (400, 248)] {
-        let cluster = Cluster::serving();
-        cluster.await_full_chain();
-        assert_eq!(redis(cluster.port, &format!("SET long {}", "v".repeat(65_536))), "OK");
-        let mut client = TcpStream::connect(("127.0.0.1", cluster.port + 2)).unwrap();
         // Each `PING` ends a batch, so that they do not all share one `request_timeout_ms`.
         let gets = |count: usize| format!("PING\n{}", "GET long\n".repeat(8)).repeat(count / 8);
         let (early, late) = (gets(before_stop), gets(reads - before_stop));
         let pipeline = format!("{early}INCR begun\n{late}INCR ended\n");
-        client.write_all(pipeline.as_bytes()).unwrap();
-        eventually("the pipeline has begun", || read(cluster.port, "GET begun") == "1");
-        signal(cluster.pids()[2], Signal::TERM);
-        // Longer than a stop takes that waits for nobody.
-        std::thread::sleep(Duration::from_secs(2));
-
-        let mut replies = String::new();
-        client.read_to_string(&mut replies).unwrap();
-        let error = replies.lines().find(|line| line.starts_with('-'));
-        assert_eq!((replies.matches("$65536").count(), error), (reads, None));
-        assert!(replies.ends_with(":1\r\n") && replies.matches(":1\r\n").count() == 2);
+        stop_during(Cluster::serving(), &pipeline, reads);
     }
+}
+
+#[test]
+fn a_planned_stop_waits_for_one_long_batch_of_reads() {
+    // They share one timeout, which a busy machine would otherwise use up.
+    let cluster = Cluster::serving_with(free_ports(5), &["--set=request_timeout_ms=30000"]);
+    stop_during(cluster, &format!("INCR begun\n{}INCR ended\n", "GET long\n".repeat(200)), 200);
+}
+
+/// Stops a node once the pipeline has counted `begun`, and only later reads the replies.
+fn stop_during(cluster: Cluster, pipeline: &str, reads: usize) {
+    cluster.await_full_chain();
+    assert_eq!(redis(cluster.port, &format!("SET long {}", "v".repeat(65_536))), "OK");
+    let mut client = TcpStream::connect(("127.0.0.1", cluster.port + 2)).unwrap();
+    client.write_all(pipeline.as_bytes()).unwrap();
+    eventually("the pipeline has begun", || read(cluster.port, "GET begun") == "1");
+    signal(cluster.pids()[2], Signal::TERM);
+    // Longer than a stop takes that waits for nobody.
+    std::thread::sleep(Duration::from_secs(2));
+
+    let mut replies = String::new();
+    client.read_to_string(&mut replies).unwrap();
+    let error = replies.lines().find(|line| line.starts_with('-'));
+    assert_eq!((replies.matches("$65536").count(), error), (reads, None));
+    assert!(replies.ends_with(":1\r\n") && replies.matches(":1\r\n").count() == 2);
 }
 
 #[test]
