@@ -23,4 +23,4 @@ It refused all 40 upgraded directories with status 2, and changed no byte.
 A downgrade needs a backup from before the upgrade. The first boot makes one more checkpoint, with no changed keys.
 
 **Review.** All seven cases of `tests/audit/upgrade/check-upgrades` held. So did five upgrades of killed clusters of 3b9bb35 with one stale node, three of them with half a snapshot
-on another: every key and ID was there, also after a backup and restore. A single last batch with another marker is still cut as torn; a later format announces itself in the file's header.
+on another: every key and ID was there, also after a backup and restore. A single last batch with another marker was still cut as torn, which [is fixed too](bug-review-22-last-batch-with-another-marker.md).

@@ -114,7 +114,7 @@ pub struct Status {
     pub voted_in: Option<Epoch>,
     /// Its disk is new or was found damaged, and no voter has used it since.
     pub blank: bool,
-    /// Its data came from a backup, and no voter has used it since.
+    /// Its data came from a backup or a salvaged log, and no voter has used it since.
     pub restored: bool,
     /// It holds something that came from clients, or part of a snapshot.
     pub has_data: bool,

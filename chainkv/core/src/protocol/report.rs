@@ -108,7 +108,7 @@ impl Protocol {
             ("round_trip_ms", delays.round_trip_ms.to_string()),
             ("rebuild_bytes", rebuild_bytes.to_string()),
             ("rebuild_total_bytes", rebuild_total_bytes.to_string()),
-            ("damage_found", flag(store.found_damage && log.is_blank())),
+            ("damage_found", flag(store.found_damage && (log.is_blank() || store.is_restored))),
             ("keys_estimate", store.keys_estimate().to_string()),
             ("state_bytes", store.state_bytes().to_string()),
             ("protocol", WIRE_VERSION.to_string()),

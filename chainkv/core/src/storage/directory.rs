@@ -19,7 +19,8 @@ const INCOMING: &str = "state.incoming";
 /// While this exists, nothing else in the directory can be trusted.
 const DAMAGED: &str = "damaged";
 /// The data came from a backup, and no voter has used it since. The file holds the backup's manifest
-/// and the directory's, so that a repeated restore can tell that nothing is left to do.
+/// and the directory's, so that a repeated restore can tell that nothing is left to do. It is empty
+/// if the data is what remains of a log that may have been damaged.
 pub(super) const RESTORED: &str = "restored";
 /// While this exists, the data is of a lineage that the node has given up.
 const SUPERSEDED: &str = "superseded";
@@ -106,6 +107,19 @@ pub(super) fn adopt_incoming(disk: &dyn Disk) -> Result<(), DiskError> {
 /// Tells every later process that the directory is damaged.
 pub(crate) fn mark_damaged(disk: &dyn Disk) -> Result<(), DiskError> {
     mark(disk, DAMAGED)
+}
+
+/// Prepares to cut off the end of a log file, which may hold durable batches. The rest is then an
+/// old copy of the node's data, as a backup is, and must not count as more.
+pub(super) fn keep_before_cutting(
+    disk: &dyn Disk,
+    name: &str,
+    bytes: &[u8],
+) -> Result<(), DiskError> {
+    let copy = disk.create(&format!("{ASIDE}{name}"))?;
+    copy.write(0, bytes)?;
+    copy.sync()?;
+    mark(disk, RESTORED)
 }
 
 pub(super) fn is_restored(disk: &dyn Disk) -> Result<bool, DiskError> {

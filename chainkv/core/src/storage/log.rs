@@ -149,8 +149,15 @@ impl Log {
         if !log.contains(checkpoint) {
             sometimes!(instruments, "recovery.checkpoint_ahead_of_log");
             log.restart_after(checkpoint);
+            // That epoch has started, and the next one that this node proposes must be higher.
+            log.contents.promised = log.contents.promised.max(checkpoint.epoch);
         }
         Ok(log)
+    }
+
+    /// Whether recovery cut off what may have been durable batches.
+    pub(super) fn was_salvaged(&self) -> bool {
+        self.segments.was_salvaged
     }
 
     pub(crate) fn promised(&self) -> Epoch {

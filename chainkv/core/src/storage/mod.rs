@@ -66,7 +66,7 @@ pub(crate) struct Store {
     pub(crate) config: Config,
     /// Whether this process set damaged data aside as it booted.
     pub(crate) found_damage: bool,
-    /// Whether the data came from a backup, and no voter has used it since.
+    /// Whether the data came from a backup or a salvaged log, and no voter has used it since.
     pub(crate) is_restored: bool,
     /// The format of the checkpoint on the disk.
     version: u32,
@@ -122,6 +122,14 @@ impl Store {
             }
             recovered => recovered?,
         };
+        if store.log.was_salvaged() {
+            warning!(
+                host,
+                "the log of format 1 is torn or damaged after {:?}; its last file is kept as `aside.*`, \
+                 and this disk will not count towards a quorum until the node has been in a chain",
+                store.log.last()
+            );
+        }
         store.upgrade(host)?;
         store.free_space.measured(host.disk().free_bytes());
         Ok(store)
@@ -139,9 +147,11 @@ impl Store {
         let version = Summary::version(&saved)?;
         let summary = Summary::decode(&saved, Owner::of(config))?;
         let checkpoint = summary.applied;
+        let log = Log::recover(disk.clone(), instruments, checkpoint, version)?;
         Ok(Store {
             is_restored: directory::is_restored(&*disk)?,
-            log: Log::recover(disk, instruments, checkpoint, version)?,
+            found_damage: log.was_salvaged(),
+            log,
             config: config.clone(),
             version,
             table,
@@ -158,7 +168,6 @@ impl Store {
             lookups: Lookups::default(),
             long_replies: Vec::new(),
             free_space: FreeSpace::default(),
-            found_damage: false,
         })
     }
 

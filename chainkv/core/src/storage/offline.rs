@@ -4,6 +4,7 @@ use super::Store;
 use crate::engine::StorageError;
 use crate::{Config, Entry, Epoch, Lineage, Position};
 use alloc::collections::BTreeMap;
+use alloc::format;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use bytes::Bytes;
@@ -32,6 +33,10 @@ pub struct Recovered {
 /// Runs a boot's recovery, which may write, so give it a copy. Damage is an error here.
 pub fn recover(disk: Arc<dyn Disk>, config: &Config) -> Result<Recovered, StorageError> {
     let store = Store::recover(disk, &mut Unwatched, config, 0)?;
+    if store.found_damage {
+        let last = store.log.last();
+        return Err(StorageError::Damaged(format!("the log is torn or damaged after {last:?}")));
+    }
     let (checkpoint, log) = (store.applied(), &store.log);
     Ok(Recovered {
         checkpoint,

@@ -12,7 +12,7 @@
 //! A segment of version 1 has no header, and its frames have no signature.
 
 use super::version::{self, DISK_VERSION};
-use super::version_1;
+use crate::codec;
 use crate::engine::StorageError;
 use alloc::format;
 use alloc::string::String;
@@ -23,10 +23,12 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// Every version keeps the header's length, magic, version and checksum as they are.
 const MAGIC: [u8; 4] = *b"\xc7kvL";
 pub(super) const HEADER_BYTES: usize = 32;
-const MARKER: [u8; 4] = *b"\xc7kv1";
+pub(super) const MARKER: [u8; 4] = *b"\xc7kv1";
 /// What comes before a frame's body, without and with the signature.
 const UNSIGNED_BYTES: usize = 16;
 const SIGNED_BYTES: usize = 24;
+/// A search for an unsigned frame checksums up to this many times the bytes that it searches.
+const SEARCH_EFFORT: usize = 16;
 
 /// How the frames of one segment are written and checked.
 #[derive(Clone, Copy)]
@@ -41,7 +43,12 @@ pub struct SegmentFormat {
 pub(super) enum Remainder {
     /// No more than one write, which may never have been synced.
     Torn,
+    /// A batch that was written whole, and lacks only its marker. Nothing sound follows it.
+    Unmarked,
     Damaged,
+    /// In version 1, a bad batch and then what may be a later one. That is damage, unless the later
+    /// one is a client's value within a torn write, and the bytes cannot tell which.
+    Ambiguous,
     /// Batches that another version wrote.
     Unknown,
 }
@@ -114,8 +121,14 @@ impl SegmentFormat {
         is_sound.then_some((body, start + body.len()))
     }
 
-    /// Judges what lies in a segment from `end` on, where there is no sound frame.
-    pub(super) fn remainder(&self, segment: &[u8], end: usize) -> Remainder {
+    /// Judges what lies in a segment from `end` on, where there is no sound frame. `last_batch` is
+    /// the number of the batch before it.
+    pub(super) fn remainder(
+        &self,
+        segment: &[u8],
+        end: usize,
+        last_batch: Option<u64>,
+    ) -> Remainder {
         let size_at = |at: usize| Some(self.body_after_any_marker(&segment[at..], at as u64)?.1);
         // One changed marker may be rot, but not the same one twice running.
         if let Some(next) = size_at(end).map(|size| end + size)
@@ -124,17 +137,31 @@ impl SegmentFormat {
         {
             return Remainder::Unknown;
         }
-        // A signature is checked without its body, so false markers cannot make the search slow.
-        let was_written = |at: usize| {
-            segment[at..].starts_with(&MARKER)
-                && match self.key {
-                    Some(_) => self.is_signed(&segment[at..], at as u64),
-                    None => size_at(at).is_some(),
-                }
+        // The damage may reach into the next marker.
+        let is_marked = |&at: &usize| {
+            segment[at..].iter().zip(MARKER).filter(|&(&byte, it)| byte == it).count()
+                >= MARKER.len() / 2
         };
-        let skipped = if self.is_version_1() { unsigned_frame_bytes(&segment[end..]) } else { 0 };
-        let is_followed = (end + skipped.max(1)..segment.len()).any(was_written);
-        if is_followed { Remainder::Damaged } else { Remainder::Torn }
+        let mut later = (end + 1..segment.len()).filter(is_marked);
+        if self.is_version_1() {
+            let mut effort = 0;
+            let may_be_batch = |at: usize| {
+                let Some((number, length)) = unsigned_front(&segment[at..]) else { return false };
+                let room = ((at - end) / UNSIGNED_BYTES) as u64;
+                if last_batch.is_some_and(|last| !(last + 2..=last + 1 + room).contains(&number)) {
+                    return false;
+                }
+                effort += length;
+                effort > SEARCH_EFFORT * (segment.len() - end) || size_at(at).is_some()
+            };
+            if later.any(may_be_batch) {
+                return Remainder::Ambiguous;
+            }
+        // A signature is checked without its body, so false markers cannot make the search slow.
+        } else if later.any(|at| self.is_signed(&segment[at..], at as u64)) {
+            return Remainder::Damaged;
+        }
+        if size_at(end).is_some() { Remainder::Unmarked } else { Remainder::Torn }
     }
 
     fn checksum(&self, body: &[u8], offset: u64) -> u64 {
@@ -156,17 +183,11 @@ impl SegmentFormat {
     }
 }
 
-/// How many bytes surely belong to the bad frame of version 1 at the front of `bytes`. They are not
-/// searched, since a value among them can pass for a frame. Its length may be what is damaged, so
-/// that is believed only as far as its entries agree.
-fn unsigned_frame_bytes(bytes: &[u8]) -> usize {
-    match bytes.split_at_checked(UNSIGNED_BYTES) {
-        Some((front, body)) if front.starts_with(&MARKER) => {
-            let length = u32::from_le_bytes(field(front, 4)) as usize;
-            UNSIGNED_BYTES + version_1::entries_end(body).unwrap_or(0).min(length)
-        }
-        _ => 0,
-    }
+/// The batch's number and length that a frame of version 1 claims, if `bytes` are long enough for it.
+fn unsigned_front(bytes: &[u8]) -> Option<(u64, usize)> {
+    let (front, rest) = bytes.split_at_checked(UNSIGNED_BYTES)?;
+    let length = u32::from_le_bytes(field(front, 4)) as usize;
+    Some((codec::take(&mut rest.get(..length)?)?, length))
 }
 
 fn field<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {

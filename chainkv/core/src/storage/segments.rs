@@ -4,8 +4,10 @@
 //! last is kept open, since there may be more of them than a process can open.
 
 use super::batch::{Batch, ReadBatch};
-use super::segment_format::{HEADER_BYTES, Remainder, SegmentFormat, segment_name, segment_number};
-use super::version;
+use super::segment_format::{
+    HEADER_BYTES, MARKER, Remainder, SegmentFormat, segment_name, segment_number,
+};
+use super::{directory, version};
 use crate::engine::StorageError;
 use crate::job::{self, JobOutput};
 use crate::{Entry, Position};
@@ -46,6 +48,8 @@ pub(super) struct Segments {
     /// The durable batches that are not void. Each holds the entries up to the next one's start.
     places: VecDeque<Place>,
     buffer: Vec<u8>,
+    /// Whether recovery cut off what may have been durable batches.
+    pub(super) was_salvaged: bool,
 }
 
 impl Segments {
@@ -59,7 +63,16 @@ impl Segments {
     ) -> Result<Segments, StorageError> {
         let numbers = last_run(segment_numbers(&*disk)?);
         let (segments, places) = (VecDeque::new(), VecDeque::new());
-        let mut log = Segments { disk, segments, bytes: 0, open: None, places, buffer: vec![] };
+        let mut log = Segments {
+            disk,
+            segments,
+            bytes: 0,
+            open: None,
+            places,
+            buffer: vec![],
+            was_salvaged: false,
+        };
+        let mut last_batch = None;
         for &number in &numbers {
             let name = segment_name(number);
             let file = log.disk.open(&name)?;
@@ -71,18 +84,20 @@ impl Segments {
             let format = header.unwrap_or(SegmentFormat::version_1(number));
             let unknown =
                 || version::unreadable(&format!("`{name}` has batches of a later format"));
-            let mut end = format.first_offset();
-            while let Some((body, size)) = format.body(&bytes[end..], end as u64) {
-                let batch = Batch::from_body(body, &format).ok_or_else(unknown)?;
-                let place = Place { after: batch.after, segment: number, offset: end as u64, size };
-                if replay(batch)? == Follows::Snapshot {
-                    log.forget_batches();
+            let (mut end, mut unmarked) = (format.first_offset(), Vec::new());
+            while end < bytes.len() {
+                if let Some((body, size)) = format.body(&bytes[end..], end as u64) {
+                    let batch = Batch::from_body(body, &format).ok_or_else(unknown)?;
+                    let (after, offset) = (batch.after, end as u64);
+                    last_batch = Some(batch.number);
+                    if replay(batch)? == Follows::Snapshot {
+                        log.forget_batches();
+                    }
+                    log.add(Place { after, segment: number, offset, size });
+                    end += size;
+                    continue;
                 }
-                log.add(place);
-                end += size;
-            }
-            if end < bytes.len() {
-                let remainder = format.remainder(&bytes, end);
+                let remainder = format.remainder(&bytes, end, last_batch);
                 if remainder == Remainder::Unknown {
                     return Err(unknown());
                 }
@@ -94,8 +109,23 @@ impl Segments {
                     sometimes!(instruments, "recovery.log_damaged");
                     return Err(damaged(number, end as u64));
                 }
+                if remainder == Remainder::Unmarked {
+                    bytes[end..][..MARKER.len()].copy_from_slice(&MARKER);
+                    unmarked.push(end as u64);
+                    continue;
+                }
+                if remainder == Remainder::Ambiguous {
+                    directory::keep_before_cutting(&*log.disk, &name, &bytes)?;
+                    log.was_salvaged = true;
+                }
                 sometimes!(instruments, "recovery.torn_tail");
                 file.resize(end as u64)?;
+                file.sync()?;
+                break;
+            }
+            // Only now, since a batch that is not understood must be left as it is.
+            for offset in unmarked {
+                file.write(offset, &MARKER)?;
                 file.sync()?;
             }
             log.segments.push_back(Segment { format, size: end as u64 });

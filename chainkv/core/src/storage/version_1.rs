@@ -44,24 +44,6 @@ pub(super) fn batch(body: &[u8]) -> Option<ReadBatch<'_>> {
     })
 }
 
-/// Where the entries of a batch end, as far as they can be read from `body`, which may be torn. A
-/// request that is cut short ends beyond `body`.
-pub(super) fn entries_end(body: &[u8]) -> Option<usize> {
-    let mut rest = body;
-    let (_, (_, count)): ((u64, Epoch), ((bool, Position), usize)) = codec::take(&mut rest)?;
-    for _ in 0..count {
-        let mut entry = rest;
-        if codec::take::<Entry<'_>>(&mut rest).is_none() {
-            let start = body.len() - entry.len();
-            return Some(match codec::take::<(u8, (RequestId, usize))>(&mut entry) {
-                Some((2, (_, length))) => length.saturating_add(body.len() - entry.len()),
-                _ => start,
-            });
-        }
-    }
-    Some(body.len() - rest.len())
-}
-
 struct Summary {
     applied: Position,
     chain: Option<Chain>,

@@ -283,9 +283,8 @@ fn an_upgrade_cuts_no_batch_off_for_damage_to_the_length_and_checksum_before_it(
     }
 }
 
-/// The known issue review-21. Such a batch looks just like a torn one whose value holds batches.
+/// Such a batch looks just like a torn one whose value holds batches.
 #[test]
-#[should_panic(expected = "later batches were cut off")]
 fn an_upgrade_cuts_no_batch_off_for_damage_to_two_lengths_before_it() {
     for bit in 0..40 * 8 {
         for at in batch_offsets().into_iter().rev().skip(1).take(8) {
@@ -296,6 +295,47 @@ fn an_upgrade_cuts_no_batch_off_for_damage_to_two_lengths_before_it() {
             assert!(recover(&files).is_err(), "later batches were cut off");
         }
     }
+}
+
+#[test]
+fn a_torn_value_that_is_full_of_markers_does_not_hold_up_an_upgrade() {
+    let mut files = torn_in_format_1(2_000_000);
+    let log = files.values_mut().nth_back(1).unwrap();
+    let number = &log[*batch_offsets().last().unwrap() + 16..][..2];
+    let front = [&b"\xc7kv1\0\0\x0f\0checksum"[..], &[number[0], number[1] + 1]].concat();
+    log.extend(front.repeat(110_000));
+    assert!(matches!(recover(&files), Err(StorageError::Damaged(_))));
+}
+
+#[test]
+fn a_last_batch_that_lacks_only_its_marker_is_kept() {
+    let current = written_by(b"SET a 1\nSET b 2\n");
+    let last_batches = [
+        (*offsets(&current[FIRST_LOG]).last().unwrap(), &current),
+        (*batch_offsets().last().unwrap(), &FORMAT_1[0]),
+    ];
+    for (at, sound) in last_batches {
+        for (marker, torn) in [(b"\xc7kv2", &b""[..]), (&[0; 4], b""), (b"\xc6kv1", b"\xc7kv1\x09")]
+        {
+            let mut files = sound.clone();
+            let log = files.values_mut().nth_back(1).unwrap();
+            log[at..][..4].copy_from_slice(marker);
+            log.extend(torn);
+            let disk = Memory::of(files);
+            let recovered = chainkv_core::recover(disk.clone(), &config(0, Settings::default()));
+            assert_eq!(recovered.unwrap().last_position, recover(sound).unwrap().last_position);
+            assert!(log_files(&disk.files()).eq(log_files(sound)));
+        }
+    }
+
+    let mut files = current.clone();
+    rewrite_last_batch(&mut files, |body| body.push(0));
+    files.get_mut(FIRST_LOG).unwrap()[last_batches[0].0 + 3] += 1;
+    assert_refused_unharmed(&files, "batches of a later format");
+}
+
+fn log_files(files: &Files) -> impl Iterator<Item = (&String, &Vec<u8>)> {
+    files.iter().filter(|(name, _)| segment_number(name).is_some())
 }
 
 /// Where the batches of node 0's last log file of format 1 begin.

@@ -1,11 +1,12 @@
 //! Directories of format 1, which do not say which side of a forced recovery they are from.
 
 use crate::lab::{ALL, Lab};
-use chainkv_core::NODES;
+use chainkv_core::{NODES, segment_number};
 use chainkv_fuzz::{Memory, unpack};
 use fastrand::Rng;
 use reprise_host::Span;
 use std::sync::{Arc, LazyLock};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 type Disks = LazyLock<[Arc<Memory>; NODES]>;
 
@@ -121,4 +122,88 @@ fn an_upgrade_needs_no_operator_wherever_its_first_chain_is_interrupted() {
         assert_eq!(lab.get(0, "key"), "recovered");
         assert!(lab.exits().iter().all(|it| blank.contains(it)));
     }
+}
+
+/// Boots machines after `change` has had their last log file, its number, and its batches' offsets.
+fn boot_changed(
+    lab: &mut Lab,
+    disks: &Disks,
+    machines: &[usize],
+    change: impl Fn(&mut Vec<u8>, u64, &[usize]),
+) {
+    for &machine in machines {
+        let mut files = disks[machine].files();
+        let (name, log) = files.iter_mut().nth_back(1).unwrap();
+        let length = |at: usize| u32::from_le_bytes(*log[at + 4..].first_chunk().unwrap()) as usize;
+        let next = |&at: &usize| Some(at + 16 + length(at)).filter(|&next| next < log.len());
+        let offsets: Vec<_> = std::iter::successors(Some(0), next).collect();
+        change(log, segment_number(name).unwrap(), &offsets);
+        lab.put_disk(machine, &Memory::of(files));
+    }
+    lab.start(machines);
+}
+
+/// Raises the lengths of the last batch but one and of its value, so that both pass the file's end.
+fn flip_two_bits(log: &mut [u8], offsets: &[usize]) {
+    let at = offsets[offsets.len() - 2];
+    let value = at + log[at..].windows(4).position(|it| it == b"vvvv").unwrap();
+    let request = at + log[at..].windows(6).position(|it| it == b"filler").unwrap() - 2;
+    assert!(request < value);
+    log[at + 6] ^= 16;
+    log[request - 1] ^= 64;
+}
+
+#[test]
+fn logs_that_may_be_damaged_are_kept_but_make_no_quorum() {
+    for damaged in [&[3, 4][..], &[2, 3, 4], &ALL] {
+        let mut lab = Lab::new(1);
+        boot_from(&mut lab, &RECOVERED, &ALL);
+        boot_changed(&mut lab, &RECOVERED, damaged, |log, _, offsets| flip_two_bits(log, offsets));
+        assert_eq!(lab.field(4, "damage_found"), "1");
+        let (files, sound) = (lab.disk(4).files(), RECOVERED[4].files());
+        let (name, log) = sound.iter().nth_back(1).unwrap();
+        assert_eq!(files[&format!("aside.{name}")].len(), log.len());
+
+        lab.start(damaged);
+        if damaged.len() > 2 {
+            lab.wait(LONG);
+            assert_eq!(lab.persist(0, "GET key"), None);
+            lab.recover(&ALL);
+        }
+        lab.await_chain(&ALL);
+        assert_eq!(lab.get(4, "key"), "recovered");
+        lab.start(&ALL);
+        lab.await_chain(&ALL);
+    }
+}
+
+#[test]
+fn a_torn_value_that_holds_the_very_next_batches_costs_no_data() {
+    let mut lab = Lab::new(1);
+    boot_changed(&mut lab, &RECOVERED, &ALL, |log, segment, offsets| {
+        let mut body = log[offsets[offsets.len() - 1] + 16..].to_vec();
+        body[0] += 2;
+        // The front of the torn batch was never written either.
+        log.extend([0; 100]);
+        let checksum = xxh3_64_with_seed(&body, segment << 32 ^ log.len() as u64).to_le_bytes();
+        log.extend(
+            [&b"\xc7kv1"[..], &(body.len() as u32).to_le_bytes(), &checksum, &body].concat(),
+        );
+    });
+    let last = lab.field(0, "last_position");
+    boot_from(&mut lab, &RECOVERED, &[0]);
+    assert_eq!(lab.field(0, "last_position"), last);
+    lab.wipe(&[0]);
+    lab.start(&[0]);
+    lab.recover(&ALL);
+    assert_eq!(lab.get(0, "key"), "recovered");
+}
+
+#[test]
+fn a_log_that_is_cut_back_to_before_its_checkpoints_epoch_can_be_recovered() {
+    let mut lab = Lab::new(1);
+    boot_changed(&mut lab, &ABANDONED, &[0], |log, _, offsets| log[offsets[3] + 8] ^= 1);
+    assert_eq!(lab.field(0, "last_position").split('#').next(), Some(&*lab.field(0, "promised")));
+    lab.recover(&ALL);
+    assert_eq!(lab.get(0, "key"), "abandoned");
 }
