@@ -12,7 +12,7 @@ All disks of format 1 have one lineage, and the upgraded cluster stayed in it.
 ## Fix
 
 No chain serves in that lineage: the first one after the upgrade [begins another](../docs/chainkv/protocol.md#disks-of-format-1-protocolformat_1rs).
-Such a disk may also be there at the upgrade itself. If it would win, the nodes wait for an operator, since a rollback of the others looks the same. If it would lose, it is set aside.
+Such a disk may also be there at the upgrade itself. If it would win, the nodes wait for an operator, since a rollback of the others looks the same. [review-23](bug-review-23-few-recovered-disks.md) extends that.
 
 ## Test
 
@@ -23,6 +23,3 @@ Such a disk may also be there at the upgrade itself. If it would win, the nodes 
 The first chain has all five nodes, so it waits for any that has data to copy. `backup` refuses a directory that has missed the upgrade, as of another lineage.
 If three or more disks go back to format 1 after the upgrade, the cluster waits for an operator. So it can if the old cluster stopped
 with a START on only one or two disks, and the others have been sealed again since.
-
-One case remains, in which only writes that 3b9bb35 acknowledged are at stake. The stale disk is there at the upgrade, and fewer than three used disks of the recovered history are.
-That looks just like a chain of three that has lost disks, so the stale one wins, as it would have under 3b9bb35. The upgrade's instructions say to empty such a disk first.

@@ -109,7 +109,8 @@ pub fn findings(answered: &[&Status], members: usize) -> Vec<String> {
 pub fn doubt<'a>(nodes: impl Iterator<Item = &'a Status>) -> Option<String> {
     let doubtful = nodes.map(|it| it.field("doubtful_nodes")).find(|it| !it.is_empty())?;
     Some(format!(
-        "The upgrade WAITS: three disks show no sign of the chain in which the log of node {} ends.\n\
+        "The upgrade WAITS: the log of node {} is the furthest, but another disk may hold a different history.\n\
+         Start any node that is down. If the wait goes on, choose which data to keep.\n\
          If that data is from before a `recover` or a restore, move it away and start the node again.\n\
          If not, move the other nodes' data away, start them, and run `chainkv recover`.",
         doubtful.replace('n', "").replace(',', " and ")

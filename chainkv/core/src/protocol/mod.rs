@@ -46,6 +46,8 @@ pub(crate) struct Protocol {
     voted_in: Option<Epoch>,
     processes: Processes,
     lineages: Lineages,
+    /// The last epoch of a log of format 1 that is of another history than this node's.
+    contradicted_by: Option<Epoch>,
     /// This node's part in the epoch that it has promised, if it has confirmed one.
     membership: Option<Membership>,
     reads: Reads,
@@ -78,6 +80,7 @@ impl Protocol {
             voted_in: None,
             processes: Processes::default(),
             lineages: Lineages::default(),
+            contradicted_by: None,
             membership: None,
             reads: Reads::default(),
             reconfiguration: Reconfiguration::default(),
@@ -118,10 +121,12 @@ impl Protocol {
                 self.sender.on_fetch(io, &self.store, from, (last, matched))
             }
             Message::Fetched { after, entries, last_position, committed } => {
-                self.check_same_history(after, last_position)?;
+                let fetched = Fetched { after, entries, last_position, committed };
+                if !self.is_same_history(&fetched)? {
+                    return Ok(());
+                }
                 self.learn_of_start(io, last_position.epoch);
-                let (need, fetched) =
-                    (self.need(), Fetched { after, entries, last_position, committed });
+                let need = self.need();
                 if self.catch_up.on_fetched(io, &mut self.store, need, from, fetched) {
                     self.reconfiguration.copy_advanced(io, None);
                 }
@@ -275,6 +280,7 @@ impl Protocol {
     fn need(&self) -> Need {
         match self.reconfiguration.need(self.me.node, self.store.log.last()) {
             Need::Best if self.is_of_format_1() => Need::Awaited(None),
+            _ if self.is_contradicted(self.health.ticked_at()) => Need::Awaited(None),
             need => need,
         }
     }

@@ -87,13 +87,59 @@ fn an_operator_may_choose_the_doubtful_log() {
     assert_eq!(lab.get(0, "key"), "abandoned");
 }
 
+/// The recovered history with no checkpoint, so that no boot knows any of it to be committed.
+static UNSAVED: Disks = LazyLock::new(|| {
+    let lab = Lab::new(1);
+    ALL.map(|machine| {
+        let disk = Memory::of(RECOVERED[machine].files());
+        disk.put("state", lab.disk(machine).get("state"));
+        disk
+    })
+});
+
 #[test]
-fn an_upgrade_sets_aside_a_lesser_log_of_another_history() {
+fn an_upgrade_waits_however_few_disks_of_the_recovered_history_are_left() {
+    let counts = [(1, 2), (2, 1), (2, 2), (1, 3), (2, 3), (1, 4)];
+    for (seed, (recovered, stale)) in (0..12).zip(counts.into_iter().cycle()) {
+        let (kept, others) = ALL.split_at(recovered);
+        let mut lab = Lab::new(seed);
+        boot_from(&mut lab, if seed < 6 { &RECOVERED } else { &UNSAVED }, kept);
+        boot_from(&mut lab, &ABANDONED, &others[..stale]);
+        lab.wait(LONG);
+        assert_eq!(lab.persist(0, "GET key"), None, "{recovered} and {stale}");
+        assert!(lab.field(0, "doubtful_nodes").contains(&format!("n{recovered}")));
+        assert!(lab.force(&ALL).contains("before an earlier recovery"));
+
+        lab.wipe(others);
+        lab.start(others);
+        lab.recover(&ALL);
+        assert_eq!((lab.get(4, "key"), lab.exits()), ("recovered".into(), &[][..]));
+    }
+}
+
+#[test]
+fn an_upgrade_goes_on_once_a_lesser_log_of_another_history_is_moved_away() {
     let mut lab = Lab::new(1);
     boot_from(&mut lab, &ABANDONED, &ALL);
     boot_from(&mut lab, &RECOVERED, &[4]);
+    lab.wait(LONG);
+    assert_eq!(lab.field(4, "doubtful_nodes"), "n0,n1,n2,n3");
+    lab.wipe(&[4]);
+    lab.start(&[4]);
     lab.await_chain(&ALL);
-    assert_eq!((lab.get(4, "key"), lab.exits()), ("abandoned".into(), &[4][..]));
+    assert_eq!((lab.get(4, "key"), lab.exits()), ("abandoned".into(), &[][..]));
+}
+
+#[test]
+fn a_lesser_log_of_another_history_that_missed_the_upgrade_is_set_aside() {
+    for lesser in [&RECOVERED, &UNSAVED] {
+        let mut lab = Lab::new(1);
+        boot_from(&mut lab, &ABANDONED, &ALL);
+        lab.await_chain(&ALL);
+        boot_from(&mut lab, lesser, &[4]);
+        lab.await_chain(&ALL);
+        assert_eq!((lab.get(4, "key"), lab.exits()), ("abandoned".into(), &[4][..]));
+    }
 }
 
 #[test]
@@ -206,4 +252,16 @@ fn a_log_that_is_cut_back_to_before_its_checkpoints_epoch_can_be_recovered() {
     assert_eq!(lab.field(0, "last_position").split('#').next(), Some(&*lab.field(0, "promised")));
     lab.recover(&ALL);
     assert_eq!(lab.get(0, "key"), "abandoned");
+}
+
+/// The known issue review-23. These could as well be the disks of a chain of three, and of two
+/// nodes that have been away for longer than its log reaches.
+#[test]
+#[should_panic(expected = "the abandoned history serves")]
+fn an_upgrade_waits_if_three_abandoned_disks_have_no_log_to_compare() {
+    let mut lab = Lab::new(1);
+    boot_from(&mut lab, &RECOVERED, &[0, 1]);
+    boot_changed(&mut lab, &ABANDONED, &[2, 3, 4], |log, _, offsets| log.truncate(offsets[3]));
+    lab.wait(LONG);
+    assert_eq!(lab.persist(0, "GET key"), None, "the abandoned history serves");
 }
