@@ -31,32 +31,47 @@ pub struct Lineage {
     /// The end of its parent's log, which that chain went on from.
     pub fork: Position,
     /// Its parent first.
-    ancestors: [LineageId; ANCESTORS],
+    ancestors: [Ancestor; ANCESTORS],
 }
 
 layout!(struct Lineage { id, epoch, fork, ancestors });
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Ancestor {
+    id: LineageId,
+    /// How much of its history every recovery since has kept.
+    kept: Position,
+}
+
+layout!(struct Ancestor { id, kept });
 
 impl Lineage {
     /// That of everything written in disk format 1, which had no lineages.
     pub const FORMAT_1: Lineage = {
         let epoch = Epoch { counter: 0, proposer: crate::BootId(0) };
-        let (fork, ancestors) = (Position { epoch, index: 0 }, [LineageId(0); ANCESTORS]);
+        let fork = Position { epoch, index: 0 };
+        let ancestors = [Ancestor { id: LineageId(0), kept: fork }; ANCESTORS];
         Lineage { id: LineageId(1), epoch, fork, ancestors }
     };
 
     /// The lineage that a chain of this `epoch` begins after `fork`.
     pub(crate) fn child(&self, random: u64, epoch: Epoch, fork: Position) -> Lineage {
-        let mut ancestors = self.ancestors;
+        let mut ancestors = self.ancestors.map(|it| Ancestor { kept: it.kept.min(fork), ..it });
         ancestors.rotate_right(1);
-        ancestors[0] = self.id;
+        ancestors[0] = Ancestor { id: self.id, kept: fork };
         Lineage { id: LineageId(random.max(Lineage::FORMAT_1.id.0 + 1)), epoch, fork, ancestors }
     }
 
     pub(crate) fn is_child_of(&self, parent: &Lineage) -> bool {
-        self.ancestors[0] == parent.id
+        self.ancestors[0].id == parent.id
     }
 
     pub(crate) fn descends_from(&self, ancestor: &Lineage) -> bool {
-        self.ancestors.contains(&ancestor.id)
+        self.kept_of(ancestor).is_some()
+    }
+
+    /// The position up to which this lineage has the history of `ancestor`, if it descends from it.
+    pub(crate) fn kept_of(&self, ancestor: &Lineage) -> Option<Position> {
+        self.ancestors.iter().find(|it| it.id == ancestor.id).map(|it| it.kept)
     }
 }

@@ -96,6 +96,9 @@ impl Protocol {
             !self.has_data() || (is_needed && !self.may_be_leaving(other))
         } else if self.is_superseded_by(other, now) {
             true
+        } else if self.is_rolled_back_from(other, now) {
+            // One disk's word is not enough to give data up.
+            false
         } else {
             return Ok(());
         };
@@ -142,13 +145,30 @@ impl Protocol {
     /// show that it committed. So too few disks are left for another chain in this lineage. Mere
     /// copies of a START may have spread from a disk that this lineage has since done without.
     fn is_superseded_by(&self, other: &Lineage, now: Instant) -> bool {
+        other.descends_from(self.lineage()) && self.witnesses(other, now) >= MAJORITY
+    }
+
+    /// Whether `other` has served, though all five nodes together have too few disks that show it:
+    /// the rest are blank, or from before it began. Only all five in `other` can then form a chain.
+    /// A restored disk or an order means that an operator has chosen to go back.
+    fn is_rolled_back_from(&self, other: &Lineage, now: Instant) -> bool {
+        let own = self.status(now);
+        let nodes = self.heard_of_any_lineage(now).map(|(_, peer)| peer).chain([&own]);
+        let is_no_rival = |node: &&Status| {
+            let is_older = other.descends_from(&node.lineage) && !node.forcing;
+            !node.restored && (node.blank || node.lineage.id == other.id || is_older)
+        };
+        nodes.filter(is_no_rival).count() == NODES && self.witnesses(other, now) > 0
+    }
+
+    /// How many peers hold the first START of `other` on a used disk, and show that it committed.
+    fn witnesses(&self, other: &Lineage, now: Instant) -> usize {
         let holds_start = |(_, peer): &(NodeId, &Status)| {
             let has_served = peer.last_position.index > other.fork.index + 1
                 || peer.route.is_some_and(|route| route.epoch >= other.epoch);
             peer.lineage.id == other.id && peer.last_position.epoch >= other.epoch && has_served
         };
-        other.descends_from(self.lineage())
-            && self.of_other_lineages(now).filter(holds_start).count() >= MAJORITY
+        self.of_other_lineages(now).filter(holds_start).count()
     }
 
     fn claim(&self, id: LineageId, now: Instant) -> Claim {
@@ -170,8 +190,7 @@ impl Protocol {
     /// Whether all that this process holds and knows is just as true in `other`.
     fn fits(&self, other: &Lineage) -> bool {
         let last = self.store.log.last();
-        let is_before_fork = other.is_child_of(self.lineage())
-            && last <= other.fork
+        let is_before_fork = other.kept_of(self.lineage()).is_some_and(|kept| last <= kept)
             && self.route.is_none_or(|route| route.epoch < other.epoch);
         self.catch_up.snapshot.is_empty()
             && (is_before_fork || (last.index == 0 && self.route.is_none()))

@@ -367,3 +367,49 @@ fn copies_of_a_start_that_never_committed_do_not_supersede_the_old_lineage() {
     assert!(lab.exits().is_empty());
     assert_ne!(lab.persist(3, "GET key").as_deref(), Some("early"));
 }
+
+/// Every disk but node 4's is wiped, and the cluster is recovered from that one.
+fn recover_from_one_disk(lab: &mut Lab) {
+    lab.wipe(&[0, 1, 2, 3]);
+    lab.start(&ALL);
+    lab.wait(Span::secs(3));
+    lab.recover(&ALL);
+}
+
+#[test]
+fn one_intact_replica_outlasts_a_rollback_to_before_its_recoveries() {
+    for (recoveries, rolled_back, wiped) in
+        [(1, 4, 0), (1, 3, 0), (1, 3, 1), (1, 2, 2), (2, 4, 0), (3, 3, 1)]
+    {
+        println!("{recoveries} recoveries, {rolled_back} rolled back, {wiped} wiped");
+        let mut lab = Lab::founded(1);
+        fill(&mut lab, 0);
+        let old_disks = ALL.map(|machine| lab.disk(machine));
+        for _ in 0..recoveries {
+            recover_from_one_disk(&mut lab);
+            fill(&mut lab, 0);
+        }
+        lab.set(0, "key", "late");
+        lab.kill(&ALL);
+        (0..rolled_back).for_each(|machine| lab.put_disk(machine, &old_disks[machine]));
+        lab.wipe(&ALL[rolled_back..][..wiped]);
+        lab.start(&ALL);
+        lab.await_chain(&ALL);
+        assert_eq!(ALL.map(|it| lab.get(it, "key")), ["late"; 5]);
+    }
+}
+
+#[test]
+fn disks_that_hold_more_than_a_recovery_kept_do_not_yield_to_one_disk() {
+    let mut lab = after_a_disaster();
+    let old_disks = [3, 4].map(|machine| lab.disk(machine));
+    lab.recover(&[0, 1, 2]);
+    lab.set(0, "key", "late");
+    lab.wipe(&[1, 2]);
+    lab.start(&ALL);
+    lab.wait(LONG);
+    assert!(lab.field(0, "other_lineages").contains("n3"));
+    for (machine, disk) in [3, 4].into_iter().zip(old_disks) {
+        assert_eq!(lab.disk(machine).get("state"), disk.get("state"));
+    }
+}

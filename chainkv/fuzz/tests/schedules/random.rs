@@ -156,3 +156,40 @@ fn what_a_recovered_cluster_acknowledges_outlasts_every_old_disk() {
         (0..20).for_each(|turn| counter.load(&mut lab, turn % 5, Span::secs(1)));
     }
 }
+
+/// Any disk but one may come back from any earlier time, or blank. Nobody helps unless three are.
+#[test]
+fn one_intact_replica_is_enough_however_many_recoveries_the_others_missed() {
+    for seed in seeds() {
+        println!("seed {seed}");
+        let (mut lab, mut random) = (Lab::founded(seed), Rng::with_seed(seed));
+        let (mut old_disks, mut count) = (Vec::new(), 0);
+        lab.slow_down(Span::millis([1, 10, 60][random.usize(..3)]));
+        for _ in 0..8 {
+            old_disks.push(ALL.map(|machine| lab.disk(machine)));
+            for _ in 0..random.usize(1..60) {
+                count += 1;
+                assert_eq!(lab.ask(random.usize(..5), "INCR count"), format!(":{count}"));
+            }
+            let mut machines = ALL.to_vec();
+            random.shuffle(&mut machines);
+            lab.kill(&ALL);
+            let (wiped, rest) = machines[1..].split_at(random.usize(..=4));
+            lab.wipe(wiped);
+            for &machine in rest {
+                lab.put_disk(machine, &old_disks[random.usize(..old_disks.len())][machine]);
+            }
+            for &machine in &machines {
+                lab.start(&[machine]);
+                lab.wait(some_time(&mut random));
+            }
+            if wiped.len() >= 3 {
+                lab.wait(Span::secs(10));
+                lab.recover(&ALL);
+            }
+            lab.await_chain(&ALL);
+            lab.wait(Span::secs(3));
+        }
+        assert_eq!(lab.get(0, "count"), count.to_string());
+    }
+}
