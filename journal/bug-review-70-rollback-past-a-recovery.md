@@ -19,6 +19,7 @@ If the recovery dropped writes that the older disks hold, each side has what the
 ## Test
 In `chainkv/fuzz/tests/schedules`: `one_intact_replica_outlasts_a_rollback_to_before_its_recoveries`, and the random
 `one_intact_replica_is_enough_however_many_recoveries_the_others_missed`. Both failed without the fix. The second passed 1,020 seeds with it.
+The schedule that first showed the bug failed again on a87a8bb, and passed with the fix.
 
 ## Cost
 Each log batch and heartbeat carries eight more positions, of a few bytes each. Disk format 2 and wire version 7 had not been released, so they keep their numbers.

@@ -7,6 +7,7 @@ use crate::{
     BootId, Chain, Chunk, Cursor, Entry, Epoch, Lineage, LineageId, Member, NODES, Position,
     Processes, RequestId, Route, codec,
 };
+use alloc::boxed::Box;
 use alloc::vec::Vec;
 use core::fmt;
 use reprise_host::{NodeId, WallTime};
@@ -52,7 +53,7 @@ pub enum Message {
     /// Proposer to everyone: promise never to take part in an earlier epoch again.
     Seal { epoch: Epoch },
     /// The answer, once that promise is durable.
-    Sealed { status: Status, processes: Processes },
+    Sealed { status: Status, processes: Box<Processes> },
     /// Proposer to its quorum: are you still sealed? If in `chain`, first hold exactly `log`.
     /// `processes` is what the whole quorum knew. With `forks`, the chain will begin a lineage.
     Confirm { chain: Chain, quorum: Vec<Member>, log: Position, processes: Processes, forks: bool },

@@ -2,6 +2,7 @@
 
 use super::{Decode, Encode, layout, take};
 use crate::NODES;
+use alloc::boxed::Box;
 use alloc::vec::Vec;
 use bytes::Bytes;
 use reprise_host::{NodeId, WallTime};
@@ -148,6 +149,18 @@ impl<T: Encode, const N: usize> Encode for [T; N] {
 impl<'a, T: Decode<'a>, const N: usize> Decode<'a> for [T; N] {
     fn take(bytes: &mut &'a [u8]) -> Option<[T; N]> {
         T::take_all(N, bytes)?.try_into().ok()
+    }
+}
+
+impl<T: Encode> Encode for Box<T> {
+    fn put(&self, buffer: &mut Vec<u8>) {
+        T::put(self, buffer);
+    }
+}
+
+impl<'a, T: Decode<'a>> Decode<'a> for Box<T> {
+    fn take(bytes: &mut &'a [u8]) -> Option<Box<T>> {
+        take(bytes).map(Box::new)
     }
 }
 

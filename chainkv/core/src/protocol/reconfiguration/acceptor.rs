@@ -94,7 +94,8 @@ impl Protocol {
         match self.reconfiguration.pending_reply.take() {
             Some(PendingReply::Report { proposer }) => {
                 let status = self.status(io.host.now());
-                io.send(proposer, Message::Sealed { status, processes: self.processes.clone() });
+                let processes = self.processes.clone().into();
+                io.send(proposer, Message::Sealed { status, processes });
                 sometimes!(io.host, "seal.reported");
             }
             Some(PendingReply::Join { chain, log }) if last == log => {
