@@ -18,6 +18,8 @@ pub enum CheckEvent {
     DamageFound,
     /// It is about to set its data aside, to follow another lineage.
     Superseded,
+    /// It is about to delete its data, to make room for a snapshot.
+    Outdated,
     /// `count` of a connection's commands were put in `request`, from its `offset`th command on.
     Submitted { conn: ConnId, first_command: u64, count: u32, request: RequestId, offset: u32 },
     /// It executed this many of `request`'s commands, for the first time, as the log's entry

@@ -22,6 +22,9 @@ pub enum StorageError {
     /// The data is sound, but a forced recovery has gone on without it.
     #[error("{0}")]
     Superseded(String),
+    /// The node has given the data up, to make room for a snapshot.
+    #[error("the data is outdated, and marked for deletion")]
+    Outdated,
 }
 
 /// Opens the engine in a file, with a cache of this many bytes. An empty file becomes an empty

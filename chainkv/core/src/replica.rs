@@ -160,10 +160,8 @@ impl Replica {
 impl Node for Replica {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
         let Err(error) = self.try_handle(host, event) else { return };
-        // Damaged files are kept for salvage. But if they leave no room for a sound copy, and a
-        // chain serves the data, the repair matters more.
-        if error == StorageError::Disk(DiskError::Full) && self.protocol.is_serving() {
-            storage::remove_set_aside(host);
+        if error == StorageError::Disk(DiskError::Full) {
+            self.protocol.make_room(host);
         }
         Replica::stop(host, &error);
     }

@@ -12,11 +12,16 @@ thread_local! {
 
 /// A directory in memory.
 #[derive(Default)]
-pub struct Memory(Mutex<BTreeMap<String, Arc<Contents>>>, WritesLeft);
+pub struct Memory(Mutex<BTreeMap<String, Arc<Contents>>>, Arc<Mutex<Limits>>);
 
-struct Contents(Mutex<Vec<u8>>, WritesLeft);
+struct Contents(Mutex<Vec<u8>>, Arc<Mutex<Limits>>);
 
-type WritesLeft = Arc<Mutex<Option<u32>>>;
+/// What is left, of whatever is limited.
+#[derive(Default)]
+struct Limits {
+    writes: Option<u32>,
+    bytes: Option<u64>,
+}
 
 impl Memory {
     /// A directory that holds these files.
@@ -45,7 +50,18 @@ impl Memory {
 
     /// After this many more writes, each one makes only its first half, and fails.
     pub fn tear_writes_after(&self, writes: u32) {
-        *self.1.lock().unwrap() = Some(writes);
+        self.1.lock().unwrap().writes = Some(writes);
+    }
+
+    /// Files may grow by only this much more, and by what is freed.
+    pub fn leave_room(&self, bytes: u64) {
+        self.1.lock().unwrap().bytes = Some(bytes);
+    }
+}
+
+impl Drop for Contents {
+    fn drop(&mut self) {
+        _ = self.resize(0);
     }
 }
 
@@ -99,8 +115,9 @@ impl File for Contents {
 
     fn write(&self, offset: u64, new: &[u8]) -> Result<(), DiskError> {
         let mut left = self.1.lock().unwrap();
-        let is_torn = *left == Some(0);
-        *left = left.map(|writes| writes.saturating_sub(1));
+        let is_torn = left.writes == Some(0);
+        left.writes = left.writes.map(|writes| writes.saturating_sub(1));
+        drop(left);
         let new = if is_torn { &new[..new.len() / 2] } else { new };
         let end = offset + new.len() as u64;
         self.resize(end.max(self.size()?))?;
@@ -109,7 +126,11 @@ impl File for Contents {
     }
 
     fn resize(&self, size: u64) -> Result<(), DiskError> {
-        self.0.lock().unwrap().resize(size as usize, 0);
+        let mut bytes = self.0.lock().unwrap();
+        if let Some(room) = &mut self.1.lock().unwrap().bytes {
+            *room = (*room + bytes.len() as u64).checked_sub(size).ok_or(DiskError::Full)?;
+        }
+        bytes.resize(size as usize, 0);
         Ok(())
     }
 

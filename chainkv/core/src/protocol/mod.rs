@@ -25,7 +25,7 @@ use crate::chain::all_nodes;
 use crate::engine::StorageError;
 use crate::io::{Io, info, warning};
 use crate::job::JobOutput;
-use crate::storage::{Incoming, Store};
+use crate::storage::{self, Incoming, Store};
 use crate::{Epoch, Member, Message, Processes, Route, Settings, Status};
 use catch_up::{CatchUp, Fetched, Need, Sender};
 use health::{Health, Sample, Verdict};
@@ -33,7 +33,7 @@ use lineages::Lineages;
 use reads::{Read, Reads};
 use reconfiguration::Reconfiguration;
 use replication::Membership;
-use reprise_host::{Instant, NodeId, Span, buggify, sometimes};
+use reprise_host::{Host, Instant, NodeId, Span, buggify, sometimes};
 use timeouts::SHORT_SILENCE;
 
 pub(crate) struct Protocol {
@@ -275,6 +275,23 @@ impl Protocol {
             self.health.syncs.start(io.host.now());
         }
         Ok(())
+    }
+
+    /// Frees what space it can before the process ends for a full disk. Damaged and outdated data
+    /// may be of use to an operator, but while a chain serves, a sound copy matters more.
+    pub(crate) fn make_room(&self, host: &mut dyn Host) {
+        if !self.is_serving() {
+            return;
+        }
+        storage::remove_set_aside(host);
+        let is_outdated =
+            self.membership.is_none() && self.catch_up.snapshot.is_needed(&self.store);
+        if is_outdated && self.store.log.last().index > 0 {
+            match self.store.mark_outdated(&*host.disk()) {
+                Ok(()) => warning!(host, "restart this node; it will delete its outdated data"),
+                Err(error) => warning!(host, "the data could not be marked as outdated: {error}"),
+            }
+        }
     }
 
     fn need(&self) -> Need {

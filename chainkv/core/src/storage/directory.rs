@@ -24,6 +24,8 @@ const DAMAGED: &str = "damaged";
 pub(super) const RESTORED: &str = "restored";
 /// While this exists, the data is of a lineage that the node has given up.
 const SUPERSEDED: &str = "superseded";
+/// While this exists, the data is being deleted; see `outdated.rs`.
+pub(super) const OUTDATED: &str = "outdated";
 /// The prefix of files that were found damaged. They are kept for an operator to salvage.
 pub(super) const ASIDE: &str = "aside.";
 /// The prefix of files of such a lineage. They may hold the only copy of acknowledged writes, so
@@ -47,6 +49,9 @@ pub(super) fn open_engine(
     disk.sync()?;
     let names = disk.list()?;
     let exists = |wanted: &str| names.iter().any(|name| name == wanted);
+    if exists(OUTDATED) {
+        return Err(StorageError::Outdated);
+    }
     if exists(SUPERSEDED) {
         return Err(StorageError::Superseded("the cluster has gone on in another lineage".into()));
     }
@@ -159,7 +164,7 @@ pub(super) fn set_aside(
     // An operator may have deleted some, so a count could name files that are still here.
     let number = |name: &String| name.strip_prefix(prefix)?.split_once('.')?.0.parse::<u32>().ok();
     let earlier = names.iter().filter_map(number).max().map_or(0, |last| u64::from(last) + 1);
-    for name in names.iter().filter(|name| *name == STATE || segment_number(name).is_some()) {
+    for name in names.iter().filter(|name| holds_data(name)) {
         disk.rename(name, &format!("{prefix}{earlier}.{name}"))?;
         sometimes!(instruments, "recovery.file_set_aside");
     }
@@ -183,7 +188,12 @@ pub(crate) fn remove_set_aside(host: &mut dyn Host) {
     }
 }
 
+/// Whether this is the engine's file or one of the log's.
+pub(super) fn holds_data(name: &str) -> bool {
+    name == STATE || segment_number(name).is_some()
+}
+
 /// Whether this file belongs in a backup.
 pub(super) fn is_data_file(name: &str) -> bool {
-    [STATE, DAMAGED, SUPERSEDED].contains(&name) || segment_number(name).is_some()
+    holds_data(name) || [DAMAGED, SUPERSEDED, OUTDATED].contains(&name)
 }

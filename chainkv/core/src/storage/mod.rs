@@ -13,6 +13,7 @@ mod key;
 mod log;
 mod lookups;
 mod offline;
+mod outdated;
 mod outgoing;
 mod prefetch;
 mod replies;
@@ -119,6 +120,12 @@ impl Store {
                 warning!(host, "keeping the data as `superseded.*` to start blank, because {why}");
                 directory::set_aside(&*disk, host, directory::SUPERSEDED_DATA)?;
                 Store::recover(disk, host, config, hash_key)?
+            }
+            Err(StorageError::Outdated) => {
+                let kept = outdated::delete(host)?;
+                let mut store = Store::recover(disk, host, config, hash_key)?;
+                kept.into_iter().for_each(|kept| store.resume(kept));
+                store
             }
             recovered => recovered?,
         };

@@ -141,6 +141,14 @@ impl Lab {
         self.world.machines[machine].disk = Memory::of(disk.files());
     }
 
+    /// Leaves room on a machine's disk for this percentage of what it holds.
+    pub fn leave_room(&mut self, machine: usize, percent: usize) {
+        let disk = &self.world.machines[machine].disk;
+        disk.leave_room(
+            (disk.files().values().map(Vec::len).sum::<usize>() * percent / 100) as u64,
+        );
+    }
+
     pub fn pause(&mut self, machines: &[usize]) {
         machines.iter().for_each(|&it| _ = self.world.machines[it].held.get_or_insert_default());
     }
@@ -289,8 +297,8 @@ impl Lab {
                 replica.handle(world, Event::Received { conn, bytes: text.as_bytes() })
             }
             Due::Write { file, offset, bytes, token } => {
-                file.write(offset, &bytes).unwrap();
-                replica.handle(world, Event::Synced { token, result: Ok(()) });
+                let result = file.write(offset, &bytes);
+                replica.handle(world, Event::Synced { token, result });
             }
             Due::Job(job) => {
                 let output = job(world);

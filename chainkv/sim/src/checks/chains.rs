@@ -130,7 +130,7 @@ impl Chains {
                 (self.boot_or_exit_at, self.has_had_planned_stop) = (world.now(), true);
             }
             CheckEvent::DamageFound => machine.found_damage = true,
-            CheckEvent::Superseded => machine.ever_harmed = true,
+            CheckEvent::Superseded | CheckEvent::Outdated => machine.ever_harmed = true,
             CheckEvent::Booted(boot) => {
                 self.boot_or_exit_at = self.boot_or_exit_at.max(world.now());
                 machine.running = Some(*boot);

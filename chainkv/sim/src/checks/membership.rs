@@ -1,7 +1,7 @@
 //! Verifies that a node vouches for an epoch only as a process that its chain names, and only until
 //! it has promised a later one; that it confirms only its latest promise; and that it gives up its
 //! data as damaged only if damage was injected. A torn write, a failed sync or a full disk must not
-//! cost a replica its disk.
+//! cost an intact replica its disk.
 //!
 //! It does not check who is chosen for a chain.
 
@@ -72,6 +72,14 @@ pub fn check_damage_is_real(chains: &Chains, node: NodeId) -> Result<(), Violati
     }
     let summary = format!("{node} found its disk damaged, but no synced byte of it was corrupted");
     Err(violation(node, "intact disk declared damaged", summary))
+}
+
+pub fn check_is_outdated(chains: &Chains, node: NodeId) -> Result<(), Violation> {
+    if chains.intact().all(|intact| intact != node) {
+        return Ok(());
+    }
+    let summary = format!("{node} deleted its data as outdated; {}", chains.describe());
+    Err(violation(node, "intact disk deleted", summary))
 }
 
 fn violation(node: NodeId, symptom: &str, summary: String) -> Violation {

@@ -277,6 +277,11 @@ impl Checks {
                 self.durability.damaged(node);
                 Ok(())
             }
+            CheckEvent::Outdated => {
+                self.rebuilds.forget(node);
+                self.durability.damaged(node);
+                membership::check_is_outdated(&self.chains, node)
+            }
             CheckEvent::Booted(_) => {
                 self.durability.audit(context, node, Occasion::Boot)?;
                 self.handlers.booted(world, node);

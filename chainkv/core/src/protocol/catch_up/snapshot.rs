@@ -48,6 +48,11 @@ impl SnapshotReceiver {
         self.file.is_some() && self.received.as_ref().is_some_and(|it| !it.has_begun())
     }
 
+    /// Whether a copy has begun of a snapshot that this node's own data does not lead to.
+    pub(in crate::protocol) fn is_needed(&self, store: &Store) -> bool {
+        self.received.as_ref().is_some_and(|it| it.has_begun() && !store.reaches(it.newest))
+    }
+
     /// Whether a copy has begun, and a peer whose log begins after this index could go on with it.
     pub(super) fn can_resume_at(&self, log_base: u64) -> bool {
         self.received.as_ref().is_some_and(|it| it.has_begun() && log_base <= it.log_index)

@@ -29,7 +29,8 @@ pub(super) fn is_quorum<'a>(
 pub(super) fn can_be_forced<'a>(nodes: impl Iterator<Item = &'a Status>) -> Result<(), ForceError> {
     let (mut present, mut has_data) = (0, false);
     for node in nodes {
-        if !node.blank {
+        // A used disk has an empty log if it has given up outdated data.
+        if !node.blank && node.last_position.index > 0 {
             return Ok(());
         }
         present += 1;
