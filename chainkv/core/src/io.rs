@@ -1,5 +1,6 @@
 //! A wrapper around the host, with typed messages and named timers.
 
+use crate::links::Links;
 use crate::streams::Streams;
 use crate::{Entry, Epoch, LineageId, Message, Position};
 use alloc::collections::VecDeque;
@@ -31,6 +32,7 @@ pub(crate) struct Outbox {
     /// Messages to this node itself, as when its gateway writes and it is the head.
     pub(crate) to_self: VecDeque<Message>,
     pub(crate) streams: Streams,
+    pub(crate) links: Links,
 }
 
 pub(crate) struct Io<'a> {
@@ -55,10 +57,14 @@ impl Io<'_> {
         message: &Message,
     ) {
         message.encode(self.outbox.lineage, &mut self.outbox.buffer);
+        let Outbox { buffer, streams, links, .. } = self.outbox;
         for node in nodes.into_iter().filter(|&node| node != self.me) {
-            match self.outbox.streams.carries(node) {
-                true => self.outbox.streams.send(self.host, node, &self.outbox.buffer),
-                false => self.host.send(node, &self.outbox.buffer),
+            if streams.carries(node) {
+                streams.send(self.host, node, buffer);
+            } else if message.is_urgent() {
+                self.host.send_urgent(node, buffer);
+            } else {
+                links.send(self.host, node, message.subject(), buffer);
             }
         }
     }
@@ -72,7 +78,7 @@ impl Io<'_> {
         entries: &[&Entry],
     ) {
         Message::encode_append(epoch, after, entries, self.outbox.lineage, &mut self.outbox.buffer);
-        self.host.send(to, &self.outbox.buffer);
+        self.outbox.links.send(self.host, to, None, &self.outbox.buffer);
     }
 
     pub(crate) fn set_timer(&mut self, timer: Timer, after: Span) {

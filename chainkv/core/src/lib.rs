@@ -25,6 +25,7 @@ mod gateway;
 mod io;
 mod job;
 mod lineage;
+mod links;
 mod message;
 mod processes;
 mod protocol;

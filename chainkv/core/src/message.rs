@@ -3,6 +3,7 @@
 
 use crate::chain::NodeSet;
 use crate::codec::{Encode, layout};
+use crate::links::Subject;
 use crate::{
     BootId, Chain, Chunk, Cursor, Entry, Epoch, Lineage, LineageId, Member, NODES, Position,
     Processes, RequestId, Route, codec,
@@ -137,6 +138,10 @@ pub struct Status {
     pub slow: Option<Slowness>,
     /// What it measures of itself, for its peers to compare theirs with.
     pub delays: Delays,
+    /// The peers to which it has lately sent more than the link could take at once.
+    pub busy_links: NodeSet,
+    /// The bytes a second at which it copies, if it is behind or has only just caught up.
+    pub copy_rate: u64,
     /// Its log begins after this index.
     pub log_base: u64,
     /// For timing round trips, in wrapping milliseconds. The sender's own entry is its clock. Each
@@ -146,7 +151,7 @@ pub struct Status {
 
 layout!(struct Status {
     boot, lineage, promised, last_position, voted_in, blank, restored, has_data, forcing, route,
-    hears, healthy, proposing, caught_up, congested, slow, delays, log_base, clocks,
+    hears, healthy, proposing, caught_up, congested, slow, delays, busy_links, copy_rate, log_base, clocks,
 });
 
 /// How long things take on one node.
@@ -259,6 +264,25 @@ impl Message {
     /// An encoded message's index in [`Message::KINDS`], without decoding or checking it.
     pub fn kind(bytes: &[u8]) -> Option<usize> {
         bytes.get(1).map(|&tag| usize::from(tag)).filter(|&tag| tag < Message::KINDS.len())
+    }
+
+    /// Whether it overtakes the messages that carry data, so that load cannot pass for a failure.
+    pub(crate) fn is_urgent(&self) -> bool {
+        self.subject().is_none() && !matches!(self, Message::Append { .. })
+    }
+
+    /// What it is about, if it is a request or an answer that carries data.
+    pub(crate) fn subject(&self) -> Option<Subject> {
+        match self {
+            Message::Submit { entry, .. } => entry.request().map(Subject::Write),
+            Message::Written { request, .. } => Some(Subject::Write(*request)),
+            Message::Read { read, .. } | Message::ReadDone { read, .. } => {
+                Some(Subject::Read(*read))
+            }
+            Message::Fetched { after, .. } => Some(Subject::Log(*after)),
+            Message::SnapshotChunk { after, .. } => Some(Subject::Snapshot(after.bytes)),
+            _ => None,
+        }
     }
 
     /// Replaces `buffer`'s contents with the encoded message, from a node of this lineage.

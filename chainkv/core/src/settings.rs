@@ -100,7 +100,7 @@ settings! {
     log_pin_bytes = 8 * GIB, 0, 1024 * GIB;
     /// Uncommitted entries beyond which requests wait at the head.
     window_entries = 256, 1, 4096;
-    /// The size at which a message of entries or of snapshot data is cut off.
+    /// The size at which a message to a node that is catching up is cut off.
     chunk_bytes = MIB, 256, 8 * MIB;
     /// Requests that a node has in flight for its clients, for writes and for each read mode.
     lanes = 4, 1, 64;

@@ -30,6 +30,18 @@ pub trait Host: Instruments {
     /// [`MESSAGE_BYTES_MAX`] is always lost.
     fn send(&mut self, to: NodeId, bytes: &[u8]);
 
+    /// Like [`Host::send`], but the message overtakes the [backlog](Host::backlog). It is for short
+    /// messages that must be on time when the link is full, such as heartbeats.
+    fn send_urgent(&mut self, to: NodeId, bytes: &[u8]) {
+        self.send(to, bytes);
+    }
+
+    /// About how many bytes from [`Host::send`] are waiting because the link to this peer is full.
+    /// Always zero in simulation, where links have no limit.
+    fn backlog(&mut self, _to: NodeId) -> usize {
+        0
+    }
+
     /// Opens a TCP connection to a peer, which can be written to at once. The peer gets
     /// [`Event::Opened`](crate::Event::Opened), and from then on both ends use it like a client's.
     /// If it is refused, reset or timed out, [`Event::Closed`](crate::Event::Closed) follows. An

@@ -10,6 +10,10 @@ use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 use reprise_host::{ConnId, Instant, Span};
 
+/// Batches are merged into a request only up to this. Each member must receive all of a request
+/// before it can pass it on, which on a narrow link takes long.
+const MERGED_BYTES_MAX: usize = 256 << 10;
+
 /// How commands are served: through the log, or by the tail in one of the read modes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Path {
@@ -148,6 +152,12 @@ impl Lanes {
         }
     }
 
+    /// How long a long request goes unanswered before it is repeated, if a short one waits `retry`.
+    /// Under load, needless repeats would take the head's link from other requests.
+    pub(super) fn long_retry(&self, retry: Span) -> Span {
+        (self.last_took * 2).clamp(retry, retry * 6)
+    }
+
     pub(super) fn has_queued(&self) -> bool {
         !self.queue.is_empty() || !self.long_reads.is_empty()
     }
@@ -217,6 +227,7 @@ pub(super) fn gather(queue: &mut VecDeque<Batch>, settings: &Settings, alone: bo
     while let Some(batch) = queue.pop_front_if(|next| {
         !alone
             && deadline.max(next.deadline) <= earliest.min(next.deadline) + TICK
+            && load.commands.len() + next.load.commands.len() <= MERGED_BYTES_MAX
             && load.has_room(next.load.keys, next.load.commands.len(), settings)
     }) {
         load.commands.extend_from_slice(&batch.load.commands);

@@ -22,6 +22,7 @@ pub use access::Secrets;
 
 use crate::command::LONG_BYTES;
 use crate::io::{Io, Timer};
+use crate::links::LONG_MESSAGE_BYTES;
 use crate::protocol::Protocol;
 use crate::{
     BootId, CheckEvent, Command, Config, Entry, Member, Message, ReadId, Refusal, Reply, RequestId,
@@ -311,9 +312,12 @@ impl Gateway {
             let time_left_ms = self.settings.request_timeout_ms as u32;
             send(io, route, &Message::Submit { entry: Entry::Register(self.me), time_left_ms });
         }
+        let long_retry = self.paths[Path::Write.index()].long_retry(older_than);
         for in_flight in self.paths.iter_mut().flat_map(|lanes| &mut lanes.in_flight).flatten() {
             let now = io.host.now();
-            if now.since(in_flight.sent_at) >= older_than
+            let is_long =
+                in_flight.write().is_some() && in_flight.commands().len() >= LONG_MESSAGE_BYTES;
+            if now.since(in_flight.sent_at) >= if is_long { long_retry } else { older_than }
                 || buggify!(io.host, "gateway.retry_early")
             {
                 sometimes!(io.host, "gateway.retried");

@@ -12,6 +12,7 @@ mod format_1;
 mod health;
 mod lease;
 mod lineages;
+mod pace;
 mod reads;
 mod reconfiguration;
 mod replication;
@@ -162,12 +163,16 @@ impl Protocol {
     pub(crate) fn tick(&mut self, io: &mut Io<'_>) {
         let now = io.host.now();
         self.ticks += 1;
+        io.outbox.links.tick(io.host);
+        self.health.peers.busy_links = io.outbox.links.busy();
         let was_slow = self.health.slow();
         self.tick_health(io, now);
+        self.tick_pace(now);
         self.tick_replication(io);
         self.tick_reads(io);
         self.store.free_space.tick(io.host);
         self.tick_reconfiguration(io, now);
+        self.catch_up.wait_for_busy_source(&self.health, self.me.node, now);
         self.catch_up.tick(io, &self.store, self.membership.is_some(), now);
         let is_due = self.ticks.is_multiple_of(2)
             || Span::millis(self.settings.silence_ms) < SHORT_SILENCE
@@ -324,6 +329,8 @@ impl Protocol {
             congested: self.store.is_congested(),
             slow: health.slow(),
             delays: health.delays(now),
+            busy_links: health.peers.busy_links,
+            copy_rate: self.membership.as_ref().map_or(self.catch_up.rate(now), |_| 0),
             log_base: log.base().index,
             clocks: health.peers.clocks(now),
         }

@@ -5,14 +5,25 @@
 use super::Protocol;
 use super::backlog::{EarlyEntries, Submissions};
 use super::lease::Lease;
+use super::pace::Pace;
 use super::reads::WaitingReads;
 use crate::engine::StorageError;
 use crate::io::{Io, info};
+use crate::links::LONG_MESSAGE_BYTES;
 use crate::storage::Applied;
 use crate::{Chain, Entry, Epoch, Message, Position};
 use alloc::vec::Vec;
 
-use reprise_host::{NodeId, Span, always, buggify, sometimes};
+use reprise_host::{Instant, NodeId, Span, always, buggify, sometimes};
+
+/// A message of entries is cut off here, since the next member can pass on none of them until all
+/// have arrived.
+const APPEND_BYTES: u64 = 32 << 10;
+
+/// A resend waits one more tick for each so many bytes, up to a number that lets the next member's
+/// heartbeat show what it has received.
+const BYTES_A_TICK: u64 = 64 << 10;
+const PATIENCE_TICKS_MAX: u64 = 3;
 
 /// This process's part in one epoch. It lives in memory only, from CONFIRM until the next seal.
 pub(super) struct Membership {
@@ -29,7 +40,10 @@ pub(super) struct Membership {
     synced_reported: u64,
     /// The committed and the sent index at the last tick.
     at_last_tick: (u64, u64),
+    /// For how many ticks an acknowledgement has been overdue, with nothing resent.
+    overdue_ticks: u64,
     submissions: Submissions,
+    pace: Pace,
     early: EarlyEntries,
     pub(super) lease: Lease,
     pub(super) reads: WaitingReads,
@@ -47,7 +61,9 @@ impl Membership {
             synced_upstream: if place == 0 { u64::MAX } else { inherited },
             synced_reported: inherited,
             at_last_tick: (0, 0),
+            overdue_ticks: 0,
             submissions: Submissions::default(),
+            pace: Pace::default(),
             early: EarlyEntries::default(),
             lease: Lease::default(),
             reads: WaitingReads::default(),
@@ -132,11 +148,13 @@ impl Protocol {
                 always!(io.host, after == last, "members_hold_one_log");
                 entry
             } else if !member.submissions.is_empty()
+                && member.pace.has_room()
                 && last.index - self.store.committed() < self.settings.window_entries
             {
                 let Some(entry) = member.submissions.pop(&self.store, io.host.now()) else {
                     return;
                 };
+                member.pace.logged(last.index + 1, entry.weight());
                 entry
             } else {
                 return;
@@ -193,7 +211,7 @@ impl Protocol {
             let mut room = if buggify!(io.host, "member.short_append") {
                 1
             } else {
-                self.settings.chunk_bytes
+                self.settings.chunk_bytes.min(APPEND_BYTES)
             };
             let mut entries = Vec::new();
             for entry in log.unapplied_after(member.sent) {
@@ -220,6 +238,7 @@ impl Protocol {
         let before = self.store.committed();
         let Some(member) = self.membership.as_mut().filter(|_| index > before) else { return };
         self.store.commit(index);
+        member.pace.committed(index);
         member.sent = member.sent.max(index);
         if !member.has_started_by(before) {
             sometimes!(io.host, "start.committed");
@@ -263,19 +282,54 @@ impl Protocol {
         Ok(())
     }
 
+    /// Writes make way for the nodes that are catching up, unless those could not join anyway.
+    pub(super) fn tick_pace(&mut self, now: Instant) {
+        let Some(head) = self.membership.as_mut().filter(|it| it.upstream.is_none()) else {
+            return;
+        };
+        let peers = self.health.peers.reachable(now).filter(|(_, it)| it.slow.is_none());
+        head.pace.tick(peers.map(|(_, it)| it.copy_rate));
+    }
+
     pub(super) fn tick_replication(&mut self, io: &mut Io<'_>) {
         let Some(member) = &mut self.membership else { return };
         let committed = self.store.committed();
         let (was_committed, was_sent) = member.at_last_tick;
         let acknowledged = committed.max(member.start - 1);
         let is_overdue = committed == was_committed && was_sent > acknowledged;
+        member.overdue_ticks = if is_overdue { member.overdue_ticks + 1 } else { 0 };
         if is_overdue || (member.sent > acknowledged && buggify!(io.host, "member.resend_early")) {
             sometimes!(io.host, "append.resent");
-            (member.sent, member.synced_reported) = (acknowledged, acknowledged);
+            self.resend_after(io, acknowledged);
         }
         self.forward(io);
         if let Some(member) = &mut self.membership {
             member.at_last_tick = (committed, member.sent);
+        }
+    }
+
+    /// Repeats what has not been acknowledged. Of much data, it leaves out what the next member
+    /// already holds, or what the link may still be delivering.
+    fn resend_after(&mut self, io: &mut Io<'_>, acknowledged: u64) {
+        let (log, Some(member)) = (&self.store.log, &mut self.membership) else { return };
+        member.synced_reported = acknowledged;
+        let bytes: u64 = log.unapplied_after(acknowledged).map(Entry::weight).sum();
+        let Some(next) = member.downstream.filter(|_| bytes >= LONG_MESSAGE_BYTES as u64) else {
+            member.sent = acknowledged;
+            return;
+        };
+        let patience = (bytes / BYTES_A_TICK).min(PATIENCE_TICKS_MAX);
+        if member.overdue_ticks <= patience || self.health.peers.busy_links.contains(next) {
+            return;
+        }
+        member.overdue_ticks = 0;
+        let held = self.health.peers.latest(next).map(|(status, _)| status.last_position);
+        let held = held.filter(|it| it.epoch == member.chain.epoch).map_or(0, |it| it.index);
+        member.sent = member.sent.min(held.max(acknowledged));
+        if member.sent > acknowledged {
+            // The acknowledgement may be what was lost, and any repeat brings another.
+            let after = log.position(acknowledged).expect("uncommitted entries are not trimmed");
+            io.send_append(next, member.chain.epoch, after, &[]);
         }
     }
 }

@@ -36,6 +36,9 @@ pub(super) const CHECKPOINT_MEMORY: Span = Span::secs(30);
 /// interval and two, and leaves a tick to spare before the second.
 pub(super) const HEARTBEAT_MISSED: Span = Span::millis(750);
 
+/// This much of a round trip is put down to queues while the cluster's own data fills the link.
+pub(super) const QUEUEING: Span = Span::millis(250);
+
 /// How long a node reports the heartbeats that it has missed.
 pub(super) const LOSS_MEMORY: Span = Span::secs(7);
 
@@ -63,6 +66,12 @@ pub(super) const FORCE_STANDS: Span = Span::secs(10);
 /// Under load a non-member is always a little behind. It counts as caught up if it had all of a
 /// peer's log this recently, apart from a few syncs.
 pub(super) const CAUGHT_UP_FOR: Span = Span::secs(1);
+
+/// A node that has been behind for this long tells the head how fast it copies.
+pub(super) const COPY_RATE_PERIOD: Span = Span::secs(2);
+
+/// The longest that a node waits before it asks for a chunk again.
+pub(super) const REPEAT_WAIT_MAX: Span = Span::secs(2);
 
 /// A node that is catching up chooses its source afresh if that has not answered for this long.
 pub(super) const SOURCE_TIMEOUT: Span = Span::secs(3);

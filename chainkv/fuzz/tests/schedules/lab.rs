@@ -17,6 +17,7 @@ const PATIENCE: Span = Span::secs(30);
 pub struct Lab {
     /// What each process is told from now on, as it starts.
     pub never_frozen: bool,
+    pub settings: Settings,
     replicas: Vec<Option<Replica>>,
     world: World,
 }
@@ -37,6 +38,8 @@ struct World {
     /// A message goes to the first running machine on its sender's side that has the number.
     sides: Vec<Vec<usize>>,
     loses: Filter,
+    /// By sending and receiving machine, for the links that have a limit.
+    links: BTreeMap<(usize, usize), Link>,
     replies: Vec<Vec<u8>>,
     exits: Vec<usize>,
     has_exited: bool,
@@ -50,6 +53,13 @@ struct Machine {
     timers: BTreeMap<u8, (Span, u64)>,
     /// What has fallen due, while it is paused.
     held: Option<Vec<Due>>,
+}
+
+struct Link {
+    bytes_a_second: u64,
+    /// When all that it was given will have left.
+    free_at: Span,
+    carried: u64,
 }
 
 enum Due {
@@ -73,11 +83,20 @@ impl Lab {
             created: 0,
             sides: vec![ALL.into()],
             loses: Box::new(|_, _, _| false),
+            links: BTreeMap::new(),
             replies: Vec::new(),
             exits: Vec::new(),
             has_exited: false,
         };
-        let mut lab = Lab { never_frozen: false, replicas: Vec::new(), world };
+        // Small sizes, so that logs are trimmed and copies take many steps.
+        let settings = Settings {
+            checkpoint_bytes: 2 << 10,
+            segment_bytes: 2 << 10,
+            log_retain_bytes: 2 << 10,
+            chunk_bytes: 256,
+            ..Settings::default()
+        };
+        let mut lab = Lab { never_frozen: false, settings, replicas: Vec::new(), world };
         ALL.into_iter().for_each(|node| _ = lab.add_machine(node));
         lab.start(&ALL);
         lab
@@ -97,20 +116,12 @@ impl Lab {
     }
 
     pub fn start(&mut self, machines: &[usize]) {
-        // Small sizes, so that logs are trimmed and copies take many steps.
-        let settings = Settings {
-            checkpoint_bytes: 2 << 10,
-            segment_bytes: 2 << 10,
-            log_retain_bytes: 2 << 10,
-            chunk_bytes: 256,
-            ..Settings::default()
-        };
         for &machine in machines {
             self.kill(&[machine]);
             let config = Config {
                 never_frozen: self.never_frozen,
                 secrets: Secrets::default(),
-                ..config(self.world.machines[machine].node.into(), settings)
+                ..config(self.world.machines[machine].node.into(), self.settings)
             };
             self.world.current = machine;
             self.world.machines[machine].is_running = true;
@@ -168,6 +179,19 @@ impl Lab {
     /// Loses each message for which `loses(from, to, kind)` holds.
     pub fn lose(&mut self, loses: impl Fn(usize, usize, &str) -> bool + 'static) {
         self.world.loses = Box::new(loses);
+    }
+
+    /// Limits each link that leads to one of these machines.
+    pub fn narrow(&mut self, machines: &[usize], bytes_a_second: u64) {
+        for link in ALL.into_iter().flat_map(|from| machines.iter().map(move |&to| (from, to))) {
+            self.world.links.insert(link, Link { bytes_a_second, free_at: Span::ZERO, carried: 0 });
+        }
+    }
+
+    /// The bytes that were sent to a machine since its links were limited, apart from urgent ones.
+    pub fn sent_to(&self, machine: usize) -> u64 {
+        let links = self.world.links.iter().filter(|((_, to), _)| *to == machine);
+        links.map(|(_, link)| link.carried).sum()
     }
 
     pub fn slow_down(&mut self, delay_max: Span) {
@@ -330,6 +354,21 @@ impl World {
         let delay = Span::micros(self.random.u64(1..=self.delay_max));
         self.schedule(delay, machine, due);
     }
+
+    fn transmit(&mut self, to: NodeId, bytes: &[u8], is_urgent: bool) {
+        let (from, kind) = (self.current, Message::KINDS[Message::kind(bytes).unwrap()]);
+        let mut side = self.sides.iter().filter(|side| side.contains(&from)).flatten().copied();
+        let to = side.find(|&it| self.machines[it].node == to.0 && self.machines[it].is_running);
+        let Some(to) = to.filter(|&to| !(self.loses)(from, to, kind)) else { return };
+        let mut delay = Span::micros(self.random.u64(1..=self.delay_max));
+        if let Some(link) = self.links.get_mut(&(from, to)).filter(|_| !is_urgent) {
+            let takes = Span::micros(bytes.len() as u64 * 1_000_000 / link.bytes_a_second);
+            link.free_at = link.free_at.max(self.now) + takes;
+            link.carried += bytes.len() as u64;
+            delay += link.free_at.saturating_sub(self.now);
+        }
+        self.schedule(delay, to, Due::Message(NodeId(self.machines[from].node), bytes.into()));
+    }
 }
 
 impl Host for World {
@@ -353,12 +392,17 @@ impl Host for World {
     }
 
     fn send(&mut self, to: NodeId, bytes: &[u8]) {
-        let (from, kind) = (self.current, Message::KINDS[Message::kind(bytes).unwrap()]);
-        let mut side = self.sides.iter().filter(|side| side.contains(&from)).flatten().copied();
-        let to = side.find(|&it| self.machines[it].node == to.0 && self.machines[it].is_running);
-        if let Some(to) = to.filter(|&to| !(self.loses)(from, to, kind)) {
-            self.soon(to, Due::Message(NodeId(self.machines[from].node), bytes.into()));
-        }
+        self.transmit(to, bytes, false);
+    }
+
+    fn send_urgent(&mut self, to: NodeId, bytes: &[u8]) {
+        self.transmit(to, bytes, true);
+    }
+
+    fn backlog(&mut self, to: NodeId) -> usize {
+        let Some(link) = self.links.get(&(self.current, to.index())) else { return 0 };
+        let left = link.free_at.saturating_sub(self.now);
+        (left.as_micros() * link.bytes_a_second / 1_000_000) as usize
     }
 
     fn write(&mut self, conn: ConnId, bytes: &[u8]) {

@@ -7,6 +7,7 @@ mod lab;
 mod lease_wait;
 mod lineages;
 mod lost_entries;
+mod narrow_links;
 mod random;
 mod replacements;
 mod upgrades;

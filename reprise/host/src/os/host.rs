@@ -76,7 +76,15 @@ impl Host for RealHost {
     }
 
     fn send(&mut self, to: NodeId, bytes: &[u8]) {
-        self.outbound.send(to, bytes);
+        self.outbound.send(to, bytes, false);
+    }
+
+    fn send_urgent(&mut self, to: NodeId, bytes: &[u8]) {
+        self.outbound.send(to, bytes, true);
+    }
+
+    fn backlog(&mut self, to: NodeId) -> usize {
+        self.outbound.backlog(to)
     }
 
     fn connect(&mut self, to: NodeId) -> Option<ConnId> {

@@ -5,18 +5,21 @@
 //! The node may be the last intact replica, so it drops only entries that the other log
 //! contradicts.
 
+mod rate;
 mod sender;
 mod snapshot;
 
 pub(super) use sender::Sender;
 
 use super::health::Health;
-use super::timeouts::{CAUGHT_UP_FOR, SOURCE_TIMEOUT, TICK};
+use super::timeouts::{CAUGHT_UP_FOR, REPEAT_WAIT_MAX, SOURCE_TIMEOUT, TICK};
 use crate::io::{Io, info};
+use crate::links::LONG_MESSAGE_BYTES;
 use crate::storage::{Chunk, Cursor, Store};
 use crate::{CheckEvent, Entry, Message, Position, Status};
 use alloc::vec::Vec;
-use reprise_host::{Instant, NodeId, always, buggify, emit, sometimes};
+use rate::CopyRate;
+use reprise_host::{Instant, NodeId, Span, always, buggify, emit, sometimes};
 use snapshot::SnapshotReceiver;
 
 /// Which log a non-member needs.
@@ -34,6 +37,7 @@ pub(super) struct CatchUp {
     /// Whether to ask for more as soon as the last of it is durable.
     wants_more: bool,
     caught_up_at: Option<Instant>,
+    rate: CopyRate,
     pub(super) snapshot: SnapshotReceiver,
 }
 
@@ -46,7 +50,11 @@ struct Source {
     /// Whether its log begins too late for us, so that we are copying its snapshot.
     sends_snapshot: bool,
     answered_at: Instant,
+    /// When its heartbeats last showed that an answer was on its way.
+    sending_at: Instant,
     asked_at: Option<Instant>,
+    /// How long to wait before asking again. Each repeat may be answered with a whole chunk.
+    repeat_after: Span,
 }
 
 pub(super) struct Fetched {
@@ -59,7 +67,13 @@ pub(super) struct Fetched {
 impl CatchUp {
     pub(super) fn new(io: &mut Io<'_>, store: &Store) -> CatchUp {
         let snapshot = SnapshotReceiver::new(io, store);
-        CatchUp { source: None, wants_more: false, caught_up_at: None, snapshot }
+        let rate = CopyRate::default();
+        CatchUp { source: None, wants_more: false, caught_up_at: None, rate, snapshot }
+    }
+
+    /// For [`Status::copy_rate`].
+    pub(super) fn rate(&self, now: Instant) -> u64 {
+        self.rate.bytes_a_second(now)
     }
 
     pub(super) fn wake(&mut self) {
@@ -69,6 +83,7 @@ impl CatchUp {
     /// Forgets the source. What has been received of a snapshot is kept.
     pub(super) fn stop(&mut self) {
         (self.source, self.wants_more, self.caught_up_at) = (None, false, None);
+        self.rate.end_period();
     }
 
     fn is_copying_snapshot(&self) -> bool {
@@ -85,17 +100,33 @@ impl CatchUp {
             && (was_caught_up || best.is_some_and(|best| best <= store.log.last()))
     }
 
-    /// Notes that `from` answered. Gives `None` unless that is whom this node is copying from.
-    fn source_answered(&mut self, io: &mut Io<'_>, from: NodeId) -> Option<&mut Source> {
+    /// Notes that `from` answered with this many bytes that are new. Gives `None` unless that is whom
+    /// this node is copying from.
+    fn source_answered(&mut self, io: &mut Io<'_>, from: NodeId, new: u64) -> Option<&mut Source> {
         let source = self.source.as_mut().filter(|source| source.node == from)?;
-        (source.answered_at, source.asked_at) = (io.host.now(), None);
+        let now = io.host.now();
+        if new >= LONG_MESSAGE_BYTES as u64 {
+            source.repeat_after = (now.since(source.answered_at) * 2).clamp(TICK, REPEAT_WAIT_MAX);
+        }
+        self.rate.copied(new, now);
+        (source.answered_at, source.asked_at) = (now, None);
         Some(source)
+    }
+
+    /// On a narrow link, one chunk can take longer to arrive than a source is given to answer.
+    pub(super) fn wait_for_busy_source(&mut self, health: &Health, me: NodeId, now: Instant) {
+        let mut sending = health.peers.heard(now).filter(|(_, peer)| peer.busy_links.contains(me));
+        if let Some(source) = &mut self.source
+            && sending.any(|(node, _)| node == source.node)
+        {
+            source.sending_at = now;
+        }
     }
 
     pub(super) fn tick(&mut self, io: &mut Io<'_>, store: &Store, is_member: bool, now: Instant) {
         if let Some(source) = &self.source {
-            let is_mute =
-                source.asked_at.is_some() && now.since(source.answered_at) >= SOURCE_TIMEOUT;
+            let silence = now.since(source.answered_at.max(source.sending_at));
+            let is_mute = source.asked_at.is_some() && silence >= SOURCE_TIMEOUT;
             if is_mute || buggify!(io.host, "copy.change_source") {
                 sometimes!(io.host, source.sends_snapshot, "snapshot.abandoned");
                 self.stop();
@@ -132,7 +163,9 @@ impl CatchUp {
             last_position: None,
             sends_snapshot: false,
             answered_at: now,
+            sending_at: now,
             asked_at: None,
+            repeat_after: TICK,
         });
         let request = if source.sends_snapshot {
             self.snapshot.request(store)
@@ -141,8 +174,8 @@ impl CatchUp {
             Some(Message::Fetch { last: store.log.last(), matched })
         };
         // One request at a time, repeated if it goes unanswered.
-        if let Some(request) =
-            request.filter(|_| source.asked_at.is_none_or(|at| now.since(at) >= TICK))
+        if let Some(request) = request
+            .filter(|_| source.asked_at.is_none_or(|at| now.since(at) >= source.repeat_after))
         {
             if source.asked_at.replace(now).is_none() {
                 source.answered_at = now;
@@ -191,10 +224,13 @@ impl CatchUp {
         if self.is_copying_snapshot() {
             return false;
         }
-        let Some(source) = self.source_answered(io, from) else { return false };
+        let new =
+            if after == store.log.last() { entries.iter().map(Entry::weight).sum() } else { 0 };
+        let Some(source) = self.source_answered(io, from, new) else { return false };
         source.last_position = Some(last_position);
         if last_position <= store.log.last() {
             sometimes!(io.host, last_position < store.log.last(), "copy.source_is_behind");
+            self.rate.end_period();
             return false;
         }
         if !can_take_more(store, need) {
@@ -216,6 +252,7 @@ impl CatchUp {
             self.wants_more |= is_news && !buggify!(io.host, "copy.slowly");
         } else {
             let now = io.host.now();
+            self.rate.end_period();
             if self.caught_up_at.replace(now).is_none_or(|at| now.since(at) >= CAUGHT_UP_FOR) {
                 sometimes!(io.host, "copy.finished");
                 emit!(io.host, CheckEvent::CaughtUp);
@@ -235,7 +272,7 @@ impl CatchUp {
         if self.is_copying_snapshot() {
             return;
         }
-        let Some(source) = self.source_answered(io, from) else { return };
+        let Some(source) = self.source_answered(io, from, 0) else { return };
         if store.reaches(snapshot) {
             // What follows it in our log may be the last copy of something, so the log stays.
             sometimes!(io.host, "snapshot.not_needed");
@@ -263,11 +300,12 @@ impl CatchUp {
     ) -> bool {
         // A chunk that follows our cursor is right whoever read it, and however long ago.
         let is_wanted = self.is_copying_snapshot() || after.has_begun();
+        let new = chunk.next.bytes.saturating_sub(after.bytes);
         if !is_wanted || !self.snapshot.add(io, store, after, chunk) {
             sometimes!(io.host, "snapshot.stray_chunk");
             return false;
         }
-        self.source_answered(io, from);
+        self.source_answered(io, from, new);
         self.wants_more |= !buggify!(io.host, "snapshot.slowly");
         true
     }

@@ -1,7 +1,8 @@
 //! What heartbeats say about the other nodes. Only [`Peers::tail_has_left`] matters for safety, and
 //! it depends on what a heartbeat said, not on when it came.
 
-use crate::chain::all_nodes;
+use crate::chain::{NodeSet, all_nodes};
+use crate::protocol::timeouts::QUEUEING;
 use crate::{Chain, NODES, Status};
 use reprise_host::{Instant, NodeId, Span};
 
@@ -11,11 +12,14 @@ pub(in crate::protocol) struct Peers {
     latest: [Option<(Status, Instant)>; NODES],
     /// As each one's latest status showed.
     round_trips: [Span; NODES],
+    /// This node's own [`Status::busy_links`].
+    pub(in crate::protocol) busy_links: NodeSet,
 }
 
 impl Peers {
     pub(in crate::protocol) fn new(me: NodeId, silence: Span) -> Peers {
-        Peers { me, silence, latest: [None; NODES], round_trips: [Span::ZERO; NODES] }
+        let busy_links = NodeSet::default();
+        Peers { me, silence, latest: [None; NODES], round_trips: [Span::ZERO; NODES], busy_links }
     }
 
     pub(in crate::protocol) fn record(&mut self, node: NodeId, status: Status, now: Instant) {
@@ -33,7 +37,18 @@ impl Peers {
         // Clocks that drift can make a short round trip come out negative.
         let took = clock(now).wrapping_sub(status.clocks[self.me.index()]).cast_signed();
         let took = u64::try_from(took).ok().filter(|_| is_ours);
-        self.round_trips[node.index()] = Span::millis(took.unwrap_or(0));
+        let queueing = if self.is_loaded(node, now) { QUEUEING } else { Span::ZERO };
+        self.round_trips[node.index()] = Span::millis(took.unwrap_or(0)).saturating_sub(queueing);
+    }
+
+    /// Whether the cluster's own data fills a link from or to this node or that peer. All of a
+    /// machine's links may share one queue.
+    fn is_loaded(&self, peer: NodeId, now: Instant) -> bool {
+        let own = [(self.me, self.busy_links)];
+        let mut busy = self.heard(now).map(|(node, it)| (node, it.busy_links)).chain(own);
+        busy.any(|(from, to)| {
+            [self.me, peer].iter().any(|&end| to.contains(end) || (from == end && !to.is_empty()))
+        })
     }
 
     /// The [`Status::clocks`] to send now.

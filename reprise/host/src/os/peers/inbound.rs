@@ -1,6 +1,6 @@
 //! The connections on which this node receives.
 
-use super::{Hello, QUEUE_BYTES, Rejection};
+use super::{Hello, QUEUE_BYTES, Rejection, SLICE_FLAG};
 use crate::os::descriptors::Descriptors;
 use crate::os::log::Log;
 use crate::os::socket::{Listener, Source, Stream};
@@ -36,6 +36,8 @@ struct Link {
     from: Option<NodeId>,
     /// The beginning of a hello or a message.
     input: BytesMut,
+    /// The beginning of a message that comes in slices.
+    sliced: BytesMut,
     is_stream: bool,
 }
 
@@ -136,15 +138,8 @@ impl Inbound {
             }
             stream.tls = self.setup.tls.as_ref().map(Tls::for_inbound);
             let address = stream.socket.peer_addr();
-            let link = Link {
-                stream,
-                accepted_at: now,
-                is_from_known_host: address.is_ok_and(|it| self.setup.peers.has_host(it.ip())),
-                from: None,
-                input: BytesMut::new(),
-                is_stream: false,
-            };
-            self.links.insert(self.next, link);
+            let is_from_known_host = address.is_ok_and(|it| self.setup.peers.has_host(it.ip()));
+            self.links.insert(self.next, Link::new(stream, now, is_from_known_host));
             self.next += 1;
         }
     }
@@ -158,6 +153,19 @@ impl Inbound {
 }
 
 impl Link {
+    fn new(stream: Stream, accepted_at: Instant, is_from_known_host: bool) -> Link {
+        let (input, sliced) = Default::default();
+        Link {
+            stream,
+            accepted_at,
+            is_from_known_host,
+            from: None,
+            input,
+            sliced,
+            is_stream: false,
+        }
+    }
+
     /// Reads once, and returns whether the connection is still open.
     fn receive(
         &mut self,
@@ -193,15 +201,91 @@ impl Link {
             (self.from, self.is_stream) = (Some(from), is_stream);
         }
         let Some(from) = self.from.filter(|_| !self.is_stream) else { return Ok(()) };
-        while let Some((length, rest)) = self.input.split_first_chunk() {
-            let length = u32::from_le_bytes(*length) as usize;
-            if length > QUEUE_BYTES {
-                return Err(Rejection::Oversized(length));
+        take_frames(&mut self.input, |bytes, is_slice| {
+            if !is_slice {
+                deliver(from, bytes);
+                return Ok(());
             }
-            let Some(message) = rest.get(..length) else { break };
-            deliver(from, message);
-            self.input.advance(size_of::<u32>() + length);
+            self.sliced.extend_from_slice(bytes);
+            take_frames(&mut self.sliced, |message, _| {
+                deliver(from, message);
+                Ok(())
+            })
+        })
+    }
+}
+
+/// Hands over each whole message or slice at the front of `input`, and says whether it is a slice.
+fn take_frames(
+    input: &mut BytesMut,
+    mut take: impl FnMut(&[u8], bool) -> Result<(), Rejection>,
+) -> Result<(), Rejection> {
+    while let Some((header, rest)) = input.split_first_chunk() {
+        let header = u32::from_le_bytes(*header);
+        let length = (header & !SLICE_FLAG) as usize;
+        if length > QUEUE_BYTES {
+            return Err(Rejection::Oversized(header as usize));
         }
-        Ok(())
+        let Some(bytes) = rest.get(..length) else { break };
+        take(bytes, header & SLICE_FLAG != 0)?;
+        input.advance(size_of::<u32>() + length);
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::os::Addresses;
+    use crate::os::peers::Outbound;
+    use mio::net::TcpStream;
+    use mio::{Events, Poll};
+    use std::time::Duration;
+
+    #[test]
+    fn an_urgent_message_overtakes_a_backlog_which_arrives_whole_and_in_order() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let setup = |node| Setup {
+            node: NodeId(node),
+            cluster: 1,
+            peers: Addresses::new([Some(address); 2]),
+            peer_listen: address,
+            listen: address,
+            directory: "".into(),
+            tls: None,
+        };
+        let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(8));
+        let (mut outbound, to) = (Outbound::new(&setup(0)), NodeId(1));
+        let ordinary: Vec<_> = (0..40).map(|it| vec![it; [1 << 20, 9][it as usize % 2]]).collect();
+        ordinary.iter().for_each(|message| outbound.send(to, message, false));
+        outbound.flush(poll.registry(), clock::now());
+        let (socket, _) = listener.accept().unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let stream = Stream::new(TcpStream::from_std(socket), poll.registry(), Source::Inbound(0));
+        let mut link = Link::new(stream.unwrap(), clock::now(), true);
+        let mut turn = |outbound: &mut Outbound| {
+            poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+            for event in &events {
+                if let Source::Outbound(node) = event.token().into() {
+                    outbound.note(node, event);
+                }
+            }
+            outbound.flush(poll.registry(), clock::now());
+        };
+        turn(&mut outbound);
+        assert!(outbound.backlog(to) > 10 << 20);
+
+        outbound.send(to, b"urgent", true);
+        let (mut received, mut buffer) = (Vec::new(), vec![0; 1 << 20]);
+        while received.len() <= ordinary.len() {
+            turn(&mut outbound);
+            let mut deliver = |_, message: &[u8]| received.push(message.to_vec());
+            assert!(link.receive(&setup(1), &mut buffer, &mut deliver).unwrap());
+        }
+        let place = received.iter().position(|it| it == b"urgent").unwrap();
+        assert!(place < 20, "it came after {place} others");
+        received.remove(place);
+        assert!(received == ordinary && outbound.backlog(to) == 0);
     }
 }

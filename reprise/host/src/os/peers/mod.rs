@@ -4,6 +4,9 @@
 //! [`Hello`], and goes on with messages, each after its length as a little-endian `u32`. Nothing is
 //! acknowledged or resent: a node must cope with loss in any case.
 //!
+//! Messages that cannot be sent at once form a second such sequence, which travels in slices. So an
+//! urgent message waits for one slice at most, and yet is lost whenever the others are.
+//!
 //! A connection that a node opens with `Host::connect` begins with a hello too, which says that a
 //! stream follows. From then on both ends treat it as they do a client's.
 
@@ -19,6 +22,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 /// The most that may wait for one peer, and so the size of the largest message.
 const QUEUE_BYTES: usize = crate::MESSAGE_BYTES_MAX;
+
+/// Set in the length of a slice, to tell it from a message.
+const SLICE_FLAG: u32 = 1 << 31;
 
 const MAGIC: [u8; 8] = *b"reprise\0";
 const STREAM_MAGIC: [u8; 8] = *b"reprise\x01";

@@ -1,11 +1,11 @@
 //! The connections on which this node sends.
 
-use super::{Addresses, Hello, QUEUE_BYTES};
+use super::{Addresses, Hello, QUEUE_BYTES, SLICE_FLAG};
 use crate::os::socket::{Source, Stream, new_socket};
 use crate::os::tls::HEADROOM;
 use crate::os::{Setup, Tls};
 use crate::{Instant, MESSAGE_BYTES_MAX, NodeId, Span};
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 use mio::Registry;
 use mio::net::TcpStream;
 use rustix::io::Errno;
@@ -20,6 +20,8 @@ const CONNECT_TIMEOUT: Span = Span::secs(1);
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
 /// The peer may lose power while a handshake waits for it, and TCP would never say so.
 const HANDSHAKE_TIMEOUT: Span = Span::secs(3);
+/// The length of a slice, and also the most that the kernel may hold back unsent.
+const SLICE_BYTES: usize = 32 << 10;
 
 /// One link to each node.
 pub struct Outbound(Vec<Link>);
@@ -32,8 +34,12 @@ struct Link {
     /// When the last attempt to connect began.
     tried_at: Option<Instant>,
     established: bool,
-    /// Empty, or a hello and whole messages, less what `stream` has taken.
+    /// Empty, or a hello and whole messages and slices, less what `stream` has taken.
     output: BytesMut,
+    /// Messages that wait to be sliced. While there are any, `output` is not empty.
+    waiting: BytesMut,
+    /// Whether the last flush left some of those.
+    is_full: bool,
 }
 
 impl Outbound {
@@ -51,12 +57,14 @@ impl Outbound {
             tried_at: None,
             established: false,
             output: BytesMut::new(),
+            waiting: BytesMut::new(),
+            is_full: false,
         };
         Outbound((0..setup.peers.count() as u8).map(link).collect())
     }
 
     /// Queues a message, or drops it if it is too long or the queue is full.
-    pub fn send(&mut self, to: NodeId, message: &[u8]) {
+    pub fn send(&mut self, to: NodeId, message: &[u8], is_urgent: bool) {
         let link = &mut self.0[to.index()];
         assert!(to != link.hello.from, "a node must not send to itself");
         if message.len() > MESSAGE_BYTES_MAX {
@@ -65,10 +73,18 @@ impl Outbound {
         if link.stream.is_none() && link.output.is_empty() {
             link.output.extend_from_slice(&link.hello.encode());
         }
-        if link.output.len() + message.len() <= QUEUE_BYTES + Hello::BYTES {
-            link.output.extend_from_slice(&(message.len() as u32).to_le_bytes());
-            link.output.extend_from_slice(message);
+        let fits = link.waiting.is_empty() && link.output.len() + message.len() <= SLICE_BYTES;
+        let queue = if is_urgent || fits { &mut link.output } else { &mut link.waiting };
+        if queue.len() + message.len() <= QUEUE_BYTES {
+            queue.extend_from_slice(&(message.len() as u32).to_le_bytes());
+            queue.extend_from_slice(message);
         }
+        link.refill();
+    }
+
+    pub fn backlog(&self, to: NodeId) -> usize {
+        let link = &self.0[to.index()];
+        if link.is_full { link.waiting.len() } else { 0 }
     }
 
     /// Begins a connection of its own to a peer, and gives the hello that must be sent first.
@@ -115,16 +131,44 @@ impl Link {
             Some(stream) if stream.is_handshaking() && waited(HANDSHAKE_TIMEOUT) => {
                 return Err(io::ErrorKind::TimedOut.into());
             }
-            Some(stream) if self.established => stream.send(&mut self.output)?,
+            Some(_) if self.established => self.transmit()?,
             Some(_) if waited(CONNECT_TIMEOUT) => return Err(io::ErrorKind::TimedOut.into()),
             None if waited(RETRY) => {
                 self.tried_at = Some(now);
                 let source = Source::Outbound(self.hello.to.0.into());
-                self.stream = Some(self.connect(registry, source)?);
+                let stream = self.connect(registry, source)?;
+                // Without this, urgent messages merely wait longer.
+                let _ = SockRef::from(&stream.socket).set_tcp_notsent_lowat(SLICE_BYTES as u32);
+                self.stream = Some(stream);
             }
             _ => {}
         }
         Ok(())
+    }
+
+    fn transmit(&mut self) -> io::Result<()> {
+        loop {
+            self.stream.as_mut().expect("it is established").send(&mut self.output)?;
+            if !self.refill() {
+                self.is_full = !self.waiting.is_empty();
+                return Ok(());
+            }
+        }
+    }
+
+    /// Moves a slice to `output` if that is empty, and returns whether it did.
+    fn refill(&mut self) -> bool {
+        let length = self.waiting.len().min(SLICE_BYTES);
+        if length == 0 || !self.output.is_empty() {
+            return false;
+        }
+        self.output.extend_from_slice(&(length as u32 | SLICE_FLAG).to_le_bytes());
+        self.output.extend_from_slice(&self.waiting[..length]);
+        self.waiting.advance(length);
+        if self.waiting.is_empty() {
+            self.waiting = BytesMut::new();
+        }
+        true
     }
 
     fn connect(&self, registry: &Registry, source: Source) -> io::Result<Stream> {
@@ -145,5 +189,6 @@ impl Link {
     /// The queue goes too, since it may begin in the middle of a message.
     fn reset(&mut self) {
         (self.stream, self.established, self.output) = (None, false, BytesMut::new());
+        (self.waiting, self.is_full) = (BytesMut::new(), false);
     }
 }

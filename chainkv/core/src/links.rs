@@ -1,0 +1,101 @@
+//! What each link to a peer is still delivering. A timer cannot tell a lost message from one that is
+//! waiting behind others, and on a full link each needless repeat makes the next more likely.
+
+use crate::chain::{NodeSet, all_nodes};
+use crate::{NODES, Position, ReadId, RequestId};
+use alloc::vec::Vec;
+use reprise_host::{Host, NodeId};
+
+/// A shorter message is cheaper to repeat than to keep track of.
+pub(crate) const LONG_MESSAGE_BYTES: usize = 8 << 10;
+
+/// A message that has left the host's queue is given as many ticks to arrive as it spent there, up
+/// to this.
+const TICKS_TO_ARRIVE_MAX: u8 = 4;
+
+/// What a message and its repeats have in common.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Subject {
+    Write(RequestId),
+    Read(ReadId),
+    /// The log after this position.
+    Log(Position),
+    /// The snapshot after this many bytes.
+    Snapshot(u64),
+}
+
+#[derive(Default)]
+pub(crate) struct Links([Link; NODES]);
+
+#[derive(Default)]
+struct Link {
+    /// The bytes of all ordinary messages so far.
+    sent: u64,
+    /// Rises with each tick that finds a backlog, and falls with each that does not.
+    busy_ticks: u8,
+    long_messages: Vec<LongMessage>,
+}
+
+struct LongMessage {
+    subject: Subject,
+    /// [`Link::sent`] just after it.
+    end: u64,
+    /// As for the link, but counting only the backlog up to its end.
+    busy_ticks: u8,
+}
+
+impl Links {
+    /// Sends an ordinary message, unless it repeats one that is still on its way.
+    pub(crate) fn send(
+        &mut self,
+        host: &mut dyn Host,
+        to: NodeId,
+        subject: Option<Subject>,
+        bytes: &[u8],
+    ) {
+        let link = &mut self.0[to.index()];
+        let subject = subject.filter(|_| bytes.len() >= LONG_MESSAGE_BYTES);
+        if let Some(place) = link.long_messages.iter().position(|it| Some(it.subject) == subject) {
+            let earlier = &link.long_messages[place];
+            if earlier.busy_ticks > 0 || earlier.end > link.left(host, to) {
+                return;
+            }
+            link.long_messages.swap_remove(place);
+        }
+        host.send(to, bytes);
+        link.sent += bytes.len() as u64;
+        let end = link.sent;
+        link.long_messages.extend(subject.map(|it| LongMessage {
+            subject: it,
+            end,
+            busy_ticks: 0,
+        }));
+    }
+
+    pub(crate) fn tick(&mut self, host: &mut dyn Host) {
+        let count = |ticks: u8, is_queued| match is_queued {
+            true => (ticks + 1).min(TICKS_TO_ARRIVE_MAX + 1),
+            false => ticks.saturating_sub(1),
+        };
+        for (to, link) in all_nodes().zip(&mut self.0) {
+            let left = link.left(host, to);
+            link.busy_ticks = count(link.busy_ticks, link.sent > left);
+            link.long_messages.retain_mut(|it| {
+                it.busy_ticks = count(it.busy_ticks, it.end > left);
+                it.busy_ticks > 0
+            });
+        }
+    }
+
+    /// The peers to which this node has lately sent more than the link could take at once.
+    pub(crate) fn busy(&self) -> NodeSet {
+        all_nodes().filter(|to| self.0[to.index()].busy_ticks > 0).collect()
+    }
+}
+
+impl Link {
+    /// How many of the bytes that were sent have left the host's queue.
+    fn left(&self, host: &mut dyn Host, to: NodeId) -> u64 {
+        self.sent.saturating_sub(host.backlog(to) as u64)
+    }
+}

@@ -1,0 +1,153 @@
+//! Links that carry only so many bytes a second, with the default settings.
+
+use crate::lab::{ALL, Lab};
+use chainkv_core::Settings;
+use reprise_host::{ConnId, Span};
+
+const MB: u64 = 1_000_000;
+const VALUE_BYTES: u64 = 62_500;
+
+fn cluster(settings: Settings) -> Lab {
+    let mut lab = Lab::new(1);
+    lab.settings = settings;
+    lab.start(&ALL);
+    lab.recover(&ALL);
+    lab
+}
+
+/// A command that writes this many bytes under keys of its own.
+fn write(name: usize, bytes: u64) -> String {
+    let word = |word: String| format!("\r\n${}\r\n{word}", word.len());
+    let pair = |key| word(format!("{name}.{key}")) + &word("v".repeat(VALUE_BYTES as usize));
+    let pairs = bytes / VALUE_BYTES;
+    format!("*{}{}{}", 1 + 2 * pairs, word("MSET".into()), (0..pairs).map(pair).collect::<String>())
+}
+
+/// Clients that each send their next command as soon as the last is answered.
+struct Clients {
+    /// The machine, the command, and the connection that it is waiting on.
+    each: Vec<(usize, String, Option<ConnId>)>,
+}
+
+impl Clients {
+    fn new(machines: &[usize], count: usize, command: impl Fn(usize) -> String) -> Clients {
+        let client = |number| (machines[number % machines.len()], command(number), None);
+        Clients { each: (0..count).map(client).collect() }
+    }
+
+    /// Gives the number of commands that succeeded.
+    fn run(&mut self, lab: &mut Lab, span: Span) -> u64 {
+        let (end, mut succeeded) = (lab.now() + span, 0);
+        while lab.now() < end {
+            for (machine, command, conn) in &mut self.each {
+                let reply = conn.and_then(|conn| lab.reply(conn));
+                if reply.is_some() || conn.is_none() {
+                    succeeded += u64::from(reply.is_some_and(|it| !it.starts_with('-')));
+                    *conn = Some(lab.send(*machine, command));
+                }
+            }
+            lab.wait(Span::millis(20));
+        }
+        succeeded
+    }
+}
+
+fn promises(lab: &Lab) -> [String; 5] {
+    ALL.map(|it| lab.field(it, "promised"))
+}
+
+#[test]
+fn writes_that_fill_the_links_keep_flowing_through_the_same_chain() {
+    for (rate, clients, bytes) in [(6 * MB, 40, MB), (MB, 20, MB / 4), (MB, 100, VALUE_BYTES)] {
+        let mut lab = cluster(Settings::default());
+        lab.narrow(&ALL, rate);
+        let (before, mut clients) =
+            (promises(&lab), Clients::new(&ALL, clients, |it| write(it, bytes)));
+        let written = [0; 4].map(|_| clients.run(&mut lab, Span::secs(4)) * bytes);
+        println!("{written:?} bytes in each 4 s, at {rate} bytes a second");
+        assert_eq!(promises(&lab), before, "the chain changed");
+        assert!(written.iter().all(|&it| it > 0), "writes stopped");
+        assert!(written.iter().sum::<u64>() > 16 * rate / 2, "the links carried little of use");
+    }
+}
+
+#[test]
+fn long_replies_that_fill_the_links_are_not_sent_twice() {
+    let mut lab = cluster(Settings::default());
+    assert_eq!(lab.ask(0, &write(0, VALUE_BYTES)), "+OK");
+    lab.narrow(&ALL, MB);
+    let reader = ALL.into_iter().find(|&it| lab.field(it, "role") == "middle").unwrap();
+    let mut clients = Clients::new(&[reader], 4, |_| format!("MGET{}", " 0.0".repeat(8)));
+    let (before, read) = (promises(&lab), clients.run(&mut lab, Span::secs(10)) * MB / 2);
+    assert_eq!(promises(&lab), before, "the chain changed");
+    assert!(read > 7 * MB, "{read} bytes were read, of {} sent", lab.sent_to(reader));
+}
+
+#[test]
+fn a_long_write_is_repeated_whichever_message_is_lost() {
+    for lost in ["submit", "append", "synced", "ack", "written"] {
+        let mut lab = cluster(Settings::default());
+        lab.narrow(&ALL, 6 * MB);
+        let gateway = ALL.into_iter().find(|&it| lab.field(it, "role") == "middle").unwrap();
+        lab.set(gateway, "session", "open");
+        let before = promises(&lab);
+        lab.lose(move |_, _, kind| kind == lost);
+        let conn = lab.send(gateway, &write(0, MB));
+        lab.wait(Span::millis(if ["submit", "append"].contains(&lost) { 200 } else { 900 }));
+        lab.lose(|_, _, _| false);
+        lab.until(|lab| lab.reply(conn).is_some());
+        lab.await_chain(&ALL);
+        assert_eq!((lab.reply(conn).unwrap(), promises(&lab)), ("+OK".into(), before), "{lost}");
+    }
+}
+
+#[test]
+fn a_rebuild_over_a_narrow_link_is_sent_each_chunk_once() {
+    let from_snapshot = Settings {
+        checkpoint_bytes: 1 << 20,
+        segment_bytes: 1 << 20,
+        log_retain_bytes: 0,
+        ..Settings::default()
+    };
+    let long_chunks = Settings { chunk_bytes: 8 << 20, ..Settings::default() };
+    for settings in [Settings::default(), from_snapshot, long_chunks] {
+        let mut lab = cluster(settings);
+        lab.wipe(&[4]);
+        lab.await_chain(&ALL[..4]);
+        (0..12).for_each(|it| assert_eq!(lab.ask(0, &write(it, MB)), "+OK"));
+        lab.narrow(&[4], MB);
+        lab.start(&[4]);
+        lab.await_chain(&ALL);
+        assert!(lab.sent_to(4) < 14 * MB, "it was sent {} bytes", lab.sent_to(4));
+    }
+}
+
+/// Has node 4 return behind links of this rate, to clients that write 6 MB a second.
+fn return_under_load(rate: u64) -> (Lab, Clients) {
+    let mut lab = cluster(Settings::default());
+    lab.narrow(&ALL, 6 * MB);
+    lab.kill(&[4]);
+    lab.await_chain(&ALL[..4]);
+    let mut clients = Clients::new(&ALL[..4], 8, |it| write(it, MB / 4));
+    clients.run(&mut lab, Span::secs(3));
+    lab.narrow(&[4], rate);
+    lab.start(&[4]);
+    (lab, clients)
+}
+
+#[test]
+fn a_node_that_copies_no_faster_than_clients_write_comes_back() {
+    let (mut lab, mut clients) = return_under_load(5 * MB);
+    let is_back = (0..15).any(|_| {
+        assert!(clients.run(&mut lab, Span::secs(2)) > 0, "writes stopped");
+        lab.field(4, "voter") == "1"
+    });
+    assert!(is_back, "it is still out");
+}
+
+#[test]
+fn writes_do_not_wait_for_a_node_that_copies_far_too_slowly() {
+    let (mut lab, mut clients) = return_under_load(MB / 2);
+    let written = clients.run(&mut lab, Span::secs(10)) * MB / 4;
+    assert!(written > 50 * MB, "only {written} bytes were written");
+}
