@@ -30,4 +30,4 @@ Under a limit of 4,096 open files, a node takes 3,328 clients, where it took 3,8
 A client must support X25519 or P-256, as TLS 1.3 requires. A flood of more handshakes than one core can answer still delays new connections.
 
 **Review.** With a limit of only 300 descriptors, under a flood of silent connections on both ports, the node kept writing log files, a backup worked, and a peer rejoined in 1.3 s.
-3 of 40 clients failed: with so few places, a flood can displace a client before it has logged in.
+3 of 40 clients failed: with so few places, a flood can displace a client before it has logged in. [That is fixed too](bug-operator-5-flood-displaces-logins.md).

@@ -16,11 +16,13 @@ pub enum Timer {
     Proposer,
     /// Gives clients with long pipelines their next turn.
     Resume,
+    /// Lets new clients in again, after a flood of them.
+    Accept,
 }
 
 impl Timer {
     /// Every timer, indexed by its [`TimerId`].
-    pub const ALL: [Timer; 3] = [Timer::Tick, Timer::Proposer, Timer::Resume];
+    pub const ALL: [Timer; 4] = [Timer::Tick, Timer::Proposer, Timer::Resume, Timer::Accept];
 }
 
 /// The part of [`Io`] that is kept between handlers.

@@ -140,6 +140,7 @@ impl Replica {
                 }
                 Timer::Proposer => protocol.proposer_timer(io),
                 Timer::Resume => gateway.resume(io, protocol),
+                Timer::Accept => gateway.pace_newcomers(io),
             },
             Event::Synced { result, .. } => {
                 sometimes!(io.host, result.is_err(), "log.sync_failed");

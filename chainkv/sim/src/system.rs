@@ -248,6 +248,7 @@ impl System for ChainKv {
             Timer::Tick => "tick",
             Timer::Proposer => "proposer",
             Timer::Resume => "resume",
+            Timer::Accept => "accept",
         }
     }
 

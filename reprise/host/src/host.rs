@@ -70,6 +70,15 @@ pub trait Host: Instruments {
     /// a client that sends faster than it can be served.
     fn set_reading(&mut self, conn: ConnId, reading: bool);
 
+    /// Stops or resumes the flow of new clients, who wait meanwhile. The simulator lets them all in.
+    fn set_accepting(&mut self, _accepting: bool) {}
+
+    /// Whether a client has sent nothing yet, not even the start of a TLS handshake. The simulator
+    /// never says so.
+    fn is_silent(&mut self, _conn: ConnId) -> bool {
+        false
+    }
+
     /// Closes a connection once its queued bytes are sent. No more events arrive for it.
     fn close(&mut self, conn: ConnId);
 

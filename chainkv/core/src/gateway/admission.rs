@@ -29,15 +29,30 @@ pub(super) enum Eviction {
 }
 
 impl Gateway {
-    /// Whether another connection fits. If need be, the oldest connection that has not logged in is
+    /// Whether another connection fits. If need be, a connection that has not logged in is
     /// closed, so that idle unauthenticated connections cannot lock clients out.
     pub(super) fn make_room(&mut self, io: &mut Io<'_>, protocol: &mut Protocol) -> bool {
-        let has_room = (self.connections.len() as u64) < self.settings.connections_max;
-        if has_room && self.anonymous.len() < ANONYMOUS_MAX {
+        if self.has_room() {
             return true;
         }
-        let oldest = self.anonymous.first().copied();
-        oldest.map(|conn| self.evict(io, protocol, conn, Eviction::Full)).is_some()
+        let next = self.anonymous.next_to_go(io.host);
+        next.map(|(conn, _)| self.evict(io, protocol, conn, Eviction::Full)).is_some()
+    }
+
+    fn has_room(&self) -> bool {
+        (self.connections.len() as u64) < self.settings.connections_max
+            && self.anonymous.len() < ANONYMOUS_MAX
+    }
+
+    /// Leaves newcomers waiting, while the connection that the next would displace has had too little
+    /// time to log in.
+    pub(crate) fn pace_newcomers(&mut self, io: &mut Io<'_>) {
+        let next = if self.has_room() { None } else { self.anonymous.next_to_go(io.host) };
+        let wait = next.map_or(Span::ZERO, |(_, safe_until)| safe_until.since(io.host.now()));
+        io.host.set_accepting(wait == Span::ZERO);
+        if wait > Span::ZERO {
+            io.set_timer(Timer::Accept, wait);
+        }
     }
 
     /// Gives another turn to the connections that have waited longest for one.

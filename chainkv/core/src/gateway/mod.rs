@@ -8,6 +8,7 @@
 mod abandoned;
 mod access;
 mod admission;
+mod anonymous;
 mod connection;
 mod lanes;
 mod long_reads;
@@ -30,8 +31,9 @@ use crate::{
 };
 use abandoned::Abandoned;
 use admission::Eviction;
-use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
+use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
+use anonymous::Anonymous;
 use connection::{Connection, Context};
 use lanes::{Batch, Gathered, InFlight, Lanes, Path, Source, gather, time_left_ms};
 use long_reads::Throttle;
@@ -72,7 +74,7 @@ pub(crate) struct Gateway {
     secrets: Secrets,
     connections: BTreeMap<ConnId, Connection>,
     /// Those of them that have yet to log in.
-    anonymous: BTreeSet<ConnId>,
+    anonymous: Anonymous,
     /// Those that used up a turn, in the order in which they get their next.
     deferred: VecDeque<ConnId>,
     /// Indexed by [`Path::index`].
@@ -97,7 +99,7 @@ impl Gateway {
             settings,
             secrets: config.secrets.clone(),
             connections: BTreeMap::new(),
-            anonymous: BTreeSet::new(),
+            anonymous: Anonymous::default(),
             deferred: VecDeque::new(),
             paths: Path::ALL.map(|_| Lanes::new(settings.lanes)),
             abandoned: Abandoned::default(),
@@ -121,9 +123,12 @@ impl Gateway {
             io.host.close(conn);
         } else {
             let connection = Connection::new(conn, &self.secrets);
-            self.anonymous.extend(connection.is_anonymous().then_some(conn));
+            if connection.is_anonymous() {
+                self.anonymous.insert(conn, io.host.now());
+            }
             self.connections.insert(conn, connection);
             self.metrics.connections += 1;
+            self.pace_newcomers(io);
         }
     }
 
@@ -151,7 +156,7 @@ impl Gateway {
     fn forget(&mut self, conn: ConnId) -> Option<Connection> {
         let connection = self.connections.remove(&conn)?;
         self.abandoned.forget(conn);
-        self.anonymous.remove(&conn);
+        self.anonymous.remove(conn);
         self.metrics.connections -= 1;
         self.metrics.held_bytes -= connection.held_bytes();
         Some(connection)
@@ -194,7 +199,7 @@ impl Gateway {
             self.deferred.push_back(conn);
         }
         if !connection.is_anonymous() {
-            self.anonymous.remove(&conn);
+            self.anonymous.remove(conn);
         }
         metrics.held_bytes = metrics.held_bytes - held_before + connection.held_bytes();
         connection.push_back(io, is_low_on_memory);

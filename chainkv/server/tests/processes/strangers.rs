@@ -7,8 +7,11 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
+use std::collections::VecDeque;
+use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 /// A cluster's files, with only node 0 running, under this limit on open files.
 fn lone_node(open_files: u32) -> Secured {
@@ -92,4 +95,47 @@ fn silent_connections_keep_out_no_client_or_peer_and_leave_descriptors_for_files
     assert_eq!(cluster.redis(0, "SET order 1"), "OK");
     let open = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count();
     assert!(open < 400, "{open} of 600 descriptors are in use");
+}
+
+/// Keeps 300 silent connections open, replacing each that the node closes, and counts those.
+fn flood(port: u16, displaced: &AtomicUsize, is_over: &AtomicBool) {
+    let connect = || TcpStream::connect(("127.0.0.1", port)).unwrap();
+    let mut silent: VecDeque<TcpStream> = std::iter::repeat_with(connect).take(300).collect();
+    while !is_over.load(Relaxed) {
+        silent[0].set_read_timeout(Some(std::time::Duration::from_millis(100))).unwrap();
+        if silent[0].read(&mut [0]).is_ok() {
+            silent.pop_front();
+            silent.push_back(connect());
+            displaced.fetch_add(1, Relaxed);
+        }
+    }
+}
+
+#[test]
+#[allow(deprecated, reason = "ring is the only provider that is compiled in")]
+fn a_client_that_is_slow_to_log_in_outlasts_a_flood_of_silent_connections() {
+    let cluster = lone_node(300);
+    let (port, displaced, is_over) =
+        (cluster.ports[0], AtomicUsize::new(0), AtomicBool::new(false));
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(cluster.path("node0/authority.crt")).unwrap()).unwrap();
+    let config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    let mut tls = ClientConnection::new(config.into(), "127.0.0.1".try_into().unwrap()).unwrap();
+    let mut socket = TcpStream::connect(("127.0.0.1", port)).unwrap();
+    tls.write_tls(&mut socket).unwrap();
+    socket.peek(&mut [0]).unwrap();
+    let began = std::time::Instant::now();
+    std::thread::scope(|scope| {
+        let flood = scope.spawn(|| flood(port, &displaced, &is_over));
+        while displaced.load(Relaxed) < 300 && !flood.is_finished() {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        is_over.store(true, Relaxed);
+    });
+    // There are 114 places, and each newcomer is given 100 ms to begin its handshake.
+    assert!(began.elapsed().as_millis() >= 300, "newcomers were displaced at once");
+    let (mut client, mut reply) = (rustls::Stream::new(&mut tls, &mut socket), [0; 5]);
+    write!(client, "AUTH {}\r\n", cluster.file("client/password")).unwrap();
+    client.read_exact(&mut reply).unwrap();
+    assert_eq!(&reply, b"+OK\r\n");
 }

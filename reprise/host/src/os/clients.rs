@@ -46,6 +46,7 @@ struct Client {
     is_behind: bool,
     /// Without this it has no reply to lose, like a connection that was turned away.
     was_answered: bool,
+    is_silent: bool,
     input_ended: bool,
 }
 
@@ -60,6 +61,7 @@ impl Client {
 
 pub struct Clients {
     pub listener: Listener,
+    pub is_accepting: bool,
     log: Log,
     tls: Option<Tls>,
     open: BTreeMap<ConnId, Client>,
@@ -82,6 +84,7 @@ impl Clients {
     pub fn new(listener: Listener, setup: &Setup, log: Log) -> Clients {
         Clients {
             listener,
+            is_accepting: true,
             log,
             tls: setup.tls.clone(),
             open: BTreeMap::new(),
@@ -99,6 +102,7 @@ impl Clients {
     pub fn note(&mut self, conn: ConnId, event: &mio::event::Event) {
         let Some(client) = self.open.get_mut(&conn) else { return };
         client.stream.note(event);
+        client.is_silent &= !client.stream.readable;
         self.to_read.insert(conn);
         if !client.output.is_empty() {
             self.to_flush.insert(conn);
@@ -113,7 +117,7 @@ impl Clients {
     /// Accepts nobody in the middle of a round. Otherwise a flood of newcomers could displace a
     /// client before its login had been read.
     pub fn accept(&mut self, registry: &Registry) -> Option<ConnId> {
-        if !self.listener.ready || !self.round.is_empty() {
+        if !self.listener.ready || !self.is_accepting || !self.round.is_empty() {
             return None;
         }
         if self.open.len() >= self.open_max || self.lingering.len() >= LINGERING_MAX {
@@ -155,6 +159,10 @@ impl Clients {
         self.open.get(&conn).filter(|client| !client.closed)?.peer
     }
 
+    pub fn is_silent(&self, conn: ConnId) -> bool {
+        self.open.get(&conn).is_some_and(|client| client.is_silent)
+    }
+
     fn insert(&mut self, stream: Stream, peer: Option<NodeId>, early_input: BytesMut) -> ConnId {
         let conn = self.next;
         // If this fails, a vanished client merely keeps its slot for longer.
@@ -171,6 +179,7 @@ impl Clients {
             closed: false,
             is_behind: false,
             was_answered: false,
+            is_silent: true,
             input_ended: false,
         };
         self.open.insert(conn, client);

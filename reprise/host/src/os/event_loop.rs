@@ -156,10 +156,12 @@ impl<N: Node> EventLoop<N> {
             let accepted = host.clients.accept(poll.registry());
             accepted.map(|conn| node.handle(host, Event::Opened(conn))).is_some()
         });
+        let was_accepting = host.clients.is_accepting;
         // Timers set in this turn wait for the next, so that they cannot starve the sockets.
         while let Some(timer) = host.timers.take_due_before(began) {
             node.handle(host, Event::Timer(timer));
         }
+        *more_to_accept |= host.clients.is_accepting && !was_accepting;
         if began.since(*swept_at) >= SWEEP_GAP {
             *swept_at = began;
             host.clients.sweep(began);

@@ -107,6 +107,14 @@ impl Host for RealHost {
         self.clients.set_reading(conn, reading);
     }
 
+    fn set_accepting(&mut self, accepting: bool) {
+        self.clients.is_accepting = accepting;
+    }
+
+    fn is_silent(&mut self, conn: ConnId) -> bool {
+        self.clients.is_silent(conn)
+    }
+
     fn close(&mut self, conn: ConnId) {
         self.clients.close(conn);
     }
