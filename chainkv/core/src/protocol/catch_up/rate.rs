@@ -14,10 +14,10 @@ pub(super) struct CopyRate {
 impl CopyRate {
     pub(super) fn copied(&mut self, bytes: u64, now: Instant) {
         let (began, sum) = self.period.get_or_insert((now, 0));
-        *sum += bytes;
+        *sum = sum.saturating_add(bytes);
         let took = now.since(*began);
         if took >= COPY_RATE_PERIOD {
-            self.measured = Some((*sum * 1_000_000 / took.as_micros(), now));
+            self.measured = Some((sum.saturating_mul(1_000_000) / took.as_micros(), now));
             self.period = Some((now, 0));
         }
     }
