@@ -30,3 +30,7 @@ A node rejoins about ten seconds after its losses end. A member that was dropped
 Heartbeats have one more field, in protocol 7. Losses are random, so the limit of 4 s is not certain: the node can still win a proposal or two before it has counted enough.
 
 **Review.** A review ran 240 scripted minutes in which one node lost 20 to 80% of its messages, in either direction or both, a quarter of them with another node dead. A client waited over 4 s twice: 4.2 and 4.5 s, both at 60%.
+
+**The rest.** In 2,400 such minutes at 45 to 75%, 9 had a stop of over 4 s, and the longest was 6.0 s. In those that were read, the lossy node had proposed before it had counted enough losses, and blamed one peer after another.
+Heartbeats now name the peers that were missed in the last 3 s. A node with more such links than most does not propose or join, and declares a slow link as soon as its chain is in trouble (`health/blame.rs`).
+The same 2,400 minutes then had no stop of over 2.95 s. The test is `lossy::*` in `chainkv/fuzz/tests/schedules`. The cost is one more byte in a heartbeat, and 2 s out of the chain for a node that was paused just before another failed.

@@ -18,6 +18,8 @@ pub(crate) enum JobOutput {
     RestoreForgotten(Result<(), DiskError>),
     /// The room on the disk.
     FreeSpace(Option<u64>),
+    /// A read that was made only to be timed has ended.
+    DiskProbed,
     /// One step of a large checkpoint is done, and more are to come.
     Staged(Staging),
     Checkpointed(Result<Opened, StorageError>),

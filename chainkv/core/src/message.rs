@@ -53,8 +53,9 @@ pub enum Message {
 
     /// Proposer to everyone: promise never to take part in an earlier epoch again.
     Seal { epoch: Epoch },
-    /// The answer, once that promise is durable.
-    Sealed { status: Status, processes: Box<Processes> },
+    /// The answer, once that promise is durable. The sender has answered no renewal, in any epoch,
+    /// for `unrenewed_ms`.
+    Sealed { status: Status, processes: Box<Processes>, unrenewed_ms: u32 },
     /// Proposer to its quorum: are you still sealed? If in `chain`, first hold exactly `log`.
     /// `processes` is what the whole quorum knew. With `forks`, the chain will begin a lineage.
     Confirm { chain: Chain, quorum: Vec<Member>, log: Position, processes: Processes, forks: bool },
@@ -88,7 +89,7 @@ layout!(enum Message {
     9: Renew { epoch, round },
     10: Renewed { epoch, round, wall },
     11: Seal { epoch },
-    12: Sealed { status, processes },
+    12: Sealed { status, processes, unrenewed_ms },
     13: Confirm { chain, quorum, log, processes, forks },
     14: Confirmed { epoch },
     15: Fetch { last, matched },
@@ -126,6 +127,8 @@ pub struct Status {
     pub route: Option<Route>,
     /// The peers that it has heard from lately.
     pub hears: NodeSet,
+    /// The peers whose heartbeats have lately had a gap.
+    pub missed_from: NodeSet,
     /// It is in a chain, and sees nothing wrong with it.
     pub healthy: bool,
     /// It is forming a chain.
@@ -136,6 +139,14 @@ pub struct Status {
     pub congested: bool,
     /// Why no chain should have it, if it is far slower than most.
     pub slow: Option<Slowness>,
+    /// As a member of a chain that has started, how far it and all before it have synced.
+    pub synced: u64,
+    /// Likewise, how far it has committed.
+    pub committed: u64,
+    /// The peers whose heartbeats reach it, while their entries or acknowledgements do not.
+    pub lacks_from: NodeSet,
+    /// Its disk may be slow to read, so all nodes should time some reads of their own.
+    pub doubts_reads: bool,
     /// What it measures of itself, for its peers to compare theirs with.
     pub delays: Delays,
     /// The peers to which it has lately sent more than the link could take at once.
@@ -151,7 +162,8 @@ pub struct Status {
 
 layout!(struct Status {
     boot, lineage, promised, last_position, voted_in, blank, restored, has_data, forcing, route,
-    hears, healthy, proposing, caught_up, congested, slow, delays, busy_links, copy_rate, log_base, clocks,
+    hears, missed_from, healthy, proposing, caught_up, congested, slow, synced, committed,
+    lacks_from, doubts_reads, delays, busy_links, copy_rate, log_base, clocks,
 });
 
 /// How long things take on one node.
@@ -161,15 +173,19 @@ pub struct Delays {
     pub sync_ms: u32,
     /// Its second longest round trip to a peer. The longest may be that peer's fault.
     pub round_trip_ms: u32,
+    /// Its latest round trip to each peer, or zero while load fills that link.
+    pub links_ms: [u32; NODES],
     /// Its longest recent step of a checkpoint.
     pub checkpoint_ms: u32,
     /// Its longest recent round of lookups for the keys of logged commands.
     pub lookup_ms: u32,
+    /// Its latest single reads of the disk, while some node doubts its own.
+    pub read_ms: u32,
     /// How many heartbeats it has lately missed, from the peer with the second most.
     pub missed_heartbeats: u32,
 }
 
-layout!(struct Delays { sync_ms, round_trip_ms, checkpoint_ms, lookup_ms, missed_heartbeats });
+layout!(struct Delays { sync_ms, round_trip_ms, links_ms, checkpoint_ms, lookup_ms, read_ms, missed_heartbeats });
 
 /// What is slow about a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -2,8 +2,9 @@
 //! contacting other nodes.
 //!
 //! In a *renewal round*, the tail asks every member whether it is still in the epoch. If all are,
-//! no later chain can have fixed its quorum before the requests were sent, and a later head waits
-//! [`LEASE_WAIT`] after doing so. Safety therefore depends only on the rates of monotonic clocks.
+//! no later chain can have fixed its quorum before the requests were sent. A later head waits
+//! [`LEASE_WAIT`] after the last answer of a member that it has sealed, or failing that after fixing
+//! its quorum. Safety therefore depends only on the rates of monotonic clocks.
 //! Wall clocks are a cross-check.
 
 use crate::Refusal;

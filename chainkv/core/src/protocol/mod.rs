@@ -51,6 +51,8 @@ pub(crate) struct Protocol {
     contradicted_by: Option<Epoch>,
     /// This node's part in the epoch that it has promised, if it has confirmed one.
     membership: Option<Membership>,
+    /// When this process last answered a renewal, or else when it booted. It outlives each epoch.
+    renewed_at: Instant,
     reads: Reads,
     reconfiguration: Reconfiguration,
     catch_up: CatchUp,
@@ -83,6 +85,7 @@ impl Protocol {
             lineages: Lineages::default(),
             contradicted_by: None,
             membership: None,
+            renewed_at: io.host.now(),
             reads: Reads::default(),
             reconfiguration: Reconfiguration::default(),
             sender: Sender::default(),
@@ -113,7 +116,9 @@ impl Protocol {
                 self.on_renewed(io, from, epoch, round, wall)?
             }
             Message::Seal { epoch } => self.on_seal(io, from, epoch),
-            Message::Sealed { status, processes } => self.on_sealed(io, from, status, &processes),
+            Message::Sealed { status, processes, unrenewed_ms } => {
+                self.on_sealed(io, from, status, &processes, Span::millis(unrenewed_ms.into()))
+            }
             Message::Confirm { chain, quorum, log, processes, forks } => {
                 self.on_confirm(io, chain, &quorum, log, &processes, forks)
             }
@@ -122,6 +127,7 @@ impl Protocol {
                 self.sender.on_fetch(io, &self.store, from, (last, matched))
             }
             Message::Fetched { after, entries, last_position, committed } => {
+                self.health.gaps.answered(from);
                 let fetched = Fetched { after, entries, last_position, committed };
                 if !self.is_same_history(&fetched)? {
                     return Ok(());
@@ -165,7 +171,8 @@ impl Protocol {
         self.ticks += 1;
         io.outbox.links.tick(io.host);
         self.health.peers.busy_links = io.outbox.links.busy();
-        let was_slow = self.health.slow();
+        let complaints = |it: &Protocol| (it.health.slow(), it.health.lacks_from(now, false));
+        let before = complaints(self);
         self.tick_health(io, now);
         self.tick_pace(now);
         self.tick_replication(io);
@@ -176,7 +183,7 @@ impl Protocol {
         self.catch_up.tick(io, &self.store, self.membership.is_some(), now);
         let is_due = self.ticks.is_multiple_of(2)
             || Span::millis(self.settings.silence_ms) < SHORT_SILENCE
-            || self.health.slow() != was_slow;
+            || complaints(self) != before;
         if is_due && !buggify!(io.host, "heartbeat.skip") {
             self.heartbeat(io);
         }
@@ -186,18 +193,25 @@ impl Protocol {
     }
 
     fn tick_health(&mut self, io: &mut Io<'_>, now: Instant) {
+        let has_late_read = self.has_late_read(now);
         let (store, was_slow) = (&mut self.store, self.health.slow());
         let committed = store.committed();
         let has_started = self.membership.as_ref().is_some_and(|it| it.has_started_by(committed));
         let sample = Sample {
             committed,
+            last: store.log.last().index,
+            synced_upstream: self.membership.as_ref().map_or(0, |it| it.synced_upstream),
+            is_serving: has_started,
             is_idle: (has_started && committed == store.log.last().index)
                 || self.reconfiguration.is_proposing(),
+            last_chain: store.last_chain().into_iter().flat_map(|it| it.nodes()).collect(),
             is_voter: self.voted_in.is_some(),
             is_congested: store.is_congested(),
             checkpoint_step: store.checkpoint_step(),
             step_age: now.since(store.step_began),
             lookup_round: store.lookup_round(),
+            lookups: store.lookups_under_way() as u64,
+            has_late_read,
         };
         self.health.tick(now, sample);
         // A long lookup may be a stuck disk or just much work. A sync tells which.
@@ -215,6 +229,14 @@ impl Protocol {
             }
             (Some(cause), None) => info!(io.host, "this node's {cause} has recovered"),
             _ => {}
+        }
+        self.time_a_read(io, now);
+    }
+
+    fn time_a_read(&mut self, io: &mut Io<'_>, now: Instant) {
+        if self.health.reads.start(now) {
+            sometimes!(io.host, "health.times_a_read");
+            storage::probe_disk(io.host);
         }
     }
 
@@ -236,6 +258,11 @@ impl Protocol {
             JobOutput::SegmentCreated(file) => store.log.segment_created(io.host, file?),
             JobOutput::SegmentsRemoved(removed) | JobOutput::RestoreForgotten(removed) => removed?,
             JobOutput::FreeSpace(bytes) => store.free_space.measured(bytes),
+            JobOutput::DiskProbed => {
+                let now = io.host.now();
+                self.health.reads.stop(now);
+                self.time_a_read(io, now);
+            }
             JobOutput::Staged(staging) => store.stage(io.host, staging),
             JobOutput::Checkpointed(done) => {
                 store.end_checkpoint(io.host, done?, self.sender.pinned())
@@ -245,9 +272,15 @@ impl Protocol {
             JobOutput::ReadLookedUp(id, found) => self.read_looked_up(io, id, found)?,
             JobOutput::Scanned(to, id, answer) => self.scanned(io, to, id, answer?),
             JobOutput::LogRead(peer, answer) | JobOutput::ChunkRead(peer, answer) => {
-                self.sender.read(io, peer, store.log.unless_trimmed(answer)?);
+                let answer = store.log.unless_trimmed(answer)?;
                 // A request is not progress, since this node's own disk may never answer it.
-                self.reconfiguration.copy_advanced(io, Some(peer));
+                match answer {
+                    Some(Message::Fetched { after, .. }) => {
+                        self.reconfiguration.log_served(io, peer, after)
+                    }
+                    _ => self.reconfiguration.copy_advanced(io, Some(peer)),
+                }
+                self.sender.read(io, peer, answer);
             }
             JobOutput::SnapshotWritten(file) => self.catch_up.snapshot.written(io, file?),
             JobOutput::SnapshotAdopted(adopted) => {
@@ -309,6 +342,10 @@ impl Protocol {
 
     fn status(&self, now: Instant) -> Status {
         let (log, health) = (&self.store.log, &self.health);
+        let started = |index| self.membership.as_ref().filter(|it| it.has_started_by(index));
+        let (durable, committed) = (log.durable_index(), self.store.committed());
+        let is_supplied =
+            self.membership.is_some() || self.catch_up.is_caught_up(&self.store, health, now);
         Status {
             boot: self.me.boot,
             lineage: *log.lineage(),
@@ -321,13 +358,16 @@ impl Protocol {
             forcing: self.reconfiguration.is_forcing(),
             route: self.route,
             hears: health.peers.heard(now).map(|(node, _)| node).collect(),
+            missed_from: health.missed_from(now),
             healthy: matches!(health.verdict(now), Some(Verdict::Healthy | Verdict::Overloaded)),
             proposing: self.reconfiguration.is_public(),
-            caught_up: self.membership.is_none()
-                && self.catch_up.is_caught_up(&self.store, health, now)
-                && !health.is_suspect(now),
+            caught_up: self.membership.is_none() && is_supplied && !health.is_suspect(now),
             congested: self.store.is_congested(),
             slow: health.slow(),
+            synced: started(durable).map_or(0, |it| it.synced_upstream.min(durable)),
+            committed: started(committed).map_or(0, |_| committed),
+            lacks_from: health.lacks_from(now, is_supplied),
+            doubts_reads: health.doubts_reads,
             delays: health.delays(now),
             busy_links: health.peers.busy_links,
             copy_rate: self.membership.as_ref().map_or(self.catch_up.rate(now), |_| 0),
@@ -348,6 +388,12 @@ impl Protocol {
     fn on_status(&mut self, io: &mut Io<'_>, from: NodeId, status: Status) {
         let now = io.host.now();
         self.health.peers.record(from, status, now);
+        if status.lacks_from.contains(self.me.node) && self.health.slow().is_none() {
+            self.health.answer_accusation(now);
+            if self.health.slow().is_some() {
+                self.heartbeat(io);
+            }
+        }
         self.sender.on_status(from, &status);
         if let Some(route) = status.route {
             self.learn_route(route);

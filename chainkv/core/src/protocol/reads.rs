@@ -315,6 +315,12 @@ impl Protocol {
         io.send(to, answer);
     }
 
+    /// Whether a client's read may be waiting long for the disk.
+    pub(super) fn has_late_read(&self, now: Instant) -> bool {
+        !self.reads.scans.is_empty()
+            || self.reads.lookups.iter().any(|it| now.since(it.began) >= TICK)
+    }
+
     pub(super) fn tick_reads(&mut self, io: &mut Io<'_>) {
         self.reads.long_bytes = 0;
         self.serving_tail().into_iter().for_each(|tail| tail.reads.ticks += 1);
@@ -350,6 +356,7 @@ impl Protocol {
         if within(&mut self.membership, epoch).is_none() {
             sometimes!(io.host, "member.renewal_from_another_epoch");
         } else if !buggify!(io.host, "member.ignore_probe") {
+            self.renewed_at = io.host.now();
             let wall = io.host.wall_time();
             io.send(from, Message::Renewed { epoch, round, wall });
         }

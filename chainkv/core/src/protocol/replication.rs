@@ -35,7 +35,7 @@ pub(super) struct Membership {
     /// The last index sent downstream.
     sent: u64,
     /// The last index that every member before this one has synced.
-    synced_upstream: u64,
+    pub(super) synced_upstream: u64,
     /// The last index that the next member was told is synced on this one and all before it.
     synced_reported: u64,
     /// The committed and the sent index at the last tick.

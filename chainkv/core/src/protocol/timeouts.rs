@@ -42,6 +42,18 @@ pub(super) const QUEUEING: Span = Span::millis(250);
 /// How long a node reports the heartbeats that it has missed.
 pub(super) const LOSS_MEMORY: Span = Span::secs(7);
 
+/// How long it names the peer whose heartbeat it has missed. A node that loses many messages is named
+/// again within this time, and one that was cut off for a moment is not kept out for long.
+pub(super) const MISS_NAMED_FOR: Span = Span::secs(3);
+
+/// What a neighbour has passed on counts as lost once a heartbeat this much later than the first to
+/// tell of it has come, besides a round trip. That is the next heartbeat, after a resend.
+pub(super) const GAP_MIN: Span = Span::millis(400);
+
+/// By then both ends of a link know that entries are lost on it. A chain that has never committed
+/// gets this long whatever `stall_ms` is, or each new chain could have the same link.
+pub(super) const GAP_KNOWN: Span = Span::secs(2);
+
 /// The longest random wait before proposing, which makes rival proposals rare.
 pub(super) const BACKOFF: Span = Span::millis(200);
 

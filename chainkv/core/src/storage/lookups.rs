@@ -218,6 +218,11 @@ impl Store {
         (self.lookups.for_writes > 0).then_some(self.applied().index)
     }
 
+    /// How many lookups are waiting for the disk.
+    pub(crate) fn lookups_under_way(&self) -> usize {
+        self.lookups.under_way
+    }
+
     /// Whether any lookup holds a view of the engine.
     pub(super) fn is_looking_up(&self) -> bool {
         self.lookups.under_way > 0

@@ -1,6 +1,6 @@
 //! Any number of machines in one thread, with a network that a test can cut between two events.
 
-use chainkv_core::{Config, Message, NODES, Replica, Secrets, Settings};
+use chainkv_core::{Config, Message, NODES, Replica, Role, Secrets, Settings};
 use chainkv_fuzz::{Memory, config};
 use reprise_host::{
     ConnId, Disk, Event, File, Host, Instant, Instruments, Job, JobHost, Level, Node, NodeId, Span,
@@ -40,6 +40,7 @@ struct World {
     loses: Filter,
     /// By sending and receiving machine, for the links that have a limit.
     links: BTreeMap<(usize, usize), Link>,
+    lag: Box<dyn Fn(usize, usize) -> Span>,
     replies: Vec<Vec<u8>>,
     exits: Vec<usize>,
     has_exited: bool,
@@ -50,6 +51,7 @@ struct Machine {
     node: u8,
     disk: Arc<Memory>,
     is_running: bool,
+    read_lag: Span,
     timers: BTreeMap<u8, (Span, u64)>,
     /// What has fallen due, while it is paused.
     held: Option<Vec<Due>>,
@@ -67,6 +69,7 @@ enum Due {
     Request(ConnId, String),
     Write { file: Arc<dyn File>, offset: u64, bytes: Vec<u8>, token: u64 },
     Job(Job),
+    IoTask(Job),
     Other(Event<'static>),
 }
 
@@ -84,6 +87,7 @@ impl Lab {
             sides: vec![ALL.into()],
             loses: Box::new(|_, _, _| false),
             links: BTreeMap::new(),
+            lag: Box::new(|_, _| Span::ZERO),
             replies: Vec::new(),
             exits: Vec::new(),
             has_exited: false,
@@ -194,6 +198,16 @@ impl Lab {
         links.map(|(_, link)| link.carried).sum()
     }
 
+    /// Holds each message for `lag(from, to)`.
+    pub fn delay(&mut self, lag: impl Fn(usize, usize) -> Span + 'static) {
+        self.world.lag = Box::new(lag);
+    }
+
+    /// Delays each of a machine's IO tasks, unless it creates or removes a file.
+    pub fn slow_reads(&mut self, machine: usize, by: Span) {
+        self.world.machines[machine].read_lag = by;
+    }
+
     pub fn slow_down(&mut self, delay_max: Span) {
         self.world.delay_max = delay_max.as_micros();
     }
@@ -219,6 +233,37 @@ impl Lab {
                 && self.field(it, "committed_index") == self.field(it, "last_index")
                 && self.field(it, "serving") == "1"
         })
+    }
+
+    pub fn is_proposing(&self, machine: usize) -> bool {
+        self.replicas[machine].as_ref().is_some_and(|it| it.has_role(Role::Proposer))
+    }
+
+    /// The chain that has all five, head first.
+    pub fn order_of_chain(&self) -> [usize; NODES] {
+        let chain = self.field(0, "chain");
+        let nodes: Vec<_> = chain.split('>').map(|node| node[1..2].parse().unwrap()).collect();
+        nodes.try_into().expect("all five are members")
+    }
+
+    /// Sends a write through `machine` every 100 ms, for this long. Gives the longest time in which
+    /// none was acknowledged.
+    pub fn longest_stop(&mut self, machine: usize, span: Span) -> Span {
+        let (end, mut waiting) = (self.now() + span, Vec::new());
+        let (mut acknowledged_at, mut longest) = (self.now(), Span::ZERO);
+        while self.now() < end {
+            waiting.push(self.send(machine, "SET key value"));
+            for _ in 0..4 {
+                self.wait(Span::millis(25));
+                longest = longest.max(self.now().saturating_sub(acknowledged_at));
+                for conn in waiting.extract_if(.., |conn| self.reply(*conn).is_some()) {
+                    if self.reply(conn).unwrap() == "+OK" {
+                        acknowledged_at = self.now();
+                    }
+                }
+            }
+        }
+        longest
     }
 
     #[track_caller]
@@ -328,6 +373,16 @@ impl Lab {
                 let output = job(world);
                 replica.handle(world, Event::JobDone(output));
             }
+            Due::IoTask(job) => {
+                let files = |world: &World| world.machines[machine].disk.list().unwrap().len();
+                let (before, output) = (files(world), job(world));
+                let lag = world.machines[machine].read_lag;
+                if lag > Span::ZERO && files(world) == before {
+                    world.schedule(lag, machine, Due::Job(Box::new(move |_| output)));
+                } else {
+                    replica.handle(world, Event::JobDone(output));
+                }
+            }
             Due::Other(event) => replica.handle(world, event),
         }
         if std::mem::take(&mut world.has_exited) {
@@ -360,7 +415,7 @@ impl World {
         let mut side = self.sides.iter().filter(|side| side.contains(&from)).flatten().copied();
         let to = side.find(|&it| self.machines[it].node == to.0 && self.machines[it].is_running);
         let Some(to) = to.filter(|&to| !(self.loses)(from, to, kind)) else { return };
-        let mut delay = Span::micros(self.random.u64(1..=self.delay_max));
+        let mut delay = Span::micros(self.random.u64(1..=self.delay_max)) + (self.lag)(from, to);
         if let Some(link) = self.links.get_mut(&(from, to)).filter(|_| !is_urgent) {
             let takes = Span::micros(bytes.len() as u64 * 1_000_000 / link.bytes_a_second);
             link.free_at = link.free_at.max(self.now) + takes;
@@ -432,6 +487,10 @@ impl Host for World {
 
     fn spawn(&mut self, job: Job) {
         self.soon(self.current, Due::Job(job));
+    }
+
+    fn spawn_io(&mut self, job: Job) {
+        self.soon(self.current, Due::IoTask(job));
     }
 
     fn exit(&mut self, reason: fmt::Arguments<'_>) {

@@ -73,3 +73,40 @@ fn a_forced_recovery_waits_for_the_lease_of_a_chain_that_it_never_heard_of() {
         assert_ne!(lab.ask(tail, "GET key"), "old", "with seed {seed}");
     }
 }
+
+#[test]
+fn writes_resume_within_two_seconds_of_losing_the_tail() {
+    for seed in 0..16 {
+        let mut lab = founded(seed);
+        let [head, .., tail] = lab.order_of_chain();
+        lab.wait(Span::millis(2_000 + 37 * seed));
+        lab.kill(&[tail]);
+        let stop = lab.longest_stop(head, Span::secs(5));
+        assert!(stop < Span::secs(2), "with seed {seed}, writes stopped for {stop}");
+    }
+}
+
+/// The tail hears only its renewals' answers, and is heard only in its renewals. So it holds a lease
+/// until the others are sealed, and the first proposals that seal them come to nothing.
+#[test]
+fn the_wait_counts_from_the_last_renewal_however_many_proposals_fail() {
+    for seed in 0..32 {
+        let mut lab = founded(seed);
+        let [head, restarted, _, _, tail] = lab.order_of_chain();
+        lab.set(head, "key", "old");
+        assert_reads_alone(&mut lab, tail);
+        let is_cut =
+            move |from, to, kind: &str| [from, to].contains(&tail) && !kind.starts_with("renew");
+        lab.lose(move |from, to, kind| is_cut(from, to, kind) || kind == "confirm");
+        lab.until(|lab| lab.field(head, "role") == "non_member");
+        lab.wait(Span::millis(20 * (seed / 2)));
+        if seed % 2 == 0 {
+            lab.start(&[restarted]);
+        } else if let Some(proposer) = ALL.into_iter().find(|&it| lab.is_proposing(it)) {
+            lab.start(&[proposer]);
+        }
+        lab.lose(is_cut);
+        lab.set(head, "key", "new");
+        assert_ne!(lab.ask(tail, "GET key"), "old", "with seed {seed}");
+    }
+}

@@ -116,17 +116,18 @@ fn only_victim(view: &View<'_>, faults: &[FiredFault<'_>]) -> Option<(NodeId, Sp
         (_, &[node], _) | (Action::Loss(_), _, &[node]) => node,
         _ => return None,
     };
-    // Behind a wrong MTU a node gets no entries, by either route, but all else.
-    let is_lost = |name: &str| {
+    // Behind a wrong MTU a node gets or sends no entries, by either route, but all else.
+    let is_lost = |name: &str, outbound: bool| {
         faults.iter().any(|fault| {
             matches!(fault.action, Action::Loss(Pick { per_million: Chance::CERTAIN, kind: Some(kind), .. })
-                if kind == name && fault.far_side == [node])
+                if kind == name && (if outbound { fault.nodes } else { &fault.far_side }) == [node])
         })
     };
-    let gets_no_entries = is_lost("append") && is_lost("fetched");
+    let loses_entries =
+        [false, true].into_iter().any(|way| is_lost("append", way) && is_lost("fetched", way));
     let is_covered = |fault: &FiredFault<'_>| match fault.action {
         Action::Loss(Pick { kind, .. }) => {
-            (kind.is_none() || gets_no_entries)
+            (kind.is_none() || loses_entries)
                 && (fault.nodes == [node] || fault.far_side == [node])
                 && (fault.from, fault.until) == (began, faults[0].until)
         }

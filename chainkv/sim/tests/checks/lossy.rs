@@ -32,6 +32,15 @@ fn nobody_waits_long_for_a_member_that_cannot_copy_the_log() {
     play(&[inbound(100, Some("append")), inbound(100, Some("fetched"))], 20);
 }
 
+#[test]
+fn writes_go_on_without_a_member_that_can_send_no_entries() {
+    for node in 0..5 {
+        let loss =
+            |kind| (json!({ "nodes": [node] }), json!({ "per_million": 1_000_000, "kind": kind }));
+        play(&[loss("append"), loss("fetched")], 10);
+    }
+}
+
 /// It misses one peer's heartbeats too, so it is the first to propose.
 #[test]
 fn a_proposer_that_cannot_copy_the_log_leaves_the_chain_to_others() {

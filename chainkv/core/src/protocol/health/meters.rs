@@ -1,4 +1,4 @@
-//! Times this node's own syncs, lookups and checkpoints.
+//! Times this node's own syncs, reads, lookups and checkpoints.
 
 use super::Sample;
 use crate::protocol::timeouts::{CHECKPOINT_MEMORY, TICK};
@@ -47,6 +47,50 @@ impl SyncMeter {
     /// The mean of the latest syncs, or the age of the one under way if that is more.
     pub(in crate::protocol) fn latency(&self, now: Instant) -> Span {
         (self.total / self.count.max(1)).max(self.age(now))
+    }
+}
+
+/// Most probes may find their page in the cache, so each tick has up to this many.
+const PROBES_PER_TICK: u32 = 8;
+
+/// Times single reads of the disk, one after another. Only the tail reads for clients, and a lookup
+/// may be long because it has many keys, so those times could not be compared.
+#[derive(Default)]
+pub(in crate::protocol) struct ReadMeter {
+    began: Option<Instant>,
+    /// How many more may begin before the next tick.
+    allowed: u32,
+    /// The longest that ended within one tick: the last tick in which any did.
+    longest: Span,
+    has_ticked: bool,
+}
+
+impl ReadMeter {
+    pub(super) fn tick(&mut self, is_wanted: bool) {
+        (self.allowed, self.has_ticked) = (if is_wanted { PROBES_PER_TICK } else { 0 }, true);
+        if !is_wanted {
+            self.longest = Span::ZERO;
+        }
+    }
+
+    /// Whether a probe should begin now. It is then timed until [`Self::stop`].
+    pub(in crate::protocol) fn start(&mut self, now: Instant) -> bool {
+        let is_due = self.began.is_none() && self.allowed > 0;
+        if is_due {
+            (self.began, self.allowed) = (Some(now), self.allowed - 1);
+        }
+        is_due
+    }
+
+    pub(in crate::protocol) fn stop(&mut self, now: Instant) {
+        if core::mem::take(&mut self.has_ticked) {
+            self.longest = Span::ZERO;
+        }
+        (self.longest, self.began) = (self.latency(now), None);
+    }
+
+    pub(super) fn latency(&self, now: Instant) -> Span {
+        self.longest.max(now.since(self.began.unwrap_or(now)))
     }
 }
 

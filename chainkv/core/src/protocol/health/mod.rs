@@ -6,22 +6,29 @@
 //! would have. When all nodes are slow or overloaded, none stands out, and the chain stays as it
 //! is.
 
+mod blame;
 mod distrust;
+mod gaps;
 mod losses;
 mod meters;
 mod peers;
+mod round_trips;
 #[cfg(test)]
 mod tests;
 
 pub(super) use peers::{Peers, are_linked};
 
-use super::timeouts::{PROBATION, PROBATION_MAX, RELAPSE, SLOW_FOR_MIN, STEP_ALLOWANCE, TICK};
-use crate::chain::MAJORITY;
+use super::timeouts::{
+    GAP_KNOWN, PROBATION, PROBATION_MAX, RELAPSE, SLOW_FOR_MIN, STEP_ALLOWANCE, TICK,
+};
+use crate::chain::{MAJORITY, NodeSet};
 use crate::{Chain, Delays, NODES, Settings, Slowness};
 use distrust::Distrust;
+use gaps::Gaps;
 use losses::LossMeter;
-use meters::{CheckpointMeter, LookupMeter, SyncMeter};
+use meters::{CheckpointMeter, LookupMeter, ReadMeter, SyncMeter};
 use reprise_host::{Instant, NodeId, Span};
+use round_trips::RoundTrips;
 
 /// A delay is too long if it exceeds this many times the usual one, by more than a setting allows.
 const TIMES_USUAL: u64 = 4;
@@ -62,8 +69,15 @@ pub(super) enum EvictionReason {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Sample {
     pub(super) committed: u64,
+    /// The last index in its log, and the last that it knows all members before it to have synced.
+    pub(super) last: u64,
+    pub(super) synced_upstream: u64,
     /// Whether its chain has nothing to commit, or is still being started by this node.
     pub(super) is_idle: bool,
+    /// Whether it is in a chain whose START has committed.
+    pub(super) is_serving: bool,
+    /// The nodes of the last chain that its log names.
+    pub(super) last_chain: NodeSet,
     pub(super) is_voter: bool,
     pub(super) is_congested: bool,
     /// A number that changes with each step of a checkpoint, while one is under way.
@@ -72,6 +86,9 @@ pub(super) struct Sample {
     pub(super) step_age: Span,
     /// Changes with each round of lookups that entries are waiting for.
     pub(super) lookup_round: Option<u64>,
+    /// The lookups under way, and whether a client's has taken long.
+    pub(super) lookups: u64,
+    pub(super) has_late_read: bool,
 }
 
 pub(super) struct Health {
@@ -79,7 +96,11 @@ pub(super) struct Health {
     settings: Settings,
     pub(super) peers: Peers,
     pub(super) distrust: Distrust,
+    pub(super) gaps: Gaps,
     pub(super) syncs: SyncMeter,
+    pub(super) reads: ReadMeter,
+    /// Whether this node's reads of its disk are being judged.
+    pub(super) doubts_reads: bool,
     checkpoints: CheckpointMeter,
     lookups: LookupMeter,
     losses: LossMeter,
@@ -100,6 +121,9 @@ struct Watched {
     since: Instant,
     /// When it was last seen to commit, or to have a good reason not to.
     progress_at: Instant,
+    has_served: bool,
+    /// How many other members held the oldest uncommitted entry at the last tick.
+    holders: usize,
 }
 
 impl Health {
@@ -109,7 +133,10 @@ impl Health {
             settings,
             peers: Peers::new(me, Span::millis(settings.silence_ms)),
             distrust: Distrust::default(),
+            gaps: Gaps::default(),
             syncs: SyncMeter::default(),
+            reads: ReadMeter::default(),
+            doubts_reads: false,
             checkpoints: CheckpointMeter::default(),
             lookups: LookupMeter::default(),
             losses: LossMeter::default(),
@@ -124,10 +151,12 @@ impl Health {
     }
 
     pub(super) fn joined(&mut self, chain: Chain, now: Instant) {
-        self.watched = Some(Watched { chain, since: now, progress_at: now });
+        self.watched =
+            Some(Watched { chain, since: now, progress_at: now, has_served: false, holders: 0 });
     }
 
-    pub(super) fn left(&mut self) {
+    pub(super) fn left(&mut self, now: Instant) {
+        self.take_blame_on_leaving(now);
         self.watched = None;
     }
 
@@ -150,13 +179,38 @@ impl Health {
         self.lookups.tick(now, elapsed, &sample);
         self.assess_self(now, elapsed);
         self.syncs.tick();
+        self.tick_reads(now);
+        self.gaps.forget_restarted(&self.peers);
+        self.watch_chain(now, has_committed);
+        self.take_blame(now);
+    }
 
+    fn tick_reads(&mut self, now: Instant) {
+        self.doubts_reads = self.sample.has_late_read
+            || self.lookups.latency() > TICK
+            || (self.doubts_reads && self.score > Span::ZERO);
+        let is_asked = self.peers.heard(now).any(|(_, peer)| peer.doubts_reads);
+        self.reads.tick(self.doubts_reads || is_asked);
+    }
+
+    fn watch_chain(&mut self, now: Instant, has_committed: bool) {
         let Some(Watched { chain, .. }) = &self.watched else { return };
+        let (sample, round_trip) = (self.sample, self.usual(now, |it| it.round_trip_ms));
+        self.gaps.watch((self.me, chain), &sample, &self.peers, round_trip);
         let is_forming =
             self.peers.heard(now).any(|(_, it)| it.proposing && it.promised == chain.epoch);
-        if has_committed || sample.is_idle || is_forming || self.is_congested(chain, now) {
-            self.watched.iter_mut().for_each(|watched| watched.progress_at = now);
+        let has_reason = sample.is_idle || is_forming || self.is_congested(chain, now);
+        let members = || self.peers.heard(now).filter(|it| chain.nodes().any(|node| node == it.0));
+        let holders = members().filter(|(_, it)| it.last_position.index > sample.committed).count();
+        let is_loaded = members().any(|(node, _)| self.peers.is_loaded(node, now));
+        let watched = self.watched.as_mut().expect("checked above");
+        // On narrow links a long entry takes a while over each of them.
+        let is_on_its_way =
+            holders > core::mem::replace(&mut watched.holders, holders) && is_loaded;
+        if has_committed || has_reason || is_on_its_way {
+            watched.progress_at = now;
         }
+        watched.has_served = sample.is_serving;
     }
 
     fn assess_self(&mut self, now: Instant, elapsed: Span) {
@@ -187,6 +241,12 @@ impl Health {
             self.slow = cause.or(self.slow).filter(|_| score > Span::ZERO);
             self.recovered_at = Some(now);
         } else if score >= stall.max(SLOW_FOR_MIN) {
+            self.become_slow(now, cause);
+        }
+    }
+
+    fn become_slow(&mut self, now: Instant, cause: Option<Slowness>) {
+        if self.slow.is_none() {
             // Losses are remembered for a while anyway, and show whether the node is in a chain or not.
             let is_relapse = self.recovered_at.is_some_and(|at| now.since(at) < RELAPSE)
                 && !self.is_lossy(now, 1);
@@ -199,13 +259,6 @@ impl Health {
         }
     }
 
-    /// This node has sealed the others, and then could not hear or copy what it needed from them.
-    pub(super) fn failed_as_proposer(&mut self) {
-        if self.slow.is_none() {
-            (self.slow, self.score) = (Some(Slowness::Link), PROBATION);
-        }
-    }
-
     /// What is slow about this node at this moment. A node that has been found slow must get down
     /// to half of the limit, so that one right at the limit does not go in and out.
     fn slowness_now(&self, now: Instant) -> Option<Slowness> {
@@ -214,18 +267,41 @@ impl Health {
         let round_trip_max = floor + self.usual(now, |it| it.round_trip_ms) * TIMES_USUAL;
         let lookup_max = floor + TICK + self.usual(now, |it| it.lookup_ms) * TIMES_USUAL;
         if self.lookups.latency() > lookup_max / divisor
+            || millis(own.read_ms) > self.read_max(now) / divisor
             || millis(own.sync_ms) > self.sync_max(now) / divisor
         {
             Some(Slowness::Disk)
         } else {
-            let is_far = millis(own.round_trip_ms) > round_trip_max / divisor;
-            (is_far || self.is_lossy(now, divisor)).then_some(Slowness::Link)
+            let is_far = millis(own.round_trip_ms) > round_trip_max / divisor
+                || self.has_slow_link(now, divisor);
+            let is_unproven = self.slow.is_some() && self.is_accused(now);
+            (is_far || is_unproven || self.is_lossy(now, divisor)).then_some(Slowness::Link)
         }
+    }
+
+    /// The rule for round trips misses one slow link, and takes two far nodes for the usual.
+    fn has_slow_link(&self, now: Instant, divisor: u64) -> bool {
+        let mut links = RoundTrips::default();
+        let hears = self.peers.heard(now).map(|(node, _)| node).collect();
+        links.add(self.me, hears, self.peers.round_trips(now).map(in_millis));
+        for (node, peer) in self.peers.heard(now).filter(|(_, peer)| peer.slow.is_none()) {
+            links.add(node, peer.hears, peer.delays.links_ms);
+        }
+        let limit = |usual| (self.settings.slow_ms + u64::from(usual)) * TIMES_USUAL / divisor;
+        links.leave_out(self.me, self.sample.last_chain, limit)
     }
 
     fn is_lossy(&self, now: Instant, divisor: u64) -> bool {
         let usual = u64::from(self.usual_of(now, |it| it.missed_heartbeats));
         u64::from(self.losses.missed()) > (MISSED_MAX + usual * TIMES_USUAL) / divisor
+    }
+
+    /// A read may wait behind each of this node's lookups, while the others' disks are idle. Those may
+    /// even answer at once, if all that limits them is a rate.
+    fn read_max(&self, now: Instant) -> Span {
+        let queue = self.sample.lookups + 1;
+        Span::millis(self.settings.slow_ms) * TIMES_USUAL.max(queue / 2)
+            + self.usual(now, |it| it.read_ms) * TIMES_USUAL * queue
     }
 
     fn sync_max(&self, now: Instant) -> Span {
@@ -251,12 +327,13 @@ impl Health {
 
     /// This node's own delays.
     pub(super) fn delays(&self, now: Instant) -> Delays {
-        let ms = |span: Span| (span.as_micros() / 1_000).try_into().unwrap_or(u32::MAX);
         Delays {
-            sync_ms: ms(self.syncs.latency(now)),
-            round_trip_ms: ms(self.peers.round_trip(now)),
-            checkpoint_ms: ms(self.checkpoints.longest_step()),
-            lookup_ms: ms(self.lookups.longest()),
+            sync_ms: in_millis(self.syncs.latency(now)),
+            round_trip_ms: in_millis(self.peers.round_trip(now)),
+            links_ms: self.peers.round_trips(now).map(in_millis),
+            checkpoint_ms: in_millis(self.checkpoints.longest_step()),
+            lookup_ms: in_millis(self.lookups.longest()),
+            read_ms: in_millis(self.reads.latency(now)),
             missed_heartbeats: self.losses.missed(),
         }
     }
@@ -273,7 +350,11 @@ impl Health {
 
     /// Whether this node is slow, or may be about to be found so.
     pub(super) fn is_suspect(&self, now: Instant) -> bool {
-        self.score > Span::ZERO || self.slowness_now(now).is_some()
+        let is_at_gap = self.gaps.sender().is_some() || self.is_accused(now);
+        self.score > Span::ZERO
+            || self.slowness_now(now).is_some()
+            || is_at_gap
+            || self.should_step_aside(now)
     }
 
     /// Whether an idle disk should be made to sync, since a judgement depends on how long that
@@ -304,14 +385,18 @@ impl Health {
 
     /// Whether three voters, none of them slow, are ready to form a chain without `node`.
     pub(super) fn can_do_without(&self, node: NodeId, now: Instant) -> bool {
+        self.can_do_without_all([node].into_iter().collect(), now)
+    }
+
+    fn can_do_without_all(&self, nodes: NodeSet, now: Instant) -> bool {
         let is_member = |node| {
             self.watched.as_ref().is_some_and(|it| it.chain.nodes().any(|member| member == node))
         };
         let others = self.peers.reachable(now).filter(|&(other, it)| {
             let is_ready = it.caught_up || it.healthy || is_member(other);
-            other != node && it.voted_in.is_some() && it.slow.is_none() && is_ready
+            !nodes.contains(other) && it.voted_in.is_some() && it.slow.is_none() && is_ready
         });
-        let counts = self.me != node && self.sample.is_voter && self.slow.is_none();
+        let counts = !nodes.contains(self.me) && self.sample.is_voter && self.slow.is_none();
         others.count() + usize::from(counts) >= MAJORITY
     }
 
@@ -322,7 +407,7 @@ impl Health {
 
     /// `None` if this node is in no chain.
     pub(super) fn verdict(&self, now: Instant) -> Option<Verdict> {
-        let Watched { chain, since, progress_at } = self.watched.as_ref()?;
+        let Watched { chain, since, progress_at, has_served, .. } = self.watched.as_ref()?;
         let silence = Span::millis(self.settings.silence_ms);
         let mut slow = self.slow.map(|cause| (self.me, cause));
         for other in chain.members.iter().filter(|other| other.node != self.me) {
@@ -343,6 +428,7 @@ impl Health {
             slow = slow.or(status.slow.map(|cause| (other.node, cause)));
         }
         let (waited, stall) = (now.since(*progress_at), Span::millis(self.settings.stall_ms));
+        let stall = if *has_served { stall } else { stall.max(GAP_KNOWN) };
         let is_member = |node| chain.nodes().any(|member| member == node);
         Some(match slow {
             Some((node, cause)) if self.can_do_without(node, now) => {
@@ -367,4 +453,8 @@ impl Health {
 
 fn millis(count: u32) -> Span {
     Span::millis(count.into())
+}
+
+fn in_millis(span: Span) -> u32 {
+    (span.as_micros() / 1_000).try_into().unwrap_or(u32::MAX)
 }

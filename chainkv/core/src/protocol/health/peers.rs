@@ -43,7 +43,7 @@ impl Peers {
 
     /// Whether the cluster's own data fills a link from or to this node or that peer. All of a
     /// machine's links may share one queue.
-    fn is_loaded(&self, peer: NodeId, now: Instant) -> bool {
+    pub(super) fn is_loaded(&self, peer: NodeId, now: Instant) -> bool {
         let own = [(self.me, self.busy_links)];
         let mut busy = self.heard(now).map(|(node, it)| (node, it.busy_links)).chain(own);
         busy.any(|(from, to)| {
@@ -68,6 +68,14 @@ impl Peers {
             longest = [longest[0].max(took), longest[1].max(longest[0].min(took))];
         }
         longest[1]
+    }
+
+    /// The latest round trip to each peer, or zero where load may be what makes it long.
+    pub(super) fn round_trips(&self, now: Instant) -> [Span; NODES] {
+        core::array::from_fn(|peer| match self.is_loaded(NodeId(peer as u8), now) {
+            true => Span::ZERO,
+            false => self.round_trips[peer],
+        })
     }
 
     /// A seal shows that its sender is proposing, before any heartbeat can.
@@ -101,7 +109,18 @@ impl Peers {
         })
     }
 
-    /// Those of them that hear this node too.
+    /// For a node whose own links are in doubt. It takes its peers' word for who is up, and with no
+    /// such word assumes that all are.
+    pub(super) fn seem_up(&self, now: Instant) -> NodeSet {
+        let is_up = |&node: &NodeId| {
+            node == self.me
+                || self.heard(now).next().is_none()
+                || self.heard(now).any(|(peer, it)| peer == node || it.hears.contains(node))
+        };
+        all_nodes().filter(is_up).collect()
+    }
+
+    /// The peers that have been heard from lately, and that hear this node too.
     pub(in crate::protocol) fn reachable(
         &self,
         now: Instant,

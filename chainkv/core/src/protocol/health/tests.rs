@@ -81,6 +81,7 @@ fn verdicts(victim: Script, others: Script) -> Vec<(u64, Verdict)> {
                     checkpoint_step,
                     step_age: Span::secs(1),
                     lookup_round: state(me).lookup_ms.map(|round| time / round),
+                    ..Sample::default()
                 };
                 node.tick(now, sample);
                 sent.push((time + delay_ms, me, status(node, is_congested, now)));

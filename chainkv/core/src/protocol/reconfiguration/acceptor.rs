@@ -3,6 +3,7 @@
 
 use crate::io::{Io, info};
 use crate::protocol::Protocol;
+use crate::protocol::lease::LEASE_WAIT;
 use crate::protocol::replication::Membership;
 use crate::{Chain, Epoch, Member, Message, Position, Processes};
 use reprise_host::{NodeId, buggify, sometimes};
@@ -25,7 +26,7 @@ impl Protocol {
         }
         if let Some(member) = self.membership.take() {
             info!(io.host, "left chain {} of {:?} for {epoch:?}", member.chain, member.chain.epoch);
-            self.health.left();
+            self.health.left(io.host.now());
             if self.health.is_suspect(io.host.now()) {
                 // It may not report in time, but the others need wait neither for it nor for its
                 // lease.
@@ -93,9 +94,11 @@ impl Protocol {
         let last = self.store.log.last();
         match self.reconfiguration.pending_reply.take() {
             Some(PendingReply::Report { proposer }) => {
-                let status = self.status(io.host.now());
-                let processes = self.processes.clone().into();
-                io.send(proposer, Message::Sealed { status, processes });
+                let now = io.host.now();
+                let (status, processes) = (self.status(now), self.processes.clone().into());
+                let unrenewed_ms =
+                    (now.since(self.renewed_at).min(LEASE_WAIT).as_micros() / 1_000) as u32;
+                io.send(proposer, Message::Sealed { status, processes, unrenewed_ms });
                 sometimes!(io.host, "seal.reported");
             }
             Some(PendingReply::Join { chain, log }) if last == log => {

@@ -73,6 +73,17 @@ impl Reconfiguration {
         }
     }
 
+    /// This node has read the part of its log that follows `after`, for `peer`. One that asks for
+    /// the same part again has not received it, and will not unless the link is still delivering.
+    pub(super) fn log_served(&mut self, io: &mut Io<'_>, peer: NodeId, after: Position) {
+        let served = self.proposal.as_mut().and_then(|it| it.served.get_mut(peer.index()));
+        if served.is_some_and(|served| served.replace(after) != Some(after))
+            || io.outbox.links.busy().contains(peer)
+        {
+            self.copy_advanced(io, Some(peer));
+        }
+    }
+
     /// A newer chain is serving, so an operator's order has done its work or is not needed.
     pub(super) fn end_force(&mut self) {
         self.force = None;
@@ -189,6 +200,7 @@ impl Protocol {
     pub(super) fn tick_reconfiguration(&mut self, io: &mut Io<'_>, now: Instant) {
         self.reconfiguration.force.take_if(|force| force.until <= now);
         self.bound_waits(io, now);
+        self.try_accused(io, now);
         self.tick_proposal(io, now);
         self.consider_proposing(io, now);
         if self.ticks.is_multiple_of(128)
@@ -247,6 +259,7 @@ impl Protocol {
         // The proposer becomes the head, so a slow node leaves proposing to others if they can do
         // it.
         let yields = self.health.is_suspect(now) && self.health.can_do_without(self.me.node, now);
+        let yields = yields || self.health.should_step_aside(now);
         let rests = self.reconfiguration.rests_until.is_some_and(|until| now < until);
         let is_fit = !yields && !rests && (self.membership.is_some() || self.is_close(now));
         (!has_rival && is_fit && (self.reconfiguration.force.is_some() || self.sees_quorum(now)))

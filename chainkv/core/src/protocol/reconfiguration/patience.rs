@@ -8,11 +8,12 @@ use super::Reason;
 use super::proposer::Phase;
 use super::quorum::is_quorum;
 use super::selection::{Report, is_ready, member};
-use crate::chain::{MAJORITY, all_nodes};
+use crate::chain::MAJORITY;
 use crate::io::{Io, warning};
 use crate::protocol::Protocol;
 use crate::protocol::health::{EvictionReason, Verdict};
 use crate::protocol::timeouts::{GRACE, PATIENCE, PROBATION};
+use crate::{Message, Position};
 use alloc::vec::Vec;
 use reprise_host::{Instant, NodeId, sometimes};
 
@@ -29,7 +30,8 @@ impl Protocol {
             let (late, prompt): (Vec<Report>, Vec<Report>) =
                 proposal.reports.iter().partition(|&&(node, _)| waiting_for.contains(node));
             let Some(&(first, _)) = late.first() else { return };
-            if waited >= allowed && self.are_enough(&prompt) {
+            if waited >= allowed && self.are_enough(&prompt) && !self.health.should_step_aside(now)
+            {
                 sometimes!(io.host, "proposal.goes_on_without_late_node");
                 late.iter().for_each(|it| self.health.distrust.add(member(it), now));
                 self.reconfiguration.proposal = None;
@@ -38,28 +40,40 @@ impl Protocol {
             // Nodes that are copying this one's log would have to copy it for any other head too.
             waited = now.since(proposal.progress_at);
         }
-        if waited >= allowed + GRACE && self.others_may_do_better(now) {
+        if waited >= allowed + GRACE && self.health.others_may_do_better(now) {
             sometimes!(io.host, "proposal.left_to_others");
             warning!(io.host, "leaving the chain to others: their answers do not arrive in time");
-            self.reconfiguration.proposal = None;
+            self.give_up_proposal(now);
             self.reconfiguration.rests_until = Some(now + PROBATION);
-            self.health.failed_as_proposer();
+            self.health.doubt_own_links();
             self.heartbeat(io);
         }
     }
 
-    /// Whether three other voters seem to be up, and not slow. This node's own links are in doubt, so
-    /// it takes its peers' word for who is up, and with no such word assumes that all are.
-    fn others_may_do_better(&self, now: Instant) -> bool {
-        let peers = &self.health.peers;
-        let is_up = |node| {
-            peers.heard(now).next().is_none()
-                || peers.heard(now).any(|(peer, it)| peer == node || it.hears.contains(node))
-        };
-        let is_fit = |node| {
-            peers.latest(node).is_some_and(|(it, _)| it.voted_in.is_some() && it.slow.is_none())
-        };
-        all_nodes().filter(|&node| is_up(node) && is_fit(node)).count() >= MAJORITY
+    /// The node with the best log would be every proposer's source, so it too pays if no copy came.
+    pub(super) fn give_up_proposal(&mut self, now: Instant) {
+        let Some(proposal) = self.reconfiguration.proposal.take() else { return };
+        let is_source = |it: &&Report| Some(it.0) == proposal.source() && it.0 != self.me.node;
+        if let Some(source) = proposal.reports.iter().find(is_source)
+            && self.store.log.last() < source.1.last_position
+            && self
+                .health
+                .peers
+                .latest(source.0)
+                .is_none_or(|it| !it.0.busy_links.contains(self.me.node))
+        {
+            self.health.gaps.accuse(member(source), now);
+        }
+    }
+
+    /// Asks for none of its log, which is enough to learn whether its answers arrive.
+    pub(super) fn try_accused(&mut self, io: &mut Io<'_>, now: Instant) {
+        let accused = self.health.gaps.accused();
+        if let Some((node, _)) = self.health.peers.heard(now).find(|it| Some(it.0) == accused) {
+            sometimes!(io.host, "health.tries_accused_sender");
+            let last = Position { index: u64::MAX, ..Position::default() };
+            io.send(node, Message::Fetch { last, matched: last.index });
+        }
     }
 
     /// Whether these nodes, with this one among them, can form a chain promptly by themselves.

@@ -32,6 +32,10 @@ pub(super) struct Proposal {
     pub(super) progress_at: Instant,
     /// The old tail's node, while its lease is being waited out.
     lease_holder: Option<NodeId>,
+    /// For each report, when any lease that rests on an answer of that process will have ended.
+    answers_lapse_at: Vec<(Member, Instant)>,
+    /// For each node, where the last part of the log that it was sent began.
+    pub(super) served: [Option<Position>; NODES],
 }
 
 pub(super) enum Phase {
@@ -80,6 +84,14 @@ impl Proposal {
         }
     }
 
+    /// When such a lease will have ended. It rests on an answer from each member of its chain, and a
+    /// sealed member gives no more. Any other process knows nothing of it.
+    fn lease_ends_at(&self, last: Option<&Chain>, frozen_at: Instant) -> Instant {
+        let members = last.filter(|_| !self.forks).map_or(&[][..], |last| &last.members);
+        let lapses = self.answers_lapse_at.iter().filter(|(process, _)| members.contains(process));
+        lapses.map(|&(_, at)| at).max().unwrap_or(frozen_at + LEASE_WAIT)
+    }
+
     /// Sends the present phase's request to those who have not answered it.
     fn ask(&self, io: &mut Io<'_>, processes: &Processes) {
         match &self.phase {
@@ -116,6 +128,8 @@ impl Protocol {
             forks: false,
             waiting_since: now,
             lease_holder: None,
+            answers_lapse_at: Vec::new(),
+            served: [None; NODES],
             progress_at: now,
         });
         io.send(io.me, Message::Seal { epoch });
@@ -127,6 +141,7 @@ impl Protocol {
         from: NodeId,
         status: Status,
         processes: &Processes,
+        unrenewed_for: Span,
     ) {
         self.on_status(io, from, status);
         let Some(proposal) =
@@ -146,6 +161,9 @@ impl Protocol {
         }
         proposal.reports.retain(|&(node, _)| node != from);
         proposal.reports.push((from, status));
+        let lapse_at = io.host.now() + LEASE_WAIT.saturating_sub(unrenewed_for);
+        proposal.answers_lapse_at.retain(|(process, _)| process.node != from);
+        proposal.answers_lapse_at.push((member(&(from, status)), lapse_at));
         self.processes.merge(processes);
         if from == io.me {
             proposal.ask(io, &self.processes);
@@ -173,7 +191,7 @@ impl Protocol {
         if now.since(proposal.progress_at) >= timeout || buggify!(io.host, "proposal.give_up") {
             sometimes!(io.host, "proposal.abandoned");
             info!(io.host, "gave up on {:?}", proposal.epoch);
-            self.reconfiguration.proposal = None;
+            self.give_up_proposal(now);
         } else {
             proposal.ask(io, &self.processes);
             let holder = proposal.lease_holder.filter(|&node| !proposal.has_report(node));
@@ -266,7 +284,8 @@ impl Protocol {
 
         let lease_may_stand = proposal.lease_may_stand(self.store.last_chain(), &self.health.peers);
         let waits = lease_may_stand || buggify!(io.host, "proposal.wait_anyway");
-        let wait = if waits { LEASE_WAIT } else { Span::ZERO };
+        let ends_at = proposal.lease_ends_at(self.store.last_chain(), frozen_at);
+        let wait = if waits { ends_at.since(frozen_at) } else { Span::ZERO };
         sometimes!(io.host, lease_may_stand, "proposal.waits_for_lease");
         info!(io.host, "picked chain {chain} with a log to {log:?}; the lease wait is {wait}");
 

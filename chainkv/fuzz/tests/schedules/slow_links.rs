@@ -1,0 +1,62 @@
+//! Some links are far slower than the rest. The chain soon does without them, and then stays.
+
+use crate::lab::{ALL, Lab};
+use reprise_host::Span;
+
+fn assert_settles_on(lab: &mut Lab, candidates: &[Vec<usize>], seed: u64) {
+    let gateway =
+        *candidates[0].iter().find(|it| candidates.iter().all(|all| all.contains(it))).unwrap();
+    let stop = lab.longest_stop(gateway, Span::secs(5));
+    assert!(stop < Span::secs(4), "with seed {seed}, writes stopped for {stop}");
+    assert!(candidates.iter().any(|it| lab.is_chain(it)), "with seed {seed}, a slow link stays");
+    let promised = lab.field(gateway, "promised");
+    let stop = lab.longest_stop(gateway, Span::secs(30));
+    assert!(stop <= Span::millis(100), "with seed {seed}, writes stopped for {stop}");
+    assert_eq!(lab.field(gateway, "promised"), promised, "with seed {seed}");
+    lab.delay(|_, _| Span::ZERO);
+    lab.await_chain(&ALL);
+}
+
+fn without(nodes: &[usize]) -> Vec<usize> {
+    ALL.into_iter().filter(|it| !nodes.contains(it)).collect()
+}
+
+/// For each seed, a chain that has run for a while, and two of its members.
+fn pairs() -> impl Iterator<Item = (u64, Lab, [usize; 2])> {
+    let places = (0..5).flat_map(|one| (0..one).map(move |other| [one, other]));
+    (0..).zip(places.cycle().take(20)).map(|(seed, places)| {
+        let mut lab = Lab::founded(seed);
+        lab.wait(Span::millis(2_000 + 37 * seed));
+        let chain = lab.order_of_chain();
+        (seed, lab, places.map(|place| chain[place]))
+    })
+}
+
+#[test]
+fn one_end_of_a_slow_link_is_dropped() {
+    for (seed, mut lab, ends) in pairs() {
+        let lag = Span::millis(if seed < 10 { 400 } else { 75 });
+        lab.delay(move |from, to| lag * u64::from(ends.contains(&from) && ends.contains(&to)));
+        assert_settles_on(&mut lab, &ends.map(|end| without(&[end])), seed);
+    }
+}
+
+#[test]
+fn two_nodes_with_slow_links_are_both_dropped() {
+    for (seed, mut lab, far) in pairs() {
+        let lag = Span::millis(if seed < 10 { 200 } else { 75 });
+        lab.delay(move |from, to| lag * u64::from(far.contains(&from) || far.contains(&to)));
+        assert_settles_on(&mut lab, &[without(&far)], seed);
+    }
+}
+
+#[test]
+fn the_chain_stays_if_no_three_nodes_are_nearer_to_each_other() {
+    for (seed, mut lab, near) in pairs().take(10) {
+        let promised = lab.field(0, "promised");
+        let is_near = move |from, to| near.contains(&from) && near.contains(&to);
+        lab.delay(move |from, to| Span::millis(150) * u64::from(!is_near(from, to)));
+        lab.longest_stop(0, Span::secs(20));
+        assert_eq!(lab.field(0, "promised"), promised, "with seed {seed}");
+    }
+}
