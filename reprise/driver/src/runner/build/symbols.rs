@@ -2,7 +2,8 @@
 
 use super::enclosing::{enclosing_function, outside_angle_brackets};
 use super::sources;
-use addr2line::Loader;
+use addr2line::Context;
+use addr2line::gimli::{DwarfSections, EndianSlice, LittleEndian, SectionId};
 use object::{Object, ObjectSection, ObjectSymbol, SymbolKind};
 use reprise_plan::protocol::Variable;
 use std::collections::{BTreeMap, HashMap};
@@ -83,14 +84,32 @@ impl Symbols {
     /// The calls at these addresses, inlined ones included. Those with no source are left out.
     pub fn frames(&self, addresses: &[u64]) -> Vec<Frame> {
         let mut known = self.known.lock().unwrap_or_else(PoisonError::into_inner);
-        let loader = std::cell::LazyCell::new(|| Loader::new(&self.executable).ok());
-        let mut frames = Vec::new();
-        for &address in addresses {
-            let find = || loader.as_ref().and_then(|it| look_up(it, address)).unwrap_or_default();
-            frames.extend_from_slice(known.entry(address).or_insert_with(find));
+        let new = Vec::from_iter(addresses.iter().copied().filter(|it| !known.contains_key(it)));
+        if !new.is_empty() {
+            let found = look_up_all(&self.executable, &new).unwrap_or_default();
+            known.extend(
+                new.into_iter().zip(found.into_iter().chain(std::iter::repeat(Vec::new()))),
+            );
         }
-        frames
+        addresses.iter().flat_map(|address| known[address].clone()).collect()
     }
+}
+
+/// Only the executable is read. Its debugging information can name other files, and a build that is
+/// not trusted must not have those opened.
+fn look_up_all(executable: &Path, addresses: &[u64]) -> Option<Vec<Vec<Frame>>> {
+    let bytes = std::fs::read(executable).ok()?;
+    let file = object::File::parse(&*bytes).ok()?;
+    let section = |id: SectionId| {
+        file.section_by_name(id.name()).map_or(Ok([][..].into()), |it| it.uncompressed_data())
+    };
+    let sections = DwarfSections::load(section).ok()?;
+    let dwarf = sections.borrow(|section| EndianSlice::new(section, LittleEndian));
+    let (context, symbols) = (Context::from_dwarf(dwarf).ok()?, file.symbol_map());
+    let frames = |&address: &u64| {
+        look_up(&context, address, symbols.get(address).map(|it| it.name())).unwrap_or_default()
+    };
+    Some(addresses.iter().map(frames).collect())
 }
 
 fn read_statics(executable: &Path) -> Option<Vec<Static>> {
@@ -128,15 +147,19 @@ pub(super) fn variables(file: &object::File<'_>) -> Vec<Static> {
     file.symbols().filter_map(describe).collect()
 }
 
-fn look_up(loader: &Loader, address: u64) -> Option<Vec<Frame>> {
-    let mut inlined = loader.find_frames(address).ok()?;
+fn look_up(
+    context: &Context<EndianSlice<'_, LittleEndian>>,
+    address: u64,
+    symbol: Option<&str>,
+) -> Option<Vec<Frame>> {
+    let mut inlined = context.find_frames(address).skip_all_loads().ok()?;
     let mut frames = Vec::new();
     while let Ok(Some(frame)) = inlined.next() {
         let Some(location) = frame.location else { continue };
         // Line tables do not name a function into which nothing was inlined.
         let name = match &frame.function {
             Some(function) => function.demangle().ok()?,
-            None => addr2line::demangle_auto(loader.find_symbol(address)?.into(), None),
+            None => addr2line::demangle_auto(symbol?.into(), None),
         };
         frames.push(Frame {
             function: plain_name(&name),
@@ -152,4 +175,20 @@ fn plain_name(name: &str) -> String {
     let path = outside_angle_brackets(name);
     let last = path.rsplit("::").find(|part| !part.is_empty()).unwrap_or(name);
     if last.contains("{closure") { "closure".into() } else { last.into() }
+}
+
+#[test]
+fn no_file_that_a_build_names_is_opened() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("a.c"), "int main(void) { return 0; }").unwrap();
+    // Whoever opens a named pipe waits for its other end.
+    let script = "cc -g -gsplit-dwarf -c a.c && cc a.o -o a && rm a.dwo && mkfifo a.dwo";
+    let mut shell = std::process::Command::new("sh");
+    assert!(shell.args(["-c", script]).current_dir(&folder).status().unwrap().success());
+    let (executable, (sender, frames)) = (folder.path().join("a"), std::sync::mpsc::channel());
+    let bytes = std::fs::read(&executable).unwrap();
+    let main = object::File::parse(&*bytes).unwrap().symbol_by_name("main").unwrap().address();
+    std::thread::spawn(move || sender.send(Symbols::new(&executable).frames(&[main])));
+    let frames = frames.recv_timeout(std::time::Duration::from_secs(120)).expect("it is waiting");
+    assert_eq!((&*frames[0].function, frames[0].line), ("main", 1));
 }

@@ -1,0 +1,21 @@
+# security-17: A build could make its worker open any path
+
+## How it showed
+
+A build's debugging information named a split file, which was a named pipe. At the build's first crash the worker opened it, and waited.
+
+## Cause
+
+`addr2line::Loader` follows such names.
+
+## Fix
+
+Addresses are looked up in the executable's own bytes.
+
+## Test
+
+`no_file_that_a_build_names_is_opened` in `reprise/driver/src/runner/build/symbols.rs`.
+
+## Cost
+
+The executable is read, not mapped, for each backtrace with a new address. A build with split debugging information has no inlined calls in its backtraces.
