@@ -82,7 +82,9 @@ fn marked(folder: &TempDir, definition: &str) -> Build {
 
 #[test]
 fn a_build_that_has_answered_is_still_held_to_its_limits() {
-    for (mischief, reason) in [("threads", "threads of its own"), ("hoard", "more memory")] {
+    for (mischief, reason) in
+        [("threads", "threads of its own"), ("hoard", "more memory"), ("spin", "kept running")]
+    {
         let folder = tempfile::tempdir().unwrap();
         let build = marked(&folder, &format!("MISCHIEF={mischief}_when_idle"));
         let mut runner = confined(&build, Timeouts::default());
@@ -199,4 +201,24 @@ fn every_nondeterminism_and_crash_is_the_same_failure_inside_and_outside() {
             });
         }
     });
+}
+
+#[test]
+fn the_memory_that_a_driver_has_held_is_not_counted_against_its_build() {
+    let folder = tempfile::tempdir().unwrap();
+    let source = format!(
+        "#include <stdlib.h>\n#include <string.h>\n#include <unistd.h>\n\
+         int main(int count, char **words) {{ char *volatile held = malloc(600 << 20); \
+         if (count > 2) memset(held, 1, 600 << 20); return execv({REPRISE:?}, words); }}"
+    );
+    std::fs::write(folder.path().join("large.c"), source).unwrap();
+    let mut cc = Command::new("cc");
+    assert!(cc.args(["large.c", "-o", "large"]).current_dir(&folder).status().unwrap().success());
+    let timeouts = Timeouts { to_start: Duration::from_secs(300), ..Timeouts::default() };
+    let sandbox = Sandbox::new(folder.path().join("large"), timeouts).unwrap();
+    // The watchdog allows twice this, and 512 MiB more. The handler lasts until it has looked.
+    let limits = Limits { memory_bytes: 16 << 20, handler_cpu_ms: 500, ..Limits::default() };
+    let mut runner = Runner::new(&sandbox.confine(&import(&folder, &*CLEAN))).with_limits(limits);
+    let input = Input::seed(Seed(0), Some("settings.die_by_spin = 1"));
+    assert_eq!(runner.run(&input).unwrap().failure.unwrap().property, "spin");
 }

@@ -11,6 +11,10 @@ use std::time::Duration;
 
 /// A build has two: the simulation and its watchdog.
 const THREADS_MAX: u64 = 2;
+/// The CPU time that a build may use while it has no work, and more for each GiB that it has held,
+/// which takes time to free.
+const IDLE_CPU: Duration = Duration::from_secs(2);
+const IDLE_CPU_A_GIB: Duration = Duration::from_secs(20);
 
 type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
 
@@ -101,7 +105,7 @@ impl Supervisor for Sandbox {
         }
     }
 
-    fn check_usage(&self, process: u32) -> Result<(), String> {
+    fn check_usage(&self, process: u32, idle_cpu: Duration) -> Result<(), String> {
         let Ok(status) = std::fs::read(format!("/proc/{process}/status")) else { return Ok(()) };
         // The build chooses its name, which may be any bytes. The kernel escapes a newline.
         let status = String::from_utf8_lossy(&status);
@@ -115,6 +119,13 @@ impl Supervisor for Sandbox {
         // Its pages, in memory or swapped out, and its page tables.
         if (number("VmRSS:") + number("VmSwap:") + number("VmPTE:")) << 10 > ADDRESS_SPACE_BYTES {
             return Err("the build used more memory than a farm allows".into());
+        }
+        if idle_cpu
+            > IDLE_CPU + IDLE_CPU_A_GIB.mul_f64(number("VmHWM:") as f64 / f64::from(1 << 20))
+        {
+            return Err(
+                "the build kept running after it had answered, which a farm does not allow".into(),
+            );
         }
         // Once the first thread has ended, the status has no sizes. An honest process is then on its
         // way out, and killing it changes neither that nor its exit status.

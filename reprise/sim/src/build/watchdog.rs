@@ -52,8 +52,10 @@ struct Silence {
 /// Watches `thread` until the driver closes `socket` or dies, and then exits.
 pub fn watch(thread: &Thread, socket: &File) -> ! {
     let (mut progress, mut cpu_micros, mut silence) = (0, 0, Silence::default());
+    // In a sandbox this is a peak, which starts at that of the process that started this one.
+    let inherited_bytes = sys::resident_bytes();
     while !sys::wait_for_hangup(socket, TICK_MS) && silence.interrupts < INTERRUPTS_MAX {
-        if sys::resident_bytes() > RESIDENT_BYTES_MAX.load(Relaxed) {
+        if sys::resident_bytes() > RESIDENT_BYTES_MAX.load(Relaxed).max(inherited_bytes) {
             thread.interrupt(sys::MEMORY_EXCEEDED);
         }
         let progress_before = std::mem::replace(&mut progress, PROGRESS.load(Relaxed));

@@ -134,6 +134,7 @@ impl Process {
             self.read_line(&mut line)?;
             match &line[..] {
                 [REPLY_MARK, reply @ .., b'\n'] => {
+                    self.watch.iter_mut().for_each(Watch::end_request);
                     trace.release()?;
                     return serde_json::from_slice(reply).map(Some).map_err(misunderstood);
                 }
