@@ -4,6 +4,7 @@
 use crate::api::{Role, TokenInfo};
 use crate::coordinator::api_error::ApiError;
 use crate::coordinator::app::{App, Queue, in_time};
+use crate::coordinator::connections;
 use crate::database::{Database, Tokens};
 use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
@@ -26,7 +27,10 @@ impl App {
         for age in [TOKEN_CACHE_AGE, Duration::ZERO] {
             let fetch = self.ask(Queue::Read, Database::tokens_by_hash);
             match in_time(self.tokens.get(age, fetch)).await?.find(fingerprint) {
-                Some(token) if roles.contains(&token.role) => return Ok(token.clone()),
+                Some(token) if roles.contains(&token.role) => {
+                    connections::vouch_for(&token.name);
+                    return Ok(token.clone());
+                }
                 Some(TokenInfo { role, .. }) => {
                     let why = format!("this needs a token for the role {}, not {role}", roles[0]);
                     return Err(ApiError(StatusCode::FORBIDDEN, why));

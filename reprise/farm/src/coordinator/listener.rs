@@ -1,9 +1,11 @@
 //! Accepts connections, with or without TLS.
 
+use crate::coordinator::connections::Connections;
 use crate::coordinator::{Error, Tls};
 use axum::Router;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use nix::sys::resource::{Resource, getrlimit};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use std::net::SocketAddr;
@@ -12,7 +14,6 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 
 /// These two bound what connections can take of memory.
@@ -41,12 +42,17 @@ pub(crate) fn bind(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(4096)
 }
 
+/// A quarter of the process's descriptors are left for the database and for builds.
+fn capacity() -> usize {
+    let descriptors = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(limit, _)| limit);
+    CONNECTIONS_MAX.min((descriptors / 4 * 3) as usize)
+}
+
 pub(crate) async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router) {
-    let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    let connections = Connections::new(capacity());
     loop {
-        let place = Arc::clone(&places).acquire_owned().await;
-        let stream = match listener.accept().await {
-            Ok((stream, _)) => stream,
+        let (stream, from) = match listener.accept().await {
+            Ok(accepted) => accepted,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(Duration::from_secs(1)).await;
@@ -54,13 +60,14 @@ pub(crate) async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, route
             }
         };
         let (tls, router) = (tls.clone(), router.clone());
-        tokio::spawn(async move {
-            let _place = place;
+        tokio::spawn(connections.admit(from.ip(), async move {
             let Some(tls) = tls else { return serve_connection(stream, router).await };
             if let Ok(Ok(stream)) = tokio::time::timeout(IDLE_TIMEOUT, tls.accept(stream)).await {
                 serve_connection(stream, router).await;
             }
-        });
+        }));
+        // Lets a connection that was given up close its descriptor.
+        tokio::task::yield_now().await;
     }
 }
 

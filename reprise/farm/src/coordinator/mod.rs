@@ -12,6 +12,7 @@ mod batcher;
 mod body;
 mod build_cache;
 mod cached;
+mod connections;
 mod listener;
 mod maintenance;
 mod metrics;
