@@ -19,6 +19,8 @@ const FEATURES_MAX: usize = 512;
 const TEXT_BYTES_MAX: usize = 18 << 10;
 /// Beyond this, the features of evicted plans are forgotten.
 const KNOWN_MAX: usize = 2_000_000;
+/// What a feature takes as text, or in a hash set.
+const FEATURE_BYTES: usize = 24;
 
 /// Names an entry. It is the hash of the plan's text.
 pub type EntryId = u64;
@@ -63,6 +65,14 @@ impl Entry {
     /// Its name.
     pub fn id(&self) -> EntryId {
         xxhash_rust::xxh3::xxh3_64(self.plan.get().as_bytes())
+    }
+
+    /// About the most that it takes, in a corpus's memory or as JSON.
+    fn bytes(&self) -> usize {
+        let fingerprint = self.fingerprint.0.bytes().map(|it| if it < b' ' { 6 } else { 1 });
+        400 + self.plan.get().len()
+            + fingerprint.sum::<usize>()
+            + FEATURE_BYTES * self.features.len()
     }
 
     /// A candidate, unless the build's text for the plan is not JSON.
@@ -157,6 +167,25 @@ impl Corpus {
         entries
     }
 
+    /// Drops the least valuable entries until it takes no more than about `bytes_max`, and says how
+    /// much it takes then.
+    pub fn shrink_to(&mut self, bytes_max: usize) -> usize {
+        let bytes = |it: &Corpus| {
+            it.entries.values().map(|it| it.bytes()).sum::<usize>() + FEATURE_BYTES * it.known.len()
+        };
+        if bytes(self) > bytes_max {
+            let (mut best, mut sum) = (self.best(), 0);
+            // Their features are counted a second time in `known`.
+            best.retain(|entry| {
+                sum += entry.bytes() + FEATURE_BYTES * entry.features.len();
+                sum <= bytes_max / 4 * 3
+            });
+            self.keep_only(best);
+            self.forget_evicted_features();
+        }
+        bytes(self)
+    }
+
     pub(super) fn len(&self) -> usize {
         self.entries.len()
     }
@@ -185,6 +214,7 @@ impl Corpus {
         }
         entry.features.retain(|feature| !self.known.contains(feature));
         entry.features.truncate(FEATURES_MAX);
+        entry.features.shrink_to_fit();
         if entry.features.is_empty() {
             return None;
         }
@@ -223,16 +253,24 @@ impl Corpus {
         if self.entries.len() <= PLANS_MAX + surplus_max {
             return;
         }
-        self.entries = self.best().into_iter().map(|entry| (entry.id(), entry)).collect();
+        self.keep_only(self.best());
+        if self.known.len() > KNOWN_MAX {
+            self.forget_evicted_features();
+        }
+    }
+
+    fn keep_only(&mut self, entries: Vec<Arc<Entry>>) {
+        self.entries = entries.into_iter().map(|entry| (entry.id(), entry)).collect();
         let entries = &self.entries;
         self.to_confirm.retain(|(_, id)| entries.contains_key(id));
         self.to_replay.retain(|id| entries.contains_key(id));
         self.diverged.retain(|id| entries.contains_key(id));
-        if self.known.len() > KNOWN_MAX {
-            self.known = entries.values().flat_map(|it| it.features.iter().copied()).collect();
-            self.of_kind.fill(0);
-            self.known.iter().for_each(|&feature| self.of_kind[kind(feature)] += 1);
-        }
+    }
+
+    fn forget_evicted_features(&mut self) {
+        self.known = self.entries.values().flat_map(|it| it.features.iter().copied()).collect();
+        self.of_kind.fill(0);
+        self.known.iter().for_each(|&feature| self.of_kind[kind(feature)] += 1);
     }
 
     /// Forgets a plan that no longer fits the system, so that others can claim its features.
@@ -333,4 +371,25 @@ impl Corpus {
 
 fn kind(feature: u64) -> usize {
     (feature >> 56) as usize
+}
+
+#[test]
+fn a_corpus_keeps_no_more_memory_than_it_says_and_can_be_cut_to_size() {
+    let entry = |number: u64| {
+        let entry = serde_json::json!({
+            "plan": number, "features": [], "events": 1, "build": BuildId::of(&[]),
+            "trace_hash": "00", "fingerprint": "x".repeat(10_000), "change": "not_compared",
+            "confirmed": true,
+        });
+        Entry {
+            features: vec![number; 10_000],
+            ..serde_json::from_str(&entry.to_string()).unwrap()
+        }
+    };
+    let mut corpus = Corpus::new(&BuildId::of(&[]));
+    corpus.merge((0..100).map(entry));
+    assert!(corpus.entries.values().all(|it| it.features.capacity() <= FEATURES_MAX));
+    assert!(corpus.shrink_to(usize::MAX) > 1_000_000 && corpus.len() == 100);
+    assert!(corpus.shrink_to(500_000) <= 500_000 && (5..50).contains(&corpus.len()));
+    assert_eq!(corpus.known.len(), corpus.len());
 }

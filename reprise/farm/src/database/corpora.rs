@@ -14,8 +14,11 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-/// How many corpora the database holds, and so a coordinator at most, at up to about 15 MB each.
+/// How many corpora the database holds, and so a coordinator at most.
 const CORPORA_MAX: usize = 64;
+/// The memory for one copy, and for all. A full corpus of chainkv's is about 15 MB of text.
+const COPY_BYTES_MAX: usize = 48 << 20;
+const BYTES_MAX: usize = 320 << 20;
 /// A coordinator drops its copy once that is saved and has not been used for this long.
 const IDLE_MAX: Duration = Duration::from_secs(120);
 const MERGE_EVERY: Duration = Duration::from_secs(20);
@@ -37,6 +40,8 @@ struct Copy {
     /// How many entries each campaign has been sent.
     sent: BTreeMap<FarmId, usize>,
     used: Instant,
+    /// Its size, as of the last [`Corpora::step`].
+    bytes: usize,
     merged: Option<Instant>,
     /// Identifies what the database held at the last merge.
     version: u64,
@@ -78,7 +83,11 @@ impl Corpora {
     /// Takes plans from a user, and loads the corpus so that a campaign's first leases can have it.
     pub fn upload(&self, part: CorpusPart) -> Result<(), Error> {
         let name = part.name.clone();
-        self.with(&name, |copy| copy.add(part));
+        self.with(&name, |copy| {
+            copy.add(part);
+            // The database may be away, and then nothing else is done.
+            copy.bytes = copy.corpus.shrink_to(COPY_BYTES_MAX);
+        });
         self.process(&name)
     }
 
@@ -99,7 +108,17 @@ impl Corpora {
         names.iter().try_for_each(|name| self.process(name))
     }
 
+    /// Brings a copy up to date, and drops the least recently used if there is no room for all.
     fn process(&self, name: &str) -> Result<(), Error> {
+        let merged = self.merge(name);
+        let mut copies = self.copies();
+        while copies.values().map(|copy| copy.bytes).sum::<usize>() > BYTES_MAX {
+            drop_oldest(&mut copies);
+        }
+        merged
+    }
+
+    fn merge(&self, name: &str) -> Result<(), Error> {
         let is_due = |copy: &Copy| copy.merged.is_none_or(|at| at.elapsed() > MERGE_EVERY);
         let due = self.copies().get(name).filter(|copy| is_due(copy)).map(|copy| copy.version);
         let stored = due.map(|version| self.load(name, version)).transpose()?.flatten();
@@ -107,10 +126,13 @@ impl Corpora {
         let Some(copy) = copies.get_mut(name) else { return Ok(()) };
         if let Some((version, shares, entries)) = stored {
             copy.corpus.merge(entries);
-            copy.corpus.shares = shares.into_iter().chain(copy.corpus.shares.clone()).collect();
+            if copy.corpus.shares.is_empty() {
+                copy.corpus.shares = shares;
+            }
             (copy.version, copy.is_unsorted) = (version, true);
         }
         if std::mem::take(&mut copy.is_unsorted) {
+            copy.bytes = copy.corpus.shrink_to(COPY_BYTES_MAX);
             copy.order = copy.corpus.best();
             copy.order.sort_by_cached_key(|entry| entry.id());
         }
@@ -168,13 +190,17 @@ impl Corpora {
     fn with<T>(&self, name: &str, act: impl FnOnce(&mut Copy) -> T) -> T {
         let mut copies = self.copies();
         if copies.len() >= CORPORA_MAX && !copies.contains_key(name) {
-            let oldest = copies.iter().min_by_key(|(_, copy)| copy.used).map(|it| it.0.clone());
-            copies.remove(&oldest.expect("there are some"));
+            drop_oldest(&mut copies);
         }
         let copy = copies.entry(name.into()).or_insert_with(Copy::new);
         copy.used = Instant::now();
         act(copy)
     }
+}
+
+fn drop_oldest(copies: &mut BTreeMap<String, Copy>) {
+    let oldest = copies.iter().min_by_key(|(_, copy)| copy.used).map(|it| it.0.clone());
+    copies.remove(&oldest.expect("there are some"));
 }
 
 impl Copy {
@@ -185,6 +211,7 @@ impl Copy {
             order: Vec::new(),
             sent: BTreeMap::new(),
             used: Instant::now(),
+            bytes: 0,
             merged: None,
             version: 0,
             is_unsaved: false,
@@ -200,4 +227,15 @@ impl Copy {
             self.corpus.shares = shares;
         }
     }
+}
+
+#[test]
+fn the_least_recently_used_copies_give_way_when_all_are_too_large() {
+    let database = crate::fixtures::TestDatabase::sqlite();
+    let corpora = Corpora::new(Database::open(&database.location()).unwrap());
+    for number in 10..30 {
+        corpora.with(&number.to_string(), |copy| copy.bytes = COPY_BYTES_MAX);
+        corpora.download(&number.to_string()).unwrap();
+    }
+    assert_eq!(Vec::from_iter(corpora.copies().keys()), ["24", "25", "26", "27", "28", "29"]);
 }
