@@ -21,7 +21,7 @@ impl Answer {
     pub fn print_now(self, cx: &crate::Context) -> Answer {
         use std::io::Write;
         let text = if cx.json { format!("{}\n", self.json) } else { self.text };
-        let _ = std::io::stdout().write_all(text.as_bytes());
+        let _ = std::io::stdout().write_all(crate::show::styled(text).as_bytes());
         Answer { exit: Exit::Clean, text: String::new(), json: serde_json::Value::Null }
     }
 }

@@ -51,7 +51,7 @@ fn main() -> ExitCode {
         Ok(answer) if answer.json.is_null() => Exit::Clean,
         Ok(answer) => {
             let text = if context.json { format!("{}\n", answer.json) } else { answer.text };
-            match std::io::stdout().write_all(text.as_bytes()) {
+            match std::io::stdout().write_all(show::styled(text).as_bytes()) {
                 // Whoever closed the pipe has read all that they want.
                 Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => {
                     print_error(&format!("cannot write the answer: {error}"), false);
@@ -106,5 +106,6 @@ fn print_error(message: &str, json: bool) {
 }
 
 fn print_json_error(message: &str) {
-    let _ = writeln!(std::io::stdout(), "{}", serde_json::json!({ "error": message }));
+    let json = show::styled(serde_json::json!({ "error": message }).to_string());
+    let _ = writeln!(std::io::stdout(), "{json}");
 }

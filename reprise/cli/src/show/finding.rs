@@ -11,6 +11,8 @@ use serde_json::{Value, json};
 /// What went wrong, in a few words.
 pub fn headline(failure: &Failure) -> String {
     let Failure { kind, property, symptom, .. } = failure;
+    // A newline or a colour could pass for a line of the report.
+    let [property, symptom] = [property, symptom].map(|it| reprise_driver::explain::printable(it));
     match kind {
         FailureKind::Violation => format!("{property}: {symptom}"),
         _ => format!("{kind} ({property}): {symptom}"),

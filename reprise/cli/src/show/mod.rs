@@ -7,6 +7,7 @@ mod junit;
 mod progress;
 mod summary;
 mod table;
+mod terminal;
 mod words;
 
 pub use finding::{finding_json, headline, label};
@@ -19,10 +20,12 @@ use std::io::Write;
 
 /// Writes a line to standard error. Work goes on even if nobody is there to read it.
 pub fn note(line: impl std::fmt::Display) {
+    let line = terminal::harmless(&line.to_string(), console::colors_enabled_stderr());
     let _ = writeln!(std::io::stderr(), "{line}");
 }
 
-/// Text with ANSI styles, less those if standard output should have none.
+/// Text as it may go to standard output: with no control characters, and with its ANSI styles only
+/// if that is to have any.
 pub fn styled(text: String) -> String {
-    if console::colors_enabled() { text } else { console::strip_ansi_codes(&text).into_owned() }
+    terminal::harmless(&text, console::colors_enabled())
 }

@@ -25,6 +25,7 @@ mod words;
 pub use listing::{States, list_event, list_files};
 pub use replayer::{BuildReplayer, Replayer};
 pub use terminal::Length;
+pub use words::printable;
 
 use experiments::Experiments;
 use gather::{Excerpt, Summary};

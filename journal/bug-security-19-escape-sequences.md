@@ -1,0 +1,22 @@
+# security-19: A build's escape sequences reached terminals
+
+## How it showed
+
+`findings`, `report`, `hunt --resume` and `replay` printed a symptom's escape sequences as they were.
+
+## Cause
+
+Only `explain` treated a build's text as hostile.
+
+## Fix
+
+All that the driver prints passes through `show::terminal::harmless`, which spells out control characters. It lets through newlines, tabs and the seven
+styles that reprise uses, none of which hides text. A finding's headline loses those too. JSON keeps its meaning.
+
+## Test
+
+`a_builds_escape_sequences_reach_no_terminal` in `reprise/cli/tests/farm/security.rs`, and the unit test in `show/terminal.rs`.
+
+## Cost
+
+A failure's summary can still contain newlines and those styles.
