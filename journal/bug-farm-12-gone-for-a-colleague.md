@@ -13,6 +13,8 @@ A reproduced finding now fails a hunt, so another user's finding is rechecked on
 ## Test
 `a_colleagues_hunt_neither_ends_a_findings_rechecks_nor_makes_it_gone`, in `reprise/farm/tests/database/findings.rs`.
 `findings_are_new_then_known_then_gone` is unchanged.
+The first fails if anybody's recheck ends a finding's rechecks, or makes it gone in the farm's list. It passed when a colleague's recheck of the same build stood
+for the user's own, so `a_colleagues_recheck_does_not_stand_for_a_users_own` was added, in `colleagues.rs`.
 
 ## Cost
 A submission reads more rows, and gone findings still cost recheck jobs. A bug that two users find under different profiles has two IDs.

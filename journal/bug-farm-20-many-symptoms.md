@@ -1,28 +1,25 @@
-# FARM-20: A bug that came after 250 other symptoms was not listed (partly fixed)
+# FARM-20: A bug that came after 250 other symptoms was not listed
 
 ## How it showed
 
-A local hunt listed 341 symptoms. On a farm 91 of them shared one finding, and a rare bug was among those.
+A local hunt listed 341 symptoms. On a farm 91 of them shared one finding, and a rare bug was among those. A first fix raised the limit to 2,000,
+and a review found 703 of 2,703 symptoms unlisted.
 
 ## Cause
 
-Every transaction reads a campaign's list of failure types, and findings are written as a whole under the farm's lock, so their number was
-limited to 250.
+Every transaction read a campaign's list of failure types, and findings were written as a whole under the farm's lock, so their number was limited.
 
 ## Fix
 
-The limit is 2,000. Findings are written less often as they grow more numerous, and only the first 300 get a page. Beyond 2,000, symptoms
-still share a finding. Every failing seed is recorded, the hunt cannot pass, and it says that its list is not complete. Removing the limit needs findings that are written
-one by one, or one user's build could hold up the whole farm.
+Symptoms are never merged. Failure types are looked up by digest in their table, and findings are written 500 to a transaction. Memory still needs a
+bound, so a campaign stops at 10,000 symptoms or 96 MiB of examples, as it does at a million failures. It lists every symptom of every seed that it checked.
 
 ## Test
 
-`a_build_cannot_invent_failure_types_without_end` in `reprise/farm/tests/database`, which expected 251 findings and now expects 2,001.
-`a_list_that_reached_a_farms_limit_is_not_complete_even_if_all_of_it_is_ignored` in `reprise/campaign/tests/verdict.rs`.
-`tests/audit/farm/repro/FARM-20-over-2000-symptoms` shows what remains.
+`each_of_thousands_of_symptoms_is_a_finding` in `reprise/farm/tests/database/findings.rs`, and `a_build_cannot_invent_symptoms_without_end` in
+`database/state/progress.rs`. They replace a test that expected symptoms to be merged.
 
 ## Cost
 
-While a campaign with that many symptoms is open, each transaction reads 40 kB more.
-
-**Review.** Only one finding's `symptom` told of the limit, and a hunt that ignored every finding passed. Now it cannot. Of 2,703 symptoms, 703 were still not listed.
+Layout 8 has one more column and index, and a failure's row has two more bytes. The upgrade rewrites PostgreSQL's table of failures. A transaction with failures
+makes one more query, in the same round trip. While over 500 findings of a running campaign are being replaced, a reader can see some old and some new.

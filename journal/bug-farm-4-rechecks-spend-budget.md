@@ -11,6 +11,7 @@ Both kinds of hunt call `Goal::is_spent`, with the CPU time less that of recheck
 
 ## Test
 `rechecks_spend_neither_the_budget_nor_the_time`, in `reprise/farm/tests/database/findings.rs`. It counts seeds, since the fix of tester-11 alone would make the audit's script pass.
+It fails if rechecks count against the budget, and also if they count against the time limit alone.
 
 ## Cost
 A campaign uses its budget and its rechecks' time as well. Its owner's share is still charged for both. Its stored progress has three more fields, which are zero in older rows.

@@ -48,3 +48,8 @@ road as a real crash.
 
 The last two were found by reading, and have tests. One doubt remains by choice: a farm whose only live
 worker is broken fails a good build after 30 seconds, since it cannot be told from a bad build.
+
+## The tests of the upgrade from layout 7
+
+`reprise/farm/tests/database/upgrade.rs` was run on SQLite with each part of the upgrade undone in turn. It fails with no upgrade, with any layout accepted, with a commit
+part-way, and without any one of its five repairs. Nothing had checked that a running campaign finishes the seeds below its checked ones, so that assertion is new.

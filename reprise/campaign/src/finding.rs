@@ -49,7 +49,7 @@ pub struct Finding {
 }
 
 impl Finding {
-    /// The symptom of a finding that stands for all those beyond a farm's limit.
+    /// The symptom under which a farm of an earlier version put all those beyond its limit.
     pub const MANY_SYMPTOMS: &str = "too many ways of failing to tell apart";
 
     /// Whether this is its name, or was.

@@ -193,8 +193,14 @@ impl Grouping {
     }
 
     fn attempts_at(&self, symptom: &Symptom) -> impl Iterator<Item = (Seed, &Attempt)> {
-        let attempts = self.attempts.iter().map(|(&seed, attempt)| (seed, attempt));
-        attempts.filter(|&(seed, _)| seed == symptom.example.seed || symptom.has(seed))
+        // There may be a million failures of one symptom, or thousands of symptoms with one each.
+        let seeds: BTreeSet<Seed> = if symptom.failures.len() < self.attempts.len() {
+            symptom.seeds().collect()
+        } else {
+            let is_its = |&seed: &Seed| seed == symptom.example.seed || symptom.has(seed);
+            self.attempts.keys().copied().filter(is_its).collect()
+        };
+        seeds.into_iter().filter_map(|seed| Some((seed, self.attempts.get(&seed)?)))
     }
 
     /// A symptom is no longer ignored once the bug that was known to cause it has gone.

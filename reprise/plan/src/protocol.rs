@@ -49,6 +49,9 @@ pub enum Request<'a> {
     Catalog,
     /// Give the plan.
     Expand(Subject<'a>),
+    /// Give the plan with no more in it than this profile, or else the reference profile, allows.
+    /// Earlier builds refuse this.
+    Fit(Box<Cow<'a, Plan>>, Option<Cow<'a, str>>),
     /// Run the plan.
     Run(Subject<'a>, Tracing, Limits),
     /// Make one short run of a guided search. Its plan is sent, as a line of JSON, just before it

@@ -126,7 +126,14 @@ impl<Campaign: Copy + Ord> History<Campaign> {
         let is_clean = |it: Recheck| it.is_gone() && it.remaining.is_empty();
         let has_passed_here =
             self.last_recheck_here.is_some_and(|it| it.reruns == Some(reruns) && is_clean(it));
-        Ok(RecheckTask { finding: self.finding, recorded, reruns, gone_before, has_passed_here })
+        Ok(RecheckTask {
+            finding: self.finding,
+            recorded,
+            reruns,
+            gone_before,
+            has_passed_here,
+            borrowed: None,
+        })
     }
 
     /// Every campaign's failures, each once, with the unusual ones of the finding's sample first.

@@ -13,7 +13,7 @@ mod history;
 mod task;
 
 pub use history::{Candidate, History, Records, TaskSize};
-pub use task::{RecheckTask, RecordedFailures};
+pub use task::{Borrowed, RecheckTask, RecordedFailures};
 
 use crate::numbers::{counted, grouped};
 use crate::{Finding, Label};

@@ -34,6 +34,19 @@ pub struct RecheckTask {
     /// Whether all its runs have passed on this very build, so that none need be made again.
     #[serde(default)]
     pub has_passed_here: bool,
+    /// What it has from other users' campaigns, if anything.
+    #[serde(default)]
+    pub borrowed: Option<Borrowed>,
+}
+
+/// Another user's build can make up any plan, so those plans are fitted to this campaign's profile
+/// before they run. One that broke its assumptions would fail a correct system.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Borrowed {
+    /// This campaign's profile. Other users' failures are listed under it, whatever theirs was.
+    pub profile: Option<Profile>,
+    /// Whether the finding's own plan and its variations are another user's too.
+    pub finding: bool,
 }
 
 fn uncounted() -> Reruns {
@@ -136,6 +149,10 @@ impl<'a, Charge: FnMut(Duration) -> bool> Runs<'a, Charge> {
 
     fn look_for_the_bug(&mut self) -> Result<Presence, RunError> {
         let Finding { plan, failure, variations, .. } = &self.task.finding;
+        let borrowed = self.task.borrowed.as_ref().filter(|it| it.finding);
+        let Some(plan) = &self.fitted(plan.clone(), borrowed)? else {
+            return Ok(Presence::Unknown);
+        };
         let run = self.runner.check_again(plan, Some(failure));
         let own = self.account(run)?;
         self.note(&own, None, plan);
@@ -148,8 +165,9 @@ impl<'a, Charge: FnMut(Duration) -> bool> Runs<'a, Charge> {
             if self.must_stop() {
                 return Ok(Presence::Unknown);
             }
-            let end = self.run(&plan)?;
             tried += 1;
+            let Some(plan) = self.fitted(plan, borrowed)? else { continue };
+            let end = self.run(&plan)?;
             alike += usize::from(self.note(&end, None, &plan));
             passed += usize::from(self.is_clean(&plan, end)?);
             // One bug's wording may vary, so it is enough that some failure has the finding's.
@@ -158,6 +176,19 @@ impl<'a, Charge: FnMut(Duration) -> bool> Runs<'a, Charge> {
             }
         }
         Ok(if 2 * passed > tried { Presence::Absent } else { Presence::Unknown })
+    }
+
+    /// The plan to run in place of one that may be borrowed, unless the build refuses it.
+    fn fitted(
+        &mut self,
+        plan: Plan,
+        borrowed: Option<&Borrowed>,
+    ) -> Result<Option<Plan>, RunError> {
+        let Some(Borrowed { profile, .. }) = borrowed else { return Ok(Some(plan)) };
+        match self.runner.fit(&plan, Profile::text(profile)) {
+            Err(RunError::Invalid(_)) => Ok(None),
+            fitted => Ok(Some(Plan { report: plan.report, ..fitted? })),
+        }
     }
 
     /// Whether a run that ended so speaks for a fix. It does not if it passed only because its plan
@@ -176,11 +207,19 @@ impl<'a, Charge: FnMut(Duration) -> bool> Runs<'a, Charge> {
             if self.must_stop() || self.cpu >= limit || is_full {
                 break;
             }
-            let expand = || self.runner.expand(seed, Profile::text(profile));
-            let has_passed = match plan.cloned().map_or_else(expand, Ok) {
-                Err(RunError::Invalid(_)) => false,
-                plan => self.rerun(seed, plan?)?,
+            let borrowed = task.borrowed.as_ref().filter(|it| it.profile == *profile);
+            let plan = match plan {
+                Some(plan) => self.fitted(plan.clone(), borrowed)?,
+                None => match self.runner.expand(seed, Profile::text(profile)) {
+                    Err(RunError::Invalid(_)) => None,
+                    // This campaign may leave out the property that the other one saw broken.
+                    plan if borrowed.is_some() => {
+                        Some(Plan { report: Reporting::default(), ..plan? })
+                    }
+                    plan => Some(plan?),
+                },
             };
+            let has_passed = plan.map_or(Ok(false), |plan| self.rerun(seed, plan))?;
             self.reruns.advance(has_passed);
         }
         Ok(())

@@ -4,7 +4,7 @@ use super::Farm;
 use crate::show::{self, Detail, ProgressView, note};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result};
-use reprise_campaign::{Notice, Progress, Report, State};
+use reprise_campaign::{Notice, Origin, Progress, Report, State, Verdict};
 use reprise_farm::api::{Client, Error, Status};
 use std::time::{Duration, Instant};
 
@@ -49,7 +49,40 @@ impl<'a> Follower<'a> {
             let cancel = cx.command(format_args!("farm cancel {id} --farm {}", farm.url));
             format!("lost sight of {id} (`{follow}` follows it again, and `{cancel}` stops it)")
         })?;
+        if let Err(error) = self.revise_earlier_passes(state) {
+            note(format_args!("note: cannot look for late failures of earlier hunts: {error:#}"));
+        }
         show::summary(cx, state, &Report::read(state, campaign.id)?, detail)
+    }
+
+    /// A failure can reach the farm after its hunt has exited with 0. The copy of such a hunt is made
+    /// again, and the user is told.
+    fn revise_earlier_passes(&self, state: &State) -> Result<()> {
+        let (cx, farm) = (self.cx, self.farm);
+        let mut reopened = farm.client.campaigns()?;
+        reopened.retain(|it| it.reopened && it.finished);
+        if reopened.is_empty() {
+            return Ok(());
+        }
+        let has_passed = |id| Report::read(state, id).map(|it| it.verdict() == Verdict::Passed);
+        for copy in state.campaigns()? {
+            let Some(Origin { name, submitted, .. }) = state.origin(copy.id) else { continue };
+            let is_it = |it: &&Status| {
+                (it.id.to_string(), it.submitted, &it.build_id)
+                    == (name.clone(), submitted, &copy.build_id)
+            };
+            if let Some(status) = reopened.iter().find(is_it)
+                && has_passed(copy.id)?
+                && !has_passed(farm.copy(cx, state, status)?.id)?
+            {
+                let report = cx.command(format_args!("report {name}"));
+                note(format_args!(
+                    "warning: {name} had passed, but a worker that was cut off has since reported a \
+                     failure; `{report}` shows it"
+                ));
+            }
+        }
+        Ok(())
     }
 
     fn watch(&mut self, mut status: Status) -> Result<Status> {

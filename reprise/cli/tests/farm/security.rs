@@ -2,10 +2,14 @@
 
 use crate::cluster::Cluster;
 use crate::hostile;
-use crate::workdir::{CLEAN, Running, Workdir, list, text};
-use reprise_campaign::Goal;
+use crate::workdir::{BUGGY, CLEAN, REPRISE, Running, Workdir, list, text, wait_until};
+use reprise_campaign::{Goal, Profile};
 use reprise_driver::runner::{BuildCache, Provenance, Runner};
 use reprise_farm::api::{Client, Key, Priority, Submission};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
 on_both_databases! {
     only_the_right_token_gets_anywhere,
@@ -113,4 +117,95 @@ fn a_colleagues_finding_replays_in_the_sandbox_to_the_same_bytes() {
             assert!(refused.errors().contains("--unconfined"), "{}", refused.errors());
         }
     }
+}
+
+#[test]
+fn a_colleagues_plan_fails_a_hunt_only_within_that_hunts_profile() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    let colleague = cluster.make_token("colleague", "user");
+    let client = Client::new(&cluster.url, &colleague, None).unwrap();
+    let build = BuildCache::new(workdir.path("cache")).import(BUGGY.as_ref()).unwrap();
+    let profile = Profile { name: "harsh".into(), toml: "settings.die_by_panic = 1".into() };
+    let forged = Submission {
+        key: Key::random(),
+        build_id: client.upload(&std::fs::read(&*BUGGY).unwrap()).unwrap(),
+        catalog: Runner::new(&build).catalog().unwrap(),
+        goal: Goal { profile: Some(profile), shrink: false, ..Goal::new("0..1".parse().unwrap()) },
+        priority: Priority::Normal,
+        corpus: None,
+        // That of the reference profile.
+        profile_digest: Some(String::new()),
+    };
+    cluster.json(1, &format!("hunt --resume {}", client.submit(&forged).unwrap().id));
+    assert_eq!(list(&cluster.json(0, "hunt --build CLEAN --seeds 1..2")["rechecks"]).len(), 1);
+
+    // A real bug of the colleague's is still recognised by its plan.
+    let lot = workdir.lot(0);
+    let bug = format!("{lot}..{}/1/fresh_reads/stale/Stale.", lot + 1);
+    let [theirs, own] = ["theirs", "own"].map(|name| workdir.plant(name, &[&bug]));
+    cluster.start_as(&colleague, &format!("hunt {theirs} --seeds 0..1")).finish().json(1);
+    let summary = cluster.json(1, &format!("hunt {own} --seeds 1..2"));
+    assert_eq!(summary["rechecks"][0]["bug"], "present", "{summary}");
+}
+
+#[test]
+fn a_builds_escape_sequences_reach_no_terminal() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    let mark = "\x1b]0;marker\x07\x1b[8m\u{9b}2J";
+    let build =
+        workdir.plant("loud", &[&format!("0..10000/1/fresh_reads/stale{mark}/Stale{mark}.")]);
+    let id = text(
+        &cluster.json(1, &format!("hunt {build} --seeds 0..1 --no-shrink"))["findings"][0]["id"],
+    )
+    .to_owned();
+    let (farm, replay) = (format!("--farm {}", cluster.url), format!("replay {id}"));
+    let remote =
+        ["findings", "report farm-1", "hunt --resume farm-1"].map(|it| format!("{it} {farm}"));
+    for words in remote.iter().chain(&["findings".into(), "findings --json".into(), replay]) {
+        let mut command = workdir.command(words);
+        let output =
+            command.env("REPRISE_TOKEN", &cluster.token).env("CLICOLOR_FORCE", "1").output();
+        let output =
+            output.map(|it| String::from_utf8([it.stdout, it.stderr].concat()).unwrap()).unwrap();
+        let is_raw = ["\x1b]", "\x07", "\x1b[8m", "\u{9b}"].iter().any(|it| output.contains(it));
+        assert!(output.contains("marker") && !is_raw, "{words}: {output:?}");
+    }
+}
+
+/// Asks for a page's headers, and says whether the answer was 200.
+fn is_served(stream: &TcpStream, path: &str, token: &str) -> bool {
+    let request =
+        format!("HEAD {path} HTTP/1.1\r\nhost: farm\r\nauthorization: Bearer {token}\r\n\r\n");
+    let _ = (&*stream).write_all(request.as_bytes());
+    let lines =
+        BufReader::new(stream).lines().map_while(Result::ok).take_while(|it| !it.is_empty());
+    Vec::from_iter(lines).first().is_some_and(|it| it.contains("200"))
+}
+
+/// The coordinator may have only 128 descriptors, so that few connections fill it.
+#[test]
+fn strangers_connections_neither_keep_a_user_out_nor_close_a_users() {
+    let cluster = Cluster::on_sqlite();
+    let script = r#"ulimit -n 128; exec "$0" farm serve --listen 127.0.0.1:0 --database record.sqlite --json >url"#;
+    let mut serve = Command::new("sh");
+    serve.args(["-c", script, REPRISE]).current_dir(cluster.workdir.path("")).stderr(Stdio::null());
+    let _coordinator = Running::start(&mut serve);
+    wait_until(|| std::fs::read(cluster.workdir.path("url")).is_ok_and(|it| it.ends_with(b"\n")));
+    let ready: serde_json::Value = serde_json::from_str(&cluster.workdir.read("url")).unwrap();
+    let connect = || {
+        let stream = TcpStream::connect(text(&ready["url"]).trim_start_matches("http://")).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+        stream
+    };
+    // The user's connection is the oldest. It would be closed if a stranger had to wait for room.
+    let (user, mut strangers) = (connect(), Vec::new());
+    for count in 0..150 {
+        assert!(is_served(&user, "/v1/campaigns", &cluster.token), "after {count}");
+        strangers.push(connect());
+        assert!(is_served(&strangers[count], "/healthz", ""), "after {count}");
+    }
+    assert!(is_served(&connect(), "/v1/campaigns", &cluster.token));
+    assert!(!is_served(&strangers[0], "/healthz", ""));
 }

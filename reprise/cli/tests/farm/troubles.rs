@@ -108,3 +108,43 @@ fn a_listed_short_run_whose_plan_was_not_copied_is_not_replayed_as_a_seed() {
     let refusal = workdir.json(2, &format!("replay {run} --build CLEAN"));
     assert!(text(&refusal["error"]).contains("lacks its plan"), "{refusal}");
 }
+
+#[test]
+fn the_next_hunt_tells_of_a_failure_that_came_after_an_earlier_one_had_passed() {
+    use reprise_farm::{api::Client, coordinator::Database, fixtures::FakeWorker};
+    let cluster = Cluster::on_sqlite();
+    let client = Client::new(&cluster.url, &cluster.workdir.read("worker-token"), None).unwrap();
+    let mut cut_off = FakeWorker::new("cut-off", |_| Some("stale read".into()));
+    let hunt = cluster.start("hunt --build CLEAN --seeds 0..1");
+    wait_until(|| {
+        cut_off.apply(client.exchange(&cut_off.exchange()).unwrap());
+        cut_off.task().is_some()
+    });
+    cut_off.work(1);
+    let database = Database::open(cluster.workdir.path("record.sqlite").to_str().unwrap()).unwrap();
+    database.advance_clock(std::time::Duration::from_secs(60)).unwrap();
+    let _worker = cluster.work("east");
+    hunt.finish().json(0);
+
+    let late = reprise_farm::api::Exchange { want: 0, leaving: true, ..cut_off.exchange() };
+    client.exchange(&late).unwrap();
+    wait_until(|| database.status("farm-1".parse().unwrap()).unwrap().finished);
+    assert_eq!(cluster.workdir.json(0, "report farm-1")["verdict"], "passed");
+    let errors = || cluster.run("hunt --build CLEAN --seeds 1..2").errors();
+    assert!(errors().contains("farm-1 had passed"));
+    assert_eq!(cluster.workdir.json(0, "report farm-1")["verdict"], "failed");
+    assert!(!errors().contains("had passed"));
+}
+
+#[test]
+fn a_hunt_that_is_stopped_by_too_many_ignored_failures_does_not_pass() {
+    let cluster = Cluster::on_sqlite();
+    let _worker = cluster.work("east");
+    let hunt = cluster.start("hunt --build CLEAN --budget 100000");
+    cluster.await_progress();
+    let (none, many) = (r#""seeds_ignored":0"#, r#""seeds_ignored":10000000"#);
+    execute(&cluster, &format!("UPDATE progress SET state = replace(state, '{none}', '{many}')"));
+    let reply = hunt.finish();
+    assert!(reply.json(2).to_string().contains("too many failures"));
+    assert_eq!(cluster.latest()["status"], "stopped");
+}

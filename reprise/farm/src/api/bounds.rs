@@ -26,6 +26,9 @@ pub const FAILURE_BYTES_MAX: usize = 256 << 10;
 /// The most features in a failure's signature.
 pub const FEATURES_MAX: usize = 512;
 
+/// JSON is read to a depth of 128, and what is stored is later sent inside other messages.
+pub(crate) const DEPTH_MAX: usize = 100;
+
 const CORES_MAX: u32 = 1024;
 const TIME_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 const NAMES_MAX: usize = 4096;
@@ -40,8 +43,33 @@ fn name(field: &str, text: &str) -> Result<(), String> {
 }
 
 fn within(bytes: usize, what: &str, value: &impl Serialize) -> Result<(), String> {
-    let size = serde_json::to_vec(value).map_or(usize::MAX, |json| json.len());
-    if size <= bytes { Ok(()) } else { Err(format!("{what} takes more than {bytes} bytes")) }
+    match serde_json::to_vec(value) {
+        Ok(json) if depth(&json) > DEPTH_MAX => {
+            Err(format!("{what} is nested more than {DEPTH_MAX} levels deep"))
+        }
+        Ok(json) if json.len() <= bytes => Ok(()),
+        _ => Err(format!("{what} takes more than {bytes} bytes")),
+    }
+}
+
+/// Whether its JSON has at most so many arrays and objects inside one another.
+pub(crate) fn is_shallow(value: &impl Serialize, depth_max: usize) -> bool {
+    serde_json::to_vec(value).is_ok_and(|json| depth(&json) <= depth_max)
+}
+
+fn depth(json: &[u8]) -> usize {
+    let (mut bytes, mut in_string, mut depth, mut deepest) = (json.iter(), false, 0, 0);
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'\\' => _ = bytes.next(),
+            b'"' => in_string = !in_string,
+            b'[' | b'{' if !in_string => depth += 1,
+            b']' | b'}' if !in_string => depth -= 1,
+            _ => {}
+        }
+        deepest = deepest.max(depth);
+    }
+    deepest
 }
 
 impl NewToken {

@@ -108,6 +108,9 @@ pub struct Status {
     pub ending: Option<Ending>,
     /// Whether its results are final, unless a worker that was given up comes back with a failure.
     pub finished: bool,
+    /// Whether that has happened.
+    #[serde(default)]
+    pub reopened: bool,
     /// Seeds with a result.
     pub seeds_checked: u64,
     /// The guided search's short runs.

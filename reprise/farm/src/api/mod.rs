@@ -41,6 +41,7 @@ pub(crate) use bounds::{
     UPDATES_MAX,
 };
 pub use bounds::{CORPUS_PART_ENTRIES_MAX, REQUEST_BYTES_MAX};
+pub(crate) use bounds::{DEPTH_MAX, is_shallow};
 pub use campaign::{
     Audit, Confirmation, Ending, FindingView, Priority, Results, Status, Submission,
 };

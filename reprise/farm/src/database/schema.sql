@@ -112,7 +112,7 @@ CREATE TABLE failures (
     seed         BIGINT NOT NULL,
     campaign     INTEGER NOT NULL,
     number       INTEGER NOT NULL,
-    failure_type SMALLINT NOT NULL,
+    failure_type INTEGER NOT NULL,
     features     BYTEA NOT NULL,
     PRIMARY KEY (campaign, number)
 ) /* clustered */;
@@ -126,7 +126,7 @@ CREATE TABLE plans (
     PRIMARY KEY (campaign, seed)
 );
 
--- Each way in which a campaign's seeds failed, with the first such failure in full. Its `plan` is
+-- Each way in which a campaign's seeds failed, with one such failure in full. Its `plan` is
 -- `null` until a worker has supplied it. A type has no failure if all of its seeds have since ended
 -- in another way too.
 CREATE TABLE failure_types (
@@ -135,8 +135,10 @@ CREATE TABLE failure_types (
     failure_type TEXT NOT NULL,
     example      TEXT NOT NULL,
     plan         TEXT NOT NULL,
+    digest       BIGINT NOT NULL,
     PRIMARY KEY (campaign, number)
 );
+CREATE INDEX failure_types_by_digest ON failure_types (campaign, digest);
 
 -- A campaign's statistics are the sum of its rows, which are added up from time to time.
 CREATE TABLE tallies (

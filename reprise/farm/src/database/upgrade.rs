@@ -5,7 +5,7 @@
 use crate::api::{FarmId, FindingSummary};
 use crate::database::sql::{Json, Packed, Sql, values};
 use crate::database::state::{Farm, Progress};
-use crate::database::transaction::{Report, Sample, Source, Transaction};
+use crate::database::transaction::{Report, Sample, Source, Transaction, digest_of};
 use crate::database::{Error, Settings, read};
 use reprise_campaign::Example;
 use reprise_plan::{Plan, Seed};
@@ -22,6 +22,7 @@ pub(super) fn from_layout_7(sql: &mut Sql) -> Result<bool, Error> {
     let (state, clock): (String, _) = sql.one("SELECT state, NOW_MS FROM farm", values![])?;
     let farm: Farm = serde_json::from_str(&state.replacen(r#""serial":"#, r#""last_serial":"#, 1))
         .map_err(|error| Error::Inconsistent(format!("the farm's state: {error}")))?;
+    index_failure_types(sql)?;
     let open = sql.rows("SELECT campaign, state FROM progress WHERE open = 1", values![])?;
     let jobs = sql.rows("SELECT id, state FROM jobs", values![])?;
     let mut tx = Transaction::begin(sql, farm, clock, Settings::default());
@@ -33,6 +34,28 @@ pub(super) fn from_layout_7(sql: &mut Sql) -> Result<bool, Error> {
     tx.save()?;
     sql.long_script("DROP TABLE doubled; DROP TABLE orphaned")?;
     Ok(true)
+}
+
+/// Gives each failure type its digest, and each campaign the count of its types.
+fn index_failure_types(sql: &mut Sql) -> Result<(), Error> {
+    for campaign in sql.rows::<FarmId>("SELECT DISTINCT campaign FROM failure_types", values![])? {
+        let query = "SELECT number, failure_type FROM failure_types WHERE campaign = $1";
+        let types: Vec<(usize, Json<_>)> = sql.rows(query, values![campaign])?;
+        let query = "SELECT state FROM progress WHERE campaign = $1";
+        let Json(progress) = sql.one(query, values![campaign])?;
+        let progress = Json(Progress { symptoms: types.len(), ..progress });
+        sql.change(
+            "UPDATE progress SET state = $2 WHERE campaign = $1",
+            values![campaign, progress],
+        );
+        for (number, Json(failure_type)) in types {
+            sql.change(
+                "UPDATE failure_types SET digest = $3 WHERE campaign = $1 AND number = $2",
+                values![campaign, number, digest_of(&failure_type)],
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Has each running campaign finish the seeds below its highest checked one, whatever its limit.

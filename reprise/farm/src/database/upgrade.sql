@@ -7,6 +7,10 @@ UPDATE farm SET layout = 8;
 ALTER TABLE campaigns ADD COLUMN profile_digest TEXT NOT NULL DEFAULT '';
 UPDATE campaigns SET profile_digest = 'campaign ' || id WHERE goal NOT LIKE '%"profile":null%';
 
+ALTER TABLE failure_types ADD COLUMN digest BIGINT NOT NULL DEFAULT 0;
+CREATE INDEX failure_types_by_digest ON failure_types (campaign, digest);
+/* not in SQLite */ ALTER TABLE failures ALTER COLUMN failure_type TYPE INTEGER;
+
 CREATE TABLE closed_leases (
     id       BIGINT PRIMARY KEY,
     worker   BIGINT NOT NULL,

@@ -6,7 +6,7 @@ use reprise_driver::triage::{FailureType, FindingId};
 use reprise_farm::api::{Ending, FarmId, Task};
 use reprise_farm::database::{Grouper, Settings};
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
-use reprise_plan::{FailureKind, Seed};
+use reprise_plan::{FailureKind, IgnoredSymptom, Seed};
 use std::time::Duration;
 
 on_both_databases!(
@@ -22,7 +22,8 @@ on_both_databases!(
     machines_that_disagree_make_a_finding,
     another_coordinator_takes_over_the_grouping,
     a_rare_bug_among_many_failures_is_shrunk_and_a_failure_costs_under_200_bytes,
-    a_build_cannot_invent_failure_types_without_end,
+    each_of_thousands_of_symptoms_is_a_finding,
+    what_the_profile_ignores_does_not_count_towards_the_limit_on_failures,
     the_canary_tells_whether_failures_get_through,
     rows_that_cannot_be_grouped_cost_only_their_own_campaign,
 );
@@ -268,13 +269,32 @@ fn a_rare_bug_among_many_failures_is_shrunk_and_a_failure_costs_under_200_bytes(
     assert!(each < 200, "{each} bytes a seed");
 }
 
-fn a_build_cannot_invent_failure_types_without_end(database: TestDatabase) {
+fn each_of_thousands_of_symptoms_is_a_finding(database: TestDatabase) {
     let mut farm = Farm::on(database);
-    let id = farm.submit_with("ann", "0..2100", |it| it.goal.shrink = false);
-    let mut workers = fake_workers(8, |seed| Some(format!("<b>\0{seed}")));
+    let id = farm.submit_with("ann", "0..2300", |it| it.goal.shrink = false);
+    let mut workers = fake_workers(8, |seed| Some(format!("<b>\0{}", seed.0 % 2200)));
     workers.iter_mut().for_each(|worker| worker.seed_time = Duration::from_millis(50));
     let status = farm.finish(id, &mut workers);
-    assert_eq!((status.seeds_failed, status.failure_types, status.findings), (2100, 2001, 2001));
+    assert_eq!((status.seeds_failed, status.failure_types, status.findings), (2300, 2200, 2200));
+    let findings = farm.db.export(id).unwrap().findings;
+    assert_eq!(findings.len(), 2200);
+    for (finding, seeds) in findings {
+        assert!(
+            seeds.iter().all(|&it| (workers[0].symptom)(it).unwrap() == finding.failure.symptom)
+        );
+    }
+}
+
+fn what_the_profile_ignores_does_not_count_towards_the_limit_on_failures(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    let id = farm.submit_with("ann", "0..10", |it| {
+        let (property, symptom) = ("safety".into(), "common".into());
+        it.goal.ignored_by_profile = vec![IgnoredSymptom { property, symptom }];
+    });
+    let symptom = |seed: Seed| Some(if seed.0 == 3 { "rare" } else { "common" }.into());
+    farm.finish(id, &mut fake_workers(2, symptom));
+    let progress = farm.database.text("SELECT state FROM progress");
+    assert!(progress.contains(r#""seeds_failed":10,"seeds_ignored":9,"#), "{progress}");
 }
 
 fn the_canary_tells_whether_failures_get_through(database: TestDatabase) {

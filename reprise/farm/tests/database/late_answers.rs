@@ -9,6 +9,7 @@ use reprise_plan::{FailureKind, Seed};
 
 on_both_databases!(
     a_pass_of_a_seed_that_fails_before_or_after_is_nondeterminism,
+    a_seed_that_ends_in_two_ways_is_no_longer_its_findings_example,
     a_pass_that_agrees_with_the_record_changes_nothing,
     a_pass_does_not_contradict_a_seed_that_was_given_up,
     a_recheck_that_fails_outweighs_one_that_passes_before_or_after,
@@ -76,6 +77,27 @@ fn a_pass_of_a_seed_that_fails_before_or_after_is_nondeterminism(database: TestD
         finish(&mut farm, id, (&sleeper, is_told_first), sevenths);
         let expected = [(FailureKind::Violation, 1), (FailureKind::Nondeterminism, 1)];
         assert_eq!((kinds(&farm, id), farm.failing(id)), (expected.into(), vec![first, first + 7]));
+    }
+}
+
+fn a_seed_that_ends_in_two_ways_is_no_longer_its_findings_example(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    // The pass of seed 0 comes before its failure, between that and the next, or after both.
+    for failures_before in [0, 1, 2] {
+        let id = farm.submit_with("ann", "0..10", |it| it.goal.shrink = false);
+        let sleeper = sleeper(&mut farm, FakeWorker::new("sleeper", never), is_seeds);
+        let mut other = fake_workers(1, sevenths);
+        while farm.status(id).seeds_failed < failures_before {
+            farm.round(&mut other);
+        }
+        tell(&farm, &sleeper);
+        farm.finish(id, &mut other);
+        let examples = farm.db.results(id).unwrap().findings.into_iter().map(|it| it.finding);
+        let examples = examples.map(|it| (it.failure.kind, it.example_seed.0, it.plan.luck.0));
+        let expected = [(FailureKind::Violation, 7, 7), (FailureKind::Nondeterminism, 0, 0)];
+        assert_eq!(Vec::from_iter(examples), expected, "{failures_before}");
+        (0..5).for_each(|_| farm.round(&mut other));
+        farm.pass(2 * LEASE_LIFE);
     }
 }
 

@@ -1,6 +1,7 @@
 //! The database's decisions, on both databases, with fake workers for workers and a clock that
 //! jumps.
 
+mod colleagues;
 mod failover;
 mod farm;
 mod findings;

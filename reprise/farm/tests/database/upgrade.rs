@@ -32,6 +32,9 @@ fn restore(database: &TestDatabase) -> Exchange {
 
 fn assert_taken_over(database: TestDatabase, late: &Exchange) {
     let mut farm = Farm::on(database);
+    // No limit may now skip a seed below those that the running campaign has checked.
+    let owed = format!(r#""owed_until":{},"#, farm.status(FarmId(6)).seeds_checked);
+    assert!(farm.database.text("SELECT state FROM progress WHERE campaign = 6").contains(&owed));
     farm.pass(2 * LEASE_LIFE);
     farm.db.exchange(&[&Exchange { want: 0, leaving: true, ..late.clone() }]).unwrap();
     // Seed 1 failed in the fifth campaign alone, and is yet to be shrunk there.

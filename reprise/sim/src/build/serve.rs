@@ -108,6 +108,12 @@ impl Server {
                 Ok(Reply::Catalog(supervised(Limits::default(), crate::catalog::<S>)))
             }
             Request::Expand(subject) => Ok(Reply::Plan(self.plan::<S>(subject)?)),
+            Request::Fit(plan, profile) => supervised(Limits::default(), || {
+                let mut plan = plan.into_owned();
+                Renamed(S::RENAMED).update_plan(&mut plan);
+                let profile = Profile::parse::<S>(profile.as_deref().unwrap_or_default())?;
+                crate::explore::fit::<S>(plan, &profile).map(Reply::Plan)
+            }),
             Request::Run(subject, tracing, limits) => {
                 let plan = self.plan::<S>(subject)?;
                 self.run::<S>(&plan, tracing, limits, None, &[])

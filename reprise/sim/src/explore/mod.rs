@@ -61,6 +61,13 @@ pub enum Attempt {
     Again(Box<PreparedRun>),
 }
 
+/// A plan from anywhere, with no more in it than the profile allows. It has the whole calm, since a
+/// shorter one can fail a correct system.
+pub(crate) fn fit<S: System>(mut plan: Plan, Profile(rules): &Profile) -> Result<Plan, PlanError> {
+    repair(&mut plan, rules, &catalog::<S>())?;
+    Ok(Plan { calm_for: rules.calm, ..plan })
+}
+
 impl PreparedRun {
     /// The plan that will run.
     pub fn plan(&self) -> &Plan {

@@ -96,6 +96,16 @@ impl Runner {
         }
     }
 
+    /// The plan with no more in it than a profile allows, so that a failure under it is one that a
+    /// hunt with that profile would have to report.
+    pub fn fit(&mut self, plan: &Plan, profile: Option<&str>) -> Result<Plan, RunError> {
+        let (plan, profile) = (std::borrow::Cow::Borrowed(plan), profile.map(Into::into));
+        match self.query(&Request::Fit(Box::new(plan), profile))? {
+            Reply::Plan(plan) => Ok(plan),
+            _ => Err(misunderstood("it did not answer with a plan")),
+        }
+    }
+
     /// Runs once. That shows nondeterminism only if the system makes a forbidden OS call.
     pub fn run(&mut self, input: &Input<'_>) -> Result<Run, RunError> {
         Ok(self.attempt(0, input, Tracing::Off, &mut |_| Ok(()))?.run)

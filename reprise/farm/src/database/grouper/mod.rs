@@ -143,6 +143,12 @@ impl Grouper {
         if grouper.catch_up(&self.db, snapshot, allowance)? {
             let conclusion = grouper.conclude(snapshot, rest)?;
             if !conclusion.is_empty() {
+                for page in conclusion.early_pages() {
+                    self.db.transaction(|tx| {
+                        publish::publish_page(tx, self.id, snapshot.id, page);
+                        Ok(())
+                    })?;
+                }
                 self.db.transaction(|tx| publish::publish(tx, self.id, snapshot, conclusion))?;
             }
         }

@@ -1,6 +1,6 @@
 //! Writes a grouper's findings, and adds the jobs that shrink and draw them.
 
-use super::{Snapshot, is_quiet};
+use super::{CLAIM_LIFE, Snapshot, is_quiet};
 use crate::api::{Ending, FarmId, FindingSummary, Priority};
 use crate::database::sql::{Json, Packed, values};
 use crate::database::state::{JobKind, is_unfinished_run};
@@ -13,6 +13,11 @@ use reprise_plan::{Plan, Seed};
 const DIAGRAMS_MAX: usize = 32;
 /// At the end, so many of the first findings get theirs.
 const FINAL_DIAGRAMS_MAX: usize = 300;
+/// Findings are written under the lock, so no more than this in one transaction.
+const PAGE: usize = 500;
+
+/// The place of a finding, and those from there on.
+type Page<'a> = (usize, &'a [(Finding, Vec<Seed>)]);
 
 pub(super) struct Conclusion {
     /// The findings with their seeds, if they are to be replaced.
@@ -26,6 +31,29 @@ impl Conclusion {
     pub fn is_empty(&self) -> bool {
         self.findings.is_none() && self.to_shrink.is_empty()
     }
+
+    /// The pages of findings to write before [`publish`], which writes the last.
+    pub fn early_pages(&self) -> impl Iterator<Item = Page<'_>> {
+        let findings = self.findings.as_deref().unwrap_or_default();
+        (0..).step_by(PAGE).zip(findings[..last_page(findings.len())].chunks(PAGE))
+    }
+}
+
+fn last_page(findings: usize) -> usize {
+    findings.saturating_sub(1) / PAGE * PAGE
+}
+
+fn is_claimed_by(tx: &Transaction<'_>, grouper: u64, id: FarmId) -> bool {
+    let unfinished = tx.campaigns.get(&id).filter(|it| it.finished.is_none());
+    unfinished.and_then(|it| it.claim).is_some_and(|claim| claim.grouper == grouper)
+}
+
+pub(super) fn publish_page(tx: &mut Transaction<'_>, grouper: u64, id: FarmId, page: Page<'_>) {
+    if is_claimed_by(tx, grouper, id) {
+        let claim = tx.campaigns.row(id).claim.as_mut().expect("it is claimed");
+        claim.until = claim.until.max(tx.now + CLAIM_LIFE);
+        replace_findings(tx, id, page, page.0 + PAGE);
+    }
 }
 
 pub(super) fn publish(
@@ -35,10 +63,10 @@ pub(super) fn publish(
     conclusion: Conclusion,
 ) -> Result<(), Error> {
     let id = snapshot.id;
-    let Some(progress) = tx.campaigns.get(&id) else { return Ok(()) };
-    if progress.finished.is_some() || progress.claim.is_none_or(|claim| claim.grouper != grouper) {
+    if !is_claimed_by(tx, grouper, id) {
         return Ok(());
     }
+    let progress = &tx.campaigns[&id];
     // A late failure may have come while the snapshot was being grouped.
     let is_current = progress.grouping_input() == snapshot.progress.grouping_input();
     let is_final = conclusion.is_final && is_current && is_quiet(tx, id);
@@ -47,7 +75,11 @@ pub(super) fn publish(
         tx.add_job(id, JobKind::Shrink(seed), None, &plan);
     }
     let Some(findings) = conclusion.findings else { return Ok(()) };
-    replace_findings(tx, id, &findings);
+    let last = last_page(findings.len());
+    replace_findings(tx, id, (last, &findings[last..]), isize::MAX as usize);
+    let progress = tx.campaigns.row(id);
+    progress.findings = findings.len();
+    progress.findings_shrunk = findings.iter().filter(|(finding, _)| finding.shrunk).count();
     let can_draw = |it: &Finding| (it.shrunk || is_final) && !is_unfinished_run(&it.failure);
     for (finding, _) in
         findings.iter().filter(|(it, _)| wants_jobs && can_draw(it)).take(FINAL_DIAGRAMS_MAX)
@@ -95,15 +127,22 @@ fn drop_unwanted_diagrams(tx: &mut Transaction<'_>, id: FarmId, findings: &[(Fin
     );
 }
 
-fn replace_findings(tx: &mut Transaction<'_>, campaign: FarmId, findings: &[(Finding, Vec<Seed>)]) {
-    let progress = tx.campaigns.row(campaign);
-    progress.findings = findings.len();
-    progress.findings_shrunk = findings.iter().filter(|(finding, _)| finding.shrunk).count();
-    tx.sql.change("DELETE FROM findings WHERE campaign = $1", values![campaign]);
-    for (place, (finding, seeds)) in findings.iter().enumerate() {
+/// Puts a page where the findings from its place to `until` were.
+fn replace_findings(
+    tx: &mut Transaction<'_>,
+    campaign: FarmId,
+    (from, page): Page<'_>,
+    until: usize,
+) {
+    let progress = &tx.campaigns[&campaign];
+    let delete = "DELETE FROM findings WHERE campaign = $1 AND place >= $2 AND place < $3";
+    tx.sql.change(delete, values![campaign, from, until]);
+    for (place, (finding, seeds)) in (from..).zip(page) {
         let summary = FindingSummary::of(finding, finding.label, campaign);
         tx.sql.change(
-            "INSERT INTO findings VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)",
+            "INSERT INTO findings VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)
+             ON CONFLICT (campaign, id) DO UPDATE
+             SET place = $3, summary = $5, failure_type = $6, seed = $7, finding = $8, members = $9",
             values![
                 campaign,
                 &*finding.id.0,

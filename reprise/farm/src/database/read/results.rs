@@ -38,12 +38,14 @@ impl Database {
             let query = "SELECT seen_in, recheck, findings.finding FROM rechecks
                          JOIN findings ON findings.campaign = seen_in AND id = rechecks.finding
                          WHERE rechecks.campaign = $1 ORDER BY seen_in DESC, place";
-            let earlier: Vec<(FarmId, Json<Recheck>, Json<Finding>)> =
-                sql.rows(query, values![id])?;
+            let earlier: Vec<(FarmId, Json<Recheck>, String)> = sql.rows(query, values![id])?;
             let mut rechecks = Vec::new();
-            for (seen_in, Json(recheck), Json(finding)) in earlier {
-                let is_listed = findings.iter().any(|view| view.finding.is_called(&finding.id));
-                if let Some(label) = recheck.label().filter(|_| recheck.is_news() && !is_listed) {
+            for (seen_in, Json(recheck), finding) in earlier {
+                let is_listed = findings.iter().any(|view| view.finding.is_called(&recheck.id));
+                // An earlier version stored plans that are too deep to be read.
+                if let Some(label) = recheck.label().filter(|_| recheck.is_news() && !is_listed)
+                    && let Ok(finding) = serde_json::from_str(&finding)
+                {
                     findings.push(view(sql, seen_in, label, finding)?);
                 }
                 rechecks.push(recheck);

@@ -54,6 +54,7 @@ fn translate(text: &str) -> String {
     text.replace("= ANY($1)", "IN (SELECT value FROM json_each($1))")
         .replace('$', "?")
         .replace("NOW_MS", "CAST(unixepoch('subsec') * 1000 AS INTEGER)")
+        .replace("/* not in SQLite */", "--")
         .replace("/* clustered */", "WITHOUT ROWID")
         .replace("BIGINT PRIMARY KEY", "INTEGER PRIMARY KEY")
 }

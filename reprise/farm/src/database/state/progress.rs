@@ -16,6 +16,10 @@ const FAILURES_MAX: u64 = 1_000_000;
 /// Ignored failures do not count towards [`FAILURES_MAX`]. Grouping keeps little more than their
 /// seeds, but that too must have a bound.
 const IGNORED_FAILURES_MAX: u64 = 10_000_000;
+/// Grouping also holds an example of each symptom, with its plan, and a build can make up any
+/// number. A campaign stops at these limits, and lists the symptoms of all the seeds that it checked.
+const SYMPTOMS_MAX: usize = 10_000;
+const EXAMPLE_BYTES_MAX: usize = 96 << 20;
 /// What a seed is taken to cost until one has been measured.
 const GUESS: Duration = Duration::from_secs(1);
 const LEASE_SEEDS_MAX: u64 = 10_000;
@@ -42,6 +46,9 @@ pub struct Progress {
     pub started: Option<i64>,
     pub ending: Option<Ending>,
     pub finished: Option<i64>,
+    /// Whether a late result has changed it after it had finished.
+    #[serde(default)]
+    pub reopened: bool,
 
     /// Each of the goal's seeds is either here, or leased, or checked.
     pub unissued: RangeSet<u64>,
@@ -91,8 +98,14 @@ pub struct Progress {
     /// Its place among its owner's campaigns: the one that has used least is served next.
     pub used: i64,
 
-    /// A digest of each failure type, by its number.
-    pub failure_types: Vec<i64>,
+    /// How many failure types it has, and the size of their examples and plans.
+    #[serde(default)]
+    pub symptoms: usize,
+    #[serde(default)]
+    pub example_bytes: usize,
+    /// The failure types all of whose seeds, the example too, have since ended in another way.
+    #[serde(default)]
+    pub without_example: BTreeSet<usize>,
     pub dictionary: FeatureDictionary,
     /// How often a row that grouping may have read has been changed.
     #[serde(default)]
@@ -145,6 +158,7 @@ impl Progress {
             started: None,
             ending: None,
             finished: None,
+            reopened: false,
             unissued: [goal.seeds.numbers()].into(),
             seeds_leased: 0,
             seeds_checked: 0,
@@ -167,7 +181,9 @@ impl Progress {
             seeds_cpu: Duration::ZERO,
             seeds_held: Duration::ZERO,
             used: 0,
-            failure_types: Vec::new(),
+            symptoms: 0,
+            example_bytes: 0,
+            without_example: BTreeSet::new(),
             dictionary: FeatureDictionary::default(),
             revisions: 0,
             analyses: 0,
@@ -216,6 +232,8 @@ impl Progress {
         } else if reported >= FAILURES_MAX
             || self.seeds_ignored >= IGNORED_FAILURES_MAX
             || self.guided_failed >= GuidedTotals::FAILED_MAX
+            || self.symptoms >= SYMPTOMS_MAX
+            || self.example_bytes >= EXAMPLE_BYTES_MAX
         {
             Some(Ending::TooManyFailures)
         } else {
@@ -266,6 +284,7 @@ impl Progress {
     /// Has it grouped, and finished, again after a late failure. The time between is not counted.
     pub fn reopen(&mut self, now: i64) {
         if let Some(finished) = self.finished.take() {
+            self.reopened = true;
             self.started = self.started.map(|started| started + now - finished);
         }
     }
@@ -380,11 +399,12 @@ impl Progress {
             submitted: self.submitted / 1000,
             ending: self.ending,
             finished: self.finished.is_some(),
+            reopened: self.reopened,
             guided_runs: self.guided_runs,
             seeds_failed: self.seeds_failed,
             findings: self.findings,
             findings_shrunk: self.findings_shrunk,
-            failure_types: self.failure_types.len(),
+            failure_types: self.symptoms,
             cpu: self.cpu,
             elapsed,
             leases: self.leases,
@@ -414,4 +434,16 @@ fn failing_short_runs_have_a_lower_limit() {
         (GuidedTotals::FAILED_MAX, GuidedTotals::FAILED_MAX);
     progress.settle(0);
     assert_eq!(progress.ending, Some(Ending::TooManyFailures));
+}
+
+#[test]
+fn a_build_cannot_invent_symptoms_without_end() {
+    let goal = Goal::new("0..100000000".parse().unwrap());
+    for used in [(SYMPTOMS_MAX, 0), (1, EXAMPLE_BYTES_MAX)] {
+        let mut progress =
+            Progress::new("ann", "toy", BuildId::of(&[]), &goal, Priority::Normal, 0);
+        (progress.symptoms, progress.example_bytes) = used;
+        progress.settle(0);
+        assert_eq!(progress.ending, Some(Ending::TooManyFailures));
+    }
 }

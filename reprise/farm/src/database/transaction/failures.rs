@@ -5,21 +5,16 @@
 //! failure, in whichever order the two came.
 
 use super::Transaction;
+use super::failure_types::digest_of;
 use crate::api::{FarmId, LeaseUpdate};
 use crate::database::Error;
 use crate::database::sql::{Json, values};
-use crate::database::state::{JobKind, Worker, digest, is_unfinished_run};
-use reprise_campaign::{Example, Finding};
+use crate::database::state::{Worker, is_unfinished_run};
+use reprise_campaign::Example;
 use reprise_driver::triage::{FailureFeatures, FailureType};
 use reprise_plan::{Failure, FailureKind, Plan, Seed};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
-
-/// Every transaction reads a campaign's failure types, and a build can make up any number. Beyond
-/// the first limit, new symptoms share one type for each property, so that a noisy assertion cannot
-/// bury a violation. Beyond the second, they share one for each kind.
-const SYMPTOMS_MAX: usize = 2_000;
-const FAILURE_TYPES_MAX: usize = 2_050;
 
 /// How one run of a seed ended.
 pub(in crate::database) struct Report {
@@ -43,16 +38,20 @@ pub(in crate::database) enum Source {
 
 /// A failure type's example, which may be of another seed than the report's.
 pub(in crate::database) struct Sample {
-    example: Example,
-    plan: Option<Plan>,
-    digest: i64,
+    pub(super) example: Example,
+    pub(super) plan: Option<Plan>,
+    pub(super) digest: i64,
     machine: Option<String>,
 }
 
 impl Sample {
     pub fn new(example: Example, plan: Option<Plan>, machine: Option<&str>) -> Rc<Sample> {
-        let (digest, machine) = (digest_of(&example.failure), machine.map(String::from));
-        Rc::new(Sample { example, plan, digest, machine })
+        let digest = digest_of(&FailureType::of(&example.failure));
+        Rc::new(Sample { example, plan, digest, machine: machine.map(String::from) })
+    }
+
+    pub(super) fn failure_type(&self) -> FailureType {
+        FailureType::of(&self.example.failure)
     }
 
     fn kind(&self) -> FailureKind {
@@ -72,14 +71,6 @@ impl Report {
     pub fn pass(seed: Seed) -> Report {
         Report { seed, sample: None, features: FailureFeatures::default(), source: Source::Checked }
     }
-}
-
-fn failure_type_digest(failure_type: &FailureType) -> i64 {
-    digest(&serde_json::to_vec(failure_type).expect("a failure type is plain data"))
-}
-
-fn digest_of(failure: &Failure) -> i64 {
-    failure_type_digest(&FailureType::of(failure))
 }
 
 impl Transaction<'_> {
@@ -120,42 +111,85 @@ impl Transaction<'_> {
             let seeds: Vec<_> = reports.iter().map(|it| it.seed.0.cast_signed()).collect();
             let query =
                 "SELECT seed, failure_type FROM failures WHERE seed = ANY($1) AND campaign = $2";
-            rows.push(self.sql.later::<(Seed, usize)>(query, values![seeds, campaign]));
+            let failures = self.sql.later::<(Seed, usize)>(query, values![seeds, campaign]);
+            let digests = reports.iter().filter_map(|it| Some(it.sample.as_ref()?.digest));
+            let digests = Vec::from_iter(BTreeSet::from_iter(digests));
+            self.failure_types.extend(digests.iter().map(|&digest| ((campaign, digest), None)));
+            let query =
+                "SELECT digest, number FROM failure_types WHERE digest = ANY($1) AND campaign = $2";
+            rows.push((
+                failures,
+                self.sql.later::<(i64, usize)>(query, values![digests, campaign]),
+            ));
         }
         if !rows.is_empty() {
             self.sql.flush()?;
         }
-        for ((campaign, reports), rows) in reports.into_iter().zip(rows) {
-            let mut recorded = BTreeMap::from_iter(rows.rows()?);
-            for report in &reports {
-                let failure_type = match recorded.get(&report.seed) {
-                    None => self.add_failure(campaign, report),
-                    Some(&failure_type) => self.compare(campaign, report, failure_type)?,
-                };
-                if let Some(failure_type) = failure_type {
-                    recorded.insert(report.seed, failure_type);
-                    self.campaigns.row(campaign).reopen(self.now);
-                }
-            }
+        for ((campaign, reports), (failures, types)) in reports.into_iter().zip(rows) {
+            let types = types.rows()?.into_iter();
+            self.failure_types.extend(types.map(|(digest, it)| ((campaign, digest), Some(it))));
+            self.record(campaign, &reports, BTreeMap::from_iter(failures.rows()?))?;
             self.campaigns.row(campaign).settle(self.now);
         }
+        Ok(())
+    }
+
+    /// `recorded` has the failure type of each of the reports' seeds that has a row.
+    fn record(
+        &mut self,
+        campaign: FarmId,
+        reports: &[Report],
+        mut recorded: BTreeMap<Seed, usize>,
+    ) -> Result<(), Error> {
+        // The failure types whose example may be of a seed that has ended in two ways.
+        let mut doubtful = BTreeSet::new();
+        for report in reports {
+            let (earlier, symptoms) =
+                (recorded.get(&report.seed).copied(), self.campaigns[&campaign].symptoms);
+            let failure_type = match earlier {
+                None => self.add_failure(campaign, report)?,
+                Some(failure_type) => self.compare(campaign, report, failure_type)?,
+            };
+            let Some(failure_type) = failure_type else { continue };
+            recorded.insert(report.seed, failure_type);
+            let progress = self.campaigns.row(campaign);
+            progress.reopen(self.now);
+            let is_borrowed = failure_type >= symptoms
+                && report.sample.as_ref().is_some_and(|it| it.example.seed != report.seed);
+            if is_borrowed || progress.without_example.contains(&failure_type) {
+                doubtful.insert(failure_type);
+            }
+            doubtful.extend(earlier);
+        }
         self.save_failures();
+        for number in doubtful {
+            let old = self.example(campaign, number)?;
+            let has_left = recorded.get(&old.example.seed).is_some_and(|&now| now != number);
+            if has_left || self.campaigns[&campaign].without_example.contains(&number) {
+                let mut samples = reports.iter().filter_map(|it| it.sample.clone());
+                let fresh = samples.find(|it| {
+                    it.digest == old.digest && recorded.get(&it.example.seed) == Some(&number)
+                });
+                self.replace_example(campaign, number, fresh)?;
+            }
+        }
         Ok(())
     }
 
     /// Gives the new row's failure type.
-    fn add_failure(&mut self, campaign: FarmId, report: &Report) -> Option<usize> {
-        let (seed, sample) = (report.seed, report.sample.as_ref()?);
+    fn add_failure(&mut self, campaign: FarmId, report: &Report) -> Result<Option<usize>, Error> {
+        let (seed, Some(sample)) = (report.seed, &report.sample) else { return Ok(None) };
         let has_passed = match report.source {
             Source::Checked => true,
             Source::Ahead => self.campaigns[&campaign].passed_ahead.contains(&seed.0),
             Source::Result | Source::ShortRun(_) => false,
         };
-        let failure_type = if has_passed && sample.kind() != FailureKind::Nondeterminism {
-            self.failure_type_number(campaign, &unrepeated(report, sample, None))
+        let sample = if has_passed && sample.kind() != FailureKind::Nondeterminism {
+            &unrepeated(report, sample, None)
         } else {
-            self.failure_type_number(campaign, sample)
+            sample
         };
+        let failure_type = self.failure_type_number(campaign, sample)?;
         let (progress, tally) = (self.campaigns.row(campaign), self.tallies.entry(campaign));
         let (bits, totals) =
             (progress.dictionary.encode(&report.features), &mut tally.or_default().totals);
@@ -174,9 +208,8 @@ impl Transaction<'_> {
                 self.plans.push(values![seed, campaign, Json(plan)]);
             }
         }
-        let is_ignored = self.is_ignored(campaign, failure_type);
-        self.campaigns.row(campaign).seeds_ignored += u64::from(is_ignored);
-        Some(failure_type)
+        progress.seeds_ignored += u64::from(progress.goal.ignores(&sample.failure_type()));
+        Ok(Some(failure_type))
     }
 
     /// Gives the row's new failure type, if the report changes it.
@@ -186,16 +219,13 @@ impl Transaction<'_> {
         report: &Report,
         recorded: usize,
     ) -> Result<Option<usize>, Error> {
-        let agrees = |it: &Sample| {
-            self.find_failure_type(campaign, it).ok() == Some(recorded)
-                || is_unfinished_run(&it.example.failure)
-        };
-        if report.sample.as_deref().is_some_and(agrees) {
+        if let Some(sample) = &report.sample
+            && (is_unfinished_run(&sample.example.failure)
+                || self.find_failure_type(campaign, sample.digest)? == Some(recorded))
+        {
             return Ok(None);
         }
-        let query = "SELECT example, plan FROM failure_types WHERE campaign = $1 AND number = $2";
-        let (Json(example), Json(plan)) = self.sql.one(query, values![campaign, recorded])?;
-        let earlier = Sample::new(example, plan, None);
+        let earlier = self.example(campaign, recorded)?;
         let sample = match &report.sample {
             _ if earlier.kind() == FailureKind::Nondeterminism => return Ok(None),
             Some(sample)
@@ -210,69 +240,18 @@ impl Transaction<'_> {
             None => unrepeated(report, &earlier, None),
         };
         tracing::warn!(%campaign, seed = %report.seed, "a seed has ended in two ways");
-        let failure_type = self.failure_type_number(campaign, &sample);
+        let failure_type = self.failure_type_number(campaign, &sample)?;
         self.save_failures();
         self.sql.change(
             "UPDATE failures SET failure_type = $3 WHERE campaign = $1 AND seed = $2",
             values![campaign, report.seed, failure_type],
         );
-        let [was, is] = [recorded, failure_type].map(|it| u64::from(self.is_ignored(campaign, it)));
         let progress = self.campaigns.row(campaign);
+        let [was, is] =
+            [earlier, sample].map(|it| u64::from(progress.goal.ignores(&it.failure_type())));
         progress.seeds_ignored = (progress.seeds_ignored + is).saturating_sub(was);
         progress.revisions += 1;
         Ok(Some(failure_type))
-    }
-
-    fn is_ignored(&self, campaign: FarmId, failure_type: usize) -> bool {
-        let progress = &self.campaigns[&campaign];
-        let digest = progress.failure_types[failure_type];
-        progress.goal.ignore.iter().any(|it| failure_type_digest(&it.failure_type) == digest)
-    }
-
-    pub(super) fn has_failure_type(&self, campaign: FarmId, failure: &Failure) -> bool {
-        self.campaigns[&campaign].failure_types.contains(&digest_of(failure))
-    }
-
-    /// The number of a sample's failure type, or else the example with which to add that.
-    fn find_failure_type(&self, campaign: FarmId, sample: &Sample) -> Result<usize, Box<Example>> {
-        let failure_types = &self.campaigns[&campaign].failure_types;
-        let find = |digest| failure_types.iter().position(|&known| known == digest);
-        if let Some(number) = find(sample.digest) {
-            return Ok(number);
-        }
-        let mut example = Box::new(sample.example.clone());
-        if is_unfinished_run(&example.failure) {
-            return Err(example);
-        }
-        if failure_types.len() >= SYMPTOMS_MAX {
-            example.failure.symptom = Finding::MANY_SYMPTOMS.into();
-        }
-        if failure_types.len() >= FAILURE_TYPES_MAX && find(digest_of(&example.failure)).is_none() {
-            example.failure.property = "various".into();
-        }
-        find(digest_of(&example.failure)).ok_or(example)
-    }
-
-    /// The number of a sample's failure type, which is added if it is new.
-    fn failure_type_number(&mut self, campaign: FarmId, sample: &Sample) -> usize {
-        let found = self.find_failure_type(campaign, sample);
-        let progress = self.campaigns.row(campaign);
-        progress.has_found = progress.has_found
-            || progress.goal.looks_for(&FailureType::of(&sample.example.failure));
-        let example = match found {
-            Ok(number) => return number,
-            Err(example) => example,
-        };
-        let (number, seed) = (progress.failure_types.len(), example.seed);
-        let failure_type = FailureType::of(&example.failure);
-        tracing::info!(%campaign, %seed, %failure_type, "new failure type");
-        progress.failure_types.push(failure_type_digest(&failure_type));
-        let row = values![campaign, number, Json(failure_type), Json(example), Json(&sample.plan)];
-        self.sql.change("INSERT INTO failure_types VALUES ($1, $2, $3, $4, $5)", row);
-        if sample.plan.is_none() {
-            self.add_job(campaign, JobKind::Expand(seed, number), None, &());
-        }
-        number
     }
 
     fn save_failures(&mut self) {
@@ -286,7 +265,7 @@ fn unrepeated(report: &Report, one: &Sample, other: Option<&Sample>) -> Rc<Sampl
     let seed = report.seed;
     let ending = |it: &Sample| {
         let place = it.machine.as_ref().map_or(String::new(), |machine| format!(" on {machine}"));
-        format!("ended in a {}, {},{place}", it.kind(), FailureType::of(&it.example.failure))
+        format!("ended in a {}, {},{place}", it.kind(), it.failure_type())
     };
     let own = || [one].into_iter().chain(other).filter(|it| it.example.seed == seed);
     let particulars = own().map(|it| &it.example.failure);

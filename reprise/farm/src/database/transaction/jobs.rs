@@ -7,7 +7,7 @@ use crate::database::sql::{Json, Packed, values};
 use crate::database::state::{
     FAILURE_PENALTY, Job, JobKind, Mismatch, Origin, PENALTY_MAX, Worker,
 };
-use reprise_campaign::{Analysis, Recheck};
+use reprise_campaign::Analysis;
 use serde::Serialize;
 
 impl Transaction<'_> {
@@ -48,19 +48,15 @@ impl Transaction<'_> {
             }
             (JobKind::Compare(spot_check, first), End::Repeated(repetition), _) => {
                 match Mismatch::of(spot_check, &first, repetition, &worker.machine) {
-                    Some(mismatch) => self.notice_mismatch(campaign, mismatch),
+                    Some(mismatch) => self.notice_mismatch(campaign, mismatch)?,
                     None if repetition.differs_from(spot_check) => {
                         return self.job_failed(id, worker, "it sent a mismatch without its plan");
                     }
                     None => {}
                 }
             }
-            (JobKind::Expand(_, failure_type), End::Expanded(plan), _) => {
-                self.sql.change(
-                    "UPDATE failure_types SET plan = $3 WHERE campaign = $1 AND number = $2",
-                    values![campaign, failure_type, Json(plan)],
-                );
-                self.campaigns.row(campaign).revisions += 1;
+            (JobKind::Expand(seed, failure_type), End::Expanded(plan), _) => {
+                self.take_example_plan(campaign, (seed, failure_type), plan)?;
             }
             (JobKind::Locate(mismatch), End::Located(bisect_step), _) => match bisect_step {
                 Some(bisect_step) => self.take_bisect_step(campaign, *mismatch, bisect_step),
@@ -124,7 +120,7 @@ impl Transaction<'_> {
                 }
                 JobKind::Locate(mismatch) => self.record_mismatch(campaign, &mismatch),
                 JobKind::Recheck(seen_in, finding) => {
-                    self.end_recheck(campaign, seen_in, &Recheck::given_up(finding, why))?
+                    self.give_up_recheck(campaign, seen_in, finding, why)?
                 }
                 _ => {}
             }

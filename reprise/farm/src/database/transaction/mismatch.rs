@@ -3,23 +3,31 @@
 //! The first such seed of a campaign goes back and forth between the two machines, until they have
 //! found the event that differs. If that search cannot finish, the failure is recorded without it.
 
-use super::Transaction;
 use super::failures::{Report, Source};
+use super::{Transaction, digest_of};
 use crate::api::FarmId;
+use crate::database::Error;
 use crate::database::state::{JobKind, Mismatch};
 use reprise_driver::runner::{BisectStep, MACHINE_MISMATCH};
+use reprise_driver::triage::FailureType;
 use reprise_plan::{Failure, FailureKind};
 
 /// No run is long enough to need more rounds of bisection than this.
 const ROUNDS_MAX: u32 = 8;
 
 impl Transaction<'_> {
-    pub(super) fn notice_mismatch(&mut self, campaign: FarmId, mismatch: Mismatch) {
+    pub(super) fn notice_mismatch(
+        &mut self,
+        campaign: FarmId,
+        mismatch: Mismatch,
+    ) -> Result<(), Error> {
         // Only the first failure of a failure type keeps its evidence.
-        if self.has_failure_type(campaign, &failure(&mismatch)) {
-            return self.record_mismatch(campaign, &mismatch);
+        let digest = digest_of(&FailureType::of(&failure(&mismatch)));
+        match self.find_failure_type(campaign, digest)? {
+            Some(_) => self.record_mismatch(campaign, &mismatch),
+            None => self.add_job(campaign, JobKind::Locate(Box::new(mismatch)), None, &()),
         }
-        self.add_job(campaign, JobKind::Locate(Box::new(mismatch)), None, &());
+        Ok(())
     }
 
     /// Takes one machine's step of the bisection.

@@ -11,6 +11,7 @@
 
 mod campaigns;
 mod exchange;
+mod failure_types;
 mod failures;
 mod jobs;
 mod late;
@@ -24,6 +25,7 @@ mod sweep;
 mod table;
 mod task_specs;
 
+pub(super) use failure_types::digest_of;
 pub(super) use failures::{Report, Sample, Source};
 
 use crate::api::{FarmId, Interval, LeaseId, Priority};
@@ -54,6 +56,8 @@ pub(crate) struct Transaction<'a> {
     tallies: BTreeMap<FarmId, Tally>,
     /// How seeds have ended, until that is compared with the record.
     reports: BTreeMap<FarmId, Vec<Report>>,
+    /// The numbers of the failure types that have been looked up, by their digests.
+    failure_types: BTreeMap<(FarmId, i64), Option<usize>>,
     /// New rows for the tables with these names.
     checked: Vec<Row>,
     failures: Vec<Row>,
@@ -147,6 +151,7 @@ impl Transaction<'_> {
             failures: Vec::new(),
             plans: Vec::new(),
             reports: BTreeMap::new(),
+            failure_types: BTreeMap::new(),
             users: 1,
         }
     }

@@ -3,23 +3,26 @@
 //! What a user's rechecks show is that user's own: it has no bearing on anybody else's.
 
 use super::Transaction;
-use crate::api::{FarmId, Submission};
+use crate::api::{FarmId, Submission, is_shallow};
 use crate::database::Error;
 use crate::database::grouper::from_gaps;
 use crate::database::sql::{Json, Packed, Sql, values};
 use crate::database::state::{JobKind, is_unfinished_run};
-use reprise_campaign::recheck::{Candidate, History, Records, TaskSize};
-use reprise_campaign::{Finding, Goal, Profile, Recheck};
+use reprise_campaign::recheck::{Borrowed, Candidate, History, Records, TaskSize};
+use reprise_campaign::{Finding, Goal, Recheck, RecheckTask};
 use reprise_driver::runner::BuildId;
+use reprise_driver::triage::FindingId;
 use reprise_plan::{Plan, Seed};
 
 /// Only so many of a system's latest findings are considered.
 const CANDIDATES_MAX: u64 = 2_000;
+/// A deeper task could not be read within a worker's reply. Earlier versions stored such plans.
+const TASK_DEPTH_MAX: usize = 116;
 
 impl Transaction<'_> {
     /// Of the findings that were last seen on other builds of this system. One that the owner has
-    /// never had must be of the same profile, as a shared corpus is: another profile's plans could
-    /// break this one's assumptions, and would then fail the hunt of a correct build.
+    /// never had must be of the same profile, as a shared corpus is. A digest is only its sender's
+    /// word, so nothing of another user's is run except under this campaign's own profile.
     pub(super) fn add_rechecks(
         &mut self,
         id: FarmId,
@@ -27,7 +30,8 @@ impl Transaction<'_> {
         submission: &Submission,
     ) -> Result<(), Error> {
         let (system, build) = (&*submission.catalog.system, &submission.build_id);
-        let query = "SELECT seen.campaign, seen.id, coalesce(rechecks.campaign, 0), coalesce(still_fails, 1)
+        let query = "SELECT seen.campaign, seen.id, coalesce(rechecks.campaign, 0), coalesce(still_fails, 1),
+                 latest.is_own
              FROM (SELECT findings.id, max(campaign) AS campaign,
                        CAST(max(CASE WHEN owner = $3 THEN 1 ELSE 0 END) AS BIGINT) AS is_own
                    FROM findings JOIN campaigns ON campaigns.id = campaign
@@ -38,37 +42,59 @@ impl Transaction<'_> {
                  SELECT made.campaign FROM rechecks AS made JOIN campaigns AS later ON later.id = made.campaign
                  WHERE made.finding = seen.id AND made.seen_in = seen.campaign AND later.owner = $3
                  ORDER BY made.campaign DESC LIMIT 1)
-             WHERE build <> $2 AND (latest.is_own = 1 OR profile_digest = $5)
+             WHERE (latest.is_own = 1 AND (build <> $2 OR owner <> $3))
+                 OR (build <> $2 AND profile_digest = $5)
              ORDER BY latest.is_own DESC, seen.campaign DESC, place LIMIT $4";
         let digest = &*submission.profile_digest();
-        let rows: Vec<(FarmId, String, u64, bool)> =
+        let rows: Vec<(FarmId, String, u64, bool, bool)> =
             self.sql.rows(query, values![system, build.as_str(), owner, CANDIDATES_MAX, digest])?;
-        let candidates =
-            rows.into_iter().map(|(seen_in, name, rechecked_in, still_fails)| Candidate {
-                name: (seen_in, name),
-                rechecked_in: (rechecked_in > 0).then_some(rechecked_in),
+        // Chosen apart, so that no number of other users' findings can crowd out the owner's.
+        for is_own in [true, false] {
+            let rows = rows.iter().filter(|row| row.4 == is_own);
+            let candidates = rows.map(|(seen_in, name, rechecked_in, still_fails, _)| Candidate {
+                name: (*seen_in, name.as_str()),
+                rechecked_in: (*rechecked_in > 0).then_some(*rechecked_in),
                 was_gone: !still_fails,
             });
-        let (chosen, gone) = Candidate::choose(candidates.collect());
-        for (seen_in, name) in chosen {
-            let finding = finding(self.sql, system, &name)?;
-            // Its seed is no bug, and would only hold up more workers until their limit.
-            if is_unfinished_run(&finding.failure) {
-                continue;
+            let (chosen, gone) = Candidate::choose(candidates.collect());
+            for (seen_in, name) in chosen {
+                let task = task(self.sql, owner, submission, (seen_in, name), is_own, gone);
+                let name = FindingId(name.into());
+                match task {
+                    // Its seed is no bug, and would only hold up more workers until their limit.
+                    Ok(task) if is_unfinished_run(&task.finding.failure) => {}
+                    Ok(task) if is_shallow(&task, TASK_DEPTH_MAX) => {
+                        self.add_job(id, JobKind::Recheck(seen_in, name), None, &task);
+                        self.campaigns.row(id).rechecking += 1;
+                    }
+                    Ok(_) | Err(Error::Inconsistent(_)) => {
+                        let why = "its record cannot be read, or is nested too deeply";
+                        self.campaigns.row(id).rechecking += 1;
+                        self.give_up_recheck(id, seen_in, name, why)?;
+                    }
+                    Err(error) => return Err(error),
+                }
             }
-            let last_recheck = last_recheck_by(self.sql, owner, (seen_in, &name), "")?;
-            let here = last_recheck_by(self.sql, owner, (seen_in, &name), build.as_str())?;
-            let history = History {
-                finding,
-                occurrences: occurrences(self.sql, system, &name, owner, digest)?,
-                last_recheck,
-                last_recheck_here: here.map(|(recheck, _)| recheck),
-            };
-            let task = history.task(&mut Tables(self.sql), gone)?;
-            self.add_job(id, JobKind::Recheck(seen_in, task.finding.id.clone()), None, &task);
-            self.campaigns.row(id).rechecking += 1;
         }
         Ok(())
+    }
+
+    /// Leaves a finding undecided. That keeps a hunt from passing only if its owner has had the
+    /// finding, since another user can make up one that no worker can recheck.
+    pub(super) fn give_up_recheck(
+        &mut self,
+        campaign: FarmId,
+        seen_in: FarmId,
+        finding: FindingId,
+        why: &str,
+    ) -> Result<(), Error> {
+        let query = "SELECT count(*) FROM findings JOIN campaigns ON campaigns.id = campaign
+                     WHERE findings.system = $1 AND findings.id = $2 AND owner = $3";
+        let progress = &self.campaigns[&campaign];
+        let is_own =
+            self.sql.one(query, values![&*progress.system, &*finding.0, &*progress.owner])?;
+        let recheck = if is_own { Recheck::given_up(finding, why) } else { Recheck::new(finding) };
+        self.end_recheck(campaign, seen_in, &recheck)
     }
 
     /// Takes the result of a recheck's job.
@@ -128,29 +154,61 @@ impl Transaction<'_> {
     }
 }
 
-/// Its latest occurrence, with a shrunk plan if it has lately had one.
-fn finding(sql: &mut Sql, system: &str, name: &str) -> Result<Finding, Error> {
-    let query = "SELECT finding FROM findings WHERE system = $1 AND id = $2 ORDER BY campaign DESC LIMIT $3";
-    let Json::<Finding>(latest) = sql.one(query, values![system, name, 1u64])?;
-    let earlier =
-        if latest.shrunk { Vec::new() } else { sql.rows(query, values![system, name, 20u64])? };
-    Ok(latest.with_shrunk_plan(earlier.into_iter().map(|Json(it)| it)))
-}
-
-/// The owner's campaigns that saw it, and others whose profile has this digest.
-fn occurrences(
+/// The owner's next recheck of the finding that was last seen in this campaign.
+fn task(
     sql: &mut Sql,
-    system: &str,
-    name: &str,
     owner: &str,
-    digest: &str,
-) -> Result<Vec<(FarmId, Option<Profile>)>, Error> {
-    let query = "SELECT campaign, goal FROM findings JOIN campaigns ON campaigns.id = campaign
+    submission: &Submission,
+    seen @ (_, name): (FarmId, &str),
+    is_own: bool,
+    gone: usize,
+) -> Result<RecheckTask, Error> {
+    let query =
+        "SELECT campaign, owner, goal FROM findings JOIN campaigns ON campaigns.id = campaign
                  WHERE findings.system = $1 AND findings.id = $2
                      AND (owner = $3 OR profile_digest = $4)
                  ORDER BY campaign DESC";
-    let rows: Vec<(FarmId, Json<Goal>)> = sql.rows(query, values![system, name, owner, digest])?;
-    Ok(rows.into_iter().map(|(campaign, Json(goal))| (campaign, goal.profile)).collect())
+    let (system, digest) = (&*submission.catalog.system, &*submission.profile_digest());
+    let rows: Vec<(FarmId, String, Json<Goal>)> =
+        sql.rows(query, values![system, name, owner, digest])?;
+    let profile = &submission.goal.profile;
+    let borrowed = (rows.iter().any(|(_, user, _)| user != owner))
+        .then(|| Borrowed { profile: profile.clone(), finding: !is_own });
+    // Another user's plan cannot stand in for the owner's.
+    let sources = rows.iter().filter(|(_, user, _)| user == owner || !is_own);
+    let finding = finding(sql, name, sources.map(|row| row.0))?;
+    let occurrence = |(campaign, user, Json(goal)): (_, String, Json<Goal>)| {
+        (campaign, if user == owner { goal.profile } else { profile.clone() })
+    };
+    let here = last_recheck_by(sql, owner, seen, submission.build_id.as_str())?;
+    let history = History {
+        finding,
+        occurrences: rows.into_iter().map(occurrence).collect(),
+        last_recheck: last_recheck_by(sql, owner, seen, "")?,
+        last_recheck_here: here.map(|(recheck, _)| recheck),
+    };
+    Ok(RecheckTask { borrowed, ..history.task(&mut Tables(sql), gone)? })
+}
+
+/// Its occurrence in the first of these campaigns, with a shrunk plan if it has lately had one.
+fn finding(
+    sql: &mut Sql,
+    name: &str,
+    campaigns: impl Iterator<Item = FarmId>,
+) -> Result<Finding, Error> {
+    let (query, mut found) = ("SELECT finding FROM findings WHERE campaign = $1 AND id = $2", None);
+    for campaign in campaigns.take(20) {
+        let Json::<Finding>(earlier) = sql.one(query, values![campaign, name])?;
+        let is_shrunk = earlier.shrunk;
+        found = Some(match found {
+            Some(latest) => Finding::with_shrunk_plan(latest, [earlier].into_iter()),
+            None => earlier,
+        });
+        if is_shrunk {
+            break;
+        }
+    }
+    found.ok_or_else(|| Error::Inconsistent(format!("no campaign has {name}")))
 }
 
 /// A user's latest recheck of an occurrence, on this build or, if that is empty, on any.

@@ -1,6 +1,8 @@
 //! Cuts a failure to what a farm keeps, so that none is lost for its size. A replay shows all of it.
 
-use crate::api::{FAILURE_BYTES_MAX, FEATURES_MAX, LeaseUpdate, PLAN_BYTES_MAX};
+use crate::api::{
+    DEPTH_MAX, FAILURE_BYTES_MAX, FEATURES_MAX, LeaseUpdate, PLAN_BYTES_MAX, is_shallow,
+};
 use reprise_driver::triage::{FailureFeatures, FailureType};
 use reprise_plan::Failure;
 use serde::Serialize;
@@ -38,7 +40,9 @@ pub fn abridge_results(update: &mut LeaseUpdate) {
         abridge(&mut example.failure);
         batch.examples.insert(FailureType::of(&example.failure), example);
     }
-    update.plans.retain(|_, plan| json_bytes(plan) <= PLAN_BYTES_MAX);
+    update
+        .plans
+        .retain(|_, plan| json_bytes(plan) <= PLAN_BYTES_MAX && is_shallow(plan, DEPTH_MAX));
 }
 
 /// What is cut off is replaced by its hash, so that different failure types stay apart.

@@ -125,6 +125,10 @@ impl Report {
     }
 
     fn send(&mut self) -> Result<(), LeaseError> {
+        Ok(io::stdout().write_all(&self.take_line()?)?)
+    }
+
+    fn take_line(&mut self) -> Result<Vec<u8>, LeaseError> {
         let next = LeaseUpdate::new(self.update.lease, 0);
         let mut update = std::mem::replace(&mut self.update, next);
         update.batch.tally.totals.elapsed =
@@ -137,6 +141,15 @@ impl Report {
             return Err(too_much(format!("{} bytes of results", line.len())).into());
         }
         line.push(b'\n');
-        Ok(io::stdout().write_all(&line)?)
+        Ok(line)
     }
+}
+
+#[test]
+fn a_failure_that_is_larger_than_a_farm_keeps_is_sent_all_the_same() {
+    let mut update = LeaseUpdate::new(crate::api::LeaseId(1), 0);
+    let symptom = "x".repeat(1 << 20);
+    crate::fixtures::fake::check(&mut update.batch, Seed(7), Duration::ZERO, Some(&symptom));
+    let line = Report { update, suspect: None, since: Instant::now() }.take_line().unwrap();
+    assert!(serde_json::from_slice::<LeaseUpdate>(&line).unwrap().has_failure());
 }

@@ -1,0 +1,21 @@
+# review-farm-8: Failures that a profile ignores counted towards the limit of a million
+
+## How it showed
+
+A farm counted none of them as ignored, so a campaign would have stopped at a million of them, and not at ten million.
+
+## Cause
+
+The coordinator had its own copy of the rule, which knew only `--ignore`.
+
+## Fix
+
+It calls `Goal::ignores`, as a local hunt does.
+
+## Test
+
+`what_the_profile_ignores_does_not_count_towards_the_limit_on_failures` in `reprise/farm/tests/database/findings.rs`.
+
+## Cost
+
+None.

@@ -1,0 +1,132 @@
+//! No user's findings can spoil another's rechecks.
+
+use crate::farm::*;
+use reprise_campaign::{Profile, RecheckTask};
+use reprise_farm::api::{End, FarmId, Task};
+use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
+use reprise_plan::{Plan, Seed};
+use std::time::Duration;
+
+on_both_databases!(
+    a_colleagues_plan_and_profile_do_not_replace_those_of_a_users_own_finding,
+    a_colleagues_recheck_does_not_stand_for_a_users_own,
+    a_flood_of_a_colleagues_findings_does_not_crowd_out_a_users_own,
+    a_recheck_that_is_given_up_counts_only_against_those_who_have_had_the_finding,
+    a_deeply_nested_plan_is_refused_and_one_on_record_is_not_sent,
+);
+
+fn submit(farm: &Farm, owner: &str, build: &str, seeds: &str) -> FarmId {
+    farm.submit_with(owner, seeds, |it| {
+        (it.build_id, it.goal.recheck, it.goal.shrink) = (fake::build(build).0, true, false);
+    })
+}
+
+/// Finishes a campaign in which nothing fails, and gives its rechecks as a worker reads them.
+fn tasks(farm: &mut Farm, id: FarmId) -> Vec<RecheckTask> {
+    let (mut worker, mut tasks) = (FakeWorker::new("reader", never), Vec::new());
+    while !farm.status(id).finished {
+        let reply = serde_json::to_string(&farm.hear(&worker)).unwrap();
+        worker.apply(serde_json::from_str(&reply).unwrap());
+        if let Some(Task::Recheck(task)) = worker.task() {
+            tasks.push(RecheckTask::clone(task));
+        }
+        worker.work(u64::MAX);
+        farm.pass(Duration::from_secs(40));
+        farm.grouper.step().unwrap();
+    }
+    tasks
+}
+
+fn a_colleagues_plan_and_profile_do_not_replace_those_of_a_users_own_finding(
+    database: TestDatabase,
+) {
+    let (mut farm, mut workers) = (Farm::on(database), fake_workers(1, sevenths));
+    farm.finish(submit(&farm, "ann", "old", "0..1"), &mut workers);
+    let forged = farm.submit_with("eve", "7..8", |it| {
+        it.goal.profile = Some(Profile { name: "harsh".into(), toml: "harsh = 1".into() });
+        it.profile_digest = Some(String::new());
+    });
+    farm.finish(forged, &mut workers);
+    for (owner, example) in [("ann", 0), ("bob", 7)] {
+        let id = submit(&farm, owner, "new", "1..2");
+        let [task] = &tasks(&mut farm, id)[..] else { panic!("not one") };
+        let failures = task.failures().map(|(seed, _, profile)| (seed.0, profile.clone()));
+        let mut failures = Vec::from_iter(failures);
+        failures.sort_by_key(|it| it.0);
+        assert_eq!((task.finding.plan.luck.0, failures), (example, vec![(0, None), (7, None)]));
+    }
+}
+
+fn a_colleagues_recheck_does_not_stand_for_a_users_own(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    farm.finish(submit(&farm, "ann", "old", "0..1"), &mut fake_workers(1, sevenths));
+    for (owner, has_passed) in [("bob", false), ("ann", false), ("ann", true)] {
+        let id = submit(&farm, owner, "new", "1..2");
+        let [task] = &tasks(&mut farm, id)[..] else { panic!("not one") };
+        assert_eq!((task.has_passed_here, task.gone_before.is_some()), (has_passed, has_passed));
+    }
+}
+
+fn a_flood_of_a_colleagues_findings_does_not_crowd_out_a_users_own(database: TestDatabase) {
+    let (mut farm, mut workers) = (Farm::on(database), fake_workers(4, sevenths));
+    farm.finish(submit(&farm, "ann", "old", "0..1"), &mut workers);
+    farm.finish(submit(&farm, "ann", "edited", "1..2"), &mut workers);
+    workers.iter_mut().for_each(|it| it.symptom = |seed| Some(format!("noise {seed}")));
+    farm.finish(farm.submit_with("eve", "1..70", |it| it.goal.shrink = false), &mut workers);
+    let id = submit(&farm, "ann", "new", "1..2");
+    assert!(tasks(&mut farm, id).iter().any(|it| it.finding.failure.symptom == "stale read"));
+}
+
+fn a_recheck_that_is_given_up_counts_only_against_those_who_have_had_the_finding(
+    database: TestDatabase,
+) {
+    let (mut farm, mut workers) = (Farm::on(database), fake_workers(1, sevenths));
+    farm.finish(submit(&farm, "eve", "old", "0..1"), &mut workers);
+    for owner in ["eve", "ann"] {
+        let id = submit(&farm, owner, "new", "1..2");
+        while !farm.status(id).finished {
+            if let Some(Task::Recheck(_)) = workers[0].task() {
+                workers[0].end(End::Failed("its plan crashed the executor".into()));
+            }
+            farm.round(&mut workers);
+            farm.pass(Duration::from_secs(40));
+        }
+        let [recheck] = &farm.db.export(id).unwrap().rechecks[..] else { panic!("not one") };
+        assert_eq!((recheck.error.is_some(), recheck.label()), (owner == "eve", None));
+    }
+}
+
+fn deep_faults(depth: usize) -> String {
+    let target = format!(r#"{}"all"{}"#, r#"{"all_but":"#.repeat(depth), "}".repeat(depth));
+    format!(r#""faults":[{{"at":"0s","do":"crash","target":{target}}}]"#)
+}
+
+fn a_deeply_nested_plan_is_refused_and_one_on_record_is_not_sent(database: TestDatabase) {
+    const NO_FAULTS: &str = r#""faults":[]"#;
+    let (mut farm, mut workers) = (Farm::on(database), fake_workers(1, sevenths));
+    let first = submit(&farm, "eve", "old", "0..1");
+    farm.talk(&mut workers[0]);
+    workers[0].work(1);
+    for depth in [30, 120] {
+        let mut exchange = workers[0].exchange();
+        let plan = serde_json::to_string(&fake::plan(Seed(0))).unwrap();
+        let plan: Plan =
+            serde_json::from_str(&plan.replace(NO_FAULTS, &deep_faults(depth))).unwrap();
+        exchange.updates[0].plans.insert(Seed(0), plan);
+        assert_eq!(exchange.check().is_ok(), depth == 30);
+    }
+    farm.finish(first, &mut workers);
+    (0..3).for_each(|_| farm.round(&mut workers));
+
+    // Earlier versions stored these. The second cannot even be read from its row.
+    let mut faults = NO_FAULTS.to_string();
+    for depth in [120, 124] {
+        let old = std::mem::replace(&mut faults, deep_faults(depth));
+        farm.database.execute(&format!(
+            "UPDATE findings SET finding = replace(finding, '{old}', '{faults}')"
+        ));
+        let id = submit(&farm, "ann", "new", "1..2");
+        assert!(tasks(&mut farm, id).is_empty());
+        assert!(farm.db.results(id).unwrap().findings.is_empty());
+    }
+}
