@@ -14,8 +14,8 @@ It begins with a new command in the log; the old command keeps its old meaning, 
 `colliding_ids_are_all_remembered_and_no_value_grows_with_their_number` in `chainkv/fuzz/tests/hostile/transfer_ids.rs`. The simulator's clients do not choose IDs, so the zoo has no patch.
 
 ## Cost
-Disk format 2 and protocol 7. One more key is looked up for each transfer with an ID. A record with its own key never expires.
+Disk format 2 and protocol 7. One more key is looked up for each transfer with an ID.
 
 **Review.** A bucket that 3b9bb35 has already overfilled stays that large, and each further ID that is chosen for it is compared with all its records. After 16,000 such IDs and an upgrade,
-8,000 more made another client wait 5.5 s. That is open as review-20 (`tests/audit/upgrade/repro/review-20-full-bucket-of-format-1`). Splitting the bucket would write keys that the command does not name, which snapshots rely on.
+8,000 more made another client wait 5.5 s. That, and the expiry of records with their own keys, is [review-20](bug-review-20-overfilled-bucket.md).
 No ID paid twice in a trial with such a bucket, also after a backup and restore.

@@ -5,13 +5,15 @@
 //! bucket drops that bucket's expired records, which bounds the space without a sweep.
 //!
 //! Every transfer reads and rewrites its bucket, and clients can choose IDs that share one. So a
-//! record whose bucket is full gets a key of its own, and is kept for good.
+//! record whose bucket is full gets a key of its own. That counts as missing once it has expired, so
+//! each replica may delete it whenever it likes, which its checkpoints do.
 
 use super::{Keyspace, RESERVED_PREFIX, Reply, WHOLE};
 use crate::codec::{self, layout};
-use crate::engine::{StorageError, View};
+use crate::engine::{Change, StorageError, View};
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
+use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// An ID is remembered until at least this many newer IDs have been recorded. Retention is a count
@@ -19,7 +21,10 @@ use xxhash_rust::xxh3::xxh3_64;
 const IDS_KEPT: u64 = 100_000_000;
 
 /// The key that holds how many IDs have ever been recorded.
-const COUNT_KEY: &[u8] = RESERVED_PREFIX;
+pub(crate) const COUNT_KEY: &[u8] = RESERVED_PREFIX;
+
+/// The key that holds where this replica's search for expired records goes on.
+const SWEEP_KEY: &[u8] = b"\xffchainkv:sweep";
 
 /// Three bytes of an ID's hash pick its bucket, so a bucket holds about six records when full.
 type BucketKey = [u8; RESERVED_PREFIX.len() + 3];
@@ -37,6 +42,50 @@ struct Record<'a> {
 }
 
 layout!(struct Record<'a> { id, number, arguments, reply });
+
+/// A bucket that format 1 overfilled. Its records cannot move to keys of their own, since a command
+/// may write only keys that it names. So they are sorted once, to be searched where they lie.
+struct SortedBucket<'a> {
+    /// Zero. Any other bucket begins with the number of its records, and is never empty.
+    tag: u8,
+    /// The highest number of a record. They all expire with that one.
+    latest: u64,
+    /// Where each record begins, in four bytes, in order of their IDs.
+    offsets: &'a [u8],
+    records: &'a [u8],
+}
+
+layout!(struct SortedBucket<'a> { tag, latest, offsets, records } if |bucket| bucket.tag == 0);
+
+impl<'a> SortedBucket<'a> {
+    fn store(keys: &mut impl Keyspace, key: &[u8], bucket: &mut [Record<'_>]) {
+        bucket.sort_unstable_by_key(|record| record.id);
+        let (mut offsets, mut records) = (Vec::new(), Vec::new());
+        for record in &*bucket {
+            offsets.extend((records.len() as u32).to_le_bytes());
+            codec::encode(record, &mut records);
+        }
+        let latest = bucket.iter().map(|record| record.number).max().unwrap_or(0);
+        let sorted = SortedBucket { tag: 0, latest, offsets: &offsets, records: &records };
+        store(keys, key, &sorted, &mut Vec::new());
+    }
+
+    /// An ordinary bucket with just the record of `id`, if that is here.
+    fn excerpt(&self, id: &[u8]) -> Option<Vec<u8>> {
+        let at = |offset: &[u8; 4]| -> Option<Record<'a>> {
+            codec::take(&mut self.records.get(u32::from_le_bytes(*offset) as usize..)?)
+        };
+        let (offsets, mut bucket) = (self.offsets.as_chunks().0, Vec::new());
+        let place = offsets.binary_search_by_key(&Some(id), |it| at(it).map(|it| it.id)).ok()?;
+        codec::encode(&&[at(&offsets[place])?][..], &mut bucket);
+        Some(bucket)
+    }
+}
+
+/// Whether the record with this number may be forgotten, once `count` IDs have been recorded.
+fn is_expired(number: u64, count: u64) -> bool {
+    count.saturating_sub(number) > IDS_KEPT
+}
 
 fn bucket_key(id: &[u8]) -> BucketKey {
     let mut key = BucketKey::default();
@@ -69,14 +118,26 @@ pub(super) fn once<K: Keyspace>(
     let (key, arguments) = (bucket_key(id), xxh3_64(&buffer));
     let own_key = own_key(id);
     let read = |key: &[u8]| keys.get(key, WHOLE, |value| value.map(Vec::from));
-    let (bucket, own, count) = (read(&key)?, read(&own_key)?, read(COUNT_KEY)?);
-    let decoded = (decode::<Vec<Record<'_>>>(&bucket), decode::<Vec<_>>(&own), decode(&count));
+    let (own, count) = (read(&own_key)?, decode::<u64>(&read(COUNT_KEY)?));
+    let is_kept = |number| !is_expired(number, count.unwrap_or(0));
+    let (bucket, was_overfilled) =
+        keys.get(&key, WHOLE, |value| match value.and_then(codec::decode::<SortedBucket<'_>>) {
+            Some(sorted) if is_kept(sorted.latest) => (sorted.excerpt(id), true),
+            Some(_) => (None, false),
+            None => (value.map(Vec::from), false),
+        })?;
+    let decoded = (decode::<Vec<Record<'_>>>(&bucket), decode::<Vec<Record<'_>>>(&own), count);
     // The upgrade has refused other bytes. A panic here would come again on every node and boot.
-    let (Some(mut records), Some(own), Some::<u64>(number)) = decoded else {
+    let (Some(mut records), Some(own), Some(number)) = decoded else {
         codec::encode(&Reply::NotAnInteger, replies);
         return Ok(());
     };
-    if let Some(first) = records.iter().chain(&own).find(|record| record.id == id) {
+    let is_overfilled = is_bounded && records.len() > BUCKET_RECORDS_MAX;
+    if is_overfilled {
+        SortedBucket::store(keys, &key, &mut records);
+    }
+    let own = own.iter().filter(|record| is_kept(record.number));
+    if let Some(first) = records.iter().chain(own).find(|record| record.id == id) {
         let reply = if first.arguments == arguments { first.reply } else { Reply::IdReused };
         codec::encode(&reply, replies);
         return Ok(());
@@ -84,9 +145,9 @@ pub(super) fn once<K: Keyspace>(
     let reply = transfer(keys)?;
     codec::encode(&reply, replies);
 
-    records.retain(|record| number.saturating_sub(record.number) <= IDS_KEPT);
+    records.retain(|record| is_kept(record.number));
     let record = Record { id, number, arguments, reply };
-    if is_bounded && records.len() >= BUCKET_RECORDS_MAX {
+    if was_overfilled || (is_bounded && records.len() >= BUCKET_RECORDS_MAX) {
         store(keys, &own_key, &&[record][..], &mut buffer);
     } else {
         records.push(record);
@@ -94,6 +155,40 @@ pub(super) fn once<K: Keyspace>(
     }
     store(keys, COUNT_KEY, &number.saturating_add(1), &mut buffer);
     Ok(())
+}
+
+/// Whether any record can have expired, given the value of [`COUNT_KEY`].
+pub(crate) fn has_expired_any(count: &[u8]) -> bool {
+    codec::decode(count).is_some_and(|count| is_expired(0, count))
+}
+
+/// Looks at the next `limit` records that have their own keys. Gives the changes that delete those
+/// that have expired by `count`, and that note where to go on.
+pub(crate) fn sweep(
+    view: &dyn View,
+    count: &[u8],
+    limit: usize,
+) -> Result<Vec<Change>, StorageError> {
+    let (count, prefix) = (codec::decode(count).unwrap_or(0), own_key(b""));
+    let first = view.get(SWEEP_KEY)?;
+    let (mut changes, mut seen, mut next) = (Vec::new(), 0, None);
+    view.scan(first.as_deref().unwrap_or(&prefix), &mut |key, value| {
+        if !key.starts_with(&prefix) {
+            return false;
+        } else if seen == limit {
+            next = Some(Bytes::copy_from_slice(key));
+            return false;
+        }
+        seen += 1;
+        let records: Vec<Record<'_>> = codec::decode(value).unwrap_or_default();
+        // The prefix alone is the key of a bucket.
+        if key != prefix && records.iter().all(|record| is_expired(record.number, count)) {
+            changes.push((Bytes::copy_from_slice(key), None));
+        }
+        true
+    })?;
+    changes.extend((next != first).then(|| (Bytes::from_static(SWEEP_KEY), next)));
+    Ok(changes)
 }
 
 /// The reserved keys in a checkpoint of format 1 that hold something other than these records.

@@ -2,7 +2,7 @@
 
 use super::key::Key;
 use super::values::Values;
-use crate::command::Keyspace;
+use crate::command::{Keyspace, transfer_ids};
 use crate::engine::{Change, Engine, StorageError, View};
 use crate::job::{self, JobOutput};
 use alloc::borrow::ToOwned;
@@ -143,7 +143,10 @@ impl Table {
         self.frozen = Some(frozen.clone());
         job::spawn(host, move |host| {
             sometimes!(host, "checkpoint.writing");
-            let changes = sorted(&frozen);
+            let changes = match with_expired_ids(&frozen, &*engine) {
+                Ok(changes) => changes,
+                Err(error) => return JobOutput::Checkpointed(Err(error)),
+            };
             if !in_slices {
                 let written = engine.checkpoint(changes, &summary);
                 return JobOutput::Checkpointed(written.and_then(|()| Opened::new(engine)));
@@ -175,6 +178,19 @@ impl Table {
         self.frozen = None;
         self.engine = Some(engine);
     }
+}
+
+/// The changes in order, and deletions of expired transfer IDs. The search for those covers twice
+/// as many as the changes can add.
+fn with_expired_ids(changes: &Changes, engine: &dyn Engine) -> Result<Vec<Change>, StorageError> {
+    let mut all = sorted(changes);
+    let count = changes.get(&Key::new(transfer_ids::COUNT_KEY)).and_then(Option::as_deref);
+    if let Some(count) = count.filter(|count| transfer_ids::has_expired_any(count)) {
+        let swept = transfer_ids::sweep(&*engine.view()?, count, 2 * changes.len())?;
+        all.extend(swept.into_iter().filter(|(key, _)| !changes.contains_key(&Key::new(key))));
+        all.sort_by(|a, b| a.0.cmp(&b.0));
+    }
+    Ok(all)
 }
 
 fn sorted(changes: &Changes) -> Vec<Change> {

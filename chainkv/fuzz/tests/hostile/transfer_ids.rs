@@ -1,7 +1,13 @@
 //! Transfer IDs that were chosen to share a bucket.
 
 use chainkv_core::Settings;
-use chainkv_fuzz::{Rig, config};
+use chainkv_fuzz::{Memory, Rig, config};
+use reprise_host::{ConnId, Disk, Span};
+use std::time::{Duration, Instant};
+use xxhash_rust::xxh3::xxh3_64;
+
+const PREFIX: &[u8] = b"\xffchainkv:";
+const IDS_KEPT: u64 = 100_000_000;
 
 #[test]
 fn colliding_ids_are_all_remembered_and_no_value_grows_with_their_number() {
@@ -29,4 +35,143 @@ fn colliding_ids_are_all_remembered_and_no_value_grows_with_their_number() {
     let contents = recovered.unwrap().contents_at(u64::MAX).unwrap();
     let longest = contents.values().map(|value| value.len()).max().unwrap();
     assert!((4_000..5_000).contains(&longest), "a value of {longest} bytes");
+}
+
+fn colliding(number: u32) -> Vec<u8> {
+    [&b"\xb8\xfe\x6c\x39\x23\xa4\x4b\xbe"[..], format!("{number:08}{:.<112}", "").as_bytes()]
+        .concat()
+}
+
+fn varint(mut number: u64) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    while number >= 0x80 {
+        bytes.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    [bytes, vec![number as u8]].concat()
+}
+
+/// A cluster in which alice pays bob, and whose checkpoints a test may change.
+struct Bank(Rig, ConnId);
+
+impl Bank {
+    const CHECKPOINT_BYTES: u64 = 1 << 16;
+
+    fn settings() -> Settings {
+        Settings { checkpoint_bytes: Bank::CHECKPOINT_BYTES, ..Settings::default() }
+    }
+
+    fn new() -> Bank {
+        let mut rig = Rig::serving(Bank::settings());
+        let conn = rig.log_in();
+        rig.ask(conn, "SET alice 1000000\n");
+        Bank(rig, conn)
+    }
+
+    /// Tries each ID with this amount, and gives the replies.
+    fn pay(&mut self, ids: impl IntoIterator<Item = Vec<u8>>, amount: u8) -> String {
+        let command = |id: Vec<u8>| {
+            let front = format!(
+                "*6\r\n$8\r\nTRANSFER\r\n$5\r\nalice\r\n$3\r\nbob\r\n$1\r\n{amount}\r\n$2\r\nID\r\n${}\r\n",
+                id.len()
+            );
+            [front.as_bytes(), &id, b"\r\n"].concat()
+        };
+        self.0.send(self.1, &ids.into_iter().flat_map(command).collect::<Vec<_>>());
+        self.0.ask(self.1, "")
+    }
+
+    /// How many of these IDs, which were used with another amount, are still known.
+    fn known(&mut self, ids: impl IntoIterator<Item = Vec<u8>>) -> usize {
+        self.pay(ids, 2).matches("-ERR").count()
+    }
+
+    fn checkpoint(&mut self) {
+        let filler = format!("SET filler {}\n", "v".repeat(Bank::CHECKPOINT_BYTES as usize / 2));
+        (0..3).for_each(|_| assert_eq!(self.0.ask(self.1, &filler), "+OK\r\n"));
+    }
+
+    /// Restarts every node with these reserved keys set, by what follows their prefix.
+    fn restart_with(&mut self, keys: &[(&[u8], Vec<u8>)]) {
+        self.checkpoint();
+        let disks = self.0.disks().map(|disk| Memory::of(disk.files()));
+        for disk in &disks {
+            let mut engine =
+                chainkv_engine::open(disk.open("state").unwrap(), 1 << 20, u64::MAX).unwrap();
+            let summary = engine.view().unwrap().summary().unwrap();
+            let change = |(key, value): &(&[u8], Vec<u8>)| {
+                ([PREFIX, key].concat().into(), Some(value.clone().into()))
+            };
+            engine.checkpoint(keys.iter().map(change).collect(), &summary).unwrap();
+        }
+        self.0 = Rig::boot(disks, Bank::settings()).unwrap();
+        self.0.wait(Span::secs(10));
+        self.1 = self.0.log_in();
+    }
+
+    /// The size of all reserved keys and their values on node 0.
+    fn reserved_bytes(&mut self) -> usize {
+        self.checkpoint();
+        let disk = Memory::of(self.0.disks()[0].files());
+        let recovered = chainkv_core::recover(disk, &config(0, Bank::settings())).unwrap();
+        let contents = recovered.contents_at(u64::MAX).unwrap();
+        let ids = contents.iter().filter(|(key, _)| {
+            key.strip_prefix(PREFIX).is_some_and(|rest| !rest.starts_with(b"replies"))
+        });
+        ids.map(|(key, value)| key.len() + value.len()).sum()
+    }
+
+    /// One whose first `count` colliding IDs are in one bucket, as format 1 left them.
+    fn overfilled(count: u32) -> Bank {
+        let record = |number: u32| {
+            [&varint(128)[..], &colliding(number), &varint(number.into()), &[0, 2, 2]].concat()
+        };
+        let bucket = varint(count.into()).into_iter().chain((0..count).rev().flat_map(record));
+        let key = &xxh3_64(&colliding(0)).to_le_bytes()[..3];
+        let mut bank = Bank::new();
+        bank.restart_with(&[(b"", varint(count.into())), (key, bucket.collect())]);
+        bank
+    }
+}
+
+#[test]
+fn a_bucket_that_format_1_overfilled_does_not_slow_each_transfer_down() {
+    let mut bank = Bank::overfilled(50_000);
+    let mut time = |id: fn(u32) -> Vec<u8>| {
+        let began = Instant::now();
+        assert_eq!(bank.pay((50_000..54_000).map(id), 1), ":1\r\n".repeat(4_000));
+        began.elapsed()
+    };
+    let (ordinary, chosen) = (time(|number| format!("{number:.<128}").into()), time(colliding));
+    // To read the whole bucket each time takes several hundred times as long.
+    assert!(chosen < 40 * ordinary + Duration::from_secs(10), "{chosen:?} against {ordinary:?}");
+
+    bank.restart_with(&[]);
+    assert_eq!(bank.known((0..54_000).step_by(27).chain([49_999]).map(colliding)), 2_001);
+    assert_eq!(bank.0.ask(bank.1, "GET bob\n"), "$4\r\n8000\r\n");
+}
+
+#[test]
+fn colliding_ids_last_as_long_as_promised_and_then_give_their_room_back() {
+    for overfilled in [0, 100] {
+        let mut bank = if overfilled > 0 { Bank::overfilled(overfilled) } else { Bank::new() };
+        bank.pay((overfilled..300).map(colliding), 1);
+        assert!(bank.reserved_bytes() > 300 * 128);
+
+        // One more brings the first ID to the very end of its time.
+        bank.restart_with(&[(b"", varint(IDS_KEPT - 1))]);
+        bank.pay([colliding(300)], 1);
+        bank.checkpoint();
+        assert_eq!(bank.known((0..=300).map(colliding)), 301);
+
+        // Fifty more, each with a checkpoint, make the first 200 expire.
+        bank.restart_with(&[(b"", varint(IDS_KEPT + 150))]);
+        for number in 301..351 {
+            bank.pay([colliding(number)], 1);
+            bank.checkpoint();
+        }
+        assert_eq!(bank.known((200..351).map(colliding)), 151);
+        assert!(bank.reserved_bytes() < 165 * 2 * 150, "{} bytes", bank.reserved_bytes());
+        assert_eq!(bank.known((0..200).map(colliding)), 0);
+    }
 }
