@@ -70,6 +70,7 @@ pub fn findings(answered: &[&Status], members: usize) -> Vec<String> {
             lineages(&used)
         ));
     }
+    lines.extend(answered.iter().filter_map(|status| stray_copy(status, &used)));
     lines.extend(doubt(answered.iter().copied()));
     let slow = answered.iter().flat_map(|status| status.field("slow_nodes").split(','));
     for node in slow.filter_map(|name| name.strip_prefix('n')).collect::<BTreeSet<_>>() {
@@ -105,6 +106,19 @@ pub fn findings(answered: &[&Status], members: usize) -> Vec<String> {
     lines
 }
 
+/// What to do if a blank disk has a copy in a lineage that none of the `used` disks is of.
+fn stray_copy(status: &Status, used: &[&Status]) -> Option<String> {
+    let (node, lineage) = (status.field("node"), status.field("lineage"));
+    let has_copy = status.number("last_index") > 0 || status.number("rebuild_bytes") > 0;
+    let is_alone = !used.is_empty() && used.iter().all(|it| it.field("lineage") != lineage);
+    (has_copy && is_alone).then(|| {
+        format!(
+            "Node {node} is blank, and holds a copy of ANOTHER HISTORY (lineage {lineage}), as after a `recover`\n\
+             that did not finish. If no node of that history comes back, start it on an empty directory."
+        )
+    })
+}
+
 /// What to do if an upgrade waits because the disks may hold two histories.
 pub fn doubt<'a>(nodes: impl Iterator<Item = &'a Status>) -> Option<String> {
     let doubtful = nodes.map(|it| it.field("doubtful_nodes")).find(|it| !it.is_empty())?;
@@ -134,4 +148,22 @@ fn cell<'a>(status: &'a Status, field: &str) -> &'a str {
         (true, false) => "no",
         (false, _) => status.field(field),
     }
+}
+
+#[test]
+fn a_blank_node_in_a_lineage_that_no_used_disk_has_is_explained() {
+    let status = |node, blank, lineage, last_index| {
+        let fields =
+            [("node", node), ("blank", blank), ("lineage", lineage), ("last_index", last_index)];
+        let fields = fields.map(|(name, value): (&str, &str)| (name.into(), value.into())).into();
+        Status { address: Address::local(6379).remove(0), fields }
+    };
+    let is_explained = |other: Status| {
+        let lines = findings(&[&status("0", "0", "aa", "9"), &other], 3);
+        lines.iter().any(|line| line.starts_with("Node 4") && line.contains("empty directory"))
+    };
+    assert!(is_explained(status("4", "1", "bb", "7")));
+    assert!(
+        !is_explained(status("4", "1", "aa", "7")) && !is_explained(status("4", "1", "00", "0"))
+    );
 }
