@@ -1,10 +1,12 @@
 //! What the store needs of an embedded engine: atomic checkpoints, and frozen views of them.
 
+use crate::command::RESERVED_PREFIX;
 use alloc::boxed::Box;
 use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use bytes::Bytes;
+use core::ops::Range;
 use reprise_host::{DiskError, File};
 
 /// Why stored data could not be read or written.
@@ -31,6 +33,9 @@ pub enum StorageError {
 /// engine, which need not survive a crash until its first checkpoint has returned. The last number
 /// is the size from which the file counts as large.
 pub type OpenEngine = fn(Arc<dyn File>, usize, u64) -> Result<Box<dyn Engine>, StorageError>;
+
+/// The keys that are the store's own.
+pub const RESERVED_KEYS: Range<&[u8]> = RESERVED_PREFIX..b"\xffchainkv;";
 
 /// A key with its new value, or `None` if it was deleted.
 pub type Change = (Bytes, Option<Bytes>);
@@ -71,6 +76,9 @@ pub trait View: Send + Sync {
 
     /// The number of keys, or somewhat more: one that was changed lately may be counted twice.
     fn keys_estimate(&self) -> u64;
+
+    /// The number of keys, less those in [`RESERVED_KEYS`]. Its first call may read the disk.
+    fn count(&self) -> Result<u64, StorageError>;
 
     /// A key's value.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError>;

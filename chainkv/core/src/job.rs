@@ -29,7 +29,7 @@ pub(crate) enum JobOutput {
     WritesLookedUp(Found),
     /// Keys for a read at the tail.
     ReadLookedUp(ReadId, Found),
-    /// A page of `SCAN` or `DBSIZE`, for this gateway.
+    /// A page of `SCAN`, or the count of `DBSIZE`, for this gateway.
     Scanned(NodeId, ReadId, Result<Message, StorageError>),
     /// Part of the log, or of a snapshot, for a peer that is catching up.
     LogRead(NodeId, Result<Message, ReadError>),

@@ -4,9 +4,9 @@ use crate::database::{SUMMARY, VALUES};
 use crate::pages::Pages;
 use crate::runs::{FrozenRuns, Runs};
 use bytes::Bytes;
-use chainkv_core::engine::{StorageError, View};
+use chainkv_core::engine::{RESERVED_KEYS, StorageError, View};
 use redb::{ReadOnlyTable, ReadTransaction, ReadableTable, ReadableTableMetadata, TableError};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// The checkpoint that `transaction` shows.
 pub fn of(
@@ -20,7 +20,8 @@ pub fn of(
     };
     let (runs, file_bytes) = (runs.freeze(&transaction)?, pages.virtual_size());
     let keys_estimate = values.len()? + runs.changes()?;
-    Ok(Arc::new(RedbView { values, runs, transaction, file_bytes, keys_estimate, pages }))
+    let count = OnceLock::new();
+    Ok(Arc::new(RedbView { values, runs, transaction, file_bytes, keys_estimate, count, pages }))
 }
 
 /// While a view lives, no page freed since its checkpoint is reused, and the file grows instead.
@@ -30,6 +31,8 @@ struct RedbView {
     transaction: ReadTransaction,
     file_bytes: u64,
     keys_estimate: u64,
+    /// Kept, so that a count that outlasted its client serves the retry.
+    count: OnceLock<u64>,
     pages: Arc<Pages>,
 }
 
@@ -47,6 +50,14 @@ impl View for RedbView {
 
     fn keys_estimate(&self) -> u64 {
         self.keys_estimate
+    }
+
+    fn count(&self) -> Result<u64, StorageError> {
+        if let Some(&count) = self.count.get() {
+            return Ok(count);
+        }
+        let count = self.count_merged().map_err(|error| self.pages.explain(error))?;
+        Ok(*self.count.get_or_init(|| count))
     }
 
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
@@ -71,6 +82,32 @@ impl View for RedbView {
 }
 
 impl RedbView {
+    fn count_merged(&self) -> Result<u64, redb::Error> {
+        let mut count = self.count_in_tree()?;
+        for (first, end) in [(&b""[..], Some(RESERVED_KEYS.start)), (RESERVED_KEYS.end, None)] {
+            let mut runs = self.runs.merge(first)?;
+            while let Some((key, value)) = runs.pop_if(|key| end.is_none_or(|end| key < end))? {
+                count += u64::from(value.is_some());
+                count -= u64::from(self.values.get(&key[..])?.is_some());
+            }
+        }
+        Ok(count)
+    }
+
+    /// The tree knows its length, so it is enough to count whichever kind of key is rarer.
+    fn count_in_tree(&self) -> Result<u64, redb::Error> {
+        let mut reserved = self.values.range(RESERVED_KEYS)?;
+        let before = self.values.range(..RESERVED_KEYS.start)?;
+        let (mut others, mut count) = (before.chain(self.values.range(RESERVED_KEYS.end..)?), 0);
+        while reserved.next().transpose()?.is_some() {
+            if others.next().transpose()?.is_none() {
+                return Ok(count);
+            }
+            count += 1;
+        }
+        Ok(self.values.len()? - count)
+    }
+
     fn scan_merged(
         &self,
         first: &[u8],
@@ -108,6 +145,10 @@ impl View for EmptyView {
 
     fn keys_estimate(&self) -> u64 {
         0
+    }
+
+    fn count(&self) -> Result<u64, StorageError> {
+        Ok(0)
     }
 
     fn get(&self, _key: &[u8]) -> Result<Option<Bytes>, StorageError> {

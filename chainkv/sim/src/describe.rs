@@ -174,7 +174,6 @@ fn replies(bytes: &[u8]) -> String {
         Reply::Overflow => "overflow".into(),
         Reply::IdReused => "ID reused".into(),
         Reply::Cursor(next) => format!("go on from {}", next.map_or("nowhere".into(), text)),
-        Reply::Counted { next, so_far } => format!("{so_far} keys before {}", text(next)),
         Reply::Partial(count) => format!("only {count}"),
         Reply::TooMuchRead => "too much read".into(),
     }))

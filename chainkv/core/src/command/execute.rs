@@ -159,7 +159,7 @@ pub(crate) fn write(
                 Reply::TooMuchRead
             }
             Command::Get(_) | Command::GetMany(_) | Command::Exists(_) => Reply::TooMuchRead,
-            Command::Scan { .. } | Command::Count { .. } => unreachable!("scans are never logged"),
+            Command::Scan { .. } | Command::Count => unreachable!("scans are never logged"),
         };
         codec::encode(&reply, replies);
     }

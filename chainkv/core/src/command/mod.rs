@@ -60,8 +60,8 @@ pub enum Command<'a> {
     ReplyLimit(u32),
     /// One page of `SCAN`: those of the next `count` keys, starting at `from`, that match.
     Scan { from: &'a [u8], count: u32, pattern: &'a [u8] },
-    /// One page of `DBSIZE`, which has counted `so_far` keys before `from`.
-    Count { from: &'a [u8], count: u32, so_far: u64 },
+    /// `DBSIZE`.
+    Count,
 }
 
 layout!(enum Command<'a> {
@@ -76,7 +76,7 @@ layout!(enum Command<'a> {
     8: OldTransferOnce { from, to, amount, id },
     9: ReplyLimit(bytes),
     10: Scan { from, count, pattern },
-    11: Count { from, count, so_far },
+    11: Count,
     12: TransferOnce { from, to, amount, id },
 });
 
@@ -127,13 +127,6 @@ pub enum Reply<'a> {
     IdReused,
     /// The key at which a `SCAN` goes on, unless it is complete.
     Cursor(Option<&'a [u8]>),
-    /// Not for the client: `DBSIZE` has counted this many keys before `next`.
-    Counted {
-        /// Where the next page begins.
-        next: &'a [u8],
-        /// The count so far.
-        so_far: u64,
-    },
 }
 
 layout!(enum Reply<'a> {
@@ -148,7 +141,6 @@ layout!(enum Reply<'a> {
     8: Partial(commands),
     9: IdReused,
     10: Cursor(next),
-    11: Counted { next, so_far },
 });
 
 impl<'a> Command<'a> {
@@ -174,7 +166,7 @@ impl<'a> Command<'a> {
     /// Whether it reads a range of keys. Such a command is alone in its request, and is never
     /// logged.
     pub(crate) fn is_scan(&self) -> bool {
-        matches!(self, Command::Scan { .. } | Command::Count { .. })
+        matches!(self, Command::Scan { .. } | Command::Count)
     }
 
     /// Whether `test` holds of any key whose value the command may have to know, and of how
@@ -184,7 +176,7 @@ impl<'a> Command<'a> {
             Command::Set { only_if: Condition::Always, .. }
             | Command::SetMany(_)
             | Command::ReplyLimit(_) => false,
-            Command::Scan { .. } | Command::Count { .. } => false,
+            Command::Scan { .. } | Command::Count => false,
             Command::Get(key) => test(key, WHOLE),
             Command::GetMany(keys) => keys.iter().any(|key| test(key, WHOLE)),
             Command::Exists(keys) | Command::Delete(keys) => keys.iter().any(|key| test(key, 0)),
@@ -242,7 +234,7 @@ impl<'a> Command<'a> {
             Command::SetMany(pairs) => pairs.len(),
             Command::ReplyLimit(_) => 0,
             // As many as a request may have, so that it shares its request with no other command.
-            Command::Scan { .. } | Command::Count { .. } => KEYS_MAX,
+            Command::Scan { .. } | Command::Count => KEYS_MAX,
         }
     }
 }

@@ -10,12 +10,12 @@ mod access;
 mod admission;
 mod anonymous;
 mod connection;
+mod cursors;
 mod lanes;
 mod long_reads;
 mod metrics;
 mod request;
 mod resp;
-mod scans;
 mod stop;
 mod transaction;
 
@@ -35,12 +35,12 @@ use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 use anonymous::Anonymous;
 use connection::{Connection, Context};
+use cursors::Cursors;
 use lanes::{Batch, Gathered, InFlight, Lanes, Path, Source, gather, time_left_ms};
 use long_reads::Throttle;
 use metrics::{Metrics, Outcome};
 use reprise_host::{ConnId, Instant, Span, buggify, emit, sometimes};
 use resp::Writer;
-use scans::Cursors;
 use stop::Stop;
 
 /// A logged request's pipelined reads stop once its replies are this long, and the rest is sent
@@ -156,6 +156,7 @@ impl Gateway {
     fn forget(&mut self, conn: ConnId) -> Option<Connection> {
         let connection = self.connections.remove(&conn)?;
         self.abandoned.forget(conn);
+        self.cursors.closed(conn);
         self.anonymous.remove(conn);
         self.metrics.connections -= 1;
         self.metrics.held_bytes -= connection.held_bytes();
@@ -428,9 +429,6 @@ impl Gateway {
     ) {
         let Some((path, mut in_flight)) = self.land_read(io.host.now(), read) else { return };
         self.throttle.answered(replies.len());
-        if self.count_on(io, path, &in_flight, replies) {
-            return;
-        }
         if let Some(answered) = Reply::take_partial(&mut replies) {
             sometimes!(io.host, "read.answered_in_part");
             self.requeue_after(answered, path, &mut in_flight);
@@ -479,7 +477,9 @@ impl Gateway {
     ) {
         // Only a scan's reply has a cursor, as its second part, and a scan is alone in its request.
         let cursor = match Reply::decode_all(replies).nth(1) {
-            Some(Reply::Cursor(Some(from))) => self.cursors.issue(io, from),
+            Some(Reply::Cursor(Some(from))) if self.connections.contains_key(&sources[0].conn) => {
+                self.cursors.issue(sources[0].conn, from, io.host.random())
+            }
             _ => 0,
         };
         let mut replies = Reply::decode_all(replies);

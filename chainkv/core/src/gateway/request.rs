@@ -86,7 +86,9 @@ pub(super) enum BadRequest {
     IdLength,
     #[error("ERR keys that begin with \\xffchainkv: are reserved")]
     ReservedKey,
-    #[error("ERR invalid cursor; it works only on the process that gave it, so start again from 0")]
+    #[error(
+        "ERR invalid cursor; it works only on the process that gave it, and may expire once its connection has closed or moved on, so start again from 0"
+    )]
     Cursor,
 }
 

@@ -122,7 +122,7 @@ impl Writer<'_> {
                 "ERR a command may read {VALUES_BYTES_MAX} bytes, and a transaction \
                  {REPLIES_BYTES}; only this read failed"
             )),
-            Reply::Partial(_) | Reply::Cursor(_) | Reply::Counted { .. } => {
+            Reply::Partial(_) | Reply::Cursor(_) => {
                 unreachable!("the gateway deals with these")
             }
         }

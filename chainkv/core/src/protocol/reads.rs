@@ -25,7 +25,8 @@ const WAITING_MAX: usize = 1_024;
 /// themselves, but only after the first such answer.
 const LONG_BYTES_MAX: usize = 64 << 20;
 
-/// Beyond this many pages of `SCAN` or `DBSIZE` being read at once, more are left to be retried.
+/// Beyond this many pages of `SCAN`, or counts, being read at once, more are left to be retried.
+/// A count may take long, so it begins only while half of these places are free.
 const SCANS_MAX: usize = 8;
 
 /// A lookup should take at most this fraction of `request_timeout_ms`. One that outlasted its
@@ -298,9 +299,11 @@ impl Protocol {
         emit!(io.host, CheckEvent::ReadServed { read: read.id, leased, after_round });
         let (to, id, index) = (read.from, read.id, self.store.applied().index);
         let answer = move |replies| Message::ReadDone { read: id, index, leased, replies };
-        if !Command::decode_all(&read.commands).next().is_some_and(|first| first.is_scan()) {
+        let first = Command::decode_all(&read.commands).next();
+        let scans_max = if first == Some(Command::Count) { SCANS_MAX / 2 } else { SCANS_MAX };
+        if !first.is_some_and(|first| first.is_scan()) {
             io.send(to, answer(replies));
-        } else if self.reads.scans.len() < SCANS_MAX && !self.reads.scans.contains(&id) {
+        } else if self.reads.scans.len() < scans_max && !self.reads.scans.contains(&id) {
             sometimes!(io.host, "read.scans");
             self.reads.scans.push(id);
             let scan = self.store.scan(&read.commands);

@@ -1,13 +1,13 @@
-//! `SCAN` and `DBSIZE`, which read a range of keys one page at a time.
+//! `SCAN`, which reads a range of keys one page at a time, and `DBSIZE`, which counts them all.
 //!
 //! The handler captures the state at one instant: the checkpoint's view, and the changes since. A
 //! job then merges those, so that a long page neither holds up the event loop nor sees later
 //! writes.
 
 use super::Store;
+use super::key::Key;
 use super::table::Changes;
-use crate::command::RESERVED_PREFIX;
-use crate::engine::{StorageError, View};
+use crate::engine::{RESERVED_KEYS, StorageError, View};
 use crate::{Command, Reply, codec};
 use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
@@ -19,23 +19,26 @@ const PAGE_BYTES: usize = 2 << 20;
 /// Keys in order, each with whether it exists. A deleted key hides an older entry.
 type Page = BTreeMap<Vec<u8>, bool>;
 
-/// One page that is waiting to be read.
+/// A page, or a count, that is waiting to be read.
 pub(crate) struct Scan {
     command: Vec<u8>,
     view: Arc<dyn View>,
-    /// The changes that a checkpoint is writing, and the first of those made since.
+    /// The changes that a checkpoint is writing, and those made since, or for a page their first.
     frozen: Option<Arc<Changes>>,
-    recent: Page,
+    recent: Vec<(Key, bool)>,
 }
 
 impl Store {
-    /// Captures the applied state for an encoded scan. That holds a view, so read it with
-    /// [`Store::spawn_viewer`].
+    /// Captures the applied state for an encoded scan. That holds a view.
     pub(crate) fn scan(&mut self, command: &[u8]) -> Scan {
-        let (_, from, count) = decode(command);
+        let (from, count) = match Command::decode_all(command).next() {
+            Some(Command::Scan { from, count, .. }) => (from, count.max(1) as usize),
+            _ => (&[][..], usize::MAX),
+        };
         let view = self.acquire_view();
         let (recent, frozen) = self.table.unsaved();
-        let (view, recent) = (view, first_changes(recent, from, count));
+        let owned = |(key, exists)| (Key::new(key).into_owned(), exists);
+        let recent = first_changes(recent, from, count).map(owned).collect();
         Scan { command: command.into(), view, frozen: frozen.cloned(), recent }
     }
 }
@@ -43,7 +46,42 @@ impl Store {
 impl Scan {
     /// The encoded reply. This reads the disk.
     pub(crate) fn read(self) -> Result<Vec<u8>, StorageError> {
-        let (command, from, count) = decode(&self.command);
+        let mut replies = Vec::new();
+        let mut put = |reply: Reply<'_>| codec::encode(&reply, &mut replies);
+        match Command::decode_all(&self.command).next() {
+            Some(Command::Scan { from, count, pattern }) => {
+                self.page(from, count.max(1) as usize, pattern, put)?
+            }
+            _ => put(Reply::Integer(self.count()? as i64)),
+        }
+        Ok(replies)
+    }
+
+    /// The captured changes, with those that a checkpoint is writing. A key's latest comes last.
+    fn changes(&self, from: &[u8], count: usize) -> impl Iterator<Item = (&[u8], bool)> {
+        let frozen = self.frozen.iter().flat_map(move |frozen| first_changes(frozen, from, count));
+        frozen.chain(self.recent.iter().map(|(key, exists)| (&**key, *exists)))
+    }
+
+    fn count(&self) -> Result<u64, StorageError> {
+        let mut changes: Vec<_> = self.changes(&[], usize::MAX).collect();
+        changes.retain(|(key, _)| !is_reserved(key));
+        changes.sort_by_key(|&(key, _)| key);
+        let mut count = self.view.count()?;
+        for &(key, exists) in changes.chunk_by(|a, b| a.0 == b.0).filter_map(<[_]>::last) {
+            count += u64::from(exists);
+            count -= u64::from(self.view.get(key)?.is_some());
+        }
+        Ok(count)
+    }
+
+    fn page(
+        &self,
+        from: &[u8],
+        count: usize,
+        pattern: &[u8],
+        put: impl FnMut(Reply<'_>),
+    ) -> Result<(), StorageError> {
         let (mut saved, mut bytes) = (Vec::new(), 0);
         self.view.scan(from, &mut |key, _| {
             saved.push((key.to_vec(), true));
@@ -53,8 +91,7 @@ impl Scan {
         // The view was read only so far, so later changes belong to a later page.
         let count = if bytes < PAGE_BYTES { count } else { saved.len() };
         let mut page = Page::from_iter(saved);
-        page.extend(self.frozen.iter().flat_map(|frozen| first_changes(frozen, from, count)));
-        page.extend(self.recent);
+        page.extend(self.changes(from, count).map(|(key, exists)| (key.into(), exists)));
 
         let mut bytes = 0;
         let fits = |(key, _): &(&Vec<u8>, &bool)| {
@@ -66,57 +103,36 @@ impl Scan {
         let is_last = taken.len() == page.len() && taken.len() < count;
         let next = taken.last().filter(|_| !is_last).map(|(key, _)| successor(key));
         let visible = taken.iter().filter(|(key, exists)| **exists && !is_reserved(key));
-        let keys = visible.map(|(key, _)| &key[..]);
-
-        let mut replies = Vec::new();
-        let mut put = |reply: Reply<'_>| codec::encode(&reply, &mut replies);
-        match (command, next.as_deref()) {
-            (Command::Count { so_far, .. }, Some(next)) => {
-                put(Reply::Counted { next, so_far: so_far + keys.count() as u64 })
-            }
-            (Command::Count { so_far, .. }, None) => {
-                put(Reply::Integer(so_far as i64 + keys.count() as i64))
-            }
-            (Command::Scan { pattern, .. }, next) => {
-                let keys: Vec<_> = keys.filter(|key| matches(pattern, key)).collect();
-                let parts = [Reply::Array(2), Reply::Cursor(next), Reply::Array(keys.len() as u32)];
-                parts.into_iter().chain(keys.into_iter().map(Reply::Value)).for_each(put);
-            }
-            _ => unreachable!("it is a scan"),
-        }
-        Ok(replies)
+        let keys: Vec<_> =
+            visible.map(|(key, _)| &key[..]).filter(|key| matches(pattern, key)).collect();
+        let (cursor, length) = (Reply::Cursor(next.as_deref()), Reply::Array(keys.len() as u32));
+        let parts = [Reply::Array(2), cursor, length];
+        parts.into_iter().chain(keys.into_iter().map(Reply::Value)).for_each(put);
+        Ok(())
     }
 }
 
-fn decode(bytes: &[u8]) -> (Command<'_>, &[u8], usize) {
-    match Command::decode_all(bytes).next() {
-        Some(scan @ (Command::Scan { from, count, .. } | Command::Count { from, count, .. })) => {
-            (scan, from, count.max(1) as usize)
-        }
-        _ => unreachable!("it is a scan"),
-    }
-}
-
-/// The first `count` changed keys, starting at `from`.
-fn first_changes(changes: &Changes, from: &[u8], count: usize) -> Page {
+/// The first `count` changed keys, starting at `from`, in no order.
+fn first_changes<'a>(
+    changes: &'a Changes,
+    from: &[u8],
+    count: usize,
+) -> impl Iterator<Item = (&'a [u8], bool)> + use<'a> {
     let changes = changes.iter().map(|(key, value)| (&**key, value.is_some()));
     let mut later: Vec<_> = changes.filter(|&(key, _)| key >= from).collect();
     if later.len() > count {
         later.select_nth_unstable(count);
     }
-    later.into_iter().take(count).map(|(key, exists)| (key.into(), exists)).collect()
+    later.into_iter().take(count)
 }
 
 fn is_reserved(key: &[u8]) -> bool {
-    key.starts_with(RESERVED_PREFIX)
+    RESERVED_KEYS.contains(&key)
 }
 
 /// The least key after `key` that a client could use.
 fn successor(key: &[u8]) -> Vec<u8> {
-    match RESERVED_PREFIX.split_last() {
-        Some((last, rest)) if is_reserved(key) => [rest, &[last + 1]].concat(),
-        _ => [key, &[0]].concat(),
-    }
+    if is_reserved(key) { RESERVED_KEYS.end.into() } else { [key, &[0]].concat() }
 }
 
 /// Redis's glob: `*`, `?`, `[a-z]`, `[^a]`, and `\` before a byte that is to stand for itself.

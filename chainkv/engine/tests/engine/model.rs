@@ -2,7 +2,7 @@
 
 use crate::device::Device;
 use bytes::Bytes;
-use chainkv_core::engine::{Change, Engine, StorageError, View};
+use chainkv_core::engine::{Change, Engine, RESERVED_KEYS, StorageError, View};
 use reprise::Rng;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,6 +26,8 @@ impl Contents {
         view.scan(b"", &mut |key, value| {
             values.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)).is_none()
         })?;
+        let others = values.keys().filter(|key| !RESERVED_KEYS.contains(&&key[..]));
+        assert_eq!(view.count()?, others.count() as u64);
         Ok(Contents { summary: view.summary()?, values })
     }
 

@@ -11,6 +11,7 @@ mod lost_entries;
 mod narrow_links;
 mod random;
 mod replacements;
+mod scans;
 mod slow_links;
 mod slow_reads;
 mod upgrades;

@@ -244,7 +244,7 @@ pub fn logged_command(command: &core::Command<'_>) -> Option<Command> {
         core::Command::OldTransferOnce { .. }
         | core::Command::ReplyLimit(_)
         | core::Command::Scan { .. }
-        | core::Command::Count { .. } => {
+        | core::Command::Count => {
             return None;
         }
         core::Command::Increment { key, by } => Command::Add(Key::parse(key)?, *by),

@@ -4,12 +4,12 @@ mod local;
 
 use super::access::{Denied, Rights, Secrets};
 use super::admission::Eviction;
+use super::cursors::Cursors;
 use super::lanes::{Batch, Path};
 use super::metrics;
 use super::metrics::Metrics;
 use super::request::{BadRequest, Local, Request, interpret};
 use super::resp::{self, Dialect, REQUEST_BYTES_MAX, Writer};
-use super::scans::{self, Cursors};
 use super::stop::Stop;
 use super::transaction::{BadTransaction, Transaction};
 use crate::io::Io;
@@ -262,8 +262,7 @@ impl Connection {
                     }
                 }
                 Ok(Request::Count) => {
-                    let count = scans::count_page(io, b"", 0);
-                    batch.insert(self.begin_batch(io, settings, reads)).add(&count);
+                    batch.insert(self.begin_batch(io, settings, reads)).add(&Command::Count);
                 }
                 Ok(Request::Local(local)) => self.answer(io, context, local, &mut writer),
                 Err(error) => {
