@@ -15,6 +15,6 @@ A recheck, and `verify`, took only the failures of the finding's latest campaign
 ## Cost
 A farm's recheck task has a new form. One that was queued before the upgrade still runs, but cannot call its finding gone.
 A finding with over two million recorded failures may never be called gone.
-`verify` runs as many as its limit on simulated events allows, or `--seeds` if that is given, and reports the rest as `failures_not_rerun`.
+`verify` runs them all, since review-41.
 
 **Review.** `verify` said `fixed` while the 2,901st of 3,000 recorded failures still failed, since it ran only 1,024 of them. It now goes on with the rest (`verify_runs_more_recorded_failures_than_it_would_fresh_seeds`).

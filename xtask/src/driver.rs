@@ -8,6 +8,7 @@ use std::process::Command;
 
 /// Which `reprise` to run.
 #[derive(Clone, Debug, clap::Args)]
+#[group(id = "driver_choice")]
 pub struct Choice {
     /// The `reprise` program to measure [default: this tree's, compiled first]
     #[arg(long, value_name = "PATH")]

@@ -67,3 +67,8 @@ fn main() -> anyhow::Result<()> {
         Command::Tutorial(args) => tutorial::run(&args),
     }
 }
+
+#[test]
+fn the_command_line_is_consistent() {
+    <Command as clap::CommandFactory>::command().debug_assert();
+}

@@ -67,6 +67,7 @@ impl Suite {
 
 /// Which bugs to measure, and where.
 #[derive(Clone, Debug, clap::Args)]
+#[group(id = "pinned_zoo_choice")]
 pub struct Choice {
     /// Where builds and failing plans are kept between runs
     #[arg(long, value_name = "DIR", default_value = "target/xtask/pinned-zoo")]

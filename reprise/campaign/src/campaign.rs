@@ -4,7 +4,7 @@ use crate::{IgnoredFinding, SeedRange};
 use reprise_driver::runner::{BuildId, Input, Run, RunError, Runner};
 use reprise_driver::triage::FailureType;
 use reprise_plan::{
-    Catalog, Failure, FailureKind, IgnoredSymptom, Plan, Reporting, Seed, Violation,
+    Catalog, Failure, FailureKind, FaultChoice, IgnoredSymptom, Plan, Reporting, Seed, Violation,
 };
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -66,6 +66,20 @@ impl Profile {
         Some(if table.is_empty() { String::new() } else { format!("{hash:016x}") })
     }
 
+    /// The kinds of fault that it allows, given those of the reference profile beneath it.
+    pub fn faults(profile: &Option<Profile>, mut reference: FaultChoice) -> FaultChoice {
+        let text = Profile::text(profile).unwrap_or_default();
+        let mut table: toml::Table = text.parse().unwrap_or_default();
+        let only = table.remove("only_faults").and_then(|kinds| kinds.try_into().ok());
+        for (name, rule) in table.get("faults").and_then(|it| it.as_table()).into_iter().flatten() {
+            if let Some(percent) = rule.get("percent").and_then(|it| it.as_integer()) {
+                reference.sometimes.retain(|kind| kind != name);
+                reference.sometimes.extend((percent > 0).then(|| name.clone()));
+            }
+        }
+        FaultChoice { only: only.or(reference.only), ..reference }
+    }
+
     /// Its `[report]` table, into which `--properties` and `--ignore` are written.
     pub fn reporting(profile: &Option<Profile>) -> Reporting {
         let table = Profile::text(profile).and_then(|text| text.parse::<toml::Table>().ok());
@@ -87,8 +101,7 @@ pub enum Mode {
     Mixed,
 }
 
-/// Which seeds to check, and when to stop. The search ends at whichever limit comes first;
-/// findings are still shrunk after that.
+/// Which seeds to check, and when to stop. The search ends at whichever limit comes first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Goal {
     /// The seeds, taken in order.
@@ -108,6 +121,9 @@ pub struct Goal {
     pub budget: Option<Duration>,
     /// Stop after this much real time.
     pub time_limit: Option<Duration>,
+    /// Whether those two limits end shrinking too. The time limit that a hunt has by default does not.
+    #[serde(default)]
+    pub limits_shrinking: bool,
     /// Findings whose failures are counted, but end no search. The profile names them too.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ignore: Vec<IgnoredFinding>,
@@ -146,6 +162,7 @@ impl Goal {
             isolated: false,
             budget: None,
             time_limit: None,
+            limits_shrinking: false,
             ignore: Vec::new(),
             ignored_by_profile: Vec::new(),
             first: false,

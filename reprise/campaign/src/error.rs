@@ -17,6 +17,12 @@ pub enum Error {
         "cannot use the state directory's database: {0}; check the free space, or try another --state"
     )]
     Database(rusqlite::Error),
+    /// Another process has kept the database locked.
+    #[error(
+        "another process keeps the state directory locked; if it is paused, continue or end it, or \
+         else use another --state"
+    )]
+    Locked,
     /// The database has another layout.
     #[error("{0} has layout {1}, from another version of reprise; use another --state")]
     Layout(PathBuf, u32),

@@ -34,7 +34,7 @@ pub use lock::Lock;
 pub use range::{RangeError, SeedRange};
 pub use recheck::{Presence, Recheck, RecheckTask, Remaining};
 pub use report::{Coverage, HitCount, Report, Stat};
-pub use state::{Import, Origin, State};
+pub use state::{Import, Origin, State, between_saves};
 pub use tally::{Count, GuidedTotals, Tally, Totals};
 pub use throttle::Throttle;
 pub use verdict::Verdict;

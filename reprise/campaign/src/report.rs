@@ -1,9 +1,11 @@
 //! What a campaign has found and done, read from the database alone.
 
+use crate::tally::symptom_name;
 use crate::{
-    Campaign, CampaignId, CampaignStatus, Count, Error, Origin, Recheck, State, StoredFinding,
-    Tally, Totals,
+    Campaign, CampaignId, CampaignStatus, Count, Error, Finding, IgnoredFinding, Label, Origin,
+    Recheck, State, StoredFinding, Tally, Totals,
 };
+use reprise_driver::triage::FailureType;
 use reprise_plan::{Catalog, FaultKind, SiteInfo};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -21,6 +23,9 @@ pub struct Report {
     pub totals: Totals,
     /// What its seeds found, the most important first.
     pub findings: Vec<StoredFinding>,
+    /// The same, as they are listed. A seed that showed several ignored symptoms is in `findings` under
+    /// the first, and here under each.
+    pub listed: Vec<StoredFinding>,
     /// What became of other builds' findings.
     pub rechecks: Vec<Recheck>,
     /// Those that this state directory knows, each with its last occurrence before this campaign.
@@ -47,7 +52,7 @@ pub struct Stat {
 /// How often each thing that can happen did. Those that never did are here too.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Coverage {
-    /// Each kind of fault, counted when it made a difference.
+    /// Each kind of fault that the profile allows, counted when it made a difference.
     pub faults: Vec<HitCount>,
     /// Each `buggify!` site.
     pub buggify_sites: Vec<HitCount>,
@@ -84,12 +89,41 @@ impl Report {
                 earlier: earlier(state, id)?,
                 stats: stats(&tally),
                 coverage: Coverage::of(&campaign.catalog, &tally.totals),
+                listed: listed(state, &campaign, &findings, &tally.totals)?,
                 totals: tally.totals,
                 findings,
                 campaign,
             })
         })
     }
+}
+
+fn listed(
+    state: &State,
+    campaign: &Campaign,
+    findings: &[StoredFinding],
+    totals: &Totals,
+) -> Result<Vec<StoredFinding>, Error> {
+    let seeds =
+        |it: &FailureType| totals.also_ignored.get(&symptom_name(&it.property, &it.symptom));
+    let mut listed = findings.to_vec();
+    for IgnoredFinding { id, failure_type } in &campaign.goal.ignore {
+        let is_listed = listed.iter().any(|it| it.finding.failure_type == *failure_type);
+        if is_listed || seeds(failure_type).is_none() {
+            continue;
+        }
+        // It never came first here, so it keeps the example of an earlier campaign.
+        let earlier = state.history(id)?.into_iter().find(|it| it.campaign < campaign.id);
+        listed.extend(earlier.map(|earlier| {
+            let finding =
+                Finding { label: Label::Known, ignored: true, seeds: 0, ..earlier.finding };
+            StoredFinding { finding, ..earlier }
+        }));
+    }
+    for StoredFinding { finding, .. } in &mut listed {
+        finding.seeds += seeds(&finding.failure_type).unwrap_or(&0);
+    }
+    Ok(listed)
 }
 
 fn earlier(state: &State, campaign: CampaignId) -> Result<Vec<(Recheck, StoredFinding)>, Error> {
@@ -124,17 +158,18 @@ impl Coverage {
             HitCount { name: name.into(), location, seeds, share, total }
         };
         let site = |site: &SiteInfo, count| hits(&site.name, Some(&site.location), count);
-        // Most systems cannot have these, so they are listed only if they fired.
-        let is_for_executables = |kind| {
-            use FaultKind::*;
-            matches!(kind, Upgrade | Downgrade | Terminate | Preempt | ThreadStall)
+        let is_allowed = |kind| match &catalog.faults {
+            Some(choice) => choice.allows(kind),
+            // An older build does not say, but most systems cannot have these.
+            None => {
+                use FaultKind::*;
+                !matches!(kind, Upgrade | Downgrade | Terminate | Preempt | ThreadStall)
+            }
         };
         let buggify = |info: &SiteInfo| totals.faults.get(&format!("buggify:{}", info.name));
         Coverage {
             faults: (FaultKind::ALL.iter().filter(|&&kind| kind != FaultKind::Buggify))
-                .filter(|&&kind| {
-                    !is_for_executables(kind) || totals.faults.contains_key(kind.name())
-                })
+                .filter(|&&kind| is_allowed(kind) || totals.faults.contains_key(kind.name()))
                 .map(|kind| hits(kind.name(), None, totals.faults.get(kind.name())))
                 .collect(),
             buggify_sites: (catalog.buggify_sites.iter())

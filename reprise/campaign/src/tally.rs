@@ -1,7 +1,7 @@
 //! Statistics over many seeds. Two tallies can be added, so threads and workers each keep their
 //! own.
 
-use reprise_driver::runner::Run;
+use reprise_driver::runner::{MISMATCH, Run};
 use reprise_plan::{GuidedRun, Outcome, Seed};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -26,6 +26,13 @@ pub struct Totals {
     pub seeds_failed: u64,
     /// The reference seeds that did not crash, and so reported their stats, faults and probes.
     pub seeds_measured: u64,
+    /// The reference seeds and short runs that a failure ended before their final checks.
+    #[serde(default)]
+    pub runs_cut_short: u64,
+    /// For each ignored symptom, as `property: symptom`, the reference seeds that showed it but are on
+    /// record under another ignored one. A seed is recorded only once.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub also_ignored: BTreeMap<String, u64>,
     /// All CPU time: checking, shrinking and the driver's own.
     pub cpu: Duration,
     /// The part spent on shrinking.
@@ -159,6 +166,10 @@ impl Tally {
         totals.cpu += run.cpu;
         totals.slowest_run = totals.slowest_run.max(Some((run.slowest, seed)));
         totals.add_peak(run.peak_memory, Some(seed));
+        // Both runs of a mismatch may have come to their end.
+        let has_died = run.failure.as_ref().is_some_and(|it| it.property != MISMATCH);
+        totals.runs_cut_short +=
+            u64::from(run.outcome.as_ref().map_or(has_died, |it| it.cut_short));
         if let Some(outcome) = &run.outcome {
             self.add_outcome(outcome);
         }
@@ -177,6 +188,9 @@ impl Tally {
     fn add_outcome(&mut self, outcome: &Outcome) {
         let totals = &mut self.totals;
         totals.seeds_measured += 1;
+        for it in outcome.also_ignored.iter().filter(|_| outcome.violation.is_none()) {
+            *slot(&mut totals.also_ignored, &symptom_name(&it.property, &it.symptom)) += 1;
+        }
         for (name, &value) in &outcome.stats {
             slot(&mut totals.stats, name).add(Count::of_one_seed(value));
             if value > 0 {
@@ -235,6 +249,8 @@ impl Totals {
         self.seeds_checked += other.seeds_checked;
         self.seeds_failed += other.seeds_failed;
         self.seeds_measured += other.seeds_measured;
+        self.runs_cut_short = self.runs_cut_short.saturating_add(other.runs_cut_short);
+        add_by_name(&mut self.also_ignored, &other.also_ignored, |sum, seeds| *sum += seeds);
         self.cpu += other.cpu;
         self.shrink_cpu += other.shrink_cpu;
         self.elapsed += other.elapsed;
@@ -255,6 +271,12 @@ impl Totals {
             sum.add(count);
         }
     }
+}
+
+/// A key of [`Totals::also_ignored`]. A farm takes no longer name.
+pub(crate) fn symptom_name(property: &str, symptom: &str) -> String {
+    let name = format!("{property}: {symptom}");
+    name[..name.floor_char_boundary(256)].into()
 }
 
 /// Walks two maps side by side, since they nearly always have the same names.
@@ -306,6 +328,8 @@ mod tests {
                 probe_hits: Vec::new(),
                 probe_last_hit: Vec::new(),
                 ignored: None,
+                also_ignored: Vec::new(),
+                cut_short: false,
                 faults: Vec::new(),
             });
         }

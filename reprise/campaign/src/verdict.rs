@@ -4,7 +4,7 @@
 //! A campaign passes only if it did what it was asked and saw no failure that counts.
 
 use crate::numbers::{counted, grouped};
-use crate::{CampaignStatus, Finding, Presence, Profile, Report};
+use crate::{CampaignStatus, Finding, Presence, Profile, Report, Totals};
 use reprise_driver::triage::{FailureType, FindingId};
 use reprise_plan::Failure;
 
@@ -114,6 +114,11 @@ impl Report {
                 let asked = counted(goal.seeds.count(), "seed");
                 format!("has results for only {} of its {asked}", grouped(done))
             }
+            CampaignStatus::Finished if self.has_only_met_ignored_failures() => {
+                "has tested little, since an ignored failure ended every run before its final \
+                 checks; fix that first, or use a profile that avoids it"
+                    .into()
+            }
             CampaignStatus::Finished => {
                 let is_ignored = |id: &FindingId| goal.ignore.iter().any(|it| it.id == *id);
                 let mut wanted = self.rechecks.iter().filter(|it| !is_ignored(&it.id));
@@ -121,5 +126,13 @@ impl Report {
                 format!("could not recheck {id}: {why}")
             }
         })
+    }
+
+    /// No run gets past a crash, a hang or a failed assertion, even if that is ignored.
+    fn has_only_met_ignored_failures(&self) -> bool {
+        let Totals { runs_cut_short, seeds_checked, guided, .. } = self.totals;
+        runs_cut_short >= seeds_checked.saturating_add(guided.runs)
+            && self.findings.iter().all(|it| it.finding.ignored)
+            && self.reproduced().is_empty()
     }
 }

@@ -29,6 +29,7 @@ pub struct Context {
 impl Context {
     /// Opens the database of campaigns and findings.
     pub fn state(&self) -> anyhow::Result<State> {
+        crate::jobs::pause_only_between_saves()?;
         State::open(&self.state).context("--state")
     }
 

@@ -3,7 +3,9 @@
 use anyhow::Result;
 use reprise_driver::runner::Build;
 use reprise_driver::triage::BuildOracle;
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGINT, SIGTERM, SIGTSTP};
+use signal_hook::iterator::Signals;
+use signal_hook::low_level::emulate_default_handler;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -38,6 +40,21 @@ pub fn interrupted() -> Result<Arc<AtomicBool>> {
         signal_hook::flag::register(signal, Arc::clone(&interrupted))?;
     }
     Ok(interrupted)
+}
+
+/// Has Ctrl-Z wait for a save to end, since a process that is paused in one holds up all others in
+/// its state directory.
+pub fn pause_only_between_saves() -> Result<()> {
+    static IS_ARRANGED: AtomicBool = AtomicBool::new(false);
+    if !IS_ARRANGED.swap(true, Ordering::Relaxed) {
+        let mut signals = Signals::new([SIGTSTP])?;
+        std::thread::spawn(move || {
+            for signal in signals.forever() {
+                let _ = reprise_campaign::between_saves(|| emulate_default_handler(signal));
+            }
+        });
+    }
+    Ok(())
 }
 
 /// Waits until such a flag is set.

@@ -11,6 +11,7 @@ mod context;
 mod farm;
 mod jobs;
 mod profile;
+mod recorded_failures;
 mod search_choice;
 mod show;
 mod subject;

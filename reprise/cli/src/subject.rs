@@ -65,6 +65,18 @@ impl Named {
         Ok(())
     }
 
+    /// Refuses a build of another package than `own`, whatever the two call their systems.
+    pub fn check_package(&self, own: &Build, build: &Build) -> Result<()> {
+        let Some((own, other)) = own.package().zip(build.package()) else { return Ok(()) };
+        ensure!(
+            own == other,
+            "{self} is of the package `{own}`, but build {} is of `{other}`; choose the right one \
+             with --package or --build, or hunt again if the package was renamed",
+            build.id().short()
+        );
+        Ok(())
+    }
+
     /// Refuses an option's output file if that is the file which the plan is kept in.
     pub fn check_output(&self, option: &str, output: Option<&Path>) -> Result<()> {
         let plan_file = match self {
@@ -160,10 +172,12 @@ impl SubjectChoice {
         if !self.tree && !self.build.is_explicit() {
             return own_build(cx, stored);
         }
-        let build = self.build.like(own_build(cx, stored).ok().as_ref()).get(cx)?;
+        let own = own_build(cx, stored).ok();
+        let build = self.build.like(own.as_ref()).get(cx)?;
         if *build.id() != stored.build_id {
             let system = cx.state()?.campaign(stored.campaign)?.catalog.system;
             named.check_system(&system, &Runner::new(&build).catalog()?)?;
+            own.iter().try_for_each(|own| named.check_package(own, &build))?;
             note(format_args!(
                 "note: {} was found on build {}, and may behave differently on build {}",
                 stored.finding.id,

@@ -1,5 +1,6 @@
 //! The names that a build understands: its roles, messages, settings, probes and so on.
 
+use crate::FaultKind;
 use serde::{Deserialize, Serialize};
 
 /// The names that a build's plans and outcomes may use. Sites are sorted by name.
@@ -23,6 +24,26 @@ pub struct Catalog {
     pub probes: Vec<SiteInfo>,
     /// The `buggify!` sites.
     pub buggify_sites: Vec<SiteInfo>,
+    /// The kinds of fault that are turned on: in a build's answer by the reference profile, and in
+    /// a campaign's record by that campaign's profile.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub faults: Option<FaultChoice>,
+}
+
+/// The fields of a profile that turn kinds of fault on and off.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FaultChoice {
+    /// Its `only_faults`, which overrides `sometimes`. Names are text, since builds may know others.
+    pub only: Option<Vec<String>>,
+    /// The kinds whose `percent` is not zero.
+    pub sometimes: Vec<String>,
+}
+
+impl FaultChoice {
+    /// Whether any run may have this kind.
+    pub fn allows(&self, kind: FaultKind) -> bool {
+        self.only.as_ref().unwrap_or(&self.sometimes).iter().any(|name| name == kind.name())
+    }
 }
 
 /// A number that plans may change.

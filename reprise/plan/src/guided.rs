@@ -44,6 +44,9 @@ pub struct GuidedRun {
     pub violation: Option<Violation>,
     /// Whether it met a violation that its plan says to ignore.
     pub ignored: bool,
+    /// See [`Outcome::cut_short`](crate::Outcome::cut_short).
+    #[serde(default)]
+    pub cut_short: bool,
     /// The features that were new to the build's process. The top 8 bits tell their kind.
     pub features: Vec<u64>,
     /// The run's fingerprint.

@@ -21,7 +21,7 @@ mod text;
 mod trace;
 mod workload;
 
-pub use catalog::{Catalog, Setting, SiteInfo};
+pub use catalog::{Catalog, FaultChoice, Setting, SiteInfo};
 pub use failure::{Failure, FailureKind, HandlerInfo};
 pub use fault::{Action, Chance, CrashPoint, Fate, Fault, Pick, Target, Trigger};
 pub use fault_kind::{FaultKind, UnknownFaultKind};

@@ -1,6 +1,6 @@
 //! How a run ended.
 
-use crate::{FailureKind, NodeId, Span};
+use crate::{FailureKind, IgnoredSymptom, NodeId, Span};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -20,6 +20,12 @@ pub struct Outcome {
     /// The first violation that the plan told the run to ignore.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ignored: Option<Violation>,
+    /// The other ignored symptoms that it showed afterwards, each once.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub also_ignored: Vec<IgnoredSymptom>,
+    /// Whether it ended before its final checks, at a violation that may be an ignored one.
+    #[serde(default, skip_serializing_if = "crate::fault::is_default")]
+    pub cut_short: bool,
     /// Counts of the work done, by the simulator's and the system's names for them.
     pub stats: BTreeMap<String, u64>,
     /// The hits of each probe, in the order of [`Catalog::probes`](crate::Catalog::probes).

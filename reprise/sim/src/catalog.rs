@@ -26,6 +26,7 @@ pub fn catalog<S: System>() -> Catalog {
         settings: all_settings(&spec),
         probes: sites_by_name(SiteKind::Probe, machines.probes),
         buggify_sites: sites_by_name(SiteKind::Buggify, &[]),
+        faults: None,
     }
 }
 

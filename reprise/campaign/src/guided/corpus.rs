@@ -199,7 +199,7 @@ impl Corpus {
     /// Adds a plan that has just run for the first time.
     pub(super) fn offer(&mut self, entry: Entry) -> Option<EntryId> {
         let id = self.insert(Entry { found_after: self.runs, ..entry })?;
-        self.schedule(id);
+        self.schedule_own(id);
         self.evict(SURPLUS_MAX);
         Some(id)
     }
@@ -224,14 +224,21 @@ impl Corpus {
         Some(id)
     }
 
-    /// Puts an entry in the queues in which it belongs.
+    /// Queues an entry that this hunt has just run. Only such a one is given a second run as it is:
+    /// any other may not fit the profile, and its hash may be wrong.
+    fn schedule_own(&mut self, id: EntryId) {
+        let entry = &self.entries[&id];
+        if !entry.confirmed {
+            self.to_confirm.push((self.value(entry), id));
+        }
+        self.schedule(id);
+    }
+
+    /// Queues an entry for a replay, or for mutation where its run has changed.
     fn schedule(&mut self, id: EntryId) {
         let entry = &self.entries[&id];
         if entry.build != self.build {
             return self.to_replay.push(id);
-        }
-        if !entry.confirmed {
-            self.to_confirm.push((self.value(entry), id));
         }
         self.compared += usize::from(entry.change != Change::NotCompared);
         if let Change::Diverged(_) = entry.change {
@@ -318,7 +325,7 @@ impl Corpus {
             ..Entry::clone(&old)
         });
         self.entries.insert(id, entry.clone());
-        self.schedule(id);
+        self.schedule_own(id);
         Some(entry)
     }
 

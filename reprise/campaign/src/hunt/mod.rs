@@ -226,7 +226,8 @@ impl Hunt<'_> {
     fn has_room_to_shrink(&self) -> bool {
         // A shrinker seldom fills all its jobs, so there are more of those than cores.
         let room = self.pool.pool_state().shrinkers < (2 * self.jobs).div_ceil(JOBS_PER_SHRINKER);
-        room && self.pool.campaign.goal.shrink && !self.pool.is_stopped()
+        let has_time = !self.pool.pool_state().search.at_shrinking_limit();
+        room && has_time && self.pool.campaign.goal.shrink && !self.pool.is_stopped()
     }
 
     fn progress<'a>(&self, notices: &'a [Notice]) -> Progress<'a> {

@@ -1,6 +1,7 @@
 //! The threads that make a local hunt's runs, and the state in which they leave their results.
 
-use super::cores::Cores;
+use super::TICK;
+use super::cores::{Core, Cores};
 use super::search::Search;
 use crate::guided::{Searcher, Shared};
 use crate::{Analysis, Batch, Campaign, Error, Mode, RecheckTask};
@@ -121,7 +122,7 @@ impl ThreadPool {
         self.spawn(move |pool| {
             let analysis = match pool.analyse(seed, &plan, jobs) {
                 Ok(analysis) => Some(analysis),
-                // A resumed hunt starts on it again.
+                // It is left as it is. If the hunt is resumed, that starts on it again.
                 Err(TriageError::Stopped) => None,
                 Err(error) => Some(Analysis::given_up(seed, error)),
             };
@@ -153,11 +154,20 @@ impl ThreadPool {
         });
     }
 
+    fn core_to_search(&self) -> Core<'_> {
+        let must_wait =
+            |state: &PoolState| state.shrinkers > 0 && state.search.must_yield_to_shrinking();
+        while must_wait(&self.pool_state()) && !self.is_stopped() {
+            thread::sleep(TICK / 4);
+        }
+        self.cores.take_to_search()
+    }
+
     fn search(&self, shared: Arc<Mutex<Shared>>) -> Result<(), Error> {
         let Campaign { goal, catalog, .. } = &self.campaign;
         let (mut runner, mut searcher) = (Runner::new(&self.build), None);
         loop {
-            let mut core = self.cores.take_to_search();
+            let mut core = self.core_to_search();
             if self.is_stopped() {
                 return Ok(());
             }
@@ -186,7 +196,7 @@ impl ThreadPool {
                 if !goal.checks_seeds() {
                     continue;
                 }
-                core = self.cores.take_to_search();
+                core = self.core_to_search();
                 if self.is_stopped() || (goal.first && self.pool_state().search.has_found) {
                     self.pool_state().search.finish_seed();
                     return Ok(());
@@ -208,7 +218,7 @@ impl ThreadPool {
     /// Gives the corpus's candidates their second runs, without which they are not saved.
     fn confirm_corpus(&self, runner: &mut Runner, searcher: &mut Searcher) -> Result<(), Error> {
         loop {
-            let _core = self.cores.take_to_search();
+            let _core = self.core_to_search();
             if self.is_stopped() || self.pool_state().search.at_limit() {
                 return Ok(());
             }
@@ -229,7 +239,7 @@ impl ThreadPool {
             if self.pool_state().search.is_nearly_spent() {
                 self.confirm_corpus(runner, searcher)?;
             }
-            let _core = self.cores.take_to_search();
+            let _core = self.core_to_search();
             if self.is_stopped() || self.pool_state().search.at_limit() {
                 return Ok(());
             }
@@ -280,6 +290,14 @@ impl SharingOracle<'_> {
         }
         run().inspect(|run| self.pool.pool_state().charge_shrinking(run.cpu))
     }
+
+    fn within_limits(
+        &self,
+        run: impl FnOnce() -> Result<Run, TriageError>,
+    ) -> Result<Run, TriageError> {
+        let is_spent = || self.pool.pool_state().search.at_shrinking_limit();
+        self.on_a_core(|| if is_spent() { Err(TriageError::Stopped) } else { run() })
+    }
 }
 
 impl Oracle for SharingOracle<'_> {
@@ -288,11 +306,11 @@ impl Oracle for SharingOracle<'_> {
     }
 
     fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
-        self.on_a_core(|| self.runs.run(plan))
+        self.within_limits(|| self.runs.run(plan))
     }
 
     fn run_with_tight_limits(&self, plan: &Plan) -> Result<Run, TriageError> {
-        self.on_a_core(|| self.runs.run_with_tight_limits(plan))
+        self.within_limits(|| self.runs.run_with_tight_limits(plan))
     }
 
     fn jobs(&self) -> usize {

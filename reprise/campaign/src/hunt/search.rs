@@ -55,7 +55,7 @@ impl Search {
         self.in_flight -= 1;
     }
 
-    /// Whether the goal allows no more work, apart from shrinking each finding once.
+    /// Whether the goal allows no more searching.
     pub fn at_limit(&self) -> bool {
         let Totals { seeds_checked, shrink_cpu, guided, .. } = self.totals;
         let (cpu, elapsed) = self.used();
@@ -67,6 +67,18 @@ impl Search {
         (has_begun && self.goal.is_spent(cpu + each * self.in_flight, elapsed))
             || (self.goal.first && self.has_found)
             || guided.has_too_many_failures()
+    }
+
+    /// Whether the goal allows no more shrinking.
+    pub fn at_shrinking_limit(&self) -> bool {
+        let (cpu, elapsed) = self.used();
+        self.goal.limits_shrinking && self.goal.is_spent(cpu, elapsed)
+    }
+
+    /// Whether shrinking comes before the search, which it does in the second half of its limit.
+    pub fn must_yield_to_shrinking(&self) -> bool {
+        let (cpu, elapsed) = self.used();
+        self.goal.limits_shrinking && self.goal.is_spent(cpu * 2, elapsed * 2)
     }
 
     /// Whether it is in the last tenth of a limit.

@@ -19,17 +19,17 @@ impl State {
         catalog: &Catalog,
         goal: &Goal,
     ) -> Result<Campaign, Error> {
-        let transaction = self.write()?;
-        let id = transaction.query_row(
+        let turn = self.write()?;
+        let id = turn.lock.query_row(
             "INSERT INTO campaigns (build, catalog, goal) VALUES (?, ?, ?) RETURNING id",
             (Json(build), Json(catalog), Json(goal)),
             |row| row.get(0),
         )?;
-        transaction.execute("INSERT INTO totals VALUES (?, ?)", (id, Json(Totals::default())))?;
+        turn.lock.execute("INSERT INTO totals VALUES (?, ?)", (id, Json(Totals::default())))?;
         if let Some(profile) = &goal.profile {
             replace_file(&self.profile_file(id), &profile.toml)?;
         }
-        transaction.commit()?;
+        turn.lock.commit()?;
         self.campaign(id)
     }
 
@@ -72,8 +72,9 @@ impl State {
     }
 
     pub(crate) fn finish(&self, campaign: CampaignId) -> Result<(), Error> {
-        self.database.execute("UPDATE campaigns SET finished = TRUE WHERE id = ?", [campaign])?;
-        Ok(())
+        let turn = self.write()?;
+        self.change("UPDATE campaigns SET finished = TRUE WHERE id = ?", [campaign])?;
+        Ok(turn.lock.commit()?)
     }
 }
 

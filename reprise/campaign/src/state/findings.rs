@@ -26,14 +26,14 @@ impl State {
                 replace_file(&path, &text)?;
             }
         }
-        let transaction = self.write()?;
+        let turn = self.write()?;
         self.change("DELETE FROM findings WHERE campaign = ?", [campaign])?;
         for (finding, seeds) in findings {
             let seeds: Vec<u8> = seeds.iter().flat_map(|seed| seed.0.to_le_bytes()).collect();
             let row = (campaign, Json(&finding.id), Json(finding), seeds);
             self.change("INSERT INTO findings VALUES (?, ?, ?, ?)", row)?;
         }
-        Ok(transaction.commit()?)
+        Ok(turn.lock.commit()?)
     }
 
     /// A campaign's findings, the most important first.

@@ -122,12 +122,12 @@ impl State {
     }
 
     fn forget_results(&self, campaign: CampaignId) -> Result<(), Error> {
-        let transaction = self.write()?;
+        let turn = self.write()?;
         for table in ["checked", "failures", "plans", "classes", "spreads", "rechecks"] {
             self.change(&format!("DELETE FROM {table} WHERE campaign = ?"), [campaign])?;
         }
         let nothing = Json(Totals::default());
         self.change("UPDATE totals SET totals = ? WHERE campaign = ?", (nothing, campaign))?;
-        Ok(transaction.commit()?)
+        Ok(turn.lock.commit()?)
     }
 }

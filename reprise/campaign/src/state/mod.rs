@@ -9,28 +9,30 @@ mod findings;
 mod import;
 mod rechecks;
 mod results;
+mod turns;
 
 pub use import::{Import, Origin};
+pub use turns::between_saves;
 
 use crate::{CampaignId, Error};
-use rusqlite::{Connection, Params, Row, Transaction, TransactionBehavior};
-use std::fs::{self, File};
+use rusqlite::{Connection, ErrorCode, Params, Row, Transaction, TransactionBehavior};
+use std::fs::{self, File, TryLockError};
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
+use turns::{TIMEOUT, Turn, wait_for_turn};
 
 /// Raise this with any change to the schema, or to the JSON that is stored in it.
 const LAYOUT: u32 = 3;
-
-/// How long to wait for another process's transaction. Each takes milliseconds, but its process
-/// may have been paused.
-const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// An open state directory.
 #[derive(Debug)]
 pub struct State {
     directory: PathBuf,
     database: Connection,
+    interrupted: Arc<AtomicBool>,
 }
 
 impl State {
@@ -42,15 +44,23 @@ impl State {
 
         // SQLite does not wait for its turn to change a new database's journal mode.
         let lock = directory.join("results.lock");
-        let _opening = (File::options().create(true).append(true).open(&lock))
-            .and_then(|file| file.lock().map(|()| file))
-            .map_err(|error| Error::File(lock, error))?;
+        let file = File::options().create(true).append(true).open(&lock);
+        let file = file.map_err(|error| Error::File(lock.clone(), error))?;
+        let interrupted = Arc::<AtomicBool>::default();
+        let mut file = Some(file);
+        let _opening = wait_for_turn(&interrupted, || {
+            match file.as_ref().expect("it is taken last").try_lock() {
+                Ok(()) => Ok(file.take()),
+                Err(TryLockError::WouldBlock) => Ok(None),
+                Err(TryLockError::Error(error)) => Err(Error::File(lock.clone(), error)),
+            }
+        })?;
 
         let path = directory.join("results.sqlite");
         let database = Connection::open(&path)?;
         database.busy_timeout(TIMEOUT)?;
         database.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL")?;
-        let state = State { directory, database };
+        let state = State { directory, database, interrupted };
         let (plans, findings) = (include_str!("plans.sql"), include_str!("upgrade_findings.sql"));
         let scripts =
             match state.database.pragma_query_value(None, "user_version", |row| row.get(0))? {
@@ -60,7 +70,9 @@ impl State {
                 2 => vec![findings],
                 other => return Err(Error::Layout(path, other)),
             };
-        let transaction = state.write()?;
+        // It has its turn already.
+        let transaction =
+            Transaction::new_unchecked(&state.database, TransactionBehavior::Immediate)?;
         scripts.into_iter().try_for_each(|script| transaction.execute_batch(script))?;
         transaction.pragma_update(None, "user_version", LAYOUT)?;
         transaction.commit()?;
@@ -81,9 +93,24 @@ impl State {
         reading()
     }
 
+    /// From now on it soon gives up waiting for another process, once this flag is set.
+    pub fn heed(&mut self, interrupted: Arc<AtomicBool>) {
+        self.interrupted = interrupted;
+    }
+
     /// Takes the write lock at the start, since SQLite cannot wait for it later.
-    fn write(&self) -> rusqlite::Result<Transaction<'_>> {
-        Transaction::new_unchecked(&self.database, TransactionBehavior::Immediate)
+    fn write(&self) -> Result<Turn<Transaction<'_>>, Error> {
+        wait_for_turn(&self.interrupted, || {
+            self.database.busy_timeout(Duration::ZERO)?;
+            let begun = Transaction::new_unchecked(&self.database, TransactionBehavior::Immediate);
+            self.database.busy_timeout(TIMEOUT)?;
+            match begun {
+                Err(error) if error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy) => {
+                    Ok(None)
+                }
+                begun => Ok(Some(begun?)),
+            }
+        })
     }
 
     fn rows<T, Rows: FromIterator<T>>(

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 impl State {
     /// Records a batch in one transaction. If any of its seeds has a result already, nothing is.
     pub fn record(&self, campaign: CampaignId, batch: &Batch) -> Result<(), Error> {
-        let transaction = self.write()?;
+        let turn = self.write()?;
         self.record_checked(campaign, &batch.checked)?;
         self.record_failures(campaign, batch)?;
         self.record_tally(campaign, &batch.tally)?;
@@ -24,7 +24,7 @@ impl State {
             let row = (campaign, Json(&recheck.id), Json(recheck));
             self.change("INSERT INTO rechecks VALUES (?, ?, ?) ON CONFLICT DO NOTHING", row)?;
         }
-        Ok(transaction.commit()?)
+        Ok(turn.lock.commit()?)
     }
 
     fn record_checked(&self, campaign: CampaignId, seeds: &RangeSet<u64>) -> Result<(), Error> {

@@ -8,7 +8,7 @@ use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result};
 use reprise_driver::explain::{BuildReplayer, Case, Length, Options, explain};
 use reprise_driver::runner::{Input, Run, Runner};
-use reprise_driver::triage::{failure_probability, shrink};
+use reprise_driver::triage::{Shrunk, failure_probability, shrink};
 use reprise_plan::FailureKind;
 use serde_json::json;
 use std::path::PathBuf;
@@ -60,10 +60,15 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let mut runner = Runner::new(&subject.build);
     let mut run = subject.check(&mut runner)?;
     runner.compare_with_recorded(&subject.plan, &run)?;
+    let mut stopped_early =
+        matches!(&subject.named, Named::Finding(it) if it.finding.shrunk && !it.finding.minimal);
     if !args.no_shrink && can_shrink(&run) && needs_shrinking(&subject) {
         origin += &format!(", shrunk from {}", counted(subject.plan.faults.len() as u64, "fault"));
-        subject = shrunk(cx, subject, &args.jobs)?;
+        (subject, stopped_early) = shrunk(cx, subject, &args.jobs)?;
         run = runner.check(&Input::Plan(&subject.plan))?;
+    }
+    if stopped_early {
+        origin += " (shrinking stopped early)";
     }
 
     let catalog = runner.catalog()?;
@@ -104,6 +109,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         "trace_hash": run.trace_hash,
         "violation": run.failure,
         "report": explanation.json(),
+        "shrinking_stopped_early": stopped_early,
         "html": args.html,
     });
     Ok(Answer { exit: Exit::for_run(&run), text, json })
@@ -118,14 +124,16 @@ fn source_folders() -> Vec<PathBuf> {
     [".".into()].into_iter().chain(registries.map(|registry| registry.path())).collect()
 }
 
-/// Shrinks the subject, and saves the result so that it can be replayed.
-fn shrunk(cx: &Context, subject: Subject, jobs: &Jobs) -> Result<Subject> {
+/// Shrinks the subject, and saves the result so that it can be replayed. Also says whether
+/// shrinking stopped early.
+fn shrunk(cx: &Context, subject: Subject, jobs: &Jobs) -> Result<(Subject, bool)> {
     let spinner = spinner("Shrinking", format!("{} first (--no-shrink does not)", subject.named));
-    let plan = shrink(&jobs.oracle(&subject.build)?, &subject.plan)?.plan;
+    let Shrunk { plan, minimal, .. } = shrink(&jobs.oracle(&subject.build)?, &subject.plan)?;
     spinner.finish_and_clear();
     let path = default_path(cx, &subject, &plan)?;
     write_plan(&path, &plan)?;
-    Ok(Subject { named: Named::Plan(path, Box::new(plan.clone())), plan, build: subject.build })
+    let named = Named::Plan(path, Box::new(plan.clone()));
+    Ok((Subject { named, plan, build: subject.build }, !minimal))
 }
 
 fn can_shrink(run: &Run) -> bool {

@@ -28,10 +28,11 @@ pub struct Args {
     /// make 200 short runs for each
     #[arg(long, value_name = "A..B", allow_hyphen_values = true)]
     seeds: Option<SeedRange>,
-    /// Stop searching after this much CPU time, counted over all cores
+    /// Stop searching and shrinking after this much CPU time, counted over all cores
     #[arg(long, value_name = "CORE_SECONDS", value_parser = seconds, allow_hyphen_values = true)]
     budget: Option<Duration>,
-    /// Stop searching after this long [default: 40, unless --seeds or --budget is given]
+    /// Stop searching and shrinking after this long [default: search for 40, unless --seeds or
+    /// --budget is given]
     #[arg(long, value_name = "N", value_parser = seconds, allow_hyphen_values = true)]
     seconds: Option<Duration>,
     /// Stop at the first bug, after shrinking it
@@ -99,7 +100,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
 }
 
 fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
-    let state = cx.state()?;
+    let mut state = cx.state()?;
     if let Some(farm) = args.farm.connect()? {
         return on_farm(cx, &state, &farm, args);
     }
@@ -115,6 +116,7 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
     let resources = Resources { jobs, corpus: &corpus, saves_corpus: true };
 
     let interrupted = interrupted()?;
+    state.heed(interrupted.clone());
     let (name, place) = (campaign.id.to_string(), show::counted(jobs as u64, "core"));
     let mut view =
         ProgressView::new(&name, &campaign.catalog.system, build.id(), &campaign.goal, &place);
@@ -190,6 +192,7 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
         isolated: args.search.isolated,
         budget: args.budget,
         time_limit: args.seconds.or(unlimited.then_some(DEFAULT_TIME)),
+        limits_shrinking: args.budget.or(args.seconds).is_some(),
         first: args.first,
         shrink: !args.no_shrink,
         recheck: true,
@@ -198,7 +201,8 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
         // A profile that the build refuses should leave no campaign behind.
         profile::expand(&build, Seed(goal.seeds.numbers().start), &goal.profile)?;
     }
-    let catalog = Runner::new(&build).catalog()?;
+    let mut catalog = Runner::new(&build).catalog()?;
+    catalog.faults = catalog.faults.map(|reference| Profile::faults(&goal.profile, reference));
     Ok((goal, build, catalog))
 }
 

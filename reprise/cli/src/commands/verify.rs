@@ -3,6 +3,7 @@
 use super::shrink::{add_plan, write_plan};
 use crate::build_choice::BuildChoice;
 use crate::jobs::Jobs;
+use crate::recorded_failures::RecordedFailures;
 use crate::show::{self, Table, counted, grouped, note, quoted};
 use crate::subject::{Named, SubjectChoice, build_of_plan, own_build};
 use crate::{Answer, Context, Exit};
@@ -11,15 +12,14 @@ use console::style;
 use reprise_campaign::{Profile, StoredFinding};
 use reprise_driver::runner::{Build, Input, Runner};
 use reprise_driver::triage::{
-    BuildOracle, Counterexample, Difference, FailureType, Hardened, Oracle, OtherBug, Source,
-    Tally, TriageError, Verdict, Verification, harden, verify,
+    BuildOracle, Counterexample, Difference, FailureType, Hardened, Oracle, OtherBug, Seeds,
+    Source, Tally, TriageError, Verdict, Verification, harden, verify,
 };
 use reprise_plan::{Failure, FailureKind, Plan, Seed};
 use serde_json::{Value, json};
-use std::cell::Cell;
 use std::path::PathBuf;
 
-/// How many seeds are tried by default, of which up to half are the finding's recorded failures.
+/// How many seeds are tried by default. The finding's recorded failures make up to half of them.
 const SEEDS: usize = 2048;
 
 #[derive(clap::Args)]
@@ -35,8 +35,8 @@ pub struct Args {
     /// The most variations to run; fewer are run once the answer is plain
     #[arg(long, value_name = "N", default_value_t = 8192)]
     variations: usize,
-    /// The most seeds to try if the variations pass; fewer are run if they are long [default: 2048,
-    /// and the rest of the finding's recorded failures]
+    /// The most fresh seeds to try if the variations pass; fewer are run if they are long. The
+    /// finding's recorded failures are all run [default: 1024 to 2048]
     #[arg(long, value_name = "N")]
     seeds: Option<usize>,
     /// If it is fixed, keep a hardened plan in this file or directory, as a regression
@@ -62,12 +62,13 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
             (name, &**plan, history.into_iter().find(|it| it.finding.plan == **plan))
         }
     };
+    let own = stored.as_ref().and_then(|seen| own_build(cx, seen).ok());
     let before = match (&args.before, &stored) {
         (Some(id), _) => {
             let choice = BuildChoice { build: Some(id.clone()), ..BuildChoice::default() };
             Some(choice.get(cx).context("--before")?)
         }
-        (None, Some(seen)) => own_build(cx, seen).ok(),
+        (None, Some(_)) => own.clone(),
         (None, None) => build_of_plan(cx, plan),
     };
     let after = args.build.like(before.as_ref()).get(cx)?;
@@ -89,19 +90,24 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     for oracle in old.into_iter().chain([&new as &dyn Oracle]) {
         system.iter().try_for_each(|system| named.check_system(system, oracle.catalog()))?;
     }
+    let mut builds = own.iter().chain(&before).chain([&after]);
+    let first = builds.next().expect("there is a new build");
+    builds.try_for_each(|build| named.check_package(first, build))?;
 
     let spinner = show::spinner("Verifying", named.to_string());
     let progress = |done| spinner.set_message(format!("{named}: {done} runs"));
-    let not_rerun = Cell::new(0);
-    let seeds = seed_plans(cx, &after, plan, stored.clone(), args.seeds, &not_rerun)?;
+    let state = cx.state()?;
+    let history = stored.as_ref().map_or(Ok(Vec::new()), |it| state.history(&it.finding.id))?;
+    let mut recorded = RecordedFailures::read(&state, &history, &after)?;
+    let failures = recorded.total();
+    let fresh = fresh_seeds(&after, plan, stored.as_ref().and_then(|it| it.profile.clone()));
+    let fresh = fresh.take(args.seeds.unwrap_or(SEEDS - failures.min(SEEDS / 2)));
+    let seeds = Seeds { recorded: &mut recorded, fresh };
     let mut seen = verify(old, &new, plan, former, args.variations, seeds, progress)
         .with_context(|| named.to_string())?;
+    recorded.finish()?;
     if seen.verdict != Verdict::NotFixed {
         // A failure may be too rare to show again, but a build that had it still has it.
-        let history = match &stored {
-            Some(stored) => cx.state()?.history(&stored.finding.id)?,
-            None => Vec::new(),
-        };
         let unchanged = history.into_iter().find(|it| it.build_id == *after.id());
         let unchanged = unchanged.map(|it| (it.finding.plan, it.finding.failure));
         let differing = nondeterminism(&after, plan, former)?.map(|it| (plan.clone(), it));
@@ -115,10 +121,12 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     spinner.finish_and_clear();
 
     let mut answer = answer(&named, before.as_ref(), &after, &seen);
-    answer.json["failures_not_rerun"] = not_rerun.get().into();
-    if seen.verdict == Verdict::Fixed && not_rerun.get() > 0 {
-        let failures = counted(not_rerun.get(), "recorded failure");
-        answer.text += &show::paragraph(&format!("Left for later hunts to run again: {failures}."));
+    let not_rerun = (failures - seen.rerun) as u64;
+    answer.json["failures_not_rerun"] = not_rerun.into();
+    if seen.verdict == Verdict::Fixed && not_rerun > 0 {
+        let failures = counted(not_rerun, "recorded failure");
+        let remark = format!("This build refuses the plan or the profile of {failures}.");
+        answer.text += &show::paragraph(&remark);
     }
     let stem = format!("{name}-on-{}", after.id().short());
     if let Some(Counterexample { plan, .. }) = &seen.counterexample {
@@ -160,48 +168,16 @@ fn keep(cx: &Context, stem: &str, plan: &Plan, build: &Build, text: &mut String)
     Ok(path.display().to_string())
 }
 
-/// The plans of the finding's failures, unusual ones first, taking turns with those of fresh seeds.
-/// With no `limit`, the rest of the failures follow. `not_rerun` counts those yet to be taken.
-fn seed_plans<'a>(
-    cx: &Context,
-    build: &Build,
-    plan: &Plan,
-    stored: Option<StoredFinding>,
-    limit: Option<usize>,
-    not_rerun: &'a Cell<u64>,
-) -> Result<impl Iterator<Item = Plan> + use<'a>> {
-    let (mut failures, mut profile) = (Vec::new(), None);
-    if let Some(seen) = stored {
-        let task = cx.state()?.recheck_task(&seen)?;
-        failures.extend(
-            task.failures().map(|(seed, plan, profile)| (seed, plan.cloned(), profile.clone())),
-        );
-        not_rerun.set(task.reruns.recorded);
-        profile = seen.profile;
-    }
-    let rest =
-        if limit.is_none() { failures.split_off(failures.len().min(SEEDS / 2)) } else { vec![] };
-    let [mut failures, rest] = [failures, rest].map(|it| it.into_iter().map(|it| (it, true)));
-    // Far from the seeds that people type, and the same each time.
-    let first = (1 << 62) + (plan.luck.0 << 32 >> 12);
-    let seeds = (first..).flat_map(move |new| {
-        failures.next().into_iter().chain([((Seed(new), None, profile.clone()), false)])
+/// The plans of seeds that are far from those that people type, and the same each time.
+fn fresh_seeds(build: &Build, plan: &Plan, profile: Option<Profile>) -> impl Iterator<Item = Plan> {
+    let (mut runner, first) = (Runner::new(build), (1 << 62) + (plan.luck.0 << 32 >> 12));
+    let plans = (first..).map_while(move |seed| {
+        let plan = runner.expand(Seed(seed), Profile::text(&profile));
+        plan.inspect_err(|error| note(format_args!("note: no more fresh seeds are tried: {error}")))
+            .ok()
     });
-    let seeds = seeds.take(limit.unwrap_or(SEEDS)).chain(rest);
-    let (mut runner, report, mut has_told) = (Runner::new(build), plan.report.clone(), false);
-    Ok(seeds.filter_map(move |((seed, plan, profile), is_recorded)| {
-        // The build may refuse one campaign's profile, and accept the others.
-        let plan = plan.map_or_else(|| runner.expand(seed, Profile::text(&profile)), Ok);
-        if let Err(error) = &plan
-            && !std::mem::replace(&mut has_told, true)
-        {
-            note(format_args!("note: some seeds are not tried: {error}"));
-        }
-        // The campaign may have ignored this very finding, but the finding's own plan does not.
-        let plan = Plan { report: report.clone(), ..plan.ok()? };
-        not_rerun.set(not_rerun.get() - u64::from(is_recorded));
-        Some(plan)
-    }))
+    // The campaign may have ignored this very finding, but the finding's own plan does not.
+    plans.map(|fresh| Plan { report: plan.report.clone(), ..fresh }).fuse()
 }
 
 /// Checks a plan for nondeterminism, which a single run cannot show.

@@ -18,7 +18,7 @@ const HUNT_CASE: &str = "the hunt reaches its goal";
 
 pub fn junit(cx: &Context, name: &str, report: &Report) -> String {
     let (mut cases, mut failures) = (Vec::<Case>::new(), Vec::new());
-    for stored in &report.findings {
+    for stored in &report.listed {
         let inside = match stored.finding.ignored {
             true => "<skipped message=\"ignored\"/>".into(),
             false => problem(&stored.finding.failure, &how_to_explain(cx, stored)),
@@ -87,7 +87,9 @@ fn checked_properties(report: &Report) -> impl Iterator<Item = String> {
 fn how_to_explain(cx: &Context, stored: &StoredFinding) -> String {
     let (id, build) = (&stored.finding.id, stored.build_id.short());
     let explain = cx.command(format_args!("explain {id} --build {build}"));
-    format!("plan: {}\n{explain}", quoted(&stored.plan_file))
+    let stopped_early = stored.finding.shrunk && !stored.finding.minimal;
+    let early = if stopped_early { " (shrinking stopped early)" } else { "" };
+    format!("plan: {}{early}\n{explain}", quoted(&stored.plan_file))
 }
 
 fn problem(failure: &Failure, what_next: &str) -> String {

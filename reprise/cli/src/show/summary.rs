@@ -68,7 +68,7 @@ pub fn summary(cx: &Context, state: &State, report: &Report, detail: &Detail) ->
         text += &(costs(&report.totals) + &work(report) + &coverage_text(&report.coverage));
     }
     text += &earlier_text(cx, report);
-    for stored in &report.findings {
+    for stored in &report.listed {
         text += "\n";
         text += &finding_text(
             cx,
@@ -118,6 +118,10 @@ fn overview(state: &State, Report { campaign, totals, coverage, .. }: &Report) -
     }
     for IgnoredFinding { id, failure_type } in &campaign.goal.ignore {
         text += &line("ignoring", &format!("{id}, {failure_type}"));
+    }
+    for (symptom, &seeds) in &totals.also_ignored {
+        let seeds = counted(seeds, "seed");
+        text += &line("also ignored", &format!("{symptom}, in {seeds} that showed another first"));
     }
     let shrinking = match totals.shrink_cpu {
         Duration::ZERO => String::new(),
@@ -173,7 +177,7 @@ fn seeds_ignored(report: &Report) -> u64 {
 }
 
 fn last_words(cx: &Context, state: &State, report: &Report, verdict: &Verdict) -> String {
-    let Report { campaign, totals, findings, .. } = report;
+    let Report { campaign, totals, listed: findings, .. } = report;
     let seeds = counted(totals.seeds_checked, "checked seed");
     let runs = counted(totals.guided.runs, "short run");
     let checked = match campaign.goal.mode {
@@ -237,7 +241,8 @@ fn next_budget(cpu: Duration) -> u64 {
 }
 
 fn to_json(state: &State, report: &Report, verdict: &Verdict) -> Value {
-    let Report { campaign, status, totals, findings, rechecks, stats, coverage, .. } = report;
+    let Report { campaign, status, totals, listed: findings, rechecks, stats, coverage, .. } =
+        report;
     let (slowest, slowest_seed) = totals.slowest_run.unzip();
     let findings = findings.iter().map(|seen| finding_json(state, seen, seen.finding.label));
     let rechecks = rechecks.iter().map(|recheck| recheck_json(report, recheck));
@@ -271,6 +276,8 @@ fn to_json(state: &State, report: &Report, verdict: &Verdict) -> Value {
         "seeds_failed": totals.seeds_failed,
         "ignoring": campaign.goal.ignore.iter().map(|it| &it.id).collect::<Vec<_>>(),
         "seeds_ignored": seeds_ignored(report),
+        "also_ignored": totals.also_ignored,
+        "runs_cut_short": totals.runs_cut_short,
         "elapsed_seconds": totals.elapsed.as_secs_f64(),
         "cpu_seconds": totals.cpu.as_secs_f64(),
         "shrink_cpu_seconds": totals.shrink_cpu.as_secs_f64(),

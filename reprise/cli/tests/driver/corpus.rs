@@ -23,12 +23,18 @@ fn with_a_corpus() -> (Workdir, PathBuf) {
 
 /// Rewrites each plan of a corpus file, as an edit to the system might outdate it.
 fn edit_plans(file: &PathBuf, edit: impl Fn(&mut Value)) {
+    edit_entries(file, |entry| {
+        edit(&mut entry["plan"]);
+        entry["build"] = "0".repeat(entry["build"].as_str().unwrap().len()).into();
+    });
+}
+
+fn edit_entries(file: &PathBuf, edit: impl Fn(&mut Value)) {
     let text = std::fs::read_to_string(file).unwrap();
     let lines = text.lines().enumerate().map(|(place, line)| {
         let mut json: Value = serde_json::from_str(line.split_once(' ').unwrap().1).unwrap();
         if place > 0 {
-            edit(&mut json["plan"]);
-            json["build"] = "0".repeat(json["build"].as_str().unwrap().len()).into();
+            edit(&mut json);
         }
         let json = json.to_string();
         format!("{:016x} {json}\n", xxhash_rust::xxh3::xxh3_64(json.as_bytes()))
@@ -202,4 +208,14 @@ fn the_hash_of_a_replay_under_other_filters_is_no_sign_of_nondeterminism() {
         .unwrap();
     let hunt = workdir.json(0, "hunt --guided --build CLEAN --seeds 1..2 -j1");
     assert!(number(&hunt["corpus"]["added"]) > 0);
+}
+
+#[test]
+fn a_forged_entry_that_asks_for_its_second_run_is_no_finding() {
+    let (workdir, file) = with_a_corpus();
+    edit_entries(&file, |entry| {
+        entry["plan"]["settings"]["bug_early_reply"] = 1.into();
+        (entry["confirmed"], entry["trace_hash"]) = (false.into(), "0".repeat(16).into());
+    });
+    workdir.json(0, &format!("{SEARCH} 100..102 --build CLEAN"));
 }

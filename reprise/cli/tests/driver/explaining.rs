@@ -224,3 +224,36 @@ fn a_fault_that_the_simulator_withheld_is_told_as_that() {
         text(&wipe["text"]).starts_with("withheld") && text(&crash["text"]).starts_with("crash")
     );
 }
+
+#[test]
+fn a_fault_that_is_aimed_at_its_prober_is_explained() {
+    let workdir = Workdir::new();
+    let bug = ["# after a restart", "0..10000/1/fresh_reads/stale/An old answer."];
+    let mut plan = workdir.json(0, &format!("plan 1 {}", workdir.plant("build", &bug)));
+    plan["faults"] = serde_json::json!([{
+        "at": "0s", "on": {"probe": "leader.handed_out"}, "lasts": "50ms", "target": "prober", "do": "crash",
+    }]);
+    workdir.write("plan.json", &plan.to_string());
+    let explained = workdir.json(1, "explain plan.json --build ./build --full --no-odds");
+    assert!(explained["report"].to_string().contains("Without F1"), "{explained:#}");
+}
+
+#[test]
+fn every_output_says_that_shrinking_stopped_early() {
+    let workdir = Workdir::new();
+    let build = workdir.plant("build", &["0..10000/1/fresh_reads/stale/An old answer."]);
+    let found = workdir.json(1, &format!("hunt {build} --seeds 0..1 -j1"));
+    let id = text(&found["findings"][0]["id"]);
+    let says_so = |output: String| {
+        Vec::from_iter(output.split_whitespace()).join(" ").contains("shrinking stopped early")
+    };
+    let outputs = || {
+        workdir.run("report --junit report.xml");
+        [workdir.run(&format!("explain {id}")).text(1), workdir.read("report.xml")].map(says_so)
+    };
+    assert_eq!(outputs(), [false; 2]);
+    let record = rusqlite::Connection::open(workdir.path(".reprise/results.sqlite")).unwrap();
+    let stop_early = "UPDATE findings SET finding = json_set(finding, '$.minimal', json('false'))";
+    record.execute(stop_early, []).unwrap();
+    assert_eq!(outputs(), [true; 2]);
+}

@@ -110,3 +110,30 @@ fn a_junit_report_fails_for_each_finding_and_passes_for_each_property_that_held(
     assert_eq!(failed, Vec::from_iter(list(&hunt["findings"]).iter().map(|it| text(&it["id"]))));
     assert!(passed.contains(&"liveness".into()) && !passed.contains(&"fresh_reads".into()));
 }
+
+#[test]
+fn only_faults_that_the_profile_allows_are_named_as_not_reached() {
+    let workdir = Workdir::new();
+    let never = |profile: &str| {
+        workdir.write("own.toml", &format!("duration = \"3s\"\n{profile}"));
+        let hunt = workdir.json(0, "hunt --build CLEAN --profile own.toml --seeds 0..20 -j2");
+        hunt["never_fired"]["faults"].clone()
+    };
+    let rare = "faults.wipe.every = \"200000s\"\nfaults.crash.every = \"1s\"";
+    assert_eq!(never(&format!("only_faults = [\"crash\", \"wipe\"]\n{rare}")), json!(["wipe"]));
+    assert_eq!(never("only_faults = []"), json!([]));
+}
+
+#[test]
+fn a_limit_ends_shrinking_too() {
+    for limit in ["--budget 0.000001", "--seconds 0.000001"] {
+        let workdir = Workdir::new();
+        let build = workdir.plant("build", &["0..10000/1/fresh_reads/stale/An old answer."]);
+        let hunt = workdir.json(1, &format!("hunt {build} --seeds 0..100000 {limit} -j1"));
+        assert!(
+            hunt["shrink_cpu_seconds"] == 0.0 && hunt["findings"][0]["minimal"] == false,
+            "{hunt:#}"
+        );
+        workdir.json(1, &format!("replay {}", text(&hunt["findings"][0]["id"])));
+    }
+}

@@ -106,7 +106,34 @@ fn verify_runs_more_recorded_failures_than_it_would_fresh_seeds() {
     let all = workdir.json(0, &format!("verify {id} --build ./clean -j2"));
     assert_eq!((number(&all["seeds"]), number(&all["failures_not_rerun"])), (1_500 + 1_024, 0));
     let some = workdir.json(0, &format!("verify {id} --build ./clean -j2 --seeds 20"));
-    assert_eq!((number(&some["seeds"]), number(&some["failures_not_rerun"])), (20, 1_490));
+    assert_eq!((number(&some["seeds"]), number(&some["failures_not_rerun"])), (1_500 + 20, 0));
+}
+
+#[test]
+fn a_fix_that_makes_some_seeds_nondeterministic_is_no_fix() {
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &[&only(&workdir, 0)]);
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1")));
+    workdir.plant("leaky", &["# some lots read an address"]);
+    let verified = workdir.json(1, &format!("verify {id} --build ./leaky -j2"));
+    assert_eq!(verified["violation"]["kind"], "nondeterminism");
+}
+
+#[test]
+fn a_build_of_another_package_proves_nothing_although_its_system_has_the_same_name() {
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &[ALWAYS]);
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1")));
+    workdir.plant("other", &[]);
+    let (mut other, name) =
+        (std::fs::read(workdir.path("other")).unwrap(), br#""[package]":"reprise"#);
+    let start = other.windows(name.len()).rposition(|it| it == name).unwrap();
+    other[start + name.len() - 7..][..7].copy_from_slice(b"another");
+    std::fs::write(workdir.path("other"), other).unwrap();
+    for command in ["verify", "replay"] {
+        let refused = workdir.json(2, &format!("{command} {id} --build ./other"));
+        assert!(text(&refused["error"]).contains("another-testbed"), "{refused:#}");
+    }
 }
 
 #[test]
@@ -184,7 +211,9 @@ fn a_panic_that_an_earlier_version_recorded_can_be_ignored() {
     let workdir = Workdir::new();
     let id = record_panics_without_a_site(&workdir);
     let edited = workdir.plant("edited", &["# two panics"]);
-    workdir.json(0, &format!("hunt {edited} --seeds 0..1 -j1 --ignore {id}"));
+    // Its only run ends at that panic, so the hunt has shown nothing else.
+    let hunt = workdir.json(2, &format!("hunt {edited} --seeds 0..1 -j1 --ignore {id}"));
+    assert!(hunt["seeds_ignored"] == 1 && hunt["verdict"] == "incomplete", "{hunt:#}");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Hunts that are interrupted or killed.
 
 use crate::workdir::{Workdir, number, text, wait_until};
-use nix::sys::signal::Signal::{SIGINT, SIGKILL, SIGSTOP};
+use nix::sys::signal::Signal::{SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTSTP};
 use reprise_campaign::State;
 
 /// Gives an end to the first campaign, which was killed while it had none. So no hunt can have
@@ -116,4 +116,48 @@ fn killing_a_guided_searchs_processes_blames_no_correct_system() {
         }
     }
     assert_eq!(workdir.json(0, "report")["seeds_failed"], 0);
+}
+
+/// Takes the database's write lock, unless another process has it.
+fn try_lock(workdir: &Workdir) -> Option<rusqlite::Connection> {
+    let record = rusqlite::Connection::open(workdir.path(".reprise/results.sqlite")).unwrap();
+    record.busy_timeout(std::time::Duration::ZERO).unwrap();
+    record.execute_batch("BEGIN IMMEDIATE").is_ok().then_some(record)
+}
+
+#[test]
+fn ctrl_z_never_falls_inside_a_save() {
+    let workdir = Workdir::new();
+    workdir.json(0, "campaigns");
+    // Each save now takes long, so that a pause would fall inside most.
+    let slow =
+        "CREATE TRIGGER slow AFTER UPDATE ON totals BEGIN SELECT length(randomblob(30000000)); END";
+    try_lock(&workdir).unwrap().execute_batch(&format!("{slow}; COMMIT")).unwrap();
+    let hunt = workdir.start("hunt --build CLEAN --seeds 0..1000000000 --jobs 1");
+    wait_for_progress(&workdir, 0);
+    let status = format!("/proc/{}/status", hunt.0.as_ref().unwrap().id());
+    let is_paused = || std::fs::read_to_string(&status).unwrap().contains("(stopped)");
+    for _ in 0..3 {
+        wait_until(|| try_lock(&workdir).is_none());
+        hunt.signal(SIGTSTP);
+        wait_until(is_paused);
+        assert!(try_lock(&workdir).is_some());
+        hunt.signal(SIGCONT);
+        wait_until(|| !is_paused());
+    }
+}
+
+#[test]
+fn ctrl_c_ends_a_hunt_that_waits_for_another_processs_lock() {
+    let workdir = Workdir::new();
+    let mut hunt = workdir.start("hunt --build CLEAN --seeds 0..1000000000 --jobs 1 --json");
+    wait_for_progress(&workdir, 0);
+    let mut held = None;
+    wait_until(|| {
+        held = try_lock(&workdir);
+        held.is_some()
+    });
+    hunt.signal(SIGINT);
+    wait_until(|| hunt.0.as_mut().unwrap().try_wait().unwrap().is_some());
+    assert!(text(&hunt.finish().json(2)["error"]).contains("if it is paused"));
 }

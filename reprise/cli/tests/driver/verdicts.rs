@@ -91,3 +91,37 @@ fn a_hunt_that_is_killed_leaves_no_earlier_junit_report_in_place() {
     drop(hunt);
     assert!(workdir.read("report.xml").contains("<error"));
 }
+
+#[test]
+fn a_hunt_whose_every_run_ends_at_an_ignored_failure_does_not_pass() {
+    for bug in ["# even lots panic at boot", "# even lots fail an assertion at boot"] {
+        let workdir = Workdir::new();
+        let hunt = format!("hunt {} --no-shrink -j1", workdir.plant("build", &[bug]));
+        let found = workdir.json(1, &format!("{hunt} --seeds 0..20"));
+        let hunt = format!("{hunt} --ignore {}", text(&found["findings"][0]["id"]));
+        workdir.json(0, &format!("{hunt} --seeds 0..20"));
+
+        workdir.write("lots.toml", "duration = \"1s\"\nsettings.lot = 2");
+        for mode in ["--blind", "--guided"] {
+            let nothing =
+                workdir.json(2, &format!("{hunt} --seeds 0..1 {mode} --junit report.xml"));
+            assert!(text(&nothing["shortfall"]).contains("ignored"), "{nothing:#}");
+            assert_eq!(junit(&workdir), (vec!["error".into()], 0));
+        }
+    }
+}
+
+#[test]
+fn a_run_is_counted_under_each_ignored_symptom_that_it_shows() {
+    let workdir = Workdir::new();
+    let bugs = ["0..10000/1/fresh_reads/stale/Old.", "0..5000/1/fresh_reads/made up/Invented."];
+    let hunt = format!("hunt {} --seeds 0..20 --no-shrink -j2", workdir.plant("both", &bugs));
+    let first = &workdir.json(1, &hunt)["findings"][0];
+    let hunt = format!("{hunt} --ignore {}", text(&first["id"]));
+    let second = &workdir.json(1, &hunt)["findings"][0];
+    let both = workdir.json(0, &format!("{hunt} --ignore {}", text(&second["id"])));
+    let counts = |it: &serde_json::Value| (text(&it["id"]).to_owned(), number(&it["seeds"]));
+    let listed = Vec::from_iter(list(&both["findings"]).iter().map(counts));
+    assert_eq!(listed, [counts(first), counts(second)]);
+    assert_eq!([&both["seeds_failed"], &both["seeds_ignored"]], [20, 20]);
+}

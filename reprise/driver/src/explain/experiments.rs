@@ -64,7 +64,7 @@ impl Experiments {
             nearest = nearest.or(result.is_none().then_some((change, plan)));
         }
         for (change, plan) in with_less_harm(case.plan, summary).into_iter().take(runs / 2) {
-            if nearest.is_none() && replayer.run(&plan)?.is_none() {
+            if nearest.is_none() && unless_refused::<R, _>(replayer.run(&plan))? == Some(None) {
                 nearest = Some((change, plan));
             }
         }
@@ -84,7 +84,7 @@ impl Experiments {
     }
 }
 
-/// An experiment that an old build cannot make is left out of the report.
+/// An experiment that the build refuses is left out of the report.
 fn unless_refused<R: Replayer, T>(result: Result<T, R::Error>) -> Result<Option<T>, R::Error> {
     match result {
         Err(error) if R::is_refusal(&error) => Ok(None),
@@ -123,7 +123,7 @@ fn with_less_harm(plan: &Plan, summary: &Summary) -> Vec<(String, Plan)> {
         }
         // The fault keeps its place in the list, so that the others keep their names.
         let mut without = plan.clone();
-        (without.faults[index].at, without.faults[index].on) = (plan.calm_at, None);
+        without.faults[index].at = plan.calm_at;
         plans.push((format!("Without {name}"), without));
     }
     let failed_at = summary.failure.1;

@@ -211,6 +211,9 @@ fn describe_failure(
             Ok(shrunk) => {
                 let (before, after) = (plan.faults.len(), shrunk.plan.faults.len());
                 origin += &format!(", with its faults shrunk from {before} to {after}");
+                if !shrunk.minimal {
+                    origin += " (shrinking stopped early)";
+                }
                 plan = shrunk.plan;
                 run = runner.check(&Input::Plan(&plan))?;
             }

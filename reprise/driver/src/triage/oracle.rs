@@ -13,6 +13,11 @@ pub trait Oracle: Sync {
     /// Runs a plan once.
     fn run(&self, plan: &Plan) -> Result<Run, TriageError>;
 
+    /// Runs a plan twice if it can, so that nondeterminism is a failure. See [`Runner::check`].
+    fn check(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.run(plan)
+    }
+
     /// Runs a plan once, under tight limits if it can. See [`Runner::run_with_tight_limits`].
     fn run_with_tight_limits(&self, plan: &Plan) -> Result<Run, TriageError> {
         self.run(plan)
@@ -92,11 +97,32 @@ impl Oracle for BuildOracle {
         self.on_a_runner(|runner| run(runner, &Input::Plan(plan)))
     }
 
+    fn check(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.on_a_runner(|runner| runner.check(&Input::Plan(plan)))
+    }
+
     fn run_with_tight_limits(&self, plan: &Plan) -> Result<Run, TriageError> {
         self.on_a_runner(|runner| runner.run_with_tight_limits(&Input::Plan(plan)))
     }
 
     fn jobs(&self) -> usize {
         self.jobs
+    }
+}
+
+/// An oracle whose every run is a check.
+pub(crate) struct Checking<'a>(pub &'a dyn Oracle);
+
+impl Oracle for Checking<'_> {
+    fn catalog(&self) -> &Catalog {
+        self.0.catalog()
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.0.check(plan)
+    }
+
+    fn jobs(&self) -> usize {
+        self.0.jobs()
     }
 }

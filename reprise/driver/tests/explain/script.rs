@@ -27,6 +27,7 @@ impl Script {
     pub fn new(faults: serde_json::Value) -> Script {
         let site = SiteInfo { name: "lease.renewed".into(), location: "src/lease.rs:40".into() };
         let catalog = Catalog {
+            faults: None,
             system: "register".into(),
             nodes: 3,
             roles: vec!["primary".into()],

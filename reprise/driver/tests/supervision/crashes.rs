@@ -188,3 +188,21 @@ fn a_kill_from_outside_is_not_blamed_on_the_seed() {
         survives(|process| kill_process(process, signal).unwrap());
     }
 }
+
+#[test]
+fn processes_that_are_killed_again_and_again_in_one_handler_are_not_blamed() {
+    let folder = tempfile::tempdir().unwrap();
+    let (script, count) = (folder.path().join("killer"), folder.path().join("count"));
+    // A handler that blocks holds each process in one place until it is killed.
+    let plan = plan_with(&mut runner(&TESTBED), 7, "die_by_deadlock");
+    for (signal, kills) in [("KILL", 10), ("TERM", 8)] {
+        std::fs::write(&count, "").unwrap();
+        let count = count.display();
+        let kill = format!("(sleep 0.4; kill -{signal} $$) & fi");
+        let text = format!("echo >> {count}; if [ $(wc -l < {count}) -le {kills} ]; then {kill}");
+        std::fs::write(&script, text + "; exec \"$@\"").unwrap();
+        let mut runner = runner(&TESTBED).under(&format!("/bin/sh {}", script.display()));
+        let failure = runner.check(&Input::Plan(&plan)).unwrap().failure.unwrap();
+        assert_eq!(failure.property, "blocked", "{signal}: {failure:#?}");
+    }
+}

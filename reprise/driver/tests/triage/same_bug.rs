@@ -1,6 +1,6 @@
 //! Neither shrinking, hardening nor `verify` takes one bug for another.
 
-use crate::toy::{Toy, fault, plan};
+use crate::toy::{Toy, fault, fresh, plan};
 use reprise_driver::runner::Run;
 use reprise_driver::triage::{
     Difference, Oracle, TriageError, Verdict, Verification, harden, shrink, verify,
@@ -61,7 +61,7 @@ fn one_in(count: u64, plan: &Plan) -> bool {
 
 fn compare(old: &dyn Oracle, new: &dyn Oracle, seeds: Vec<Plan>) -> Verification {
     let plan = short(1, &[Action::Crash]);
-    verify(Some(old), new, &plan, None, 500, seeds.into_iter(), |_| ()).unwrap()
+    verify(Some(old), new, &plan, None, 500, fresh(seeds), |_| ()).unwrap()
 }
 
 #[test]
@@ -130,7 +130,9 @@ fn the_bug_in_question_is_the_one_on_record_however_the_old_build_fails() {
     let (old, new, plan) =
         (failing(|_| Some(stale())), failing(|_| None), short(1, &[Action::Crash]));
     let verdict = |known| {
-        verify(Some(&old), &new, &plan, Some(&known), 500, [].into_iter(), |_| ()).unwrap().verdict
+        verify(Some(&old), &new, &plan, Some(&known), 500, fresh(Vec::new()), |_| ())
+            .unwrap()
+            .verdict
     };
     assert_eq!(verdict(stale()), Verdict::Fixed);
     assert_eq!(others().map(verdict), [Verdict::Inconclusive; 2]);
@@ -154,6 +156,6 @@ fn no_fault_that_the_profile_forbids_is_put_in() {
     plan.forbidden_faults = Plan::PLAIN_FAULTS.into();
     assert!(!is_fatal(&shrink(&old, &plan).unwrap().plan));
     let new = failing(|plan| is_fatal(plan).then(stale));
-    let seen = verify(Some(&old), &new, &plan, None, 500, [].into_iter(), |_| ()).unwrap();
+    let seen = verify(Some(&old), &new, &plan, None, 500, fresh(Vec::new()), |_| ()).unwrap();
     assert_eq!(seen.verdict, Verdict::Fixed);
 }

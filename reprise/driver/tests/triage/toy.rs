@@ -1,7 +1,7 @@
 //! An oracle that works a run's result out from the plan, with no simulation.
 
 use reprise_driver::runner::Run;
-use reprise_driver::triage::{Oracle, TriageError};
+use reprise_driver::triage::{Oracle, Seeds, TriageError};
 use reprise_plan::{
     Action, Burst, Catalog, Chance, Failure, FailureKind, Fault, FaultEffect, NodeId, Outcome,
     Pick, Plan, Seed, SiteInfo, Span, Target, TraceHash, Violation, Workload,
@@ -65,6 +65,7 @@ impl Toy {
     pub fn with(bugs: &[Bug]) -> Toy {
         let site = |name: &str| SiteInfo { name: name.into(), location: String::new() };
         let catalog = Catalog {
+            faults: None,
             system: "toy".into(),
             nodes: 3,
             roles: Vec::new(),
@@ -280,6 +281,8 @@ impl Toy {
             stats: Default::default(),
             probe_hits: PROBES.map(|name| hits(name).count() as u32).into(),
             ignored: None,
+            also_ignored: Vec::new(),
+            cut_short: false,
             probe_last_hit: PROBES.map(|name| hits(name).max()).into(),
             faults: plan.faults.iter().map(effect).collect(),
         };
@@ -374,4 +377,9 @@ pub fn plan(seed: u64, extra: impl IntoIterator<Item = Fault>) -> Plan {
 /// A plan with what [`Bug::BadSnapshot`] needs.
 pub fn wipe_then_crash(seed: u64) -> Plan {
     plan(seed, [fault(100, 2, Action::Wipe), fault(107, 0, Action::Crash)])
+}
+
+/// Seeds of which none is a recorded failure.
+pub fn fresh(plans: Vec<Plan>) -> Seeds<impl Iterator<Item = Plan>, impl Iterator<Item = Plan>> {
+    Seeds { recorded: std::iter::empty(), fresh: plans.into_iter() }
 }

@@ -1,6 +1,9 @@
-use crate::toy::{Bug, Toy, fault, loss, plan};
-use reprise_driver::triage::{Difference, Oracle, Verdict, Verification, shrink, verify};
-use reprise_plan::{Action, Fault, Plan, Span};
+use crate::toy::{Bug, Toy, fault, fresh, loss, plan};
+use reprise_driver::runner::Run;
+use reprise_driver::triage::{
+    Difference, Oracle, Seeds, TriageError, Verdict, Verification, shrink, verify,
+};
+use reprise_plan::{Action, Catalog, Fault, Plan, Span};
 
 fn one_lost_message(toy: &Toy) -> Plan {
     shrink(toy, &plan(2, [fault(300, 1, loss(200_000))])).unwrap().plan
@@ -11,8 +14,7 @@ fn compare(before: Option<&Toy>, after: &Toy, plan: &Plan) -> Verification {
 }
 
 fn compare_with_seeds(old: Option<&Toy>, new: &Toy, plan: &Plan, seeds: Vec<Plan>) -> Verification {
-    verify(old.map(|toy| toy as &dyn Oracle), new, plan, None, 500, seeds.into_iter(), |_| ())
-        .unwrap()
+    verify(old.map(|toy| toy as &dyn Oracle), new, plan, None, 500, fresh(seeds), |_| ()).unwrap()
 }
 
 fn short_plan(faults: Vec<Fault>) -> Plan {
@@ -152,4 +154,34 @@ fn fixing_only_the_other_bug_with_the_same_symptom_is_not_a_fix() {
     let mut after = Toy::with(&[Bug::BadSnapshot]);
     after.edit = 1;
     assert_eq!(compare(Some(&before), &after, &snapshot_plan()).verdict, Verdict::NotFixed);
+}
+
+/// A build whose runs without faults are very long.
+struct Long(Toy);
+
+impl Oracle for Long {
+    fn catalog(&self) -> &Catalog {
+        self.0.catalog()
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        let run = self.0.run(plan)?;
+        Ok(Run { events: if plan.faults.is_empty() { 1_000_000 } else { run.events }, ..run })
+    }
+}
+
+#[test]
+fn every_recorded_failure_is_run_however_long_they_are() {
+    let (before, mut patient) = (Toy::with(&[Bug::Impatient]), Toy::with(&[Bug::Impatient]));
+    patient.timeout = Span::secs(300);
+    let plan = short_plan(vec![fault(5, 1, Action::DiskStall)]);
+    let stall = Fault { lasts: Span::secs(400), ..fault(5, 1, Action::DiskStall) };
+    let mut recorded = vec![short_plan(Vec::new()); 200];
+    recorded.push(Plan { calm_at: Span::secs(500), ..short_plan(vec![stall]) });
+    for (after, verdict) in [(patient, Verdict::NotFixed), (Toy::with(&[]), Verdict::Fixed)] {
+        let fresh = std::iter::repeat(short_plan(Vec::new()));
+        let seeds = Seeds { recorded: recorded.iter().cloned(), fresh };
+        let seen = verify(Some(&before), &Long(after), &plan, None, 500, seeds, |_| ()).unwrap();
+        assert_eq!((seen.verdict, seen.rerun), (verdict, 201));
+    }
 }

@@ -149,7 +149,8 @@ impl LeaseUpdate {
         let is_repeat = |(seed, _): &(_, _)| one.failures.iter().any(|(known, _)| known == seed);
         time(|it| it.totals.cpu).max(time(|it| it.totals.elapsed)) <= TIME_MAX
             && sum(|it| it.totals.stats.len()).max(sum(|it| it.totals.faults.len())) <= NAMES_MAX
-            && sum(|it| it.histograms.len()) <= NAMES_MAX
+            && sum(|it| it.histograms.len()).max(sum(|it| it.totals.also_ignored.len()))
+                <= NAMES_MAX
             && !other.failures.iter().any(is_repeat)
     }
 }
@@ -206,11 +207,25 @@ fn check_tally(tally: &Tally) -> Result<(), String> {
     require(totals.shrink_cpu <= totals.cpu, "shrinking is part of the CPU time")?;
     let counts = totals.stats.values().chain(totals.faults.values()).chain(&totals.probes);
     let histograms = tally.histograms.values().flat_map(|histogram| histogram.values().copied());
-    let mut seeds = counts.map(|it| it.seeds).chain(histograms).chain([totals.seeds_measured]);
+    let mut seeds = counts
+        .map(|it| it.seeds)
+        .chain(histograms)
+        .chain([totals.seeds_measured])
+        .chain(totals.also_ignored.values().copied());
     require(seeds.all(|seeds| seeds <= totals.seeds_checked), "a tally counts too many seeds")?;
-    let mut names = totals.stats.keys().chain(totals.faults.keys()).chain(tally.histograms.keys());
-    let sizes =
-        [totals.stats.len(), totals.faults.len(), totals.probes.len(), tally.histograms.len()];
+    let mut names = totals
+        .stats
+        .keys()
+        .chain(totals.faults.keys())
+        .chain(tally.histograms.keys())
+        .chain(totals.also_ignored.keys());
+    let sizes = [
+        totals.stats.len(),
+        totals.faults.len(),
+        totals.probes.len(),
+        tally.histograms.len(),
+        totals.also_ignored.len(),
+    ];
     require(
         sizes.iter().all(|&size| size <= NAMES_MAX) && names.all(|name| name.len() <= 256),
         "a tally may have 4096 stats, faults and probes, with names of 256 bytes",

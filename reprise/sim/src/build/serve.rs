@@ -7,7 +7,7 @@ use crate::build::{Status, channel, crash_report, output, system_calls, watchdog
 use crate::renamed::Renamed;
 use crate::{Attempt, Profile, Search, System};
 use reprise_plan::protocol::{Limits, Reply, Request, Subject, Tracing, Trial, VERSION, Variable};
-use reprise_plan::{Outcome, Plan, PlanError, SearchStep};
+use reprise_plan::{Catalog, Outcome, Plan, PlanError, SearchStep};
 use std::borrow::Cow;
 use std::fs::File;
 use std::hint::black_box;
@@ -105,7 +105,12 @@ impl Server {
     fn answer<S: System>(&mut self, request: Request<'_>) -> Result<Reply<'static>, PlanError> {
         match request {
             Request::Catalog => {
-                Ok(Reply::Catalog(supervised(Limits::default(), crate::catalog::<S>)))
+                let describe = || {
+                    let profile = Profile::parse::<S>("").ok();
+                    let faults = profile.map(|it| it.0.fault_choice());
+                    Catalog { faults, ..crate::catalog::<S>() }
+                };
+                Ok(Reply::Catalog(supervised(Limits::default(), describe)))
             }
             Request::Expand(subject) => Ok(Reply::Plan(self.plan::<S>(subject)?)),
             Request::Fit(plan, profile) => supervised(Limits::default(), || {

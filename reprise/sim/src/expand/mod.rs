@@ -9,7 +9,7 @@ mod long_fault;
 mod mutate;
 mod schedule;
 
-pub(crate) use mutate::{Moment, Mutator, is_event, reaction_time};
+pub(crate) use mutate::{Moment, Mutator, READ_BACK_KEYS_MAX, is_event, reaction_time};
 
 use crate::digest::hash_bytes;
 use crate::luck::{Purpose, mix};
@@ -93,8 +93,7 @@ impl Expansion<'_> {
         let enable = |site: &reprise_plan::SiteInfo| {
             let mut rng = self.rng("buggify", &site.name);
             let enabled = rng.percent(rules.sites_percent);
-            let chance =
-                rules.sites.get(&site.name).unwrap_or(&rules.per_million).often_high(20, &mut rng);
+            let chance = rules.chances(&site.name).often_high(20, &mut rng);
             let (at, lasts) = if rng.percent(rules.whole_run_percent) {
                 (Span::ZERO, duration)
             } else {

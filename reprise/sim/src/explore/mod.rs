@@ -18,7 +18,7 @@ use crate::luck::{Purpose, mix};
 use crate::profile::Rules;
 use crate::{Profile, Rng, System, Watcher, catalog};
 use fingerprint::Fingerprinter;
-use repair::repair;
+use repair::{cap, repair};
 use reprise_plan::{
     Catalog, Fingerprint, GuidedRun, NodeId, Plan, PlanError, RunPoint, SearchStep, Seed, Shares,
     Span,
@@ -64,7 +64,7 @@ pub enum Attempt {
 /// A plan from anywhere, with no more in it than the profile allows. It has the whole calm, since a
 /// shorter one can fail a correct system.
 pub(crate) fn fit<S: System>(mut plan: Plan, Profile(rules): &Profile) -> Result<Plan, PlanError> {
-    repair(&mut plan, rules, &catalog::<S>())?;
+    cap(&mut plan, rules, &catalog::<S>())?;
     Ok(Plan { calm_for: rules.calm, ..plan })
 }
 
@@ -147,6 +147,7 @@ impl Search {
             events: outcome.events,
             violation: outcome.violation,
             ignored: outcome.ignored.is_some(),
+            cut_short: outcome.cut_short,
             features,
             fingerprint,
             repaired: prepared.repaired,

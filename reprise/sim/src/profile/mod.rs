@@ -8,7 +8,7 @@ pub(crate) use range::Range;
 
 use crate::renamed::Renamed;
 use crate::{System, catalog};
-use reprise_plan::{FaultKind, PlanError, Reporting, Span};
+use reprise_plan::{Action, FaultChoice, FaultKind, PlanError, Reporting, Span};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 
@@ -173,6 +173,15 @@ impl Rules {
         fixed.map(|(name, _)| name.clone()).collect()
     }
 
+    pub fn fault_choice(&self) -> FaultChoice {
+        let name = |kind: &FaultKind| kind.name().into();
+        let used = self.faults.iter().filter(|(_, rule)| rule.percent > 0);
+        FaultChoice {
+            only: self.only_faults.as_ref().map(|kinds| kinds.iter().map(name).collect()),
+            sometimes: used.map(|(kind, _)| name(kind)).collect(),
+        }
+    }
+
     /// The faults that the driver might add to a plan, but that no seed has.
     pub fn forbidden_faults(&self) -> Vec<FaultKind> {
         let is_forbidden = |kind: &FaultKind| match &self.only_faults {
@@ -204,6 +213,13 @@ pub(crate) struct BuggifyRules {
     pub sites: BTreeMap<String, Range<u32>>,
 }
 
+impl BuggifyRules {
+    /// The range of a site's `per_million`.
+    pub fn chances(&self, site: &str) -> Range<u32> {
+        *self.sites.get(site).unwrap_or(&self.per_million)
+    }
+}
+
 /// A kind has only those of the last three fields that `defaults.toml` gives it.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -216,4 +232,31 @@ pub(crate) struct FaultRule {
     pub per_million: Range<u32>,
     #[serde(default)]
     pub by: Range<Span>,
+}
+
+impl FaultRule {
+    /// Brings the strength of an action of this kind within the rule's ranges.
+    pub fn conform(&self, action: &mut Action) {
+        if let Some(pick) = action.pick_mut() {
+            pick.per_million.0 = self.per_million.clamp(pick.per_million.0);
+        }
+        if let Action::Preempt { per_million } | Action::ThreadStall { per_million, .. } = action {
+            per_million.0 = self.per_million.clamp(per_million.0);
+        }
+        match action {
+            Action::Reorder { by, .. }
+            | Action::Rollback { by }
+            | Action::DiskSlow { by }
+            | Action::ThreadStall { by, .. } => *by = self.by.clamp(*by),
+            Action::ClockOffset { micros } | Action::ClockBreak { micros } => {
+                let size = self.by.clamp(Span::micros(micros.unsigned_abs())).as_micros() as i64;
+                *micros = if *micros < 0 { -size } else { size };
+            }
+            Action::ClockDrift { per_million } => {
+                let size = self.per_million.clamp(per_million.unsigned_abs()) as i32;
+                *per_million = if *per_million < 0 { -size } else { size };
+            }
+            _ => {}
+        }
+    }
 }

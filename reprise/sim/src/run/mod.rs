@@ -338,6 +338,7 @@ impl Simulation<'_, '_> {
 
     fn finish(&mut self) {
         self.begin(Actor::World, EventKind::Phase, "end", 0, None);
+        self.world.has_reached_end = true;
         if let Err(violation) = self.checks.finish(&self.world) {
             self.world.fail(violation);
         }
@@ -368,6 +369,8 @@ impl Simulation<'_, '_> {
             probe_last_hit: last_hits.filter(|_| world.violation.is_some()).collect(),
             violation: world.violation,
             ignored: world.ignored.into_inner(),
+            also_ignored: world.also_ignored.into_inner(),
+            cut_short: !world.has_reached_end,
             faults: world.faults.into_iter().map(|state| state.effect).collect(),
         }
     }

@@ -44,8 +44,8 @@ use crate::luck::{Draws, Purpose, mix};
 use crate::settings::SimSettings;
 use crate::{Damage, Machines, Spec, Survival, System, Watcher};
 use reprise_host::{NodeId, TimerId};
-use reprise_plan::{Catalog, Plan, Violation};
-use std::cell::OnceCell;
+use reprise_plan::{Catalog, IgnoredSymptom, Plan, Violation};
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
 
 /// A time that never comes.
@@ -89,6 +89,9 @@ pub(crate) struct World<'a> {
     pub must_restart: bool,
     pub violation: Option<Violation>,
     pub ignored: OnceCell<Violation>,
+    pub also_ignored: RefCell<Vec<IgnoredSymptom>>,
+    /// Whether the run has come to its final checks.
+    pub has_reached_end: bool,
     pub counts: Counts,
 }
 
@@ -204,6 +207,8 @@ impl<'a> World<'a> {
             must_restart: false,
             violation: None,
             ignored: OnceCell::new(),
+            also_ignored: RefCell::default(),
+            has_reached_end: false,
             counts: Counts::default(),
         };
         world.set_luck(plan.luck.0);
@@ -284,7 +289,14 @@ impl<'a> World<'a> {
         violation.at.get_or_insert(crate::Inspector::now(self));
         let report = &self.plan.report;
         if report.ignores(&violation.property, &violation.symptom) {
-            self.ignored.get_or_init(|| violation);
+            let (property, symptom) = (violation.property.clone(), violation.symptom.clone());
+            let first = self.ignored.get_or_init(|| violation);
+            let is_first = first.property == property && first.symptom == symptom;
+            let (this, mut others) =
+                (IgnoredSymptom { property, symptom }, self.also_ignored.borrow_mut());
+            if !is_first && !others.contains(&this) {
+                others.push(this);
+            }
             return None;
         }
         if let Some(Violation { property, symptom, .. }) = self.ignored.get() {

@@ -4,7 +4,7 @@ use crate::lab::{Lab, Toy, ms};
 use crate::say;
 use reprise::{Answer, Attempt, ClientEvent, Clients, Inspector, Observation, Profile, Search};
 use reprise_host::{Event, Host, Node, NodeId, TimerId, margin};
-use reprise_plan::{Plan, SearchStep, Seed, Violation};
+use reprise_plan::{Action, Burst, Plan, SearchStep, Seed, Violation};
 
 /// A profile that names an unknown specialist is told the known ones.
 fn specialists() -> Vec<String> {
@@ -109,4 +109,51 @@ fn every_specialist_makes_plans_of_its_own_from_the_faults_that_the_profile_allo
         let mut faults = plans.iter().flat_map(|plan| &plan.faults);
         assert!(faults.all(|fault| allowed.contains(&fault.action.kind().name())), "{specialist}");
     }
+}
+
+/// What a search under this profile makes of a saved plan, unless it drops it.
+fn repaired(profile: &str, plan: &Plan) -> Option<Plan> {
+    let profile = Profile::parse::<Lab<SyncsTooEarly>>(profile).unwrap();
+    let mut search = Search::new::<Lab<SyncsTooEarly>>(profile, Seed(0), &Default::default());
+    let step = SearchStep::Replay(Box::new(plan.clone()), Default::default());
+    search.prepare(step).ok().map(|prepared| prepared.plan().clone())
+}
+
+#[test]
+fn a_saved_plan_is_unchanged_under_its_own_profile_and_fits_any_other() {
+    let own = "aim.episode_gap = ['1ms', '500ms']\nworkload.rate = [2, 5]\nbursts.rate = 500";
+    let narrow = "aim.episode_gap = ['1ms', '500ms']
+        workload = { clients = 2, keys = 3, value_bytes_max = 9, rate = 1 }
+        bursts.count = 0
+        load_windows.percent = 0
+        guided.read_after_write_percent = 0
+        faults.crash.lasts = '10ms'
+        faults.reorder = { by = '1ms', per_million = 7 }
+        faults.clock_offset.by = '2ms'";
+    let profile = Profile::parse::<Lab<SyncsTooEarly>>(own).unwrap();
+    let mut search = Search::new::<Lab<SyncsTooEarly>>(profile, Seed(0), &Default::default());
+    for _ in 0..200 {
+        let prepared = search.prepare(SearchStep::Propose).unwrap();
+        let plan = prepared.plan().clone();
+        search.run::<Lab<SyncsTooEarly>>(prepared, &mut ()).unwrap();
+        assert_eq!(repaired(own, &plan).as_ref(), Some(&plan));
+
+        let Plan { workload: load, faults, .. } = repaired(narrow, &plan).unwrap();
+        assert_eq!((load.clients, load.keys, load.value_bytes_max, load.rate), (2, 3, 9, 1));
+        assert!(load.bursts.is_empty() && load.read_after_write.is_none());
+        for fault in faults {
+            match fault.action {
+                Action::Crash => assert!(fault.lasts <= ms(10)),
+                Action::Reorder { pick, by } => assert_eq!((pick.per_million.0, by), (7, ms(1))),
+                Action::ClockOffset { micros } => assert_eq!(micros.abs(), 2_000),
+                _ => {}
+            }
+        }
+    }
+
+    let mut hostile = search.prepare(SearchStep::Propose).unwrap().plan().clone();
+    hostile.workload.bursts = vec![Burst { at: ms(1), lasts: ms(25), rate: 500 }; 1_000];
+    assert_eq!(repaired(own, &hostile).unwrap().workload.bursts.len(), 28);
+    hostile.calm_at = ms(10_000_000);
+    assert_eq!(repaired(own, &hostile), None);
 }

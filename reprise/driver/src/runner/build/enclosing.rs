@@ -7,28 +7,54 @@
 pub fn enclosing_function(source: &str, line: u32) -> Option<String> {
     let lines: Vec<&str> = source.lines().take(line as usize).collect();
     let (mut depth, mut names) = (usize::MAX, Vec::new());
-    for line in lines.into_iter().rev() {
-        let text = line.trim_start();
-        let indentation = line.len() - text.len();
+    for (above, line) in lines.into_iter().rev().enumerate() {
+        let indentation = line.len() - line.trim_start().len();
+        let text = after_attributes(line);
         // A header may go on in lines that start with `)`, `{` or `where`.
         let is_start = text.starts_with(char::is_alphabetic) && !text.starts_with("where");
-        if is_start && indentation < depth {
+        if (is_start || above > 0 && text == "}") && indentation < depth {
             depth = indentation;
-            names.extend(
-                declared(text).filter(|&(keyword, _)| keyword == "fn" || !names.is_empty()),
-            );
+            // An item that ends on an earlier line is not around this one.
+            let has_ended = above > 0 && is_whole_item(text);
+            let is_wanted =
+                |&(keyword, _): &_| !has_ended && (keyword == "fn" || !names.is_empty());
+            names.extend(declared(text).filter(is_wanted));
         }
     }
     let names: Vec<_> = names.into_iter().rev().map(|(_, name)| name).collect();
     (!names.is_empty()).then(|| names.join("::"))
 }
 
+/// A line without the attributes and comments that it starts with.
+fn after_attributes(line: &str) -> &str {
+    let line = line.trim();
+    let mut depth = 0;
+    let closes = |letter: char| {
+        depth += i32::from(letter == '[') - i32::from(letter == ']');
+        letter == ']' && depth == 0
+    };
+    let rest = match line.get(..2) {
+        Some("#[") => line.split_once(closes),
+        Some("/*") => line.split_once("*/"),
+        _ => None,
+    };
+    rest.map_or(line, |(_, rest)| after_attributes(rest))
+}
+
+fn is_whole_item(line: &str) -> bool {
+    line.ends_with(['}', ';']) && line.matches('{').count() == line.matches('}').count()
+}
+
 /// The keyword and the name of the item that a line begins.
 fn declared(line: &str) -> Option<(&'static str, String)> {
     let header = outside_angle_brackets(line.split('{').next()?);
+    // The path in `pub(in a::b)` and the name in `extern "system"` can be any words.
+    let header =
+        header.strip_prefix("pub(").and_then(|it| it.split_once(')')).map_or(&*header, |it| it.1);
+    let header: String = header.split('"').step_by(2).collect();
     let is_separator = |letter: char| !letter.is_alphanumeric() && letter != '_';
     let mut words = header.split(is_separator).filter(|word| !word.is_empty());
-    let qualifiers = ["pub", "crate", "super", "const", "async", "unsafe", "extern", "C"];
+    let qualifiers = ["pub", "default", "const", "async", "unsafe", "extern"];
     let first = words.find(|word| !qualifiers.contains(word))?;
     let keyword = ["fn", "impl", "trait", "mod"].into_iter().find(|&it| it == first)?;
     let name = match keyword {
@@ -69,4 +95,20 @@ fn read_index() { todo!() }
 static INDEX: Lazy<u8> = Lazy::new(|| todo!());";
     let names = [10, 14, 15].map(|line| enclosing_function(source, line));
     assert_eq!(names, [Some("Log::open".into()), Some("read_index".into()), None]);
+}
+
+#[test]
+fn a_function_is_never_named_after_the_one_above_it() {
+    for (header, name) in [
+        ("#[inline(never)] fn load() {", Some("load")),
+        ("#[cfg_attr(a, b = [1])] #[cold] /* Rare. */ pub fn load() {", Some("load")),
+        ("pub(in crate::log) unsafe extern \"system\" fn load() {", Some("load")),
+        ("$visibility fn $name() {", None),
+    ] {
+        for above in ["fn innocent() {}", "fn innocent() {\n}"] {
+            let source = format!("{above}\n{header}\n    allocate();");
+            let line = source.lines().count() as u32;
+            assert_eq!(enclosing_function(&source, line).as_deref(), name, "{source}");
+        }
+    }
 }

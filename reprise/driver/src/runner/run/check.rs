@@ -5,7 +5,7 @@
 
 use super::crash::{MEMORY, SPIN};
 use super::process::Sink;
-use super::runner::{Attempt, FRESH, PERSISTENT};
+use super::runner::{Attempt, FRESH, PERSISTENT, keep_being_killed};
 use super::{Input, Run, RunError, Runner};
 use reprise_plan::FailureKind;
 use reprise_plan::protocol::Tracing;
@@ -25,7 +25,7 @@ impl Runner {
         // rotation, so that a seed's two runs never follow the same run.
         self.checks += 1;
         let slots = [self.checks % PERSISTENT, (self.checks + 1) % PERSISTENT];
-        let mut check = Check { runner: self, input, cost: Cost::default() };
+        let mut check = Check { runner: self, input, cost: Cost::default(), has_met_kills: false };
         let run = check.run(slots)?;
         let run = check.look_past_ignored_mismatch(run)?;
         let Cost { cpu, slowest, peak_memory } = check.cost;
@@ -38,6 +38,7 @@ pub(super) struct Check<'a> {
     pub runner: &'a mut Runner,
     pub input: &'a Input<'a>,
     cost: Cost,
+    has_met_kills: bool,
 }
 
 #[derive(Default)]
@@ -104,6 +105,13 @@ impl Check<'_> {
     }
 
     fn disagreement(&mut self, first: Attempt, second: Attempt) -> Result<Run, RunError> {
+        // One run got past the place where the other's processes vanished, so those were killed.
+        if first.has_vanished || second.has_vanished {
+            if std::mem::replace(&mut self.has_met_kills, true) {
+                return Err(keep_being_killed());
+            }
+            return self.run([0, 1]);
+        }
         // A trapped OS call names the exact line of source, which a comparison cannot.
         match (is_trapped(&first.run), is_trapped(&second.run)) {
             (true, _) => Ok(first.run),

@@ -26,6 +26,7 @@ mod two_machines;
 
 pub(crate) use crash::PANIC_SITE;
 pub(crate) use crash::backtrace;
+pub use mismatch::MISMATCH;
 pub use recorded::{ReplayDiffers, RunHash};
 pub use runner::Runner;
 pub use search::{SearchProcess, StepEnd, StepResult, unrepeated_in_search};

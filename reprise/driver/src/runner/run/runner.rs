@@ -24,7 +24,9 @@ pub(super) const FRESH: usize = PERSISTENT;
 /// hold memory for the rest of a campaign.
 const RESIDENT_BYTES_MAX: u64 = 120 << 20;
 /// How often a run is tried while its processes keep vanishing.
-const ATTEMPTS_MAX: usize = 8;
+const ATTEMPTS_MAX: usize = 24;
+/// So many fresh processes in a row must vanish alike before the system is blamed.
+const DEATHS_TO_BLAME: usize = 8;
 /// This many reference seeds show what is routine.
 const USUAL_RUNS: u64 = 3;
 
@@ -50,6 +52,8 @@ pub(super) struct Attempt {
     pub slot: usize,
     /// See [`Reply::Finished`].
     pub leaked_statics: bool,
+    /// Whether its processes ended without a message, as they would if killed from outside.
+    pub has_vanished: bool,
 }
 
 impl Runner {
@@ -209,6 +213,7 @@ impl Runner {
         let request = Request::Run(input.subject(), tracing, self.limits);
         let answer = self.ask(slot, &request, sink)?;
         let process = self.processes[slot].as_mut().expect("it was just asked");
+        let has_vanished = answer.is_err();
         let (mut run, leaked_statics, cpu_micros) = match answer {
             Ok(Reply::Finished { outcome, leaked_statics, cpu_micros }) => {
                 (finished(outcome), leaked_statics, cpu_micros)
@@ -229,7 +234,7 @@ impl Runner {
         if process.retired {
             process.end();
         }
-        Ok(Attempt { run, slot, leaked_statics })
+        Ok(Attempt { run, slot, leaked_statics, has_vanished })
     }
 
     /// Asks something that is not a run, so that a crash is an error and not a result.
@@ -245,14 +250,14 @@ impl Runner {
     }
 
     /// A process that vanishes may have been killed from outside, so the request is repeated. It
-    /// is to blame only if two fresh processes in a row end in the same way at the same handler.
+    /// is to blame only if many fresh processes in a row end in the same way at the same handler.
     pub(super) fn ask(
         &mut self,
         slot: usize,
         request: &Request<'_>,
         sink: Sink<'_>,
     ) -> Result<Result<Reply<'static>, Box<Failure>>, RunError> {
-        let (mut delivered, mut suspicion, mut problem) = (0u64, None, None);
+        let (mut delivered, mut suspicion, mut deaths, mut problem) = (0u64, None, 0, None);
         for _ in 0..ATTEMPTS_MAX {
             let is_fresh = self.needs_process(slot);
             if is_fresh {
@@ -276,15 +281,24 @@ impl Runner {
                 Some(reply) => return Ok(Ok(reply)),
                 None => delivered = delivered.max(seen),
             }
-            let failure = crash::unexplained(&process.end(), &process.recording);
-            if suspicion.as_ref() == Some(&failure) {
+            let status = process.end();
+            let failure = crash::unexplained(&status, &process.recording);
+            deaths = if suspicion.as_ref() == Some(&failure) { deaths + 1 } else { 1 };
+            if deaths == DEATHS_TO_BLAME {
                 return Ok(Err(Box::new(failure)));
             }
-            suspicion = Some(failure).filter(|failure| is_fresh && failure.handler.is_some());
+            // A system's own calls of `kill` are trapped, so that signal always comes from outside.
+            let may_be_to_blame = is_fresh && !status.contains("SIGKILL");
+            suspicion = Some(failure).filter(|it| may_be_to_blame && it.handler.is_some());
         }
-        let advice = "the build's processes keep being killed; is the machine out of memory?";
-        Err(problem.unwrap_or(RunError::Process(advice.into())))
+        Err(problem.unwrap_or_else(keep_being_killed))
     }
+}
+
+pub(super) fn keep_being_killed() -> RunError {
+    RunError::Process(
+        "the build's processes keep being killed; is the machine out of memory?".into(),
+    )
 }
 
 fn finished(outcome: Outcome) -> Run {

@@ -243,6 +243,7 @@ impl<'a> Comparison<'a> {
             counterexample: against.or(doubtful),
             stretched: 0,
             seeds: 0,
+            rerun: 0,
             others,
             cpu: self.cpu,
         }

@@ -4,23 +4,26 @@
 //! another kind. So the new build also runs stretched variations, and whole seeds. Those may reach
 //! any bug, so a failure is set aside if it differs from the bug in question and the old build has
 //! it too. Every other failure keeps the verdict from being fixed.
+//!
+//! Each of these plans is run twice, as in a hunt, since the edit may have brought nondeterminism.
 
 use super::comparison::{Comparison, Observed, Trial};
 use super::population::with_capped_load;
-use super::{Counterexample, OtherBug, Source, Verdict, Verification};
+use super::{Counterexample, OtherBug, Seeds, Source, Verdict, Verification};
 use crate::runner::Run;
 use crate::triage::difference::shows;
 use crate::triage::failed_run::probes;
+use crate::triage::oracle::Checking;
 use crate::triage::parallel::run_all;
 use crate::triage::vary::{KeyedRng, vary};
 use crate::triage::{Difference, FailureType, TriageError, analyse, shrink, timeline};
 use reprise_plan::{
-    Action, Catalog, Failure, FailureKind, Fault, FaultKind, NodeId, Plan, Span, Target,
+    Action, Catalog, Failure, FailureKind, Fault, FaultKind, NodeId, Plan, Seed, Span, Target,
 };
 use std::collections::BTreeSet;
 
 const ROUND: usize = 32;
-/// The simulated events that stretched variations may use, and as many again for seeds.
+/// The simulated events that stretched variations may use, and as many again for fresh seeds.
 const EVENTS_MAX: u64 = 20_000_000;
 const STRETCHED_MAX: usize = 512;
 /// The most failures from each source that are shrunk to see which bug they are.
@@ -59,7 +62,7 @@ impl<'a> ExtendedSearch<'a> {
 
     pub fn run(
         mut self,
-        seeds: impl Iterator<Item = Plan>,
+        seeds: Seeds<impl Iterator<Item = Plan>, impl Iterator<Item = Plan>>,
         mut progress: impl FnMut(usize),
     ) -> Result<(), TriageError> {
         let Comparison { trials, after, .. } = self.comparison;
@@ -71,46 +74,73 @@ impl<'a> ExtendedSearch<'a> {
             parents.zip(0..).take(STRETCHED_MAX.min(trials.len())).map(|(parent, n)| {
                 with_capped_load(stretch(&parent.plan, after.catalog(), n), &trials[0].plan)
             });
-        let stretched = self.try_plans(Source::Stretched, stretched, &mut progress)?;
-        self.seen.stretched = stretched;
-        self.seen.seeds = self.try_plans(Source::Seed, seeds, &mut |n| progress(stretched + n))?;
+        let mut runs = 0;
+        let mut count = |more| {
+            runs += more;
+            progress(runs);
+        };
+        let Seeds { recorded, fresh } = seeds;
+        self.seen.stretched =
+            self.try_plans(Source::Stretched, stretched, EVENTS_MAX, &mut count)?;
+        self.seen.rerun = self.try_plans(Source::Seed, recorded, u64::MAX, &mut count)?;
+        let fresh = self.try_plans(Source::Seed, fresh, EVENTS_MAX, &mut count)?;
+        self.seen.seeds = self.seen.rerun + fresh;
         Ok(())
     }
 
-    /// Runs plans until one shows the bug or the allowance is spent, and says how many ran.
+    /// Runs plans until one shows the bug or the allowance is spent, and says how many ran. The
+    /// allowance is `events_max` for as long as the fix stands, and [`EVENTS_MAX`] otherwise.
     fn try_plans(
         &mut self,
         source: Source,
         mut plans: impl Iterator<Item = Plan>,
-        progress: &mut dyn FnMut(usize),
+        events_max: u64,
+        count: &mut dyn FnMut(usize),
     ) -> Result<usize, TriageError> {
         let (mut tried, mut events) = (0, 0);
         self.shrinks_left = SHRINKS_MAX;
-        while self.seen.verdict != Verdict::NotFixed && events < EVENTS_MAX {
+        while match self.seen.verdict {
+            Verdict::Fixed => events < events_max,
+            Verdict::Inconclusive => events < EVENTS_MAX,
+            Verdict::NotFixed => false,
+        } {
             let round: Vec<_> = plans.by_ref().take(ROUND).collect();
             if round.is_empty() {
                 break;
             }
-            let batch = run_all(self.comparison.after, &round)?;
+            let batch = run_all(&Checking(self.comparison.after), &round)?;
             self.seen.cpu += batch.cpu;
+            count(batch.runs.len());
             for (plan, run) in round.into_iter().zip(batch.runs) {
                 let Some(run) = run else { continue };
                 (tried, events) = (tried + 1, events + run.events);
-                if run.failure.is_none() || self.seen.verdict == Verdict::NotFixed {
-                    continue;
+                // A mismatch takes the place of the run's own failure, which may be the bug.
+                if run.failure.as_ref().is_some_and(is_nondeterminism) {
+                    let alone = self.comparison.after.run(&plan)?;
+                    self.seen.cpu += alone.cpu;
+                    if !alone.failure.as_ref().is_some_and(is_nondeterminism) {
+                        self.judge(source, plan.clone(), alone)?;
+                    }
                 }
-                let new = self.observe(run);
-                if !new.same_property || self.lacked_feature(&new).is_some() {
-                    self.judge_other(source, plan, new)?;
-                } else if self.take_shrink() {
-                    self.shrink_and_judge(source, plan, new)?;
-                } else {
-                    self.hold_against(Verdict::Inconclusive, source, plan, new.run);
-                }
+                self.judge(source, plan, run)?;
             }
-            progress(tried);
         }
         Ok(tried)
+    }
+
+    fn judge(&mut self, source: Source, plan: Plan, run: Run) -> Result<(), TriageError> {
+        if run.failure.is_none() || self.seen.verdict == Verdict::NotFixed {
+            return Ok(());
+        }
+        let new = self.observe(run);
+        if !new.same_property || self.lacked_feature(&new).is_some() {
+            self.judge_other(source, plan, new)
+        } else if self.take_shrink() {
+            self.shrink_and_judge(source, plan, new)
+        } else {
+            self.hold_against(Verdict::Inconclusive, source, plan, new.run);
+            Ok(())
+        }
     }
 
     /// A long run hits nearly every probe, so only a shrunk plan shows which bug it is.
@@ -153,7 +183,7 @@ impl<'a> ExtendedSearch<'a> {
         let failure = new.run.failure.as_ref().expect("only failures are judged");
         let mut is_new = false;
         if !self.is_old(failure) {
-            self.run_on_old(std::slice::from_ref(&plan))?;
+            self.run_on_old(std::slice::from_ref(&plan), failure)?;
         }
         if !self.is_old(failure) && self.take_shrink() {
             is_new = self.passes_only_on_old(&plan, failure)? >= NEW_FAILURES_MIN;
@@ -175,21 +205,44 @@ impl<'a> ExtendedSearch<'a> {
     /// The plan alone says little, since the two builds have different luck.
     fn passes_only_on_old(&mut self, plan: &Plan, failure: &Failure) -> Result<usize, TriageError> {
         let after = self.comparison.after;
-        let shrunk = match analyse(after, plan) {
-            Err(TriageError::Passes | TriageError::Nondeterministic) => return Ok(0),
-            shrunk => shrunk?,
+        let (plans, new) = if is_nondeterminism(failure) {
+            // It cannot be shrunk, so the whole plan is run with other luck.
+            let luck = |number| Seed(plan.luck.0.wrapping_add(number));
+            let plans = (0..ROUND as u64).map(|number| Plan { luck: luck(number), ..plan.clone() });
+            let plans: Vec<_> = plans.collect();
+            let new = run_all(&Checking(after), &plans)?;
+            (plans, new)
+        } else {
+            let shrunk = match analyse(after, plan) {
+                Err(TriageError::Passes | TriageError::Nondeterministic) => return Ok(0),
+                shrunk => shrunk?,
+            };
+            let mut plans = vec![shrunk.plan];
+            plans.extend(shrunk.variations.plans(after.catalog()));
+            let new = run_all(after, &plans)?;
+            (plans, new)
         };
-        let mut plans = vec![shrunk.plan];
-        plans.extend(shrunk.variations.plans(after.catalog()));
-        let (old, new) = (self.run_on_old(&plans)?, run_all(after, &plans)?);
+        let old = self.run_on_old(&plans, failure)?;
         self.seen.cpu += new.cpu;
         let pairs =
             old.iter().zip(&new.runs).filter_map(|(old, new)| old.as_ref().zip(new.as_ref()));
-        Ok(pairs.filter(|(old, new)| old.failure.is_none() && shows(failure, &new.failure)).count())
+        // A mismatch's symptom is a diagnosis, which can differ from run to run.
+        let recurs = |new: &Option<Failure>| match is_nondeterminism(failure) {
+            true => new.as_ref().is_some_and(is_nondeterminism),
+            false => shows(failure, new),
+        };
+        Ok(pairs.filter(|(old, new)| old.failure.is_none() && recurs(&new.failure)).count())
     }
 
-    fn run_on_old(&mut self, plans: &[Plan]) -> Result<Vec<Option<Run>>, TriageError> {
-        let batch = run_all(self.comparison.before.expect("there are catches"), plans)?;
+    /// Runs plans on the old build, in a way that can show the failure `sought`.
+    fn run_on_old(
+        &mut self,
+        plans: &[Plan],
+        sought: &Failure,
+    ) -> Result<Vec<Option<Run>>, TriageError> {
+        let before = self.comparison.before.expect("there are catches");
+        let checking = Checking(before);
+        let batch = run_all(if is_nondeterminism(sought) { &checking } else { before }, plans)?;
         self.seen.cpu += batch.cpu;
         batch.runs.iter().flatten().for_each(|run| self.note_old(run));
         Ok(batch.runs)
@@ -240,6 +293,10 @@ impl<'a> ExtendedSearch<'a> {
     fn observe(&self, run: Run) -> Observed {
         self.comparison.observe(self.comparison.after.catalog(), run)
     }
+}
+
+fn is_nondeterminism(failure: &Failure) -> bool {
+    failure.kind == FailureKind::Nondeterminism
 }
 
 /// A variation whose faults last up to 16 times as long, or in which a node is paused meanwhile.

@@ -8,7 +8,7 @@
 //! - `population` chooses the variations, to make the old build fail often.
 //! - `comparison` runs them, and weighs the failures of the two builds.
 //! - `unreported` does the same for the failures that the plan leaves out.
-//! - `extended` then tries longer faults and whole seeds on the new build.
+//! - `extended` then tries longer faults, recorded failures and fresh seeds on the new build.
 
 mod comparison;
 mod extended;
@@ -48,8 +48,10 @@ pub struct Verification {
     pub counterexample: Option<Counterexample>,
     /// How many variations with longer faults or added pauses the new build ran afterwards.
     pub stretched: usize,
-    /// How many whole seeds it ran after those.
+    /// How many whole seeds it ran after those, recorded failures included.
     pub seeds: usize,
+    /// How many recorded failures it ran.
+    pub rerun: usize,
     /// The new build's failures that are due to other bugs.
     pub others: BTreeMap<FailureType, OtherBug>,
     /// The CPU time of all the runs.
@@ -101,7 +103,7 @@ pub enum Source {
     Unreported,
     /// A variation with much longer faults or an added pause.
     Stretched,
-    /// A whole seed.
+    /// A whole seed, fresh or recorded.
     Seed,
     /// Either of the last two, if it fails in a way that the old build was not seen to.
     NewFailure,
@@ -118,10 +120,17 @@ pub struct OtherBug {
     pub difference: Option<Difference>,
 }
 
+/// The whole runs that the new build must pass besides the variations.
+pub struct Seeds<Recorded, Fresh> {
+    /// Those that have shown the bug. No fix is accepted before all of them have run.
+    pub recorded: Recorded,
+    /// Others, of which as many are run as there is time for.
+    pub fresh: Fresh,
+}
+
 /// Runs `plan` and at most `variations_max` variations on `after`, and on `before` if given. It
 /// stops early when the answer is plain. Unless the bug has shown, `after` then runs stretched
-/// variations, and as many plans of `seeds` as it has time for. `progress` is told the number of
-/// runs so far.
+/// variations and `seeds`. `progress` is told the number of runs so far.
 ///
 /// The bug in question is `known`, or else the plan's failure on `before`.
 pub fn verify(
@@ -130,7 +139,7 @@ pub fn verify(
     plan: &Plan,
     known: Option<&Failure>,
     variations_max: usize,
-    seeds: impl Iterator<Item = Plan>,
+    seeds: Seeds<impl Iterator<Item = Plan>, impl Iterator<Item = Plan>>,
     mut progress: impl FnMut(usize),
 ) -> Result<Verification, TriageError> {
     let mut comparison = Comparison::start(before, after, plan, known)?;

@@ -58,6 +58,8 @@ pub(crate) fn tally_up_to(sql: &mut Sql, id: FarmId, last: u64) -> Result<Tally,
     for counts in [&mut sum.totals.stats, &mut sum.totals.faults] {
         *counts = std::mem::take(counts).into_iter().take(NAMES_MAX).collect();
     }
+    let ignored = std::mem::take(&mut sum.totals.also_ignored);
+    sum.totals.also_ignored = ignored.into_iter().take(NAMES_MAX).collect();
     let mut size = 0;
     sum.histograms.retain(|_, histogram: &mut BTreeMap<_, _>| {
         size += histogram.len() + 1;

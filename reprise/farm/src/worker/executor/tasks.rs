@@ -53,7 +53,10 @@ fn shrink(
 ) -> Result<(), LeaseError> {
     let plan = plan.clone().map_or_else(|| goal.plan(runner, seed), |plan| Ok(*plan))?;
     let catalog = runner.catalog()?;
-    let oracle = OneCore { catalog, began: Instant::now(), state: Mutex::new((runner, report)) };
+    // It has one core, so a limit on CPU time is nearly one on real time.
+    let limits = goal.budget.into_iter().chain(goal.time_limit).filter(|_| goal.limits_shrinking);
+    let deadline = Instant::now() + limits.fold(SHRINKING_MAX, Duration::min);
+    let oracle = OneCore { catalog, deadline, state: Mutex::new((runner, report)) };
     let analysis = match analyse(&oracle, &plan) {
         Ok(mut shrunk) => {
             let replay = runner.check(&Input::Plan(&shrunk.plan))?;
@@ -100,7 +103,7 @@ fn charge_shrinking(report: &mut Report, cpu: Duration) {
 /// Makes a shrinker's runs one at a time, and reports their cost as it goes.
 struct OneCore<'a> {
     catalog: Catalog,
-    began: Instant,
+    deadline: Instant,
     state: Mutex<(&'a mut Runner, &'a mut Report)>,
 }
 
@@ -124,7 +127,7 @@ impl OneCore<'_> {
         run: impl FnOnce(&mut Runner) -> Result<Run, RunError>,
     ) -> Result<Run, TriageError> {
         let (runner, report) = &mut *self.state.lock().expect("a run does not panic");
-        if self.began.elapsed() > SHRINKING_MAX {
+        if Instant::now() > self.deadline {
             return Err(TriageError::Stopped);
         }
         let run = run(runner)?;

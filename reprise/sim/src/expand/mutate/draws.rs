@@ -38,7 +38,7 @@ impl<'a> Mutator<'a> {
     ) {
         if let Some(rule) = self.swarm.rules.faults.get(&action.kind()) {
             lasts = rule.lasts.clamp(lasts);
-            conform(&mut action, rule);
+            rule.conform(&mut action);
         }
         let salt = self.salt();
         self.plan.faults.push(Fault { on, salt, ..Fault::timed(at, lasts, target, action) });
@@ -221,21 +221,7 @@ impl<'a> Mutator<'a> {
         let (rules, sites) = (&self.swarm.rules.buggify, &self.swarm.catalog.buggify_sites);
         let site =
             self.rng.pick(sites).filter(|_| self.kinds.contains(&FaultKind::Buggify))?.name.clone();
-        let chances = rules.sites.get(&site).unwrap_or(&rules.per_million);
-        let chance = chances.often_high(60, &mut self.rng);
+        let chance = rules.chances(&site).often_high(60, &mut self.rng);
         (chance > 0).then_some(Action::Buggify { site, per_million: Chance(chance) })
-    }
-}
-
-fn conform(action: &mut Action, rule: &FaultRule) {
-    if let Action::Reorder { by, .. } | Action::Rollback { by } | Action::DiskSlow { by } = action {
-        *by = rule.by.clamp(*by);
-    }
-    if let Action::Loss(pick)
-    | Action::Duplicate(pick)
-    | Action::Clog(pick)
-    | Action::Reorder { pick, .. } = action
-    {
-        pick.per_million.0 = rule.per_million.clamp(pick.per_million.0);
     }
 }

@@ -29,6 +29,7 @@ const LAST_FAULT_MIN_PERCENT: u32 = 40;
 /// Among the plans that read their writes back, the shares that have each optional part.
 const REPEATED_WRITES_PERCENT: u32 = 50;
 const READ_ALL_PERCENT: u32 = 90;
+pub(crate) const READ_BACK_KEYS_MAX: u32 = 64;
 
 /// A point in a run, around which faults are placed.
 #[derive(Clone, Copy)]
@@ -138,7 +139,7 @@ impl<'a> Mutator<'a> {
         let is_on = self.rng.percent(self.swarm.rules.guided.read_after_write_percent);
         self.plan.workload.read_after_write = is_on.then(|| ReadAfterWrite {
             from,
-            keys: self.rng.log_uniform(1, 64) as u32,
+            keys: self.rng.log_uniform(1, READ_BACK_KEYS_MAX.into()) as u32,
             write_every: self.perhaps_interval(REPEATED_WRITES_PERCENT, 4, 30),
             writes_for: self.reaction_times(25, 100),
             poll_every: self.perhaps_interval(100, 2, 10),

@@ -1,0 +1,17 @@
+# review-43: `verify --build` accepted another package's build
+
+## How it showed
+Two packages gave their systems one name. A build of the second, which never had the bug, proved the first one's finding `fixed`.
+
+## Cause
+Only the systems' names were compared.
+
+## Fix
+`verify` refuses unless the finding's build, `--before` and the new build come from one package. So do `replay`, `explain` and `shrink` of a finding on another build.
+
+## Test
+`driver::rechecks::a_build_of_another_package_proves_nothing_although_its_system_has_the_same_name`.
+
+## Cost
+After a package is renamed, its findings must be found again before they can be verified. Builds of executables, and those from 3b9bb35, name no package and are not compared.
+A hunt still rechecks findings by the system's name alone; `gone` names its build.

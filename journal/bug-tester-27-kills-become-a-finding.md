@@ -1,0 +1,17 @@
+# tester-27: kills from outside became a finding
+
+## How it showed
+Three `kill -9`s of a correct system's busy process gave "nondeterminism: an unidentified source".
+
+## Cause
+Two silent deaths at one handler were blamed on the system. The next run passed, which made a mismatch.
+
+## Fix
+SIGKILL is never blamed, since a system's own calls of `kill` are trapped. Any other silent death must repeat in eight fresh processes. If another run then gets past it, the check starts again.
+Kills that do not stop are an error, and no finding. A farm's workers use the same runner.
+
+## Test
+`supervision::crashes::processes_that_are_killed_again_and_again_in_one_handler_are_not_blamed`.
+
+## Cost
+A real crash that leaves no message takes eight runs, not two. A run that the kernel always kills for memory stops the hunt with an error.

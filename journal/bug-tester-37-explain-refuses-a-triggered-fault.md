@@ -1,0 +1,16 @@
+# tester-37: `explain` refused a run whose fault was aimed at `prober`
+
+## How it showed
+Exit 2, with "`prober` needs a trigger".
+
+## Cause
+The experiment "Without F" took away the fault's trigger and kept its target, and the build's refusal ended the explanation.
+
+## Fix
+The fault keeps its trigger, and is only moved into the calm. An experiment that is refused is left out.
+
+## Test
+`driver::explaining::a_fault_that_is_aimed_at_its_prober_is_explained`.
+
+## Cost
+None.

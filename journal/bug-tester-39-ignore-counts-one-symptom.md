@@ -1,0 +1,16 @@
+# tester-39: `--ignore` counted a run only under its first ignored symptom
+
+## How it showed
+Fifty seeds showed two ignored symptoms, and the list had only one.
+
+## Cause
+An outcome had room for one, and both databases record a seed once.
+
+## Fix
+An outcome names its other ignored symptoms, and the totals count them, on a farm too. The report adds those counts to its findings. One that never came first is listed with its example from an earlier campaign.
+
+## Test
+`driver::verdicts::a_run_is_counted_under_each_ignored_symptom_that_it_shows`.
+
+## Cost
+The findings' counts can add up to more than `seeds_failed`. The seed itself is still recorded under the first symptom alone, and a farm's dashboard shows only that. Short runs are counted in one sum, as before.

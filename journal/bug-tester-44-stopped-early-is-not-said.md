@@ -1,0 +1,16 @@
+# tester-44: `explain` and JUnit did not say that shrinking stopped early
+
+## How it showed
+Both presented such a plan as shrunk.
+
+## Cause
+They dropped `minimal`, and so did `reprise::test`.
+
+## Fix
+All three say so. `explain --json` has `shrinking_stopped_early`.
+
+## Test
+`driver::explaining::every_output_says_that_shrinking_stopped_early`.
+
+## Cost
+None.
