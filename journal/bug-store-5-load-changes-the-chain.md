@@ -14,15 +14,19 @@ which each member had to receive whole before it passed any on.
 ## Fix
 
 [The protocol](../docs/chainkv/protocol.md#full-links-linksrs-protocolpacers) has the rules. The host lets short messages overtake the others, which it sends in slices of 32 KiB, and tells the node
-how much is waiting. Nothing long is repeated while it is on its way. The window holds a second's worth of bytes, and messages are merged less.
+how much is waiting. Nothing long is repeated while it is on its way. The windows of the head and of each gateway hold a second's worth of bytes, and messages are merged less.
+
+At 10 and 20 Mbit/s the chain still changed, in 3 of 4 runs. The machine's TCP was BBR, and four gateways that shared the head's short queue lost so much that they seemed silent.
+So links between nodes now use Reno in place of BBR.
 
 The audit proposed a second connection for heartbeats. A node whose data connection is stuck would then no longer be silent, so they stay on the one.
 Safety is not involved: every rule only delays or reorders messages, or leaves a repeat out.
 
 ## Test
 
-`narrow_links::writes_that_fill_the_links_*`, `long_replies_*` and `a_long_write_is_repeated_*` in `chainkv/fuzz`, whose links now have a bandwidth, and
-`an_urgent_message_overtakes_*` in `reprise/host`. On real processes the chain did not change, and 188 writes of a possible 240 succeeded at 100 Mbit/s, and 237 of 240 at 48 Mbit/s.
+`narrow_links::writes_that_fill_the_links_*`, `a_gateway_sends_*`, `long_replies_*` and `a_long_write_is_repeated_*` in `chainkv/fuzz`, whose links now have a bandwidth, and
+`an_urgent_message_overtakes_*` and `a_link_backs_off_*` in `reprise/host`. On real processes the chain did not change, and 232 writes of a possible 240 succeeded at 100 Mbit/s, and 251 in 40 s at 48 Mbit/s.
+It also stayed in five runs at 10 and 20 Mbit/s. There, writes of 1 MB take most of their time limit just to cross five links: 11 succeeded in 20 s at 20 Mbit/s, and 1 at 10.
 
 The audit's check passed with no writes at all, and let its writers rest while a dropped node rejoined. The copy in `tests/audit/store` demands a third of the links' capacity,
 and a chain of all five under load.
@@ -31,4 +35,5 @@ and a chain of all five under load.
 
 Heartbeats have a new field, and the host's framing has slices. A long entry that is really lost is resent after up to a second, where it was half of one.
 While a link is full, it must be 250 ms slower than before to count as slow. Where a commit takes over a second, only 1 MiB and one more entry are under way at a time.
+Reno is slower than BBR on a long link that loses packets.
 The simulator's links still have no bandwidth, so no plan in `zoo/` shows this bug.

@@ -33,6 +33,7 @@ mod replica;
 mod settings;
 mod storage;
 mod streams;
+mod window;
 
 pub use backup::Backup;
 pub use chain::{BootId, Chain, Epoch, Member, NODES, Position, Route};

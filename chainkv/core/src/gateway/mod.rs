@@ -25,6 +25,7 @@ use crate::command::LONG_BYTES;
 use crate::io::{Io, Timer};
 use crate::links::LONG_MESSAGE_BYTES;
 use crate::protocol::Protocol;
+use crate::window::Window;
 use crate::{
     BootId, CheckEvent, Command, Config, Entry, Member, Message, ReadId, Refusal, Reply, RequestId,
     Route, Settings, codec,
@@ -46,6 +47,9 @@ use stop::Stop;
 /// A logged request's pipelined reads stop once its replies are this long, and the rest is sent
 /// again.
 const LOGGED_REPLIES_BYTES: u32 = LONG_BYTES as u32;
+
+/// This many bytes of writes may be in flight however small the window is.
+const WINDOW_BYTES_MIN: u64 = 512 << 10;
 
 /// Why a command has no reply of its own.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -81,6 +85,7 @@ pub(crate) struct Gateway {
     paths: [Lanes; Path::ALL.len()],
     abandoned: Abandoned,
     throttle: Throttle,
+    window: Window,
     cursors: Cursors,
     stop: Option<Stop>,
     route: Option<Route>,
@@ -104,6 +109,7 @@ impl Gateway {
             paths: Path::ALL.map(|_| Lanes::new(settings.lanes)),
             abandoned: Abandoned::default(),
             throttle: Throttle::default(),
+            window: Window::default(),
             cursors: Cursors::default(),
             stop: None,
             route: None,
@@ -244,7 +250,7 @@ impl Gateway {
     fn launch_queued(&mut self, io: &mut Io<'_>, route: Route) {
         for path in Path::ALL {
             while let Some(lane) = self.paths[path.index()].ready_lane() {
-                if path == Path::Write && self.session.is_none() {
+                if path == Path::Write && (self.session.is_none() || self.is_window_full()) {
                     break;
                 }
                 if path != Path::Write && !self.throttle.enqueue_next(&mut self.paths[path.index()])
@@ -254,6 +260,12 @@ impl Gateway {
                 self.launch(io, route, path, lane);
             }
         }
+    }
+
+    fn is_window_full(&self) -> bool {
+        let writes = self.paths[Path::Write.index()].in_flight.iter().flatten();
+        let bytes: usize = writes.map(|it| it.commands().len()).sum();
+        bytes as u64 >= self.window.bytes().max(WINDOW_BYTES_MIN)
     }
 
     fn launch(&mut self, io: &mut Io<'_>, route: Route, path: Path, lane: usize) {
@@ -338,6 +350,7 @@ impl Gateway {
         self.check_clients(io, protocol, now);
         self.tick_stop(io, protocol, now);
         self.throttle.tick();
+        self.window.tick();
         for path in Path::ALL {
             let is_busy = self.paths[path.index()].in_flight.iter().any(Option::is_some);
             let impatient = is_busy && buggify!(io.host, "gateway.time_out_early");
@@ -400,6 +413,7 @@ impl Gateway {
             sometimes!(io.host, "gateway.stray_reply");
             return;
         };
+        self.window.got_through(in_flight.commands().len() as u64);
         match replies.as_deref() {
             Some(mut replies) => {
                 if let Some(executed) = Reply::take_partial(&mut replies) {

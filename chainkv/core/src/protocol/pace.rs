@@ -1,12 +1,10 @@
 //! How many bytes the head may log. An entry in the log must travel the whole chain however late it
 //! is, so a load that is too high has to wait before the log, where it can still be turned away.
 
-use super::TICK;
+use crate::window::{TICKS_A_SECOND, Window};
 use alloc::collections::VecDeque;
 
-const TICKS_A_SECOND: u64 = 1_000_000 / TICK.as_micros();
-
-/// The window holds what the chain committed in the last second, and at least this much.
+/// This much may be uncommitted however small the window is.
 const WINDOW_BYTES_MIN: u64 = 1 << 20;
 
 /// Writes are slowed down for a node that is catching up to no less than one part in this many, and
@@ -19,8 +17,7 @@ pub(super) struct Pace {
     /// The index and the weight of each uncommitted entry, and the sum of those weights.
     uncommitted: VecDeque<(u64, u64)>,
     uncommitted_bytes: u64,
-    /// The bytes that were committed in this tick, and then in each of a second's earlier ticks.
-    committed: [u64; 1 + TICKS_A_SECOND as usize],
+    window: Window,
     slowdown: Option<Slowdown>,
 }
 
@@ -33,7 +30,7 @@ struct Slowdown {
 
 impl Pace {
     pub(super) fn has_room(&self) -> bool {
-        self.uncommitted_bytes < self.committed.iter().sum::<u64>().max(WINDOW_BYTES_MIN)
+        self.uncommitted_bytes < self.window.bytes().max(WINDOW_BYTES_MIN)
             && self.slowdown.as_ref().is_none_or(|it| it.credit > 0)
     }
 
@@ -46,17 +43,15 @@ impl Pace {
     pub(super) fn committed(&mut self, up_to: u64) {
         while let Some((_, bytes)) = self.uncommitted.pop_front_if(|(index, _)| *index <= up_to) {
             self.uncommitted_bytes -= bytes;
-            self.committed[0] += bytes;
+            self.window.got_through(bytes);
         }
     }
 
     /// Takes the bytes a second at which nodes are catching up. Clients may write half as fast as the
     /// slowest of them copies, so that it gains.
     pub(super) fn tick(&mut self, copy_rates: impl Iterator<Item = u64>) {
-        self.committed.rotate_right(1);
-        self.committed[0] = 0;
-        let free_rate =
-            self.slowdown.as_ref().map_or(self.committed.iter().sum(), |it| it.free_rate);
+        self.window.tick();
+        let free_rate = self.slowdown.as_ref().map_or(self.window.bytes(), |it| it.free_rate);
         let least = (free_rate / SLOWDOWN_MAX).max(RATE_MIN);
         let rate = copy_rates.map(|rate| rate / 2).filter(|&rate| rate >= least).min();
         let debt = self.slowdown.as_ref().map_or(0, |it| it.credit.min(0));

@@ -72,6 +72,16 @@ fn writes_that_fill_the_links_keep_flowing_through_the_same_chain() {
 }
 
 #[test]
+fn a_gateway_sends_the_head_little_more_than_the_chain_can_take() {
+    let mut lab = cluster(Settings::default());
+    lab.narrow(&ALL, 3 * MB);
+    let head = ALL.into_iter().find(|&it| lab.field(it, "role") == "head").unwrap();
+    Clients::new(&ALL, 40, |it| write(it, MB)).run(&mut lab, Span::secs(1));
+    // One write from each of four gateways, and its first retry. Their lanes would hold sixteen.
+    assert!(lab.sent_to(head) < 9 * MB, "it was sent {} bytes", lab.sent_to(head));
+}
+
+#[test]
 fn long_replies_that_fill_the_links_are_not_sent_twice() {
     let mut lab = cluster(Settings::default());
     assert_eq!(lab.ask(0, &write(0, VALUE_BYTES)), "+OK");

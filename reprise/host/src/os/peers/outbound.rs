@@ -137,8 +137,7 @@ impl Link {
                 self.tried_at = Some(now);
                 let source = Source::Outbound(self.hello.to.0.into());
                 let stream = self.connect(registry, source)?;
-                // Without this, urgent messages merely wait longer.
-                let _ = SockRef::from(&stream.socket).set_tcp_notsent_lowat(SLICE_BYTES as u32);
+                keep_queues_short(SockRef::from(&stream.socket));
                 self.stream = Some(stream);
             }
             _ => {}
@@ -190,5 +189,28 @@ impl Link {
     fn reset(&mut self) {
         (self.stream, self.established, self.output) = (None, false, BytesMut::new());
         (self.waiting, self.is_full) = (BytesMut::new(), false);
+    }
+}
+
+/// If any of this fails, urgent messages merely wait longer on a full link.
+fn keep_queues_short(socket: SockRef<'_>) {
+    let _ = socket.set_tcp_notsent_lowat(SLICE_BYTES as u32);
+    // BBR does not slow down for losses, so several senders that fill one short queue lose so much
+    // that they seem dead. Reno is the one that every process may choose.
+    if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
+        let _ = socket.set_tcp_congestion(b"reno");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_backs_off_when_packets_are_lost() {
+        let socket = new_socket(([127, 0, 0, 1], 0).into()).unwrap();
+        let _ = socket.set_tcp_congestion(b"bbr");
+        keep_queues_short(SockRef::from(&socket));
+        assert!(!socket.tcp_congestion().unwrap().starts_with(b"bbr"));
     }
 }
