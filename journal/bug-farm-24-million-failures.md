@@ -12,6 +12,7 @@ Only "complete" and "reached its limit" are `finished`. Any other ending is `sto
 ## Test
 `a_campaign_that_stops_for_too_many_failures_has_not_finished`, in `reprise/cli/src/farm/connection.rs`.
 That tests one function, so `a_hunt_that_is_stopped_by_too_many_ignored_failures_does_not_pass`, in `reprise/cli/tests/farm/troubles.rs`, runs a whole hunt.
+Both fail if that ending counts as finished.
 
 ## Cost
 None.

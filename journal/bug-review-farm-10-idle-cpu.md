@@ -10,7 +10,7 @@ Time was limited only while the driver waited for an answer.
 
 ## Fix
 
-The thread that watches a confined process adds up the CPU time of the ticks for which it had no work, less 5% of each. The sandbox ends it at 2 s,
+The thread that watches a confined process adds up the CPU time of the ticks for which it had no work, less 2% of each. The sandbox ends it at 2 s,
 plus 20 s for each GiB that it has held.
 
 ## Test

@@ -131,7 +131,7 @@ static void outlive_the_first_thread(void) {
 
 static void sleep_for_ever(void) { wait_for_ever(0); }
 static void spin(void) { for (;;) sched_yield(); }
-static void spin_when_idle(void) { refuse_with_own_id(); spin(); }
+static void spin_when_idle(void) { refuse_with_own_id(); for (volatile int turn = 0;; turn = !turn) {} }
 static void chatter(void) { for (;;) say("{}\n"); }
 static void endless_line(void) { for (;;) say(memset(achieved, 'x', sizeof achieved - 1)); }
 static void gibberish(void) { say("=<script>\n"); }

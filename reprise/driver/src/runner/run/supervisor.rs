@@ -128,7 +128,7 @@ impl Watch {
 
 const BUSY: u64 = u64::MAX;
 
-/// The CPU time that a process has used in whole ticks for which it had no work, less a twentieth of
+/// The CPU time that a process has used in whole ticks for which it had no work, less a fiftieth of
 /// each such tick, which is far more than its watchdog needs.
 #[derive(Default)]
 struct IdleCpu {
@@ -147,7 +147,7 @@ impl IdleCpu {
         if let (Some(last), Some(now)) = (std::mem::replace(&mut self.last, now), now)
             && last.0 == now.0
         {
-            self.used = (self.used + now.1.saturating_sub(last.1)).saturating_sub(TICK / 20);
+            self.used = (self.used + now.1.saturating_sub(last.1)).saturating_sub(TICK / 50);
         }
         self.used
     }
