@@ -23,5 +23,9 @@ refusal to build, so that the programs' output can be read in a replay.
 A system whose only clients print neither a history nor an assertion no longer passes. List such a load generator as a `[[node]]`.
 A client that is silent even in the trial run, beside another that works, is still taken for a helper.
 
-**Review.** Read for systems that still pass while dead, and ran the five examples, which still pass. Two such systems remain, since nothing tells
-them from helpers: a client that gives up in silence with status 0, and one whose only sign of life is an assertion at its start.
+**Review.** Two dead systems still passed: one whose client gives up in silence with status 0, and one whose client asserts only at its start.
+Now an assertion counts only after its machine has had input from another, and faults excuse a client that ended only if the trial run showed work.
+A server that dies later is found too: by a client that exits although it ran on in the trial run, or by the end of all replies. Tests:
+`a_client_that_gives_up_in_silence_or_asserts_only_at_its_start_shows_no_work` and
+`a_server_that_is_deaf_after_a_restart_fails_although_its_client_gives_up_or_only_asserts`. The cost: a system whose only clients are silent commands
+no longer passes, and a workload that runs for ever must not exit with 0 under faults.

@@ -14,6 +14,8 @@ pub enum Report {
         /// False if the process ended before it printed the line break.
         is_whole: bool,
     },
+    /// It has read bytes that another machine sent. This is reported at most ten times a second.
+    Received,
     /// The line that it has just printed begins the message of a Rust panic. It may live on.
     Panicked {
         /// The thread that panicked.

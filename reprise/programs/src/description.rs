@@ -37,6 +37,12 @@ pub struct Trial {
     pub first_calls: BTreeMap<u8, reprise_host::Span>,
     /// Each machine that went on reading to the end, with `false`, or writing, with `true`.
     pub regular_calls: BTreeSet<(u8, bool)>,
+    /// Each client that was still running at the end, and when that was.
+    pub running_until: BTreeMap<u8, reprise_host::Span>,
+    /// Whether some client still got input from another machine in the second half of the calm.
+    pub had_late_input: bool,
+    /// Whether a call or an assertion showed that the system serves.
+    pub showed_work: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -209,7 +209,11 @@ impl Programs {
                 Some(Report::Line { text, .. }) => self.read_line(world, node, text),
                 Some(Report::Exited { code: 0, .. }) if node.0 >= loaded().description.nodes => {
                     self.pending.borrow_mut().finished.insert(node);
-                    self.liveness.finished.insert(node);
+                    self.liveness.finished.insert(node, world.now());
+                    Ok(())
+                }
+                Some(Report::Received) => {
+                    self.liveness.received.insert(node, world.now());
                     Ok(())
                 }
                 Some(report) => self.exits.check(world, node, report),
@@ -228,7 +232,8 @@ impl Programs {
     ) -> Result<(), Violation> {
         trial::note_assertion(text);
         let Some(assertion) = assertions::read(world, node, text, is_whole)? else { return Ok(()) };
-        self.liveness.asserted.extend(assertion.hit.then_some(node));
+        let has_received = self.liveness.received.contains_key(&node);
+        self.liveness.asserted.extend((assertion.hit && has_received).then_some(node));
         let probe = assertions::check(world, node, assertion)?;
         self.pending.borrow_mut().probes.extend(probe.and_then(|name| loaded().probe(&name)));
         Ok(())

@@ -36,6 +36,26 @@ static void patient_client(void) {
     }
 }
 
+static void assert_true(void) {
+    dprintf(open(getenv("ANTITHESIS_SDK_LOCAL_OUTPUT"), O_WRONLY), "{\"antithesis_assert\":{\"hit\":true,"
+            "\"must_hit\":true,\"assert_type\":\"always\",\"message\":\"fine\",\"condition\":true}}\n");
+}
+
+// It asks for a byte again and again. Its name says how it shows a reply, and whether it gives up.
+static void ask(void) {
+    struct sockaddr_in server = {AF_INET, htons(5000), {inet_addr("10.0.0.1")}};
+    if (strstr(name, "asserts_at_start")) assert_true();
+    for (int failures = 0, replies = 0; failures < 30 || !strstr(name, "quits"); usleep(150000)) {
+        int connection = socket(AF_INET, SOCK_STREAM, 0);
+        int is_served = !connect(connection, (void *)&server, 16) && read(connection, &(char){0}, 1) == 1;
+        failures = is_served ? 0 : failures + 1;
+        if (is_served && strstr(name, "prints")) puts("history: 1 read k\nhistory: 1 ok nil");
+        if (is_served && strstr(name, "asserts_once_served") && !replies++) assert_true();
+        close(connection);
+    }
+    exit(0);
+}
+
 // Reads or writes for ever, unless it is the thread that is to get stuck.
 static void *work(void *kind) {
     int reads = !strcmp(kind, "reader");
@@ -113,8 +133,10 @@ int main(int count, char **arguments) {
     is_restart = open("started", O_CREAT | O_EXCL, 0600) < 0;
     if (strstr(name, "server")) {
         int is_deaf = IS("deaf_server") || IS("server_deaf_after_restart") && is_restart;
-        for (int listener = listen_on(is_deaf ? 5001 : 5000);;) close(accept(listener, NULL, NULL));
+        for (int listener = listen_on(is_deaf ? 5001 : 5000), peer;; close(peer))
+            if (peer = accept(listener, NULL, NULL), getenv("REPLY")) send(peer, "!", 1, MSG_NOSIGNAL);
     }
+    if (!strncmp(name, "ask", 3)) ask();
     if (IS("patient_client")) patient_client();
     if (IS("work_until_told")) work_until_told();
     if (IS("write_once")) write_once();

@@ -161,3 +161,31 @@ fn a_loop_that_keeps_a_runnable_thread_from_ending_it_is_not_called_a_hang() {
     let error = refusal(&machine("node", &["work_until_told"]));
     assert!(error.contains("a switch of threads in a loop"), "{error}");
 }
+
+/// A server that replies, and its client, under short crashes.
+fn asking(server: &str, client: &str) -> Workdir {
+    let server = machine("node", &[server]) + "env.REPLY = \"yes\"\n";
+    let crashes = "only_faults = [\"crash\"]\n\
+                   faults.crash = { percent = 100, every = \"500ms\", lasts = \"10ms\" }";
+    system(&(server + &machine("client", &[client])), crashes)
+}
+
+#[test]
+fn a_client_that_gives_up_in_silence_or_asserts_only_at_its_start_shows_no_work() {
+    for client in ["ask_prints_quits", "ask_asserts_at_start", "ask_asserts_at_start_quits"] {
+        let hunt = hunt(&asking("deaf_server", client), 1);
+        assert_eq!(hunt["seeds_failed"], 6, "{client}");
+        assert_eq!(hunt["findings"][0]["symptom"], "no work shown", "{client}");
+    }
+}
+
+#[test]
+fn a_server_that_is_deaf_after_a_restart_fails_although_its_client_gives_up_or_only_asserts() {
+    for (client, symptom) in
+        [("ask_prints_quits", "client gave up"), ("ask_asserts_once_served", "no replies")]
+    {
+        hunt(&asking("server", client), 0);
+        let hunt = hunt(&asking("server_deaf_after_restart", client), 1);
+        assert!(list(&hunt["findings"]).iter().any(|it| it["symptom"] == symptom), "{hunt:#}");
+    }
+}

@@ -93,6 +93,8 @@ pub(crate) struct Io {
     /// The address that each connection within the node is for, by its port, until it arrives.
     local_destinations: BTreeMap<u16, IpAddr>,
     ports_assigned: u16,
+    /// When input from another machine may next be reported.
+    next_report_of_input: u64,
     /// By port, the latest accepted connection to enter TIME_WAIT, and when that ends.
     time_waits: BTreeMap<u16, (sockets::Socket, u64)>,
     timers: Vec<ObjectId>,
@@ -122,6 +124,7 @@ impl Io {
             listeners: BTreeMap::new(),
             local_destinations: BTreeMap::new(),
             ports_assigned: 0,
+            next_report_of_input: 0,
             time_waits: BTreeMap::new(),
             timers: Vec::new(),
             locks: Vec::new(),

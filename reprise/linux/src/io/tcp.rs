@@ -234,6 +234,10 @@ impl Running<'_> {
         bytes.resize(machine.socket_state(socket).unread.clamp(1, most), 0);
         let result = machine.receive(socket, bytes, peeks);
         bytes.truncate(result.unwrap_or(0));
+        if !bytes.is_empty() {
+            let from = self.socket_at(id).peer.as_ref().and_then(Address::ip);
+            self.report_input(from);
+        }
         match result {
             Ok(_) => Ok(()),
             Err(SocketError::WouldBlock) => {

@@ -7,6 +7,7 @@ use crate::errno::{
 };
 use crate::kernel::{Answer, Kernel, NEVER, Running, Stop, Wait, fail, unsupported};
 use libc::{MSG_DONTWAIT, MSG_NOSIGNAL, MSG_PEEK, MSG_WAITALL, O_ACCMODE, O_RDONLY, O_WRONLY};
+use std::net::SocketAddr;
 use std::ops::Range;
 
 /// Linux, too, moves no more than about this in one call.
@@ -204,7 +205,11 @@ impl Running<'_> {
                 self.fill_with_random(bytes);
             }
             _ if transfer.offset.is_some() => return Err(ESPIPE),
-            Kind::Udp(_) => self.read_datagram(id, most, peeks, bytes)?,
+            Kind::Udp(inbox) => {
+                let from = inbox.next_sender();
+                self.read_datagram(id, most, peeks, bytes)?;
+                self.report_input(from);
+            }
             Kind::Tcp(_) | Kind::Channel(_) if most == 0 => {}
             Kind::Tcp(_) => self.read_connection(id, most, peeks, bytes)?,
             Kind::Channel(_) => self.read_channel(id, most, peeks, bytes)?,
@@ -215,6 +220,17 @@ impl Running<'_> {
             Kind::Epoll(_) => return Err(EINVAL),
         }
         Ok(())
+    }
+
+    /// Tells the checks that something has come from an address, if that is another machine's.
+    pub(super) fn report_input(&mut self, from: Option<SocketAddr>) {
+        const INTERVAL: u64 = 100_000_000;
+        if self.clock.monotonic >= self.io.next_report_of_input
+            && from.is_some_and(|from| self.machine_at(from.ip()) != Some(self.node))
+        {
+            self.io.next_report_of_input = self.clock.monotonic + INTERVAL;
+            self.host.emit(&crate::Report::Received);
+        }
     }
 
     pub fn write(&mut self, descriptor: i32, buffers: Buffers, transfer: Transfer) -> Answer {

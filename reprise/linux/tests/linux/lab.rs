@@ -152,7 +152,7 @@ impl System for Lab {
         let report = event.downcast_ref::<Report>().unwrap();
         REPORTS.with_borrow_mut(|reports| reports.push(report.clone()));
         match report {
-            Report::Line { .. } | Report::ChildCrashed { .. } => Ok(()),
+            Report::Line { .. } | Report::Received | Report::ChildCrashed { .. } => Ok(()),
             _ => Err(Violation::new("ended", "ended", "The program ended.")),
         }
     }

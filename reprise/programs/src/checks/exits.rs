@@ -244,6 +244,7 @@ impl Exits {
                 (Violation::new(Violation::UNSUPPORTED, call, summary), std::slice::from_ref(stack))
             }
             Report::Line { .. }
+            | Report::Received
             | Report::Panicked { .. }
             | Report::Exited { .. }
             | Report::Killed { .. } => return Ok(()),

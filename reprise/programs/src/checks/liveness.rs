@@ -40,11 +40,19 @@ pub struct Liveness {
     /// The start of the calm's last quarter. A machine that was failing then must succeed again.
     last_quarter: Span,
     ends_at: Span,
-    /// Client programs that have done all that they meant to.
-    pub finished: BTreeSet<NodeId>,
-    /// Machines that have reached an SDK assertion.
+    /// When each client program that has exited with success did so.
+    pub finished: BTreeMap<NodeId, Span>,
+    /// When each machine last got input from another.
+    pub received: BTreeMap<NodeId, Span>,
+    /// Machines that have reached an SDK assertion after some such input. An earlier assertion says
+    /// nothing about the others.
     pub asserted: BTreeSet<NodeId>,
     pub had_faults: bool,
+}
+
+fn clients() -> impl Iterator<Item = NodeId> {
+    let description = &loaded().description;
+    (description.nodes..description.machines.len() as u8).map(NodeId)
 }
 
 impl Liveness {
@@ -54,7 +62,8 @@ impl Liveness {
             recovered_by: setup.ends_at - calm / 2,
             last_quarter: setup.ends_at - calm / 4,
             ends_at: setup.ends_at,
-            finished: BTreeSet::new(),
+            finished: BTreeMap::new(),
+            received: BTreeMap::new(),
             asserted: BTreeSet::new(),
             had_faults: false,
         }
@@ -66,12 +75,18 @@ impl Liveness {
         calls: &[Attempt],
         describe: impl Fn(usize) -> String,
     ) -> Result<(), Violation> {
-        trial::note_regular_calls(|| self.regular_calls(calls));
+        trial::note_liveness(|trial| {
+            let running = clients().filter(|client| !self.finished.contains_key(client));
+            trial.running_until = running.map(|client| (client.0, self.ends_at)).collect();
+            trial.regular_calls = self.regular_calls(calls);
+            (trial.had_late_input, trial.showed_work) =
+                (self.has_late_input(), self.shows_work(calls));
+        });
         let trial = &loaded().description.trial;
         let is_due = |(_, first_call): &(&u8, &Span)| **first_call < self.recovered_by;
         let expected = trial.first_calls.iter().filter(is_due).map(|(&it, _)| NodeId(it));
         let machines: BTreeSet<_> = calls.iter().map(|it| it.machine).chain(expected).collect();
-        for &machine in machines.difference(&self.finished) {
+        for machine in machines.into_iter().filter(|it| !self.finished.contains_key(it)) {
             let own: Vec<&Attempt> = calls.iter().filter(|it| it.machine == machine).collect();
             let Some((symptom, what, since, call)) = self.how_stuck(&own) else { continue };
             let summary = format!("{machine} {what} after {since}, long after the last fault.");
@@ -85,7 +100,11 @@ impl Liveness {
                 ..Violation::new(LIVENESS.0, symptom, summary)
             });
         }
-        self.check_work_was_shown(calls)
+        if loaded().description.redis.is_some() {
+            return Ok(());
+        }
+        self.check_work_was_shown(calls)?;
+        self.check_work_went_on(calls)
     }
 
     /// The machines and kinds of call that, once begun, never paused for a quarter of the calm.
@@ -147,28 +166,63 @@ impl Liveness {
             .or(Some(self.last_quarter).filter(|_| is_overdue).filter(none_since))
     }
 
+    fn has_late_input(&self) -> bool {
+        clients().any(|client| self.received.get(&client) >= Some(&self.recovered_by))
+    }
+
+    /// The nodes' assertions are enough only if every client was a command that has ended.
+    fn shows_work(&self, calls: &[Attempt]) -> bool {
+        calls.iter().any(|call| call.succeeded)
+            || clients().any(|client| self.asserted.contains(&client))
+            || !self.asserted.is_empty() && clients().all(|it| self.finished.contains_key(&it))
+    }
+
     /// A client that prints no history is a helper, which is fine only while something else shows
-    /// that the system serves. One that ends may have met nothing but faults.
+    /// that the system serves. One that ends may have met nothing but faults, if all was well
+    /// without them.
     fn check_work_was_shown(&self, calls: &[Attempt]) -> Result<(), Violation> {
-        let description = &loaded().description;
-        let mut clients = (description.nodes..description.machines.len() as u8).map(NodeId);
-        if description.redis.is_some()
-            || calls.iter().any(|call| call.succeeded)
-            || clients.clone().any(|client| self.asserted.contains(&client))
-        {
-            return Ok(());
-        }
-        let should_have_succeeded = |client: &NodeId| {
-            !self.finished.contains(client)
-                || !self.had_faults && calls.iter().any(|call| call.machine == *client)
-        };
-        let Some(client) = clients.find(should_have_succeeded) else { return Ok(()) };
+        let may_blame_faults = self.had_faults && loaded().description.trial.showed_work;
+        let is_excused = |client: &NodeId| may_blame_faults && self.finished.contains_key(client);
+        let client = clients().find(|it| !is_excused(it)).filter(|_| !self.shows_work(calls));
+        let Some(client) = client else { return Ok(()) };
         let summary = format!(
-            "No call succeeded, and the client {client} reached no assertion, so nothing shows \
-             that the system serves. Check the address that the client uses, and that it prints \
-             and flushes its history."
+            "No call succeeded, and the client {client} reached no assertion after a reply, so \
+             nothing shows that the system serves. Check the address that the client uses, and \
+             that it prints and flushes its history."
         );
         let symptom = if calls.is_empty() { NO_WORK } else { "calls stuck" };
         Err(Violation { nodes: vec![client], ..Violation::new(LIVENESS.0, symptom, summary) })
+    }
+
+    /// An SDK reports an assertion only once, so without a history the sign of life is input. A
+    /// client that ends while it was still running in the trial run has given up.
+    fn check_work_went_on(&self, calls: &[Attempt]) -> Result<(), Violation> {
+        let trial = &loaded().description.trial;
+        let has_history = !calls.is_empty() || !trial.first_calls.is_empty();
+        if calls.iter().any(|call| call.succeeded_since(self.recovered_by))
+            || !has_history && self.has_late_input()
+        {
+            return Ok(());
+        }
+        let since = self.recovered_by;
+        let failure = |client: NodeId| {
+            let until = trial.running_until.get(&client.0)?;
+            let (symptom, what) = match self.finished.get(&client) {
+                Some(at) if at < until => (
+                    "client gave up",
+                    format!(
+                        "exited at {at}, which it did not do without faults. It must keep trying"
+                    ),
+                ),
+                None if !has_history && trial.had_late_input => {
+                    ("no replies", "got no more replies, as it did without faults".into())
+                }
+                _ => return None,
+            };
+            let summary =
+                format!("Nothing shows that the system serves after {since}: {client} {what}.");
+            Some(Violation { nodes: vec![client], ..Violation::new(LIVENESS.0, symptom, summary) })
+        };
+        clients().find_map(failure).map_or(Ok(()), Err)
     }
 }

@@ -11,7 +11,7 @@ use crate::description::Trial;
 use crate::system::Programs;
 use reprise::{NodeId, Profile, Span};
 use reprise_plan::{Outcome, PlanError, Seed, Violation};
-use std::collections::BTreeSet;
+
 use std::sync::Mutex;
 
 /// The build's command that makes the run, and prints what it saw as JSON.
@@ -37,10 +37,10 @@ pub fn note_history(machine: NodeId, now: Span) {
     }
 }
 
-/// Notes the kinds of call that machines have made all along, if this is a trial.
-pub fn note_regular_calls(find: impl FnOnce() -> BTreeSet<(u8, bool)>) {
+/// Notes what the check of liveness saw, if this is a trial.
+pub fn note_liveness(note: impl FnOnce(&mut Trial)) {
     if let Some(trial) = &mut *SEEN.lock().expect("only one thread runs the simulation") {
-        trial.regular_calls = find();
+        note(trial);
     }
 }
 
