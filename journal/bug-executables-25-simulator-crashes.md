@@ -1,4 +1,4 @@
-# executables-25: calls that Linux answers crashed the simulator (partly fixed)
+# executables-25: calls that Linux answers crashed the simulator
 
 ## How it showed
 
@@ -11,7 +11,8 @@ Ranges were allocated whole, or used unchecked.
 ## Fix
 
 Holes are punched a piece at a time, and the others fail as on Linux. A fault in the quick `clock_gettime` makes the call again as an ordinary one.
-`int 0x80` in generated code is `unsupported`, except in a farm's sandbox, whose own filter still kills the simulator for it.
+`int 0x80` in generated code is `unsupported`. A farm's sandbox makes that call fail, where it used to kill the simulator, so the verdict is the same there
+(`a_32_bit_call_from_generated_code_is_unsupported_in_a_farms_sandbox_too`).
 
 ## Test
 

@@ -108,21 +108,32 @@ fn a_lost_write_is_shrunk_replayed_without_the_program_and_verified_after_its_fi
     assert_eq!(run(&workdir, 0, &format!("verify {id}"))["verdict"], "fixed");
 }
 
-#[test]
-fn a_farm_finds_the_same_seeds_in_its_sandbox() {
-    let workdir = workdir_with("env.BUG = \"unsynced_rename\"");
+/// Hunts some seeds here and on a farm, and gives the property of the farm's first finding.
+fn hunt_here_and_on_a_farm(bug: &str, seeds: &str, status: i32) -> Value {
+    let workdir = workdir_with(&format!("env.BUG = \"{bug}\""));
     let mut up = workdir.start(&format!("farm up --workers 1 --listen {} --json", own_address()));
     let mut ready = String::new();
     BufReader::new(up.0.as_mut().unwrap().stdout.take().unwrap()).read_line(&mut ready).unwrap();
     let farm: Value = serde_json::from_str(&ready).unwrap();
 
-    let here = run(&workdir, 1, "hunt --seeds 0..40 --jobs 1 --no-shrink");
+    let here = run(&workdir, status, &format!("hunt --seeds {seeds} --jobs 1 --no-shrink"));
     let (build, url) = (text(&here["build_id"]), text(&farm["url"]));
     let mut hunt = workdir
-        .command(&format!("hunt --seeds 0..40 --no-shrink --build {build} --farm {url} --json"));
-    let there = Running::start(hunt.env("REPRISE_TOKEN", text(&farm["token"]))).finish().json(1);
+        .command(&format!("hunt --seeds {seeds} --no-shrink --build {build} --farm {url} --json"));
+    let there =
+        Running::start(hunt.env("REPRISE_TOKEN", text(&farm["token"]))).finish().json(status);
     assert_eq!(there["seeds_failed"], here["seeds_failed"]);
-    assert_eq!(there["findings"][0]["property"], "linearizability");
+    there["findings"][0]["property"].clone()
+}
+
+#[test]
+fn a_farm_finds_the_same_seeds_in_its_sandbox() {
+    assert_eq!(hunt_here_and_on_a_farm("unsynced_rename", "0..40", 1), "linearizability");
+}
+
+#[test]
+fn a_32_bit_call_from_generated_code_is_unsupported_in_a_farms_sandbox_too() {
+    assert_eq!(hunt_here_and_on_a_farm("generated_32_bit_call", "0..10", 2), "unsupported");
 }
 
 #[test]

@@ -66,6 +66,7 @@ static void recover(void) {
     if (has_bug("mostly_unsupported") && saved[16] == '0') abort();
     if (strstr(getenv("BUG") ?: "", "unsupported")) syscall(SYS_kexec_load, 0, 0, 0, 0);
     if (has_bug("32_bit_call")) __asm__ volatile("mov $20, %%eax; int $0x80" ::: "rax");
+    if (has_bug("generated_32_bit_call")) run_generated("\xb8\x14\0\0\0\xcd\x80\xc3", 8);
     if (has_bug("format") && saved[0] != FORMAT) {
         fprintf(stderr, "the file has an unknown format\n");
         exit(1);

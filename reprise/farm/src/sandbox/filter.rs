@@ -97,6 +97,17 @@ pub fn allow_list(own_process: u32, needs: Needs) -> Result<BpfProgram, BackendE
     let (refuse, machine) = (SeccompAction::Errno(libc::ENOSYS as u32), std::env::consts::ARCH);
     SeccompFilter::new(allowed.collect(), refuse, SeccompAction::Allow, machine.try_into()?)?
         .try_into()
+        .map(refusing_32_bit_calls)
+}
+
+/// A filter starts by killing the process for a 32-bit call. This makes the call fail instead, so
+/// that the build's own filter can trap it.
+fn refusing_32_bit_calls(mut program: BpfProgram) -> BpfProgram {
+    let kill = (libc::BPF_RET as u16, libc::SECCOMP_RET_KILL_PROCESS);
+    if let Some(step) = program.iter_mut().find(|step| (step.code, step.k) == kill) {
+        step.k = libc::SECCOMP_RET_ERRNO | libc::ENOSYS as u32;
+    }
+    program
 }
 
 /// Lets the launcher become the build, and the build become nothing else.
@@ -113,6 +124,7 @@ pub fn one_launch(path_address: usize) -> Result<BpfProgram, BackendError> {
         machine.try_into()?,
     )?
     .try_into()
+    .map(refusing_32_bit_calls)
 }
 
 /// Shared anonymous memory stays allocated while any page of it is mapped, so it would escape the
