@@ -1,4 +1,4 @@
-# executables-23: calls on sockets silently did something else (partly fixed)
+# executables-23: calls on sockets silently did something else
 
 ## How it showed
 
@@ -12,8 +12,8 @@ They were not emulated, and did not say so.
 
 Now emulated: the destination of a connection within a machine, that `shutdown`, `F_SETPIPE_SZ`, `EPOLLRDNORM`, `SO_LINGER` of zero, `MSG_TRUNC`,
 a port that was bound before `connect`, and `SIOCOUTQ`. `MSG_OOB` is `unsupported`. An accepted connection holds its port, also in TIME_WAIT.
-Still wrong: that ends with the node's main process, so a restarted server needs no `SO_REUSEADDR`
-(`tests/audit/executables/repro/executables-23-restart-needs-no-reuseaddr`). The audit's own correct Redis server does not set it.
+The simulated machine keeps TIME_WAIT until it loses power, so a restarted server needs `SO_REUSEADDR`. The audit's "correct" Redis server
+neither sets that nor checks `bind`, so it could not restart on Linux either. `tests/audit/executables` has a copy that sets it, and promise E33 of its `check` uses that.
 
 ## Test
 
@@ -21,6 +21,7 @@ The conformance suite `closing`.
 
 ## Cost
 
-None.
+A server without `SO_REUSEADDR` now fails most seeds with a crash, which hides its other bugs until it is fixed.
 
-**Review.** Added TIME_WAIT within one life of a node. Test: the suite `ports`.
+**Review.** Added TIME_WAIT within one life of a node. Tests: the suite `ports`, and for a restart
+`a_server_needs_so_reuseaddr_to_restart_at_once_unless_its_machine_lost_power`.

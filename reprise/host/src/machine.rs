@@ -152,6 +152,10 @@ pub trait Machine: crate::Scheduling {
     /// Changes how long sent data may go undelivered before the connection times out.
     fn set_timeout(&mut self, socket: SocketId, timeout: Span);
 
+    /// The ports that accepted connections hold in TIME_WAIT, each with the time that is left. They
+    /// outlive a process, but not a power loss.
+    fn ports_in_time_wait(&self) -> Vec<(u16, Span)>;
+
     /// A socket's state. No fault can strike during this call.
     fn socket_state(&self, socket: SocketId) -> SocketState;
 }

@@ -21,7 +21,8 @@ static void stay(void) { for (;;) pause(); }
 
 static int listen_on(int port) {
     int listener = socket(AF_INET, SOCK_STREAM, 0);
-    bind(listener, (void *)&(struct sockaddr_in){AF_INET, htons(port)}, 16);
+    setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &(int){!IS("server_without_reuse")}, sizeof(int));
+    if (bind(listener, (void *)&(struct sockaddr_in){AF_INET, htons(port)}, 16)) perror("bind"), exit(1);
     listen(listener, 999);
     return listener;
 }

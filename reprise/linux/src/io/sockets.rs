@@ -30,6 +30,18 @@ pub(super) struct Socket {
 }
 
 impl Socket {
+    pub fn new(family: i32, style: i32) -> Socket {
+        Socket {
+            family,
+            style,
+            local: None,
+            peer: None,
+            timeouts: [0; 2],
+            resets_on_close: false,
+            options: BTreeMap::new(),
+        }
+    }
+
     pub fn option(&self, level: i32, name: i32) -> i32 {
         self.options.get(&(level, name)).copied().unwrap_or(0)
     }
@@ -71,15 +83,7 @@ impl Kernel {
 
     fn new_socket(&mut self, family: i32, style_and_flags: i32) -> ObjectId {
         let style = style_and_flags & 0xf;
-        let socket = Socket {
-            family,
-            style,
-            local: None,
-            peer: None,
-            timeouts: [0; 2],
-            resets_on_close: false,
-            options: BTreeMap::new(),
-        };
+        let socket = Socket::new(family, style);
         let is_udp = style == SOCK_DGRAM && family != AF_UNIX || family == AF_NETLINK;
         let kind = if is_udp { Kind::Udp(Inbox::default()) } else { Kind::Unconnected };
         self.add_socket(kind, socket, style_and_flags)

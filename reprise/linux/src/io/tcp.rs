@@ -279,6 +279,20 @@ impl Running<'_> {
         Ok(())
     }
 
+    /// Takes over the ports that the machine's earlier processes have left in TIME_WAIT. Their
+    /// addresses and options are not known, so each is taken to have allowed reuse on any address.
+    pub fn inherit_time_waits(&mut self) {
+        for (port, left) in self.machine().ports_in_time_wait() {
+            let mut socket = Socket::new(libc::AF_INET, libc::SOCK_STREAM);
+            socket.local = Some(Address::Ip((Ipv4Addr::UNSPECIFIED, port).into()));
+            socket
+                .options
+                .extend([libc::SO_REUSEADDR, libc::SO_REUSEPORT].map(|it| ((SOL_SOCKET, it), 1)));
+            let end = self.clock.monotonic + left.as_micros() * 1_000;
+            self.io.time_waits.insert(port, (socket, end));
+        }
+    }
+
     /// An object's output is about to end. If that is a connection's first end, and no reset, the
     /// port stays taken.
     pub(super) fn begin_time_wait(&mut self, id: ObjectId) {

@@ -61,6 +61,7 @@ impl Running<'_> {
             open_files_limit: OPEN_FILES_MAX,
         });
         self.open_standard_streams();
+        self.inherit_time_waits();
         self.add_thread(MAIN, registers, file_name(&command.program), ThreadSignals::default());
     }
 

@@ -117,6 +117,10 @@ impl Machine for Context<'_, '_> {
         self.world.set_socket_timeout(socket, timeout.as_micros());
     }
 
+    fn ports_in_time_wait(&self) -> Vec<(u16, Span)> {
+        self.world.ports_in_time_wait(self.node)
+    }
+
     fn socket_state(&self, socket: SocketId) -> SocketState {
         self.world.socket_state(socket)
     }

@@ -101,6 +101,16 @@ impl World<'_> {
         let socket = self.socket(id);
         let is_connected = socket.remote.is_some() && socket.error.is_none();
         if is_connected && !std::mem::replace(&mut socket.output_ended, true) {
+            if let Socket {
+                owner: Party::Node(node),
+                is_accepted: true,
+                input_ended: false,
+                port,
+                ..
+            } = *socket
+            {
+                self.tcp.time_waits.insert((node, port), self.now + super::TIME_WAIT);
+            }
             self.emit(id, Payload::End, 0);
         }
     }

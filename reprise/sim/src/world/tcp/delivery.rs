@@ -155,6 +155,7 @@ impl World<'_> {
         };
         let end = self.new_socket((Party::Node(node), port), style, Some((owner, from_port)));
         (self.socket(end).peer, self.socket(id).peer) = (Some(id), Some(end));
+        self.socket(end).is_accepted = style == Style::Polled;
         if listener.is_none() && style == Style::Polled {
             self.socket(end).closed = true;
             self.abort(end);

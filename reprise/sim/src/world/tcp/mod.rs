@@ -20,7 +20,7 @@ use super::clients::LUCK_SLOTS;
 use super::{Due, Power, World};
 use crate::Rng;
 use crate::luck::{Draws, Latency, Purpose};
-use reprise_host::{NodeId, Party, SocketError, SocketId};
+use reprise_host::{NodeId, Party, SocketError, SocketId, Span};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// How much an end may have sent that its peer has not read, unless the system has a setting.
@@ -28,6 +28,8 @@ pub(crate) const DEFAULT_BUFFER_BYTES: u64 = 256 << 10;
 /// Linux's defaults for giving up on a handshake, and on data.
 const CONNECT_TIMEOUT: u64 = 127_000_000;
 const DATA_TIMEOUT: u64 = 924_000_000;
+/// How long the end that closed a connection first keeps its port.
+const TIME_WAIT: u64 = 60_000_000;
 /// An end that waits for room, or for the answer to its handshake, asks again after this long.
 const ASK_AGAIN_AFTER: u64 = 1_000_000;
 const LOOPBACK: Latency = Latency { typical: 20, longest: 200 };
@@ -40,6 +42,8 @@ pub(super) struct Tcp {
     in_use: BTreeSet<(NodeId, SocketId)>,
     draws: BTreeMap<u64, Draws>,
     ports_chosen: BTreeMap<u64, u16>,
+    /// When the last accepted connection on each port leaves TIME_WAIT.
+    time_waits: BTreeMap<(NodeId, u16), u64>,
 }
 
 /// How a socket's owner hears of it.
@@ -60,6 +64,7 @@ struct Socket {
     /// The peer's socket, once the handshake has reached it.
     peer: Option<SocketId>,
     connecting: bool,
+    is_accepted: bool,
     /// Its owner has given it up, or has died.
     closed: bool,
     error: Option<SocketError>,
@@ -133,6 +138,7 @@ impl World<'_> {
             remote,
             peer: None,
             connecting: false,
+            is_accepted: false,
             closed: false,
             error: None,
             waiting: VecDeque::new(),
@@ -236,11 +242,18 @@ impl World<'_> {
         }
     }
 
+    pub fn ports_in_time_wait(&self, node: NodeId) -> Vec<(u16, Span)> {
+        let ends = self.tcp.time_waits.range((node, 0)..=(node, u16::MAX));
+        ends.filter_map(|(&(_, port), end)| Some((port, Span::micros(end.checked_sub(self.now)?))))
+            .collect()
+    }
+
     /// A machine that loses power forgets its connections without a word, and what it had sent that
     /// has not arrived is lost.
     pub fn forget_sockets(&mut self, node: NodeId) {
         assert!(self.machine(node).power == Power::Off);
         self.close_sockets(node);
+        self.tcp.time_waits.retain(|&(machine, _), _| machine != node);
         for id in self.sockets_on(node) {
             self.fail_socket(id, SocketError::Reset);
             self.release(id);
