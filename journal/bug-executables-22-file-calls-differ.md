@@ -20,8 +20,12 @@ The conformance suites `files`, `file_details` and `protection`, and `what_is_no
 
 ## Cost
 
-A socket's file type is forgotten at a restart, as permissions are.
+More is `unsupported`, and the guide lists it. The hard limit of the stack is now 8 MiB, which is all that it ever had.
 
 **Review.** Reading through `O_PATH`, copying into a file that appends, and punching a hole without `FALLOC_FL_KEEP_SIZE` succeeded, and now fail as
-on Linux (suite `file_details`). A lowered `RLIMIT_NOFILE` was ignored, and passing it is now `unsupported`. Still ignored: permissions, and the slash
-in creating `name/`.
+on Linux (suite `file_details`). A lowered `RLIMIT_NOFILE` was ignored, and passing it is now `unsupported`.
+
+Permissions, and the slash in creating `name/`, were still ignored. The owner's permissions are now enforced, and the disk keeps them and the time
+of modification across restarts. Then every call of the dispatcher was read once. `kernel/arguments.rs` refuses the flags that Linux refuses, and stops at those
+that are not emulated. Socket options, limits, priorities, sessions and `prctl` are each emulated, remembered or `unsupported`. Tests: the suites
+`permissions`, `bad_arguments` and `socket_options`, and `a_read_only_file_stays_so_after_a_restart`.

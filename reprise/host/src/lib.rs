@@ -26,8 +26,8 @@ pub mod wire;
 pub use disk::{Disk, DiskError, File};
 pub use host::{Host, Instruments, Job, JobHost, Level, MESSAGE_BYTES_MAX};
 pub use machine::{
-    FileTree, Machine, Metadata, Party, PathError, SocketError, SocketId, SocketState, address_of,
-    node_at,
+    Attributes, FileTree, Machine, Metadata, Party, PathError, SocketError, SocketId, SocketState,
+    address_of, node_at,
 };
 pub use node::{ConnId, Event, Node, NodeId, TimerId};
 pub use scheduling::{Interest, Scheduling};

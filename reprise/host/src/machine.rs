@@ -197,6 +197,17 @@ pub struct Metadata {
     pub size: u64,
     /// How many names it has.
     pub links: u32,
+    /// What an operating system has recorded about it.
+    pub attributes: Attributes,
+}
+
+/// What the disk keeps about an inode without using it. A change is durable at once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Attributes {
+    /// Its permissions, and its type if it is no ordinary file or directory, as in `st_mode`.
+    pub mode: Option<u32>,
+    /// By the wall clock, in nanoseconds.
+    pub modified: Option<u64>,
 }
 
 /// Nested directories. Paths are absolute, with no `.` or `..` in them.
@@ -206,6 +217,12 @@ pub struct Metadata {
 pub trait FileTree: Send + Sync {
     /// Describes a file or directory.
     fn stat(&self, path: &str) -> Result<Metadata, PathError>;
+
+    /// The same as part of another call, so it is not traced, and no fault can strike.
+    fn peek(&self, path: &str) -> Option<Metadata>;
+
+    /// Changes the attributes of an inode that is named or open, also as part of another call.
+    fn change_attributes(&self, inode: u64, change: &dyn Fn(&mut Attributes));
 
     /// Opens an existing file or directory.
     fn open(&self, path: &str) -> Result<Arc<dyn File>, PathError>;

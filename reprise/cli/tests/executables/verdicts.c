@@ -48,6 +48,7 @@ static void ask(void) {
     if (strstr(name, "asserts_at_start")) assert_true();
     for (int failures = 0, replies = 0; failures < 30 || !strstr(name, "quits"); usleep(150000)) {
         int connection = socket(AF_INET, SOCK_STREAM, 0);
+        setsockopt(connection, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){0, 200000}, sizeof(struct timeval));
         int is_served = !connect(connection, (void *)&server, 16) && read(connection, &(char){0}, 1) == 1;
         failures = is_served ? 0 : failures + 1;
         if (is_served && strstr(name, "prints")) puts("history: 1 read k\nhistory: 1 ok nil");

@@ -2,7 +2,7 @@
 
 use super::{Io, Kind, ObjectId};
 use crate::errno::{EAGAIN, EINVAL, Result};
-use crate::kernel::{Answer, Kernel, NEVER, Timer, fail, timespec, unsupported};
+use crate::kernel::{Answer, Kernel, NEVER, Timer, fail, timespec};
 use libc::O_RDWR;
 
 pub(super) struct Counter {
@@ -51,9 +51,7 @@ impl Kernel {
         let Kind::Timer(TimerCounter { clock, timer, .. }) = *self.io.kind(id) else {
             return fail(EINVAL);
         };
-        if flags & libc::TFD_TIMER_CANCEL_ON_SET != 0 {
-            return unsupported("TFD_TIMER_CANCEL_ON_SET");
-        }
+
         let remaining = timer.remaining(self.clock.monotonic);
         self.memory().write_if_asked(old, [timespec(timer.interval), timespec(remaining)])?;
         if new != 0 {
@@ -117,28 +115,36 @@ impl Kernel {
         bytes: &mut Vec<u8>,
     ) -> Result<()> {
         const SIGNAL_RECORD_BYTES: usize = 128;
-        let (value, length) = match self.io.kind(id) {
+        let value = match self.io.kind(id) {
             &mut Kind::Signals(set) if most >= SIGNAL_RECORD_BYTES => {
-                (self.take_signal(set).unwrap_or(0) as u64, SIGNAL_RECORD_BYTES)
+                bytes.extend(bytemuck::bytes_of(&self.take_signal_record(set).ok_or(EAGAIN)?));
+                bytes.resize(SIGNAL_RECORD_BYTES, 0);
+                return Ok(());
             }
             Kind::Counter(Counter { value, is_semaphore }) if most >= 8 => {
                 let taken = if *is_semaphore { 1.min(*value) } else { *value };
+                let may_have_writers = *value > u64::from(u32::MAX);
                 *value -= taken;
-                (taken, 8)
+                if may_have_writers {
+                    self.notify(id);
+                }
+                taken
             }
-            Kind::Timer(counter) if most >= 8 => (std::mem::take(&mut counter.value), 8),
+            Kind::Timer(counter) if most >= 8 => std::mem::take(&mut counter.value),
             _ => return Err(EINVAL),
         };
         if value == 0 {
             return Err(EAGAIN);
         }
         bytes.extend(value.to_le_bytes());
-        bytes.resize(length, 0);
         Ok(())
     }
 
     pub(super) fn add_to_counter(&mut self, id: ObjectId, bytes: &[u8]) -> Result<()> {
         let amount = u64::from_le_bytes(*bytes.first_chunk().ok_or(EINVAL)?);
+        if amount == u64::MAX {
+            return Err(EINVAL);
+        }
         if let Kind::Counter(counter) = self.io.kind(id) {
             counter.value =
                 counter.value.checked_add(amount).filter(|&it| it < u64::MAX).ok_or(EAGAIN)?;

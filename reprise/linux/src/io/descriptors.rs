@@ -3,7 +3,7 @@
 use super::{Descriptor, Kind, ObjectId};
 use crate::Stream;
 use crate::errno::{EBADF, EINVAL, EMFILE, ENOTTY, Result};
-use crate::kernel::{Answer, Kernel, Running, ThreadId, Wait, fail, unsupported};
+use crate::kernel::{Answer, Kernel, Running, Stop, ThreadId, Wait, fail, unsupported};
 use libc::{O_CLOEXEC, O_NONBLOCK, O_RDONLY, O_WRONLY};
 
 const DESCRIPTORS_MAX: usize = 65_536;
@@ -24,6 +24,12 @@ impl Kernel {
                 self.process().descriptors.get(descriptor as usize).map(|it| it.object).ok_or(EBADF)
             }
         }
+    }
+
+    /// The same, unless the descriptor is one of `O_PATH`, which only names a file.
+    pub fn opened_object(&self, descriptor: i32) -> Result<ObjectId> {
+        let id = self.object_of(descriptor)?;
+        if self.io.objects[id].flags & libc::O_PATH == 0 { Ok(id) } else { Err(EBADF) }
     }
 
     /// Makes the current call keep an object on which it waits, if one of its arguments names that.
@@ -53,7 +59,7 @@ impl Kernel {
         if number >= DESCRIPTORS_MAX {
             return fail(EMFILE);
         }
-        if number as u64 >= self.process().open_files_limit {
+        if number as u64 >= self.process().limits[libc::RLIMIT_NOFILE as usize][0] {
             return unsupported("a descriptor beyond RLIMIT_NOFILE");
         }
         self.process_mut().descriptors.put(number, Descriptor { object, closes_on_exec });
@@ -80,6 +86,10 @@ impl Running<'_> {
     }
 
     pub fn close_range(&mut self, first: u32, last: u32, flags: u32) -> Answer {
+        let threads = self.threads.find_all(|it| it.process == self.current_process);
+        if flags & libc::CLOSE_RANGE_UNSHARE != 0 && threads.len() > 1 {
+            return unsupported("CLOSE_RANGE_UNSHARE");
+        }
         let open = self.process().descriptors.find_all(|_| true);
         for number in open.into_iter().filter(|&it| (first..=last).contains(&(it as u32))) {
             match flags & libc::CLOSE_RANGE_CLOEXEC {
@@ -106,14 +116,14 @@ impl Running<'_> {
             return;
         }
         self.stop_watching(id);
+        self.drop_object_locks(id);
         self.begin_time_wait(id);
         let object = self.io.objects.remove(id).expect("the object exists");
         match object.kind {
-            Kind::File(_) | Kind::Directory(_) => self.drop_object_locks(id),
             Kind::Channel(channel) => self.close_channel(channel),
             Kind::Timer(_) => self.io.timers.retain(|&timer| timer != id),
             Kind::Tcp(connection) => {
-                if object.socket.is_some_and(|it| it.resets_on_close) {
+                if object.socket.is_some_and(|it| it.resets_on_close()) {
                     self.machine().reset_socket(connection.socket);
                 }
                 self.close_connection(connection);
@@ -141,7 +151,7 @@ impl Running<'_> {
 
     pub fn fcntl(&mut self, descriptor: i32, command: i32, argument: u64) -> Answer {
         use libc::*;
-        const CHANGEABLE: i32 = O_APPEND | O_NONBLOCK | O_DIRECT;
+        const CHANGEABLE: i32 = O_APPEND | O_NONBLOCK | O_DIRECT | O_NOATIME;
         const F_SET_RW_HINT: i32 = 1036;
         let id = self.object_of(descriptor)?;
         let closes_on_exec =
@@ -165,7 +175,8 @@ impl Running<'_> {
             }
             F_GETPIPE_SZ => return self.pipe_size(id, None),
             F_SETPIPE_SZ => return self.pipe_size(id, Some(argument as u32 as usize)),
-            F_SETOWN | F_ADD_SEALS | F_SET_RW_HINT => {}
+            // An owner would get only the signals of `O_ASYNC` and of urgent data, which are unsupported.
+            F_SETOWN | F_SET_RW_HINT => {}
             _ => return unsupported(format_args!("command {command}")),
         }
         Ok(0)
@@ -180,12 +191,17 @@ impl Running<'_> {
                 let flags = &mut self.io.objects[id].flags;
                 *flags = *flags & !O_NONBLOCK | flag;
             }
+            libc::FIOASYNC if self.memory().read::<i32>(argument)? != 0 => {
+                return unsupported("FIOASYNC");
+            }
+            libc::FIOASYNC => {}
             libc::FIOCLEX => return self.fcntl(descriptor, libc::F_SETFD, 1),
             libc::FIONCLEX => return self.fcntl(descriptor, libc::F_SETFD, 0),
             libc::FIONREAD => {
                 let unread = match self.kernel.io.kind(id) {
                     Kind::Channel(channel) => channel.unread(),
                     Kind::Udp(inbox) => inbox.next_length(),
+                    Kind::ReadOnly(file) => file.size().saturating_sub(file.offset) as usize,
                     Kind::File(file) => file.size().saturating_sub(file.offset) as usize,
                     &mut Kind::Tcp(connection) => {
                         self.machine().socket_state(connection.socket).unread
@@ -200,6 +216,10 @@ impl Running<'_> {
                     _ => 0,
                 };
                 self.memory().write(argument, count as i32)?;
+            }
+            // These ask a socket about the network's interfaces.
+            0x8900..=0x89ff if self.io.objects[id].socket.is_some() => {
+                return Err(Stop::Refused(ENOTTY));
             }
             _ => return fail(ENOTTY),
         }

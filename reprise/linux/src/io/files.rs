@@ -68,7 +68,7 @@ impl Kernel {
 
     /// Files have no holes.
     pub fn lseek(&mut self, descriptor: i32, distance: i64, whence: i32) -> Answer {
-        let id = self.object_of(descriptor)?;
+        let id = self.opened_object(descriptor)?;
         let (size, offset) = match self.io.kind(id) {
             Kind::File(file) => (file.size(), &mut file.offset),
             Kind::ReadOnly(file) => (file.size(), &mut file.offset),
@@ -83,7 +83,7 @@ impl Kernel {
         };
         let target = match whence {
             libc::SEEK_DATA | libc::SEEK_HOLE if distance as u64 >= size => {
-                return fail(Errno(libc::ENXIO));
+                return fail(ENXIO);
             }
             libc::SEEK_SET | libc::SEEK_DATA => Some(distance),
             libc::SEEK_CUR => (*offset as i64).checked_add(distance),
@@ -140,7 +140,7 @@ impl Kernel {
         descriptor: i32,
         otherwise: Errno,
     ) -> Result<Option<Arc<dyn File>>> {
-        let object = &self.io.objects[self.object_of(descriptor)?];
+        let object = &self.io.objects[self.opened_object(descriptor)?];
         match &object.kind {
             _ if object.flags & libc::O_ACCMODE == libc::O_RDONLY => Err(otherwise),
             Kind::File(file) => Ok(Some(file.handle.clone())),
@@ -196,9 +196,13 @@ impl Kernel {
     /// Only dropping the cache makes a difference: after a failed sync, it shows what the device
     /// really holds. It is dropped for the whole file, whatever the range.
     pub fn fadvise(&mut self, descriptor: i32, advice: i32) -> Answer {
-        let id = self.object_of(descriptor)?;
-        if let (Kind::File(file), libc::POSIX_FADV_DONTNEED) = (self.io.kind(id), advice) {
-            file.handle.drop_cache().map_err(errno)?;
+        let id = self.opened_object(descriptor)?;
+        match (self.io.kind(id), advice) {
+            (Kind::File(file), libc::POSIX_FADV_DONTNEED) => {
+                file.handle.drop_cache().map_err(errno)?
+            }
+            (Kind::Channel(_), _) => return fail(ESPIPE),
+            _ => {}
         }
         Ok(0)
     }

@@ -1,7 +1,7 @@
 //! Advisory file locks: `flock`, and the two kinds of `fcntl` lock.
 
 use super::{Io, Kind, ObjectId};
-use crate::errno::{EAGAIN, EINVAL, Errno};
+use crate::errno::{EAGAIN, EBADF, EINVAL, Errno};
 use crate::kernel::{Answer, Kernel, ProcessId, Stop, Wait, fail};
 use std::ops::Range;
 
@@ -40,23 +40,30 @@ impl Io {
         });
     }
 
-    fn inode_of(&self, id: ObjectId) -> Option<u64> {
+    /// What is not on the disk gets a number that no inode has.
+    fn inode_of(&self, id: ObjectId) -> u64 {
+        let by_name = |path: &str| xxhash_rust::xxh3::xxh3_64(path.as_bytes()) | 1 << 63;
         match &self.objects[id].kind {
-            Kind::File(file) => Some(file.inode),
-            Kind::Directory(directory) => Some(directory.handle.as_ref()?.metadata()?.inode),
-            _ => None,
+            Kind::File(file) => file.inode,
+            Kind::Directory(directory) => {
+                let metadata = directory.handle.as_ref().and_then(|it| it.metadata());
+                metadata.map_or_else(|| by_name(&directory.path), |it| it.inode)
+            }
+            Kind::ReadOnly(file) => by_name(&file.path),
+            _ => !(id as u64),
         }
     }
 }
 
 impl Kernel {
     pub(super) fn drop_object_locks(&mut self, id: ObjectId) {
-        if !self.io.locks.is_empty() {
-            self.io.locks.retain(|lock| {
-                lock.owner != Owner::WholeFile(id) && lock.owner != Owner::Object(id)
-            });
+        let count = self.io.locks.len();
+        self.io
+            .locks
+            .retain(|lock| lock.owner != Owner::WholeFile(id) && lock.owner != Owner::Object(id));
+        if self.io.locks.len() < count {
+            self.wake_all(|wait| wait == Wait::Lock);
         }
-        self.wake_all(|wait| wait == Wait::Lock);
     }
 
     /// Whether waiting for a lock would close a cycle of processes. Linux looks for no other kind.
@@ -105,8 +112,8 @@ impl Kernel {
     }
 
     pub fn flock(&mut self, descriptor: i32, operation: i32) -> Answer {
-        let id = self.object_of(descriptor)?;
-        let Some(inode) = self.io.inode_of(id) else { return Ok(0) };
+        let id = self.opened_object(descriptor)?;
+        let inode = self.io.inode_of(id);
         let is_exclusive = operation & libc::LOCK_EX != 0;
         let lock = Lock { inode, owner: Owner::WholeFile(id), bytes: 0..u64::MAX, is_exclusive };
         self.change_lock(lock, operation & libc::LOCK_UN == 0, operation & libc::LOCK_NB == 0)
@@ -115,13 +122,20 @@ impl Kernel {
     pub(super) fn lock_range(&mut self, id: ObjectId, command: i32, pointer: u64) -> Answer {
         use libc::{F_GETLK, F_OFD_GETLK, F_OFD_SETLKW, F_SETLKW, F_UNLCK, F_WRLCK};
         let [kind_and_whence, start, length]: [i64; 3] = self.memory().read(pointer)?;
-        let (kind, Some(inode)) = (i32::from(kind_and_whence as i16), self.io.inode_of(id)) else {
-            return Ok(0);
-        };
+        let (kind, inode) = (i32::from(kind_and_whence as i16), self.io.inode_of(id));
+        let only_asks = matches!(command, F_GETLK | F_OFD_GETLK);
+        match (kind, self.io.objects[id].flags & libc::O_ACCMODE) {
+            (libc::F_RDLCK, libc::O_WRONLY) | (F_WRLCK, libc::O_RDONLY) if !only_asks => {
+                return fail(EBADF);
+            }
+            (libc::F_RDLCK | F_WRLCK | F_UNLCK, _) => {}
+            _ => return fail(EINVAL),
+        }
         let origin = match (i32::from((kind_and_whence >> 16) as i16), self.io.kind(id)) {
             (libc::SEEK_CUR, Kind::File(file)) => file.offset,
             (libc::SEEK_END, Kind::File(file)) => file.size(),
-            _ => 0,
+            (libc::SEEK_SET..=libc::SEEK_END, _) => 0,
+            _ => return fail(EINVAL),
         };
         let start = origin.checked_add_signed(start).ok_or(EINVAL)?;
         let end =
@@ -137,7 +151,7 @@ impl Kernel {
             bytes: start.min(end)..start.max(end),
             is_exclusive: kind == F_WRLCK,
         };
-        if !matches!(command, F_GETLK | F_OFD_GETLK) {
+        if !only_asks {
             return self.change_lock(
                 lock,
                 kind != F_UNLCK,

@@ -13,6 +13,7 @@ mod locks;
 mod netlink;
 mod output;
 mod paths;
+mod permissions;
 mod poll;
 mod shared_mappings;
 mod socket_options;
@@ -99,8 +100,7 @@ pub(crate) struct Io {
     time_waits: BTreeMap<u16, (sockets::Socket, u64)>,
     timers: Vec<ObjectId>,
     locks: Vec<locks::Lock>,
-    /// By inode. The simulated disk does not keep these, so they last only until a restart.
-    attributes: BTreeMap<u64, stat::Attributes>,
+
     /// The unfinished line of each stream of output.
     lines: [Vec<u8>; 3],
     /// Whether any process has had a shared mapping that it could change.
@@ -128,7 +128,7 @@ impl Io {
             time_waits: BTreeMap::new(),
             timers: Vec::new(),
             locks: Vec::new(),
-            attributes: BTreeMap::new(),
+
             lines: Default::default(),
             has_writable_mappings: false,
             last_tracked_store: None,

@@ -7,7 +7,7 @@ use crate::errno::*;
 use crate::kernel::{Answer, Kernel, Stop, fail, unsupported};
 use crate::memory::raw_bytes;
 use libc::{AT_FDCWD, O_ACCMODE, O_CREAT, O_DIRECTORY, O_EXCL, O_RDONLY, O_TMPFILE, O_TRUNC};
-use reprise_host::{File, PathError};
+use reprise_host::{File, Metadata, PathError};
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -77,7 +77,14 @@ impl Kernel {
         if (path.ends_with('/') || path.ends_with("/.")) && is_directory(&path) == Ok(false) {
             return Err(ENOTDIR);
         }
-        Ok(join(start, &path))
+        let joined = join(start, &path);
+        self.check_search(if path.starts_with('/') { "" } else { start }, &joined)?;
+        Ok(joined)
+    }
+
+    /// Whether a path, as the program wrote it, can name only a directory.
+    fn ends_with_slash(&self, pointer: u64) -> Result<bool> {
+        self.memory().string(pointer).map(|it| it.ends_with('/') || it.ends_with("/."))
     }
 
     fn directory_of(&self, descriptor: i32) -> Result<&str> {
@@ -94,21 +101,33 @@ impl Kernel {
     }
 
     pub fn open(&mut self, directory: i32, pointer: u64, flags: i32, mode: u32) -> Answer {
+        let is_path = flags & libc::O_PATH != 0;
+        let flags =
+            if is_path { flags & (libc::O_PATH | O_DIRECTORY | libc::O_CLOEXEC) } else { flags };
+        if flags & O_CREAT != 0 && self.ends_with_slash(pointer)? {
+            return fail(EISDIR);
+        }
         let (path, writes) = (self.path_at(directory, pointer)?, flags & O_ACCMODE != O_RDONLY);
+        let is_exclusive = flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL;
         if flags & O_TMPFILE == O_TMPFILE {
             return Err(Stop::Refused(EOPNOTSUPP));
         }
         let synthetic = match self.synthetic(&path) {
             Some(Synthetic::Directory) => Some(()),
+            Some(_) if is_exclusive => return fail(EEXIST),
             Some(_) if flags & O_DIRECTORY != 0 => return fail(ENOTDIR),
             Some(Synthetic::Device(kind)) => return self.open_object(kind, flags),
-            Some(Synthetic::File(_)) if writes => return fail(EROFS),
+            Some(Synthetic::File(_)) if writes || flags & O_TRUNC != 0 => return fail(EROFS),
             Some(Synthetic::File(file)) => return self.open_object(Kind::ReadOnly(file), flags),
             None => None,
         };
         let handle = match self.io.tree.open(&path) {
-            Ok(_) if flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL => return fail(EEXIST),
-            Ok(handle) => Some(handle),
+            Ok(_) if is_exclusive => return fail(EEXIST),
+            Ok(handle) if is_path => Some(handle),
+            Ok(handle) => {
+                self.check_opening(handle.metadata().ok_or(EIO)?, flags)?;
+                Some(handle)
+            }
             Err(_) if synthetic.is_some() => None,
             Err(_)
                 if flags & O_CREAT != 0
@@ -118,8 +137,9 @@ impl Kernel {
                 return unsupported("a file in /dev/shm");
             }
             Err(PathError::NotFound) if flags & O_CREAT != 0 => {
+                self.check_naming(&path)?;
                 let handle = self.io.tree.create(&path).map_err(errno)?;
-                self.record_creation(handle.metadata(), mode);
+                self.record_creation(handle.metadata(), mode & 0o7777);
                 Some(handle)
             }
             Err(error) => return fail(errno(error)),
@@ -142,6 +162,17 @@ impl Kernel {
         self.open_object(kind, flags)
     }
 
+    fn check_opening(&self, file: Metadata, flags: i32) -> Result<()> {
+        let reads = if flags & O_ACCMODE == libc::O_WRONLY { 0 } else { libc::R_OK };
+        let writes = if flags & (O_ACCMODE | O_TRUNC) == O_RDONLY { 0 } else { libc::W_OK };
+        if file.is_directory && writes != 0 {
+            return Err(EISDIR);
+        }
+        self.check_permission(Some(file), reads | writes)?;
+        let is_socket = self.status_on_disk(file).mode & libc::S_IFMT == libc::S_IFSOCK;
+        if is_socket { Err(ENXIO) } else { Ok(()) }
+    }
+
     /// A file without a name stands in for one in memory.
     pub fn memfd_create(&mut self, flags: u32) -> Answer {
         let path = format!("/.memfd-{}-{}", self.process().pid, self.clock.wall());
@@ -158,19 +189,25 @@ impl Kernel {
 
     pub fn truncate(&mut self, pointer: u64, size: u64) -> Answer {
         let file = self.io.tree.open(&self.path_on_disk((AT_FDCWD, pointer))?).map_err(errno)?;
+        self.check_permission(file.metadata().filter(|it| !it.is_directory), libc::W_OK)?;
         self.resize(&*file, super::files::supported_size(size)?)?;
         Ok(0)
     }
 
     pub fn mkdir(&mut self, directory: i32, pointer: u64, mode: u32) -> Answer {
         let path = self.path_on_disk((directory, pointer))?;
+        self.check_naming_if(&path, false)?;
         self.io.tree.make_directory(&path).map_err(errno)?;
-        self.record_creation(self.io.tree.stat(&path).ok(), mode);
+        self.record_creation(self.io.tree.stat(&path).ok(), mode & 0o1777);
         Ok(0)
     }
 
     pub fn unlink(&mut self, directory: i32, pointer: u64, flags: i32) -> Answer {
         let path = self.path_on_disk((directory, pointer))?;
+        if flags != 0 && self.memory().string(pointer)?.rsplit('/').next() == Some(".") {
+            return fail(EINVAL);
+        }
+        self.check_naming_if(&path, true)?;
         match flags & libc::AT_REMOVEDIR {
             0 => self.io.tree.remove_file(&path).map_err(errno)?,
             _ => self.io.tree.remove_directory(&path).map_err(errno)?,
@@ -179,7 +216,14 @@ impl Kernel {
     }
 
     pub fn rename(&mut self, from: (i32, u64), to: (i32, u64), flags: u32) -> Answer {
+        let needs_directory = self.ends_with_slash(to.1)?;
         let (from, to) = (self.path_on_disk(from)?, self.path_on_disk(to)?);
+        if let Some(moved) = self.io.tree.peek(&from) {
+            if needs_directory && !moved.is_directory {
+                return fail(ENOTDIR);
+            }
+            self.check_naming(&from).and(self.check_naming(&to))?;
+        }
         if flags & !libc::RENAME_NOREPLACE != 0 {
             return Err(Stop::Refused(EINVAL));
         }
@@ -204,7 +248,13 @@ impl Kernel {
     }
 
     pub fn link(&mut self, from: (i32, u64), to: (i32, u64)) -> Answer {
-        match self.io.tree.link(&self.path_on_disk(from)?, &self.path_on_disk(to)?) {
+        let needs_directory = self.ends_with_slash(to.1)?;
+        let (from, to) = (self.path_on_disk(from)?, self.path_on_disk(to)?);
+        if needs_directory && self.io.tree.peek(&to).is_none() {
+            return fail(ENOENT);
+        }
+        self.check_naming_if(&to, false)?;
+        match self.io.tree.link(&from, &to) {
             Err(PathError::IsDirectory) => fail(EPERM),
             result => result.map(|()| 0).map_err(|error| errno(error).into()),
         }
@@ -221,7 +271,7 @@ impl Kernel {
                 _ => "anon_inode:[simulated]",
             },
             None if path == "/proc/self/exe" => &self.process().program,
-            None => return self.access(directory, pointer).and(fail(EINVAL)),
+            None => return self.access(directory, pointer, 0, 0).and(fail(EINVAL)),
         };
         let target = raw_bytes(target);
         let target = &target[..target.len().min(room as usize)];
@@ -239,6 +289,7 @@ impl Kernel {
         if !self.status_of_path(&path)?.is_directory() {
             return fail(ENOTDIR);
         }
+        self.check_permission(self.io.tree.peek(&path), libc::X_OK)?;
         self.process_mut().directory = path;
         Ok(0)
     }

@@ -211,7 +211,7 @@ impl Kernel {
         is_shared: bool,
         allowed: Access,
     ) -> Result<()> {
-        let id = self.object_of(descriptor)?;
+        let id = self.opened_object(descriptor)?;
         let (access, mut bytes) = (self.io.objects[id].flags & libc::O_ACCMODE, Vec::new());
         let (length, writes) = ((range.end - range.start) as usize, allowed == Access::All);
         match self.io.kind(id) {

@@ -1,25 +1,132 @@
-//! `setsockopt` and `getsockopt`. Timeouts, keepalives and a linger of zero take effect. Other options are only
-//! remembered, since the simulated network has no delayed packets or buffer sizes to tune.
+//! `setsockopt` and `getsockopt`. An option takes effect, or only tunes speed and is remembered, or
+//! is unsupported.
 
 use super::Kind;
-use crate::kernel::{Answer, Running};
+use super::sockets::Socket;
+use crate::errno;
+use crate::kernel::{Answer, Running, Stop, fail, unsupported};
 use libc::*;
 
 const BUFFER_BYTES: i32 = 212_992;
 
+/// The kinds of option whose value is a number.
+enum Number {
+    /// On or off, and off at first.
+    Switch,
+    /// Its first value.
+    Amount(i32),
+    /// Only this first value is emulated.
+    Fixed(i32),
+}
+
+fn number(level: i32, name: i32) -> Option<Number> {
+    use Number::{Amount, Fixed, Switch};
+    Some(match (level, name) {
+        // These take effect.
+        (SOL_SOCKET, SO_REUSEADDR | SO_REUSEPORT | SO_KEEPALIVE) | (IPPROTO_IPV6, IPV6_V6ONLY) => {
+            Switch
+        }
+        (IPPROTO_TCP, TCP_KEEPIDLE) => Amount(7_200),
+        (IPPROTO_TCP, TCP_USER_TIMEOUT) => Amount(0),
+
+        // These change only when packets are sent, and the network may delay any.
+        (SOL_SOCKET, SO_RCVBUF | SO_SNDBUF) => Amount(BUFFER_BYTES),
+        (IPPROTO_TCP, TCP_NODELAY | TCP_CORK | TCP_QUICKACK | TCP_FASTOPEN_CONNECT) => Switch,
+        (IPPROTO_TCP, TCP_KEEPINTVL) => Amount(75),
+        (IPPROTO_TCP, TCP_KEEPCNT) => Amount(9),
+        (IPPROTO_TCP, TCP_SYNCNT) => Amount(6),
+        (IPPROTO_TCP, TCP_LINGER2) => Amount(60),
+        (IPPROTO_TCP, TCP_MAXSEG) => Amount(536),
+        (IPPROTO_TCP, TCP_DEFER_ACCEPT | TCP_FASTOPEN | TCP_NOTSENT_LOWAT | TCP_WINDOW_CLAMP)
+        | (SOL_SOCKET, SO_PRIORITY | SO_BUSY_POLL | SO_INCOMING_CPU) => Amount(0),
+
+        // The network has no routers, broadcasts or ICMP, and urgent data is unsupported.
+        (SOL_SOCKET, SO_BROADCAST | SO_DONTROUTE | SO_OOBINLINE)
+        | (IPPROTO_IP, IP_RECVERR | IP_BIND_ADDRESS_NO_PORT)
+        | (IPPROTO_IPV6, IPV6_RECVERR | IPV6_DONTFRAG)
+        | (SOL_NETLINK, NETLINK_EXT_ACK | NETLINK_CAP_ACK | NETLINK_GET_STRICT_CHK) => Switch,
+        (IPPROTO_IP, IP_TOS) | (IPPROTO_IPV6, IPV6_TCLASS) => Amount(0),
+        (IPPROTO_IP, IP_TTL) | (IPPROTO_IPV6, IPV6_UNICAST_HOPS) => Amount(64),
+        (IPPROTO_IP, IP_MTU_DISCOVER | IP_MULTICAST_TTL | IP_MULTICAST_LOOP | IP_MULTICAST_ALL)
+        | (
+            IPPROTO_IPV6,
+            IPV6_MTU_DISCOVER | IPV6_MULTICAST_HOPS | IPV6_MULTICAST_LOOP | IPV6_MULTICAST_ALL,
+        ) => Amount(1),
+
+        (SOL_SOCKET, SO_RCVLOWAT) => Fixed(1),
+        (SOL_SOCKET, SO_DEBUG | SO_PASSCRED | SO_TIMESTAMP | SO_TIMESTAMPNS | SO_ZEROCOPY)
+        | (IPPROTO_IP, IP_PKTINFO | IP_RECVTOS | IP_FREEBIND)
+        | (IPPROTO_IPV6, IPV6_RECVPKTINFO | IPV6_RECVTCLASS) => Fixed(0),
+        _ => return None,
+    })
+}
+
+/// Whether a socket has this level of options.
+fn check_level(socket: &Socket, level: i32) -> Answer {
+    match (level, socket.family, socket.style) {
+        (SOL_SOCKET, ..) | (SOL_NETLINK, AF_NETLINK, _) | (IPPROTO_IPV6, AF_INET6, _) => Ok(0),
+        (IPPROTO_IP, AF_INET | AF_INET6, _) | (IPPROTO_TCP, AF_INET | AF_INET6, SOCK_STREAM) => {
+            Ok(0)
+        }
+        (_, AF_UNIX, _) => fail(errno::EOPNOTSUPP),
+        // A kernel may have been built without a level's options, such as those of TLS.
+        (IPPROTO_TCP | IPPROTO_IPV6, ..) => fail(errno::ENOPROTOOPT),
+        _ => Err(Stop::Refused(errno::ENOPROTOOPT)),
+    }
+}
+
+fn unknown<T>(level: i32, name: i32) -> Result<T, Stop> {
+    unsupported(format_args!("option {name} of level {level}"))
+}
+
 impl Running<'_> {
-    pub fn setsockopt(&mut self, descriptor: i32, level: i32, name: i32, value: u64) -> Answer {
+    pub fn setsockopt(
+        &mut self,
+        descriptor: i32,
+        level: i32,
+        name: i32,
+        value: u64,
+        length: u32,
+    ) -> Answer {
         let id = self.socket_of(descriptor)?;
-        if let (SOL_SOCKET, SO_RCVTIMEO | SO_SNDTIMEO) = (level, name) {
-            self.socket_at(id).timeouts[usize::from(name == SO_SNDTIMEO)] =
-                self.read_time(value, 1_000)?;
-        } else if let (SOL_SOCKET, SO_LINGER) = (level, name) {
-            let [is_on, seconds]: [i32; 2] = self.memory().read(value)?;
-            self.socket_at(id).resets_on_close = is_on != 0 && seconds == 0;
-        } else {
-            let value = self.memory().read(value).unwrap_or(0);
-            self.socket_at(id).options.insert((level, name), value);
-            self.apply_tcp_options(id);
+        check_level(self.socket_at(id), level)?;
+        match (level, name, length) {
+            (SOL_SOCKET, SO_RCVTIMEO | SO_SNDTIMEO, ..16) | (SOL_SOCKET, SO_LINGER, ..8) => {
+                return fail(errno::EINVAL);
+            }
+            (SOL_SOCKET, SO_RCVTIMEO | SO_SNDTIMEO, _) => {
+                self.socket_at(id).timeouts[usize::from(name == SO_SNDTIMEO)] =
+                    self.read_time(value, 1_000)?;
+            }
+            (SOL_SOCKET, SO_LINGER, _) => {
+                let [is_on, seconds]: [i32; 2] = self.memory().read(value)?;
+                self.socket_at(id).linger = (is_on != 0).then_some(seconds);
+            }
+            (SOL_SOCKET, SO_MARK | SO_RCVBUFFORCE | SO_SNDBUFFORCE, _) => {
+                return fail(errno::EPERM);
+            }
+            (IPPROTO_TCP, TCP_CONGESTION, _) => {}
+            _ => {
+                let Some(kind) = number(level, name) else { return unknown(level, name) };
+                let value = match (length, level) {
+                    (4.., _) => self.memory().read::<i32>(value)?,
+                    (1.., IPPROTO_IP) => self.memory().read::<u8>(value)?.into(),
+                    _ => return fail(errno::EINVAL),
+                };
+                let value = match (kind, level, name) {
+                    (Number::Switch, ..) => (value != 0).into(),
+                    (Number::Fixed(only), ..) if value != only => return unknown(level, name),
+                    (_, SOL_SOCKET, SO_RCVBUF | SO_SNDBUF) => 2 * value.clamp(2_304, BUFFER_BYTES),
+                    (_, IPPROTO_TCP, TCP_KEEPIDLE | TCP_KEEPINTVL | TCP_KEEPCNT)
+                        if !(1..=32_767).contains(&value) =>
+                    {
+                        return fail(errno::EINVAL);
+                    }
+                    _ => value,
+                };
+                self.socket_at(id).options.insert((level, name), value);
+                self.apply_tcp_options(id);
+            }
         }
         Ok(0)
     }
@@ -34,16 +141,19 @@ impl Running<'_> {
     ) -> Answer {
         let id = self.socket_of(descriptor)?;
         let socket = self.socket_at(id).clone();
-        let number = |value: i32| value.to_le_bytes().to_vec();
+        check_level(&socket, level)?;
+        let int = |value: i32| value.to_le_bytes().to_vec();
         let mut bytes = match (level, name) {
-            (SOL_SOCKET, SO_ERROR) => number(self.take_socket_error(id).map_or(0, |error| error.0)),
-            (SOL_SOCKET, SO_TYPE) => number(socket.style),
-            (SOL_SOCKET, SO_DOMAIN) => number(socket.family),
+            (SOL_SOCKET, SO_ERROR) => int(self.take_socket_error(id).map_or(0, |error| error.0)),
+            (SOL_SOCKET, SO_TYPE) => int(socket.style),
+            (SOL_SOCKET, SO_DOMAIN) => int(socket.family),
+            (SOL_SOCKET, SO_PROTOCOL) => int(match (socket.family, socket.style) {
+                (AF_UNIX | AF_NETLINK, _) => 0,
+                (_, SOCK_STREAM) => IPPROTO_TCP,
+                _ => IPPROTO_UDP,
+            }),
             (SOL_SOCKET, SO_ACCEPTCONN) => {
-                number(matches!(self.io.kind(id), Kind::Listener(_)).into())
-            }
-            (SOL_SOCKET, SO_RCVBUF | SO_SNDBUF) => {
-                number(socket.option(level, name).saturating_mul(2).max(BUFFER_BYTES))
+                int(matches!(self.io.kind(id), Kind::Listener(_)).into())
             }
             (SOL_SOCKET, SO_RCVTIMEO | SO_SNDTIMEO) => {
                 let micros = socket.timeouts[usize::from(name == SO_SNDTIMEO)] / 1_000;
@@ -52,10 +162,20 @@ impl Running<'_> {
             (SOL_SOCKET, SO_PEERCRED) => {
                 bytemuck::bytes_of(&[self.process().pid, 1000, 1000]).to_vec()
             }
-            (SOL_SOCKET, SO_LINGER) => [number(socket.resets_on_close.into()), number(0)].concat(),
+            (SOL_SOCKET, SO_LINGER) => {
+                [int(socket.linger.is_some().into()), int(socket.linger.unwrap_or(0))].concat()
+            }
+            (IPPROTO_IP, IP_OPTIONS) => Vec::new(),
+            (IPPROTO_TCP, TCP_CONGESTION) => b"cubic\0".into(),
             // The state is ESTABLISHED, and every counter is zero.
             (IPPROTO_TCP, TCP_INFO) => [&[1][..], &[0; 231]].concat(),
-            _ => number(socket.option(level, name)),
+            _ => match number(level, name) {
+                Some(Number::Switch) => int(socket.option(level, name)),
+                Some(Number::Amount(first) | Number::Fixed(first)) => {
+                    int(*socket.options.get(&(level, name)).unwrap_or(&first))
+                }
+                None => return unknown(level, name),
+            },
         };
         bytes.truncate(self.memory().read::<u32>(length)? as usize);
         self.write_sized(out, length, &bytes)?;

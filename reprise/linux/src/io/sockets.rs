@@ -4,7 +4,7 @@ use super::addresses::Address;
 use super::udp::Inbox;
 use super::{Buffers, Kind, ObjectId, Transfer};
 use crate::errno::*;
-use crate::kernel::{Answer, Kernel, Running, Stop, fail, unsupported};
+use crate::kernel::{Answer, Kernel, Running, Stop, Wait, fail, unsupported};
 use libc::{
     AF_INET, AF_INET6, AF_NETLINK, AF_UNIX, O_CLOEXEC, O_NONBLOCK, O_RDWR, SOCK_DGRAM, SOCK_STREAM,
 };
@@ -23,8 +23,10 @@ pub(super) struct Socket {
     pub peer: Option<Address>,
     /// For receiving and for sending, in nanoseconds. Zero is none.
     pub timeouts: [u64; 2],
-    /// Whether `SO_LINGER` is on, with no time.
-    pub resets_on_close: bool,
+    /// The seconds of `SO_LINGER`, if that is on.
+    pub linger: Option<i32>,
+    /// How many connections may wait at a listener, less one.
+    pub backlog: u32,
     /// The options that are numbers, by level and name.
     pub options: BTreeMap<(i32, i32), i32>,
 }
@@ -37,13 +39,26 @@ impl Socket {
             local: None,
             peer: None,
             timeouts: [0; 2],
-            resets_on_close: false,
+            linger: None,
+            backlog: 0,
             options: BTreeMap::new(),
         }
     }
 
     pub fn option(&self, level: i32, name: i32) -> i32 {
         self.options.get(&(level, name)).copied().unwrap_or(0)
+    }
+
+    pub fn resets_on_close(&self) -> bool {
+        self.linger == Some(0)
+    }
+
+    fn reuses_address(&self) -> bool {
+        self.option(libc::SOL_SOCKET, libc::SO_REUSEADDR) != 0
+    }
+
+    pub fn is_ipv6_only(&self) -> bool {
+        self.option(libc::IPPROTO_IPV6, libc::IPV6_V6ONLY) != 0
     }
 
     pub fn local_ip(&self) -> Option<SocketAddr> {
@@ -53,13 +68,13 @@ impl Socket {
     /// Whether two sockets of one style cannot both have their addresses.
     fn collides_with(&self, other: &Socket) -> bool {
         let Some((mine, theirs)) = self.local_ip().zip(other.local_ip()) else { return false };
-        let is_ipv6_only = |it: &Socket| it.option(libc::IPPROTO_IPV6, libc::IPV6_V6ONLY) != 0;
+
         let shares_port = |it: &Socket| it.option(libc::SOL_SOCKET, libc::SO_REUSEPORT) != 0;
         let overlap =
             mine.ip() == theirs.ip() || mine.ip().is_unspecified() || theirs.ip().is_unspecified();
         (self.style, mine.port()) == (other.style, theirs.port())
             && overlap
-            && (self.family == other.family || !is_ipv6_only(self) && !is_ipv6_only(other))
+            && (self.family == other.family || !self.is_ipv6_only() && !other.is_ipv6_only())
             && !(shares_port(self) && shares_port(other))
     }
 }
@@ -89,12 +104,16 @@ impl Kernel {
         self.add_socket(kind, socket, style_and_flags)
     }
 
-    pub fn socket(&mut self, family: i32, flags: i32) -> Answer {
-        match (family, flags & 0xf) {
-            (AF_INET | AF_INET6, SOCK_STREAM | SOCK_DGRAM) | (AF_UNIX | AF_NETLINK, _) => {
+    pub fn socket(&mut self, family: i32, flags: i32, protocol: i32) -> Answer {
+        match (family, flags & 0xf, protocol) {
+            (AF_INET | AF_INET6, SOCK_STREAM, 0 | libc::IPPROTO_TCP)
+            | (AF_INET | AF_INET6, SOCK_DGRAM, 0 | libc::IPPROTO_UDP)
+            | (AF_UNIX, SOCK_STREAM | SOCK_DGRAM | libc::SOCK_SEQPACKET, 0 | AF_UNIX)
+            | (AF_NETLINK, SOCK_DGRAM | libc::SOCK_RAW, libc::NETLINK_ROUTE) => {
                 let id = self.new_socket(family, flags);
                 self.add_descriptor(id, 0, flags & O_CLOEXEC != 0)
             }
+            (AF_INET | AF_INET6 | AF_UNIX | AF_NETLINK, ..) => Err(Stop::Refused(EPROTONOSUPPORT)),
             _ => Err(Stop::Refused(EAFNOSUPPORT)),
         }
     }
@@ -119,6 +138,17 @@ impl Kernel {
         all.filter_map(|(id, object)| Some((id, &**object.socket.as_ref()?)))
     }
 
+    /// `SO_REUSEADDR` lets sockets share an address, if all have set it and none listens.
+    fn is_address_taken(&self, id: ObjectId, socket: &Socket, may_reuse: bool) -> bool {
+        let shares =
+            |other: &Socket| may_reuse && socket.reuses_address() && other.reuses_address();
+        let listens = |other: ObjectId| matches!(self.io.objects[other].kind, Kind::Listener(_));
+        let bound =
+            self.bound_sockets().filter(|&(it, other)| it != id && (listens(it) || !shares(other)));
+        let holders = self.port_holders().filter(|other| !shares(other));
+        bound.map(|(_, other)| other).chain(holders).any(|other| socket.collides_with(other))
+    }
+
     /// Gives a socket an IP address, and a free port if that has none.
     pub(super) fn bind_to(&mut self, id: ObjectId, mut address: SocketAddr) -> Result<()> {
         let is_automatic = address.port() == 0;
@@ -130,14 +160,7 @@ impl Kernel {
                 address.set_port(AUTOMATIC_PORTS.start + self.io.ports_assigned);
             }
             socket.local = Some(Address::Ip(address));
-            let reuses = |it: &Socket| it.option(libc::SOL_SOCKET, libc::SO_REUSEADDR) != 0;
-            let holders = self.port_holders().filter(|other| !(reuses(&socket) && reuses(other)));
-            if !self
-                .bound_sockets()
-                .map(|(_, other)| other)
-                .chain(holders)
-                .any(|other| socket.collides_with(other))
-            {
+            if !self.is_address_taken(id, &socket, !is_automatic) {
                 *self.socket_at(id) = socket;
                 return Ok(());
             } else if !is_automatic {
@@ -195,8 +218,9 @@ impl Kernel {
     }
 
     fn create_socket_file(&mut self, path: &str) -> Result<()> {
+        self.check_naming_if(path, false)?;
         let file = self.io.tree.create(path).map_err(super::paths::errno)?;
-        self.io.attributes.entry(file.metadata().ok_or(EIO)?.inode).or_default().is_socket = true;
+        self.record_creation(file.metadata(), libc::S_IFSOCK | 0o777);
         Ok(())
     }
 
@@ -215,11 +239,20 @@ impl Kernel {
         if name.starts_with('/') && self.io.tree.stat(&name).is_err() {
             return fail(ENOENT);
         }
+        self.check_permission(
+            self.io.tree.peek(&name).filter(|_| name.starts_with('/')),
+            libc::W_OK,
+        )?;
         let address = Some(Address::Unix(name.clone()));
         if self.bound_sockets().any(|(_, it)| it.style == SOCK_DGRAM && it.local == address) {
             return unsupported("a Unix datagram socket");
         }
         let listener = self.unix_listener(&name).ok_or(ECONNREFUSED)?;
+        let backlog = self.socket_at(listener).backlog as usize;
+        if matches!(self.io.kind(listener), Kind::Listener(waiting) if waiting.len() > backlog) {
+            let waits = self.io.objects[id].flags & O_NONBLOCK == 0;
+            return if waits { Err(Stop::Wait(Wait::AnyObject)) } else { fail(EAGAIN) };
+        }
         let socket = Socket {
             peer: Some(Address::unspecified(AF_UNIX)),
             ..self.socket_at(listener).clone()
@@ -241,8 +274,11 @@ impl Kernel {
 }
 
 impl Running<'_> {
-    pub fn listen(&mut self, descriptor: i32) -> Answer {
+    /// A TCP listener with a full backlog still completes handshakes, as SYN cookies make it seem to.
+    pub fn listen(&mut self, descriptor: i32, backlog: u32) -> Answer {
+        const BACKLOG_MAX: u32 = 4_096;
         let id = self.socket_of(descriptor)?;
+        self.socket_at(id).backlog = backlog.min(BACKLOG_MAX);
         match self.io.kind(id) {
             Kind::Unconnected => {}
             Kind::Listener(_) => return Ok(0),
@@ -251,6 +287,10 @@ impl Running<'_> {
         }
         if self.socket_at(id).family != AF_UNIX {
             let port = self.bind_anywhere(id)?.port();
+            let socket = self.socket_at(id).clone();
+            if socket.reuses_address() && self.is_address_taken(id, &socket, true) {
+                return fail(EADDRINUSE);
+            }
             self.listen_on_port(port)?;
         }
         *self.io.kind(id) = Kind::Listener(VecDeque::new());
@@ -261,6 +301,9 @@ impl Running<'_> {
         let listener = self.socket_of(descriptor)?;
         let Kind::Listener(waiting) = self.io.kind(listener) else { return fail(EINVAL) };
         let Some(id) = waiting.pop_front() else { return self.would_block(listener, 0, false) };
+        if self.socket_at(listener).family == AF_UNIX {
+            self.wake_all(|wait| wait == Wait::AnyObject);
+        }
         self.io.objects[id].flags |= flags & O_NONBLOCK;
         let descriptor = self.add_descriptor(id, 0, flags & O_CLOEXEC != 0)?;
         let Socket { family, peer, .. } = self.socket_at(id).clone();
@@ -312,6 +355,7 @@ impl Running<'_> {
             // This ends other threads' reads, even if it fails.
             Kind::Udp(inbox) => {
                 inbox.is_shut |= input;
+                inbox.is_output_shut |= output;
                 self.notify(id);
                 self.socket_at(id).peer.as_ref().ok_or(ENOTCONN)?;
             }
@@ -347,6 +391,12 @@ impl Running<'_> {
         length: u64,
     ) -> Answer {
         let id = self.socket_of(descriptor)?;
+        if flags & libc::MSG_FASTOPEN != 0 {
+            return Err(Stop::Refused(EOPNOTSUPP));
+        }
+        if flags & libc::MSG_MORE != 0 && matches!(self.io.kind(id), Kind::Udp(_)) {
+            return unsupported("MSG_MORE on a datagram");
+        }
         let to = (pointer != 0 && length as u32 != 0)
             .then(|| self.read_address(pointer, length))
             .transpose()?;
@@ -355,6 +405,22 @@ impl Running<'_> {
             self.connect_unix(id, name)?;
         }
         self.write(descriptor, buffers, Transfer { flags, to, ..Transfer::default() })
+    }
+
+    /// Stops at the flags of `recv` that are not emulated.
+    pub fn check_receiving(&mut self, descriptor: i32, flags: i32) -> Answer {
+        let (id, has) = (self.socket_of(descriptor)?, |wanted: i32| flags & wanted == wanted);
+        let Socket { family, style, .. } = *self.socket_at(id);
+        match style {
+            _ if has(libc::MSG_ERRQUEUE) && family != AF_UNIX => fail(EAGAIN),
+            SOCK_STREAM if has(libc::MSG_TRUNC) && family != AF_UNIX => {
+                unsupported("MSG_TRUNC on TCP")
+            }
+            SOCK_STREAM if has(libc::MSG_PEEK | libc::MSG_WAITALL) => {
+                unsupported("MSG_PEEK and MSG_WAITALL")
+            }
+            _ => Ok(0),
+        }
     }
 
     pub fn receive_from(
@@ -390,15 +456,27 @@ impl Running<'_> {
     pub fn sendmsg(&mut self, descriptor: i32, header: u64, flags: i32) -> Answer {
         let [name, name_length, array, count, control, control_length]: [u64; 6] =
             self.memory().read(header)?;
-        if control_length >= 16
-            && self.memory().read::<[i32; 4]>(control)?[2..] == [libc::SOL_SOCKET, libc::SCM_RIGHTS]
-        {
-            return unsupported("SCM_RIGHTS");
+        let mut offset = 0;
+        while control_length.saturating_sub(offset) >= 16 {
+            let [length, kind]: [u64; 2] = self.memory().read(control.wrapping_add(offset))?;
+            match (kind as i32, (kind >> 32) as i32) {
+                _ if length < 16 || length > (control_length - offset).min(1 << 20) => {
+                    return fail(EINVAL);
+                }
+                (libc::SOL_SOCKET, libc::SCM_RIGHTS) => return unsupported("SCM_RIGHTS"),
+                (libc::IPPROTO_IP, libc::IP_TOS | libc::IP_TTL)
+                | (libc::IPPROTO_IPV6, libc::IPV6_TCLASS | libc::IPV6_HOPLIMIT) => {}
+                (level, kind) => {
+                    return unsupported(format_args!("control message {kind} of level {level}"));
+                }
+            }
+            offset += length.next_multiple_of(8);
         }
         self.send_to(descriptor, Buffers::Many(array, count), flags, name, name_length)
     }
 
     pub fn recvmsg(&mut self, descriptor: i32, header: u64, flags: i32) -> Answer {
+        self.check_receiving(descriptor, flags)?;
         let [name, _, array, count]: [u64; 4] = self.memory().read(header)?;
         let (buffers, capacity) =
             (Buffers::Many(array, count), self.capacity(Buffers::Many(array, count))? as u64);
@@ -408,6 +486,19 @@ impl Running<'_> {
         self.memory()
             .write(header + 40, [0, 0, if whole > capacity { libc::MSG_TRUNC } else { 0 }])?;
         Ok(if flags & libc::MSG_TRUNC != 0 { whole } else { whole.min(capacity) })
+    }
+
+    pub fn recvmmsg(&mut self, descriptor: i32, array: u64, count: u32, flags: i32) -> Answer {
+        let waits = self.io.objects[self.socket_of(descriptor)?].flags & O_NONBLOCK == 0;
+        let wants_all = waits && flags & (libc::MSG_WAITFORONE | libc::MSG_DONTWAIT) == 0;
+        let received = self.many_messages(array, count, |it, header, more| {
+            it.recvmsg(descriptor, header, flags | more)
+        })?;
+        if wants_all && received < count.into() {
+            unsupported("a wait for several messages")
+        } else {
+            Ok(received)
+        }
     }
 
     /// `sendmmsg` and `recvmmsg`. Only the first message may wait.

@@ -1,32 +1,23 @@
-//! `stat` and its relatives. Permissions are reported but never enforced.
+//! `stat` and its relatives.
 
 use super::synthetic::Synthetic;
 use super::{Kind, ObjectId};
-use crate::errno::Result;
-use crate::kernel::{Answer, Kernel, timespec};
+use crate::errno::{EROFS, Result};
+use crate::kernel::{Answer, Kernel, fail, timespec};
 use libc::{S_IFCHR, S_IFDIR, S_IFIFO, S_IFMT, S_IFREG, S_IFSOCK};
-use reprise_host::Metadata;
+use reprise_host::{Attributes, Metadata};
 use xxhash_rust::xxh3::xxh3_64;
 
 const BLOCK_BYTES: u64 = 4_096;
 const DISK_BYTES: u64 = 256 << 30;
-const OWNER: u64 = 1000;
-
-#[derive(Clone, Copy, Default)]
-pub(super) struct Attributes {
-    permissions: Option<u32>,
-    /// By the wall clock, in nanoseconds.
-    modified: Option<u64>,
-    /// Whether it stands for a Unix socket.
-    pub is_socket: bool,
-}
+const OWNER: u64 = crate::kernel::USER_ID;
 
 #[derive(Default)]
 pub(super) struct Status {
     /// 1 for the simulated disk, and 2 for everything else.
     device: u64,
     inode: u64,
-    mode: u32,
+    pub mode: u32,
     size: u64,
     modified: u64,
     links: u64,
@@ -51,28 +42,29 @@ impl Status {
 
 impl Kernel {
     pub(super) fn record_creation(&mut self, metadata: Option<Metadata>, mode: u32) {
-        let permissions = Some(mode & 0o7777 & !self.process().umask);
-        let attributes =
-            Attributes { permissions, modified: Some(self.clock.wall()), is_socket: false };
-        self.io.attributes.extend(metadata.map(|metadata| (metadata.inode, attributes)));
+        let new = Attributes {
+            mode: Some(mode & !self.process().umask),
+            modified: Some(self.clock.wall()),
+        };
+        if let Some(metadata) = metadata {
+            self.io.tree.change_attributes(metadata.inode, &|it| *it = new);
+        }
     }
 
     pub(super) fn touch(&mut self, inode: u64) {
-        self.io.attributes.entry(inode).or_default().modified = Some(self.clock.wall());
+        self.io.tree.change_attributes(inode, &|it| it.modified = Some(self.clock.wall()));
     }
 
-    /// A file from before this boot is private to its owner, as the strictest programs demand.
-    fn status_on_disk(&self, metadata: Metadata) -> Status {
-        let attributes = self.io.attributes.get(&metadata.inode).copied().unwrap_or_default();
-        let (kind, private) = match () {
-            _ if metadata.is_directory => (S_IFDIR, 0o700),
-            _ if attributes.is_socket => (S_IFSOCK, 0o700),
-            _ => (S_IFREG, 0o600),
-        };
+    /// A file that the disk started with is private to its owner, as the strictest programs demand.
+    pub(super) fn status_on_disk(&self, metadata: Metadata) -> Status {
+        let attributes = metadata.attributes;
+        let (kind, private) =
+            if metadata.is_directory { (S_IFDIR, 0o700) } else { (S_IFREG, 0o600) };
+        let mode = attributes.mode.unwrap_or(private);
         Status {
             device: 1,
             inode: metadata.inode + 1,
-            mode: kind | attributes.permissions.unwrap_or(private),
+            mode: if mode & S_IFMT == 0 { kind | mode } else { mode },
             size: if metadata.is_directory { BLOCK_BYTES } else { metadata.size },
             modified: attributes.modified.unwrap_or(self.clock.wall_at_boot()),
             links: metadata.links.into(),
@@ -122,7 +114,7 @@ impl Kernel {
     }
 
     /// A null or empty path means the descriptor itself, if `AT_EMPTY_PATH` is among the flags.
-    fn status(&self, directory: i32, pointer: u64, flags: i32) -> Result<Status> {
+    pub(super) fn status(&self, directory: i32, pointer: u64, flags: i32) -> Result<Status> {
         let is_empty = pointer == 0 || self.memory().read::<u8>(pointer)? == 0;
         match directory {
             _ if !is_empty || flags & libc::AT_EMPTY_PATH == 0 => {
@@ -202,12 +194,6 @@ impl Kernel {
         Ok(0)
     }
 
-    /// Succeeds if the file exists. Calls that set owners do no more than this.
-    pub fn access(&mut self, directory: i32, pointer: u64) -> Answer {
-        self.status_unless_null(directory, pointer)?;
-        Ok(0)
-    }
-
     /// Sets the time of modification, which stands for all three. The second of two times at
     /// `times` gives it, each with a fraction in this many nanoseconds, or without one.
     pub fn set_times(
@@ -228,15 +214,19 @@ impl Kernel {
             },
         };
         if status.device == 1 {
-            self.io.attributes.entry(status.inode - 1).or_default().modified = Some(modified);
+            self.io.tree.change_attributes(status.inode - 1, &|it| it.modified = Some(modified));
         }
         Ok(0)
     }
 
-    pub fn chmod(&mut self, directory: i32, pointer: u64, mode: u32) -> Answer {
-        if let Status { device: 1, inode, .. } = self.status_unless_null(directory, pointer)? {
-            self.io.attributes.entry(inode - 1).or_default().permissions = Some(mode & 0o7777);
-        }
+    pub fn chmod(&mut self, directory: i32, pointer: u64, permissions: u32) -> Answer {
+        let Status { device: 1, inode, mode, .. } = self.status_unless_null(directory, pointer)?
+        else {
+            // Pipes and sockets are the program's own, but nobody else can reach them.
+            return if pointer == 0 { Ok(0) } else { fail(EROFS) };
+        };
+        let mode = Some(mode & S_IFMT | permissions & 0o7777);
+        self.io.tree.change_attributes(inode - 1, &|it| it.mode = mode);
         Ok(0)
     }
 }

@@ -103,7 +103,7 @@ impl Kernel {
 impl Running<'_> {
     /// `fdatasync` is the same, since a file's length is the only metadata that the disk keeps.
     pub fn fsync(&mut self, descriptor: i32) -> Answer {
-        let id = self.object_of(descriptor)?;
+        let id = self.opened_object(descriptor)?;
         let sync = match self.io.kind(id) {
             Kind::File(file) => Some(file.sync_of(None)),
             Kind::Directory(directory) => {

@@ -99,12 +99,17 @@ impl Running<'_> {
         let Some((party, peer_port)) = self.machine().socket_state(connection).peer else { return };
         let is_local = party == Party::Node(self.node);
         let destination = is_local.then(|| self.io.local_destinations.remove(&peer_port)).flatten();
-        let reachable = self.listeners_on(port).into_iter().filter(|(_, it)| match destination {
-            Some(destination) => accepts(it.ip(), destination),
-            None => is_local || !is_private(it.ip()),
+        let is_ipv6 = destination.is_some_and(|it| it.is_ipv6());
+        let mut reachable = self.listeners_on(port);
+        reachable.retain(|&(id, it)| {
+            (is_ipv6 || !self.socket_at(id).is_ipv6_only())
+                && destination.map_or(is_local || !is_private(it.ip()), |to| accepts(it.ip(), to))
         });
+        // Listeners that share an address through `SO_REUSEPORT` share its connections.
+        let first = usize::from(peer_port) % reachable.len().max(1);
+        reachable.rotate_left(first);
         let Some((listener, address)) =
-            reachable.min_by_key(|(_, it)| (it.is_ipv6(), !it.ip().is_loopback()))
+            reachable.into_iter().min_by_key(|(_, it)| (it.is_ipv6(), !it.ip().is_loopback()))
         else {
             return self.machine().close_socket(connection);
         };
@@ -152,7 +157,10 @@ impl Running<'_> {
             let listeners = self.listeners_on(to.port());
             let is_for_none = node == self.node
                 && !listeners.is_empty()
-                && !listeners.iter().any(|(_, it)| accepts(it.ip(), to.ip()));
+                && !listeners.iter().any(|&(id, it)| {
+                    accepts(it.ip(), to.ip())
+                        && (to.is_ipv6() || !self.socket_at(id).is_ipv6_only())
+                });
             let bound = self.socket_at(id).local_ip();
             let port = if is_for_none { 0 } else { to.port() };
             let socket = self.machine().connect_from(bound.map(|it| it.port()), node, port);
@@ -302,7 +310,7 @@ impl Running<'_> {
         let (state, end) = (self.machine().socket_state(socket), self.clock.monotonic + TIME_WAIT);
         let socket = self.socket_at(id).clone();
         if !(state.input_ended || state.error.is_some() || state.unread > 0)
-            && let Some(local) = socket.local_ip().filter(|_| !socket.resets_on_close)
+            && let Some(local) = socket.local_ip().filter(|_| !socket.resets_on_close())
         {
             self.io.time_waits.insert(local.port(), (socket, end));
         }

@@ -265,6 +265,7 @@ impl Running<'_> {
             Ok(_) => Ok(bytes.len() as u64),
             Err(EAGAIN) => self.would_block(id, transfer.flags, true),
             Err(_) if done > 0 => Ok(done as u64),
+            Err(error) if matches!(self.io.kind(id), Kind::Udp(_)) => fail(error),
             Err(error) => self.fail_to_write(error, transfer.flags),
         }
     }
@@ -304,6 +305,24 @@ impl Running<'_> {
             _ => return Err(EINVAL),
         }
         Ok(bytes.len())
+    }
+
+    pub fn copy_file_range(
+        &mut self,
+        from: i32,
+        from_offset: u64,
+        to: i32,
+        to_offset: u64,
+        most: u64,
+    ) -> Answer {
+        for descriptor in [from, to] {
+            match self.io.objects[self.opened_object(descriptor)?].kind {
+                Kind::File(_) | Kind::ReadOnly(_) => {}
+                Kind::Directory(_) => return fail(EISDIR),
+                _ => return fail(EINVAL),
+            }
+        }
+        self.copy_between(from, from_offset, to, to_offset, most, EBADF)
     }
 
     /// `sendfile` and `copy_file_range`. Each offset is the address of one, or null. They refuse

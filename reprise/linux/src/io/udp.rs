@@ -21,6 +21,7 @@ pub(super) struct Inbox {
     pub error: Option<Errno>,
     /// Whether it has been shut down for reading.
     pub is_shut: bool,
+    pub is_output_shut: bool,
 }
 
 impl Inbox {
@@ -133,6 +134,9 @@ impl Running<'_> {
         let (node, port) =
             (self.machine_at(to.ip()).ok_or(ENETUNREACH)?, self.bind_anywhere(id)?.port());
         self.inbox(id).error.take().map_or(Ok(()), Err)?;
+        if self.inbox(id).is_output_shut {
+            return Err(EPIPE);
+        }
         if payload.len() > DATAGRAM_BYTES_MAX {
             return Err(EMSGSIZE);
         }

@@ -1,11 +1,13 @@
 //! The table of system calls, and what happens around each one.
 
+use super::priorities::priority_bound;
 use super::processes::Refusal;
 use super::signals::DEFAULT;
 use super::system_info::USER_ID;
 use super::{Answer, NEVER, Running, Stop, Wait, fail, unsupported};
-use crate::errno::{EAGAIN, EBADF, EINTR, EINVAL, ENOSYS, EOPNOTSUPP, EPERM, Errno};
+use crate::errno::{EAGAIN, EINTR, EINVAL, ENOSYS, EOPNOTSUPP, EPERM, Errno};
 use crate::io::{Buffers, Transfer};
+use crate::sys::PAGE;
 use libc::{AT_EMPTY_PATH, AT_FDCWD, AT_REMOVEDIR, O_CREAT, O_TRUNC, O_WRONLY};
 use syscalls::x86_64::Sysno;
 
@@ -150,6 +152,7 @@ impl Running<'_> {
         // The first four again, for parameters that are C `int`s.
         let [i, j, k, l] = [a, b, c, d].map(|it| it as i32);
         let (one, many) = (Buffers::One(b, c), Buffers::Many(b, c));
+        super::arguments::check(call, arguments)?;
         match call {
             // Descriptors.
             read => self.read(i, one, Transfer::default()),
@@ -163,7 +166,7 @@ impl Running<'_> {
             pwritev => self.write(i, many, Transfer::at(d)?),
             pwritev2 => self.write(i, many, Transfer::with_file_flags(d, f as i32)?),
             sendfile => self.copy_between(j, c, i, 0, d, EINVAL),
-            copy_file_range => self.copy_between(i, b, k, d, e, EBADF),
+            copy_file_range => self.copy_file_range(i, b, k, d, e),
             close => self.close(i),
             close_range => self.close_range(a as u32, b as u32, c as u32),
             dup => self.duplicate(i, 0, false),
@@ -212,42 +215,47 @@ impl Running<'_> {
             }
 
             // Sockets.
-            socket => self.socket(i, j),
+            socket => self.socket(i, j, k),
             socketpair => self.socketpair(i, j, d),
             bind => self.bind(i, b, c),
-            listen => self.listen(i),
+            listen => self.listen(i, b as u32),
             accept => self.accept(i, b, c, 0),
             accept4 => self.accept(i, b, c, l),
             connect => self.connect(i, b, c),
             shutdown => self.shutdown(i, j),
             sendto => self.send_to(i, one, l, e, f),
-            recvfrom => self.receive_from(i, one, l, e, f),
+            recvfrom => self.check_receiving(i, l).and_then(|_| self.receive_from(i, one, l, e, f)),
             sendmsg => self.sendmsg(i, b, k),
             recvmsg => self.recvmsg(i, b, k),
             sendmmsg => self.many_messages(b, c as u32, |it, header, _| it.sendmsg(i, header, l)),
-            recvmmsg => self
-                .many_messages(b, c as u32, |it, header, flags| it.recvmsg(i, header, l | flags)),
+            recvmmsg => self.recvmmsg(i, b, c as u32, l),
             getsockname => self.socket_name(i, b, c, false),
             getpeername => self.socket_name(i, b, c, true),
-            setsockopt => self.setsockopt(i, j, k, d),
+            setsockopt => self.setsockopt(i, j, k, d, e as u32),
             getsockopt => self.getsockopt(i, j, k, d, e),
 
             // Open files.
             lseek => self.lseek(i, b as i64, k),
             fsync | fdatasync => self.fsync(i),
-            sync | syncfs => self.sync_everything(),
+            sync => self.sync_everything().or(Ok(0)),
+            syncfs => {
+                self.opened_object(i)?;
+                self.sync_everything()
+            }
             ftruncate => self.ftruncate(i, b),
             fadvise64 => self.fadvise(i, d as i32),
             fallocate => self.fallocate(i, j, c, d),
             flock => self.flock(i, j),
             getdents64 => self.getdents(i, b, c as u32),
             fstat => self.stat(i, 0, b, AT_EMPTY_PATH),
-            fchmod => self.chmod(i, 0, b as u32),
+            fchmod => {
+                self.opened_object(i)?;
+                self.chmod(i, 0, b as u32)
+            }
+            fchown => self.chown(i, 0, [b, c], AT_EMPTY_PATH),
             fchdir => self.chdir(i, 0),
             // `sync_file_range` flushes neither metadata nor the device's cache, so it promises nothing.
-            sync_file_range | readahead | fchown => {
-                self.object_of(i).map(|_| 0).map_err(Stop::Error)
-            }
+            sync_file_range | readahead => self.fadvise(i, libc::POSIX_FADV_NORMAL),
 
             // Paths.
             open => self.open(AT_FDCWD, a, j, c as u32),
@@ -259,12 +267,15 @@ impl Running<'_> {
             statx => self.statx(i, b, k, e),
             statfs => self.statfs(AT_FDCWD, a, b),
             fstatfs => self.statfs(i, 0, b),
-            access | chown | lchown => self.access(AT_FDCWD, a),
+            access => self.access(AT_FDCWD, a, j, 0),
+            chown | lchown => self.chown(AT_FDCWD, a, [b, c], 0),
             utime => self.set_times(AT_FDCWD, a, b, None),
             utimes => self.set_times(AT_FDCWD, a, b, Some(1_000)),
             futimesat => self.set_times(i, b, c, Some(1_000)),
             utimensat => self.set_times(i, b, c, Some(1)),
-            faccessat | faccessat2 | fchownat => self.access(i, b),
+            faccessat => self.access(i, b, k, 0),
+            faccessat2 => self.access(i, b, k, l),
+            fchownat => self.chown(i, b, [c, d], e as i32),
             chmod => self.chmod(AT_FDCWD, a, b as u32),
             fchmodat => self.chmod(i, b, c as u32),
             truncate => self.truncate(a, b),
@@ -297,7 +308,9 @@ impl Running<'_> {
             madvise => self.madvise(a, b, k),
             msync => self.msync(super::mmap::pages(a, b)?, k),
             mincore => self.mincore(a, b, c),
-            mlock | mlock2 | munlock | mlockall | munlockall | membarrier => Ok(0),
+            // Nothing is swapped out, and all threads run on one real processor.
+            mlock | mlock2 | munlock => self.madvise(a / PAGE * PAGE, b, libc::MADV_NORMAL),
+            mlockall | munlockall | membarrier => Ok(0),
 
             // Threads and processes.
             clone => self.clone(arguments),
@@ -318,11 +331,12 @@ impl Running<'_> {
                 self.thread().robust_list = a;
                 Ok(0)
             }
-            getpid | getsid => Ok(self.process().pid.into()),
+            getpid => Ok(self.process().pid.into()),
+            getsid => Ok(self.processes[self.process_named(i)?].session.into()),
             getpgrp => Ok(self.process().group.into()),
             getpgid => Ok(self.processes[self.process_named(i)?].group.into()),
             setpgid => self.setpgid(i, j),
-            setsid => self.setpgid(0, 0).map(|_| self.process().pid.into()),
+            setsid => self.setsid(),
             getppid => Ok(self.parent_pid()),
             prctl => self.prctl(i, b),
             arch_prctl => self.arch_prctl(a, b),
@@ -337,8 +351,8 @@ impl Running<'_> {
             sigaltstack => self.sigaltstack(a, b),
             pause => self.sigsuspend(0),
             kill => self.kill(i, j),
-            tkill => self.kill_thread(a as u32, j),
-            tgkill => self.kill_thread(b as u32, k),
+            tkill => self.kill_thread(None, a as u32, j),
+            tgkill => self.kill_thread(Some(a as u32), b as u32, k),
 
             // Time and randomness.
             clock_gettime => self.clock_gettime(i, b),
@@ -360,32 +374,32 @@ impl Running<'_> {
             // Facts about the machine, and settings that make no difference to it.
             uname => self.uname(a),
             sysinfo => self.sysinfo(a),
-            prlimit64 => self.prlimit(b as u32, c, d),
-            getrlimit => self.prlimit(a as u32, 0, b),
-            setrlimit => self.prlimit(a as u32, b, 0),
-            getrusage => self.getrusage(b),
+            prlimit64 => self.prlimit(i, b as u32, c, d),
+            getrlimit => self.prlimit(0, a as u32, 0, b),
+            setrlimit => self.prlimit(0, a as u32, b, 0),
+            getrusage => self.getrusage(i, b),
             times => self.times(a),
-            sched_getaffinity => self.sched_getaffinity(b, c),
-            getcpu => self.answer_with(a, 0u32).and_then(|_| self.answer_with(b, 0u32)),
+            getcpu => {
+                let number = self.processor_number();
+                self.answer_with(a, number).and_then(|_| self.answer_with(b, 0u32))
+            }
+            sched_getaffinity => self.sched_getaffinity(i, b, c),
+            sched_setaffinity => self.sched_setaffinity(i, b, c),
+            sched_getscheduler => self.sched_getscheduler(i),
+            sched_setscheduler => self.sched_setscheduler(i, Some(j), c),
             sched_getparam => self.answer_with(b, 0u32),
+            sched_setparam => self.sched_setscheduler(i, None, b),
+            sched_get_priority_min => priority_bound(i, 1),
+            sched_get_priority_max => priority_bound(i, 99),
+            getpriority | setpriority => self.nice(i, j, (call == setpriority).then_some(k)),
+            ioprio_get | ioprio_set => self.io_priority(i, j, (call == ioprio_set).then_some(k)),
             getuid | geteuid | getgid | getegid => Ok(USER_ID),
             getresuid | getresgid => {
                 [a, b, c].into_iter().try_fold(0, |_, at| self.answer_with(at, USER_ID as u32))
             }
-            getpriority => Ok(20),
+
             setuid | setgid if a != USER_ID => fail(EPERM),
-            setuid
-            | setgid
-            | getgroups
-            | setpriority
-            | ioprio_set
-            | ioprio_get
-            | sched_setaffinity
-            | sched_setscheduler
-            | sched_getscheduler
-            | sched_setparam
-            | sched_get_priority_min
-            | sched_get_priority_max => Ok(0),
+            setuid | setgid | getgroups => Ok(0),
 
             // The C library tries these in every program, so a later failure is not blamed on them.
             clone3 | rseq => fail(ENOSYS),

@@ -1,7 +1,7 @@
 //! Starting a program: the first one, and `execve`.
 
 use super::signals::{ProcessSignals, ThreadSignals};
-use super::system_info::{OPEN_FILES_MAX, USER_ID};
+use super::system_info::{FIRST_LIMITS, USER_ID};
 use super::{Answer, GuestProcess, MAIN, Running, Stop, Timer, Wait, unsupported};
 use crate::errno::{E2BIG, EACCES, ENOENT, ENOEXEC, ENOMEM, Result};
 use crate::memory::{AddressSpace, STACK_BYTES, raw_bytes};
@@ -47,6 +47,7 @@ impl Running<'_> {
             is_orphan: false,
             parent_death_signal: 0,
             group: pid,
+            session: 1,
             borrowed_stack: None,
             memory,
             descriptors: Slab::default(),
@@ -58,7 +59,8 @@ impl Running<'_> {
             has_shared_memory: false,
             signals: ProcessSignals::default(),
             alarm: Timer::default(),
-            open_files_limit: OPEN_FILES_MAX,
+            limits: FIRST_LIMITS,
+            preferences: Default::default(),
         });
         self.open_standard_streams();
         self.inherit_time_waits();

@@ -20,6 +20,7 @@ impl Running<'_> {
             return fail(EINVAL);
         }
         match flags & !(FUTEX_PRIVATE_FLAG | FUTEX_CLOCK_REALTIME) {
+            FUTEX_WAIT_BITSET | FUTEX_WAKE_BITSET if third == 0 => fail(EINVAL),
             FUTEX_WAIT => {
                 self.set_timeout(timeout, 1)?;
                 self.futex_wait(address, value, ANY_BITS)

@@ -140,6 +140,9 @@ impl Running<'_> {
     pub(super) fn madvise(&mut self, start: u64, length: u64, advice: i32) -> Answer {
         let range = pages(start, length)?;
         let memory = &mut self.process_mut().memory;
+        if !range.is_empty() && memory.is_free(&range) {
+            return fail(ENOMEM);
+        }
         match advice {
             libc::MADV_DONTNEED if memory.has_pages_for(Purpose::WritableFile, range.clone()) => {
                 return unsupported("MADV_DONTNEED on a writable copy of a file");

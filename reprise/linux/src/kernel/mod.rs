@@ -4,6 +4,7 @@
 //! until all of them wait, and no simulated time passes meanwhile. A system call that must wait
 //! returns [`Stop::Wait`], and is made again from the start when its thread is woken.
 
+mod arguments;
 mod cpuid;
 mod deadlock;
 mod debugger;
@@ -12,6 +13,7 @@ mod exec;
 mod futex;
 mod mmap;
 mod observation;
+mod priorities;
 mod processes;
 mod robust_mutexes;
 mod scheduler;
@@ -22,7 +24,7 @@ mod system_info;
 mod time;
 
 pub(crate) use cpuid::check_processor;
-pub(crate) use system_info::{MEMORY_BYTES, PROCESSORS};
+pub(crate) use system_info::{MEMORY_BYTES, PROCESSORS, USER_ID};
 pub(crate) use time::{Clock, NEVER, Timer, timespec};
 
 use crate::errno::{Errno, Result};
@@ -84,6 +86,7 @@ pub(crate) struct GuestProcess {
     /// The signal that it is to get when its parent ends, or zero.
     parent_death_signal: i32,
     group: u32,
+    session: u32,
     /// For a child of `vfork`, the top of its parent's stack as it was: its address and its bytes.
     borrowed_stack: Option<(u64, Vec<u8>)>,
     pub memory: AddressSpace,
@@ -97,7 +100,10 @@ pub(crate) struct GuestProcess {
     has_shared_memory: bool,
     signals: signals::ProcessSignals,
     alarm: Timer,
-    pub open_files_limit: u64,
+    /// The soft and the hard limit of each resource.
+    pub limits: [[u64; 2]; 16],
+    /// What `prctl` has set that makes no difference here, by the option that sets it.
+    preferences: BTreeMap<i32, u64>,
 }
 
 pub(crate) struct Thread {
@@ -120,6 +126,7 @@ pub(crate) struct Thread {
     /// The futex that is cleared and woken when it exits.
     clear_on_exit: u64,
     signals: signals::ThreadSignals,
+    priorities: priorities::Priorities,
     /// How many time slices, and how many yields, it has used since it last waited for something.
     busy_slices: u32,
     yields: u32,

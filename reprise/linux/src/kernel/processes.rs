@@ -10,8 +10,8 @@ use crate::errno::{EAGAIN, ECHILD, EINVAL, EPERM, ESRCH, Result};
 use crate::sys::switch::Registers;
 use crate::{Report, Stack};
 use libc::{
-    CLONE_CHILD_CLEARTID, CLONE_CHILD_SETTID, CLONE_FILES, CLONE_PARENT_SETTID, CLONE_PIDFD,
-    CLONE_SETTLS, CLONE_THREAD, CLONE_VFORK, CLONE_VM,
+    CLONE_CHILD_CLEARTID, CLONE_CHILD_SETTID, CLONE_PARENT_SETTID, CLONE_SETTLS, CLONE_THREAD,
+    CLONE_VFORK, CLONE_VM,
 };
 
 const THREADS_MAX: usize = 4_096;
@@ -79,6 +79,7 @@ impl Kernel {
             robust_list: 0,
             clear_on_exit: 0,
             signals,
+            priorities: Default::default(),
             busy_slices: 0,
             yields: 0,
             looping_nanos: 0,
@@ -109,9 +110,30 @@ impl Kernel {
 
     pub(super) fn setpgid(&mut self, pid: i32, group: i32) -> Answer {
         let (id, group) = (self.process_named(pid)?, u32::try_from(group).or(Err(EINVAL))?);
-        let process = &mut self.processes[id];
-        process.group = if group == 0 { process.pid } else { group };
+        let GuestProcess { pid, session, .. } = self.processes[id];
+        let group = if group == 0 { pid } else { group };
+        if id != self.current_process
+            && self.processes[id].living_parent() != Some(self.current_process)
+        {
+            return fail(ESRCH);
+        }
+        let exists =
+            self.processes.iter().any(|(_, it)| (it.group, it.session) == (group, session))
+                || self.zombies.iter().any(|it| it.group == group);
+        if session == pid || group != pid && !exists {
+            return fail(EPERM);
+        }
+        self.processes[id].group = group;
         Ok(0)
+    }
+
+    pub(super) fn setsid(&mut self) -> Answer {
+        let process = self.process_mut();
+        if process.group == process.pid {
+            return fail(EPERM);
+        }
+        (process.group, process.session) = (process.pid, process.pid);
+        Ok(process.pid.into())
     }
 
     pub(super) fn is_zombie(&self, pid: u32) -> bool {
@@ -160,6 +182,7 @@ impl Kernel {
             shared_mappings: Vec::new(),
             signals: parent.signals.inherited(),
             alarm: Timer::default(),
+            preferences: parent.preferences.clone(),
             ..*parent
         };
         parent.share_mappings_with(&mut child);
@@ -180,10 +203,6 @@ impl Running<'_> {
         let process = if has(CLONE_THREAD) {
             self.process_mut().memory.guard_stack(stack);
             self.current_process
-        } else if has(CLONE_PIDFD) {
-            return fail(EINVAL);
-        } else if has(CLONE_FILES) || has(CLONE_VM) && !has(CLONE_VFORK) {
-            return unsupported(format_args!("flags {flags:#x}"));
         } else if self.process().has_shared_memory && !has(CLONE_VFORK) {
             return unsupported("a process that has shared anonymous memory");
         } else {
@@ -195,6 +214,7 @@ impl Running<'_> {
         let registers = Registers { rax: 0, rsp, ..parent.registers.clone() };
         let (name, signals) = (parent.name.clone(), parent.signals.inherited());
         let child = self.add_thread(process, registers, name, signals);
+        self.threads[child].priorities = self.thread().priorities;
         let tid = self.threads[child].tid;
         if has(CLONE_SETTLS) {
             self.set_thread_pointer(child, tls)?;

@@ -2,8 +2,8 @@
 
 use super::processes::End;
 use super::signals::{Action, DEFAULT, UNBLOCKABLE, bit};
-use super::{Answer, Kernel, Running, Stop, fail};
-use crate::errno::{ENOMEM, Result};
+use super::{Answer, Kernel, Running, Stop, fail, unsupported};
+use crate::errno::{EINVAL, ENOMEM, EPERM, Result};
 use crate::io::MappingFault;
 use crate::sys::switch::{Floats, Registers};
 
@@ -47,6 +47,12 @@ impl Kernel {
         let earlier = self.signal_stack();
         if new != 0 {
             let [start, flags, size]: [u64; 3] = self.memory().read(new)?;
+            match flags as u32 {
+                _ if self.is_on_signal_stack() => return fail(EPERM),
+                0..=2 => {}
+                0x8000_0000.. => return unsupported("SS_AUTODISARM"),
+                _ => return fail(EINVAL),
+            }
             let is_enabled = flags as i32 & libc::SS_DISABLE == 0;
             if is_enabled && size < 2048 {
                 return fail(ENOMEM);

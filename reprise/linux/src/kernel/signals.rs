@@ -189,6 +189,12 @@ impl Kernel {
         let earlier = self.process().signals.actions[signal as usize];
         if new != 0 {
             self.process_mut().signals.actions[signal as usize] = self.memory().read(new)?;
+            if self.process().signals.ignores(signal) {
+                let process = self.current_process;
+                let threads = self.threads.iter_mut().filter(|(_, it)| it.process == process);
+                threads.for_each(|(_, it)| it.signals.pending &= !bit(signal));
+                self.process_mut().signals.pending &= !bit(signal);
+            }
         }
         self.memory().write_if_asked(old, earlier)?;
         Ok(0)
@@ -224,6 +230,16 @@ impl Kernel {
         let pending = self.thread().signals.pending | self.process().signals.pending;
         self.memory().write(out, pending)?;
         Ok(0)
+    }
+
+    /// Takes the lowest pending signal of a set, as the first words of a `signalfd_siginfo`.
+    pub fn take_signal_record(&mut self, set: u64) -> Option<[u32; 11]> {
+        let (own, pid) = (self.thread().signals.pending, self.process().pid);
+        let signal = self.take_signal(set)?;
+        let code = if own & bit(signal) != 0 { libc::SI_TKILL } else { libc::SI_USER };
+        let [_, code, sender, status, ..] =
+            self.process().signals.info(signal, code, pid).map(|it| it as u32);
+        Some([signal as u32, 0, code, sender, super::USER_ID as u32, 0, 0, 0, 0, 0, status])
     }
 
     pub fn has_pending_signal_in(&self, set: u64) -> bool {
@@ -295,8 +311,10 @@ impl Running<'_> {
         if self.threads.get(self.current).is_some() { Ok(0) } else { Err(Stop::NoReturn) }
     }
 
-    pub(super) fn kill_thread(&mut self, tid: u32, signal: i32) -> Answer {
-        let (target, _) = self.threads.iter().find(|(_, thread)| thread.tid == tid).ok_or(ESRCH)?;
+    pub(super) fn kill_thread(&mut self, pid: Option<u32>, tid: u32, signal: i32) -> Answer {
+        let is_in_process = |id: ProcessId| pid.is_none_or(|pid| pid == self.processes[id].pid);
+        let named = self.threads.iter().find(|(_, it)| it.tid == tid && is_in_process(it.process));
+        let (target, _) = named.ok_or(ESRCH)?;
         match signal {
             0 => {}
             1..=64 => {

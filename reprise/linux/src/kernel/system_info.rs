@@ -1,15 +1,23 @@
 //! Fixed facts about the machine.
 
 use super::time::timeval;
-use super::{Answer, Kernel, fail, unsupported};
-use crate::errno::EINVAL;
+use super::{Answer, Kernel, Stop, fail, unsupported};
+use crate::errno::{EINVAL, EPERM};
 use crate::memory::STACK_BYTES;
 
 /// Runtimes start a worker thread for each processor. Two are enough for races, and cheap.
 pub(crate) const PROCESSORS: u64 = 2;
 pub(crate) const MEMORY_BYTES: u64 = 8 << 30;
-pub(super) const USER_ID: u64 = 1000;
-pub(super) const OPEN_FILES_MAX: u64 = 65_536;
+pub(crate) const USER_ID: u64 = 1000;
+pub(super) const FIRST_LIMITS: [[u64; 2]; 16] = {
+    let mut limits = [[u64::MAX; 2]; 16];
+    limits[libc::RLIMIT_STACK as usize] = [STACK_BYTES; 2];
+    limits[libc::RLIMIT_NOFILE as usize] = [65_536; 2];
+    limits[libc::RLIMIT_CORE as usize][0] = 0;
+    limits[libc::RLIMIT_NICE as usize] = [0; 2];
+    limits[libc::RLIMIT_RTPRIO as usize] = [0; 2];
+    limits
+};
 
 impl Kernel {
     pub(super) fn uname(&mut self, out: u64) -> Answer {
@@ -33,30 +41,35 @@ impl Kernel {
         Ok(0)
     }
 
-    pub(super) fn prlimit(&mut self, resource: u32, new: u64, old: u64) -> Answer {
-        let limits = match resource {
-            libc::RLIMIT_STACK => [STACK_BYTES, u64::MAX],
-            libc::RLIMIT_NOFILE => [self.process().open_files_limit, OPEN_FILES_MAX],
-            libc::RLIMIT_CORE => [0, u64::MAX],
-            16.. => return fail(EINVAL),
-            _ => [u64::MAX; 2],
-        };
-        if new != 0 && resource == libc::RLIMIT_FSIZE && self.memory().read::<u64>(new)? != u64::MAX
-        {
-            return unsupported("RLIMIT_FSIZE");
+    pub(super) fn prlimit(&mut self, pid: i32, resource: u32, new: u64, old: u64) -> Answer {
+        const NOT_ENFORCED: [(u32, &str); 5] = [
+            (libc::RLIMIT_AS, "RLIMIT_AS"),
+            (libc::RLIMIT_CPU, "RLIMIT_CPU"),
+            (libc::RLIMIT_DATA, "RLIMIT_DATA"),
+            (libc::RLIMIT_FSIZE, "RLIMIT_FSIZE"),
+            (libc::RLIMIT_NPROC, "RLIMIT_NPROC"),
+        ];
+        let id = self.process_named(pid)?;
+        let earlier = *self.processes[id].limits.get(resource as usize).ok_or(EINVAL)?;
+        if new != 0 {
+            let [soft, hard]: [u64; 2] = self.memory().read(new)?;
+            match NOT_ENFORCED.iter().find(|it| it.0 == resource) {
+                _ if soft > hard => return fail(EINVAL),
+                _ if hard > earlier[1] => return Err(Stop::Refused(EPERM)),
+                Some((_, name)) if soft < i64::MAX as u64 => return unsupported(name),
+                _ => self.processes[id].limits[resource as usize] = [soft, hard],
+            }
         }
-        if new != 0 && resource == libc::RLIMIT_NOFILE {
-            self.process_mut().open_files_limit =
-                self.memory().read::<u64>(new)?.min(OPEN_FILES_MAX);
-        }
-        self.memory().write_if_asked(old, limits)?;
+        self.memory().write_if_asked(old, earlier)?;
         Ok(0)
     }
 
-    pub(super) fn getrusage(&mut self, out: u64) -> Answer {
+    pub(super) fn getrusage(&mut self, who: i32, out: u64) -> Answer {
         let mut usage = [0u64; 18];
-        usage[..2].copy_from_slice(&timeval(self.clock.cpu_time));
-        usage[4] = 64 << 10;
+        if who != libc::RUSAGE_CHILDREN {
+            usage[..2].copy_from_slice(&timeval(self.clock.cpu_time));
+            usage[4] = 64 << 10;
+        }
         self.memory().write(out, usage)?;
         Ok(0)
     }
@@ -67,15 +80,17 @@ impl Kernel {
         Ok(self.clock.monotonic / TICK)
     }
 
-    pub(super) fn sched_getaffinity(&mut self, size: u64, out: u64) -> Answer {
-        if size < 8 {
-            return fail(EINVAL);
-        }
-        self.memory().write(out, (1u64 << PROCESSORS) - 1)?;
-        Ok(8)
-    }
-
     pub(super) fn prctl(&mut self, option: i32, argument: u64) -> Answer {
+        /// The options that set and get a number which makes no difference here, and its first value.
+        const PREFERENCES: [(i32, i32, u64); 5] = [
+            (libc::PR_SET_DUMPABLE, libc::PR_GET_DUMPABLE, 1),
+            (libc::PR_SET_KEEPCAPS, libc::PR_GET_KEEPCAPS, 0),
+            (libc::PR_SET_NO_NEW_PRIVS, libc::PR_GET_NO_NEW_PRIVS, 0),
+            (libc::PR_SET_THP_DISABLE, libc::PR_GET_THP_DISABLE, 0),
+            (libc::PR_SET_TIMERSLACK, libc::PR_GET_TIMERSLACK, 50_000),
+        ];
+        const LAST_OPTION: i32 = 58;
+        const LAST_CAPABILITY: u64 = 40;
         match option {
             libc::PR_SET_NAME => {
                 let name = self.memory().string(argument)?;
@@ -94,9 +109,25 @@ impl Kernel {
             libc::PR_SET_CHILD_SUBREAPER if argument != 0 => {
                 return unsupported("PR_SET_CHILD_SUBREAPER");
             }
-            libc::PR_SET_SECCOMP | libc::PR_GET_SECCOMP | 0x4155_5856 => return fail(EINVAL),
-            // The rest tune things that the simulator does not have.
-            _ => {}
+            libc::PR_SET_CHILD_SUBREAPER | libc::PR_SET_PTRACER => {}
+            libc::PR_GET_CHILD_SUBREAPER => self.memory().write(argument, 0)?,
+            libc::PR_CAPBSET_READ if argument <= LAST_CAPABILITY => return Ok(1),
+            libc::PR_CAPBSET_READ | libc::PR_SET_SECCOMP | libc::PR_GET_SECCOMP => {
+                return fail(EINVAL);
+            }
+            // The process has no capabilities to ask about or to clear.
+            libc::PR_GET_SECUREBITS => {}
+            libc::PR_CAP_AMBIENT if argument != libc::PR_CAP_AMBIENT_RAISE as u64 => {}
+            _ if PREFERENCES.iter().any(|it| it.0 == option) => {
+                self.process_mut().preferences.insert(option, argument);
+            }
+            _ if let Some((set, _, first)) = PREFERENCES.iter().find(|it| it.1 == option) => {
+                return Ok(*self.process().preferences.get(set).unwrap_or(first));
+            }
+            _ if (1..=LAST_OPTION).contains(&option) => {
+                return unsupported(format_args!("option {option}"));
+            }
+            _ => return fail(EINVAL),
         }
         Ok(0)
     }

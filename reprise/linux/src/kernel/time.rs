@@ -224,13 +224,15 @@ impl Kernel {
         let registers = &mut self.thread().registers;
         (registers.rax, registers.rdx) = (cycles & 0xffff_ffff, cycles >> 32);
         if with_processor_number {
-            registers.rcx = 0;
+            self.thread().registers.rcx = self.processor_number().into();
         }
     }
 
-    /// Only the real-time timer ever fires, since computing takes no time.
     pub(super) fn setitimer(&mut self, which: i32, new: u64, old: u64) -> Answer {
         let is_real = which == libc::ITIMER_REAL;
+        if !is_real && new != 0 && self.read_time(new + 16, 1_000)? > 0 {
+            return super::unsupported("a timer of CPU time");
+        }
         let timer = if is_real { self.process().alarm } else { Timer::default() };
         let remaining = timer.remaining(self.clock.monotonic);
         self.memory().write_if_asked(old, [timeval(timer.interval), timeval(remaining)])?;

@@ -5,7 +5,7 @@ use crate::lab::Program;
 use reprise_linux::Report;
 use serde_json::json;
 
-const SUITES: [&str; 20] = [
+const SUITES: [&str; 23] = [
     "files",
     "directories",
     "locks",
@@ -26,6 +26,9 @@ const SUITES: [&str; 20] = [
     "ports",
     "thread_state",
     "families",
+    "permissions",
+    "bad_arguments",
+    "socket_options",
 ];
 
 fn conforms(options: &[&str]) {

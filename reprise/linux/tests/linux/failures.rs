@@ -147,6 +147,13 @@ fn what_is_not_emulated_is_never_ignored() {
         "huge_file",
         "file_limit",
         "store_across_a_ring",
+        "address_limit",
+        "low_water_mark",
+        "corked_datagram",
+        "signal_on_input",
+        "seal",
+        "cpu_timer",
+        "low_mapping",
     ] {
         let reports = plainly(&C, case).reports;
         assert!(matches!(reports[..], [Report::Unsupported { .. }]), "{case}: {reports:?}");
@@ -190,4 +197,12 @@ fn a_step_forwards_or_a_suspension_brings_the_end_of_a_wait_nearer() {
 fn a_debug_build_can_wait_for_an_atomic_flag() {
     let program = Program::compile("waits.rs", &["-Copt-level=0"]);
     assert_eq!(plainly(&program, "").reports, [SUCCESS]);
+}
+
+#[test]
+fn a_read_only_file_stays_so_after_a_restart() {
+    for action in ["crash", "power_loss"] {
+        let run = C.simulate("read_only_file", 1, fault("1s", "1s", json!(action)));
+        assert_eq!(run.lines, ["1", "0"], "{action}");
+    }
 }

@@ -131,11 +131,12 @@ impl FileSystem {
                 None => name.to_string(),
             };
             // A hard link becomes a copy of its file.
-            let inode = match self.kind(ino) {
+            let mut inode = match self.kind(ino) {
                 InodeKind::Directory => Inode::of_kind(InodeKind::Directory),
                 InodeKind::File => Inode::holding(self.inode(ino).unwind().0),
                 InodeKind::LinkTo(file) => Inode::holding(self.inode(file).unwind().0),
             };
+            inode.attributes = self.inode(self.follow_link(ino)).attributes;
             copy.add(&name, inode);
         }
         copy.unsynced.clear();

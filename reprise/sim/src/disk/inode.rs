@@ -20,6 +20,7 @@ pub(super) struct Inode {
     pub kind: InodeKind,
     /// How many hard links stand for it.
     pub links: u32,
+    pub attributes: reprise_host::Attributes,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]

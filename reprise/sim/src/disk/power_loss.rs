@@ -183,9 +183,9 @@ impl FileSystem {
                     device.resize(short as usize);
                 }
             }
-            let (kind, links) = (inode.kind, inode.links);
+            let kept = (inode.kind, inode.links, inode.attributes);
             **inode = Inode::holding(device);
-            (inode.kind, inode.links) = (kind, links);
+            (inode.kind, inode.links, inode.attributes) = kept;
         }
         self.generation += 1;
         if harmed > 0 {

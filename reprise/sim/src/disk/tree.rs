@@ -9,13 +9,15 @@ use super::filesystem::Ino;
 use super::image::Image;
 use super::inode::{Inode, InodeKind};
 use super::names::Names;
-use reprise_host::{Metadata, PathError};
+use reprise_host::{Attributes, Metadata, PathError};
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
 /// The root directory's name in the table.
 const ROOT: &str = "\0";
+/// Programs take inode zero to mean a deleted entry.
+const FIRST_NUMBER: u64 = 2;
 
 pub(super) fn entry_name(directory: Ino, leaf: &str) -> String {
     format!("{directory}\0{leaf}")
@@ -147,8 +149,13 @@ impl FileSystem {
         let size = self.inode(ino).cache().len() as u64;
         let all = self.links_to(ino).into_iter().chain([ino]);
         let links = all.filter(|&it| self.names.name(it).is_some()).count() as u32;
-        // Programs take inode zero to mean a deleted entry.
-        Metadata { inode: ino as u64 + 2, is_directory: self.is_directory(ino), size, links }
+        let (is_directory, attributes) = (self.is_directory(ino), self.inode(ino).attributes);
+        Metadata { inode: ino as u64 + FIRST_NUMBER, is_directory, size, links, attributes }
+    }
+
+    /// `number` is the inode's number in its [`Metadata`].
+    pub(super) fn attributes(&mut self, number: u64) -> &mut Attributes {
+        &mut self.inode((number - FIRST_NUMBER) as Ino).attributes
     }
 
     pub(super) fn add_at(&mut self, path: &str, inode: Inode) -> Result<Ino, PathError> {

@@ -4,7 +4,7 @@
 use super::inode::{Inode, InodeKind};
 use super::{Drive, Impact, Mount};
 use crate::digest::hash_bytes;
-use reprise_host::{File, FileTree, Metadata, PathError};
+use reprise_host::{Attributes, File, FileTree, Metadata, PathError};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -51,6 +51,16 @@ impl FileTree for TreeMount {
             let files = drive.view();
             files.resolve(path).map(|ino| files.metadata(ino))
         })
+    }
+
+    fn peek(&self, path: &str) -> Option<Metadata> {
+        let mut drive = self.0.inspect();
+        let files = drive.view();
+        files.resolve(path).ok().map(|ino| files.metadata(ino))
+    }
+
+    fn change_attributes(&self, inode: u64, change: &dyn Fn(&mut Attributes)) {
+        change(self.0.inspect().view().attributes(inode));
     }
 
     fn open(&self, path: &str) -> Result<Arc<dyn File>, PathError> {

@@ -1,4 +1,5 @@
 // Failures that need C: a wild pointer, a deadlock on glibc's mutexes, loops, and the handling of SIGTERM.
+#define _GNU_SOURCE
 #include <dirent.h>
 #include <fcntl.h>
 #include <pthread.h>
@@ -10,6 +11,7 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/time.h>
 #include <sys/timerfd.h>
 #include <time.h>
 #include <unistd.h>
@@ -93,6 +95,13 @@ static void use_rare_feature(const char *name) {
     if (IS("shm")) shm_open("/name", O_RDWR | O_CREAT, 0600);
     if (IS("huge_file")) ftruncate(creat("file", 0600), 64L << 30);
     if (IS("file_limit") && !setrlimit(RLIMIT_NOFILE, &(struct rlimit){3, 3})) dup(0);
+    if (IS("address_limit")) setrlimit(RLIMIT_AS, &(struct rlimit){1 << 30, -1});
+    if (IS("low_water_mark")) setsockopt(socket(AF_INET, SOCK_STREAM, 0), SOL_SOCKET, SO_RCVLOWAT, &(int){9}, 4);
+    if (IS("corked_datagram")) send(socket(AF_INET, SOCK_DGRAM, 0), "!", 1, MSG_MORE);
+    if (IS("signal_on_input")) fcntl(0, F_SETFL, O_ASYNC);
+    if (IS("seal")) fcntl(memfd_create("m", MFD_ALLOW_SEALING), F_ADD_SEALS, F_SEAL_WRITE);
+    if (IS("cpu_timer")) setitimer(ITIMER_PROF, &(struct itimerval){.it_value = {1}}, NULL);
+    if (IS("low_mapping")) mmap(NULL, 4096, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_32BIT, -1, 0);
     if (IS("store_across_a_ring")) {
         int fd = open("ring", O_RDWR | O_CREAT, 0600), access = PROT_READ | PROT_WRITE;
         char *ring = (ftruncate(fd, 4096), mmap(NULL, 8192, access, MAP_SHARED, fd, 0));
@@ -113,6 +122,10 @@ int main(int count, char **arguments) {
         for (char name[] = "a"; *name < 'h'; ++*name) creat(name, 0600);
         DIR *directory = opendir(".");
         for (struct dirent *entry; (entry = readdir(directory));) puts(entry->d_name);
+    }
+    if (!strcmp(arguments[1], "read_only_file")) {
+        int fd = open("file", O_WRONLY | O_CREAT, 0400);
+        printf("%d\n", fd >= 0), fsync(fd), fsync(open(".", O_RDONLY)), pause();
     }
     if (!strcmp(arguments[1], "wild")) scribble((int *)16);
     if (!strcmp(arguments[1], "io_uring")) return syscall(SYS_io_uring_setup, 8, NULL) < 0;

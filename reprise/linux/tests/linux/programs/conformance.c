@@ -10,6 +10,7 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <pthread.h>
+#include <sched.h>
 #include <semaphore.h>
 #include <setjmp.h>
 #include <signal.h>
@@ -24,6 +25,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/random.h>
+#include <sys/resource.h>
 #include <sys/sendfile.h>
 #include <sys/signalfd.h>
 #include <sys/stat.h>
@@ -874,6 +876,116 @@ static void families(void) {
     SHOW(raise(SIGUSR1) + events(signals));
 }
 
+// Root may do anything, and simulated processes are not root.
+static void give_up_privileges(void) {
+    if (geteuid() == 0) chown(".", 65534, 65534), setgid(65534), setuid(65534);
+}
+
+static int opens(const char *path, int flags) {
+    int fd = open(path, flags, 0600);
+    return fd < 0 ? -1 : close(fd);
+}
+
+static void permissions(void) {
+    give_up_privileges();
+    int fd = open("sealed", O_RDWR | O_CREAT, 0400);
+    SHOW(write(fd, "abc", 3));
+    SHOW(opens("sealed", O_WRONLY)), SHOW(opens("sealed", O_RDONLY | O_TRUNC)), SHOW(opens("sealed", O_RDONLY));
+    SHOW(truncate("sealed", 0)), SHOW(access("sealed", W_OK)), SHOW(access("sealed", X_OK)), SHOW(access("sealed", R_OK));
+    SHOW(fchmod(fd, 0200) + opens("sealed", O_WRONLY)), SHOW(opens("sealed", O_RDWR)), SHOW(opens("sealed", O_PATH));
+    SHOW(chown("sealed", 0, -1)), SHOW(fchown(fd, getuid(), -1));
+    SHOW(mkdir("d", 0700) + opens("d/f", O_CREAT) + chmod("d", 0500));
+    SHOW(opens("d/g", O_CREAT)), SHOW(opens("d/f", O_CREAT | O_RDWR)), SHOW(unlink("d/f")), SHOW(unlink("d/g"));
+    SHOW(mkdir("d/e", 0700)), SHOW(mkdir("d/f", 0700)), SHOW(rename("d/f", "f")), SHOW(rename("sealed", "d/s"));
+    SHOW(link("sealed", "d/s"));
+    SHOW(chmod("d", 0600) + size_of("d/f")), SHOW(chdir("d")), SHOW(opens("d", O_RDONLY));
+    SHOW(chmod("d", 0300) + opens("d", O_RDONLY)), SHOW(unlink("d/f") + chmod("d", 0700));
+    SHOW(opens("name/", O_WRONLY | O_CREAT)), SHOW(rename("sealed", "name/")), SHOW(link("sealed", "name/"));
+    SHOW(size_of("name")), SHOW(rmdir("d/.")), SHOW(rename("d", "e/"));
+    SHOW(opens("new", O_PATH | O_CREAT)), SHOW(opens("/dev/null", O_CREAT | O_EXCL));
+    SHOW(fsync(open("sealed", O_PATH)));
+    SHOW(fcntl(open("sealed", O_WRONLY), F_SETLK, &(struct flock){F_RDLCK}));
+    SHOW(fcntl(fd, F_SETLK, &(struct flock){9})), SHOW(fcntl(fd, F_SETLK, &(struct flock){F_WRLCK, 9}));
+}
+
+static void bad_arguments(void) {
+    give_up_privileges();
+    int fd = open("f", O_RDWR | O_CREAT, 0600), ends[2], bad = 1 << 28;
+    SHOW(pipe2(ends, bad)), SHOW(dup3(fd, 50, bad)), SHOW(eventfd(0, bad)), SHOW(epoll_create(0)), SHOW(epoll_create1(bad));
+    SHOW(timerfd_create(99, 0)), SHOW(timerfd_create(CLOCK_MONOTONIC, bad)), SHOW(close_range(9, 8, 0));
+    SHOW(flock(fd, LOCK_SH | LOCK_EX)), SHOW(sync_file_range(fd, 0, 0, 8)), SHOW(posix_fadvise(fd, 0, 0, 99));
+    SHOW(unlinkat(AT_FDCWD, "f", bad)), SHOW(linkat(AT_FDCWD, "f", AT_FDCWD, "g", bad)), SHOW(access("f", 8));
+    SHOW(fstatat(AT_FDCWD, "f", &status, bad)), SHOW(memfd_create("m", 1 << 10)), SHOW(syncfs(99));
+    SHOW(pipe(ends) + copy_file_range(fd, NULL, ends[1], NULL, 1, 0)), SHOW(copy_file_range(fd, NULL, fd, NULL, 1, 1));
+    SHOW(failed(mmap(NULL, PAGE, PROT_READ, MAP_ANONYMOUS, -1, 0))), SHOW(getrandom(buffer, 1, bad));
+    char *page = mmap(NULL, PAGE, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    SHOW(mprotect(page, PAGE, 64)), SHOW(munmap(page, 0)), SHOW(failed(mremap(page, PAGE, PAGE, MREMAP_FIXED, page)));
+    SHOW(munmap(page, PAGE) + madvise(page, PAGE, MADV_NORMAL));
+    SHOW(waitpid(-1, NULL, 1 << 10)), SHOW(waitid(P_ALL, 0, NULL, 0)), SHOW(syscall(SYS_tgkill, 1, gettid(), 0));
+    SHOW(clock_getres(99, NULL)), SHOW(getrusage(9, (void *)large)), SHOW(prctl(12345));
+    SHOW(prctl(PR_SET_DUMPABLE, 1) + prctl(PR_GET_DUMPABLE)), SHOW(prctl(PR_SET_TIMERSLACK, 7) + prctl(PR_GET_TIMERSLACK));
+
+    struct rlimit limit;
+    SHOW(setrlimit(RLIMIT_NOFILE, &(struct rlimit){100, 200}) + getrlimit(RLIMIT_NOFILE, &limit) + limit.rlim_max);
+    SHOW(setrlimit(RLIMIT_NOFILE, &(struct rlimit){150, 100})), SHOW(setrlimit(RLIMIT_NOFILE, &(struct rlimit){100, 300}));
+    setrlimit(RLIMIT_NICE, &(struct rlimit){0}), setrlimit(RLIMIT_RTPRIO, &(struct rlimit){0});
+    SHOW(setpriority(PRIO_PROCESS, 0, 19) + getpriority(PRIO_PROCESS, 0)), SHOW(setpriority(PRIO_PROCESS, 0, 0));
+    SHOW(sched_setscheduler(0, SCHED_FIFO, &(struct sched_param){1})), SHOW(sched_get_priority_max(SCHED_RR));
+    SHOW(sched_setscheduler(0, SCHED_BATCH, &(struct sched_param){0}) + sched_getscheduler(0));
+    cpu_set_t set = {0};
+    SHOW(sched_setaffinity(0, sizeof set, &set));
+    CPU_SET(sched_getcpu(), &set);
+    SHOW(sched_setaffinity(0, sizeof set, &set) + sched_getaffinity(0, sizeof set, &set)), SHOW(CPU_COUNT(&set));
+
+    sigset_t children;
+    sigemptyset(&children), sigaddset(&children, SIGCHLD), sigprocmask(SIG_BLOCK, &children, NULL);
+    pid_t child = fork();
+    if (child == 0) _exit((setsid() == getsid(0)) + 2 * (setsid() < 0) + 4 * (setpgid(0, 0) < 0));
+    struct signalfd_siginfo record;
+    SHOW(read(signalfd(-1, &children, 0), &record, sizeof record));
+    SHOW((record.ssi_pid == child) + 10 * record.ssi_code + 100 * record.ssi_status);
+}
+
+static int set_option(int fd, int level, int name, int value) {
+    return setsockopt(fd, level, name, &value, sizeof value) ?: option(fd, level, name);
+}
+
+static void socket_options(void) {
+    int tcp = socket(AF_INET, SOCK_STREAM, 0), udp = socket(AF_INET, SOCK_DGRAM, 0), local = socket(AF_UNIX, SOCK_STREAM, 0);
+    SHOW(socket(AF_INET, SOCK_STREAM, IPPROTO_UDP)), SHOW(socket(AF_INET, SOCK_STREAM | 1 << 28, 0)), SHOW(shutdown(udp, 7));
+    SHOW(set_option(tcp, IPPROTO_TCP, TCP_NODELAY, 5)), SHOW(set_option(udp, IPPROTO_TCP, TCP_NODELAY, 1));
+    SHOW(set_option(local, IPPROTO_TCP, TCP_NODELAY, 1)), SHOW(set_option(tcp, IPPROTO_IPV6, IPV6_V6ONLY, 1));
+    SHOW(set_option(tcp, IPPROTO_TCP, TCP_KEEPIDLE, 0)), SHOW(set_option(tcp, SOL_SOCKET, SO_RCVBUF, 8192));
+    SHOW(setsockopt(tcp, SOL_SOCKET, SO_REUSEADDR, "1", 1)), SHOW(setsockopt(tcp, SOL_SOCKET, SO_REUSEADDR, NULL, 4));
+    SHOW(option(tcp, SOL_SOCKET, SO_PROTOCOL)), SHOW(option(tcp, SOL_SOCKET, SO_RCVLOWAT));
+    struct linger linger = {1, 5};
+    setsockopt(tcp, SOL_SOCKET, SO_LINGER, &linger, sizeof linger), linger.l_linger = 0;
+    SHOW(getsockopt(tcp, SOL_SOCKET, SO_LINGER, &linger, &(socklen_t){sizeof linger}) + linger.l_linger);
+    SHOW(recv(udp, buffer, 1, MSG_ERRQUEUE));
+
+    // With SO_REUSEADDR two sockets may have one address, but only one may listen.
+    struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    int twin = socket(AF_INET, SOCK_STREAM, 0);
+    set_option(tcp, SOL_SOCKET, SO_REUSEADDR, 1), set_option(twin, SOL_SOCKET, SO_REUSEADDR, 1);
+    bind(tcp, (void *)&address, sizeof address), getsockname(tcp, (void *)&address, &(socklen_t){sizeof address});
+    SHOW(bind(twin, (void *)&address, sizeof address)), SHOW(listen(tcp, 1)), SHOW(listen(twin, 1));
+
+    // With SO_REUSEPORT both listen, and each gets some of the connections.
+    int sharers[2];
+    address.sin_port = 0;
+    for (int index = 0; index < 2; index++) {
+        set_option(sharers[index] = socket(AF_INET, SOCK_STREAM, 0), SOL_SOCKET, SO_REUSEPORT, 1);
+        SHOW(bind(sharers[index], (void *)&address, sizeof address) + listen(sharers[index], 99));
+        getsockname(sharers[index], (void *)&address, &(socklen_t){sizeof address});
+    }
+    for (int count = 0; count < 60; count++) connect(socket(AF_INET, SOCK_STREAM, 0), (void *)&address, sizeof address);
+    SHOW(events_within(sharers[0], POLLIN, 5000) + events_within(sharers[1], POLLIN, 5000));
+
+    struct sockaddr_un name = {AF_UNIX, "socket"};
+    SHOW(bind(local, (void *)&name, sizeof name) + listen(local, 1)), SHOW(open("socket", O_RDONLY));
+    for (int count = 0; count < 3; count++) SHOW(connect(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0), (void *)&name, sizeof name));
+}
+
 static void child(void) {
     printf("%s", getenv("GREETING"));
     exit(5);
@@ -887,5 +999,6 @@ int main(int count, char **arguments) {
     SUITE(polling) SUITE(tcp) SUITE(other_sockets) SUITE(threads) SUITE(signals) SUITE(processes)
     SUITE(shared_mappings) SUITE(protection) SUITE(file_details) SUITE(closing) SUITE(thread_state)
     SUITE(families) SUITE(private_mappings) SUITE(ports) SUITE(child)
+    SUITE(permissions) SUITE(bad_arguments) SUITE(socket_options)
     return 0;
 }
