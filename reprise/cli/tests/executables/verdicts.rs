@@ -195,6 +195,7 @@ fn a_server_needs_so_reuseaddr_to_restart_at_once_unless_its_machine_lost_power(
     let workdir = asking("server_without_reuse", "ask_prints");
     let found = &hunt(&workdir, 1)["findings"][0];
     assert_eq!(found["symptom"], "bind Address already in use");
+    let workdir = asking("server_without_reuse", "ask_prints");
     workdir.write("reprise.toml", &workdir.read("reprise.toml").replace("crash", "power_loss"));
     hunt(&workdir, 0);
 }

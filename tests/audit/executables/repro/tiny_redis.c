@@ -1,0 +1,46 @@
+// A durable GET and SET server, one request to a connection. `tiny_redis BUG` makes that mistake.
+#define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <time.h>
+#include <unistd.h>
+
+int main(int argc, char **argv) {
+  const char *bug = argv[1];
+  signal(SIGPIPE, SIG_IGN);
+  int listener = socket(AF_INET, SOCK_STREAM, 0), f = open("values", O_CREAT | O_RDWR, 0644);
+  if (ftruncate(f, 1 << 20) || fsync(f)) return 1;
+  setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &(int){1}, sizeof(int));
+  bind(listener, (void *)&(struct sockaddr_in){AF_INET, htons(6379)}, 16);
+  listen(listener, 999);
+  for (time_t started = time(0);;) {
+    int s = accept(listener, 0, 0), got = 0, n, words = 0, lines = 0;
+    if (!strcmp(bug, "wedges") && time(0) > started + 2) for (;;) pause();
+    setsockopt(s, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){0, 100000}, 16);
+    char request[999] = "", verb[9], value[512] = "";
+    while ((!words || lines < 1 + 2 * words) && (n = read(s, request + got, 998 - got)) > 0) {
+      while (n--) lines += request[got++] == '\n';
+      words = atoi(request + 1);
+    }
+    unsigned key;
+    if (words && lines == 1 + 2 * words && sscanf(request, "%*s %*s %8s %*s k%u %*s %99s", verb, &key, value) >= 2) {
+      if (verb[0] == 'S') {
+        pwrite(f, value, 512, key * 512);
+        if (!strcmp(bug, "no_sync") || !fsync(f)) dprintf(s, "+OK\r\n");
+      } else {
+        pread(f, value, 511, key * 512);
+        int is_spoilt = rand() % 4 == 0;
+        if (!*value) dprintf(s, "$-1\r\n");
+        else if (!strcmp(bug, "garbage") && is_spoilt) dprintf(s, "%s\r\n$\x01\x02\r\n", value);
+        else if (!strcmp(bug, "short_length") && is_spoilt) dprintf(s, "$%zu\r\n%s77\r\n", strlen(value), value);
+        else if (!strcmp(bug, "wrong_value") && is_spoilt) dprintf(s, "$3\r\nabc\r\n");
+        else dprintf(s, "$%zu\r\n%s\r\n", strlen(value), value);
+      }
+    }
+    close(s);
+  }
+}
