@@ -1,4 +1,4 @@
-# executables-10: accesses that kill a program on Linux passed (partly fixed)
+# executables-10: accesses that kill a program on Linux passed
 
 ## How it showed
 
@@ -19,8 +19,10 @@ The conformance suites `protection` and `shared_mappings`.
 
 ## Cost
 
-Each `munmap` and `mprotect` makes real system calls. So does an `mmap` without `PROT_WRITE`. Still wrong: `mprotect` does nothing to a program's static data
-(`tests/audit/executables/repro/executables-10-static-data-is-not-protected`).
+Each `munmap` and `mprotect` makes real system calls. So does an `mmap` without `PROT_WRITE`. Each dynamically linked file adds one for its relocated constants.
 
 **Review.** The protection given to `mmap` was ignored, as was `PROT_NONE` on a shared mapping, and `MADV_DONTNEED` lifted any protection. A private
 mapping raised no SIGBUS, missed later writes to its file, and grew by zeros. All fixed; tests: the suites `protection` and `private_mappings`.
+
+`mprotect` still did nothing to static data, the heap or the main stack, any page could run, and `mremap` lost a protection. All are now enforced, and
+static data moves between processes in pieces that each have one protection. Tests: the suites `static_data` and `generated_code`.

@@ -1,4 +1,4 @@
-# executables-16: correct waits were reported as hangs (partly fixed)
+# executables-16: correct waits were reported as hangs
 
 ## How it showed
 
@@ -11,9 +11,9 @@ Only loops that store nothing had a preemption point. The check for deadlock ign
 ## Fix
 
 A short loop has a preemption point if nothing that it changes decides its way out. A join alone is no deadlock while a handler waits for a signal
-from outside. A loop may also call a function that only returns a value, and an atomic load that was not inlined is a preemption point. Any other loop
-that uses up its CPU time while a thread is runnable is `unsupported`. If that thread is asleep, the loop is still taken for a hang
-(`tests/audit/executables/repro/executables-16-busy-wait-that-works`).
+from outside. A loop may also call a function that only returns a value, and an atomic load that was not inlined is a preemption point. A loop that does any work has one too, if
+its only ways out test a flag that it does not write. Any other loop that uses up its CPU time is `unsupported` if it has a way out and another thread is runnable
+or waits for a deadline, since nothing shows that it is endless.
 
 ## Test
 
@@ -21,7 +21,9 @@ The conformance suite `thread_state`, and `a_join_of_a_thread_that_waits_for_sig
 
 ## Cost
 
-Some real hangs of these shapes now show only as `liveness`.
+Some real hangs of these shapes now show only as `liveness`, or as `unsupported`.
 
 **Review.** A wait through a function that returns the flag, and a debug build of Rust, were still hangs. Fixed as described above; tests: the suite
 `thread_state`, `a_debug_build_can_wait_for_an_atomic_flag` and `a_loop_that_keeps_a_runnable_thread_from_ending_it_is_not_called_a_hang`.
+A loop that works until a sleeping thread ends it was still a hang; tests: `a_loop_that_waits_seconds_for_an_alarm_or_another_thread_is_not_a_hang` and
+`a_loop_that_a_sleeping_thread_would_end_is_not_called_a_hang`.

@@ -1,4 +1,4 @@
-# executables-27: the loader rewrote constants that lie among the code (partly fixed)
+# executables-27: the loader rewrote constants that lie among the code
 
 ## How it showed
 
@@ -10,16 +10,16 @@ Any gap between functions that decoded was taken for code.
 
 ## Fix
 
-In a short gap, from the first address that an instruction names, only what would reach the real machine is rewritten. Even that is left alone unless the bytes also
-read as a return, a jump or a move to `eax`. A table that reads as a whole function is still changed
-(`tests/audit/executables/repro/executables-27-table-that-reads-as-a-function`).
+In a short gap, from the first address that an instruction, a pointer or a data symbol names, nothing is rewritten, except a signal's return stub. If that part is code after all, the backstop catches its
+system calls. If it reads as a function with `cpuid` or an unportable instruction, its page runs a step at a time, as generated code does.
 
 ## Test
 
-The conformance suite `protection`.
+The conformance suites `protection` and `static_data`.
 
 ## Cost
 
-A function with no symbol and no unwinding table has no preemption points, if it lies in such a gap and its address is taken.
+A function with no symbol and no unwinding table has no preemption points, if it lies in such a gap and its address is taken. If it makes a system call,
+its page cannot run under an emulator. 
 
 **Review.** A table of the bytes of `syscall`, `cpuid` and `rdtsc` is now left alone (suite `protection`).

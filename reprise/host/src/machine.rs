@@ -107,6 +107,12 @@ pub trait Machine: crate::Scheduling {
     /// Which version of its program the machine has installed. It is zero until an `upgrade` fault.
     fn version(&self) -> u8;
 
+    /// Lets the simulator's process hold this much during the run. Past that, the run is unsupported.
+    fn allow_resident_bytes(&mut self, bytes: u64);
+
+    /// Ends the run with the finding that the node took too much memory.
+    fn run_out_of_memory(&mut self) -> !;
+
     /// The machine's disk.
     fn files(&mut self) -> Arc<dyn FileTree>;
 

@@ -245,6 +245,8 @@ pub enum Cause {
     Exit,
     /// It passed [`Limits::memory_bytes`].
     Memory,
+    /// Its executables needed more memory than the simulator can hold, which is no bug of theirs.
+    Capacity,
     /// It passed [`Limits::output_bytes`].
     Output,
     /// It passed [`Limits::handler_cpu_ms`].

@@ -226,9 +226,8 @@ fn generated_code_reads_the_simulated_cycle_counter() {
 }
 
 #[test]
-fn generated_code_sees_the_virtual_processor_where_the_real_one_can_trap_cpuid() {
-    let can_trap = std::fs::read_to_string("/proc/cpuinfo").unwrap().contains("cpuid_fault");
-    run(&workdir_with("env.BUG = \"generated_cpuid\""), i32::from(!can_trap), "replay 1");
+fn generated_code_sees_the_virtual_processor() {
+    run(&workdir_with("env.BUG = \"generated_cpuid\""), 0, "replay 1");
 }
 
 #[test]

@@ -102,9 +102,33 @@ static void redis(void) {
 static volatile int is_told;
 static void *tell(void *unused) { return (void *)(long)(is_told = 1); }
 
+static void *tell_late(void *unused) { return usleep(1000), tell(NULL); }
+static int work_unless_told(unsigned *state) { return rand_r(state), !is_told; }
+
+// Nothing in the loop itself shows that it waits.
 static void work_until_told(void) {
-    pthread_create(&(pthread_t){0}, NULL, tell, NULL);
-    for (unsigned state = 1; !is_told;) rand_r(&state);
+    int is_late = IS("work_until_told_late");
+    pthread_create(&(pthread_t){0}, NULL, is_late ? tell_late : tell, NULL);
+    if (is_late) usleep(10);
+    for (unsigned state = 1; work_unless_told(&state);) {}
+}
+
+static volatile unsigned long turns;
+static void scan_log(void) { for (int turn = 0; turn < 999000; turn++) turns++; }
+static void poll_peers(void) { turns++; }
+
+static void loop_over_functions(void) {
+    pthread_create(&(pthread_t){0}, NULL, tell_late, NULL), usleep(10);
+    for (;;) scan_log(), poll_peers();
+}
+
+static void use_memory(long mib) {
+    volatile char *pieces[64];
+    for (int piece = 0; piece < mib / 100; piece++) {
+        pieces[piece] = malloc(100 << 20);
+        for (int at = 0; at < 100 << 20; at += 4096) pieces[piece][at] = 1;
+    }
+    for (int piece = 0; piece < mib / 100; piece++) if (!pieces[piece][4096]) abort();
 }
 
 static void run_child(void) {
@@ -140,7 +164,9 @@ int main(int count, char **arguments) {
     }
     if (!strncmp(name, "ask", 3)) ask();
     if (IS("patient_client")) patient_client();
-    if (IS("work_until_told")) work_until_told();
+    if (strstr(name, "work_until_told")) work_until_told();
+    if (IS("loop_over_functions")) loop_over_functions();
+    if (IS("use_memory")) use_memory(atol(arguments[2]));
     if (IS("write_once")) write_once();
     if (IS("gives_up")) return puts("history: 1 read k"), 0;
     if (IS("late_client")) sleep(2), patient_client();

@@ -199,3 +199,23 @@ fn a_server_needs_so_reuseaddr_to_restart_at_once_unless_its_machine_lost_power(
     workdir.write("reprise.toml", &workdir.read("reprise.toml").replace("crash", "power_loss"));
     hunt(&workdir, 0);
 }
+
+#[test]
+fn a_loop_that_a_sleeping_thread_would_end_is_not_called_a_hang() {
+    let error = refusal(&machine("node", &["work_until_told_late"]));
+    assert!(error.contains("a switch of threads in a loop"), "{error}");
+}
+
+#[test]
+fn an_endless_loop_is_named_by_its_own_function_and_not_by_the_one_that_takes_the_time() {
+    let replay = run(&system(&machine("node", &["loop_over_functions"]), NO_FAULTS), 1, "replay 1");
+    assert_eq!(replay["violation"]["property"], "program_hang");
+    assert_eq!(replay["violation"]["symptom"], "in loop_over_functions");
+}
+
+#[test]
+fn a_program_that_uses_less_memory_than_its_machine_has_is_not_blamed() {
+    run(&system(&machine("node", &["use_memory", "2900"]), NO_FAULTS), 0, "replay 1");
+    let error = refusal(&machine("node", &["use_memory", "3500"]));
+    assert!(error.contains("more than 3 GiB of memory in use"), "{error}");
+}

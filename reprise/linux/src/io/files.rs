@@ -58,6 +58,10 @@ impl Kernel {
         matches!(kind, Ok(Kind::File(_) | Kind::Directory(_)))
     }
 
+    pub fn is_zeros(&self, descriptor: i32) -> bool {
+        self.object_of(descriptor).is_ok_and(|id| matches!(self.io.objects[id].kind, Kind::Zero))
+    }
+
     pub(super) fn offset_of(&mut self, id: ObjectId) -> Option<&mut u64> {
         match self.io.kind(id) {
             Kind::File(file) => Some(&mut file.offset),

@@ -183,7 +183,7 @@ impl GuestProcess {
 
     /// Splits the shared mappings at the ends of a range, and takes those inside it out. Their
     /// changes were written back before the present system call.
-    fn take_shared_mappings(&mut self, range: &Range<u64>) -> Vec<SharedMapping> {
+    pub fn take_shared_mappings(&mut self, range: &Range<u64>) -> Vec<SharedMapping> {
         let mappings = &mut self.shared_mappings;
         let mut taken: Vec<_> =
             mappings.extract_if(.., |it| !overlap(&it.range, range).is_empty()).collect();

@@ -1,11 +1,12 @@
 //! The table of system calls, and what happens around each one.
 
+use super::memory_limits::OVER_CAPACITY;
 use super::priorities::priority_bound;
 use super::processes::Refusal;
 use super::signals::DEFAULT;
 use super::system_info::USER_ID;
 use super::{Answer, NEVER, Running, Stop, Wait, fail, unsupported};
-use crate::errno::{EAGAIN, EINTR, EINVAL, ENOSYS, EOPNOTSUPP, EPERM, Errno};
+use crate::errno::{EAGAIN, EFAULT, EINTR, EINVAL, ENOSYS, EOPNOTSUPP, EPERM, Errno};
 use crate::io::{Buffers, Transfer};
 use crate::sys::PAGE;
 use libc::{AT_EMPTY_PATH, AT_FDCWD, AT_REMOVEDIR, O_CREAT, O_TRUNC, O_WRONLY};
@@ -30,6 +31,9 @@ impl Running<'_> {
         let call = Sysno::new(number as usize);
         let decided = thread.call.as_mut().and_then(|call| call.answer.take());
         self.write_back_mappings();
+        if self.clock.monotonic >= self.process().usage.next_count && !self.check_memory() {
+            return false;
+        }
         let answer = match (decided, call) {
             (Some(decided), _) => decided.map_err(Stop::Error),
             (None, Some(Sysno::futex)) => self.futex(arguments),
@@ -70,6 +74,9 @@ impl Running<'_> {
                     self.refused = None;
                 }
                 value
+            }
+            Err(Stop::Error(EFAULT)) if !self.memory().marks.dropped.is_empty() => {
+                return self.cannot_run(OVER_CAPACITY);
             }
             Err(Stop::Error(Errno(error))) => -i64::from(error) as u64,
             Err(Stop::Wait(wait)) => {
@@ -300,7 +307,7 @@ impl Running<'_> {
             setxattr | lsetxattr | fsetxattr => Err(Stop::Refused(EOPNOTSUPP)),
 
             // Memory.
-            brk => Ok(self.process_mut().memory.set_break(a)),
+            brk => self.brk(a),
             mmap => self.mmap(arguments),
             munmap => self.munmap(a, b),
             mremap => self.mremap(arguments),

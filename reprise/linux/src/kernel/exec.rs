@@ -56,7 +56,7 @@ impl Running<'_> {
             arguments,
             umask: 0o022,
             shared_mappings: Vec::new(),
-            has_shared_memory: false,
+            usage: Default::default(),
             signals: ProcessSignals::default(),
             alarm: Timer::default(),
             limits: FIRST_LIMITS,
@@ -168,8 +168,7 @@ impl Running<'_> {
         }
         let process = self.process_mut();
         process.signals.forget_handlers();
-        (process.memory, process.shared_mappings, process.has_shared_memory) =
-            (memory, Vec::new(), false);
+        (process.memory, process.shared_mappings) = (memory, Vec::new());
         (process.program, process.arguments) = (path.clone(), arguments);
         let (pid, thread) = (process.pid, self.thread());
         (thread.registers, thread.name, thread.tid) = (registers, file_name(&path), pid);

@@ -1,6 +1,7 @@
 //! The system calls that manage memory.
 
-use super::{Answer, Running, fail, unsupported};
+use super::memory_limits::OVER_CAPACITY;
+use super::{Answer, Running, Stop, fail, unsupported};
 use crate::errno::{EEXIST, EFAULT, EINVAL, ENOMEM, Result};
 use crate::memory::Purpose;
 use crate::sys::PAGE;
@@ -60,12 +61,25 @@ impl Running<'_> {
                 return fail(EEXIST);
             }
             self.forget_shared_mappings(range.clone());
-            self.process_mut().memory.map_at(range, purpose).map(|()| hint)?
+            // Linux has the address, but it is outside what a node may use.
+            self.process_mut()
+                .memory
+                .map_at(range, purpose)
+                .map(|()| hint)
+                .map_err(Stop::Refused)?
         } else {
             self.process_mut().memory.map(hint / PAGE * PAGE, length, purpose)?
         };
+        let (is_shared_memory, marks) = (
+            has(MAP_SHARED) && (has(MAP_ANONYMOUS) || self.is_zeros(descriptor)),
+            &mut self.process_mut().memory.marks,
+        );
+        marks.shared.set(start..start + length, is_shared_memory);
+        marks.runnable.set(start..start + length, protection as i32 & libc::PROT_EXEC != 0);
+        if access == Access::All {
+            self.note_mapping(length);
+        }
         if has(MAP_ANONYMOUS) {
-            self.process_mut().has_shared_memory |= has(MAP_SHARED);
             if access != Access::All {
                 self.process_mut().memory.protect(start..start + length, access);
             }
@@ -78,8 +92,19 @@ impl Running<'_> {
         Ok(start)
     }
 
+    pub(super) fn brk(&mut self, end: u64) -> Answer {
+        let old = self.process_mut().memory.set_break(0);
+        let new = self.process_mut().memory.set_break(end);
+        self.note_mapping(new.saturating_sub(old));
+        Ok(new)
+    }
+
     pub(super) fn munmap(&mut self, start: u64, length: u64) -> Answer {
         let range = pages(start, length)?;
+        // The dynamic linker maps a library afresh whenever it loads it.
+        if self.memory().module_at(start).is_some() && !self.is_called_by_linker() {
+            return unsupported("a program's own pages");
+        }
         self.forget_shared_mappings(range.clone());
         self.process_mut().memory.unmap(range);
         Ok(0)
@@ -90,9 +115,27 @@ impl Running<'_> {
         if !range.is_empty() && self.memory().is_free(&range) {
             return fail(ENOMEM);
         }
-        if access == Access::All && self.memory().has_constants_in(&range) {
-            return unsupported("PROT_WRITE on code or constants");
+        if self.memory().marks.dropped.overlaps(&range) {
+            return unsupported(OVER_CAPACITY);
         }
+        // The dynamic linker shuts a whole library, and expects to map its segments over that.
+        if access == Access::None
+            && self.memory().module_at(start).is_some()
+            && self.is_called_by_linker()
+        {
+            return Ok(0);
+        }
+        if access != Access::Read && self.memory().has_constants_in(&range) {
+            return unsupported("another protection for code or constants");
+        }
+        if access == Access::All {
+            self.note_mapping(length);
+        }
+        self.process_mut()
+            .memory
+            .marks
+            .runnable
+            .set(range.clone(), protection as i32 & libc::PROT_EXEC != 0);
         self.process_mut().memory.set_access(range.clone(), access);
         self.protect_mapped_files(range, access)?;
         Ok(0)
@@ -116,6 +159,13 @@ impl Running<'_> {
         if memory.has_pages_for(Purpose::WritableFile, old.clone()) {
             return unsupported("a writable copy of a file");
         }
+        if memory.marks.dropped.overlaps(&old) {
+            return unsupported(OVER_CAPACITY);
+        }
+        if shared.is_none() && memory.has_pages_for(Purpose::File, old.clone()) {
+            return unsupported("a read-only file of the build");
+        }
+        let access = memory.access_at(start);
         let moved_to = if is_fixed {
             memory.map_at(pages(target, length)?, purpose).map(|()| target)?
         } else if memory.is_free(&(old.end..new.end)) {
@@ -125,12 +175,20 @@ impl Running<'_> {
         } else {
             return fail(ENOMEM);
         };
+        let moved = moved_to..moved_to + length;
+        memory.marks.copy(start, &moved);
         if let Some(mapping) = shared {
             self.forget_shared_mappings(old.clone());
-            self.share(mapping.moved_to(moved_to..moved_to + length))?;
-        } else if moved_to != start {
-            memory.copy_pages(start..old.end.min(new.end), moved_to);
+            self.share(mapping.moved_to(moved))?;
+        } else {
+            if moved_to != start {
+                memory.copy_pages(start..old.end.min(new.end), moved_to);
+            }
+            if access != Access::All {
+                memory.protect(moved, access);
+            }
         }
+        self.note_mapping(new.end.saturating_sub(old.end));
         if moved_to != start {
             self.process_mut().memory.unmap(old);
         }
@@ -147,7 +205,17 @@ impl Running<'_> {
             libc::MADV_DONTNEED if memory.has_pages_for(Purpose::WritableFile, range.clone()) => {
                 return unsupported("MADV_DONTNEED on a writable copy of a file");
             }
+            libc::MADV_DONTNEED
+                if memory.module_at(start).is_some() && !memory.has_constants_in(&range) =>
+            {
+                return unsupported("MADV_DONTNEED on static data");
+            }
+            // Shared memory keeps its contents.
+            libc::MADV_DONTNEED if memory.marks.shared.contains(start) => {}
             libc::MADV_DONTNEED => memory.discard(range),
+            libc::MADV_DONTFORK | libc::MADV_DOFORK => {
+                memory.marks.not_inherited.set(range, advice == libc::MADV_DONTFORK)
+            }
             libc::MADV_REMOVE => return unsupported("MADV_REMOVE"),
             libc::MADV_WIPEONFORK => {
                 memory.change_purpose(range, Purpose::Data, Purpose::WipedOnFork)
@@ -156,7 +224,7 @@ impl Running<'_> {
                 memory.change_purpose(range, Purpose::WipedOnFork, Purpose::Data)
             }
             // The rest that Linux 5.10 knows are hints.
-            0..=3 | 8 | 10..=17 | 20 | 21 => {}
+            0..=3 | 8 | 12..=17 | 20 | 21 => {}
             _ => return fail(EINVAL),
         }
         Ok(0)

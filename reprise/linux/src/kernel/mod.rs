@@ -11,6 +11,9 @@ mod debugger;
 mod dispatch;
 mod exec;
 mod futex;
+mod generated_code;
+mod hangs;
+mod memory_limits;
 mod mmap;
 mod observation;
 mod priorities;
@@ -96,8 +99,7 @@ pub(crate) struct GuestProcess {
     pub arguments: Vec<String>,
     pub umask: u32,
     pub shared_mappings: Vec<SharedMapping>,
-    /// Whether it has anonymous memory that a child would have to share.
-    has_shared_memory: bool,
+    usage: memory_limits::Usage,
     signals: signals::ProcessSignals,
     alarm: Timer,
     /// The soft and the hard limit of each resource.
@@ -237,6 +239,7 @@ pub(crate) fn machine(host: &mut dyn Host) -> &mut dyn Machine {
 impl Kernel {
     pub fn new(image: &Image, node: NodeId, hostname: &str, host: &mut dyn Host) -> Kernel {
         let luck = host.random();
+        machine(host).allow_resident_bytes(memory_limits::RESIDENT_BYTES_MAX);
         Kernel {
             image: image.clone(),
             node,

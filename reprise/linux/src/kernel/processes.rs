@@ -166,7 +166,7 @@ impl Kernel {
         }
     }
 
-    fn copy_process(&mut self) -> std::result::Result<ProcessId, Stop> {
+    fn copy_process(&mut self, keeps_all_memory: bool) -> std::result::Result<ProcessId, Stop> {
         let (memory, parent) = (self.process_mut().memory.fork()?, self.process());
         let mut child = GuestProcess {
             pid: self.next_tid,
@@ -186,6 +186,10 @@ impl Kernel {
             ..*parent
         };
         parent.share_mappings_with(&mut child);
+        for range in parent.memory.marks.not_inherited.iter().filter(|_| !keeps_all_memory) {
+            child.take_shared_mappings(&range);
+            child.memory.unmap(range);
+        }
         child.descriptors.iter().for_each(|(_, it)| self.io.objects[it.object].references += 1);
         Ok(self.processes.insert(child))
     }
@@ -203,10 +207,12 @@ impl Running<'_> {
         let process = if has(CLONE_THREAD) {
             self.process_mut().memory.guard_stack(stack);
             self.current_process
-        } else if self.process().has_shared_memory && !has(CLONE_VFORK) {
+        } else if !self.memory().marks.shared.is_empty() && !has(CLONE_VFORK) {
             return unsupported("a process that has shared anonymous memory");
+        } else if !self.memory().marks.dropped.is_empty() {
+            return unsupported(super::memory_limits::OVER_CAPACITY);
         } else {
-            self.copy_process()?
+            self.copy_process(has(CLONE_VM))?
         };
 
         let parent = self.thread();

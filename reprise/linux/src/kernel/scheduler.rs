@@ -5,10 +5,9 @@
 //! computing takes no simulated time, so a busy thread could keep time from ever passing. It is
 //! therefore descheduled for a moment whenever the node has done a time slice of work in one event.
 
-use super::stacks::common_callers;
 use super::{Answer, Kernel, NEVER, Running, Stop, ThreadId, Wait, machine};
+use crate::Report;
 use crate::sys::switch::Exit;
-use crate::{Report, Stack};
 use reprise_host::{Host, Interest, Span};
 
 /// Work is counted in preemption points, and a system call counts as several.
@@ -20,9 +19,6 @@ const SLICE_COST: u64 = 200_000;
 const SLICE_COST_MAX: u64 = 20_000_000;
 const SLICES_PER_INCREASE: u64 = 32;
 
-/// The watchdog stops an endless loop at no particular instruction, perhaps in a function that the
-/// loop calls. What so many of its stacks have in common ends at the loop itself.
-const HANG_SAMPLES: usize = 8;
 /// An empty loop has a preemption point, so time passes and the watchdog never stops it. It is a
 /// hang after this many nanoseconds, in which another thread may yet end the process.
 const ENDLESS_LOOP_MAX: u64 = 1_000_000_000;
@@ -68,6 +64,12 @@ impl Kernel {
 
     pub(super) fn charge(&mut self, work: u64) {
         self.scheduler.slice = self.scheduler.slice.saturating_sub(work).max(1);
+    }
+
+    /// Counts work that may end the time slice. Says whether any of that is left.
+    pub(super) fn use_slice(&mut self, work: u64) -> bool {
+        self.scheduler.slice = self.scheduler.slice.saturating_sub(work);
+        self.scheduler.slice > 0
     }
 
     fn deschedule(&mut self, nanos: u64) {
@@ -136,7 +138,7 @@ impl Running<'_> {
 
     /// Runs the current thread until it stops. Says whether it is still runnable.
     fn run_current(&mut self) -> bool {
-        let (mut in_call, mut samples) = (self.thread().call.is_some(), Vec::new());
+        let mut in_call = self.thread().call.is_some();
         loop {
             if in_call {
                 let goes_on = self.system_call();
@@ -163,7 +165,10 @@ impl Running<'_> {
             if crate::sys::debugger::is_waiting() {
                 self.stop_in_debugger();
             }
-            let exit = self.run_guest();
+            let mut exit = self.run_guest();
+            if matches!(exit, Exit::Fault { .. }) {
+                exit = self.run_generated_code(exit);
+            }
             in_call = exit == Exit::Syscall;
             match exit {
                 Exit::Syscall | Exit::Countdown => {}
@@ -183,37 +188,24 @@ impl Running<'_> {
                     self.halt_as_unsupported(call, self.detailed_stack(self.current));
                     return false;
                 }
-                Exit::Fault { signal, code, address } => {
+                // The program has restored flags that it saved during a step.
+                Exit::Fault { signal: libc::SIGTRAP, code: libc::TRAP_TRACE, .. } => {}
+                Exit::Fault { signal, code, address, .. } => {
                     if !self.handle_fault(signal, code, address) {
                         return false;
                     }
                 }
                 Exit::Spinning => {
-                    samples.push(self.stack(self.current));
-                    if samples.len() == HANG_SAMPLES {
-                        self.report_spinning(common_callers(samples));
-                        return false;
-                    }
+                    self.report_spinning(!self.scheduler.runnable.is_empty());
+                    return false;
                 }
             }
         }
     }
 
-    /// On Linux a runnable thread would have had its turn by now, and might have ended the loop.
-    fn report_spinning(&mut self, stack: Stack) {
-        if self.scheduler.runnable.is_empty() {
-            self.halt(&Report::Hung { stack });
-        } else {
-            self.halt_as_unsupported(
-                "a switch of threads in a loop that only computes".into(),
-                stack,
-            );
-        }
-    }
-
     // A function that returned after each exit would upset the prediction of the guest's returns.
     #[inline(always)]
-    fn run_guest(&mut self) -> Exit {
+    pub(super) fn run_guest(&mut self) -> Exit {
         let Kernel { threads, processes, scheduler, arena, clock, current, .. } = &mut *self.kernel;
         let thread = &mut threads[*current];
         processes[thread.process].memory.activate();

@@ -1,5 +1,6 @@
 //! Running a program's signal handlers, on stack frames laid out as Linux lays them out.
 
+use super::memory_limits::OVER_CAPACITY;
 use super::processes::End;
 use super::signals::{Action, DEFAULT, UNBLOCKABLE, bit};
 use super::{Answer, Kernel, Running, Stop, fail, unsupported};
@@ -95,6 +96,7 @@ impl Kernel {
             rip: handler,
             rsp: frame,
             rax: 0,
+            flags: 0,
             rdi,
             rsi,
             rdx,
@@ -102,6 +104,16 @@ impl Kernel {
             ..registers
         };
         Ok(())
+    }
+
+    /// Sends the thread to the stub of a site that had no room for a jump, if it is at one.
+    pub(super) fn enter_stub(&mut self) -> bool {
+        let rip = self.thread().registers.rip;
+        let stub = self
+            .memory()
+            .module_at(rip)
+            .and_then(|it| Some(it.base + it.executable.stub_for_trap(rip - it.base)?));
+        stub.map(|stub| self.thread().registers.rip = stub).is_some()
     }
 
     pub(super) fn sigreturn(&mut self) -> Answer {
@@ -162,7 +174,7 @@ impl Running<'_> {
             && self.memory().read::<u8>(address).is_ok()
     }
 
-    fn cannot_run(&mut self, what: &str) -> bool {
+    pub(super) fn cannot_run(&mut self, what: &str) -> bool {
         self.halt_as_unsupported(what.into(), self.detailed_stack(self.current));
         false
     }
@@ -170,13 +182,7 @@ impl Running<'_> {
     /// Handles an instruction that the processor refused. Says whether the thread lives on.
     #[cold]
     pub(super) fn handle_fault(&mut self, signal: i32, code: i32, address: u64) -> bool {
-        let rip = self.thread().registers.rip;
-        let stub = self
-            .memory()
-            .module_at(rip)
-            .and_then(|it| Some(it.base + it.executable.stub_for_trap(rip - it.base)?));
-        if let Some(stub) = stub.filter(|_| signal == libc::SIGILL) {
-            self.thread().registers.rip = stub;
+        if signal == libc::SIGILL && self.enter_stub() {
             // A trap takes as long as hundreds of ordinary preemption points.
             self.charge(256);
             return true;
@@ -191,6 +197,9 @@ impl Running<'_> {
                 return self.cannot_run(
                     "code that was not rewritten, where its system calls cannot be trapped",
                 );
+            }
+            None if self.memory().marks.dropped.contains(address) => {
+                return self.cannot_run(OVER_CAPACITY);
             }
             None => (signal, code),
         };

@@ -36,6 +36,17 @@ impl Kernel {
         .take(FRAMES_MAX)
     }
 
+    /// Where a thread's innermost function keeps its return address, and that address.
+    pub(super) fn return_address(&self, id: ThreadId) -> Option<(u64, u64)> {
+        let (registers, memory) =
+            (&self.threads[id].registers, &self.processes[self.threads[id].process].memory);
+        let (module, address) = self.frames(id).next()?;
+        let frame = Frame { rip: registers.rip + 1, rsp: registers.rsp, rbp: registers.rbp };
+        let caller = module.executable.caller(address, frame, &|at| memory.read(at).ok())?;
+        let place = caller.rsp.wrapping_sub(8);
+        (memory.read(place) == Ok(caller.rip)).then_some((place, caller.rip))
+    }
+
     pub fn thread_name(&self, id: ThreadId) -> String {
         format!("{} ({})", self.threads[id].name, self.threads[id].ordinal)
     }
@@ -132,15 +143,4 @@ fn short_name(function: &str) -> String {
         Some(owner) if !owner.is_empty() && !function.contains('(') => format!("{owner}::{name}"),
         _ => function.into(),
     }
-}
-
-/// The outer frames that all of one thread's stacks share.
-pub(super) fn common_callers(stacks: Vec<Stack>) -> Stack {
-    let shared = stacks.into_iter().reduce(|mut kept, other| {
-        let pairs = kept.frames.iter().rev().zip(other.frames.iter().rev());
-        let length = pairs.take_while(|(a, b)| a == b).count();
-        kept.frames.drain(..kept.frames.len() - length);
-        kept
-    });
-    shared.unwrap_or_default()
 }

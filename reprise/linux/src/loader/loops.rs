@@ -2,12 +2,16 @@
 //! needs a preemption point, or that thread would never run.
 
 use super::functions::Function;
-use iced_x86::{FlowControl, Instruction, InstructionInfoFactory, Mnemonic, OpAccess, Register};
+use iced_x86::{
+    FlowControl, Instruction, InstructionInfoFactory, Mnemonic, OpAccess, OpKind, Register,
+};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// The longest loop, in instructions, that is checked for doing nothing but wait.
 const WAITING_LOOP_MAX: usize = 8;
+/// The longest that is checked for working until a flag is set.
+const WORKING_LOOP_MAX: usize = 256;
 pub(super) const GETTER_BYTES_MAX: u64 = 48;
 
 /// Whether this is one of Rust's or C++'s loads of an atomic. Optimised code has them inline.
@@ -27,22 +31,23 @@ pub(super) fn is_getter(function: impl IntoIterator<Item = Instruction>) -> bool
     })
 }
 
-/// If this is the backward branch of a short loop, the loop's other instructions.
-fn loop_body(code: &[Instruction], index: usize) -> Option<&[Instruction]> {
+/// If this is the backward branch of a loop that is not too long, its other instructions.
+fn loop_body(code: &[Instruction], index: usize, longest: usize) -> Option<&[Instruction]> {
     let branch = &code[index];
     let is_branch = branch.is_jcc_short_or_near() || branch.is_jmp_short_or_near();
     if !is_branch || branch.near_branch_target() > branch.ip() {
         return None;
     }
-    let mut recent = index.saturating_sub(WAITING_LOOP_MAX)..=index;
-    let first = recent.find(|&it| code[it].ip() == branch.near_branch_target())?;
-    Some(&code[first..index])
+    let recent = &code[index.saturating_sub(longest)..=index];
+    let first = recent.binary_search_by_key(&branch.near_branch_target(), Instruction::ip).ok()?;
+    Some(&recent[first..recent.len() - 1])
 }
 
 /// The addresses of the loop that ends here, if it stores nothing and has no branch out.
 pub(super) fn endless_loop(code: &[Instruction], index: usize) -> Option<Range<u64>> {
     let branch = &code[index];
-    let body = loop_body(code, index).filter(|_| branch.is_jmp_short_or_near())?;
+    let body =
+        loop_body(code, index, WAITING_LOOP_MAX).filter(|_| branch.is_jmp_short_or_near())?;
     let mut factory = InstructionInfoFactory::new();
     let has_no_effect = |it: &Instruction| {
         it.flow_control() == FlowControl::Next
@@ -54,7 +59,7 @@ pub(super) fn endless_loop(code: &[Instruction], index: usize) -> Option<Range<u
 /// Whether this is the backward branch of a short loop that changes nothing, so that only another
 /// thread can end it. Go's runtime has such loops, and relies on the kernel to preempt them.
 pub(super) fn ends_waiting_loop(code: &[Instruction], index: usize) -> bool {
-    let Some(body) = loop_body(code, index) else { return false };
+    let Some(body) = loop_body(code, index, WAITING_LOOP_MAX) else { return false };
     // It changes nothing if it stores nothing, and no register carries a value round the loop.
     let (mut factory, mut inputs, mut outputs) =
         (InstructionInfoFactory::new(), Vec::new(), Vec::new());
@@ -93,7 +98,7 @@ pub(super) fn ends_polling_loop(
         Memory(Register, Register, u64),
         Flags,
     }
-    let Some(body) = loop_body(code, index) else { return false };
+    let Some(body) = loop_body(code, index, WAITING_LOOP_MAX) else { return false };
     let (mut factory, mut steps) = (InstructionInfoFactory::new(), Vec::new());
     for instruction in &code[index - body.len()..=index] {
         if instruction.is_call_near() && getters.contains(&instruction.near_branch_target()) {
@@ -134,4 +139,62 @@ pub(super) fn ends_polling_loop(
         }
     }
     has_way_out
+}
+
+/// Whether this is the backward branch of a loop that may do any work, and whose only ways out
+/// test a word that it does not write itself. Only its callees or another thread can end it.
+pub(super) fn ends_loop_until_flag(code: &[Instruction], index: usize) -> bool {
+    let Some(body) = loop_body(code, index, WORKING_LOOP_MAX) else { return false };
+    let all = &code[index - body.len()..=index];
+    let inside = all[0].ip()..code[index].next_ip();
+    let mut has_way_out = false;
+    for (at, instruction) in all.iter().enumerate() {
+        let leaves = !inside.contains(&instruction.near_branch_target());
+        match instruction.flow_control() {
+            FlowControl::ConditionalBranch if leaves || at == body.len() => {
+                if !tests_flag(all, at) {
+                    return false;
+                }
+                has_way_out = true;
+            }
+            FlowControl::UnconditionalBranch if leaves => return false,
+            FlowControl::Return | FlowControl::IndirectBranch => return false,
+            _ => {}
+        }
+    }
+    has_way_out
+}
+
+/// Whether a branch of a loop compares a constant with a word that is at the same address on each
+/// turn, and that is neither on the stack nor written by the loop.
+fn tests_flag(all: &[Instruction], branch: usize) -> bool {
+    use Mnemonic::{Cmp, Mov, Movzx, Test};
+    let with_constant = |it: &Instruction| {
+        matches!(it.mnemonic(), Cmp | Test)
+            && (it.try_immediate(1).is_ok()
+                || it.op1_kind() == OpKind::Register && it.op0_register() == it.op1_register())
+    };
+    let load = match &all[..branch] {
+        [.., test] if with_constant(test) && test.op0_kind() == OpKind::Memory => test,
+        [.., load, test]
+            if with_constant(test)
+                && matches!(load.mnemonic(), Mov | Movzx)
+                && load.op1_kind() == OpKind::Memory
+                && load.op0_register().full_register() == test.op0_register().full_register() =>
+        {
+            load
+        }
+        _ => return false,
+    };
+    let (base, mut factory) = (load.memory_base(), InstructionInfoFactory::new());
+    let changes_it = |it: &Instruction| {
+        let info = factory.info(it);
+        let is_same =
+            (it.memory_base(), it.memory_displacement64()) == (base, load.memory_displacement64());
+        info.used_registers()
+            .iter()
+            .any(|it| it.access() != OpAccess::Read && it.register().full_register() == base)
+            || is_same && info.used_memory().iter().any(|it| it.access() != OpAccess::Read)
+    };
+    base != Register::RSP && load.memory_index() == Register::None && !all.iter().any(changes_it)
 }

@@ -15,6 +15,7 @@ mod unwind;
 
 pub use elf::{Dependencies, dependencies};
 pub(crate) use lines::Lines;
+pub(crate) use rewrite::is_unportable;
 pub(crate) use unwind::Frame;
 
 use crate::sys::pages::{self, Access};
@@ -75,6 +76,10 @@ pub(crate) struct Executable {
     contents: Contents,
     /// The pages of code from which no real system call can be made.
     rewritten_pages: Vec<Range<u64>>,
+    /// The pages that Linux would let it run.
+    pub executable_pages: Vec<Range<u64>>,
+    /// Those with something that was not rewritten, and that would show the real processor if it ran.
+    pub doubtful_pages: Vec<u64>,
     /// The writable pages, and the bytes with which they start. The rest are zeros.
     pub writable: Range<u64>,
     pub data: Vec<u8>,
@@ -117,15 +122,20 @@ impl Executable {
         self.let_code_run(base);
     }
 
-    /// Where there is no backstop, pages may run only if they are named here.
+    /// Where there is no backstop, only rewritten pages may run.
     pub fn let_code_run(&self, base: u64) {
-        if !crate::sys::traps::has_backstop() {
-            for part in [self.span.start..self.writable.start, self.writable.end..self.span.end] {
-                pages::protect(base + part.start..base + part.end, Access::Read);
-            }
-            let code = self.rewritten_pages.iter();
-            code.for_each(|it| pages::protect(base + it.start..base + it.end, Access::Code));
+        let protect = |range: &Range<u64>, access| {
+            pages::protect(base + range.start..base + range.end, access)
+        };
+        let has_backstop = crate::sys::traps::has_backstop();
+        for part in [self.span.start..self.writable.start, self.writable.end..self.span.end] {
+            protect(&part, if has_backstop { Access::Code } else { Access::Read });
         }
+        if !has_backstop {
+            self.rewritten_pages.iter().for_each(|it| protect(it, Access::Code));
+        }
+        let doubtful = self.doubtful_pages.iter().filter(|page| !self.writable.contains(page));
+        doubtful.for_each(|&page| protect(&(page..page + PAGE), Access::Read));
     }
 
     pub fn load(name: &str, bytes: &'static [u8]) -> Result<Executable, LoadError> {
@@ -134,8 +144,9 @@ impl Executable {
         let unwinder = unwind::Unwinder::new(&elf);
         let functions = Functions::find(&elf, unwinder.ranges());
         let owners = owners::add_table(&mut elf, &functions);
-        let (code, stubs, rewritten) = rewrite::rewrite(&elf, &functions, owners, &mut memory);
-        let mut rewritten_pages = rewrite::safe_pages(&elf, &memory, &rewritten);
+        let rewrite::Rewritten { code, stubs, pieces, doubtful_pages } =
+            rewrite::rewrite(&elf, &functions, owners, &mut memory);
+        let mut rewritten_pages = rewrite::safe_pages(&elf, &memory, &pieces);
 
         let alignment = if elf.is_fixed { LARGE_PAGE } else { PAGE };
         let start = (elf.span.start / alignment * alignment).max(elf.span.start.min(0x1_0000));
@@ -158,6 +169,8 @@ impl Executable {
             span,
             contents,
             rewritten_pages,
+            executable_pages: elf.executable_pages().collect(),
+            doubtful_pages,
             data,
             writable: elf.writable.clone(),
             original: bytes,

@@ -3,27 +3,41 @@
 
 use super::elf::{Elf, Layout};
 use super::functions::Functions;
-use super::loops::{self, endless_loop, ends_polling_loop, ends_waiting_loop};
+use super::loops::{
+    self, endless_loop, ends_loop_until_flag, ends_polling_loop, ends_waiting_loop,
+};
 use super::owners;
 use super::stubs::{Site, StubMap, Stubs, Surroundings};
 use super::targets::Targets;
 use crate::sys::PAGE;
-use iced_x86::{Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic, OpKind, Register};
+use iced_x86::{Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic, OpKind};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 const JUMP_BYTES: u64 = 5;
+/// A signal's return stub.
+const SIGRETURN: [u8; 9] = [0x48, 0xc7, 0xc0, 15, 0, 0, 0, 0x0f, 0x05];
 
-/// Rewrites `memory`, and returns the stubs' code, which belongs just after the file's last page.
-/// Also returns, in order, the ranges in which no system call is left.
+pub(super) struct Rewritten {
+    /// The stubs' code, which belongs just after the file's last page.
+    pub code: Vec<u8>,
+    pub stubs: StubMap,
+    /// In order, the ranges in which no system call is left.
+    pub pieces: Vec<Range<u64>>,
+    /// The pages on which something was left alone as a table, but may be code that asks the processor.
+    pub doubtful_pages: Vec<u64>,
+}
+
 pub(super) fn rewrite(
     elf: &Elf,
     functions: &Functions,
     owners: Option<u64>,
     memory: &mut Layout,
-) -> (Vec<u8>, StubMap, Vec<Range<u64>>) {
+) -> Rewritten {
+    let mut doubtful_pages = Vec::new();
     let mut pieces = pieces_of_code(elf, functions, memory);
-    let targets = Targets::find(memory, &pieces, elf.is_fixed);
+    let mut targets = Targets::find(memory, &pieces, elf.is_fixed);
+    targets.note_pointers(elf, memory);
     let short = functions.0.iter().map(|it| &it.range);
     let short = short.filter(|it| it.end - it.start <= loops::GETTER_BYTES_MAX);
     let getters = short.filter(|it| loops::is_getter(decode(memory, it))).map(|it| it.start);
@@ -39,16 +53,19 @@ pub(super) fn rewrite(
         (0..code.len())
             .filter_map(|index| endless_loop(&code, index))
             .for_each(|range| stubs.add_endless_loop(range));
-        let constants = constants_from(piece, functions, &targets);
-        let mut sites = sites(&code, constants, &getters);
+        let constants = constants_from(piece, functions, &targets, memory);
+        doubtful_pages.extend(doubtful(&code, constants).map(|it| it.ip() / PAGE * PAGE));
+        let site =
+            |index: usize| site(&code, index, &getters).filter(|_| code[index].ip() < constants);
+        let mut sites = Vec::from_iter((0..code.len()).map(site));
         if functions.at(piece.start).is_some_and(loops::loads_an_atomic) {
             sites[0].get_or_insert(Site::AtomicLoad);
         }
         rewrite_piece(&mut code, &sites, constants, &targets, &mut stubs, memory);
         !code.iter().any(|it| is_system_call(memory.at(it.ip())))
     });
-    let (code, map) = stubs.finish();
-    (code, map, pieces)
+    let (code, stubs) = stubs.finish();
+    Rewritten { code, stubs, pieces, doubtful_pages }
 }
 
 /// Whether these bytes start with `syscall` or `int 0x80`.
@@ -108,7 +125,7 @@ fn pieces_of_code(elf: &Elf, functions: &Functions, memory: &Layout) -> Vec<Rang
         let (mut end, first) = (section.start, pieces.len());
         for mut function in inside.chain(std::iter::once(section.end..section.end)) {
             // A signal's return stub is described from one byte before its start.
-            const SIGRETURN: [u8; 9] = [0x48, 0xc7, 0xc0, 15, 0, 0, 0, 0x0f, 0x05];
+
             if !function.is_empty() && memory.at(function.start + 1).starts_with(&SIGRETURN) {
                 function.start += 1;
             }
@@ -126,31 +143,34 @@ fn pieces_of_code(elf: &Elf, functions: &Functions, memory: &Layout) -> Vec<Rang
 }
 
 /// Where the part of a piece begins that may be a table of constants: in a short gap after a
-/// function, at the first address that some instruction names.
-fn constants_from(piece: &Range<u64>, functions: &Functions, targets: &Targets) -> u64 {
+/// function, at the first address that an instruction or a pointer names. Nothing there is changed. If it is
+/// code after all, the backstop catches its system calls.
+fn constants_from(
+    piece: &Range<u64>,
+    functions: &Functions,
+    targets: &Targets,
+    memory: &Layout,
+) -> u64 {
     const TABLE_BYTES_MAX: u64 = 16 << 10;
     let gap =
         functions.at(piece.start).map_or(piece.start, |it| it.range.end).min(piece.end)..piece.end;
     let is_short = gap.end - gap.start <= TABLE_BYTES_MAX && !functions.0.is_empty();
-    targets.operands.range(gap).next().copied().filter(|_| is_short).unwrap_or(piece.end)
+    targets
+        .operands
+        .range(gap)
+        .copied()
+        .find(|&it| !memory.at(it).starts_with(&SIGRETURN))
+        .filter(|_| is_short)
+        .unwrap_or(piece.end)
 }
 
-/// From `constants` on, only what would otherwise reach the real machine is a site, and only if
-/// that part could be a function: it returns, jumps, or sets the number of a call.
-fn sites(code: &[Instruction], constants: u64, getters: &BTreeSet<u64>) -> Vec<Option<Site>> {
-    let may_run = code.iter().filter(|it| it.ip() >= constants).any(|it| {
-        matches!(it.mnemonic(), Mnemonic::Ret | Mnemonic::Jmp)
-            || it.mnemonic() == Mnemonic::Mov
-                && matches!(it.op0_register(), Register::EAX | Register::RAX)
-    });
-    let is_essential = |site: &Site| {
-        matches!(site, Site::Syscall | Site::Syscall32 | Site::Cpuid | Site::Rdtsc | Site::Rdtscp)
-    };
-    let site = |index: usize| {
-        site(code, index, getters)
-            .filter(|it| code[index].ip() < constants || may_run && is_essential(it))
-    };
-    (0..code.len()).map(site).collect()
+/// The instructions from `constants` on that ask the processor, if that part could be a function.
+fn doubtful(code: &[Instruction], constants: u64) -> impl Iterator<Item = &Instruction> {
+    let rest = &code[code.partition_point(|it| it.ip() < constants)..];
+    let may_run = rest.iter().any(|it| matches!(it.mnemonic(), Mnemonic::Ret | Mnemonic::Jmp));
+    rest.iter().filter(move |it| {
+        may_run && (it.mnemonic() == Mnemonic::Cpuid || is_unportable(it.mnemonic()))
+    })
 }
 
 fn rewrite_piece(
@@ -207,15 +227,17 @@ fn site(code: &[Instruction], index: usize, getters: &BTreeSet<u64>) -> Option<S
         Mnemonic::Xchg if instruction.op0_kind() == OpKind::Memory => Some(Site::Exchange),
         // Locks and channels use these. The other atomics mostly count references.
         Mnemonic::Cmpxchg | Mnemonic::Xadd if instruction.has_lock_prefix() => Some(Site::Atomic),
-        _ => (ends_waiting_loop(code, index) || ends_polling_loop(code, index, getters))
-            .then_some(Site::WaitingLoop),
+        _ => (ends_waiting_loop(code, index)
+            || ends_polling_loop(code, index, getters)
+            || ends_loop_until_flag(code, index))
+        .then_some(Site::WaitingLoop),
     }
 }
 
 /// Approximations, which each processor makes in its own way, and what the virtual one lacks.
-fn is_unportable(mnemonic: Mnemonic) -> bool {
+pub(crate) fn is_unportable(mnemonic: Mnemonic) -> bool {
     use Mnemonic::*;
-    matches!(mnemonic, Rcpps | Rcpss | Rsqrtps | Rsqrtss)
+    matches!(mnemonic, Rcpps | Rcpss | Rsqrtps | Rsqrtss | Vrcpps | Vrcpss | Vrsqrtps | Vrsqrtss)
         || matches!(mnemonic, F2xm1 | Fcos | Fpatan | Fptan | Fsin | Fsincos | Fyl2x | Fyl2xp1)
         || matches!(mnemonic, Rdpid | Rdrand | Rdseed | Xgetbv)
 }

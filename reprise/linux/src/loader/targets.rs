@@ -4,8 +4,9 @@
 //! A false target only costs a slower stub, while a missed one crashes the program, so anything
 //! that looks like a target counts as one.
 
-use super::elf::Layout;
-use iced_x86::{Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic};
+use super::elf::{Elf, Layout};
+use iced_x86::{Code, Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic};
+use object::{Object, ObjectSymbol, SymbolKind};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -47,6 +48,12 @@ impl Targets {
                 {
                     targets.operands.insert(instruction.memory_displacement64());
                 }
+                if is_fixed
+                    && instruction.code() == Code::Mov_r32_imm32
+                    && targets.code.contains(&instruction.immediate(1))
+                {
+                    targets.operands.insert(instruction.immediate(1));
+                }
                 if instruction.mnemonic() == Mnemonic::Lea && instruction.is_ip_rel_memory_operand()
                 {
                     tables.insert(instruction.ip_rel_memory_address());
@@ -70,6 +77,23 @@ impl Targets {
             targets.insert(u64::from_le_bytes(word));
         }
         targets
+    }
+
+    /// Adds to the operands the addresses that the file's data points to, or that it calls data.
+    pub fn note_pointers(&mut self, elf: &Elf, memory: &Layout) {
+        let relocated =
+            elf.file.dynamic_relocations().into_iter().flatten().map(|(_, it)| it.addend() as u64);
+        let symbols = elf.file.symbols().chain(elf.file.dynamic_symbols());
+        let named = symbols.filter(|it| it.kind() == SymbolKind::Data).map(|it| it.address());
+        // Without a fixed address a pointer must be relocated, so it is in writable data.
+        let data = memory.at(if elf.is_fixed {
+            self.code.end.next_multiple_of(8)
+        } else {
+            elf.writable.start
+        });
+        let words = data.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word));
+        self.operands
+            .extend(relocated.chain(named).chain(words).filter(|it| self.code.contains(it)));
     }
 
     /// Says whether the address is within the code.

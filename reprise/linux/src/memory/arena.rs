@@ -11,7 +11,7 @@ use crate::sys::GUEST_RANGE;
 use crate::sys::pages::{self, Access};
 use crate::sys::switch::Processor;
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -47,6 +47,10 @@ struct Space {
     data: Vec<Range<u64>>,
     anonymous_end: u64,
     fixed: Option<Arc<Executable>>,
+    /// Where the protection of its static data may change. Most kernels move pages of two kinds
+    /// slowly, and an emulator gives them all the protection of the first.
+    edges: BTreeSet<u64>,
+    held_bytes: u64,
 }
 
 struct State {
@@ -91,13 +95,23 @@ impl Space {
     fn ranges(&self, id: SpaceId) -> impl Iterator<Item = (Range<u64>, u64)> {
         let start = slot_start(self.slot);
         let chunks = (start + ANONYMOUS..self.anonymous_end).step_by(CHUNK as usize);
-        let all = self.data.iter().cloned().chain(chunks.map(|at| at..at + CHUNK));
+        let all = self
+            .data
+            .iter()
+            .flat_map(|data| self.pieces(data))
+            .chain(chunks.map(|at| at..at + CHUNK));
         all.map(move |range| (range.clone(), parking(id) + (range.start - start)))
     }
 
-    fn fixed_range(&self, id: SpaceId) -> Option<(Range<u64>, u64)> {
-        let data = Some(self.fixed.as_ref()?.writable.clone()).filter(|data| !data.is_empty())?;
-        Some((data.clone(), parking(id) + FIXED_PARKING + data.start))
+    fn fixed_ranges(&self, id: SpaceId) -> impl Iterator<Item = (Range<u64>, u64)> {
+        let pieces = self.fixed.iter().flat_map(|it| self.pieces(&it.writable));
+        pieces.map(move |piece| (piece.clone(), parking(id) + FIXED_PARKING + piece.start))
+    }
+
+    fn pieces(&self, data: &Range<u64>) -> impl Iterator<Item = Range<u64>> + use<'_> {
+        let (mut start, ends) =
+            (data.start, self.edges.range(data.clone()).copied().chain([data.end]));
+        ends.map(move |end| std::mem::replace(&mut start, end)..end).filter(|it| !it.is_empty())
     }
 }
 
@@ -137,7 +151,7 @@ impl State {
     fn take_fixed_addresses(&mut self, id: SpaceId) -> bool {
         let earlier = self.fixed_occupant.replace(id);
         if let Some(other) = earlier.filter(|&other| other != id) {
-            self.space(other).fixed_range(other).into_iter().for_each(park);
+            self.space(other).fixed_ranges(other).for_each(park);
         }
         if let Some(executable) = self.space(id).fixed.clone() {
             self.fixed_code.put_in_place(&executable);
@@ -167,7 +181,14 @@ impl Arena {
         let mut slots = node * SLOTS_PER_NODE..((node + 1) * SLOTS_PER_NODE).min(SLOTS);
         let slot = slots.find(|&slot| state.users(slot) == 0)?;
         let start = slot_start(slot);
-        let id = state.add(Space { slot, data: Vec::new(), anonymous_end: 0, fixed: None })?;
+        let id = state.add(Space {
+            slot,
+            data: Vec::new(),
+            anonymous_end: 0,
+            fixed: None,
+            edges: BTreeSet::new(),
+            held_bytes: 0,
+        })?;
         let slot = state.slot_of(id);
         (slot.occupant, slot.next_base) = (Some(id), start + stagger(node));
         slot.mapped_end = slot.mapped_end.max(start + ANONYMOUS);
@@ -194,8 +215,20 @@ impl Arena {
             state.slot_of(id).mapped_end = state.space(id).anonymous_end;
         }
         if state.space(id).fixed.is_some() && state.take_fixed_addresses(id) {
-            state.space(id).fixed_range(id).into_iter().for_each(unpark);
+            state.space(id).fixed_ranges(id).for_each(unpark);
         }
+    }
+
+    pub fn split_at(&self, id: SpaceId, edges: [u64; 2]) {
+        self.state.borrow_mut().space(id).edges.extend(edges);
+    }
+
+    pub fn note_held_bytes(&self, id: SpaceId, bytes: u64) {
+        self.state.borrow_mut().space(id).held_bytes = bytes;
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        self.state.borrow().spaces.iter().flatten().map(|space| space.held_bytes).sum()
     }
 
     /// Makes sure that anonymous memory is mapped up to `end`.
@@ -232,6 +265,7 @@ impl Arena {
         let data = base + writable.start..base + writable.end;
         slot.next_base += span.end;
         if slot.placed.iter().any(|(at, it)| *at == base && Arc::ptr_eq(it, executable)) {
+            pages::protect(data.clone(), Access::All);
             let given = (executable.data.len() as u64) & !4095;
             pages::clear((data.start + given).min(data.end)..data.end);
         } else {
@@ -260,7 +294,7 @@ impl Arena {
         for range in space.data.iter().chain(used) {
             pages::copy_touched(range.clone(), parked(range.start));
         }
-        if let Some((range, at)) = space.fixed_range(child) {
+        for (range, at) in space.fixed_ranges(child) {
             pages::map(at..at + (range.end - range.start), Access::All, None);
             pages::copy_touched(range, at);
         }
@@ -287,8 +321,8 @@ impl Arena {
             pages::unmap(parked..parked + (range.end - range.start));
         };
         match state.fixed_occupant.take_if(|it| *it == id) {
-            Some(_) => space.fixed_range(id).into_iter().for_each(|(range, _)| pages::unmap(range)),
-            None => space.fixed_range(id).into_iter().for_each(discard),
+            Some(_) => space.fixed_ranges(id).for_each(|(range, _)| pages::unmap(range)),
+            None => space.fixed_ranges(id).for_each(discard),
         }
         space.ranges(id).filter(|_| was_parked).for_each(discard);
         state.slot_of(id).occupant.take_if(|it| *it == id);

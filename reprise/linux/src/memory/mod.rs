@@ -3,7 +3,9 @@
 mod arena;
 mod fixed_code;
 mod mappings;
+mod ranges;
 mod strings;
+mod usage;
 
 pub(crate) use arena::Arena;
 pub(crate) use mappings::Purpose;
@@ -16,7 +18,9 @@ use crate::sys::pages::{self, Access};
 use arena::{ANONYMOUS, SLOT_BYTES, SpaceId, stagger};
 use bytemuck::Pod;
 use mappings::Mappings;
+use ranges::Ranges;
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -25,6 +29,8 @@ use std::sync::Arc;
 pub(crate) const STACK_BYTES: u64 = 8 << 20;
 const HEAP: u64 = ANONYMOUS + STACK_BYTES;
 const MAPPINGS: u64 = ANONYMOUS + (1 << 30);
+
+const INVALID_OPCODE: u8 = 0x06;
 
 /// An executable or library in an address space.
 #[derive(Clone)]
@@ -39,17 +45,50 @@ impl Module {
     }
 }
 
+/// What is known of some pages until they are unmapped.
+#[derive(Clone, Default)]
+pub(crate) struct Marks {
+    /// The program has asked for `PROT_EXEC`.
+    pub runnable: Ranges,
+    /// It has asked for `MADV_DONTFORK`.
+    pub not_inherited: Ranges,
+    /// Anonymous memory that a child would have to share.
+    pub shared: Ranges,
+    /// The simulator had no room for them, and has thrown their contents away.
+    pub dropped: Ranges,
+}
+
+impl Marks {
+    fn all(&mut self) -> [&mut Ranges; 4] {
+        [&mut self.runnable, &mut self.not_inherited, &mut self.shared, &mut self.dropped]
+    }
+
+    fn forget(&mut self, range: &Range<u64>) {
+        self.all().into_iter().for_each(|it| it.set(range.clone(), false));
+    }
+
+    /// Gives a range the marks that an address has.
+    pub fn copy(&mut self, from: u64, to: &Range<u64>) {
+        self.all().into_iter().for_each(|it| it.set(to.clone(), it.contains(from)));
+    }
+}
+
 pub(crate) struct AddressSpace {
     arena: Rc<Arena>,
     id: SpaceId,
     slot: u64,
     /// Whether another address space may need the same addresses.
     takes_turns: bool,
+    /// Whether it has been found to hold much memory.
+    is_large: bool,
     pub modules: Vec<Module>,
     /// The top of the main thread's stack, and the start of the heap.
     stack_top: u64,
     heap_end: u64,
     mappings: Mappings,
+    pub marks: Marks,
+    /// The bytes of generated code that an invalid opcode stands in for.
+    breakpoints: BTreeMap<u64, u8>,
     /// The end of the highest mapping that there has been.
     high_water: u64,
     /// The pages that are really protected: stacks' guard pages, those of shared mappings, those
@@ -71,11 +110,14 @@ impl AddressSpace {
             id,
             slot,
             takes_turns: false,
+            is_large: false,
             modules: Vec::new(),
             stack_top,
             heap_end: stack_top,
             mappings: Mappings::new(slot + MAPPINGS + stagger(node)..slot + SLOT_BYTES),
             high_water: slot + MAPPINGS,
+            marks: Marks::default(),
+            breakpoints: BTreeMap::new(),
             protected: Vec::new(),
             tracked_writes: RefCell::default(),
         })
@@ -97,6 +139,9 @@ impl AddressSpace {
     pub fn load(&mut self, executable: &Arc<Executable>) -> Result<u64> {
         let base = self.arena.place(self.id, executable).ok_or(ENOMEM)?;
         self.takes_turns |= executable.is_fixed;
+        for pages in &executable.executable_pages {
+            self.marks.runnable.set(base + pages.start..base + pages.end, true);
+        }
         self.modules.push(Module { base, executable: executable.clone() });
         Ok(base)
     }
@@ -125,6 +170,8 @@ impl AddressSpace {
             id: id.ok_or(ENOMEM)?,
             modules: self.modules.clone(),
             mappings: self.mappings.clone(),
+            marks: self.marks.clone(),
+            breakpoints: self.breakpoints.clone(),
             protected: Vec::new(),
             tracked_writes: RefCell::default(),
             ..*self
@@ -140,6 +187,8 @@ impl AddressSpace {
         if (self.stack_top..=self.slot + MAPPINGS).contains(&end) {
             self.activate();
             let (old, new) = (self.heap_end.next_multiple_of(PAGE), end.next_multiple_of(PAGE));
+            self.unprotect(new.min(old)..old);
+            self.marks.forget(&(new.min(old)..old));
             pages::clear(new.min(old)..old);
             self.heap_end = end;
         }
@@ -160,6 +209,7 @@ impl AddressSpace {
         }
         self.unprotect(range.clone());
         self.mappings.remove(range.clone()).into_iter().for_each(pages::clear);
+        self.marks.forget(&range);
         if range.end > self.high_water {
             self.high_water = range.end;
             self.arena.extend(self.id, range.end);
@@ -178,6 +228,7 @@ impl AddressSpace {
     }
 
     pub fn unmap(&mut self, range: Range<u64>) {
+        self.marks.forget(&range);
         self.mappings.remove(range).into_iter().for_each(|part| self.withdraw(part));
     }
 
@@ -189,7 +240,17 @@ impl AddressSpace {
         if access == Access::All {
             self.mappings.change(range.clone(), Purpose::File, Purpose::WritableFile);
         }
-        for part in self.mappings.private_in(range) {
+        let data = self
+            .modules
+            .iter()
+            .map(|it| it.base + it.executable.writable.start..it.base + it.executable.writable.end);
+        let others = data.chain(Some(self.slot + ANONYMOUS..self.heap_end.next_multiple_of(PAGE)));
+        let others = Vec::from_iter(
+            others
+                .map(|it| it.start.max(range.start)..it.end.min(range.end))
+                .filter(|it| !it.is_empty()),
+        );
+        for part in self.mappings.private_in(range).into_iter().chain(others) {
             if access == Access::All { self.unprotect(part) } else { self.protect(part, access) }
         }
     }
@@ -215,7 +276,7 @@ impl AddressSpace {
             if !part.is_empty() {
                 let protected = Vec::from_iter(self.protected_pages(part.clone()));
                 self.unprotect(part.clone());
-                pages::clear(part);
+                self.clear(part);
                 protected.into_iter().for_each(|(pages, access)| self.protect(pages, access));
             }
         }
@@ -247,8 +308,70 @@ impl AddressSpace {
 
     pub fn protect(&mut self, range: Range<u64>, access: Access) {
         self.unprotect(range.clone());
+        self.note_edges(&range);
         pages::protect(range.clone(), access);
         self.record_protection(range, access);
+    }
+
+    /// Static data is moved in pieces that each have one protection.
+    fn note_edges(&self, range: &Range<u64>) {
+        if range.start < self.slot + ANONYMOUS {
+            self.arena.split_at(self.id, [range.start, range.end]);
+        }
+    }
+
+    /// What the program may do with a page, if it may touch it at all.
+    pub fn access_at(&self, page: u64) -> Access {
+        match self.protection_in(&(page..page + PAGE)) {
+            Some((.., access)) => access,
+            None if self.has_constants_in(&(page..page + PAGE)) => Access::Read,
+            None => Access::All,
+        }
+    }
+
+    /// Whether the program may run a page. Nested functions keep a little code on the main stack.
+    pub fn may_run(&self, page: u64) -> bool {
+        let is_stack = (self.slot + ANONYMOUS..self.stack_top).contains(&page);
+        (is_stack || self.marks.runnable.contains(page)) && self.check(page, 1, false).is_ok()
+    }
+
+    /// Whether a page is a file's code that always may run.
+    pub fn is_rewritten(&self, page: u64) -> bool {
+        let is_doubtful = |it: &Module| it.executable.doubtful_pages.contains(&(page - it.base));
+        self.has_constants_in(&(page..page + PAGE))
+            && !self.module_at(page).is_some_and(is_doubtful)
+    }
+
+    /// Lets a page run until its bytes or its protection next change. Until then the instructions at
+    /// `breakpoints` are replaced by an invalid one.
+    pub fn let_run(&mut self, page: u64, breakpoints: &[u64]) {
+        if self.access_at(page) == Access::All {
+            self.protect(page..page + PAGE, Access::Guarded);
+        }
+        for &address in breakpoints {
+            self.breakpoints.extend(self.read::<u8>(address).map(|byte| (address, byte)));
+            self.overwrite(address, &[INVALID_OPCODE]);
+        }
+        pages::protect(page..page + PAGE, Access::Code);
+    }
+
+    /// Says whether the page had any.
+    pub fn remove_breakpoints(&mut self, page: u64) -> bool {
+        let had_any = self.breakpoints.range(page..page + PAGE).next().is_some();
+        if had_any {
+            self.protect(page..page + PAGE, self.access_at(page));
+        }
+        had_any
+    }
+
+    /// Lets a page run, and be written if the program may write it, or ends that again.
+    pub fn open_for_stepping(&self, page: u64, opens: bool) {
+        let access = match self.access_at(page) {
+            usual if !opens => usual,
+            Access::All | Access::Guarded => Access::WritableCode,
+            _ => Access::Code,
+        };
+        pages::protect(page..page + PAGE, access);
     }
 
     fn record_protection(&mut self, range: Range<u64>, access: Access) {
@@ -266,9 +389,19 @@ impl AddressSpace {
         self.activate();
         while let Some((start, end, access)) = self.protection_in(&range) {
             self.protected.retain(|it| it.0 != start);
+            self.note_edges(&range);
             pages::protect(start.max(range.start)..end.min(range.end), Access::All);
             self.record_protection(start..range.start, access);
             self.record_protection(range.end..end, access);
+        }
+        while let Some((&address, &byte)) =
+            self.breakpoints.range(range.start..).next().filter(|it| *it.0 < range.end)
+        {
+            self.breakpoints.remove(&address);
+            // A system call may have written there since.
+            if self.read(address) == Ok(INVALID_OPCODE) {
+                pages::write(address, &[byte]);
+            }
         }
     }
 
@@ -292,7 +425,7 @@ impl AddressSpace {
         })
     }
 
-    /// Writes mapped bytes whatever their protection. Says whether any were protected.
+    /// Writes mapped bytes whatever their protection. Says whether any were tracked.
     #[inline]
     pub fn overwrite(&self, address: u64, bytes: &[u8]) -> bool {
         self.activate();
@@ -304,13 +437,18 @@ impl AddressSpace {
         protected().for_each(|(pages, _)| pages::protect(pages, Access::All));
         pages::write(address, bytes);
         protected().for_each(|(pages, access)| pages::protect(pages, access));
-        true
+        protected().any(|(_, access)| access == Access::Tracked)
+    }
+
+    /// Zeroes whole unprotected pages. A large process gives them back to the real machine.
+    fn clear(&self, range: Range<u64>) {
+        if self.is_large { pages::map(range, Access::All, None) } else { pages::clear(range) }
     }
 
     /// Zeroes whole mapped pages, and takes all access to them away.
     pub fn withdraw(&mut self, range: Range<u64>) {
         self.unprotect(range.clone());
-        pages::clear(range.clone());
+        self.clear(range.clone());
         self.protect(range, Access::None);
     }
 
@@ -319,17 +457,17 @@ impl AddressSpace {
     fn check(&self, address: u64, length: usize, writes: bool) -> Result<()> {
         self.activate();
         let range = address..address.checked_add(length as u64).ok_or(EFAULT)?;
-        let is_allowed = if self.slot + ANONYMOUS <= range.start && range.end <= self.high_water {
-            let allows = |access| access == Access::Tracked || access == Access::Read && !writes;
-            self.protected_pages(range).all(|(_, access)| allows(access))
-        } else {
-            self.modules.iter().any(|it| {
+        let is_mapped = self.slot + ANONYMOUS <= range.start && range.end <= self.high_water
+            || self.modules.iter().any(|it| {
                 it.covers(
                     if writes { &it.executable.writable } else { &it.executable.span },
                     &range,
                 )
-            })
+            });
+        let allows = |access| {
+            matches!(access, Access::Tracked | Access::Guarded) || access == Access::Read && !writes
         };
+        let is_allowed = is_mapped && self.protected_pages(range).all(|(_, access)| allows(access));
         if is_allowed { Ok(()) } else { Err(EFAULT) }
     }
 
@@ -398,10 +536,10 @@ impl AddressSpace {
 impl Drop for AddressSpace {
     fn drop(&mut self) {
         self.arena.destroy(self.id, || {
-            self.protected
-                .iter()
-                .for_each(|&(start, end, _)| pages::protect(start..end, Access::All));
-            self.used().into_iter().for_each(pages::clear);
+            // Static data is made ready by the next program that has it.
+            let anonymous = self.protected.iter().filter(|it| it.0 >= self.slot + ANONYMOUS);
+            anonymous.for_each(|&(start, end, _)| pages::protect(start..end, Access::All));
+            self.used().into_iter().for_each(|range| self.clear(range));
         });
     }
 }

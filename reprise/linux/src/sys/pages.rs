@@ -17,20 +17,23 @@ pub enum Access {
     Read,
     /// It may store there too, but the simulator must learn of that.
     Tracked,
-    /// Code in which every system call has been rewritten.
+    /// It may store there, and the page must then be checked again before it runs.
+    Guarded,
+    /// Code that has been rewritten or checked. No other page can run.
     Code,
+    /// Code of which each instruction is checked as it runs.
+    WritableCode,
     All,
 }
 
 impl Access {
-    /// Other pages than code may run only where the backstop would catch their system calls.
     fn bits(self) -> i32 {
-        let run = if super::traps::has_backstop() { libc::PROT_EXEC } else { 0 };
         match self {
             Access::None => libc::PROT_NONE,
-            Access::Read | Access::Tracked => libc::PROT_READ | run,
+            Access::Read | Access::Tracked | Access::Guarded => libc::PROT_READ,
             Access::Code => libc::PROT_READ | libc::PROT_EXEC,
-            Access::All => libc::PROT_READ | libc::PROT_WRITE | run,
+            Access::WritableCode => libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC,
+            Access::All => libc::PROT_READ | libc::PROT_WRITE,
         }
     }
 }
@@ -168,6 +171,28 @@ pub fn copy_touched(from: Range<u64>, to: u64) {
             copy_unless_zero(run.clone(), to + (run.start - from.start));
         }
     });
+}
+
+/// The runs of readable anonymous pages that are not all zeros.
+pub fn not_zero(range: Range<u64>) -> Vec<Range<u64>> {
+    let (mut found, mut bytes): (Vec<Range<u64>>, _) = (Vec::new(), [0; 256]);
+    let mut has_data = |page: &u64| {
+        (*page..page + PAGE).step_by(256).any(|at| {
+            read(at, &mut bytes);
+            bytes != [0; 256]
+        })
+    };
+    runs(range, |run, in_memory| {
+        for page in
+            run.step_by(PAGE as usize).take_while(|_| in_memory || *MAY_SWAP).filter(&mut has_data)
+        {
+            match found.last_mut() {
+                Some(last) if last.end == page => last.end += PAGE,
+                _ => found.push(page..page + PAGE),
+            }
+        }
+    });
+    found
 }
 
 fn copy_unless_zero(from: Range<u64>, to: u64) {

@@ -32,6 +32,15 @@ pub(super) const FAULT: u64 = CONTROL + 128;
 
 /// Two more words for a stub's own use.
 pub const SPARE: u64 = CONTROL + 152;
+/// Whether the fault came from fetching an instruction.
+pub(super) const FAULT_IS_FETCH: u64 = CONTROL + 168;
+/// The five words that `iretq` takes.
+const INTERRUPT_FRAME: u64 = CONTROL + 176;
+
+/// With this flag, the processor traps after one instruction.
+pub const TRAP_FLAG: u64 = 0x100;
+/// That flag, and those of direction, alignment checks and `cpuid`. The host runs with none of them.
+pub(super) const RARE_FLAGS: u64 = TRAP_FLAG | 0x400 | 0x4_0000 | 0x20_0000;
 
 const DEFAULT_MXCSR: u64 = 0x1f80;
 const ARCH_SET_FS: u64 = 0x1002;
@@ -69,6 +78,7 @@ pub enum Exit {
         signal: i32,
         code: i32,
         address: u64,
+        is_fetch: bool,
     },
     /// The build's watchdog stopped it.
     Spinning,
@@ -174,6 +184,10 @@ global_asm!(
     "mov rbx, [rbx + {r} + 24]",
     "jmp qword ptr [{resume}]",
     //
+    ".globl reprise_resume_with_flags",
+    "reprise_resume_with_flags:",
+    "mov esp, {interrupt_frame}; iretq",
+    //
     // `clock_gettime` is most of a program's calls, so it is answered here, as a vDSO would.
     // Of the first seven clocks, 2 and 3 count CPU time, and 0 and 5 are the wall clock.
     ".globl reprise_clock_gate, reprise_full_syscall",
@@ -215,6 +229,7 @@ global_asm!(
     has_fsgsbase = const HAS_FSGSBASE,
     arch_set_fs = const ARCH_SET_FS,
     host_stack = const HOST_STACK,
+    interrupt_frame = const INTERRUPT_FRAME,
     host_fs = const HOST_FS,
     context = const CONTEXT,
     resume = const RESUME,
@@ -233,6 +248,7 @@ global_asm!(
 
 unsafe extern "sysv64" {
     fn reprise_enter_guest();
+    fn reprise_resume_with_flags();
     fn reprise_clock_gate();
     fn reprise_syscall_gate();
     fn reprise_full_syscall();
@@ -245,6 +261,15 @@ unsafe extern "sysv64" {
 pub(super) fn retry_of_clock_call(rip: u64) -> Option<u64> {
     let quick = reprise_clock_gate as *const () as u64..reprise_syscall_gate as *const () as u64;
     quick.contains(&rip).then_some(reprise_full_syscall as *const () as u64)
+}
+
+/// The usual way into a guest restores only the arithmetic flags.
+#[cold]
+fn restore_all_flags(registers: &mut Registers) {
+    const SEGMENTS: [u64; 2] = [0x33, 0x2b];
+    let frame = [registers.rip, SEGMENTS[0], registers.flags, registers.rsp, SEGMENTS[1]];
+    (INTERRUPT_FRAME..).step_by(8).zip(frame).for_each(|(at, word)| store(at, word));
+    registers.rip = reprise_resume_with_flags as *const () as u64;
 }
 
 /// The right to run guests. Its maker ensures that one thread at a time holds one.
@@ -278,6 +303,9 @@ impl Processor {
     #[inline(always)]
     pub fn run(&self, registers: &mut Registers, countdown: &mut u64) -> Exit {
         store(COUNTDOWN, *countdown);
+        if registers.flags & RARE_FLAGS != 0 {
+            restore_all_flags(registers);
+        }
         // A call and a return would upset the processor's prediction of the guest's own returns.
         // SAFETY: the guest comes back through a gate or a trap, and both restore the host's stack
         // and FS base. Every other register is saved here or declared clobbered. See the parent
@@ -310,6 +338,7 @@ impl Processor {
                 signal: load(FAULT) as i32,
                 code: load(FAULT + 8) as i32,
                 address: load(FAULT + 16),
+                is_fetch: load(FAULT_IS_FETCH) != 0,
             },
         }
     }

@@ -6,7 +6,8 @@
 //! that is not a guest's goes on to the handler that was there before.
 
 use super::switch::{
-    self, CONTEXT, FAULT, Floats, HOST_FS, REASON, Reason, Registers, load, store,
+    self, CONTEXT, FAULT, FAULT_IS_FETCH, Floats, HOST_FS, RARE_FLAGS, REASON, Reason, Registers,
+    TRAP_FLAG, load, store,
 };
 use super::{GUEST_RANGE, is_guest_address};
 use libc::{SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP, c_int, siginfo_t, ucontext_t};
@@ -129,16 +130,18 @@ fn answer_hosts_cpuid(context: &mut ucontext_t) {
     }
 }
 
-/// QEMU 7 enters signal handlers on a misaligned stack.
+/// QEMU 7 enters signal handlers on a misaligned stack, and Linux with the guest's alignment checks.
 // SAFETY: this is an ordinary frame around one call, which passes on the three arguments.
 #[unsafe(naked)]
 extern "C" fn align_stack_and_handle() {
     std::arch::naked_asm!(
         ".cfi_startproc",
         "push rbp; .cfi_def_cfa_offset 16; .cfi_offset rbp, -16",
-        "mov rbp, rsp; .cfi_def_cfa_register rbp; and rsp, -16; call {}",
+        "mov rbp, rsp; .cfi_def_cfa_register rbp; and rsp, -16",
+        "pushfq; and qword ptr [rsp], {}; popfq; call {}",
         "leave; .cfi_def_cfa rsp, 8; ret",
         ".cfi_endproc",
+        const !RARE_FLAGS as i64,
         sym handle,
     )
 }
@@ -170,6 +173,11 @@ extern "C" fn handle(signal: c_int, info: &siginfo_t, context: &mut ucontext_t) 
         // The thread is half way through a switch. The watchdog will try again.
         SPINNING => {}
         _ if FAULTS.contains(&signal) && info.si_code > 0 => {
+            const FETCH: i64 = 0x10;
+            store(
+                FAULT_IS_FETCH,
+                (context.uc_mcontext.gregs[libc::REG_ERR as usize] & FETCH) as u64,
+            );
             store(FAULT, signal as u64);
             store(FAULT + 8, info.si_code as u64);
             // SAFETY: these signals set `si_addr`.
@@ -187,7 +195,6 @@ extern "C" fn handle(signal: c_int, info: &siginfo_t, context: &mut ucontext_t) 
 
 /// Saves the guest's registers as a gate would, and makes the signal return to the host.
 fn leave_guest(reason: Reason, context: &mut ucontext_t) {
-    const DIRECTION_FLAG: i64 = 0x400;
     let machine = &mut context.uc_mcontext;
     // SAFETY: a guest is running, so `Processor::run` has lent its registers, and the kernel has
     // saved the floating-point state.
@@ -197,9 +204,10 @@ fn leave_guest(reason: Reason, context: &mut ucontext_t) {
     for (register, value) in registers.in_signal_order().into_iter().zip(machine.gregs) {
         *register = value as u64;
     }
+    registers.flags &= !TRAP_FLAG;
     registers.floats = floats.portable();
     store(REASON, reason as u64);
-    machine.gregs[libc::REG_EFL as usize] &= !DIRECTION_FLAG;
+    machine.gregs[libc::REG_EFL as usize] &= !RARE_FLAGS as i64;
     machine.gregs[RIP] = switch::reprise_leave_guest as *const () as i64;
 }
 

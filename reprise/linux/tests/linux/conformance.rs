@@ -5,7 +5,7 @@ use crate::lab::Program;
 use reprise_linux::Report;
 use serde_json::json;
 
-const SUITES: [&str; 23] = [
+const SUITES: [&str; 25] = [
     "files",
     "directories",
     "locks",
@@ -29,6 +29,8 @@ const SUITES: [&str; 23] = [
     "permissions",
     "bad_arguments",
     "socket_options",
+    "static_data",
+    "generated_code",
 ];
 
 fn conforms(options: &[&str]) {

@@ -74,6 +74,7 @@ fn a_loop_with_no_way_out_is_a_hang_although_other_threads_run_on() {
 fn a_loop_that_waits_seconds_for_an_alarm_or_another_thread_is_not_a_hang() {
     assert_eq!(plainly(&C, "loop_until_alarm").reports, [SUCCESS]);
     assert_eq!(plainly(&C, "loop_until_released").reports, [SUCCESS]);
+    assert_eq!(plainly(&C, "work_until_released").reports, [SUCCESS]);
 }
 
 #[test]
@@ -154,6 +155,11 @@ fn what_is_not_emulated_is_never_ignored() {
         "seal",
         "cpu_timer",
         "low_mapping",
+        "generated_rdrand",
+        "generated_among_code",
+        "generated_rsqrtss",
+        "generated_across_pages",
+        "rdrand_among_constants",
     ] {
         let reports = plainly(&C, case).reports;
         assert!(matches!(reports[..], [Report::Unsupported { .. }]), "{case}: {reports:?}");

@@ -25,6 +25,7 @@ use std::process::exit;
 
 pub use serve::run_supervised;
 pub use sys::Allocator;
+pub(crate) use watchdog::{allow_resident_bytes, run_out_of_memory};
 
 /// Defines the `main` of a simulation's binary: `reprise::main!(MySystem);`.
 ///

@@ -1,8 +1,9 @@
 //! Stops a handler that never returns. It goes by the simulation thread's CPU time and state, and
 //! never by the wall clock, so a slow, starved or paused machine is not a hang.
 
+use crate::build::crash_report::{armed, die};
 use crate::build::sys::{self, Thread};
-use reprise_plan::protocol::Limits;
+use reprise_plan::protocol::{Cause, Limits};
 use std::fs::File;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -16,6 +17,7 @@ const INTERRUPTS_MAX: u32 = 50;
 static PROGRESS: AtomicU64 = AtomicU64::new(0);
 static WATCHING: AtomicBool = AtomicBool::new(false);
 static RESIDENT_BYTES_MAX: AtomicU64 = AtomicU64::new(u64::MAX);
+static LIMIT_IS_CAPACITY: AtomicBool = AtomicBool::new(false);
 static HANDLER_CPU_MS: AtomicU64 = AtomicU64::new(0);
 
 /// Marks progress. Only the simulation thread calls this, so it needs no locked instruction.
@@ -34,6 +36,25 @@ pub fn allow(limits: Limits) {
     // So far above the allocator's exact count that only C code can get there first.
     let resident_bytes = limits.memory_bytes.saturating_mul(2).saturating_add(512 << 20);
     RESIDENT_BYTES_MAX.store(resident_bytes, Relaxed);
+}
+
+/// Executables count their own memory, so for them the limit is only the simulator's capacity.
+pub fn allow_resident_bytes(bytes: u64) {
+    RESIDENT_BYTES_MAX.store(bytes, Relaxed);
+    LIMIT_IS_CAPACITY.store(true, Relaxed);
+}
+
+pub fn run_out_of_memory() -> ! {
+    assert!(armed(), "a node took too much memory");
+    die(Cause::Memory, format_args!("took too much memory"))
+}
+
+/// Ends the run because the process holds too much.
+pub fn stop_for_resident_size() -> ! {
+    if LIMIT_IS_CAPACITY.load(Relaxed) {
+        die(Cause::Capacity, format_args!("more than 3 GiB of memory in use"));
+    }
+    run_out_of_memory()
 }
 
 pub fn set_watching(watching: bool) {

@@ -33,6 +33,14 @@ impl Machine for Context<'_, '_> {
         self.world.machines[self.node.index()].version
     }
 
+    fn allow_resident_bytes(&mut self, bytes: u64) {
+        crate::build::allow_resident_bytes(bytes);
+    }
+
+    fn run_out_of_memory(&mut self) -> ! {
+        crate::build::run_out_of_memory()
+    }
+
     fn files(&mut self) -> Arc<dyn FileTree> {
         self.world.machine(self.node).mount.tree()
     }

@@ -76,6 +76,12 @@ pub fn explained(crash: &CrashReport<'_>, recording: &Recording, symbols: &Symbo
         Cause::StackOverflow | Cause::Memory | Cause::Output | Cause::Blocked => {
             (format!("{detail} in {place}"), format!("The run {detail}{line}, {during}."))
         }
+        Cause::Capacity => (
+            detail.into(),
+            format!(
+                "The run needs {detail}, which the simulator does not emulate. This is not a bug in the program."
+            ),
+        ),
         // Where in its loop the handler was interrupted is a matter of chance.
         Cause::Spin => (
             format!("{} {detail}", name(&handler)),
@@ -144,6 +150,7 @@ fn classify(cause: Cause) -> (FailureKind, &'static str) {
         Cause::StackOverflow => (FailureKind::Crash, "stack_overflow"),
         Cause::Exit => (FailureKind::Crash, "exit"),
         Cause::Memory => (FailureKind::Crash, MEMORY),
+        Cause::Capacity => (FailureKind::Unsupported, reprise_plan::Violation::UNSUPPORTED),
         Cause::Output => (FailureKind::Crash, "output"),
         Cause::Spin => (FailureKind::Hang, SPIN),
         Cause::Blocked => (FailureKind::Hang, "blocked"),

@@ -6,6 +6,7 @@
 #include <semaphore.h>
 #include <signal.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -83,6 +84,11 @@ static void use_clock(const char *name) {
     }
 }
 
+// It has no size or unwinding table, so it might be a table of constants.
+void nameless(void);
+__asm__(".pushsection .text; .balign 4096; .cfi_startproc; ret; .cfi_endproc; nameless: rdrand %rax; ret\n"
+        ".balign 4096; .cfi_startproc; ret; .cfi_endproc; .popsection");
+
 static void use_rare_feature(const char *name) {
     static const char constant[4096] __attribute__((aligned(4096))) = "x";
     if (IS("rsqrtss")) __asm__ volatile("rsqrtss %%xmm0, %%xmm0" ::: "xmm0");
@@ -95,6 +101,15 @@ static void use_rare_feature(const char *name) {
     if (IS("shm")) shm_open("/name", O_RDWR | O_CREAT, 0600);
     if (IS("huge_file")) ftruncate(creat("file", 0600), 64L << 30);
     if (IS("file_limit") && !setrlimit(RLIMIT_NOFILE, &(struct rlimit){3, 3})) dup(0);
+    if (!strncmp(name, "generated", 9)) {
+        char *page = mmap(NULL, 8192, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        memset(page, IS("generated_among_code") ? 0x90 : 0, 8192), page[200] = 0xc3;
+        char *code = page + (IS("generated_across_pages") ? 4094 : 100);
+        // The page has run before, with other code.
+        ((void (*)(void))memcpy(page, "\xc3", 1))();
+        ((void (*)(void))memcpy(code, IS("generated_rsqrtss") ? "\xf3\x0f\x52\xc0\xc3" : "\x48\x0f\xc7\xf0\xc3", 5))();
+    }
+    if (IS("rdrand_among_constants")) ((void (*volatile)(void)){nameless})();
     if (IS("address_limit")) setrlimit(RLIMIT_AS, &(struct rlimit){1 << 30, -1});
     if (IS("low_water_mark")) setsockopt(socket(AF_INET, SOCK_STREAM, 0), SOL_SOCKET, SO_RCVLOWAT, &(int){9}, 4);
     if (IS("corked_datagram")) send(socket(AF_INET, SOCK_DGRAM, 0), "!", 1, MSG_MORE);
@@ -138,6 +153,11 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "loop_until_released")) {
         pthread_create(&thread, NULL, release_late, NULL);
         while (!is_released) {}
+    }
+    if (!strcmp(arguments[1], "work_until_released")) {
+        static volatile long total;
+        pthread_create(&thread, NULL, release_late, NULL), usleep(2990000);
+        for (unsigned state = 1; !is_released;) total += rand_r(&state) % 3 ? strlen(arguments[1]) : rand();
     }
     if (!strcmp(arguments[1], "inversion")) {
         for (long first = 0; first < 2; first++) pthread_create(&thread, NULL, take_both, (void *)first);

@@ -876,6 +876,76 @@ static void families(void) {
     SHOW(raise(SIGUSR1) + events(signals));
 }
 
+// These read as a whole function that makes a system call.
+extern const volatile unsigned char whole[8];
+__asm__(".pushsection .text; .cfi_startproc; ret; .cfi_endproc; whole: .byte 0xb8, 39, 0, 0, 0, 0x0f, 0x05, 0xc3\n"
+        ".cfi_startproc; ret; .cfi_endproc; .popsection");
+
+// Only a pointer names these.
+extern const unsigned char pointed_to[8];
+static const unsigned char *volatile pointer = pointed_to;
+__asm__(".pushsection .text; pointed_to: .byte 1, 2, 3, 0, 0x87, 7, 8, 9; .cfi_startproc; ret; .cfi_endproc; .popsection");
+
+static void static_data(void) {
+    for (int at = 0; at < 8; at++) printf("%x%c", pointer[at], at < 7 ? ' ' : '\n');
+    static char data[3 * PAGE] __attribute__((aligned(PAGE))) = "abc";
+    static const char *const relocated[] = {data};
+    for (volatile int at = 0; at < 8; at++) printf("%x%c", whole[at], at < 7 ? ' ' : '\n');
+    SHOW(((long (*)(void))whole)() == getpid());
+    SHOW(touch((char *)relocated, 1));
+    char *heap = aligned_alloc(PAGE, 3 * PAGE), *places[] = {data, heap};
+    for (int index = 0; index < 2; index++) {
+        char *pages = memset(places[index], 7, 3 * PAGE);
+        SHOW(mprotect(pages, PAGE, PROT_READ) + touch(pages, 0)), SHOW(touch(pages, 1)), SHOW(getrandom(pages, 1, 0));
+        SHOW(mprotect(pages + PAGE, PAGE, PROT_NONE) + touch(pages + PAGE, 0)), SHOW(touch(pages + 2 * PAGE, 1));
+        pid_t child = fork();
+        if (child == 0) _exit(touch(pages, 1) + touch(pages + PAGE, 0) + touch(pages + 2 * PAGE, 1) + pages[0]);
+        SHOW(outcome(child) + touch(pages, 1));
+        SHOW(mprotect(pages + PAGE, PAGE, PROT_READ | PROT_WRITE) + touch(pages + PAGE, 1));
+    }
+    char *page = anonymous(NULL, PAGE, PROT_READ, 0), *secret = anonymous(NULL, PAGE, PROT_READ | PROT_WRITE, 0);
+    SHOW(touch((char *)mremap(page, PAGE, 9 * PAGE, MREMAP_MAYMOVE) + 5 * PAGE, 1));
+    SHOW(madvise(secret, PAGE, MADV_DONTFORK));
+    pid_t child = fork();
+    if (child == 0) _exit(touch(secret, 0));
+    SHOW(outcome(child) + touch(secret, 0));
+}
+
+static sigjmp_buf after_call;
+static void leave_call(int signal) { siglongjmp(after_call, 1); }
+
+// Gives what the code returns, or -2 if it cannot run.
+static long run_code(void *code) {
+    signal(SIGSEGV, leave_call);
+    return sigsetjmp(after_call, 1) ? -2 : ((int (*)(void))code)();
+}
+
+#define PUT(at, code) memcpy(at, code, sizeof code - 1)
+
+static void generated_code(void) {
+    char *code = anonymous(NULL, 2 * PAGE, PROT_READ | PROT_WRITE, 0);
+    SHOW(run_code(PUT(code, "\xb8\1\0\0\0\xc3")));
+    SHOW(mprotect(code, 2 * PAGE, PROT_READ | PROT_EXEC) + run_code(code)), SHOW(touch(code, 1));
+    SHOW(mprotect(code, 2 * PAGE, PROT_READ | PROT_WRITE | PROT_EXEC) + run_code(code));
+    SHOW(run_code(PUT(code, "\xb8\2\0\0\0\xc3")));
+    SHOW(run_code(PUT(code + PAGE - 2, "\xb8\3\0\0\0\xc3")));
+    // It changes the constant of its next instruction.
+    SHOW(run_code(PUT(code, "\xfe\x05\1\0\0\0\xb8\3\0\0\0\xc3"))), SHOW(run_code(code));
+    int ends[2];
+    SHOW(pipe(ends) + write(ends[1], "\xb8\6\0\0\0\xc3", 6) + read(ends[0], code, 6)), SHOW(run_code(code));
+    // A loop of 3,000 turns with the direction flag set, a call of `getpid`, and an `rdrand` that is never reached.
+    SHOW(run_code(PUT(code, "\xfd\xb9\xb8\x0b\0\0\xe2\xfe\x9c\x58\xfc\x25\0\4\0\0\xc3\x0f\xc7\xf0")));
+    // It turns alignment checks on and off again, as a JVM does to tell what processor it has.
+    SHOW(run_code(PUT(code + 32, "\x9c\x9c\x81\x0c\x24\0\0\4\0\x9d\x9c\x58\x9d\x25\0\0\4\0\xc3")));
+    SHOW(run_code(PUT(code + 64, "\xb8\x27\0\0\0\x0f\x05\xc3")) == getpid());
+    // `cpuid` runs among other code, and its bytes are as they were once the page is written again.
+    memset(code, 0x90, 256), PUT(code + 100, "\x53\x31\xc0\x0f\xa2\x5b"), PUT(code + 200, "\xb8\7\0\0\0\xc3");
+    SHOW(run_code(code) + run_code(code + 200)), SHOW(touch(code + 300, 1) + code[103]), SHOW(run_code(code));
+    pid_t child = fork();
+    if (child == 0) _exit(run_code(code + PAGE - 2) + run_code(PUT(code + PAGE + 9, "\xb8\4\0\0\0\xc3")));
+    SHOW(outcome(child));
+}
+
 // Root may do anything, and simulated processes are not root.
 static void give_up_privileges(void) {
     if (geteuid() == 0) chown(".", 65534, 65534), setgid(65534), setuid(65534);
@@ -999,6 +1069,6 @@ int main(int count, char **arguments) {
     SUITE(polling) SUITE(tcp) SUITE(other_sockets) SUITE(threads) SUITE(signals) SUITE(processes)
     SUITE(shared_mappings) SUITE(protection) SUITE(file_details) SUITE(closing) SUITE(thread_state)
     SUITE(families) SUITE(private_mappings) SUITE(ports) SUITE(child)
-    SUITE(permissions) SUITE(bad_arguments) SUITE(socket_options)
+    SUITE(permissions) SUITE(bad_arguments) SUITE(socket_options) SUITE(static_data) SUITE(generated_code)
     return 0;
 }

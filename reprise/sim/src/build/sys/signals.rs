@@ -94,7 +94,7 @@ extern "C" fn on_signal(signal: c_int, info: &siginfo_t, context: &mut libc::uco
         SPINNING => die(Cause::Spin, format_args!("ran on without returning")),
         BLOCKED if !was_waiting(register(libc::REG_RIP), register(libc::REG_RAX)) => {}
         BLOCKED => die(Cause::Blocked, format_args!("waited for another thread")),
-        MEMORY_EXCEEDED => die(Cause::Memory, format_args!("took too much memory")),
+        MEMORY_EXCEEDED => crate::build::watchdog::stop_for_resident_size(),
         SIGSYS => on_system_call(&mut context.uc_mcontext.gregs),
         SIGSEGV | SIGBUS => on_fault(info, register(libc::REG_RIP) as *const c_void),
         SIGILL => die(Cause::Signal, format_args!("an illegal instruction")),

@@ -1,0 +1,95 @@
+//! A thread that the watchdog has stopped: which function holds its loop, and whether that is a hang.
+
+use super::{Kernel, NEVER, Running};
+use crate::sys::switch::Exit;
+use crate::{Report, Stack};
+use iced_x86::FlowControl;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A function that has not returned after so many more of the watchdog's signals holds the loop.
+const SIGNALS_PER_FUNCTION: u32 = 8;
+/// The watchdog gives up on the whole simulator not long after so many.
+const SIGNALS_MAX: u32 = 32;
+/// Nothing is mapped here, so a return to it faults.
+const TRAP: u64 = 8;
+
+impl Kernel {
+    /// Whether every path from an address comes back to it, if the functions that it calls return.
+    fn has_no_way_out(&self, start: u64) -> bool {
+        const INSTRUCTIONS_MAX: usize = 100_000;
+        let (mut sources, mut unvisited) = (BTreeMap::from([(start, Vec::new())]), vec![start]);
+        while let Some(address) = unvisited.pop() {
+            let instruction = self.instruction_at(address);
+            let (next, target) = (instruction.next_ip(), instruction.near_branch_target());
+            let successors = match instruction.flow_control() {
+                _ if sources.len() > INSTRUCTIONS_MAX => return false,
+                FlowControl::Next | FlowControl::Call | FlowControl::IndirectCall => vec![next],
+                FlowControl::ConditionalBranch => vec![next, target],
+                FlowControl::UnconditionalBranch => vec![target],
+                _ => return false,
+            };
+            for successor in successors {
+                unvisited.extend((!sources.contains_key(&successor)).then_some(successor));
+                sources.entry(successor).or_default().push(address);
+            }
+        }
+        let (mut returning, mut unvisited) = (BTreeSet::from([start]), vec![start]);
+        while let Some(address) = unvisited.pop() {
+            unvisited.extend(sources[&address].iter().filter(|&&it| returning.insert(it)));
+        }
+        returning.len() == sources.len()
+    }
+
+    /// Whether time alone would make some other code of the node run.
+    fn has_deadlines(&self) -> bool {
+        self.threads.iter().any(|(id, it)| id != self.current && it.wakes_at != NEVER)
+            || self.process().alarm.due.is_some()
+            || self.io.next_timer() != NEVER
+    }
+
+    /// The watchdog stops a thread at no particular instruction, perhaps in a function that the loop
+    /// calls. So this runs it on until it is in a function that does not return, and gives the
+    /// stack and an address there. The thread is of no use afterwards.
+    fn find_loop(&mut self) -> (Stack, u64) {
+        let (current, mut signals) = (self.current, 0);
+        loop {
+            let found = (self.stack(current), self.thread().registers.rip);
+            let exit =
+                self.return_address(current).filter(|it| self.memory().write(it.0, TRAP).is_ok());
+            let limit =
+                SIGNALS_MAX.min(signals + if exit.is_some() { SIGNALS_PER_FUNCTION } else { 1 });
+            while signals < limit {
+                let (Kernel { threads, arena, .. }, mut countdown) = (&mut *self, u64::MAX);
+                match (arena.processor.run(&mut threads[current].registers, &mut countdown), exit) {
+                    (Exit::Spinning, _) => signals += 1,
+                    (Exit::Fault { .. }, Some((_, caller)))
+                        if threads[current].registers.rip == TRAP =>
+                    {
+                        self.thread().registers.rip = caller;
+                        break;
+                    }
+                    (Exit::Fault { signal: libc::SIGILL, .. }, _) if self.enter_stub() => {}
+                    _ => return found,
+                }
+            }
+            if signals == limit && (exit.is_some() || limit == SIGNALS_MAX) {
+                return found;
+            }
+        }
+    }
+}
+
+impl Running<'_> {
+    /// On Linux other threads would have had their turns by now, and might have ended the loop.
+    pub(super) fn report_spinning(&mut self, another_is_runnable: bool) {
+        let (stack, address) = self.find_loop();
+        if (another_is_runnable || self.has_deadlines()) && !self.has_no_way_out(address) {
+            self.halt_as_unsupported(
+                "a switch of threads in a loop that only computes".into(),
+                stack,
+            );
+        } else {
+            self.halt(&Report::Hung { stack });
+        }
+    }
+}

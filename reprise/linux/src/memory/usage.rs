@@ -1,0 +1,71 @@
+//! How much memory a process holds.
+//!
+//! Which pages are really in memory depends on earlier runs. Which are not all zeros does not, so
+//! those are counted.
+
+use super::{AddressSpace, Purpose};
+use crate::sys::pages::{self, Access};
+use std::ops::Range;
+
+/// A process that has mapped less than this is not worth counting.
+const SMALL_BYTES: u64 = 256 << 20;
+
+fn bytes_in(ranges: impl IntoIterator<Item = Range<u64>>) -> u64 {
+    ranges.into_iter().map(|it| it.end - it.start).sum()
+}
+
+impl AddressSpace {
+    /// The runs of pages that hold data, in order.
+    fn filled(&self) -> Vec<Range<u64>> {
+        self.activate();
+        let mut filled = Vec::new();
+        for range in self.used() {
+            let mut end = range.end;
+            let unreadable = self.protected_pages(range.clone()).filter(|it| it.1 == Access::None);
+            for pages in unreadable.map(|it| it.0).chain(Some(range.start..range.start)) {
+                filled.extend(pages::not_zero(pages.end..end));
+                end = pages.start;
+            }
+        }
+        filled.sort_by_key(|it| it.start);
+        filled
+    }
+
+    /// Counts the bytes that it holds, apart from files' pages, which Linux could write out.
+    pub fn count_bytes(&mut self) -> u64 {
+        let filled = if bytes_in(self.used()) < SMALL_BYTES { Vec::new() } else { self.filled() };
+        let is_file = |it| matches!(it, Purpose::File | Purpose::SharedFile);
+        let of_files =
+            bytes_in(filled.iter().flat_map(|it| self.mappings.parts(it.clone(), is_file)));
+        let held = bytes_in(filled);
+        self.is_large |= held >= SMALL_BYTES;
+        self.arena.note_held_bytes(self.id, held);
+        held - of_files + bytes_in(self.marks.dropped.iter())
+    }
+
+    /// What all nodes' processes really held when they were last counted.
+    pub fn bytes_of_all_nodes(&self) -> u64 {
+        self.arena.held_bytes()
+    }
+
+    /// Throws away pages that are likely to have been leaked: long runs, but neither the first nor
+    /// the last that the process filled.
+    pub fn drop_leaked_pages(&mut self) {
+        const KEPT_BYTES: u64 = 128 << 20;
+        const RUN_BYTES_MIN: u64 = 512 << 10;
+        let filled = self.filled();
+        let (mut before, mut after) = (0, bytes_in(filled.iter().cloned()));
+        for run in filled {
+            after -= run.end - run.start;
+            let start = run.start + KEPT_BYTES.saturating_sub(before);
+            let end = run.end.saturating_sub(KEPT_BYTES.saturating_sub(after));
+            before += run.end - run.start;
+            if start + RUN_BYTES_MIN <= end {
+                for part in self.mappings.parts(start..end, |it| it == Purpose::Data) {
+                    self.withdraw(part.clone());
+                    self.marks.dropped.set(part, true);
+                }
+            }
+        }
+    }
+}
