@@ -34,6 +34,11 @@ const SCANS_MAX: usize = 8;
 /// in parts.
 const LOOKUPS_PER_TIMEOUT: u64 = 8;
 
+/// Until a lookup has shown how fast the disk is, one may read this many pages. With the most, it is
+/// the length of an answer that sets the limit.
+const FIRST_PAGES: usize = 64;
+const PAGES_MAX: usize = 2 * KEYS_MAX;
+
 /// The state of reads that is kept across chain changes, because lookups may still be running.
 pub(super) struct Reads {
     /// The size of the long answers since the last tick.
@@ -41,19 +46,21 @@ pub(super) struct Reads {
     /// The scans whose pages are being read.
     scans: Vec<ReadId>,
     lookups: Vec<Lookup>,
-    /// How many keys a lookup may have, going by how long the latest took.
-    lookup_keys: usize,
+    /// How many pages a lookup may read, going by how long the latest took. A key counts as one, and
+    /// a long value as several.
+    lookup_pages: usize,
 }
 
 impl Default for Reads {
     fn default() -> Reads {
-        Reads { long_bytes: 0, scans: Vec::new(), lookups: Vec::new(), lookup_keys: KEYS_MAX }
+        Reads { long_bytes: 0, scans: Vec::new(), lookups: Vec::new(), lookup_pages: FIRST_PAGES }
     }
 }
 
 struct Lookup {
     cold: ColdRead,
-    keys: usize,
+    /// The most pages that it may read, halved at each tick at which it was overdue.
+    pages: usize,
     began: Instant,
 }
 
@@ -178,13 +185,15 @@ impl Protocol {
             && let Some(mut cold) = tail.reads.cold.pop_front_if(|_| self.store.can_look_up())
         {
             let (mut keys, commands) = (Vec::new(), &mut cold.read.commands);
-            let listed = self.store.list_keys(commands, self.reads.lookup_keys, &mut keys);
+            let listed = self.store.list_keys(commands, self.reads.lookup_pages, &mut keys);
             sometimes!(io.host, listed < commands.len(), "read.cut_for_slow_disk");
             cold.read.is_cut |= listed < commands.len();
             commands.truncate(listed);
             let id = cold.read.id;
-            self.reads.lookups.push(Lookup { cold, keys: keys.len(), began: io.host.now() });
-            self.store.look_up(io.host, keys, move |found| JobOutput::ReadLookedUp(id, found));
+            let pages = self.reads.lookup_pages;
+            self.reads.lookups.push(Lookup { cold, pages, began: io.host.now() });
+            self.store
+                .look_up(io.host, keys, pages, move |found| JobOutput::ReadLookedUp(id, found));
         }
     }
 
@@ -194,20 +203,37 @@ impl Protocol {
         id: ReadId,
         found: Found,
     ) -> Result<(), StorageError> {
-        let Reads { lookups, lookup_keys, .. } = &mut self.reads;
+        let (allowed, pages) = (self.lookup_time(), found.pages);
+        let Reads { lookups, lookup_pages, .. } = &mut self.reads;
         let place = lookups.iter().position(|it| it.cold.read.id == id).expect("it was started");
-        let Lookup { cold: ColdRead { read, then, .. }, keys, began } = lookups.swap_remove(place);
-        let allowed = Span::millis(self.settings.request_timeout_ms) / LOOKUPS_PER_TIMEOUT;
+        let Lookup { cold: ColdRead { read, then, .. }, began, .. } = lookups.swap_remove(place);
         let took = io.host.now().since(began);
-        let would_fit = (keys as u64 * allowed.as_micros() / took.as_micros().max(1)) as usize;
+        let would_fit = (pages as u64 * allowed.as_micros() / took.as_micros().max(1)) as usize;
         if took > allowed {
-            *lookup_keys = would_fit.min(*lookup_keys);
+            *lookup_pages = would_fit.min(*lookup_pages);
         } else {
-            *lookup_keys = would_fit.min(2 * keys).max(*lookup_keys).min(KEYS_MAX);
+            *lookup_pages = would_fit.min(2 * pages).max(*lookup_pages).min(PAGES_MAX);
         }
         match self.store.learn(io.host, found)? {
             true => self.go_on(io, read, then),
             false => self.resume_read(io, read, then),
+        }
+    }
+
+    fn lookup_time(&self) -> Span {
+        Span::millis(self.settings.request_timeout_ms) / LOOKUPS_PER_TIMEOUT
+    }
+
+    /// A lookup may go on long after its client has given up, and the retries must not wait for it
+    /// to learn that they are too large.
+    fn shrink_lookups(&mut self, io: &mut Io<'_>) {
+        let allowed = self.lookup_time();
+        for lookup in &mut self.reads.lookups {
+            if lookup.pages > 1 && io.host.now().since(lookup.began) > allowed {
+                sometimes!(io.host, "read.lookup_overdue");
+                lookup.pages /= 2;
+                self.reads.lookup_pages = self.reads.lookup_pages.min(lookup.pages);
+            }
         }
     }
 
@@ -326,6 +352,7 @@ impl Protocol {
 
     pub(super) fn tick_reads(&mut self, io: &mut Io<'_>) {
         self.reads.long_bytes = 0;
+        self.shrink_lookups(io);
         self.serving_tail().into_iter().for_each(|tail| tail.reads.ticks += 1);
         if let Some(tail) = &mut self.membership {
             // Reads that their gateways have given up would only delay the others.

@@ -2,7 +2,7 @@
 //! looks up those of their keys that are not in memory, and the table keeps what it found.
 //!
 //! A lookup keeps only as much of each value as its command needs, and stops keeping long ones once
-//! it has a few megabytes. A read is then answered in part. An entry is applied as a whole, so it
+//! it has a few megabytes, or stops altogether after a given number of pages. A read is then answered in part. An entry is applied as a whole, so it
 //! gets further rounds, until a trial run finds all that it needs in memory.
 
 use super::key::Key;
@@ -20,6 +20,8 @@ use reprise_host::{Host, buggify, sometimes};
 const SHORT_BYTES: usize = 256;
 /// It passes over keys of which more is needed, once it holds this much of such values.
 const LONG_BYTES_MAX: usize = 2 << 20;
+/// A value takes one more read of the disk for each this many bytes.
+const PAGE_BYTES: usize = 4 << 10;
 /// What has been found is kept, up to this fraction of `cache_bytes`.
 const CACHE_DIVISOR: u64 = 32;
 /// Each IO task is a thread, so their number must be bounded even if the disk hangs.
@@ -47,6 +49,8 @@ pub(crate) struct Found {
     /// The checkpoint that was read.
     of: Position,
     values: Result<Values, StorageError>,
+    /// About how many pages that took.
+    pub(crate) pages: usize,
 }
 
 /// A key to look up.
@@ -100,10 +104,12 @@ impl Store {
     }
 
     /// Starts an IO task, which answers with `output`. Pass what it found to [`Store::learn`].
+    /// Once it has read `pages_max`, it looks up no key that is not required.
     pub(crate) fn look_up(
         &mut self,
         host: &mut dyn Host,
         keys: Vec<Wanted>,
+        pages_max: usize,
         output: impl FnOnce(Found) -> JobOutput + Send + 'static,
     ) {
         let (of, view, values) =
@@ -111,7 +117,9 @@ impl Store {
         let limit = if buggify!(host, "read.short_lookup") { 1 } else { LONG_BYTES_MAX };
         self.lookups.under_way += 1;
         job::spawn_io(host, move |_| {
-            output(Found { of, values: find(&*view, keys, values, limit) })
+            let mut pages = 0;
+            let values = find(&*view, keys, values, limit, (&mut pages, pages_max));
+            output(Found { of, values, pages })
         });
     }
 
@@ -164,6 +172,7 @@ impl Store {
             self.look_up(
                 host,
                 keys.split_off(keys.len().saturating_sub(share)),
+                usize::MAX,
                 JobOutput::WritesLookedUp,
             );
         }
@@ -240,13 +249,18 @@ fn find(
     keys: Vec<Wanted>,
     mut values: Values,
     limit: usize,
+    (pages, pages_max): (&mut usize, usize),
 ) -> Result<Values, StorageError> {
     let mut long_bytes = 0;
     for Wanted { key, bytes, is_required } in keys {
+        if *pages >= pages_max && !is_required {
+            break;
+        }
         // A command that reads more than it may is refused without a look at its other keys.
         let has_room = long_bytes < if is_required { VALUES_BYTES_MAX } else { limit };
         if (bytes <= SHORT_BYTES || has_room) && values.get(&Key::new(&key), bytes).is_none() {
             let value = view.get(&key)?;
+            *pages += 1 + value.as_ref().map_or(0, |value| value.len() / PAGE_BYTES);
             let kept = values.insert(key, value, bytes.max(SHORT_BYTES));
             long_bytes += if bytes > SHORT_BYTES { kept } else { 0 };
         }
