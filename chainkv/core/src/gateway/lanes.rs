@@ -1,9 +1,10 @@
 //! Commands on their way to the chain. A gateway has a fixed number of *lanes*, each of which
 //! carries one request at a time. Commands that find every lane busy queue up and leave together in
-//! one request, so batches grow with the load.
+//! one request, so batches grow with the load. One more lane is kept for a client that has been left out.
 
 use super::resp::REQUEST_BYTES_MAX;
-use crate::deadlines::next_to_serve;
+use super::turns::Turns;
+use crate::deadlines::{SPARE_LANE, next_to_serve};
 use crate::protocol::TICK;
 use crate::{Command, Message, ReadMode, RequestId, Settings, codec};
 use alloc::collections::VecDeque;
@@ -135,6 +136,7 @@ pub(super) struct Lanes {
     pub(super) is_turn_of_long_reads: bool,
     /// By lane, up to the last that is busy. Most are idle, and so are never looked through.
     pub(super) in_flight: Vec<Option<InFlight>>,
+    pub(super) turns: Turns,
     count: usize,
     /// How long the last request took to be answered. Each timeout doubles it.
     last_took: Span,
@@ -147,6 +149,7 @@ impl Lanes {
             long_reads: VecDeque::new(),
             is_turn_of_long_reads: false,
             in_flight: Vec::new(),
+            turns: Turns::default(),
             count: count as usize,
             last_took: Span::ZERO,
         }
@@ -178,6 +181,12 @@ impl Lanes {
         (lane < self.count).then_some(lane)
     }
 
+    /// Whether the first queued batch may leave on the spare lane.
+    pub(super) fn is_spare_ready(&self) -> bool {
+        self.queue.front().is_some_and(|batch| self.turns.is_turn_of(batch.source.conn))
+            && self.is_idle(SPARE_LANE.into())
+    }
+
     pub(super) fn is_idle(&self, lane: usize) -> bool {
         self.in_flight.get(lane).is_none_or(Option::is_none)
     }
@@ -196,6 +205,17 @@ impl Lanes {
         let needed = self.last_took * 3 / 2;
         let deadlines = self.queue.iter().map(|batch| batch.deadline).enumerate();
         self.queue.rotate_left(next_to_serve(deadlines, now, needed, settings).unwrap_or(0));
+    }
+
+    /// Frees the lane of a request that has been answered.
+    pub(super) fn take_answered(
+        &mut self,
+        now: Instant,
+        is_it: impl Fn(&InFlight) -> bool,
+    ) -> Option<InFlight> {
+        let in_flight = self.take_in_flight(now, is_it)?;
+        in_flight.sources.iter().for_each(|source| self.turns.forget(source.conn));
+        Some(in_flight)
     }
 
     /// Frees the lane of the first request that `is_it` picks.

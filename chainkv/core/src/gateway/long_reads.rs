@@ -33,11 +33,16 @@ impl Throttle {
         *self = Throttle { narrow_ticks: self.narrow_ticks.saturating_sub(1), long_bytes: 0 };
     }
 
+    /// Whether reads go one at a time.
+    pub(super) fn is_narrow(&self) -> bool {
+        self.narrow_ticks > 0
+    }
+
     /// Whether a read may set out on these lanes. If so, it is at the front of their queue. Long
     /// reads get every other request, so that neither kind can starve the other.
     pub(super) fn enqueue_next(&self, lanes: &mut Lanes) -> bool {
         let is_spent = self.long_bytes >= LONG_BYTES_PER_TICK + SPARE_BYTES_PER_TICK;
-        if self.narrow_ticks > 0 && (is_spent || lanes.in_flight.iter().any(Option::is_some)) {
+        if self.is_narrow() && (is_spent || lanes.in_flight.iter().any(Option::is_some)) {
             return false;
         }
         let is_turn = lanes.is_turn_of_long_reads || lanes.queue.is_empty();

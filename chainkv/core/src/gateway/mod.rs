@@ -18,10 +18,12 @@ mod request;
 mod resp;
 mod stop;
 mod transaction;
+mod turns;
 
 pub use access::Secrets;
 
 use crate::command::LONG_BYTES;
+use crate::deadlines::SPARE_LANE;
 use crate::io::{Io, Timer};
 use crate::links::LONG_MESSAGE_BYTES;
 use crate::protocol::Protocol;
@@ -163,6 +165,7 @@ impl Gateway {
         let connection = self.connections.remove(&conn)?;
         self.abandoned.forget(conn);
         self.cursors.closed(conn);
+        self.paths.iter_mut().for_each(|lanes| lanes.turns.forget(conn));
         self.anonymous.remove(conn);
         self.metrics.connections -= 1;
         self.metrics.held_bytes -= connection.held_bytes();
@@ -249,8 +252,17 @@ impl Gateway {
 
     fn launch_queued(&mut self, io: &mut Io<'_>, route: Route) {
         for path in Path::ALL {
+            if path == Path::Write && self.session.is_none() {
+                continue;
+            }
+            let lanes = &mut self.paths[path.index()];
+            if lanes.is_spare_ready() && (path == Path::Write || !self.throttle.is_narrow()) {
+                sometimes!(io.host, "gateway.uses_spare_lane");
+                let request = gather(&mut lanes.queue, &self.settings, true);
+                self.dispatch(io, route, path, SPARE_LANE.into(), request);
+            }
             while let Some(lane) = self.paths[path.index()].ready_lane() {
-                if path == Path::Write && (self.session.is_none() || self.is_window_full()) {
+                if path == Path::Write && self.is_window_full() {
                     break;
                 }
                 if path != Path::Write && !self.throttle.enqueue_next(&mut self.paths[path.index()])
@@ -352,14 +364,17 @@ impl Gateway {
         self.throttle.tick();
         self.window.tick();
         for path in Path::ALL {
+            self.paths[path.index()].turns.tick(now);
             let is_busy = self.paths[path.index()].in_flight.iter().any(Option::is_some);
             let impatient = is_busy && buggify!(io.host, "gateway.time_out_early");
             let is_late = |in_flight: &InFlight| impatient || in_flight.deadline <= now;
             while let Some(in_flight) = self.paths[path.index()].take_in_flight(now, is_late) {
                 sometimes!(io.host, path == Path::Write, "gateway.write_timed_out");
+                self.claim_turns(path, &in_flight.sources, now);
                 self.give_up(io, protocol, &in_flight);
             }
             while let Some(batch) = self.paths[path.index()].pop_late(now) {
+                self.claim_turns(path, &[batch.source], now);
                 sometimes!(io.host, "gateway.never_sent");
                 self.fail(
                     io,
@@ -370,10 +385,19 @@ impl Gateway {
                 );
             }
         }
-        while let Some(Batch { source, load, .. }) = self.abandoned.pop_late(now) {
+        while let Some(Batch { source, path, load, .. }) = self.abandoned.pop_late(now) {
+            self.claim_turns(path, &[source], now);
             self.fail(io, protocol, &[source], &load.commands, Failure::Unavailable);
         }
         self.resend(io, Span::millis(self.settings.retry_ms));
+    }
+
+    /// Notes that these commands have timed out.
+    fn claim_turns(&mut self, path: Path, sources: &[Source], now: Instant) {
+        let timeout = Span::millis(self.settings.request_timeout_ms);
+        for source in sources.iter().filter(|source| self.connections.contains_key(&source.conn)) {
+            self.paths[path.index()].turns.failed(source.conn, now, timeout);
+        }
     }
 
     /// Fails a request that was sent and not answered.
@@ -408,7 +432,7 @@ impl Gateway {
         }
         let is_it = |in_flight: &InFlight| in_flight.write() == Some(id);
         let Some(mut in_flight) =
-            self.paths[Path::Write.index()].take_in_flight(io.host.now(), is_it)
+            self.paths[Path::Write.index()].take_answered(io.host.now(), is_it)
         else {
             sometimes!(io.host, "gateway.stray_reply");
             return;
@@ -478,7 +502,7 @@ impl Gateway {
         let is_it = |in_flight: &InFlight| matches!(in_flight.message, Message::Read { read, .. } if read == id);
         Path::ALL
             .into_iter()
-            .find_map(|path| Some((path, self.paths[path.index()].take_in_flight(now, is_it)?)))
+            .find_map(|path| Some((path, self.paths[path.index()].take_answered(now, is_it)?)))
     }
 
     /// Distributes a request's replies to the connections whose commands it carried.
@@ -586,9 +610,14 @@ impl Gateway {
 }
 
 fn enqueue(paths: &mut [Lanes], connection: &Connection, batch: Batch) {
-    let Lanes { queue, long_reads, .. } = &mut paths[batch.path.index()];
-    let is_long = connection.heard_long_answer && batch.path != Path::Write;
-    if is_long { long_reads } else { queue }.push_back(batch);
+    let Lanes { queue, long_reads, turns, .. } = &mut paths[batch.path.index()];
+    if connection.heard_long_answer && batch.path != Path::Write {
+        long_reads.push_back(batch);
+    } else if turns.is_turn_of(batch.source.conn) {
+        queue.push_front(batch);
+    } else {
+        queue.push_back(batch);
+    }
 }
 
 fn send(io: &mut Io<'_>, route: Route, message: &Message) {

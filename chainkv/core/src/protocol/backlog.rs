@@ -2,32 +2,51 @@
 //! resending is slow, and under steady load the chain might never catch up.
 
 use super::TICK;
-use crate::deadlines::next_to_serve;
+use crate::deadlines::{SPARE_LANE, next_to_serve};
 use crate::storage::Store;
 use crate::{Entry, Position};
-use alloc::collections::VecDeque;
+use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 use reprise_host::{Instant, NodeId, Span};
+
+/// How long after its deadline a request on a spare lane keeps the place of its client's next try.
+const NEXT_TRY: Span = Span::millis(1_250);
 
 /// At the head: requests that are waiting to be logged. A request can be dropped or replaced here,
 /// but once it is in the log it must be carried out, even if nobody waits for it any more.
 #[derive(Default)]
 pub(super) struct Submissions {
-    /// Oldest first.
+    /// Spare lanes first, and then in the order in which their lanes were last served.
     waiting: VecDeque<Submission>,
-    /// The index of one unapplied entry, and when it was logged.
-    timed: Option<(u64, Instant)>,
+    /// The index of each lane's last entry.
+    served: BTreeMap<Lane, u64>,
+    /// The index of each unapplied entry that came from here, and when it was logged.
+    logged: VecDeque<(u64, Instant)>,
     /// How long the last such entry took to be applied.
     last_took: Span,
+    /// How many entries have been applied since one outlasted the timeout, if any has.
+    applied_since_overload: Option<u64>,
 }
 
 struct Submission {
     entry: Entry,
     deadline: Instant,
+    /// How many entries have been logged since its lane began to wait.
+    overtaken: u32,
+    /// Whether the window has been kept for its lane's next request.
+    is_place_kept: bool,
+}
+
+impl Submission {
+    fn is_spare(&self) -> bool {
+        self.entry.request().is_some_and(|request| request.lane == SPARE_LANE)
+    }
 }
 
 /// Which lane of which gateway sent an entry. A gateway's registrations count as one more lane.
-fn lane(entry: &Entry) -> Option<(NodeId, Option<u8>)> {
+type Lane = Option<(NodeId, Option<u8>)>;
+
+fn lane(entry: &Entry) -> Lane {
     match entry {
         Entry::Request { request, .. } => Some((request.node, Some(request.lane))),
         Entry::Register(gateway) => Some((gateway.node, None)),
@@ -38,36 +57,82 @@ fn lane(entry: &Entry) -> Option<(NodeId, Option<u8>)> {
 impl Submissions {
     /// Each lane of each gateway holds one place, which bounds the queue and keeps it fair.
     pub(super) fn push(&mut self, entry: Entry, deadline: Instant) {
-        let new = Submission { entry, deadline };
+        let new = Submission { entry, deadline, overtaken: 0, is_place_kept: false };
         match self.waiting.iter_mut().find(|queued| lane(&queued.entry) == lane(&new.entry)) {
-            Some(queued) => *queued = new,
-            None => self.waiting.push_back(new),
+            Some(queued)
+                if queued.is_place_kept && queued.entry.request() != new.entry.request() =>
+            {
+                *queued = new;
+            }
+            Some(queued) => (queued.entry, queued.deadline) = (new.entry, deadline),
+            None => {
+                let rank = |it: &Submission| (!it.is_spare(), self.served.get(&lane(&it.entry)));
+                let place = self.waiting.partition_point(|queued| rank(queued) <= rank(&new));
+                self.waiting.insert(place, new);
+            }
         }
     }
 
-    /// Takes the request to append next to `store`'s log. Those that are passed over keep their
-    /// places, so a lane whose request is too late has its turn with its next one.
-    pub(super) fn pop(&mut self, store: &Store, now: Instant) -> Option<Entry> {
+    /// Takes the request to append next to `store`'s log, whose chain began at index `start`. Those
+    /// that are passed over keep their places, so a lane whose request is too late has its turn with
+    /// its next one.
+    pub(super) fn pop(&mut self, store: &Store, start: u64, now: Instant) -> Option<Entry> {
         // A gateway gives up at its first tick after the deadline.
-        self.waiting.retain(|queued| now < queued.deadline + TICK);
-        let took = self.timed.map_or(Span::ZERO, |(_, at)| now.since(at)).max(self.last_took);
+        let is_awaited = |queued: &Submission| now < queued.deadline + TICK;
+        self.waiting.retain(|it| is_awaited(it) || (it.is_spare() && now < it.deadline + NEXT_TRY));
+        let oldest = self.logged.front().map_or(Span::ZERO, |&(_, at)| now.since(at));
+        let took = oldest.max(self.last_took);
+        if self.keeps_last_place(store, now, took) {
+            return None;
+        }
         // A timeout frees a lane however slow the chain is, so requests that are bound to be too
-        // late could fill the log. One from each lane is enough to learn when the chain recovers.
+        // late could fill the log. One from each gateway is enough to learn when the chain recovers.
+        let is_wary = self.is_wary(store, start, took);
         let is_held = |queued: &Submission| {
+            let gateway = |entry| lane(entry).map(|(node, _)| node);
             let mut unapplied = store.log.unapplied_after(store.applied().index);
-            queued.deadline + TICK < now + took
-                && unapplied.any(|logged| lane(logged) == lane(&queued.entry))
+            (is_wary || queued.deadline + TICK < now + took)
+                && unapplied.any(|logged| gateway(logged) == gateway(&queued.entry))
         };
-        let ready = self.waiting.iter().enumerate().filter(|(_, queued)| !is_held(queued));
+        let ready =
+            self.waiting.iter().enumerate().filter(|(_, it)| is_awaited(it) && !is_held(it));
         let deadlines = ready.map(|(place, queued)| (place, queued.deadline));
         let place = next_to_serve(deadlines, now, took, &store.config.settings)?;
-        self.timed.get_or_insert((store.log.last().index + 1, now));
-        self.waiting.remove(place).map(|queued| queued.entry)
+        self.logged.push_back((store.log.last().index + 1, now));
+        let entry = self.waiting.remove(place)?.entry;
+        self.served.insert(lane(&entry), store.log.last().index + 1);
+        self.waiting.iter_mut().for_each(|it| it.overtaken = it.overtaken.saturating_add(1));
+        Some(entry)
+    }
+
+    /// Where an entry takes much of the timeout, a request is in time only if the window has room as
+    /// it arrives. So once the first spare lane has missed that twice, room is kept for its next try.
+    fn keeps_last_place(&mut self, store: &Store, now: Instant, took: Span) -> bool {
+        let settings = &store.config.settings;
+        let timeout = Span::millis(settings.request_timeout_ms);
+        let is_last = store.log.last().index - store.committed() + 1 == settings.window_entries;
+        let Some(first) = self.waiting.front_mut().filter(|it| it.is_spare()) else { return false };
+        let is_late = first.deadline < now + took.min(timeout * 7 / 8);
+        first.is_place_kept = is_last && is_late && first.overtaken >= 2 && took > timeout / 4;
+        first.is_place_kept
+    }
+
+    /// Whether `took` may say too little about the next entry. A new head has not timed what it
+    /// inherited. And one quick entry proves little after an overload, so then the unapplied entries
+    /// may only double in each round.
+    fn is_wary(&mut self, store: &Store, start: u64, took: Span) -> bool {
+        if took > Span::millis(store.config.settings.request_timeout_ms) + TICK {
+            self.applied_since_overload = Some(0);
+        }
+        let (applied, last) = (store.applied().index, store.log.last().index);
+        applied + 1 < start || self.applied_since_overload.is_some_and(|it| last - applied >= it)
     }
 
     /// Notes that everything up to `index` has been applied.
     pub(super) fn applied(&mut self, index: u64, now: impl FnOnce() -> Instant) {
-        if let Some((_, logged_at)) = self.timed.take_if(|(timed, _)| *timed <= index) {
+        let applied = core::iter::from_fn(|| self.logged.pop_front_if(|it| it.0 <= index));
+        if let Some(((_, logged_at), count)) = applied.zip(1..).last() {
+            self.applied_since_overload = self.applied_since_overload.map(|before| before + count);
             self.last_took = now().since(logged_at);
         }
     }

@@ -1,5 +1,8 @@
-//! What clients see when checkpoints cannot keep up, on one node or on all.
+//! What clients see when checkpoints, disks or the window cannot keep up, on one node or on all.
 
+use crate::run;
+use chainkv_sim::ChainKv;
+use reprise::plan::{Plan, Seed};
 use reprise::test::{Action, Outcome, Simulation, Story, Target};
 
 /// Machines that are quick at all but their jobs, and clients of the usual patience.
@@ -73,4 +76,30 @@ fn a_slow_checkpoint_slows_writes_down_and_does_not_stop_them() {
     for outcome in play(&Story::new().wait("20s").reaches("checkpoint.held_up_writes"), TOO_SLOW) {
         assert_eq!((outcome.stats["ops_unknown"], outcome.stats["chain_changes"]), (0, 0));
     }
+}
+
+/// The zoo proves that these plans fail without their fixes, but tries few lucks on the clean store.
+fn passes_under_many_lucks(name: &str) {
+    let text = std::fs::read_to_string(format!("../../zoo/{name}.plan.json")).unwrap();
+    let plan = Plan::from_json(&text).unwrap();
+    for luck in 1..=8 {
+        let outcome = run::<ChainKv>(&Plan { luck: Seed(luck), ..plan.clone() });
+        assert_eq!(outcome.violation, None, "{name} under luck {luck}");
+    }
+}
+
+#[test]
+fn everyone_gets_a_turn_behind_a_small_window() {
+    passes_under_many_lucks("saturated-window-leaves-a-client-out");
+    passes_under_many_lucks("window-is-never-free-in-time");
+}
+
+#[test]
+fn keys_can_be_read_back_from_slow_disks() {
+    passes_under_many_lucks("lookup-has-no-time-limit");
+}
+
+#[test]
+fn many_lanes_leave_no_backlog_behind() {
+    passes_under_many_lucks("many-lanes-outlast-the-load");
 }
