@@ -4,7 +4,7 @@ use reprise::{Damage, DamageKind, Survival};
 
 /// Every chain has at least three members, so two damaged nodes always leave one intact. Counting
 /// every node that was ever damaged is cautious, but does not rely on the store to say which have
-/// recovered.
+/// recovered. This only limits the faults: `liveness` works out by itself whether a copy has survived.
 pub fn survives(damage: &[Damage]) -> Survival {
     let damaged = damage.iter().fold(0u32, |nodes, damage| nodes | 1 << damage.node.0);
     if damaged.count_ones() <= 2 {

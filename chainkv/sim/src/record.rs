@@ -20,8 +20,8 @@ pub struct Record {
     details: Vec<Details>,
     /// Each connection's commands in order; `None` for those that are not operations.
     commands: Vec<Vec<Option<OpId>>>,
-    /// The operations in each request that has not been applied yet, with their offsets.
-    requests: FxHashMap<RequestKey, Vec<(OpId, u32)>>,
+    /// When each request that has not been applied yet was sent, and its operations with their offsets.
+    requests: FxHashMap<RequestKey, (Span, Vec<(OpId, u32)>)>,
     /// How many of the workload's operations have not ended.
     pub in_flight: u32,
     /// How many of them were called, and how many refused.
@@ -153,8 +153,9 @@ impl Record {
         }
     }
 
-    /// Takes the hints in a check event. They may be nonsense, which must do no harm.
-    pub fn learn(&mut self, event: &CheckEvent) {
+    /// Takes the hints in a check event. They may be nonsense, which must do no harm. If it
+    /// tells of a request's first execution, gives the time at which that was sent.
+    pub fn learn(&mut self, event: &CheckEvent, now: Span) -> Option<Span> {
         match *event {
             CheckEvent::Submitted { conn, first_command, count, request, offset } => {
                 let commands = self.commands.get(conn.0 as usize).map_or(&[][..], Vec::as_slice);
@@ -164,13 +165,18 @@ impl Record {
                     if first.is_some_and(|op| self.details(op).is_transaction) { 1 } else { count };
                 let ops = commands.iter().skip(first_command as usize).take(count as usize);
                 let placed = ops.zip(offset..=u32::MAX).filter_map(|(op, at)| Some(((*op)?, at)));
-                self.requests.entry(request_key(request)).or_default().extend(placed);
+                self.requests
+                    .entry(request_key(request))
+                    .or_insert((now, Vec::new()))
+                    .1
+                    .extend(placed);
             }
             CheckEvent::Applied { request, index, executed, .. } => {
-                let ops = self.requests.remove(&request_key(request)).unwrap_or_default();
+                let (sent_at, ops) = self.requests.remove(&request_key(request))?;
                 for (op, offset) in ops.into_iter().filter(|&(_, offset)| offset < executed) {
                     self.hint(op, Hint::Written { index, offset });
                 }
+                return Some(sent_at);
             }
             CheckEvent::ReadAnswered { conn, first_command, count, index, leased } => {
                 for nth in (first_command as usize..self.commands(conn).len()).take(count as usize)
@@ -182,6 +188,7 @@ impl Record {
             }
             _ => {}
         }
+        None
     }
 
     fn hint(&mut self, op: OpId, hint: Hint) {

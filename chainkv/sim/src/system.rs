@@ -100,7 +100,7 @@ impl System for ChainKv {
                         .map(|name| Setting { max: 100, ..switch(name) }),
                 )
                 .chain(
-                    ["scan_every_ms", "restart_every_ms", "force_every_ms"]
+                    ["scan_every_ms", "restart_every_ms", "force_every_ms", "recover_every_ms"]
                         .map(|name| Setting { max: 600_000, ..switch(name) }),
                 )
                 .collect(),
@@ -169,6 +169,9 @@ impl System for ChainKv {
             _ => None,
         };
         let driven = self.workload.drive(clients, &mut self.record, &self.checks.chains, event);
+        if self.workload.has_forced() {
+            self.checks.excuse_delays();
+        }
         self.workload.answered.iter().for_each(|&op| self.stats.answered(&self.record, op));
         let out_of_step = source.filter(|_| driven.is_err());
         clients
@@ -187,8 +190,18 @@ impl System for ChainKv {
         match seen {
             Observation::Emitted { node, event } => {
                 let Some(event) = event.downcast_ref::<CheckEvent>() else { return Ok(()) };
-                self.record.learn(event);
+                let (backlog, now) = (&mut self.workload.backlog, world.now());
+                match (event, self.record.learn(event, now)) {
+                    (&CheckEvent::Applied { index, .. }, Some(sent_at)) => {
+                        backlog.applied(index, sent_at, now)
+                    }
+                    (&CheckEvent::Checkpointed { index }, _) => backlog.checkpointed(index, now),
+                    _ => {}
+                }
                 self.stats.emitted(event, &self.record, self.workload.has_begun());
+                if self.workload.has_begun() {
+                    self.checks.chains.end_first_boot();
+                }
                 self.checks.emitted(world, &self.record, node, event)
             }
             Observation::Sent { from, to, bytes } => self.checks.sent(world, (from, to), bytes),

@@ -7,9 +7,9 @@ use super::health::Verdict;
 use crate::chain::{MAJORITY, all_nodes};
 use crate::engine::StorageError;
 use crate::io::{Io, info};
-use crate::{Epoch, Lineage, LineageId, NODES, Status};
+use crate::{CheckEvent, Epoch, Lineage, LineageId, NODES, Status};
 use alloc::format;
-use reprise_host::{Instant, NodeId, Span, sometimes};
+use reprise_host::{Instant, NodeId, Span, emit, sometimes};
 
 /// By this many ticks after its boot, a node has heard every peer that it can.
 const TICKS_TO_LISTEN: u64 = 4;
@@ -198,6 +198,7 @@ impl Protocol {
 
     fn follow(&mut self, io: &mut Io<'_>, lineage: Lineage) {
         sometimes!(io.host, "lineage.followed");
+        emit!(io.host, CheckEvent::LineageFollowed);
         let promised = self.store.log.promised();
         let is_engaged = self.membership.is_some() || self.reconfiguration.is_under_way();
         if is_engaged && promised != lineage.epoch {

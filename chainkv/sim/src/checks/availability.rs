@@ -9,7 +9,7 @@ use super::excuses::{Nodes, steadily_untouched, steady_slowness};
 use chainkv_core::{Member, NODES, Settings};
 use reprise::linearizability::OpId;
 use reprise::plan::Violation;
-use reprise::{NodeId, Span, Survival};
+use reprise::{NodeId, Span};
 
 pub const PROPERTY: (&str, &str) = (
     "availability",
@@ -71,7 +71,7 @@ impl Availability {
         let now = view.world.now();
         let quiet_since = self.progress_at.max(view.chains.boot_or_exit_at());
         let mut outage = self.longest + Span::secs(1);
-        if now < quiet_since + outage || view.world.survival() != Survival::Everything {
+        if now < quiet_since + outage || view.chains.may_lack_disks() {
             return Ok(());
         }
         outage = outage.min(self.outage_max);

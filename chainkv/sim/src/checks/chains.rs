@@ -16,11 +16,28 @@ pub struct Chains {
     boot_or_exit_at: Span,
     /// Whether an operator has ever stopped a node.
     pub has_had_planned_stop: bool,
+    recovery: Recovery,
+}
+
+/// How far the latest forced recovery has got.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Recovery {
+    #[default]
+    FirstBoot,
+    /// Its lineage is begun, and the next chain is its first.
+    Begun,
+    Started,
+    Serving,
+    /// All five nodes have served in one lineage since.
+    Over,
+    /// One was cut short, so that some nodes may have a lineage that the others never follow.
+    Interrupted,
 }
 
 #[derive(Default)]
 struct Machine {
     running: Option<BootId>,
+    booted_at: Span,
     /// The last process that began a planned stop.
     stopping: Option<BootId>,
     /// The processes that began after the disk's last damage, with none of it left.
@@ -30,6 +47,10 @@ struct Machine {
     ever_corrupt: bool,
     /// Whether it has ever lost data, to a fault or to another lineage.
     ever_harmed: bool,
+    /// Whether it has lost data since it was last intact in a chain that acknowledged a write.
+    may_be_blank: bool,
+    /// Whether it has entered a lineage since the latest was begun.
+    has_followed: bool,
     /// Whether the process has found damage, and none was injected since. If it goes on to boot,
     /// it has set those files aside.
     found_damage: bool,
@@ -85,6 +106,27 @@ impl Chains {
         machines.filter_map(|(node, machine)| Some(Member { node, boot: machine.running? }))
     }
 
+    /// Whether three disks may be blank, so that the store may wait for an operator.
+    pub fn may_lack_disks(&self) -> bool {
+        self.machines.iter().filter(|it| it.may_be_blank).count() > NODES / 2
+    }
+
+    /// Whether forcing recovery with all five nodes would lose nothing.
+    pub fn has_survivor(&self) -> bool {
+        self.current().is_none() || self.intact().next().is_some()
+    }
+
+    /// Whether a forced recovery may have left nodes in lineages that only an operator can unite.
+    pub fn may_be_split(&self) -> bool {
+        !matches!(self.recovery, Recovery::FirstBoot | Recovery::Serving | Recovery::Over)
+    }
+
+    /// Whether a process of the node has been running since then.
+    pub fn has_run_since(&self, node: NodeId, since: Span) -> bool {
+        let machine = &self.machines[node.index()];
+        machine.running.is_some() && machine.booted_at <= since
+    }
+
     pub fn is_running(&self, member: Member) -> bool {
         self.machines[member.node.index()].running == Some(member.boot)
     }
@@ -124,22 +166,72 @@ impl Chains {
             CheckEvent::ChainStarted(chain) => {
                 let place = self.started.partition_point(|(old, _)| old.epoch <= chain.epoch);
                 self.started.insert(place, (chain.clone(), EventTime::of(world)));
+                self.recovery = match self.recovery {
+                    Recovery::Begun => Recovery::Started,
+                    Recovery::Started => Recovery::Interrupted,
+                    other => other,
+                };
+            }
+            CheckEvent::LineageFollowed => machine.has_followed = true,
+            CheckEvent::LineageBegun => {
+                for (index, machine) in self.machines.iter_mut().enumerate() {
+                    machine.has_followed = index == node.index();
+                }
+                self.recovery = match self.recovery {
+                    Recovery::FirstBoot => Recovery::FirstBoot,
+                    Recovery::Over => Recovery::Begun,
+                    _ => Recovery::Interrupted,
+                };
             }
             CheckEvent::Stopping => {
                 machine.stopping = machine.running;
                 (self.boot_or_exit_at, self.has_had_planned_stop) = (world.now(), true);
             }
             CheckEvent::DamageFound => machine.found_damage = true,
-            CheckEvent::Superseded | CheckEvent::Outdated => machine.ever_harmed = true,
+            CheckEvent::Outdated => (machine.ever_harmed, machine.may_be_blank) = (true, true),
+            CheckEvent::Superseded => {
+                // A blank disk goes wherever an operator recovers, unless it is helping to start
+                // the new lineage.
+                let is_adrift = matches!(self.recovery, Recovery::Serving | Recovery::Interrupted)
+                    || (self.recovery == Recovery::Started && !machine.has_followed);
+                if machine.may_be_blank && is_adrift {
+                    machine.sound_boots.clear();
+                }
+                (machine.ever_harmed, machine.may_be_blank) = (true, true);
+            }
             CheckEvent::Booted(boot) => {
                 self.boot_or_exit_at = self.boot_or_exit_at.max(world.now());
-                machine.running = Some(*boot);
+                (machine.running, machine.booted_at) = (Some(*boot), world.now());
                 machine.corrupt &= !machine.found_damage;
                 if !machine.corrupt {
                     machine.sound_boots.push(*boot);
                 }
             }
             _ => {}
+        }
+    }
+
+    /// A write that was sent at `called` has been acknowledged. If that was after the current chain
+    /// began, no earlier chain can have committed it, so every member has synced the START.
+    pub(super) fn acknowledged(&mut self, called: Span) {
+        let is_news =
+            self.recovery != Recovery::Over || self.machines.iter().any(|it| it.may_be_blank);
+        if !is_news || self.current().is_none_or(|(_, created)| created.at >= called) {
+            return;
+        }
+        let intact: Vec<_> = self.intact().collect();
+        intact.iter().for_each(|node| self.machines[node.index()].may_be_blank = false);
+        self.recovery = match self.recovery {
+            Recovery::Started | Recovery::Serving if intact.len() == NODES => Recovery::Over,
+            Recovery::Started => Recovery::Serving,
+            other => other,
+        };
+    }
+
+    /// From now on, a new lineage is the work of a forced recovery.
+    pub fn end_first_boot(&mut self) {
+        if self.recovery == Recovery::FirstBoot {
+            self.recovery = Recovery::Over;
         }
     }
 
@@ -150,9 +242,13 @@ impl Chains {
     }
 
     pub(super) fn damaged(&mut self, damage: Damage) {
+        // The absent nodes follow a new lineage only while three disks hold it.
+        if self.recovery == Recovery::Serving {
+            self.recovery = Recovery::Interrupted;
+        }
         let machine = &mut self.machines[damage.node.index()];
         machine.sound_boots.clear();
-        machine.ever_harmed = true;
+        (machine.ever_harmed, machine.may_be_blank) = (true, true);
         machine.found_damage = false;
         machine.ever_corrupt |= damage.kind == DamageKind::Corruption;
         // A rollback may bring back files that had been set aside.

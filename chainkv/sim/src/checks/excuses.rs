@@ -116,6 +116,20 @@ pub fn is_disturbed(world: &dyn Inspector, since: Span) -> bool {
     world.fired_faults().iter().any(|fired| matters(fired, since) && !kills(fired.action))
 }
 
+/// Whether a fault has kept a node from its clients, or may have, at some time from `since` on.
+/// Whatever else goes wrong, a gateway still answers, if only by an error.
+pub fn may_silence(world: &dyn Inspector, node: NodeId, since: Span) -> bool {
+    let silences = |action: &Action| match action {
+        Action::Partition { clients, .. } => *clients,
+        Action::Pause | Action::Suspend | Action::Freeze | Action::BreakConnections => true,
+        Action::Upgrade | Action::Downgrade | Action::Terminate => true,
+        // A process that has found damage waits for the disk before it exits.
+        Action::DiskStall | Action::DiskSlow { .. } => true,
+        action => kills(action),
+    };
+    faults_since(world, since).iter().any(|it| it.nodes.contains(&node) && silences(it.action))
+}
+
 fn kills(action: &Action) -> bool {
     matches!(action, Action::Crash | Action::PowerLoss | Action::Wipe | Action::Rollback { .. })
 }

@@ -1,19 +1,22 @@
 //! Verifies that, between the end of the faults and the deadline, all five nodes come back into
 //! one chain, and writes, clock-free reads and lease reads then succeed through each. Also that
-//! every command sent in that time is answered, if only by an error.
+//! every command is answered, if only by an error, even during faults, unless one keeps its own node
+//! from its client.
 //!
 //! It is checked only from what clients see: replies, and each node's `CHAINKV STATUS`. The
 //! deadline is postponed while those show progress.
 //!
-//! It does not check progress while faults last, and after so many wipes that the store must stop.
+//! It does not check progress while faults last. A command that the plan's own delays leave no time
+//! for need only be answered. A store that has lost every copy of its data, or that an interrupted
+//! recovery has split, must wait for a person, and its nodes need only run and give their status.
 
-use super::Chains;
+use super::{Chains, Pace};
 use crate::record::Record;
 use crate::workload::{Goal, Workload};
 use chainkv_core::{NODES, ReadMode};
+use reprise::Span;
 use reprise::linearizability::OpId;
 use reprise::plan::Violation;
-use reprise::{Inspector, Span, Survival};
 use std::mem::discriminant;
 
 pub const PROPERTY: (&str, &str) =
@@ -27,9 +30,11 @@ pub fn check_answered(
     record: &Record,
     op: OpId,
     waited: Span,
-    timeout: Span,
+    pace: &Pace,
 ) -> Result<(), Violation> {
-    if waited <= timeout + ANSWER_SLACK {
+    let timeout = pace.timeout;
+    // A command and its reply may each come in two parts.
+    if waited <= timeout + ANSWER_SLACK.max(pace.network_worst * 4 + Span::secs(2)) {
         return Ok(());
     }
     let (command, node) = (record.history.input(op), record.details(op).node);
@@ -40,16 +45,14 @@ pub fn check_answered(
 }
 
 pub fn check_recovered(
-    world: &dyn Inspector,
     record: &Record,
     chains: &Chains,
     workload: &Workload,
 ) -> Result<(), Violation> {
-    let Some(goal) =
-        workload.recovery_client.unmet().filter(|_| world.survival() == Survival::Everything)
-    else {
-        return Ok(());
-    };
+    let Some(goal) = workload.recovery_client.unmet() else { return Ok(()) };
+    if !chains.has_survivor() || (chains.may_be_split() && workload.operator.sees_lineages()) {
+        return check_running(workload);
+    }
     let alike = |other: Goal| match (goal, other) {
         (Goal::Read(_, mode), Goal::Read(_, other)) => mode == other,
         _ => discriminant(&goal) == discriminant(&other),
@@ -77,4 +80,13 @@ pub fn check_recovered(
     }
     violation.events.extend(chains.current().map(|(_, created)| created.event));
     Err(violation)
+}
+
+fn check_running(workload: &Workload) -> Result<(), Violation> {
+    let nodes: Vec<_> = workload.operator.silent_nodes().collect();
+    if nodes.is_empty() {
+        return Ok(());
+    }
+    let summary = format!("{nodes:?} have given no status since the faults stopped");
+    Err(Violation { nodes, ..Violation::new(PROPERTY.0, "a node never runs again", summary) })
 }

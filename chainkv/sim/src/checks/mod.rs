@@ -23,6 +23,7 @@ pub mod liveness;
 mod log_size;
 mod membership;
 mod money;
+mod pace;
 mod rebuild;
 pub mod replies;
 mod rising_map;
@@ -33,7 +34,8 @@ mod storms;
 
 pub use chains::Chains;
 pub use durable_log::logged_command;
-pub use excuses::has_low_latency;
+pub use excuses::{has_low_latency, may_silence};
+pub use pace::Pace;
 
 use crate::record::Record;
 use crate::workload::{RESTING_CLIENTS, Workload};
@@ -195,6 +197,11 @@ impl Checks {
         self.watches_nodes = others.any(|(name, _)| world.reports(name));
     }
 
+    /// Orders to recover change the chain and hold writes up, whatever the faults are.
+    pub fn excuse_delays(&mut self) {
+        (self.has_low_latency, self.fits_timeouts) = (false, false);
+    }
+
     /// A client was told that an operation was carried out.
     pub fn answered(
         &mut self,
@@ -202,10 +209,14 @@ impl Checks {
         record: &Record,
         op: OpId,
     ) -> Result<(), Violation> {
+        let is_read = record.history.input(op).is_read();
+        if !is_read {
+            self.chains.acknowledged(record.details(op).called.at);
+        }
         if !self.watches_nodes {
             return Ok(());
         }
-        if record.history.input(op).is_read() {
+        if is_read {
             if record.details(op).client >= RESTING_CLIENTS {
                 self.efficiency.read(record, op, world.now());
             }
@@ -429,7 +440,7 @@ impl Checks {
             decided => world.reported(decided).map(|()| None)?,
         };
         world.reported(self.check_disks(world, record, workload))?;
-        world.reported(liveness::check_recovered(world, record, &self.chains, workload))?;
+        world.reported(liveness::check_recovered(record, &self.chains, workload))?;
         if let Some(rest) = workload.recovery_client.rests_from().filter(|_| self.watches_nodes) {
             world.reported(self.efficiency.check(record, &self.chains, rest))?;
         }

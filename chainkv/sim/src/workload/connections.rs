@@ -2,7 +2,7 @@
 
 use super::ClientOptions;
 use super::resp::{self, Frame, Frames, NoFrame};
-use crate::checks::{liveness, replies};
+use crate::checks::{Chains, Pace, liveness, may_silence, replies};
 use crate::model::Command;
 use crate::record::{Details, EventTime, Record};
 use chainkv_core::{NODES, ReadMode};
@@ -17,7 +17,9 @@ use rustc_hash::FxHashMap;
 const MOVE_EVERY: Span = Span::secs(30);
 
 /// How long clients wait for an answer. Some give up before the store does.
-const TIMEOUTS: [Span; 3] = [Span::secs(8), Span::secs(2), Span::secs(4)];
+const TIMEOUTS: [Span; 3] = [PATIENT, Span::secs(2), Span::secs(4)];
+/// A client with this timeout gives up only if a fault can explain its node's silence.
+const PATIENT: Span = Span::secs(8);
 
 /// How long into the calm a connection must be opened, to be sure that no fault has touched it.
 const SETTLING: Span = Span::secs(1);
@@ -49,6 +51,8 @@ struct Connection {
     answered: usize,
     /// When the oldest unanswered command's turn came.
     waiting_since: Span,
+    /// When it was opened, or last had a reply.
+    heard_at: Span,
     /// The beginning of a reply.
     partial: Vec<u8>,
     /// Whether its node has been counted as failing the lane.
@@ -61,14 +65,14 @@ pub struct Connections {
     open: Vec<Option<Connection>>,
     buffer: Vec<u8>,
     calm_at: Span,
-    request_timeout: Span,
+    pace: Pace,
     options: ClientOptions,
 }
 
 impl Connections {
-    pub fn new(calm_at: Span, request_timeout: Span, options: ClientOptions) -> Connections {
+    pub fn new(calm_at: Span, pace: Pace, options: ClientOptions) -> Connections {
         let (routes, open, buffer) = Default::default();
-        Connections { routes, open, buffer, calm_at, request_timeout, options }
+        Connections { routes, open, buffer, calm_at, pace, options }
     }
 
     pub fn send(
@@ -148,6 +152,7 @@ impl Connections {
             opened_at: now,
             answered: 0,
             waiting_since: now,
+            heard_at: now,
             partial: Vec::new(),
             blamed: false,
         }));
@@ -203,7 +208,7 @@ impl Connections {
                 _ => return Err(replies::unasked(node, unread)),
             }
             connection.answered += 1;
-            connection.waiting_since = now.at;
+            (connection.waiting_since, connection.heard_at) = (now.at, now.at);
         }
         connection.partial = frames.0.into();
         if failed {
@@ -232,6 +237,7 @@ impl Connections {
         &mut self,
         clients: &mut dyn Clients,
         record: &mut Record,
+        chains: &Chains,
     ) -> Result<(), Violation> {
         let now = clients.now();
         let mut conns: Vec<ConnId> = self.routes.values().filter_map(|route| route.conn).collect();
@@ -241,9 +247,22 @@ impl Connections {
             let unanswered = &record.commands(conn)[connection.answered..];
             let Some(&oldest) = unanswered.iter().flatten().next() else { continue };
             let waited = now.saturating_sub(connection.waiting_since);
+            let timeout = TIMEOUTS[connection.lane.client as usize % TIMEOUTS.len()];
+            let is_owed = || {
+                let since = connection.heard_at.saturating_sub(self.pace.network_worst * 2);
+                chains.has_run_since(connection.node, connection.heard_at)
+                    && !may_silence(clients, connection.node, since)
+            };
             if connection.opened_at >= self.calm_at + SETTLING {
-                liveness::check_answered(record, oldest, waited, self.request_timeout)?;
-            } else if waited >= TIMEOUTS[connection.lane.client as usize % TIMEOUTS.len()] {
+                liveness::check_answered(record, oldest, waited, &self.pace)?;
+            } else if waited >= timeout {
+                if timeout == PATIENT && is_owed() {
+                    let answered = liveness::check_answered(record, oldest, waited, &self.pace);
+                    if answered.is_ok() {
+                        continue;
+                    }
+                    clients.reported(answered)?;
+                }
                 clients.close(conn);
                 let before = record.in_flight;
                 self.lost(clients, record, conn);

@@ -186,6 +186,11 @@ impl Generator {
         matches!(key.space(), Space::Counter | Space::Account) && self.latest(key) != Value::Nil
     }
 
+    /// The length of the longest value that it may make.
+    pub fn value_bytes_max(&self) -> usize {
+        (if self.long_values > 0 { VALUE_BYTES_MAX } else { self.value_bytes.1 }) as usize
+    }
+
     /// Every group of keys that any command has named.
     pub fn touched_groups(&self) -> Vec<Keys> {
         let touched = |key: &Key| self.latest.get(key.0 as usize).is_some_and(Option::is_some);

@@ -2,17 +2,24 @@
 //!
 //! It names only nodes whose disks have never been harmed. Any three of those include an intact
 //! member of every chain, so no acknowledged write may be lost, and every check of safety applies.
-//! It may leave a node in a lineage that came to nothing, so the store need not recover.
+//! An interrupted recovery may leave nodes in a lineage that came to nothing. Only then need the
+//! store not recover.
 
 use super::operator::log_in;
 use super::resp::say;
 use crate::checks::Chains;
 use chainkv_core::{Member, NODES};
-use reprise::Clients;
+use reprise::{Clients, ConnId};
+use std::collections::VecDeque;
+
+/// With more, the nodes would in time refuse other clients.
+const CONNECTIONS_MAX: usize = 256;
 
 #[derive(Default)]
 pub struct HastyOperator {
-    orders: usize,
+    pub(super) orders: usize,
+    /// The connections of the latest orders, which may still be on their way.
+    conns: VecDeque<ConnId>,
 }
 
 impl HastyOperator {
@@ -29,5 +36,9 @@ impl HastyOperator {
         let ids: Vec<_> = named.iter().map(|it| format!("{:x}", it.boot.0)).collect();
         let conn = log_in(clients, named[0].node, password);
         say(clients, conn, &format!("CHAINKV RECOVER {}", ids.join(" ")));
+        self.conns.push_back(conn);
+        if self.conns.len() > CONNECTIONS_MAX {
+            self.conns.pop_front().into_iter().for_each(|conn| clients.close(conn));
+        }
     }
 }

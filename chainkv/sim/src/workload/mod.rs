@@ -1,5 +1,6 @@
 //! The clients: the plan's load, the operator who starts the cluster, and the checks' own traffic.
 
+mod backlog;
 mod connections;
 mod directed;
 mod generator;
@@ -14,9 +15,10 @@ pub use generator::{FUNDS, OPERATIONS};
 pub use operator::OPERATOR_PASSWORD;
 pub use recovery_client::{Goal, RESTING_CLIENTS, RecoveryClient};
 
-use crate::checks::{Chains, has_low_latency};
+use crate::checks::{Chains, Pace, has_low_latency};
 use crate::record::Record;
-use chainkv_core::{ReadMode, Settings};
+use backlog::Backlog;
+use chainkv_core::{NODES, ReadMode, Settings};
 use connections::{Connections, Lane};
 use directed::DirectedClients;
 use generator::Generator;
@@ -35,6 +37,7 @@ const PROVE: u64 = 2;
 const SCAN: u64 = 3;
 const RESTART: u64 = 4;
 const FORCE: u64 = 5;
+const RECOVER: u64 = 6;
 
 /// A planned stop is over within ten seconds, so none is begun later than this before the calm.
 const RESTART_MARGIN: Span = Span::secs(12);
@@ -58,6 +61,7 @@ pub struct Workload {
     connections: Connections,
     directed: DirectedClients,
     pub operator: Operator,
+    pub backlog: Backlog,
     hasty_operator: HastyOperator,
     /// `None` if delays alone could change the chain at any moment.
     status_client: Option<StatusClient>,
@@ -68,7 +72,11 @@ pub struct Workload {
     scan_every: Span,
     restart_every: Span,
     force_every: Span,
+    /// The same for an operator who forces only while most of the chain's processes are gone.
+    recover_every: Span,
     calm_at: Span,
+    /// By how much the store's timeout exceeds the time that the simulator allows after progress.
+    overtime: Span,
     /// Arrivals that wait for first boot.
     held: Vec<Arrival>,
     /// The operations that the latest event answered.
@@ -81,26 +89,29 @@ impl Workload {
         settings: &Settings,
         options: ClientOptions,
     ) -> Result<Workload, PlanError> {
-        let request_timeout = Span::millis(settings.request_timeout_ms);
+        let pace = Pace::new(setup, settings);
         Ok(Workload {
             generator: Generator::new(
                 setup.workload,
                 setup.settings["long_values"],
                 setup.settings["transfer_ids"],
             )?,
-            connections: Connections::new(setup.calm_at, request_timeout, options),
+            connections: Connections::new(setup.calm_at, pace, options),
             directed: DirectedClients::new(setup.workload.keys),
-            operator: Operator::default(),
+            operator: Operator::new(setup.calm_at),
+            backlog: Backlog::new(setup.calm_at, pace.timeout),
             hasty_operator: HastyOperator::default(),
             status_client: has_low_latency(setup, settings)
                 .then(|| StatusClient::new(options.password)),
             password: options.password,
-            recovery_client: RecoveryClient::new(),
+            recovery_client: RecoveryClient::new(pace),
             scanner: None,
             restart_every: Span::millis(setup.settings["restart_every_ms"]),
             force_every: Span::millis(setup.settings["force_every_ms"]),
+            recover_every: Span::millis(setup.settings["recover_every_ms"]),
             scan_every: Span::millis(setup.settings["scan_every_ms"]),
             calm_at: setup.calm_at,
+            overtime: pace.timeout.saturating_sub(setup.ends_at.saturating_sub(setup.calm_at) / 2),
             held: Vec::new(),
             answered: Vec::new(),
         })
@@ -111,11 +122,17 @@ impl Workload {
         self.operator.is_done()
     }
 
-    /// When clients last saw the store move closer to recovery, unless it has recovered.
+    /// Whether an operator has ordered a recovery while faults last.
+    pub fn has_forced(&self) -> bool {
+        self.hasty_operator.orders > 0
+    }
+
+    /// When clients last saw the store move closer to recovery, unless it has recovered. It is put
+    /// later if need be, so that a command sent then is not judged before its timeout.
     pub fn last_progress(&self) -> Option<Span> {
-        self.recovery_client
-            .unmet()
-            .and(self.recovery_client.progress_at.max(self.operator.progress_at))
+        let progress_at = self.recovery_client.progress_at.max(self.operator.progress_at);
+        let progress_at = progress_at.max(self.backlog.progress_at).max(Some(self.calm_at));
+        self.recovery_client.unmet().and(progress_at).map(|at| at + self.overtime)
     }
 
     pub fn drive(
@@ -134,6 +151,7 @@ impl Workload {
                     (SCAN, self.scan_every),
                     (RESTART, self.restart_every),
                     (FORCE, self.force_every),
+                    (RECOVER, self.recover_every),
                 ];
                 for (timer, every) in timers.into_iter().filter(|it| it.1 > Span::ZERO) {
                     clients.set_timer(timer, every);
@@ -147,7 +165,7 @@ impl Workload {
             ClientEvent::Arrival(arrival) if arrival.directed.is_some() => {}
             ClientEvent::Arrival(arrival) => self.held.push(arrival),
             ClientEvent::Received { conn, bytes } if self.operator.owns(conn) => {
-                self.operator.received(clients, conn, bytes)?;
+                self.operator.received(clients, chains, conn, bytes)?;
                 if self.has_begun() {
                     for arrival in std::mem::take(&mut self.held) {
                         self.issue(clients, record, arrival);
@@ -173,7 +191,7 @@ impl Workload {
             ClientEvent::Closed(conn) => self.connections.lost(clients, record, conn),
             ClientEvent::Timer(SWEEP) => {
                 clients.set_timer(SWEEP, SWEEP_EVERY);
-                self.connections.sweep(clients, record)?;
+                self.connections.sweep(clients, record, chains)?;
             }
             ClientEvent::Timer(SCAN) => {
                 self.scanner.take().into_iter().for_each(|scanner| clients.close(scanner.conn));
@@ -188,10 +206,16 @@ impl Workload {
                     self.operator.restart_next(clients, self.password);
                 }
             }
-            ClientEvent::Timer(FORCE) if clients.now() >= self.calm_at => {}
+            ClientEvent::Timer(FORCE | RECOVER) if clients.now() >= self.calm_at => {}
             ClientEvent::Timer(FORCE) => {
                 clients.set_timer(FORCE, self.force_every);
                 if self.has_begun() {
+                    self.hasty_operator.force(clients, chains, self.password);
+                }
+            }
+            ClientEvent::Timer(RECOVER) => {
+                clients.set_timer(RECOVER, self.recover_every);
+                if self.has_begun() && chains.non_members().count() > NODES / 2 {
                     self.hasty_operator.force(clients, chains, self.password);
                 }
             }

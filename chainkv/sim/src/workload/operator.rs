@@ -4,16 +4,16 @@
 //! for an operator to say that they are new.
 //!
 //! The operator forces recovery until it has seen every node vote. No operation is sent before
-//! that, so forcing can lose nothing, and it never forces afterwards. Nor does it force once so
-//! many disks were wiped that none may be intact: a chain may have formed without its knowing, and
-//! forcing would then found a second cluster.
+//! that, so forcing can lose nothing. Once faults have stopped, it forces again if three disks were
+//! lost. It always names all five nodes, and does nothing unless one is intact, or no chain has
+//! formed: forcing would then found a second cluster.
 
 use super::resp::{Frame, Frames, NoFrame, say};
-use crate::checks::replies;
+use crate::checks::{Chains, replies};
 use crate::record::FIRST_OWN_CLIENT;
 use chainkv_core::NODES;
 use reprise::plan::Violation;
-use reprise::{Clients, ConnId, NodeId, Span, Survival};
+use reprise::{Clients, ConnId, NodeId, Span};
 
 /// Nodes ask operators for this whenever they ask clients for a password.
 pub const OPERATOR_PASSWORD: &str = "abracadabra";
@@ -24,6 +24,11 @@ const POLLS_PER_ATTEMPT: u32 = 16;
 #[derive(Default)]
 pub struct Operator {
     nodes: [Watched; NODES],
+    calm_at: Span,
+    /// The nodes that have given their status since faults stopped.
+    heard: [bool; NODES],
+    /// Which nodes last said that they hear another lineage.
+    hear_lineages: [bool; NODES],
     polls: u32,
     restarts: usize,
     /// Whether this attempt has forced recovery.
@@ -49,6 +54,19 @@ struct Watched {
 }
 
 impl Operator {
+    pub fn new(calm_at: Span) -> Operator {
+        Operator { calm_at, ..Operator::default() }
+    }
+
+    pub fn sees_lineages(&self) -> bool {
+        self.hear_lineages.contains(&true)
+    }
+
+    /// The nodes that have given no status since faults stopped.
+    pub fn silent_nodes(&self) -> impl Iterator<Item = NodeId> {
+        (0..NODES as u8).map(NodeId).filter(|node| !self.heard[node.index()])
+    }
+
     pub fn is_done(&self) -> bool {
         self.nodes.iter().all(|node| node.has_voted)
     }
@@ -97,38 +115,51 @@ impl Operator {
     pub fn received(
         &mut self,
         clients: &mut dyn Clients,
+        chains: &Chains,
         conn: ConnId,
         bytes: &[u8],
     ) -> Result<(), Violation> {
         let at = self.nodes.iter().position(|node| node.conn == Some(conn)).expect("it is ours");
         let is_recovering = self.is_done();
         self.nodes[at].hear(NodeId(at as u8), bytes)?;
+        if let Some(others) = self.nodes[at].field("other_lineages:") {
+            self.hear_lineages[at] = !others.is_empty();
+            self.heard[at] |= clients.now() >= self.calm_at;
+        }
         if is_recovering {
             self.follow_recovery(at, clients.now());
-            return Ok(());
-        }
-        let ids: Option<Vec<_>> = self.nodes.iter().map(|node| node.field("boot_id:")).collect();
-        let may_force = !self.forced && clients.survival() == Survival::Everything;
-        if self.is_done() {
+            let blank = self.nodes.iter().filter(|node| node.field("blank:") == Some("1"));
+            if chains.may_lack_disks() && blank.count() > NODES / 2 {
+                // Any node will do, so it picks the one that has most to fetch.
+                let emptiest = self.nodes.iter().min_by_key(|node| node.number("last_index:"));
+                self.force(clients, chains, emptiest.and_then(|node| node.conn).unwrap_or(conn));
+            }
+        } else if self.is_done() {
             clients.log(format_args!("first boot is over: every node has voted"));
             self.hang_up(clients);
-        } else if let Some(ids) = ids.filter(|_| may_force) {
-            say(clients, conn, &format!("CHAINKV RECOVER {}", ids.join(" ")));
-            self.forced = true;
+        } else {
+            self.force(clients, chains, conn);
         }
         Ok(())
     }
 
+    fn force(&mut self, clients: &mut dyn Clients, chains: &Chains, conn: ConnId) {
+        let ids: Option<Vec<_>> = self.nodes.iter().map(|node| node.field("boot_id:")).collect();
+        if let Some(ids) = ids.filter(|_| !self.forced && chains.has_survivor()) {
+            say(clients, conn, &format!("CHAINKV RECOVER {}", ids.join(" ")));
+            self.forced = true;
+        }
+    }
+
     fn follow_recovery(&mut self, at: usize, now: Span) {
-        let number = |node: &Watched, name| node.field(name)?.parse::<u64>().ok();
         if self.target_index.is_none() {
-            let lasts = self.nodes.iter().map(|node| number(node, "last_index:"));
+            let lasts = self.nodes.iter().map(|node| node.number("last_index:"));
             self.target_index =
                 lasts.collect::<Option<Vec<_>>>().and_then(|all| all.into_iter().max());
         }
         let node = &self.nodes[at];
-        let applied = number(node, "applied_index:").zip(self.target_index).map(|(a, b)| a.min(b));
-        if let Some(reached) = applied.zip(number(node, "rebuild_bytes:"))
+        let applied = node.number("applied_index:").zip(self.target_index).map(|(a, b)| a.min(b));
+        if let Some(reached) = applied.zip(node.number("rebuild_bytes:"))
             && reached > self.furthest[at]
         {
             (self.furthest[at], self.progress_at) = (reached, Some(now));
@@ -151,6 +182,10 @@ impl Operator {
 impl Watched {
     fn field(&self, name: &str) -> Option<&str> {
         self.status.lines().find_map(|line| line.strip_prefix(name))
+    }
+
+    fn number(&self, name: &str) -> Option<u64> {
+        self.field(name)?.parse().ok()
     }
 
     fn hear(&mut self, node: NodeId, bytes: &[u8]) -> Result<(), Violation> {

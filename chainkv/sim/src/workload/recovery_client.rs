@@ -4,6 +4,7 @@
 
 use super::connections::{Connections, Lane};
 use super::generator::Generator;
+use crate::checks::Pace;
 use crate::model::{Command, Condition, Key, Keys, Space, UNIQUE_BYTES, Value};
 use crate::record::{FIRST_OWN_CLIENT, Record};
 use chainkv_core::{NODES, ReadMode};
@@ -36,6 +37,7 @@ pub struct RecoveryClient {
     /// The unmet goals, most basic first, each with its latest attempt.
     goals: Vec<(Goal, Option<OpId>)>,
     stage: Stage,
+    pace: Pace,
     /// When a goal was last met.
     pub(super) progress_at: Option<Span>,
 }
@@ -49,9 +51,9 @@ enum Stage {
 }
 
 impl RecoveryClient {
-    pub(super) fn new() -> RecoveryClient {
+    pub(super) fn new(pace: Pace) -> RecoveryClient {
         let goals = service_goals().chain([(Goal::WholeChain, None)]).collect();
-        RecoveryClient { goals, stage: Stage::AwaitingChain, progress_at: None }
+        RecoveryClient { goals, stage: Stage::AwaitingChain, pace, progress_at: None }
     }
 
     /// The most basic goal that is not met.
@@ -79,7 +81,11 @@ impl RecoveryClient {
         chain_is_whole: bool,
     ) {
         let unmet = self.goals.len();
-        self.goals.retain(|(_, attempt)| attempt.is_none_or(|op| record.reply(op).is_none()));
+        let fits = |goal: Goal| goal.fits(&self.pace, generator.value_bytes_max());
+        let is_met = |goal, op| {
+            record.reply(op).is_some() || (record.details(op).ended.is_some() && !fits(goal))
+        };
+        self.goals.retain(|&(goal, attempt)| !attempt.is_some_and(|op| is_met(goal, op)));
         if self.goals.len() < unmet {
             self.progress_at = Some(clients.now());
         }
@@ -87,8 +93,11 @@ impl RecoveryClient {
             (self.goals, self.stage) = (service_goals().collect(), Stage::Serving);
         }
         if self.stage == Stage::Serving && self.goals.is_empty() {
-            let groups = generator.touched_groups().into_iter();
-            self.goals = groups.map(|keys| (Goal::ReadBack(keys), None)).collect();
+            for keys in generator.touched_groups() {
+                let size = if fits(Goal::ReadBack(keys)) { keys.len() } else { 1 };
+                let parts = keys.chunks(size).map(|part| part.iter().copied().collect());
+                self.goals.extend(parts.map(|keys| (Goal::ReadBack(keys), None)));
+            }
             self.stage = Stage::ReadingBack;
         }
         if self.stage == Stage::ReadingBack && self.goals.is_empty() {
@@ -124,6 +133,17 @@ fn service_goals() -> impl Iterator<Item = (Goal, Option<OpId>)> {
 }
 
 impl Goal {
+    /// Whether the plan's delays leave time for its command. If not, an error is answer enough.
+    fn fits(self, pace: &Pace, value_bytes: usize) -> bool {
+        match self {
+            Goal::Write(_) => pace.fits_write(),
+            Goal::Read(_, ReadMode::Lease) if !pace.fits_lease() => false,
+            Goal::Read(..) => pace.fits_read(1, value_bytes),
+            Goal::ReadBack(keys) => pace.fits_read(keys.len(), value_bytes),
+            Goal::WholeChain => true,
+        }
+    }
+
     fn attempt(self, clients: &mut dyn Clients) -> Option<(Lane, Command)> {
         let canary = |node: NodeId| Key::new(Space::Canary, node.0.into());
         let (node, mode, command) = match self {

@@ -335,6 +335,7 @@ impl Protocol {
         if let Some(fork) = fork {
             let lineage = self.lineage().child(io.host.random(), chain.epoch, fork);
             self.enter_lineage(io, lineage);
+            emit!(io.host, CheckEvent::LineageBegun);
         }
         sometimes!(io.host, chain.members.len() == MAJORITY, "start.shortest_chain");
         info!(io.host, "starting chain {chain} of {:?}", chain.epoch);

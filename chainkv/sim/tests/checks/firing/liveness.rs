@@ -92,3 +92,54 @@ fn availability_catches_a_chain_that_waits_for_a_dead_member() {
     plan.faults[0].target = Target::Nodes(vec![NodeId(3), NodeId(4)]);
     fires::<SendsNoSeals>(&plan, "availability", "writes stop though a quorum is well");
 }
+
+#[test]
+fn liveness_catches_a_command_that_is_never_answered_during_a_fault() {
+    edits_replies!(DropsErrors, |bytes| {
+        if bytes.starts_with(b"-UN") {
+            bytes.clear();
+        }
+    });
+    let mut plan = absence("16s");
+    plan.faults[0].target = Target::Nodes(vec![NodeId(2), NodeId(3), NodeId(4)]);
+    // The store is back long before the calm, so no command sent then times out.
+    plan.calm_at = Span::secs(30);
+    let violation = fires::<DropsErrors>(&plan, "liveness", "");
+    assert!(violation.symptom.ends_with("never answered"));
+}
+
+fn wipes(times: &[&str]) -> Plan {
+    let wipe = |(node, at)| json!({ "at": at, "lasts": "1s", "target": { "nodes": [node] }, "do": "wipe" });
+    plan(times.iter().enumerate().map(wipe).collect())
+}
+
+#[test]
+fn a_store_must_recover_from_three_wipes_while_a_copy_survives() {
+    edits_sent!(NeverFetches, |message| {
+        Some(message).filter(|message| !matches!(message, Message::Fetch { .. }))
+    });
+    // It needs no help if they are far apart, and an operator's order if they are not.
+    for times in [["4s", "10s", "16s"], ["10s"; 3]] {
+        fires::<NeverFetches>(&wipes(&times), "liveness", "writes fail");
+    }
+}
+
+#[test]
+fn a_store_that_has_lost_every_copy_may_stop_but_its_nodes_must_run() {
+    #[derive(Default)]
+    struct GivesNoStatus(u32);
+    impl InjectedBug for GivesNoStatus {
+        fn send(&mut self, message: Message) -> Option<Message> {
+            self.0 += u32::from(matches!(message, Message::Heartbeat(_)));
+            Some(message)
+        }
+
+        /// Only blank nodes that have been up for five seconds.
+        fn reply(&mut self, bytes: &mut Vec<u8>) {
+            if self.0 > 40 && String::from_utf8_lossy(bytes).contains("blank:1") {
+                bytes.clear();
+            }
+        }
+    }
+    fires::<GivesNoStatus>(&wipes(&["10s"; 5]), "liveness", "a node never runs again");
+}

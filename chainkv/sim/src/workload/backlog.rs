@@ -1,0 +1,41 @@
+//! Tells when the store is working off writes that it could not have turned away.
+//!
+//! A burst may be logged in a moment, and take minutes to apply on slow machines. Applying it is
+//! progress. But once it has applied a write too late, the store knows that it is overloaded, so
+//! writes that it logs after that are no excuse for keeping clients waiting.
+
+use reprise::Span;
+
+pub struct Backlog {
+    calm_at: Span,
+    timeout: Span,
+    /// When the first of the latest run of late requests was applied.
+    late_since: Option<Span>,
+    /// The last entry that counted.
+    index: u64,
+    pub(super) progress_at: Option<Span>,
+}
+
+impl Backlog {
+    pub(super) fn new(calm_at: Span, timeout: Span) -> Backlog {
+        Backlog { calm_at, timeout, late_since: None, index: 0, progress_at: None }
+    }
+
+    /// Some node is the first to apply a request that its gateway sent at `sent_at`, as the
+    /// entry `index`.
+    pub fn applied(&mut self, index: u64, sent_at: Span, now: Span) {
+        let is_late = now > sent_at + self.timeout;
+        self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
+        let known_at = self.late_since.unwrap_or(now).min(self.calm_at + self.timeout);
+        if sent_at <= known_at {
+            (self.index, self.progress_at) = (index, Some(now));
+        }
+    }
+
+    /// A node has saved the log up to `index`, which makes room for the next entries.
+    pub fn checkpointed(&mut self, index: u64, now: Span) {
+        if index <= self.index && self.late_since.is_some() {
+            self.progress_at = Some(now);
+        }
+    }
+}
