@@ -7,13 +7,14 @@ With `window_entries = 1`, links of 55 ms and a timeout of 500 ms, clients that 
 A write had to find a free lane and then a free window, both within about 150 ms. Both queues served whoever had enough time left, and neither remembered who had failed.
 
 ## Fix
-Connections whose commands time out take turns at a spare lane (`gateway/turns.rs`), so one of them always leaves at once. The head serves spare lanes first, and then the lane that it served longest ago.
-That alone left the audit's second plan failing under 4 of 48 lucks, because the window was seldom free at the right moment. So on a slow chain the head also keeps the window's last place for a spare lane that has missed two entries.
+Connections whose commands time out take turns at a spare lane (`gateway/turns.rs`), so one of them always leaves at once. Its requests are marked urgent, as are those on a lane that holds it up after `UNKNOWN`;
+without the latter, 1 of 25 real clients still got nothing through. The head serves urgent requests first, and then the lane that it served longest ago.
+That alone left the audit's second plan failing under 4 of 48 lucks, because the window was seldom free at the right moment. So on a slow chain the head also keeps the window's last place for an urgent lane that has missed two entries.
 The window keeps its meaning, and the hold after `UNKNOWN` is unchanged: the spare lane is an ordinary lane to it.
 
 ## Test
 The zoo's `saturated-window-leaves-a-client-out` and `window-is-never-free-in-time`, whose plans are the audit's, and `everyone_gets_a_turn_behind_a_small_window` in `chainkv/sim/tests/checks/overload.rs`.
 
 ## Cost
-A gateway may have one more request in flight on each path. A full window may stand idle for a timeout and 1.25 s while it waits for a client's next try. No format changed.
+A gateway may have one more request in flight on each path. A full window may stand idle for a timeout and 1.25 s while it waits for a client's next try. `Submit` has one more byte, within protocol 7.
 A turn belongs to a connection, so a client that reconnects after each failure, or pauses for over five seconds, is still left to chance.

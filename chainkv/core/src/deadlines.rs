@@ -3,10 +3,6 @@
 use crate::Settings;
 use reprise_host::{Instant, Span};
 
-/// The lane on which a gateway sends for a client whose commands keep timing out. It is beyond any
-/// that the settings allow, and the head serves it first.
-pub(crate) const SPARE_LANE: u8 = 64;
-
 /// Given places in a queue and their deadlines, oldest first, picks the first that has the `needed`
 /// time left, or else the one that has most. Served strictly in order, a long queue would have every
 /// request answered too late.

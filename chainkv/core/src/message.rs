@@ -28,7 +28,8 @@ pub enum Message {
     Heartbeat(Status),
 
     /// Gateway to head: please append this. The gateway will wait this much longer for the answer.
-    Submit { entry: Entry, time_left_ms: u32 },
+    /// It is urgent if it is a registration, or a client whose commands keep timing out depends on it.
+    Submit { entry: Entry, time_left_ms: u32, is_urgent: bool },
     /// Down the chain: these entries follow `after`.
     Append { epoch: Epoch, after: Position, entries: Vec<Entry> },
     /// Down the chain: the sender and every member before it have synced everything up to `index`.
@@ -78,7 +79,7 @@ pub enum Message {
 
 layout!(enum Message {
     0: Heartbeat(status),
-    1: Submit { entry, time_left_ms },
+    1: Submit { entry, time_left_ms, is_urgent },
     2: Append { epoch, after, entries },
     3: Ack { epoch, index },
     4: Registered { boot, session },

@@ -38,6 +38,11 @@ impl Abandoned {
         None
     }
 
+    /// The lane whose abandoned write holds this connection up.
+    pub(super) fn lane_of(&self, conn: ConnId) -> Option<usize> {
+        self.0.get(&conn).map(|hold| hold.write.lane.into())
+    }
+
     /// The lanes on which a batch is waiting for a later request. Idle connections ask for none, or
     /// those requests would keep a slow chain overloaded long after its clients had stopped.
     pub(super) fn lanes(&self) -> impl Iterator<Item = usize> {

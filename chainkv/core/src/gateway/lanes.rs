@@ -4,7 +4,7 @@
 
 use super::resp::REQUEST_BYTES_MAX;
 use super::turns::Turns;
-use crate::deadlines::{SPARE_LANE, next_to_serve};
+use crate::deadlines::next_to_serve;
 use crate::protocol::TICK;
 use crate::{Command, Message, ReadMode, RequestId, Settings, codec};
 use alloc::collections::VecDeque;
@@ -181,10 +181,14 @@ impl Lanes {
         (lane < self.count).then_some(lane)
     }
 
+    pub(super) fn spare(&self) -> usize {
+        self.count
+    }
+
     /// Whether the first queued batch may leave on the spare lane.
     pub(super) fn is_spare_ready(&self) -> bool {
         self.queue.front().is_some_and(|batch| self.turns.is_turn_of(batch.source.conn))
-            && self.is_idle(SPARE_LANE.into())
+            && self.is_idle(self.spare())
     }
 
     pub(super) fn is_idle(&self, lane: usize) -> bool {

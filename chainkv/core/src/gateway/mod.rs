@@ -23,7 +23,6 @@ mod turns;
 pub use access::Secrets;
 
 use crate::command::LONG_BYTES;
-use crate::deadlines::SPARE_LANE;
 use crate::io::{Io, Timer};
 use crate::links::LONG_MESSAGE_BYTES;
 use crate::protocol::Protocol;
@@ -258,8 +257,9 @@ impl Gateway {
             let lanes = &mut self.paths[path.index()];
             if lanes.is_spare_ready() && (path == Path::Write || !self.throttle.is_narrow()) {
                 sometimes!(io.host, "gateway.uses_spare_lane");
-                let request = gather(&mut lanes.queue, &self.settings, true);
-                self.dispatch(io, route, path, SPARE_LANE.into(), request);
+                let (lane, request) =
+                    (lanes.spare(), gather(&mut lanes.queue, &self.settings, true));
+                self.dispatch(io, route, path, lane, request);
             }
             while let Some(lane) = self.paths[path.index()].ready_lane() {
                 if path == Path::Write && self.is_window_full() {
@@ -296,6 +296,7 @@ impl Gateway {
         lane: usize,
         (mut commands, sources, deadline): Gathered,
     ) {
+        let is_urgent = path == Path::Write && self.is_urgent(lane);
         let (lanes, now) = (&mut self.paths[path.index()], io.host.now());
         sometimes!(io.host, sources.len() > 1, "gateway.batched");
         self.requests += 1;
@@ -323,7 +324,8 @@ impl Gateway {
                     codec::encode(&Command::ReplyLimit(limit), &mut commands);
                 }
                 let time_left_ms = time_left_ms(deadline, now);
-                Message::Submit { entry: Entry::Request { request, commands }, time_left_ms }
+                let entry = Entry::Request { request, commands };
+                Message::Submit { entry, time_left_ms, is_urgent }
             }
         };
         send(io, route, &message);
@@ -336,11 +338,20 @@ impl Gateway {
         );
     }
 
+    /// Whether a connection whose turn it is depends on this lane of writes. One that is held can use
+    /// no other until this one has been answered.
+    fn is_urgent(&self, lane: usize) -> bool {
+        let mut firsts = self.paths.iter().filter_map(|lanes| lanes.turns.first());
+        lane == self.paths[Path::Write.index()].spare()
+            || firsts.any(|conn| self.abandoned.lane_of(conn) == Some(lane))
+    }
+
     fn resend(&mut self, io: &mut Io<'_>, older_than: Span) {
         let Some(route) = self.route else { return };
         if self.session.is_none() {
             let time_left_ms = self.settings.request_timeout_ms as u32;
-            send(io, route, &Message::Submit { entry: Entry::Register(self.me), time_left_ms });
+            let entry = Entry::Register(self.me);
+            send(io, route, &Message::Submit { entry, time_left_ms, is_urgent: true });
         }
         let long_retry = self.paths[Path::Write.index()].long_retry(older_than);
         for in_flight in self.paths.iter_mut().flat_map(|lanes| &mut lanes.in_flight).flatten() {

@@ -28,8 +28,13 @@ struct Claim {
 }
 
 impl Turns {
+    /// The connection whose turn it is.
+    pub(super) fn first(&self) -> Option<ConnId> {
+        self.order.values().next().copied()
+    }
+
     pub(super) fn is_turn_of(&self, conn: ConnId) -> bool {
-        self.order.first_key_value().is_some_and(|(_, first)| *first == conn)
+        self.first() == Some(conn)
     }
 
     pub(super) fn failed(&mut self, conn: ConnId, now: Instant, timeout: Span) {
@@ -55,7 +60,7 @@ impl Turns {
 
     /// Passes over connections that have stopped trying.
     pub(super) fn tick(&mut self, now: Instant) {
-        while let Some((_, &first)) = self.order.first_key_value()
+        while let Some(first) = self.first()
             && self.claims[&first].lapses_at <= now
         {
             self.forget(first);

@@ -2,21 +2,21 @@
 //! resending is slow, and under steady load the chain might never catch up.
 
 use super::TICK;
-use crate::deadlines::{SPARE_LANE, next_to_serve};
+use crate::deadlines::next_to_serve;
 use crate::storage::Store;
 use crate::{Entry, Position};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 use reprise_host::{Instant, NodeId, Span};
 
-/// How long after its deadline a request on a spare lane keeps the place of its client's next try.
+/// How long after its deadline an urgent request keeps the place of its client's next try.
 const NEXT_TRY: Span = Span::millis(1_250);
 
 /// At the head: requests that are waiting to be logged. A request can be dropped or replaced here,
 /// but once it is in the log it must be carried out, even if nobody waits for it any more.
 #[derive(Default)]
 pub(super) struct Submissions {
-    /// Spare lanes first, and then in the order in which their lanes were last served.
+    /// Urgent ones first, and then in the order in which their lanes were last served.
     waiting: VecDeque<Submission>,
     /// The index of each lane's last entry.
     served: BTreeMap<Lane, u64>,
@@ -31,16 +31,11 @@ pub(super) struct Submissions {
 struct Submission {
     entry: Entry,
     deadline: Instant,
+    is_urgent: bool,
     /// How many entries have been logged since its lane began to wait.
     overtaken: u32,
     /// Whether the window has been kept for its lane's next request.
     is_place_kept: bool,
-}
-
-impl Submission {
-    fn is_spare(&self) -> bool {
-        self.entry.request().is_some_and(|request| request.lane == SPARE_LANE)
-    }
 }
 
 /// Which lane of which gateway sent an entry. A gateway's registrations count as one more lane.
@@ -56,21 +51,19 @@ fn lane(entry: &Entry) -> Lane {
 
 impl Submissions {
     /// Each lane of each gateway holds one place, which bounds the queue and keeps it fair.
-    pub(super) fn push(&mut self, entry: Entry, deadline: Instant) {
-        let new = Submission { entry, deadline, overtaken: 0, is_place_kept: false };
-        match self.waiting.iter_mut().find(|queued| lane(&queued.entry) == lane(&new.entry)) {
-            Some(queued)
-                if queued.is_place_kept && queued.entry.request() != new.entry.request() =>
-            {
-                *queued = new;
-            }
-            Some(queued) => (queued.entry, queued.deadline) = (new.entry, deadline),
-            None => {
-                let rank = |it: &Submission| (!it.is_spare(), self.served.get(&lane(&it.entry)));
-                let place = self.waiting.partition_point(|queued| rank(queued) <= rank(&new));
-                self.waiting.insert(place, new);
-            }
-        }
+    pub(super) fn push(&mut self, entry: Entry, deadline: Instant, is_urgent: bool) {
+        let mut new = Submission { entry, deadline, is_urgent, overtaken: 0, is_place_kept: false };
+        let place = self.waiting.iter().position(|queued| lane(&queued.entry) == lane(&new.entry));
+        let old = place.and_then(|place| self.waiting.remove(place));
+        // The try for which a place was kept must not wait for yet another.
+        let has_come =
+            |old: &Submission| old.is_place_kept && old.entry.request() != new.entry.request();
+        new.overtaken = old.as_ref().filter(|old| !has_come(old)).map_or(0, |old| old.overtaken);
+        let rank = |it: &Submission| (!it.is_urgent, self.served.get(&lane(&it.entry)));
+        let place = place.filter(|_| old.is_some_and(|old| old.is_urgent == is_urgent));
+        let place =
+            place.unwrap_or_else(|| self.waiting.partition_point(|it| rank(it) <= rank(&new)));
+        self.waiting.insert(place, new);
     }
 
     /// Takes the request to append next to `store`'s log, whose chain began at index `start`. Those
@@ -79,7 +72,7 @@ impl Submissions {
     pub(super) fn pop(&mut self, store: &Store, start: u64, now: Instant) -> Option<Entry> {
         // A gateway gives up at its first tick after the deadline.
         let is_awaited = |queued: &Submission| now < queued.deadline + TICK;
-        self.waiting.retain(|it| is_awaited(it) || (it.is_spare() && now < it.deadline + NEXT_TRY));
+        self.waiting.retain(|it| is_awaited(it) || (it.is_urgent && now < it.deadline + NEXT_TRY));
         let oldest = self.logged.front().map_or(Span::ZERO, |&(_, at)| now.since(at));
         let took = oldest.max(self.last_took);
         if self.keeps_last_place(store, now, took) {
@@ -106,12 +99,13 @@ impl Submissions {
     }
 
     /// Where an entry takes much of the timeout, a request is in time only if the window has room as
-    /// it arrives. So once the first spare lane has missed that twice, room is kept for its next try.
+    /// it arrives. So once the first urgent one has missed that twice, room is kept for its next try.
     fn keeps_last_place(&mut self, store: &Store, now: Instant, took: Span) -> bool {
         let settings = &store.config.settings;
         let timeout = Span::millis(settings.request_timeout_ms);
         let is_last = store.log.last().index - store.committed() + 1 == settings.window_entries;
-        let Some(first) = self.waiting.front_mut().filter(|it| it.is_spare()) else { return false };
+        let is_urgent_write = |it: &&mut Submission| it.is_urgent && it.entry.request().is_some();
+        let Some(first) = self.waiting.front_mut().filter(is_urgent_write) else { return false };
         let is_late = first.deadline < now + took.min(timeout * 7 / 8);
         first.is_place_kept = is_last && is_late && first.overtaken >= 2 && took > timeout / 4;
         first.is_place_kept

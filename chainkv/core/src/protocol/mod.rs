@@ -102,8 +102,8 @@ impl Protocol {
     ) -> Result<(), StorageError> {
         match message {
             Message::Heartbeat(status) => self.on_heartbeat(io, from, status)?,
-            Message::Submit { entry, time_left_ms } => {
-                self.on_submit(io, entry, Span::millis(time_left_ms.into()))
+            Message::Submit { entry, time_left_ms, is_urgent } => {
+                self.on_submit(io, entry, Span::millis(time_left_ms.into()), is_urgent)
             }
             Message::Append { epoch, after, entries } => self.on_append(io, epoch, after, entries),
             Message::Synced { epoch, index } => self.on_synced(epoch, index),

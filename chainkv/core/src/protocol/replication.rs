@@ -83,7 +83,13 @@ pub(super) fn within(membership: &mut Option<Membership>, epoch: Epoch) -> Optio
 
 impl Protocol {
     /// The head orders entries without evaluating them, so no reply can expose uncommitted state.
-    pub(super) fn on_submit(&mut self, io: &mut Io<'_>, entry: Entry, time_left: Span) {
+    pub(super) fn on_submit(
+        &mut self,
+        io: &mut Io<'_>,
+        entry: Entry,
+        time_left: Span,
+        is_urgent: bool,
+    ) {
         let last = self.store.log.last().index;
         let head = self.membership.as_mut().filter(|member| member.upstream.is_none());
         let Some(head) = head.filter(|head| head.has_started_by(last)) else {
@@ -101,7 +107,7 @@ impl Protocol {
             sometimes!(io.host, "write.already_under_way");
         } else if !matches!(entry, Entry::Start(_)) && !buggify!(io.host, "head.turn_away") {
             sometimes!(io.host, !head.submissions.is_empty(), "write.waits_for_window");
-            head.submissions.push(entry, io.host.now() + time_left);
+            head.submissions.push(entry, io.host.now() + time_left, is_urgent);
         }
     }
 
