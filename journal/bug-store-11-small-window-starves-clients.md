@@ -9,7 +9,7 @@ A write had to find a free lane and then a free window, both within about 150 ms
 ## Fix
 Connections whose commands time out take turns at a spare lane (`gateway/turns.rs`), so one of them always leaves at once. Its requests are marked urgent, as are those on a lane that holds it up after `UNKNOWN`;
 without the latter, 1 of 25 real clients still got nothing through. The head serves urgent requests first, and then the lane that it served longest ago.
-That alone left the audit's second plan failing under 4 of 48 lucks, because the window was seldom free at the right moment. So on a slow chain the head also keeps the window's last place for an urgent lane that has missed two entries.
+That alone left the audit's second plan failing under 4 of 48 lucks, because the window was seldom free at the right moment. So on a slow chain the head also keeps the window's last place for the next try of an urgent request that would be late, and lets only two others take it.
 The window keeps its meaning, and the hold after `UNKNOWN` is unchanged: the spare lane is an ordinary lane to it.
 
 ## Test

@@ -11,7 +11,7 @@ use reprise_host::{ConnId, Instant, Span};
 const PAUSE_MAX: Span = Span::secs(5);
 
 /// A turn ends after this many failures, or a command that can never be in time would keep it.
-const FAILURES_MAX: u8 = 8;
+const FAILURES_MAX: u8 = 32;
 
 #[derive(Default)]
 pub(super) struct Turns {

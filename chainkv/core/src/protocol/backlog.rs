@@ -12,6 +12,9 @@ use reprise_host::{Instant, NodeId, Span};
 /// How long after its deadline an urgent request keeps the place of its client's next try.
 const NEXT_TRY: Span = Span::millis(1_250);
 
+/// How often others may take the place that is kept for such a try.
+const OVERTAKEN_MAX: u32 = 2;
+
 /// At the head: requests that are waiting to be logged. A request can be dropped or replaced here,
 /// but once it is in the log it must be carried out, even if nobody waits for it any more.
 #[derive(Default)]
@@ -32,10 +35,12 @@ struct Submission {
     entry: Entry,
     deadline: Instant,
     is_urgent: bool,
-    /// How many entries have been logged since its lane began to wait.
+    /// How many others have been logged while its lane was first.
     overtaken: u32,
     /// Whether the window has been kept for its lane's next request.
     is_place_kept: bool,
+    /// Whether this is that next request, which must not wait for yet another.
+    has_kept_place: bool,
 }
 
 /// Which lane of which gateway sent an entry. A gateway's registrations count as one more lane.
@@ -52,13 +57,20 @@ fn lane(entry: &Entry) -> Lane {
 impl Submissions {
     /// Each lane of each gateway holds one place, which bounds the queue and keeps it fair.
     pub(super) fn push(&mut self, entry: Entry, deadline: Instant, is_urgent: bool) {
-        let mut new = Submission { entry, deadline, is_urgent, overtaken: 0, is_place_kept: false };
-        let place = self.waiting.iter().position(|queued| lane(&queued.entry) == lane(&new.entry));
+        let place = self.waiting.iter().position(|queued| lane(&queued.entry) == lane(&entry));
         let old = place.and_then(|place| self.waiting.remove(place));
-        // The try for which a place was kept must not wait for yet another.
-        let has_come =
-            |old: &Submission| old.is_place_kept && old.entry.request() != new.entry.request();
-        new.overtaken = old.as_ref().filter(|old| !has_come(old)).map_or(0, |old| old.overtaken);
+        let overtaken = old.as_ref().map_or(0, |old| old.overtaken);
+        let has_kept_place = old.as_ref().is_some_and(|old| {
+            old.has_kept_place || (old.is_place_kept && old.entry.request() != entry.request())
+        });
+        let new = Submission {
+            entry,
+            deadline,
+            is_urgent,
+            overtaken,
+            is_place_kept: false,
+            has_kept_place,
+        };
         let rank = |it: &Submission| (!it.is_urgent, self.served.get(&lane(&it.entry)));
         let place = place.filter(|_| old.is_some_and(|old| old.is_urgent == is_urgent));
         let place =
@@ -75,9 +87,6 @@ impl Submissions {
         self.waiting.retain(|it| is_awaited(it) || (it.is_urgent && now < it.deadline + NEXT_TRY));
         let oldest = self.logged.front().map_or(Span::ZERO, |&(_, at)| now.since(at));
         let took = oldest.max(self.last_took);
-        if self.keeps_last_place(store, now, took) {
-            return None;
-        }
         // A timeout frees a lane however slow the chain is, so requests that are bound to be too
         // late could fill the log. One from each gateway is enough to learn when the chain recovers.
         let is_wary = self.is_wary(store, start, took);
@@ -89,26 +98,35 @@ impl Submissions {
         };
         let ready =
             self.waiting.iter().enumerate().filter(|(_, it)| is_awaited(it) && !is_held(it));
-        let deadlines = ready.map(|(place, queued)| (place, queued.deadline));
-        let place = next_to_serve(deadlines, now, took, &store.config.settings)?;
+        let mut deadlines = ready.map(|(place, queued)| (place, queued.deadline));
+        let place = if self.keeps_last_place(store, now, took) {
+            let other = deadlines.find(|&(_, deadline)| deadline >= now + took);
+            let other = other.filter(|_| self.waiting[0].overtaken < OVERTAKEN_MAX);
+            self.waiting[0].is_place_kept |= other.is_none();
+            other?.0
+        } else {
+            next_to_serve(deadlines, now, took, &store.config.settings)?
+        };
         self.logged.push_back((store.log.last().index + 1, now));
         let entry = self.waiting.remove(place)?.entry;
         self.served.insert(lane(&entry), store.log.last().index + 1);
-        self.waiting.iter_mut().for_each(|it| it.overtaken = it.overtaken.saturating_add(1));
+        if let Some(first) = self.waiting.front_mut().filter(|_| place > 0) {
+            first.overtaken = first.overtaken.saturating_add(1);
+        }
         Some(entry)
     }
 
     /// Where an entry takes much of the timeout, a request is in time only if the window has room as
-    /// it arrives. So once the first urgent one has missed that twice, room is kept for its next try.
-    fn keeps_last_place(&mut self, store: &Store, now: Instant, took: Span) -> bool {
+    /// it arrives. If the first in the queue is urgent and has missed that, the window's last place is
+    /// worth keeping for its next try.
+    fn keeps_last_place(&self, store: &Store, now: Instant, took: Span) -> bool {
         let settings = &store.config.settings;
         let timeout = Span::millis(settings.request_timeout_ms);
         let is_last = store.log.last().index - store.committed() + 1 == settings.window_entries;
-        let is_urgent_write = |it: &&mut Submission| it.is_urgent && it.entry.request().is_some();
-        let Some(first) = self.waiting.front_mut().filter(is_urgent_write) else { return false };
+        let Some(first) = self.waiting.front() else { return false };
+        let may_wait = first.is_urgent && first.entry.request().is_some() && !first.has_kept_place;
         let is_late = first.deadline < now + took.min(timeout * 7 / 8);
-        first.is_place_kept = is_last && is_late && first.overtaken >= 2 && took > timeout / 4;
-        first.is_place_kept
+        is_last && took > timeout / 4 && may_wait && is_late
     }
 
     /// Whether `took` may say too little about the next entry. A new head has not timed what it
