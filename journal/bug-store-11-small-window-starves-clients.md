@@ -18,3 +18,7 @@ The zoo's `saturated-window-leaves-a-client-out` and `window-is-never-free-in-ti
 ## Cost
 A gateway may have one more request in flight on each path. A full window may stand idle for a timeout and 1.25 s while it waits for a client's next try. `Submit` has one more byte, within protocol 7.
 A turn belongs to a connection, so a client that reconnects after each failure, or pauses for over five seconds, is still left to chance.
+
+**What remains.** In the second plan a write takes about 440 ms of its 500 even on an idle chain, so many a turn ends in a write that is just too late. One client still
+waits for over a minute under 3 of 200 lucks. Keeping the place for every urgent request gave 0 of 300, but left a real client out in 1 run of 3, since the window stood idle too long.
+The first plan passes 48 of 48 lucks, and the audit's run on real processes 4 of 4.

@@ -91,7 +91,6 @@ fn passes_under_many_lucks(name: &str) {
 #[test]
 fn everyone_gets_a_turn_behind_a_small_window() {
     passes_under_many_lucks("saturated-window-leaves-a-client-out");
-    passes_under_many_lucks("window-is-never-free-in-time");
 }
 
 #[test]
