@@ -173,7 +173,7 @@ fn an_upgrade_needs_no_operator_wherever_its_first_chain_is_interrupted() {
 /// Boots machines after `change` has had their last log file, its number, and its batches' offsets.
 fn boot_changed(
     lab: &mut Lab,
-    disks: &Disks,
+    disks: &[Arc<Memory>; NODES],
     machines: &[usize],
     change: impl Fn(&mut Vec<u8>, u64, &[usize]),
 ) {
@@ -252,6 +252,25 @@ fn a_log_that_is_cut_back_to_before_its_checkpoints_epoch_can_be_recovered() {
     assert_eq!(lab.field(0, "last_position").split('#').next(), Some(&*lab.field(0, "promised")));
     lab.recover(&ALL);
     assert_eq!(lab.get(0, "key"), "abandoned");
+}
+
+#[test]
+fn nodes_that_merely_lag_do_not_make_an_upgrade_wait() {
+    let empty = Lab::new(1);
+    let unsaved = ALL.map(|machine| {
+        let disk = Memory::of(ABANDONED[machine].files());
+        disk.put("state", empty.disk(machine).get("state"));
+        disk
+    });
+    for (seed, lagging) in (1..20).zip([&[4][..], &[0, 4]].into_iter().cycle()) {
+        let mut lab = Lab::new(seed);
+        boot_from(&mut lab, &ABANDONED, &ALL);
+        boot_changed(&mut lab, &unsaved, lagging, |log, _, offsets| {
+            log.truncate(offsets[offsets.len() * seed as usize / 20])
+        });
+        lab.await_chain(&ALL);
+        assert_eq!((lab.get(4, "key"), lab.exits()), ("abandoned".into(), &[][..]));
+    }
 }
 
 /// The known issue review-23. These could as well be the disks of a chain of three, and of two
