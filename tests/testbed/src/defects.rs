@@ -37,7 +37,7 @@ const ALL: &[(&str, Defect)] = by_name! {
     leak_heap_address leak_address_order leak_stack_address leak_environment_list
     leak_static_counter leak_first_run leak_previous_run leak_into_panic leak_into_log
     leak_among_harmless_statics leak_among_logging leak_distant_address_order leak_cached_luck
-    leak_through_tracing leak_processor_features
+    leak_through_tracing leak_processor_features leak_order_of_two_addresses
 };
 
 #[derive(Clone, Copy)]
@@ -215,6 +215,12 @@ fn leak_address_order(_: &mut dyn Host, _: u32) -> u64 {
 fn leak_distant_address_order(_: &mut dyn Host, _: u32) -> u64 {
     let boxes: Vec<Box<[u8; 1000]>> = black_box((0..40).map(|_| Box::new([0; 1000])).collect());
     (boxes[0].as_ptr() < boxes[39].as_ptr()).into()
+}
+
+/// Compares two blocks, whose sizes differ from seed to seed.
+fn leak_order_of_two_addresses(host: &mut dyn Host, ticket: u32) -> u64 {
+    let [one, other] = [(); 2].map(|()| black_box(vec![1u8; 1 << (host.random() % 15)]));
+    (ticket == FIRST_TICKET && one.as_ptr() < other.as_ptr()).into()
 }
 
 /// Only bits that address randomisation leaves alone.

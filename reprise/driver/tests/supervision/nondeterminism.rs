@@ -98,6 +98,22 @@ fn an_order_of_addresses_that_differed_only_by_history_is_shown_from_both_sides(
 }
 
 #[test]
+fn an_order_of_addresses_is_caught_in_every_seed_however_old_the_processes_are() {
+    let mut runner = runner(&TESTBED);
+    assert!((100..140).all(|seed| check_seed(&mut runner, seed).failure.is_none()));
+    for defect in ["leak_address_order", "leak_order_of_two_addresses"] {
+        for _ in 0..6 {
+            leak(&mut runner, defect);
+        }
+        for luck in 0..10 {
+            let plan = Plan { luck: Seed(luck), ..plan_with(&mut runner, 7, defect) };
+            let failure = runner.check(&Input::Plan(&plan)).unwrap().failure;
+            assert_eq!(failure.expect(defect).symptom, "the order of heap addresses");
+        }
+    }
+}
+
+#[test]
 fn uninitialised_memory_is_traced_to_its_allocation() {
     for defect in ["leak_fresh_memory", "leak_padding"] {
         let failure = shows_both_sides(&mut runner(&UNSAFE), defect);

@@ -198,6 +198,7 @@ impl Server {
         set_back: &[Variable],
     ) -> Result<Reply<'static>, PlanError> {
         let mut observer = Observer::new(plan, tracing, limits, &mut self.recorder);
+        sys::reset_free_lists();
         if let Some(trial) = trial {
             observer.stop_after(trial.last_event);
             sys::begin_trial(trial);

@@ -5,7 +5,7 @@
 
 use super::crash::{MEMORY, SPIN};
 use super::process::Sink;
-use super::runner::{Attempt, FRESH, PERSISTENT, keep_being_killed};
+use super::runner::{Attempt, FIRST, FRESH, SECOND, keep_being_killed};
 use super::{Input, Run, RunError, Runner};
 use reprise_plan::FailureKind;
 use reprise_plan::protocol::Tracing;
@@ -21,10 +21,10 @@ impl Runner {
     /// Runs twice and compares the whole outcomes. A failure, and a sample of passes, is also
     /// rerun with full tracing in a fresh process. A mismatch is located, and becomes the failure.
     pub fn check(&mut self, input: &Input<'_>) -> Result<Run, RunError> {
-        // Two processes that ran the same seeds would share their history. Three are used in
-        // rotation, so that a seed's two runs never follow the same run.
+        // Two processes that ran the same seeds would share their history. So two take turns at the
+        // first run, and a seed's two runs never follow the same run.
         self.checks += 1;
-        let slots = [self.checks % PERSISTENT, (self.checks + 1) % PERSISTENT];
+        let slots = [FIRST[self.checks % FIRST.len()], SECOND];
         let mut check = Check { runner: self, input, cost: Cost::default(), has_met_kills: false };
         let run = check.run(slots)?;
         let run = check.look_past_ignored_mismatch(run)?;

@@ -7,7 +7,7 @@
 
 use super::check::Check;
 use super::mismatch::MISMATCH;
-use super::runner::PERSISTENT;
+use super::runner::SECOND;
 use super::{Input, Run, RunError, Runner};
 use reprise_plan::protocol::Tracing;
 use reprise_plan::{Failure, FailureKind, Plan, Seed};
@@ -57,11 +57,8 @@ impl Runner {
             // New processes, since a cache keeps only what came first.
             self.processes = Default::default();
             let history = self.history(plan, number)?;
-            let second_slot = (self.checks + 2) % PERSISTENT;
             let cpu =
-                match self
-                    .attempt(second_slot, &Input::Plan(&history), Tracing::Off, &mut |_| Ok(()))
-                {
+                match self.attempt(SECOND, &Input::Plan(&history), Tracing::Off, &mut |_| Ok(())) {
                     Err(RunError::Invalid(_)) => continue,
                     attempt => run.cpu + attempt?.run.cpu,
                 };

@@ -16,7 +16,12 @@ use std::process::Command;
 use std::time::Duration;
 
 /// The number of processes that live from run to run.
-pub(super) const PERSISTENT: usize = 3;
+const PERSISTENT: usize = 3;
+/// The slots of a check's first run. They are even and the others are odd, since a build orders its
+/// addresses one way in even slots and the other way in odd ones.
+pub(super) const FIRST: [usize; 2] = [0, 2];
+/// The slot of a check's second run.
+pub(super) const SECOND: usize = 1;
 /// The slot of the process that is started anew for each run.
 pub(super) const FRESH: usize = PERSISTENT;
 

@@ -3,11 +3,14 @@
 //! the process, each with its own order of addresses and its own garbage in fresh memory.
 //!
 //! Small blocks come from per-thread free lists, one for each size, and are never given back to the
-//! system. The rest come from the C library.
+//! system. The rest come from the C library. Each run starts with empty lists, which the [`Arena`]
+//! fills upwards in even variants and downwards in odd ones. So any two small blocks of a run lie
+//! in one order in the first, and in the opposite order in the second, whatever ran before.
 //!
 //! In a [`Trial`], the driver chooses the order and the garbage separately, to find out which of
 //! them made two runs differ.
 
+use super::arena::{Arena, CHUNK_ALIGN, CHUNK_BYTES, lone_chunk};
 use crate::build::crash_report::{die, end_trial};
 use reprise_plan::protocol::{Cause, Trial};
 use std::alloc::{GlobalAlloc, Layout, System};
@@ -16,14 +19,15 @@ use std::cell::Cell;
 use std::ptr::null_mut;
 
 const GRAIN: usize = 16;
-const SMALL_MAX: usize = 1024;
-const CLASSES: usize = SMALL_MAX / GRAIN + 1;
+const FINE_MAX: usize = 1024;
+/// The step from one class to the next, above `FINE_MAX`.
+const COARSE_GRAIN: usize = 256;
+const SMALL_MAX: usize = 16 << 10;
+const FINE_CLASSES: usize = FINE_MAX / GRAIN;
+const CLASSES: usize = 1 + FINE_CLASSES + (SMALL_MAX - FINE_MAX) / COARSE_GRAIN;
 const TINY_CLASSES: usize = 4;
-const CHUNK_BYTES: usize = 16 << 10;
 /// Enough for a disk page, without touching all of a big reservation.
 const GARBAGE_MAX: usize = 16 << 10;
-/// A trial's chunks come from one reservation, so that their order is ours to choose too.
-const ARENA_CHUNKS: usize = (256 << 20) / CHUNK_BYTES;
 const HUGE_PAGED_BYTES: usize = 64 << 20;
 /// Far from both ends of the range, so that counting cannot overflow.
 const UNLIMITED: isize = isize::MAX / 2;
@@ -37,14 +41,14 @@ struct Heap {
     limit: Cell<isize>,
     /// The limit, less the bytes that have become live since it was set.
     room: Cell<isize>,
-    variant: Cell<u8>,
+    /// Whether later blocks get lower addresses.
+    mirrored: Cell<bool>,
     /// What new memory is filled with. Zero leaves it as it is, or to the trial.
     garbage: Cell<u8>,
     trial: Cell<Option<Trial>>,
     /// How many allocations the trial has made.
     allocations: Cell<u64>,
-    arena: Cell<*mut u8>,
-    arena_chunks_left: Cell<usize>,
+    arena: Arena,
 }
 
 thread_local! {
@@ -54,12 +58,11 @@ thread_local! {
             free: [const { Cell::new(null_mut()) }; CLASSES],
             limit: Cell::new(UNLIMITED),
             room: Cell::new(UNLIMITED),
-            variant: Cell::new(0),
+            mirrored: Cell::new(false),
             garbage: Cell::new(0),
             trial: Cell::new(None),
             allocations: Cell::new(0),
-            arena: Cell::new(null_mut()),
-            arena_chunks_left: Cell::new(0),
+            arena: Arena::new(),
         }
     };
 }
@@ -76,10 +79,11 @@ pub fn allow_memory(bytes: Option<u64>) {
 /// Makes this thread's heap unlike that of any other variant.
 pub fn vary_heap(variant: u8) {
     HEAP.with(|heap| {
-        heap.variant.set(variant);
+        heap.arena.reserve();
+        heap.mirrored.set(variant % 2 == 1);
         heap.garbage.set(variant.wrapping_mul(0x5b));
     });
-    std::mem::forget(std::hint::black_box(vec![0u8; 2048 + 1104 * usize::from(variant)]));
+    std::mem::forget(std::hint::black_box(vec![0u8; 2 * SMALL_MAX + 1104 * usize::from(variant)]));
 }
 
 /// Leaves this thread's new blocks holding whatever they last held, which costs nothing.
@@ -87,15 +91,23 @@ pub fn stop_filling_blocks() {
     HEAP.with(|heap| heap.garbage.set(0));
 }
 
-/// Abandons this thread's free lists, so that from now on its heap depends on the trial alone.
+/// Empties this thread's free lists, whose order comes from what ran before.
+pub fn reset_free_lists() {
+    HEAP.with(|heap| {
+        for class in 1..CLASSES {
+            while !heap.free[class].get().is_null() {
+                heap.arena.give_back(heap.pop(class), size_of_class(class));
+            }
+        }
+    });
+}
+
+/// Makes this thread's heap depend on the trial alone, once its free lists are empty.
 pub fn begin_trial(trial: Trial) {
     HEAP.with(|heap| {
-        heap.free.iter().for_each(|list| list.set(null_mut()));
-        heap.variant.set(trial.mirrored.into());
+        heap.mirrored.set(trial.mirrored);
         heap.garbage.set(0);
         heap.trial.set(Some(trial));
-        heap.arena.set(chunks(ARENA_CHUNKS));
-        heap.arena_chunks_left.set(if heap.arena.get().is_null() { 0 } else { ARENA_CHUNKS });
     });
 }
 
@@ -142,7 +154,17 @@ pub fn prefetch<T>(address: *const T) {
 
 #[inline]
 fn class_of(size: usize, align: usize) -> Option<usize> {
-    (size <= SMALL_MAX && align <= GRAIN).then(|| size.div_ceil(GRAIN))
+    // If a size is a multiple of its alignment, so is the size of its class.
+    let is_aligned = align <= GRAIN || (align <= CHUNK_ALIGN && size & (align - 1) == 0);
+    match size {
+        ..=FINE_MAX if is_aligned => Some(size.div_ceil(GRAIN)),
+        ..=SMALL_MAX if is_aligned => Some(FINE_CLASSES + (size - FINE_MAX).div_ceil(COARSE_GRAIN)),
+        _ => None,
+    }
+}
+
+fn size_of_class(class: usize) -> usize {
+    class.min(FINE_CLASSES) * GRAIN + class.saturating_sub(FINE_CLASSES) * COARSE_GRAIN
 }
 
 /// # Safety
@@ -166,12 +188,6 @@ unsafe fn fill_tiny(block: *mut u8, class: usize, garbage: u8) {
         // SAFETY: the block has `class` grains.
         unsafe { block.cast::<[u8; GRAIN]>().add(grain.min(class - 1)).write([garbage; GRAIN]) };
     }
-}
-
-fn chunks(count: usize) -> *mut u8 {
-    let layout = Layout::from_size_align(count.max(1) * CHUNK_BYTES, GRAIN);
-    // SAFETY: the size is not zero.
-    layout.map_or(null_mut(), |layout| unsafe { System.alloc(layout) })
 }
 
 impl Heap {
@@ -211,29 +227,17 @@ impl Heap {
         block
     }
 
-    /// Cuts up a new chunk. Code that sorts by address sees another order in each variant.
+    /// Cuts up a new chunk.
     #[cold]
     fn refill(&self, class: usize) {
-        let chunk = self.chunk_of_arena().unwrap_or_else(|| chunks(1));
-        let size = class * GRAIN;
+        let (mirrored, size) = (self.mirrored.get(), size_of_class(class));
+        let chunk = self.arena.take(mirrored).unwrap_or_else(lone_chunk);
         let count = if chunk.is_null() { 0 } else { CHUNK_BYTES / size };
         for turn in 0..count {
-            let place = match (self.variant.get() % 3, turn % 2) {
-                (0, _) => count - 1 - turn,
-                (1, _) => turn,
-                (_, 0) => turn / 2,
-                (_, _) => count - 1 - turn / 2,
-            };
+            let place = if mirrored { turn } else { count - 1 - turn };
             // SAFETY: each place below `count` comes up once, and lies within the chunk.
             unsafe { self.push(class, chunk.add(place * size)) };
         }
-    }
-
-    fn chunk_of_arena(&self) -> Option<*mut u8> {
-        let left = self.arena_chunks_left.get().checked_sub(1)?;
-        self.arena_chunks_left.set(left);
-        let place = if self.trial.get()?.mirrored { left } else { ARENA_CHUNKS - 1 - left };
-        Some(self.arena.get().wrapping_add(place * CHUNK_BYTES))
     }
 
     /// Counts one of a trial's allocations, and gives it its garbage.

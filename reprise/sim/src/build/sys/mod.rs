@@ -10,6 +10,7 @@
 compile_error!("simulation builds run on x86-64 Linux only");
 
 mod allocator;
+mod arena;
 mod generators;
 mod image;
 mod process;
@@ -19,7 +20,7 @@ mod wrappers;
 
 pub use allocator::{
     Allocator, allow_memory, begin_trial, keep_freed_memory, prefer_huge_pages, prefetch,
-    stop_filling_blocks, trial_allocations, vary_heap,
+    reset_free_lists, stop_filling_blocks, trial_allocations, vary_heap,
 };
 pub use generators::{Scope, find_generators, knows_generators, renew_generators};
 pub use image::{Statics, reprise_stop, walk_stack};

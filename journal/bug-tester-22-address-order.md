@@ -1,0 +1,19 @@
+# tester-22: a run that depended on the order of addresses passed its second run
+
+## How it showed
+With the testbed's `leak_address_order`, which acts in every run, a hunt passed 249 of 300 seeds.
+
+## Cause
+Processes differed only in how they cut up a new chunk. After some runs their free lists were alike. And three
+processes took turns, so that even new ones could not all disagree about the order of two blocks.
+
+## Fix
+Each run starts with empty free lists, and chunks come from one reservation (`build/sys/arena.rs`). Even variants fill it upwards
+and odd ones downwards, and a check always pairs an even with an odd one. The allocator's own blocks now go up to 16 KiB, from 1 KiB.
+
+## Test
+`an_order_of_addresses_is_caught_in_every_seed_however_old_the_processes_are`, in the driver's `supervision` tests.
+
+## Cost
+Each process reserves 256 MiB of addresses. A block that outlives its run keeps a chunk of 32 KiB from reuse. Traces are unchanged.
+Larger blocks still come from the C library, whose order differs between the two runs only by their histories.
