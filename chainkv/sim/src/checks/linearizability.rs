@@ -5,6 +5,7 @@
 //!
 //! It does not check how long operations take, and whether the store's hints were right.
 
+use super::ledger::{self, Proof};
 use crate::record::{Hint, Record};
 use reprise::linearizability::{
     Contradiction, DEFAULT_BUDGET, OpId, Symptom, Verdict, hinted_output,
@@ -22,12 +23,34 @@ pub fn check(record: &Record) -> Result<(), Violation> {
         Verdict::Violated(found) => {
             Err(violation(record, &found, "no order of the operations explains"))
         }
-        // Neither a pass nor a proof. Its own symptom keeps a shrinker from trading a proof for it.
-        Verdict::Undecided(found) => Err(Violation {
-            property: Violation::UNSUPPORTED.into(),
-            symptom: "history too hard".into(),
-            ..violation(record, &found, "the search ran out before it found an order that explains")
+        Verdict::Undecided(found) => Err(match ledger::refute(&record.history) {
+            Some(proof) => refuted(record, &found, proof),
+            None => undecided(record, &found),
         }),
+    }
+}
+
+/// The symptom is the one that a finished search would give, so that it outlasts shrinking.
+fn refuted(
+    record: &Record,
+    found: &Contradiction,
+    Proof { operations, reason }: Proof,
+) -> Violation {
+    let culprit = *operations.last().expect("a proof has a culprit");
+    let command = record.history.input(culprit);
+    let reply = record.reply(culprit).expect("only a reply can be wrong");
+    let summary = format!("{command} gave {reply}, but {reason}");
+    let at = record.details(culprit).ended.map(|ended| ended.at);
+    let violation = Violation::new(PROPERTY.0, &symptom(record, found), summary);
+    record.cite(&operations, Violation { at, ..violation })
+}
+
+/// Neither a pass nor a proof. Its own symptom keeps a shrinker from trading a proof for it.
+fn undecided(record: &Record, found: &Contradiction) -> Violation {
+    Violation {
+        property: Violation::UNSUPPORTED.into(),
+        symptom: "history too hard".into(),
+        ..violation(record, found, "the search ran out before it found an order that explains")
     }
 }
 

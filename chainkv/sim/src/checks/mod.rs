@@ -18,6 +18,7 @@ mod excuses;
 mod files;
 mod handlers;
 mod lease;
+mod ledger;
 mod linearizability;
 pub mod liveness;
 mod log_size;

@@ -74,3 +74,31 @@ fn bad_hints_hide_no_stale_read() {
 fn bad_hints_hide_no_missing_sync() {
     assert_eq!(broken_properties::<SkipsSync>().map(Option::unwrap), ["durability"; 2]);
 }
+
+/// Says of one successful transfer in twenty that it was refused.
+#[derive(Default)]
+struct DeniesTransfers(u32);
+
+impl InjectedBug for DeniesTransfers {
+    fn reply(&mut self, bytes: &mut Vec<u8>) {
+        for at in 0..bytes.len() {
+            if bytes[at..].starts_with(b":1\r\n") {
+                self.0 += 1;
+                bytes[at + 1] -= u8::from(self.0.is_multiple_of(20));
+            }
+        }
+    }
+}
+
+#[test]
+fn wrong_transfers_are_a_violation_although_there_are_too_many_at_once_to_search() {
+    let mut plan = plan(json!([]));
+    let burst = json!([{ "at": "5s", "lasts": "100ms", "rate": 20_000 }]);
+    (plan.workload.clients, plan.workload.keys, plan.workload.rate) = (64, 4, 0);
+    plan.workload.bursts = serde_json::from_value(burst).unwrap();
+    plan.workload.mix = [("transfer".into(), 1)].into();
+    plan.settings.insert("transfer_ids".into(), 100);
+    let found = run::<WithBug<DeniesTransfers>>(&plan).violation.unwrap();
+    assert_eq!(found.property, "linearizability", "{found:#?}");
+    assert!(found.summary.contains(", but "), "{found:#?}");
+}
