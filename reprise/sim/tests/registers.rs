@@ -176,3 +176,28 @@ fn reads_after_writes_reach_a_node_that_ordinary_load_never_asks() {
     });
     assert_eq!(violation(&plan).unwrap().property, "linearizability");
 }
+
+#[test]
+fn a_calm_in_which_no_store_could_recover_is_refused_unless_liveness_is_left_out() {
+    let parse = reprise::Profile::parse::<Unreplicated<false>>;
+    for calm in ["0s", "1ms", "1s"] {
+        assert_eq!(parse(&format!("calm = '{calm}'")).unwrap_err().field, "calm");
+    }
+    assert!(parse("calm = '0s'\nreport.properties = ['linearizability']").is_ok());
+    assert!(parse("calm = '3s'").is_ok());
+}
+
+#[test]
+fn of_a_hundred_million_keys_those_that_were_written_are_read_back() {
+    type Lone = Unreplicated<false>;
+    let profile = reprise::Profile::parse::<Lone>("workload.keys = 100000000").unwrap();
+    let mut plan = reprise::expand::<Lone>(&profile, Seed(0));
+    (plan.workload.key_skew, plan.workload.zipf) = (1, false);
+    let mut outcome = |flaw| {
+        plan.settings = [("flaw".into(), flaw)].into();
+        reprise::run::<Lone>(&plan, &mut ()).unwrap()
+    };
+    assert_eq!(outcome(0).violation, None);
+    let ignores_writes = FLAWS.iter().position(|&it| it == "ignores_some_writes").unwrap();
+    assert_eq!(outcome(ignores_writes as u64).violation.unwrap().property, "linearizability");
+}

@@ -1,6 +1,7 @@
 //! Checks that every plan that a profile can give is valid.
 
 use super::{FaultRule, Range, Rules};
+use crate::expand::reaction_time;
 use crate::validate::{
     MAX_ARRIVALS, MAX_CLIENTS, MAX_DRIFT, MAX_KEY_SKEW, MAX_KEYS, MAX_RATE, MAX_SPAN,
     MAX_VALUE_BYTES, named, one_of, reporting, setting, site, within,
@@ -12,6 +13,11 @@ use std::fmt::Display;
 const MAX_COUNT: u32 = 2_000;
 /// Some hours of one core.
 const MAX_WEIGHT: u32 = 1_000_000;
+/// The least calm in which any system is judged for liveness.
+const MIN_CALM: Span = Span::millis(500);
+/// A system needs one reaction time to notice that faults have ended, and another to recover.
+const REACTIONS_PER_CALM: u64 = 2;
+const LIVENESS: &str = "liveness";
 
 type Checked = Result<(), PlanError>;
 
@@ -58,6 +64,25 @@ pub(super) fn check(rules: &Rules, catalog: &Catalog) -> Checked {
     }
     buggify(rules, catalog)?;
     rules.faults.iter().try_for_each(|(&kind, rule)| fault(kind, rule, rules.duration))
+}
+
+/// Checks that a correct system has time to recover. Its `reference` profile knows how long that
+/// takes, and is `None` when it is itself checked.
+pub(super) fn calm(rules: &Rules, reference: Option<&Rules>, catalog: &Catalog) -> Checked {
+    let needed = |own: &Rules| own.calm.min(reaction_time(own) * REACTIONS_PER_CALM);
+    let least = reference.map_or(MIN_CALM, |own| needed(own).max(MIN_CALM));
+    let reported = &rules.report.properties;
+    let is_judged = catalog.properties.iter().any(|(name, _)| name == LIVENESS)
+        && (reported.is_empty() || reported.iter().any(|name| name == LIVENESS));
+    if is_judged && rules.calm < least {
+        let problem = format!(
+            "a correct system may not recover in {}; give it at least {least}, or leave \
+             `{LIVENESS}` out of `report.properties`",
+            rules.calm
+        );
+        return Err(PlanError::new("calm", problem));
+    }
+    Ok(())
 }
 
 fn workload(rules: &Rules, catalog: &Catalog) -> Checked {

@@ -29,17 +29,18 @@ impl Profile {
     /// Reads a profile, which need only say how it differs from the system's reference profile.
     pub fn parse<S: System>(toml: &str) -> Result<Profile, PlanError> {
         let (catalog, reference) = (catalog::<S>(), S::spec().reference_profile);
-        let read = |layers: &[&str]| {
+        let read = |layers: &[&str], reference: Option<&Rules>| {
             let (mut rules, renamed) = (layers::read(layers)?, Renamed(S::RENAMED));
             rules.aim.roles.iter_mut().for_each(|role| renamed.update(role));
             renamed.update_keys(&mut rules.settings);
             renamed.update_keys(&mut rules.buggify.sites);
-            check::check(&rules, &catalog).map(|()| Profile(rules))
+            check::check(&rules, &catalog)?;
+            check::calm(&rules, reference, &catalog).map(|()| Profile(rules))
         };
-        read(&[reference]).map_err(|error| {
+        let Profile(own) = read(&[reference], None).map_err(|error| {
             PlanError::new(error.field, format!("in the reference profile: {}", error.problem))
         })?;
-        read(&[reference, toml])
+        read(&[reference, toml], Some(&own))
     }
 }
 

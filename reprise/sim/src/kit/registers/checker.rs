@@ -4,17 +4,21 @@ use super::model::Registers;
 use super::order::likely_order;
 use super::{Op, Value};
 use crate::Inspector;
-use crate::linearizability::{DEFAULT_BUDGET, History, OpId, Outcome, Verdict, check};
+use crate::linearizability::{DEFAULT_BUDGET, History, Key, OpId, Outcome, Verdict, check};
 use reprise_host::{NodeId, Span};
 use reprise_plan::Violation;
+use std::collections::BTreeMap;
 
 pub(super) struct HistoryChecker {
     history: History<Registers>,
     /// By operation.
     notes: Vec<Note>,
+    /// The history numbers keys in the order of their first use, since they index tables.
+    numbers: BTreeMap<Key, Key>,
 }
 
 struct Note {
+    op: Op,
     client: u32,
     called: Span,
     /// Who last answered, when, and in which event.
@@ -23,7 +27,11 @@ struct Note {
 
 impl HistoryChecker {
     pub fn new() -> HistoryChecker {
-        HistoryChecker { history: History::new(Registers), notes: Vec::new() }
+        HistoryChecker {
+            history: History::new(Registers),
+            notes: Vec::new(),
+            numbers: BTreeMap::new(),
+        }
     }
 
     pub fn calls(&self) -> u32 {
@@ -31,8 +39,11 @@ impl HistoryChecker {
     }
 
     pub fn call(&mut self, world: &dyn Inspector, client: u32, op: Op) -> u32 {
-        self.notes.push(Note { client, called: world.now(), answer: None });
-        self.history.call(op).0
+        self.notes.push(Note { op, client, called: world.now(), answer: None });
+        let (mut numbered, next) = (op, self.numbers.len() as Key);
+        let (Op::Read { key } | Op::Write { key, .. } | Op::Swap { key, .. }) = &mut numbered;
+        *key = *self.numbers.entry(*key).or_insert(next);
+        self.history.call(numbered).0
     }
 
     /// An operation with no output was refused.
@@ -56,7 +67,7 @@ impl HistoryChecker {
         };
         let answer = |id: &OpId| self.notes[id.0 as usize].answer;
         let (node, at, _) = answer(&found.culprit).expect("a culprit has an output");
-        let (op, symptom) = (self.history.input(found.culprit), found.symptom.to_string());
+        let (op, symptom) = (self.notes[found.culprit.0 as usize].op, found.symptom.to_string());
         let summary = format!("No order of operations explains {node}'s reply to `{op}`.");
         Err(Violation {
             evidence: found.operations.iter().map(|&id| self.describe(id)).collect(),
@@ -68,8 +79,7 @@ impl HistoryChecker {
     }
 
     fn describe(&self, id: OpId) -> String {
-        let (Note { client, called, answer }, op) =
-            (&self.notes[id.0 as usize], self.history.input(id));
+        let Note { op, client, called, answer } = &self.notes[id.0 as usize];
         let ending = match (answer, self.history.outcome(id), op) {
             (None, ..) => "no reply".into(),
             (Some((node, at, _)), Outcome::Returned(_), Op::Write { .. }) => {

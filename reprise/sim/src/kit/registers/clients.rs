@@ -19,6 +19,8 @@ const READ_BACK_WINDOW_MIN: usize = 4;
 const PROMPT: Span = Span::millis(100);
 /// How often the final operations that have not succeeded are made again.
 const AUDIT_PERIOD: Span = Span::millis(250);
+/// The audit reads so many keys in any case, and beyond them those that were written.
+const KEYS_AUDITED: u32 = 5_000;
 /// The second audit reads only so many keys, since it has less time than the first.
 const KEYS_AUDITED_AGAIN: u32 = 16;
 /// It begins this long before the end, or a quarter of the calm if that is more, and at most half.
@@ -36,7 +38,7 @@ pub struct RegisterClients {
     /// The node that each client tries first, once one has answered or redirected it.
     contacts: BTreeMap<u32, NodeId>,
     /// What each key was last seen to hold, so that swaps often succeed.
-    seen: Vec<Value>,
+    seen: BTreeMap<u32, Value>,
     /// The keys that an answered operation may have written.
     changed: BTreeSet<u32>,
     /// The keys that wait their turn to be read back, and those whose turn it is.
@@ -91,12 +93,12 @@ impl RegisterClients {
             calls: Calls::new(TIMEOUT, |bytes| decode(bytes)),
             checker: HistoryChecker::new(),
             contacts: BTreeMap::new(),
-            seen: vec![0; keys as usize],
+            seen: BTreeMap::new(),
             changed: BTreeSet::new(),
             to_read_back: BTreeMap::new(),
             reading_back: BTreeSet::new(),
             read_back_window: READ_BACK_WINDOW_MIN,
-            unread: (0..keys).collect(),
+            unread: (0..keys.min(KEYS_AUDITED)).collect(),
             has_written: false,
             last_audited: None,
             second_audit_at: Some(setup.ends_at - second_audit_lasts),
@@ -119,7 +121,11 @@ impl RegisterClients {
     pub fn drive(&mut self, clients: &mut dyn Clients, event: &ClientEvent<'_>) {
         match event {
             ClientEvent::Arrival(arrival) => self.arrive(clients, arrival),
-            ClientEvent::Calm | ClientEvent::Timer(0) => self.audit(clients),
+            ClientEvent::Calm => {
+                self.unread.extend(self.changed.range(..self.keys));
+                self.audit(clients);
+            }
+            ClientEvent::Timer(0) => self.audit(clients),
             _ => {
                 if let Some((attempt, reply)) = self.calls.handle(clients, event) {
                     self.conclude(clients, attempt, reply);
@@ -193,7 +199,10 @@ impl RegisterClients {
         let op = match arrival.operation {
             0 => Op::Read { key },
             1 => Op::Write { key, value: self.fresh_value() },
-            _ => Op::Swap { key, expected: self.seen[key as usize], value: self.fresh_value() },
+            _ => {
+                let expected = self.seen.get(&key).copied().unwrap_or(0);
+                Op::Swap { key, expected, value: self.fresh_value() }
+            }
         };
         self.begin(clients, arrival.client, op, Source::Load);
     }
@@ -322,9 +331,7 @@ impl RegisterClients {
         self.answered += 1;
         self.changed.extend((!is_read).then_some(op.key()));
         self.written += u64::from(!is_read && op.leaves(output) != output);
-        if let Some(seen) = self.seen.get_mut(op.key() as usize) {
-            *seen = op.leaves(output);
-        }
+        self.seen.insert(op.key(), op.leaves(output));
         if is_audit {
             self.has_written |= !is_read;
             self.unread.remove(&op.key());
