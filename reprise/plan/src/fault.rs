@@ -73,7 +73,7 @@ impl CrashPoint {
 }
 
 /// What a power loss does to one unsynced change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Fate {
     /// All of it reaches the device.

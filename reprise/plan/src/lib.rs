@@ -27,7 +27,7 @@ pub use fault::{Action, Chance, CrashPoint, Fate, Fault, Pick, Target, Trigger};
 pub use fault_kind::{FaultKind, UnknownFaultKind};
 pub use guided::{Fingerprint, GuidedRun, RunPoint, SearchStep, Shares};
 pub use outcome::{FaultEffect, Outcome, TraceHash, Violation};
-pub use plan::{LuckChange, Plan, PlanError, RecordedRun};
+pub use plan::{Ending, LuckChange, Plan, PlanError, RecordedRun};
 pub use probability::{FailureProbability, FailureProbabilityAt};
 pub use reporting::{IgnoredSymptom, Reporting};
 pub use reprise_host::{NodeId, Span};

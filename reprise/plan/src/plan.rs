@@ -64,6 +64,23 @@ pub struct RecordedRun {
     pub trace_hash: TraceHash,
     /// The number of events in the run.
     pub events: u64,
+    /// How it ended, which the hash does not cover. Older plans leave this out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ending: Option<Ending>,
+}
+
+/// A run's verdict, as far as every replay must repeat it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ending {
+    /// It passed.
+    Passed,
+    /// A handler used up its CPU time.
+    Spin,
+    /// An executable did.
+    ProgramHang,
+    /// It failed in another way, of which this is a hash.
+    Failed(TraceHash),
 }
 
 /// A new seed for all random choices from some moment on.

@@ -148,10 +148,27 @@ pub struct Limits {
     pub memory_bytes: u64,
     /// Bytes written to standard output and standard error. One handler may use a 64th of them.
     pub output_bytes: u64,
-    /// CPU time within one handler.
+    /// CPU time within one handler. A slow machine allows as much more as it needs for that work.
     pub handler_cpu_ms: u64,
     /// The share of the events that the build allows a plan of this length and load.
     pub events_percent: u64,
+    /// What an earlier run showed of the limit on CPU time.
+    #[serde(default)]
+    pub precedent: Precedent,
+}
+
+/// How a plan has run before on this build. CPU time is never the same twice, so a run that repeats
+/// another is given a wide margin on the side of that one's verdict.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Precedent {
+    /// It is not known.
+    #[default]
+    None,
+    /// No handler used up its CPU time.
+    InTime,
+    /// The handler of this event did. Zero also stands for the setup.
+    SpunAt(u64),
 }
 
 impl Default for Limits {
@@ -161,6 +178,7 @@ impl Default for Limits {
             output_bytes: 64 << 20,
             handler_cpu_ms: 5_000,
             events_percent: 100,
+            precedent: Precedent::None,
         }
     }
 }
@@ -223,6 +241,10 @@ pub struct CrashReport<'a> {
     pub detail: Cow<'a, str>,
     /// The stack, innermost first, as addresses in the executable file.
     pub frames: Cow<'a, [u64]>,
+    /// For a [`Cause::Spin`], the instructions of the innermost call that never returned. `frames`
+    /// then begins with its caller.
+    #[serde(default)]
+    pub looping: Cow<'a, [u64]>,
     /// The end of what the run printed.
     pub output: Cow<'a, [u8]>,
     /// The process's CPU time since it started.

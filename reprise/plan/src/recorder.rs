@@ -14,6 +14,8 @@ pub const STARTED: usize = 0;
 pub const HASH: usize = 1;
 /// Holds one more than the number of the event that caused the latest handler, or zero.
 pub const CAUSE: usize = 2;
+/// Holds a hash of all that has been traced of the latest run, log lines and descriptions included.
+pub const TEXT_HASH: usize = 3;
 
 /// How many distinct pairs of event kind and label fit. Any more share the last place.
 pub const NAMES: usize = 1 << 12;

@@ -5,7 +5,7 @@ use crate::{Fate, NodeId, Span, TraceHash, Window};
 use serde::{Deserialize, Serialize};
 
 /// One handler's run: what set it off, and all that it did. A trace file has one on each line.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TraceEvent {
     /// Its place in the run, from zero.
     pub number: u64,
@@ -40,7 +40,7 @@ pub struct TraceEvent {
 }
 
 /// Something that handles events.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Actor {
     /// A node of the system.
@@ -62,7 +62,7 @@ impl std::fmt::Display for Actor {
 }
 
 /// What sets a handler off.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum EventKind {
     /// A process starts.
@@ -88,7 +88,7 @@ pub enum EventKind {
 }
 
 /// One thing that happened during a handler.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Effect {
     /// A message or bytes were sent.
@@ -138,7 +138,7 @@ pub enum Effect {
 }
 
 /// An addition to an effect.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Note {
     /// The bytes that were sent, written or read hold these of [`TraceOptions::follow`], by index.
@@ -150,7 +150,7 @@ pub enum Note {
 }
 
 /// One change that was at risk when a node lost power.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct UnsyncedChange {
     /// The power loss's index in the plan.
     pub fault: usize,
@@ -163,7 +163,7 @@ pub struct UnsyncedChange {
 }
 
 /// A file on a node's disk.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FileState {
     /// Whose it is.
     pub node: NodeId,

@@ -38,6 +38,7 @@ const ALL: &[(&str, Defect)] = by_name! {
     leak_static_counter leak_first_run leak_previous_run leak_into_panic leak_into_log
     leak_among_harmless_statics leak_among_logging leak_distant_address_order leak_cached_luck
     leak_through_tracing leak_processor_features leak_order_of_two_addresses
+    die_by_either_loop die_by_late_deadlock compute_for_a_while
 };
 
 #[derive(Clone, Copy)]
@@ -117,10 +118,49 @@ fn die_by_spin(_: &mut dyn Host, _: u32) -> u64 {
     0
 }
 
+/// Both loops spend nearly all their time in one function, which does return.
+fn die_by_either_loop(host: &mut dyn Host, _: u32) -> u64 {
+    #[inline(never)]
+    fn count_to(end: u64) -> u64 {
+        (0..end).map(black_box).fold(0, u64::wrapping_add)
+    }
+    #[inline(always)]
+    fn scan_log() {
+        while count_to(black_box(100_000)) > 0 {}
+    }
+    #[inline(always)]
+    fn wait_for_lease() {
+        let mut waits = 0;
+        while black_box(waits) < u64::MAX {
+            waits += count_to(black_box(90_000)) % 2 + 1;
+        }
+    }
+    if host.random().is_multiple_of(2) {
+        scan_log()
+    } else {
+        wait_for_lease()
+    }
+    0
+}
+
+/// Harmless. It takes about 30 ms, and a hundred times as long under an emulator.
+fn compute_for_a_while(_: &mut dyn Host, ticket: u32) -> u64 {
+    let mut sums = [1f32; 256];
+    for _ in 0..if ticket == FIRST_TICKET { 1_200_000 } else { 0 } {
+        black_box(&mut sums).iter_mut().for_each(|sum| *sum = *sum * 0.999 + 0.5);
+    }
+    0
+}
+
 fn die_by_deadlock(_: &mut dyn Host, _: u32) -> u64 {
     let lock = Mutex::new(0);
     let _held = lock.lock();
     *black_box(&lock).lock().unwrap()
+}
+
+fn die_by_late_deadlock(host: &mut dyn Host, ticket: u32) -> u64 {
+    (0..10).for_each(|_| _ = compute_for_a_while(host, FIRST_TICKET));
+    die_by_deadlock(host, ticket)
 }
 
 fn die_by_standstill(host: &mut dyn Host, _: u32) -> u64 {
@@ -286,7 +326,7 @@ fn leak_through_tracing(host: &mut dyn Host, _: u32) -> u64 {
     formatted.get()
 }
 
-/// Every run on one machine agrees, so only another processor shows this.
+/// Harmless, since a build sees the same processor everywhere.
 fn leak_processor_features(_: &mut dyn Host, _: u32) -> u64 {
     std::arch::is_x86_feature_detected!("sse4.2").into()
 }

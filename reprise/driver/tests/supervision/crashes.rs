@@ -117,8 +117,46 @@ fn spinning_in_a_handler_is_a_hang() {
 }
 
 #[test]
+fn an_endless_loop_is_named_by_the_function_that_holds_it() {
+    let mut runner = runner(&TESTBED);
+    let plan = plan_with(&mut runner, 7, "die_by_either_loop");
+    let symptom = |luck| {
+        let plan = Plan { luck: Seed(luck), ..plan.clone() };
+        runner.run(&Input::Plan(&plan)).unwrap().failure.unwrap().symptom
+    };
+    let symptoms: std::collections::BTreeSet<_> = (0..6).map(symptom).collect();
+    let named = |function| symptoms.iter().any(|it| it.contains(function));
+    assert!(symptoms.len() == 2 && named("scan_log") && named("wait_for_lease"), "{symptoms:#?}");
+}
+
+#[test]
+fn the_limit_on_cpu_time_leans_towards_a_recorded_verdict() {
+    let limited = |handler_cpu_ms| {
+        Runner::new(&TESTBED).with_limits(Limits { handler_cpu_ms, ..Limits::default() })
+    };
+    let mut plan = plan_with(&mut limited(1_000), 7, "die_by_spin");
+    let spun = limited(200).run(&Input::Plan(&plan)).unwrap();
+    limited(200).record(&mut plan, &spun);
+    let replay = limited(8_000).run(&Input::Plan(&plan)).unwrap();
+    assert!(replay.cpu < Duration::from_secs(8), "{:?}", replay.cpu);
+    assert!(limited(200).compare_with_recorded(&plan, &replay).unwrap().is_some());
+
+    limited(200).record(&mut plan, &Run { failure: None, ..spun });
+    let replay = limited(200).run(&Input::Plan(&plan)).unwrap();
+    assert!(replay.cpu >= Duration::from_secs(2), "{:?}", replay.cpu);
+    assert!(limited(200).compare_with_recorded(&plan, &replay).is_err());
+}
+
+#[test]
 fn blocking_for_ever_is_a_hang() {
     dies_on_the_spot("die_by_deadlock", Hang, "blocked");
+}
+
+#[test]
+fn blocking_after_long_work_is_a_hang() {
+    let mut runner = Runner::new(&TESTBED);
+    let plan = plan_with(&mut runner, 7, "die_by_late_deadlock");
+    assert_eq!(runner.run(&Input::Plan(&plan)).unwrap().failure.unwrap().property, "blocked");
 }
 
 #[test]

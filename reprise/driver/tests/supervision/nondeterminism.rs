@@ -208,6 +208,23 @@ fn nondeterminism_that_only_reaches_a_log_line_is_caught_in_a_sample() {
 }
 
 #[test]
+fn nondeterminism_that_only_reaches_a_log_line_is_caught_in_every_failing_seed() {
+    let mut runner = runner(&TESTBED);
+    let profile = Some("settings.leak_into_log = 1\nsettings.bug_no_resend = 1");
+    let mut logged_and_failed = 0;
+    for seed in 0..200 {
+        let plan = runner.expand(Seed(seed), profile).unwrap();
+        let (run, events) = trace(&mut runner, &plan);
+        if run.failure.is_some() && format!("{events:?}").contains("the ticket is at") {
+            let failure = runner.check(&Input::Plan(&plan)).unwrap().failure.unwrap();
+            assert_eq!(failure.symptom, "the words of the trace", "{failure:#?}");
+            logged_and_failed += 1;
+        }
+    }
+    assert!(logged_and_failed >= 3);
+}
+
+#[test]
 fn a_run_that_tracing_changes_is_reported_as_that() {
     let mut runner = runner(&TESTBED);
     // Only a sample of passing runs is traced.

@@ -2,6 +2,7 @@
 
 use super::*;
 use reprise_driver::runner::{BisectStep, FailureKind, RunError};
+use reprise_plan::Violation;
 
 const OLD_PROCESSOR: &str = "qemu-x86_64 -cpu qemu64";
 
@@ -81,8 +82,8 @@ fn a_plan_file_runs_by_hand_with_the_same_outcome() {
 
 #[test]
 fn a_dependence_on_the_processor_fails_a_replay_elsewhere_and_the_two_machines_locate_it() {
-    let mut machines = [runner(&TESTBED), Runner::new(&TESTBED).under(OLD_PROCESSOR)];
-    let mut plan = plan_with(&mut machines[0], 7, "leak_processor_features");
+    let mut machines = [runner(&UNSAFE), Runner::new(&UNSAFE).under(OLD_PROCESSOR)];
+    let mut plan = plan_with(&mut machines[0], 7, "leak_approximation");
     let [here, there] = machines.each_mut().map(|it| it.check(&Input::Plan(&plan)).unwrap());
     machines[0].record(&mut plan, &here);
     assert!(machines[0].compare_with_recorded(&plan, &here).is_ok());
@@ -98,4 +99,44 @@ fn a_dependence_on_the_processor_fails_a_replay_elsewhere_and_the_two_machines_l
     assert_eq!(handler.label, "Copy");
     let sides: Vec<_> = evidence.iter().filter(|line| line.contains(" side: ")).collect();
     assert!(sides.len() == 2 && sides.iter().all(|it| it.contains("sent")), "{evidence:#?}");
+}
+
+#[test]
+fn a_build_and_its_c_library_see_the_same_processor_everywhere() {
+    let mut machines = [runner(&UNSAFE), Runner::new(&UNSAFE).under(OLD_PROCESSOR)];
+    for defect in ["leak_processor_features", "leak_c_mathematics"] {
+        let plan = plan_with(&mut machines[0], 7, defect);
+        let [here, there] = machines.each_mut().map(|it| it.run(&Input::Plan(&plan)).unwrap());
+        assert!(here.outcome.is_some() && here.outcome == there.outcome, "{defect}");
+    }
+}
+
+#[test]
+fn a_replay_with_the_recorded_hash_and_another_verdict_differs() {
+    let mut runner = runner(&TESTBED);
+    let mut plan = runner.expand(Seed(7), None).unwrap();
+    let passed = runner.run(&Input::Plan(&plan)).unwrap();
+    let failed = |symptom| Run {
+        failure: Some(Violation::new("fresh_reads", symptom, "").into()),
+        ..passed.clone()
+    };
+    runner.record(&mut plan, &failed("stale"));
+    assert!(runner.compare_with_recorded(&plan, &failed("stale")).is_ok());
+    assert!(runner.compare_with_recorded(&plan, &failed("lost")).is_err());
+    assert!(runner.compare_with_recorded(&plan, &passed).is_err());
+}
+
+#[test]
+fn a_slow_machine_gives_a_long_handler_more_time_and_still_stops_an_endless_one() {
+    let limits = Limits { handler_cpu_ms: 500, ..Limits::default() };
+    let mut there = Runner::new(&TESTBED).with_limits(limits).under(OLD_PROCESSOR);
+    let mut here = runner(&TESTBED);
+    for (defect, spins) in [("compute_for_a_while", false), ("die_by_spin", true)] {
+        let plan = plan_with(&mut here, 7, defect);
+        let [ours, theirs] = [&mut here, &mut there].map(|runner| {
+            let run = runner.run(&Input::Plan(&plan)).unwrap();
+            (run.trace_hash, run.failure.map(|failure| failure.symptom))
+        });
+        assert_eq!((&ours, ours.1.is_some()), (&theirs, spins));
+    }
 }

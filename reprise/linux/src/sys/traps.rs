@@ -19,8 +19,13 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 /// What the build's watchdog sends to a thread that has used up its CPU time.
 const SPINNING: c_int = libc::SIGUSR1;
 const FAULTS: [c_int; 6] = [SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGSYS];
-const WATCHDOG: [c_int; 3] = [SPINNING, libc::SIGUSR2, libc::SIGXFSZ];
+const WATCHDOG: [c_int; 4] = [SPINNING, libc::SIGUSR2, libc::SIGXFSZ, libc::SIGVTALRM];
 const RIP: usize = libc::REG_RIP as usize;
+
+/// Has the driver leave this build's own `cpuid` alone, since it must know the real processor.
+#[used]
+#[unsafe(export_name = "reprise_real_cpuid")]
+static NEEDS_REAL_CPUID: u8 = 0;
 
 /// The earlier handler of each signal.
 static EARLIER: [AtomicUsize; 32] = [const { AtomicUsize::new(0) }; 32];

@@ -1,12 +1,12 @@
 //! Tells the driver why the process cannot go on, and exits.
 
+use crate::build::sys::FRAMES_MAX;
 use crate::build::{channel, output, sys, watchdog};
 use reprise_plan::protocol::{Cause, CrashReport, IN_COLUMN, RAISED_AT, Reply};
 use std::cell::Cell;
 use std::fmt;
 use std::io::Write;
 
-const FRAMES_MAX: usize = 96;
 const DETAIL_BYTES_MAX: usize = 2048;
 
 thread_local! {
@@ -45,6 +45,11 @@ pub fn end_trial() -> ! {
     sys::exit_now()
 }
 
+#[cold]
+pub fn die_spinning() -> ! {
+    die(Cause::Spin, format_args!("ran on without returning"))
+}
+
 /// Tells the driver why the run ends here, and exits. It may be called from a signal handler or
 /// from the allocator, so it neither allocates nor takes a lock.
 #[cold]
@@ -53,6 +58,11 @@ pub fn die(cause: Cause, detail: fmt::Arguments<'_>) -> ! {
     // The watchdog stays on, in case walking a damaged stack never ends.
     ARMED.set(false);
     sys::allow_memory(None);
+    // The verdict came before the search, whose changes to the stack may have caused this.
+    if sys::is_searching_for_loop() && cause != Cause::Spin {
+        die_spinning();
+    }
+    let found = sys::end_search_for_loop();
     // The walk may also crash, and the trace so far must not be lost with it.
     channel::flush();
 
@@ -64,12 +74,16 @@ pub fn die(cause: Cause, detail: fmt::Arguments<'_>) -> ! {
     let detail = text[..length].utf8_chunks().next().map_or("", |chunk| chunk.valid());
 
     let mut frames = [0; FRAMES_MAX];
-    let frames = sys::walk_stack(&mut frames);
+    let (frames, looping) = match &found {
+        Some(found) => (found.callers(), found.instructions()),
+        None => (sys::walk_stack(&mut frames), &[][..]),
+    };
     output::with_tail(|output| {
         channel::reply(&Reply::Died(CrashReport {
             cause,
             detail: detail.into(),
             frames: frames.into(),
+            looping: looping.into(),
             output: output.into(),
             cpu_micros: sys::process_cpu_micros(),
         }));

@@ -13,6 +13,7 @@ mod logging;
 mod observer;
 mod os_shim;
 mod output;
+mod pace;
 mod recorder;
 mod serve;
 mod standalone;

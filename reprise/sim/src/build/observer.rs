@@ -7,6 +7,8 @@ use crate::build::{channel, logging, output, watchdog};
 use crate::{Handler, LogSource, OsShim, StackSource, Watcher};
 use reprise_plan::protocol::{Cause, DISCARD_LINE, HOLD_LINE, Limits, RELEASE_LINE, Tracing};
 use reprise_plan::{Plan, Span, TraceEvent, TraceOptions};
+use rustc_hash::FxHasher;
+use std::hash::{Hash, Hasher};
 
 /// The most events that one instant of simulated time may cause within itself.
 const EVENTS_AT_ONCE_MAX: u64 = 500_000;
@@ -28,6 +30,7 @@ pub struct Observer<'a> {
     /// The event before which to stop: `events_max`, unless this is a trial.
     stop_at: u64,
     instant: Instant,
+    text: FxHasher,
 }
 
 /// The events at the present instant of simulated time.
@@ -61,7 +64,8 @@ impl<'a> Observer<'a> {
         let events_max = allowance(plan).saturating_mul(limits.events_percent) / 100;
         let stop_at = events_max;
         logging::begin_run(!matches!(tracing, Tracing::Off));
-        Observer { recorder, tracing, events_max, stop_at, instant: Instant::default() }
+        let (instant, text) = Default::default();
+        Observer { recorder, tracing, events_max, stop_at, instant, text }
     }
 
     /// Makes the run a trial that ends after this event.
@@ -105,7 +109,7 @@ impl Watcher for Observer<'_> {
     }
 
     fn entering(&mut self, handler: &Handler) {
-        watchdog::note_progress();
+        watchdog::note_event(handler.number);
         self.recorder.note(handler);
         if self.instant.stands_still(handler.at, handler.number, handler.cause) {
             let detail = format_args!("time stood still for {EVENTS_AT_ONCE_MAX} events");
@@ -129,6 +133,8 @@ impl Watcher for Observer<'_> {
     }
 
     fn traced(&mut self, event: TraceEvent) {
+        event.hash(&mut self.text);
+        self.recorder.note_text(self.text.finish());
         self.send(|| channel::send_event(&event));
     }
 

@@ -42,6 +42,11 @@ impl FlightRecorder {
     pub fn begin_run(&mut self) {
         self.words[layout::STARTED].store(0, Relaxed);
         self.words[layout::HASH].store(0, Relaxed);
+        self.words[layout::TEXT_HASH].store(0, Relaxed);
+    }
+
+    pub fn note_text(&mut self, hash: u64) {
+        self.words[layout::TEXT_HASH].store(hash, Relaxed);
     }
 
     #[inline]

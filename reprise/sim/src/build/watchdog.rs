@@ -1,9 +1,10 @@
 //! Stops a handler that never returns. It goes by the simulation thread's CPU time and state, and
 //! never by the wall clock, so a slow, starved or paused machine is not a hang.
 
-use crate::build::crash_report::{armed, die};
+use crate::build::crash_report::{armed, die, die_spinning};
+use crate::build::pace::{CpuTime, Pace};
 use crate::build::sys::{self, Thread};
-use reprise_plan::protocol::{Cause, Limits};
+use reprise_plan::protocol::{Cause, Limits, Precedent};
 use std::fs::File;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -13,17 +14,39 @@ const TICK_MS: u64 = 100;
 const BLOCKED_TICKS_MAX: u32 = 10;
 /// How often to interrupt a thread before concluding that it cannot report its own death.
 const INTERRUPTS_MAX: u32 = 50;
+/// A thread that used less in a tick is not sampled, or the samples would hide that it is blocked.
+const SAMPLED_MICROS_MIN: u64 = 5_000;
+/// A handler that has returned in time before gets so many times its limit.
+const MARGIN_IN_TIME: u64 = 10;
+/// One that has spun before gets its limit divided by this.
+const MARGIN_SPUN: u64 = 4;
+/// The search for the loop takes the limit divided by this, besides at most so long for each of its steps.
+const SEARCH_SHARE: u64 = 5;
+const STEP_MICROS_MAX: u64 = 100;
 
 static PROGRESS: AtomicU64 = AtomicU64::new(0);
 static WATCHING: AtomicBool = AtomicBool::new(false);
 static RESIDENT_BYTES_MAX: AtomicU64 = AtomicU64::new(u64::MAX);
 static LIMIT_IS_CAPACITY: AtomicBool = AtomicBool::new(false);
 static HANDLER_CPU_MS: AtomicU64 = AtomicU64::new(0);
+static HAS_PRECEDENT: AtomicBool = AtomicBool::new(false);
+static SPUN_AT: AtomicU64 = AtomicU64::new(u64::MAX);
+static EVENT: AtomicU64 = AtomicU64::new(0);
 
 /// Marks progress. Only the simulation thread calls this, so it needs no locked instruction.
 #[inline]
 pub fn note_progress() {
+    // The search has changed the stack, so the run cannot go on.
+    if sys::is_searching_for_loop() {
+        die_spinning();
+    }
     PROGRESS.store(progress() + 1, Relaxed);
+}
+
+#[inline]
+pub fn note_event(number: u64) {
+    note_progress();
+    EVENT.store(number, Relaxed);
 }
 
 #[inline]
@@ -33,6 +56,10 @@ pub fn progress() -> u64 {
 
 pub fn allow(limits: Limits) {
     HANDLER_CPU_MS.store(limits.handler_cpu_ms, Relaxed);
+    HAS_PRECEDENT.store(limits.precedent != Precedent::None, Relaxed);
+    let spun_at = if let Precedent::SpunAt(event) = limits.precedent { event } else { u64::MAX };
+    SPUN_AT.store(spun_at, Relaxed);
+    EVENT.store(0, Relaxed);
     // So far above the allocator's exact count that only C code can get there first.
     let resident_bytes = limits.memory_bytes.saturating_mul(2).saturating_add(512 << 20);
     RESIDENT_BYTES_MAX.store(resident_bytes, Relaxed);
@@ -65,9 +92,24 @@ pub fn set_watching(watching: bool) {
 /// What the watchdog has measured since the simulation thread last made progress.
 #[derive(Default)]
 struct Silence {
-    cpu_micros: u64,
+    used: CpuTime,
+    pace: Option<Pace>,
+    /// The CPU time that is left to the search for the loop, once it has begun.
+    search_left: Option<u64>,
     blocked_ticks: u32,
     interrupts: u32,
+}
+
+impl Silence {
+    fn is_over_limit(&mut self, limit_micros: u64) -> bool {
+        if EVENT.load(Relaxed) == SPUN_AT.load(Relaxed) {
+            return self.used.total() >= limit_micros / MARGIN_SPUN;
+        }
+        let margin = if HAS_PRECEDENT.load(Relaxed) { MARGIN_IN_TIME } else { 1 };
+        let allowed = limit_micros.saturating_mul(margin);
+        self.used.total() >= allowed
+            && self.pace.get_or_insert_with(Pace::measure).on_reference(self.used) >= allowed
+    }
 }
 
 /// Watches `thread` until the driver closes `socket` or dies, and then exits.
@@ -88,16 +130,32 @@ pub fn watch(thread: &Thread, socket: &File) -> ! {
 
         // The time for which a virtual machine was frozen may be charged to the running thread.
         let used = cpu_micros.saturating_sub(cpu_before).min(2 * TICK_MS * 1_000);
-        silence.cpu_micros += used;
+        let CpuTime { ordinary, floating } = &mut silence.used;
+        *(if sys::sampled_floating_point() { floating } else { ordinary }) += used;
         silence.blocked_ticks = if used == 0 { silence.blocked_ticks + 1 } else { 0 };
 
-        if silence.interrupts > 0 || silence.cpu_micros / 1_000 >= HANDLER_CPU_MS.load(Relaxed) {
-            silence.interrupts += 1;
-            thread.interrupt(sys::SPINNING);
+        let limit_micros = HANDLER_CPU_MS.load(Relaxed).saturating_mul(1_000);
+        if let Some(left) = &mut silence.search_left
+            && (used > 0 || silence.interrupts > 0)
+        {
+            let for_steps = sys::take_search_steps() * STEP_MICROS_MAX;
+            *left = left.saturating_sub(used.saturating_sub(for_steps));
+            if *left == 0 || !sys::is_searching_for_loop() {
+                silence.interrupts += 1;
+                thread.interrupt(sys::SPINNING);
+            }
+        } else if silence.search_left.is_none() && silence.is_over_limit(limit_micros) {
+            // Measuring the pace takes a while, in which the handler may have returned.
+            if PROGRESS.load(Relaxed) == progress {
+                silence.search_left = Some(limit_micros / SEARCH_SHARE);
+                thread.interrupt(sys::SPINNING);
+            }
         } else if silence.blocked_ticks >= BLOCKED_TICKS_MAX {
             // It may only be starved. The signal's handler can tell, and then lets it go on.
             silence.blocked_ticks = 0;
             thread.interrupt(sys::BLOCKED);
+        } else if used >= SAMPLED_MICROS_MIN {
+            thread.interrupt(sys::SAMPLE);
         }
     }
     sys::exit_now()

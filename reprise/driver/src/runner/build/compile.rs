@@ -5,7 +5,7 @@ use super::freshness::{Edit, Watch};
 use super::patched::PatchedCopy;
 use super::slot::Slot;
 use super::workspace::{TARGET, Workspace};
-use super::{BuildError, Mode, Source, generators, patched, sources};
+use super::{BuildError, Mode, Source, cpuid, generators, patched, sources};
 use cargo_config2::Config;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -90,6 +90,7 @@ pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
             Some(_) => {}
         }
     };
+    cpuid::replace(&mut executable)?;
     generators::record(&mut executable, &workspace.generators)?;
     Ok(executable)
 }

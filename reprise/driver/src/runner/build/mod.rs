@@ -2,6 +2,7 @@
 
 mod cache;
 mod compile;
+mod cpuid;
 mod enclosing;
 mod error;
 mod freshness;

@@ -83,6 +83,11 @@ impl Symbols {
 
     /// The calls at these addresses, inlined ones included. Those with no source are left out.
     pub fn frames(&self, addresses: &[u64]) -> Vec<Frame> {
+        self.frames_at_each(addresses).concat()
+    }
+
+    /// As [`Symbols::frames`], with a list for each address.
+    pub fn frames_at_each(&self, addresses: &[u64]) -> Vec<Vec<Frame>> {
         let mut known = self.known.lock().unwrap_or_else(PoisonError::into_inner);
         let new = Vec::from_iter(addresses.iter().copied().filter(|it| !known.contains_key(it)));
         if !new.is_empty() {
@@ -91,7 +96,7 @@ impl Symbols {
                 new.into_iter().zip(found.into_iter().chain(std::iter::repeat(Vec::new()))),
             );
         }
-        addresses.iter().flat_map(|address| known[address].clone()).collect()
+        addresses.iter().map(|address| known[address].clone()).collect()
     }
 }
 

@@ -8,13 +8,13 @@ use super::process::Sink;
 use super::runner::{Attempt, FIRST, FRESH, SECOND, keep_being_killed};
 use super::{Input, Run, RunError, Runner};
 use reprise_plan::FailureKind;
-use reprise_plan::protocol::Tracing;
-use std::collections::VecDeque;
+use reprise_plan::protocol::{Precedent, Tracing};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// One pass in so many is rerun as a failure would be.
 const PASSES_PER_RERUN: u64 = 256;
-/// One run in so many has the very words of its trace compared.
+/// One pass in so many has the very words of its trace compared, as every failure has.
 const RUNS_PER_TEXT_COMPARISON: u64 = 512;
 
 impl Runner {
@@ -25,7 +25,9 @@ impl Runner {
         // first run, and a seed's two runs never follow the same run.
         self.checks += 1;
         let slots = [FIRST[self.checks % FIRST.len()], SECOND];
-        let mut check = Check { runner: self, input, cost: Cost::default(), has_met_kills: false };
+        let precedent = self.recorded_precedent(input);
+        let mut check =
+            Check { runner: self, input, precedent, cost: Cost::default(), has_met_kills: false };
         let run = check.run(slots)?;
         let run = check.look_past_ignored_mismatch(run)?;
         let Cost { cpu, slowest, peak_memory } = check.cost;
@@ -37,6 +39,8 @@ impl Runner {
 pub(super) struct Check<'a> {
     pub runner: &'a mut Runner,
     pub input: &'a Input<'a>,
+    /// What the plan's record says, or else what the first run showed.
+    precedent: Precedent,
     cost: Cost,
     has_met_kills: bool,
 }
@@ -52,11 +56,20 @@ impl Check<'_> {
     fn run(&mut self, [here, there]: [usize; 2]) -> Result<Run, RunError> {
         let was_new = self.runner.needs_process(here);
         let first = self.attempt(here, Tracing::Off, &mut |_| Ok(()))?;
+        if self.precedent == Precedent::None {
+            self.precedent = first.run.precedent();
+        }
+        let compares_text = match &first.run.failure {
+            Some(failure) => has_fixed_trace(failure),
+            None => first.run.trace_hash.0.is_multiple_of(RUNS_PER_TEXT_COMPARISON),
+        };
         let mut reruns = VecDeque::new();
-        // A crash's second run is the one in a fresh process.
         if first.run.outcome.is_some() {
             self.vary_history(there, was_new)?;
-            reruns.push_back((there, Tracing::Off));
+        }
+        // A crash needs no other second run than the one in a fresh process.
+        if first.run.outcome.is_some() || compares_text {
+            reruns.push_back((there, if compares_text { Tracing::Discard } else { Tracing::Off }));
         }
         let is_sampled = first.run.trace_hash.0.is_multiple_of(PASSES_PER_RERUN);
         let is_replayed = first.run.failure.is_some() || is_sampled;
@@ -66,20 +79,21 @@ impl Check<'_> {
 
         // Otherwise the first run has met what other runs left in the same variables.
         let mut may_repeat = first.leaked_statics;
+        let mut texts = BTreeSet::new();
         while let Some((slot, tracing)) = reruns.pop_front() {
+            let is_traced = !matches!(tracing, Tracing::Off);
             let rerun = self.attempt(slot, tracing, &mut |_| Ok(()))?;
             if !agree(&first.run, &rerun.run) {
                 return self.disagreement(first, rerun);
             }
+            texts.extend(is_traced.then(|| self.runner.recording(slot).text_hash()));
             // If the run left something behind, see whether it finds that the next time.
             if slot == there && rerun.leaked_statics && std::mem::take(&mut may_repeat) {
                 reruns.push_front((there, Tracing::Off));
             }
         }
-        if first.run.outcome.is_some()
-            && first.run.trace_hash.0.is_multiple_of(RUNS_PER_TEXT_COMPARISON)
-            && let Some(failure) = self.compare_trace_text(there)?
-        {
+        if texts.len() > 1 {
+            let failure = self.differing_text(there)?;
             return Ok(Run { failure: Some(failure), outcome: None, ..first.run });
         }
         Ok(Run { replayed: is_replayed, ..first.run })
@@ -129,7 +143,7 @@ impl Check<'_> {
         tracing: Tracing,
         sink: Sink<'_>,
     ) -> Result<Attempt, RunError> {
-        let attempt = self.runner.attempt(slot, self.input, tracing, sink)?;
+        let attempt = self.runner.attempt_after(self.precedent, slot, self.input, tracing, sink)?;
         self.cost.cpu += attempt.run.cpu;
         self.cost.slowest = self.cost.slowest.max(attempt.run.slowest);
         self.cost.peak_memory = self.cost.peak_memory.max(attempt.run.peak_memory);
@@ -144,6 +158,13 @@ impl Check<'_> {
 
 fn is_trapped(run: &Run) -> bool {
     run.failure.as_ref().is_some_and(|failure| failure.kind == FailureKind::Nondeterminism)
+}
+
+/// Whether a run that fails like this must have the same trace each time, word for word.
+fn has_fixed_trace(failure: &reprise_plan::Failure) -> bool {
+    failure.kind != FailureKind::Nondeterminism
+        && failure.property != MEMORY
+        && !is_endless_loop(failure)
 }
 
 fn agree(first: &Run, second: &Run) -> bool {

@@ -24,7 +24,8 @@ pub fn explained(crash: &CrashReport<'_>, recording: &Recording, symbols: &Symbo
     let (detail, raised_at) = detail.rsplit_once(RAISED_AT).unwrap_or((detail, "/"));
     let (detail, column) = detail.rsplit_once(IN_COLUMN).unwrap_or((detail, ""));
     let handler = recording.last();
-    let frames = backtrace(symbols.frames(&crash.frames));
+    let frames =
+        backtrace([around(&crash.looping, symbols), symbols.frames(&crash.frames)].concat());
     let site = match cause {
         Cause::StackOverflow => commonest(&frames),
         // An executable's own frames are not known, and the simulator's would only mislead.
@@ -82,10 +83,14 @@ pub fn explained(crash: &CrashReport<'_>, recording: &Recording, symbols: &Symbo
                 "The run needs {detail}, which the simulator does not emulate. This is not a bug in the program."
             ),
         ),
-        // Where in its loop the handler was interrupted is a matter of chance.
-        Cause::Spin => (
+        // Unless the loop was found, where the handler was interrupted is a matter of chance.
+        Cause::Spin if crash.looping.is_empty() => (
             format!("{} {detail}", name(&handler)),
             format!("The run used up its CPU time {during}, and was stopped{line}."),
+        ),
+        Cause::Spin => (
+            format!("{} {detail} in {place}", name(&handler)),
+            format!("The run used up its CPU time in a loop{line}, {during}."),
         ),
         Cause::Standstill | Cause::Storm => {
             let busiest = recording.busiest().unwrap_or_default();
@@ -106,6 +111,26 @@ pub fn explained(crash: &CrashReport<'_>, recording: &Recording, symbols: &Symbo
     let printed: Vec<String> = output.lines().map(|line| format!("printed: {line}")).collect();
     evidence.extend_from_slice(&printed[printed.len().saturating_sub(5)..]);
     Failure { evidence, ..failure(kind, property, symptom, summary, handler) }
+}
+
+/// The inlined calls that hold all these instructions of one function, innermost first.
+fn around(instructions: &[u64], symbols: &Symbols) -> Vec<Frame> {
+    // The compiler gives no line to what it has merged, and places that in some outer function.
+    let has_line = |calls: &Vec<Frame>| calls.first().is_some_and(|frame| frame.line != 0);
+    let mut sorted = instructions.to_vec();
+    sorted.sort_unstable();
+    let mut stacks = symbols.frames_at_each(&sorted);
+    if stacks.iter().any(has_line) {
+        stacks.retain(has_line);
+    }
+    let shared = |mut calls: Vec<Frame>, other: Vec<Frame>| {
+        let pairs = calls.iter().rev().zip(other.iter().rev());
+        let same_function = pairs.clone().take_while(|(a, b)| a.function == b.function).count();
+        // Calls from different lines are different calls, even of one function.
+        let same_line = pairs.take_while(|(a, b)| a.line == b.line).count();
+        calls.split_off(calls.len() - same_function.min(same_line + 1))
+    };
+    stacks.into_iter().reduce(shared).unwrap_or_default()
 }
 
 /// The file and line of a panic, if a dependency raised it. One call into a dependency can reach

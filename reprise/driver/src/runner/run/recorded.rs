@@ -1,26 +1,28 @@
-//! Writing a run's trace hash into its plan, and comparing a later replay with that.
+//! Writing a run's trace hash and verdict into its plan, and comparing a later replay with that.
 //!
 //! The two runs of a check share a machine, so they cannot show that a run depends on the
 //! processor. A hash that travels with the plan can.
 
-use super::crash::MEMORY;
-use super::{Run, Runner};
+use super::crash::{MEMORY, SPIN};
+use super::{Input, Run, Runner};
 use crate::runner::BuildId;
-use reprise_plan::{FailureKind, Plan, RecordedRun, TraceHash};
+use reprise_plan::protocol::Precedent;
+use reprise_plan::{Ending, FailureKind, Plan, RecordedRun, TraceHash, Violation};
 use serde::{Deserialize, Serialize};
 
 /// A plan ran differently than it did when it was recorded, although the build is the same.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error(
     "this replay differs from the recorded run of the same plan on the same build\n  \
-     recorded: trace hash {} after {} events\n  \
-     here:     trace hash {trace_hash} after {events} events\n\
+     recorded: trace hash {} after {} events{}\n  \
+     here:     trace hash {trace_hash} after {events} events, and {verdict}\n\
      The run depends on something outside its plan, such as the processor's features. To find \
      the first event that differs, run `reprise replay --trace FILE` on both machines and compare \
      the files. To accept this machine's run, save the plan with `reprise plan` and \
      delete its `recorded` field",
     recorded.trace_hash,
-    recorded.events
+    recorded.events,
+    recorded.ending.map_or("", in_words)
 )]
 pub struct ReplayDiffers {
     /// What the plan says.
@@ -29,27 +31,57 @@ pub struct ReplayDiffers {
     pub trace_hash: TraceHash,
     /// The number of events in the replay.
     pub events: u64,
+    /// How the replay ended, in words.
+    pub verdict: String,
 }
 
-/// A run's trace hash, and the number of events that it covers.
+fn in_words(ending: Ending) -> &'static str {
+    match ending {
+        Ending::Passed => ", and it passed",
+        Ending::Spin | Ending::ProgramHang => ", and it used up its CPU time",
+        Ending::Failed(_) => ", and it failed",
+    }
+}
+
+/// A run's trace hash, the number of events that it covers, and how the run ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RunHash(TraceHash, u64);
+pub struct RunHash(TraceHash, u64, #[serde(default)] Option<Ending>);
 
 impl Run {
     /// What every replay of this run must give. There is no such thing for a nondeterministic run,
     /// nor for one that ran out of memory, since tracing uses memory too.
     pub fn hash(&self) -> Option<RunHash> {
         let ran_out = self.failure.as_ref().is_some_and(|failure| failure.property == MEMORY);
-        (!ran_out && !is_nondeterministic(self)).then_some(RunHash(self.trace_hash, self.events))
+        let hash = RunHash(self.trace_hash, self.events, Some(self.ending()));
+        (!ran_out && !is_nondeterministic(self)).then_some(hash)
+    }
+
+    fn ending(&self) -> Ending {
+        let Some(failure) = &self.failure else { return Ending::Passed };
+        match (failure.kind, &*failure.property) {
+            (FailureKind::Hang, SPIN) => Ending::Spin,
+            (FailureKind::Hang, Violation::PROGRAM_HANG) => Ending::ProgramHang,
+            (_, property) => {
+                // The driver words the symptom of a crash, and a later one may do that differently.
+                let symptom = if self.outcome.is_some() { &*failure.symptom } else { "" };
+                let text = format!("{property}\n{symptom}");
+                Ending::Failed(TraceHash(xxhash_rust::xxh3::xxh3_64(text.as_bytes())))
+            }
+        }
+    }
+
+    /// What a run that repeats this one should know of it.
+    pub(super) fn precedent(&self) -> Precedent {
+        precedent(Some(self.ending()), self.events)
     }
 }
 
 impl RunHash {
     /// Notes in `plan` that its run on `build` had this hash.
     pub fn record_in(self, plan: &mut Plan, build: &BuildId) {
-        let (RunHash(trace_hash, events), build_id) = (self, build.to_string());
+        let (RunHash(trace_hash, events, ending), build_id) = (self, build.to_string());
         plan.recorded =
-            Some(RecordedRun { build_id, plan_hash: plan_hash(plan), trace_hash, events });
+            Some(RecordedRun { build_id, plan_hash: plan_hash(plan), trace_hash, events, ending });
     }
 }
 
@@ -69,19 +101,39 @@ impl Runner {
         plan: &Plan,
         run: &Run,
     ) -> Result<Option<TraceHash>, ReplayDiffers> {
-        let applies = |recorded: &&RecordedRun| {
-            recorded.build_id == self.build.id().as_str() && recorded.plan_hash == plan_hash(plan)
+        // A run that is itself reported as nondeterministic has more to say than two hashes.
+        let Some(recorded) = self.record_of(plan).filter(|_| !is_nondeterministic(run)) else {
+            return Ok(None);
         };
-        match plan.recorded.as_ref().filter(applies) {
-            // A run that is itself reported as nondeterministic has more to say than two hashes.
-            Some(_) if is_nondeterministic(run) => Ok(None),
-            Some(recorded) if recorded.trace_hash != run.trace_hash => Err(ReplayDiffers {
-                recorded: recorded.clone(),
-                trace_hash: run.trace_hash,
-                events: run.events,
-            }),
-            recorded => Ok(recorded.map(|recorded| recorded.trace_hash)),
+        if recorded.trace_hash == run.trace_hash
+            && recorded.ending.is_none_or(|ending| ending == run.ending())
+        {
+            return Ok(Some(run.trace_hash));
         }
+        let verdict = run.failure.as_ref().map_or("it passed".into(), |failure| {
+            format!("it failed with `{}: {}`", failure.property, failure.symptom)
+        });
+        let (trace_hash, events) = (run.trace_hash, run.events);
+        Err(ReplayDiffers { recorded: recorded.clone(), trace_hash, events, verdict })
+    }
+
+    pub(super) fn recorded_precedent(&self, input: &Input<'_>) -> Precedent {
+        let Input::Plan(plan) = input else { return Precedent::None };
+        self.record_of(plan).map_or(Precedent::None, |it| precedent(it.ending, it.events))
+    }
+
+    fn record_of<'a>(&self, plan: &'a Plan) -> Option<&'a RecordedRun> {
+        plan.recorded.as_ref().filter(|recorded| {
+            recorded.build_id == self.build.id().as_str() && recorded.plan_hash == plan_hash(plan)
+        })
+    }
+}
+
+fn precedent(ending: Option<Ending>, events: u64) -> Precedent {
+    match ending {
+        None | Some(Ending::ProgramHang) => Precedent::None,
+        Some(Ending::Spin) => Precedent::SpunAt(events),
+        Some(Ending::Passed | Ending::Failed(_)) => Precedent::InTime,
     }
 }
 

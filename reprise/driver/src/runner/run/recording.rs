@@ -38,6 +38,11 @@ impl Recording {
         TraceHash(self.words(layout::HASH, 1)[0])
     }
 
+    /// A hash of all that was traced, word for word.
+    pub fn text_hash(&self) -> u64 {
+        self.words(layout::TEXT_HASH, 1)[0]
+    }
+
     /// The last handler started.
     pub fn last(&self) -> Option<HandlerInfo> {
         let cause = self.words(layout::CAUSE, 1)[0].checked_sub(1);

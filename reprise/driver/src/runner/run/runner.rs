@@ -7,7 +7,7 @@ use super::process::{Process, Sink, misunderstood};
 use super::recording::Recording;
 use super::{Input, Run, RunError, crash};
 use crate::runner::Build;
-use reprise_plan::protocol::{Limits, Reply, Request, Tracing};
+use reprise_plan::protocol::{Limits, Precedent, Reply, Request, Tracing};
 use reprise_plan::{
     Catalog, Failure, FailureKind, Outcome, Plan, Seed, Span, TraceEvent, TraceOptions,
 };
@@ -214,8 +214,19 @@ impl Runner {
         tracing: Tracing,
         sink: Sink<'_>,
     ) -> Result<Attempt, RunError> {
+        self.attempt_after(self.recorded_precedent(input), slot, input, tracing, sink)
+    }
+
+    pub(super) fn attempt_after(
+        &mut self,
+        precedent: Precedent,
+        slot: usize,
+        input: &Input<'_>,
+        tracing: Tracing,
+        sink: Sink<'_>,
+    ) -> Result<Attempt, RunError> {
         let is_traced = !matches!(tracing, Tracing::Off);
-        let request = Request::Run(input.subject(), tracing, self.limits);
+        let request = Request::Run(input.subject(), tracing, Limits { precedent, ..self.limits });
         let answer = self.ask(slot, &request, sink)?;
         let process = self.processes[slot].as_mut().expect("it was just asked");
         let has_vanished = answer.is_err();

@@ -1,8 +1,8 @@
-//! Compares the text of two traces, for a sample of runs.
+//! Finds where the text of two traces differs.
 //!
 //! Formatting log lines and descriptions on every run would cost too much, so the trace hash does
 //! not cover them. Nondeterminism there changes no verdict, but a replay would not be the same byte
-//! for byte.
+//! for byte. So traced runs also hash their text, and a check compares that.
 
 use super::RunError;
 use super::check::Check;
@@ -15,14 +15,19 @@ use reprise_plan::protocol::Tracing;
 use reprise_plan::{Failure, HandlerInfo, TraceEvent, TraceOptions};
 use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
 
+const WORDS: &str = "the words of the trace";
+
 impl Check<'_> {
-    /// Traces the run in a fresh process and in a used one, and compares the two line by line.
-    pub fn compare_trace_text(&mut self, used: usize) -> Result<Option<Failure>, RunError> {
-        match self.compare_through_a_file(used) {
-            // It is only a sample, which a full temporary directory should not end a hunt for.
-            Err(RunError::Trace(_)) => Ok(None),
-            result => result,
-        }
+    /// The failure of a run whose two traces had different text. It is traced again in a fresh
+    /// process and in a used one, to compare the two line by line.
+    pub fn differing_text(&mut self, used: usize) -> Result<Failure, RunError> {
+        let located = match self.compare_through_a_file(used) {
+            // It only adds detail, which a full temporary directory should not end a hunt for.
+            Err(RunError::Trace(_)) => None,
+            result => result?,
+        };
+        let summary = "Two traces of one plan had the same events, in different words.";
+        Ok(located.unwrap_or_else(|| mismatch(WORDS.into(), summary.into(), None)))
     }
 
     fn compare_through_a_file(&mut self, used: usize) -> Result<Option<Failure>, RunError> {
@@ -53,7 +58,7 @@ impl Check<'_> {
             let summary = format!("Two traces of one plan first differed in {handler}.");
             // If the hashes differ too, a rare leak has changed the run itself, and not just its text.
             let symptom = match one.hash == other.hash {
-                true => "the words of the trace".into(),
+                true => WORDS.into(),
                 false => Diagnosis::Chance.source(),
             };
             let failure = mismatch(symptom, summary, Some(handler));

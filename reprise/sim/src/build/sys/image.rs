@@ -10,7 +10,11 @@ unsafe extern "C" {
         argument: *mut c_void,
     ) -> c_int;
     fn _Unwind_GetIPInfo(frame: *mut c_void, interrupted: *mut c_int) -> usize;
+    fn _Unwind_GetCFA(frame: *mut c_void) -> usize;
 }
+
+/// The most calls that a crash report holds.
+pub const FRAMES_MAX: usize = 96;
 
 /// Called just before the chosen event of a plan that is run by hand. Break here.
 /// `node_handle` is the address of the node's `handle`, at which a debugger may break next.
@@ -38,26 +42,48 @@ pub(super) fn executable() -> libc::dl_phdr_info {
 /// Fills `frames` with this thread's calls, innermost first, as addresses in the executable file.
 /// The driver turns them into source lines, once for all the runs that die in the same place.
 pub fn walk_stack(frames: &mut [u64]) -> &[u64] {
-    struct Walk<'a> {
-        frames: &'a mut [u64],
-        count: usize,
-        load_address: u64,
+    let (load_address, mut count) = (executable().dlpi_addr, 0);
+    visit_stack(&mut |frame| {
+        let Some(place) = frames.get_mut(count) else { return false };
+        *place = frame.instruction().wrapping_sub(load_address);
+        count += 1;
+        true
+    });
+    &frames[..count]
+}
+
+/// A call on the stack.
+#[derive(Clone, Copy)]
+pub(super) struct Frame {
+    /// Where it will go on.
+    pub resumes_at: u64,
+    pub stack_pointer: u64,
+    /// Whether it waits for a signal's handler, and not for a call.
+    pub is_interrupted: bool,
+}
+
+impl Frame {
+    /// A return address is one past its call, which may be on another line.
+    pub fn instruction(self) -> u64 {
+        self.resumes_at.wrapping_sub((!self.is_interrupted).into())
     }
-    unsafe extern "C" fn each(frame: *mut c_void, walk: *mut c_void) -> c_int {
+}
+
+/// Visits this thread's calls, innermost first, until `visit` returns false.
+pub(super) fn visit_stack(mut visit: &mut dyn FnMut(Frame) -> bool) {
+    unsafe extern "C" fn each(frame: *mut c_void, visit: *mut c_void) -> c_int {
         let mut interrupted = 0;
         // SAFETY: the unwinder passes its own frame, and the pointer that it was given below.
-        let (address, walk) =
-            unsafe { (_Unwind_GetIPInfo(frame, &mut interrupted), &mut *walk.cast::<Walk<'_>>()) };
-        let Some(place) = walk.frames.get_mut(walk.count) else { return 1 };
-        // A return address is one past its call, which may be on another line.
-        *place = (address as u64).wrapping_sub(walk.load_address + u64::from(interrupted == 0));
-        walk.count += 1;
-        0
+        let goes_on = unsafe {
+            let resumes_at = _Unwind_GetIPInfo(frame, &mut interrupted) as u64;
+            let stack_pointer = _Unwind_GetCFA(frame) as u64;
+            let visit = &mut *visit.cast::<&mut dyn FnMut(Frame) -> bool>();
+            visit(Frame { resumes_at, stack_pointer, is_interrupted: interrupted != 0 })
+        };
+        (!goes_on).into()
     }
-    let mut walk = Walk { frames, count: 0, load_address: executable().dlpi_addr };
-    // SAFETY: `walk` outlives the call.
-    unsafe { _Unwind_Backtrace(each, (&raw mut walk).cast()) };
-    &walk.frames[..walk.count]
+    // SAFETY: `visit` outlives the call.
+    unsafe { _Unwind_Backtrace(each, (&raw mut visit).cast()) };
 }
 
 /// Detects when a run changes a static or thread-local variable.

@@ -13,7 +13,9 @@ mod allocator;
 mod arena;
 mod generators;
 mod image;
+mod loop_search;
 mod process;
+mod processor;
 mod shimmed;
 mod signals;
 mod wrappers;
@@ -23,11 +25,13 @@ pub use allocator::{
     reset_free_lists, stop_filling_blocks, trial_allocations, vary_heap,
 };
 pub use generators::{Scope, find_generators, knows_generators, renew_generators};
-pub use image::{Statics, reprise_stop, walk_stack};
+pub use image::{FRAMES_MAX, Statics, reprise_stop, walk_stack};
+pub use loop_search::{end_search_for_loop, is_searching_for_loop, take_search_steps};
 pub use process::{
     EXIT_STATUS, Thread, exit_now, map_shared, process_cpu_micros, resident_bytes,
     silence_standard_streams, take_standard_streams, wait_for_hangup,
 };
 pub use signals::{
-    BLOCKED, MEMORY_EXCEEDED, SPINNING, catch_signals, catch_system_calls, trap_cycle_counter,
+    BLOCKED, MEMORY_EXCEEDED, SAMPLE, SPINNING, catch_signals, catch_system_calls,
+    sampled_floating_point, trap_cycle_counter,
 };

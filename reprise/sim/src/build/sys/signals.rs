@@ -1,30 +1,39 @@
 //! Signal handlers, which turn segfaults, trapped system calls and the watchdog's signals into
 //! crash reports.
 
-use crate::build::crash_report::{armed, die};
-use crate::build::system_calls;
+use super::loop_search;
+use crate::build::crash_report::{armed, die, die_spinning};
+use crate::build::{pace, system_calls};
 use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP, c_int, c_void, siginfo_t};
 use reprise_plan::protocol::{Cause, Leak};
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI32, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize};
 
-/// The watchdog's signal for a handler that has used up its CPU time.
+/// The watchdog's signal for a handler that has used up its CPU time. The first begins the search
+/// for its loop, and the next ends the run.
 pub const SPINNING: c_int = libc::SIGUSR1;
 /// The watchdog's signal for a handler that uses no CPU time, and may be waiting forever.
 pub const BLOCKED: c_int = libc::SIGUSR2;
 /// The watchdog's signal for a process that uses too much memory outside our allocator.
 pub const MEMORY_EXCEEDED: c_int = libc::SIGXFSZ;
+/// The watchdog's signal to see what kind of code a long handler is running.
+pub const SAMPLE: c_int = libc::SIGVTALRM;
 
 const SIGNAL_STACK_BYTES: usize = 256 << 10;
 /// A fault this close to the estimated end of the stack is an overflow.
 const STACK_END_SLACK: usize = 256 << 10;
+/// How much code after the interrupted instruction a sample looks at.
+const SAMPLE_BYTES: usize = 64;
 
+static STACK_START: AtomicUsize = AtomicUsize::new(0);
 static STACK_END: AtomicUsize = AtomicUsize::new(0);
 static PROCESS_ID: AtomicI32 = AtomicI32::new(0);
+static IS_FLOATING: AtomicBool = AtomicBool::new(false);
 
 /// Handles signals on this thread, which must be near the start of a stack of `stack_bytes`.
 pub fn catch_signals(stack_bytes: usize) {
+    STACK_START.store((&raw const stack_bytes).addr(), Relaxed);
     STACK_END.store((&raw const stack_bytes).addr() - stack_bytes, Relaxed);
     PROCESS_ID.store(std::process::id() as i32, Relaxed);
     let spare = Box::leak(Box::<[u8]>::new_uninit_slice(SIGNAL_STACK_BYTES));
@@ -32,7 +41,8 @@ pub fn catch_signals(stack_bytes: usize) {
         libc::stack_t { ss_sp: spare.as_mut_ptr().cast(), ss_flags: 0, ss_size: spare.len() };
     // SAFETY: the spare stack lives forever.
     assert_eq!(unsafe { libc::sigaltstack(&stack, null_mut()) }, 0);
-    catch(&[SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP, SPINNING, BLOCKED, MEMORY_EXCEEDED]);
+    catch(&[SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP]);
+    catch(&[SPINNING, BLOCKED, MEMORY_EXCEEDED, SAMPLE]);
     catch_system_calls();
     // A mask is inherited from whatever started the driver, and would change how a run dies.
     // SAFETY: all zeros is the empty set.
@@ -52,6 +62,10 @@ fn catch(signals: &[c_int]) {
         let mut action: libc::sigaction = std::mem::zeroed();
         action.sa_sigaction = align_and_call_on_signal as *const () as usize;
         action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_RESTART;
+        // They must not find the search for a loop half way through a step.
+        for signal in [SPINNING, BLOCKED, MEMORY_EXCEEDED] {
+            libc::sigaddset(&mut action.sa_mask, signal);
+        }
         for &signal in signals {
             assert_eq!(libc::sigaction(signal, &action, null_mut()), 0);
         }
@@ -89,9 +103,22 @@ extern "C" fn on_signal(signal: c_int, info: &siginfo_t, context: &mut libc::uco
         // run.
         super::exit_now();
     }
+    let is_own_stack = (STACK_END.load(Relaxed)..STACK_START.load(Relaxed))
+        .contains(&(register(libc::REG_RSP) as usize));
     match signal {
+        SAMPLE => sample(register(libc::REG_RIP) as usize),
         SPINNING | BLOCKED | MEMORY_EXCEEDED if !armed() => {}
-        SPINNING => die(Cause::Spin, format_args!("ran on without returning")),
+        SPINNING if is_own_stack && !loop_search::is_searching_for_loop() => {
+            if !loop_search::begin(&mut context.uc_mcontext.gregs) {
+                die_spinning();
+            }
+        }
+        SPINNING => die_spinning(),
+        SIGTRAP => {
+            if !loop_search::on_trap(&mut context.uc_mcontext.gregs) {
+                die(Cause::Signal, format_args!("signal {signal}"));
+            }
+        }
         BLOCKED if !was_waiting(register(libc::REG_RIP), register(libc::REG_RAX)) => {}
         BLOCKED => die(Cause::Blocked, format_args!("waited for another thread")),
         MEMORY_EXCEEDED => crate::build::watchdog::stop_for_resident_size(),
@@ -101,6 +128,18 @@ extern "C" fn on_signal(signal: c_int, info: &siginfo_t, context: &mut libc::uco
         SIGFPE => die(Cause::Signal, format_args!("an arithmetic fault")),
         _ => die(Cause::Signal, format_args!("signal {signal}")),
     }
+}
+
+fn sample(instruction: usize) {
+    let length = SAMPLE_BYTES.min(4096 - instruction % 4096);
+    // SAFETY: this reads the page of code that the thread is in the middle of.
+    let code = unsafe { std::slice::from_raw_parts(instruction as *const u8, length) };
+    IS_FLOATING.store(pace::is_floating(code), Relaxed);
+}
+
+/// Whether the latest [`SAMPLE`] found floating-point arithmetic.
+pub fn sampled_floating_point() -> bool {
+    IS_FLOATING.load(Relaxed)
 }
 
 /// The kernel leaves the call's number and arguments where the caller put them.

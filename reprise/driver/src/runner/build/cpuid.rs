@@ -1,0 +1,148 @@
+//! Makes a build see the same processor on every machine.
+//!
+//! Not every processor can trap `cpuid`, and no emulator does. So each one is replaced by a jump to
+//! a stub, which calls the build's own answer. The instruction is shorter than a jump, so some of its
+//! neighbours move into the stub too.
+
+use super::BuildError;
+use iced_x86::{Decoder, DecoderOptions, Encoder, FlowControl, Instruction, Mnemonic};
+use object::{Object, ObjectSection, ObjectSymbol, SymbolKind};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+const ANSWER: &str = "reprise_cpuid";
+const STUBS: &str = "reprise_cpuid_stubs";
+/// A build that has this symbol runs executables, and shows them a processor of its own.
+const EXEMPT: &str = "reprise_real_cpuid";
+
+const CPUID: [u8; 2] = [0x0f, 0xa2];
+const CALL: u8 = 0xe8;
+const JUMP: u8 = 0xe9;
+const JUMP_BYTES: usize = 5;
+const BREAKPOINT: u8 = 0xcc;
+/// `lea rsp, [rsp - 128]`, since a function may keep values just below its stack pointer.
+const SKIP_RED_ZONE: [u8; 5] = [0x48, 0x8d, 0x64, 0x24, 0x80];
+/// `lea rsp, [rsp + 128]`
+const RESTORE_STACK: [u8; 8] = [0x48, 0x8d, 0xa4, 0x24, 0x80, 0, 0, 0];
+
+/// Some code, and its place in memory and in the file.
+struct Code {
+    address: u64,
+    bytes: Range<usize>,
+}
+
+/// Rewrites every `cpuid` in the functions of the symbol table.
+pub fn replace(executable: &mut [u8]) -> Result<(), BuildError> {
+    let Some((functions, answer, room)) = survey(executable) else { return Ok(()) };
+    let mut stubs = Vec::new();
+    for (name, function) in functions.into_values() {
+        let code = &mut executable[function.bytes];
+        let decoder = Decoder::with_ip(64, code, function.address, DecoderOptions::NONE);
+        let instructions: Vec<Instruction> = decoder.into_iter().collect();
+        let mut settled = 0;
+        while let Some(site) = (settled..instructions.len()).find(|&at| is_cpuid(&instructions[at]))
+        {
+            let start = room.address + stubs.len() as u64;
+            let rewritten = with_neighbours(&instructions, site, settled).and_then(|moved| {
+                settled = moved.end;
+                stubs.extend(stub(&instructions[moved.clone()], start, answer)?);
+                (stubs.len() <= room.bytes.len()).then_some(&instructions[moved])
+            });
+            let moved = rewritten.ok_or_else(|| {
+                BuildError::Workspace(format!(
+                    "a `cpuid` in `{name}` cannot be replaced, so runs would depend on the \
+                     processor; leave that code out of the simulation"
+                ))
+            })?;
+            let place = &mut code[(moved[0].ip() - function.address) as usize..][..length(moved)];
+            place.fill(BREAKPOINT);
+            place[..JUMP_BYTES].copy_from_slice(&branch(JUMP, moved[0].ip(), start));
+        }
+    }
+    executable[room.bytes][..stubs.len()].copy_from_slice(&stubs);
+    Ok(())
+}
+
+/// By address, the functions that may have a `cpuid`, with their names.
+type Suspects = BTreeMap<u64, (String, Code)>;
+
+/// Also gives the address of the answer, and the room for stubs.
+fn survey(executable: &[u8]) -> Option<(Suspects, u64, Code)> {
+    let file = object::File::parse(executable).ok()?;
+    let code = |symbol: &object::Symbol<'_, '_>| {
+        let section = file.section_by_index(symbol.section_index()?).ok()?;
+        let start = section.file_range()?.0 + symbol.address().checked_sub(section.address())?;
+        let bytes = start as usize..(start + symbol.size()) as usize;
+        Some(Code { address: symbol.address(), bytes })
+    };
+    if file.symbol_by_name(EXEMPT).is_some() {
+        return None;
+    }
+    let functions = file.symbols().filter(|symbol| symbol.kind() == SymbolKind::Text);
+    let suspects = functions.filter_map(|symbol| {
+        let code = code(&symbol)?;
+        executable.get(code.bytes.clone())?.windows(2).find(|bytes| *bytes == CPUID)?;
+        let name = addr2line::demangle_auto(symbol.name().ok()?.into(), None).into();
+        Some((code.address, (name, code)))
+    });
+    let (answer, room) = (file.symbol_by_name(ANSWER)?, file.symbol_by_name(STUBS)?);
+    Some((suspects.collect(), answer.address(), code(&room)?))
+}
+
+fn is_cpuid(instruction: &Instruction) -> bool {
+    instruction.mnemonic() == Mnemonic::Cpuid
+}
+
+fn length(instructions: &[Instruction]) -> usize {
+    instructions.iter().map(Instruction::len).sum()
+}
+
+/// Enough instructions around `site` to make room for a jump, none of them before `first`. Only the
+/// first of them may be the target of a branch.
+fn with_neighbours(function: &[Instruction], site: usize, first: usize) -> Option<Range<usize>> {
+    let follows_only = |at: usize| {
+        let [before, this] = [at - 1, at].map(|at| &function[at]);
+        matches!(before.flow_control(), FlowControl::Next | FlowControl::ConditionalBranch)
+            && function.iter().all(|other| other.near_branch_target() != this.ip())
+    };
+    // A call must stay where the tables for unwinding expect it.
+    let is_call = |at: usize| {
+        matches!(function[at].flow_control(), FlowControl::Call | FlowControl::IndirectCall)
+    };
+    let mut moved = site..site + 1;
+    while length(&function[moved.clone()]) < JUMP_BYTES {
+        if moved.end < function.len() && follows_only(moved.end) && !is_call(moved.end) {
+            moved.end += 1;
+        } else if moved.start > first && follows_only(moved.start) {
+            moved.start -= 1;
+        } else {
+            return None;
+        }
+    }
+    Some(moved)
+}
+
+/// The code that takes the place of `moved`, for the address `start`.
+fn stub(moved: &[Instruction], start: u64, answer: u64) -> Option<Vec<u8>> {
+    let mut stub = Vec::new();
+    let here = |stub: &[u8]| start + stub.len() as u64;
+    for mut instruction in moved.iter().copied() {
+        if is_cpuid(&instruction) {
+            stub.extend(SKIP_RED_ZONE);
+            stub.extend(branch(CALL, here(&stub), answer));
+            stub.extend(RESTORE_STACK);
+        } else {
+            let mut encoder = Encoder::new(64);
+            instruction.as_near_branch();
+            encoder.encode(&instruction, here(&stub)).ok()?;
+            stub.extend(encoder.take_buffer());
+        }
+    }
+    stub.extend(branch(JUMP, here(&stub), moved.last()?.next_ip()));
+    Some(stub)
+}
+
+fn branch(opcode: u8, from: u64, to: u64) -> [u8; JUMP_BYTES] {
+    let [a, b, c, d] = (to.wrapping_sub(from + JUMP_BYTES as u64) as u32).to_le_bytes();
+    [opcode, a, b, c, d]
+}
