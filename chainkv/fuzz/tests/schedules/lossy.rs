@@ -1,6 +1,6 @@
 //! One node loses a share of its messages, at random.
 
-use crate::lab::Lab;
+use crate::lab::{ALL, Lab};
 use reprise_host::Span;
 use std::cell::RefCell;
 
@@ -23,5 +23,19 @@ fn a_node_that_loses_most_of_its_messages_never_stops_writes_for_long() {
         });
         let stop = lab.longest_stop(gateway, Span::secs(20));
         assert!(stop < Span::millis(3_500), "with seed {seed}, writes stopped for {stop}");
+    }
+}
+
+/// Losses show whether the node is in a chain or not, so a longer probation would prove nothing.
+#[test]
+fn a_node_rejoins_as_soon_after_its_fifth_spell_of_losses_as_after_its_first() {
+    let mut lab = Lab::founded(1);
+    for spell in 0..5 {
+        let random = RefCell::new(fastrand::Rng::with_seed(spell));
+        lab.lose(move |_, to, _| to == 4 && random.borrow_mut().u32(..100) < 60);
+        lab.longest_stop(1, Span::secs(8));
+        lab.lose(|_, _, _| false);
+        lab.longest_stop(1, Span::secs(10));
+        assert!(lab.is_chain(&ALL), "node 4 is still out after spell {spell}");
     }
 }

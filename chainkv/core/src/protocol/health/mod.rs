@@ -249,7 +249,8 @@ impl Health {
         if self.slow.is_none() {
             // Losses are remembered for a while anyway, and show whether the node is in a chain or not.
             let is_relapse = self.recovered_at.is_some_and(|at| now.since(at) < RELAPSE)
-                && !self.is_lossy(now, 1);
+                && !self.is_lossy(now, 1)
+                && !self.losses.stands_out(self.me, now, &self.peers);
             self.probation = match (is_relapse, &self.watched) {
                 (false, _) => PROBATION,
                 (true, Some(_)) => (self.probation * 2).min(PROBATION_MAX),
