@@ -16,6 +16,10 @@ pub(super) const SHORT_SILENCE: Span = Span::secs(1);
 /// a few unlucky syncs, and leaves time to drop the node within five seconds.
 pub(super) const SLOW_FOR_MIN: Span = Span::secs(2);
 
+/// A disk that has made a quick sync this recently may just have had a few long ones by chance. This
+/// is short enough not to delay the verdict on one whose syncs have all become slow.
+pub(super) const QUICK_SYNC_MEMORY: Span = Span::millis(1_500);
+
 /// A checkpoint step may hold up writes for sixteen times the usual, up to this. That leaves time to
 /// drop the node before they have stopped for four seconds.
 pub(super) const STEP_ALLOWANCE: Span = Span::secs(3);

@@ -1,8 +1,11 @@
 //! Times this node's own syncs, reads, lookups and checkpoints.
 
 use super::Sample;
-use crate::protocol::timeouts::{CHECKPOINT_MEMORY, TICK};
+use crate::protocol::timeouts::{CHECKPOINT_MEMORY, QUICK_SYNC_MEMORY, TICK};
 use reprise_host::{Instant, Span};
+
+/// So many slow syncs in one spell are no chance, even with quick ones between.
+const SLOW_SYNCS_MIN: u32 = 8;
 
 /// Times the syncs of the log.
 #[derive(Default)]
@@ -13,6 +16,11 @@ pub(in crate::protocol) struct SyncMeter {
     count: u64,
     has_ticked: bool,
     is_stale: bool,
+    /// A longer sync is slow, and one of up to half of this is quick.
+    limit: Span,
+    /// The slow ones since the node was last above suspicion.
+    slow_count: u32,
+    quick_at: Option<Instant>,
 }
 
 impl SyncMeter {
@@ -28,11 +36,25 @@ impl SyncMeter {
         if core::mem::take(&mut self.has_ticked) {
             (self.total, self.count) = (Span::ZERO, 0);
         }
+        self.slow_count = self.slow_count.saturating_add((self.age(now) > self.limit).into());
+        if self.age(now) <= self.limit / 2 {
+            self.quick_at = Some(now);
+        }
         (self.total, self.count, self.began) = (self.total + self.age(now), self.count + 1, None);
     }
 
-    pub(super) fn tick(&mut self) {
+    pub(super) fn tick(&mut self, limit: Span, is_suspect: bool) {
         self.is_stale = core::mem::replace(&mut self.has_ticked, true);
+        self.limit = limit;
+        if !is_suspect {
+            self.slow_count = 0;
+        }
+    }
+
+    /// Any disk has a long sync now and then, and each is seen by several ticks.
+    pub(super) fn may_be_unlucky(&self, now: Instant) -> bool {
+        self.slow_count < SLOW_SYNCS_MIN
+            && self.quick_at.is_some_and(|at| now.since(at) < QUICK_SYNC_MEMORY)
     }
 
     /// Whether no sync ended between the last two ticks.

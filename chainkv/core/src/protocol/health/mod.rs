@@ -178,7 +178,7 @@ impl Health {
         self.checkpoints.tick(now, elapsed, &sample);
         self.lookups.tick(now, elapsed, &sample);
         self.assess_self(now, elapsed);
-        self.syncs.tick();
+        self.syncs.tick(self.sync_max(now), self.score > Span::ZERO);
         self.tick_reads(now);
         self.gaps.forget_restarted(&self.peers);
         self.watch_chain(now, has_committed);
@@ -236,11 +236,15 @@ impl Health {
             },
         };
         self.score = score;
+        let is_unsure = cause == Some(Slowness::Disk)
+            && self.syncs.may_be_unlucky(now)
+            && !self.is_slow_to_read(now, 1);
+        let slow_for = stall.max(if is_unsure { SLOW_FOR_MIN * 2 } else { SLOW_FOR_MIN });
         if self.slow.is_some() {
             self.score = score.min(self.probation);
             self.slow = cause.or(self.slow).filter(|_| score > Span::ZERO);
             self.recovered_at = Some(now);
-        } else if score >= stall.max(SLOW_FOR_MIN) {
+        } else if score >= slow_for && cause.is_some() {
             self.become_slow(now, cause);
         }
     }
@@ -266,10 +270,7 @@ impl Health {
         let (own, divisor) = (self.delays(now), if self.slow.is_some() { 2 } else { 1 });
         let floor = Span::millis(2 * self.settings.slow_ms);
         let round_trip_max = floor + self.usual(now, |it| it.round_trip_ms) * TIMES_USUAL;
-        let lookup_max = floor + TICK + self.usual(now, |it| it.lookup_ms) * TIMES_USUAL;
-        if self.lookups.latency() > lookup_max / divisor
-            || millis(own.read_ms) > self.read_max(now) / divisor
-            || millis(own.sync_ms) > self.sync_max(now) / divisor
+        if self.is_slow_to_read(now, divisor) || millis(own.sync_ms) > self.sync_max(now) / divisor
         {
             Some(Slowness::Disk)
         } else {
@@ -278,6 +279,13 @@ impl Health {
             let is_unproven = self.slow.is_some() && self.is_accused(now);
             (is_far || is_unproven || self.is_lossy(now, divisor)).then_some(Slowness::Link)
         }
+    }
+
+    fn is_slow_to_read(&self, now: Instant, divisor: u64) -> bool {
+        let floor = Span::millis(2 * self.settings.slow_ms) + TICK;
+        let lookup_max = floor + self.usual(now, |it| it.lookup_ms) * TIMES_USUAL;
+        self.lookups.latency() > lookup_max / divisor
+            || self.reads.latency(now) > self.read_max(now) / divisor
     }
 
     /// The rule for round trips misses one slow link, and takes two far nodes for the usual.

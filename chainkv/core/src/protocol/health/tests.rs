@@ -122,7 +122,7 @@ fn each_incident_gets_its_verdict_in_time() {
     let well: Script = |_| WELL;
     // Each verdict comes with the time by which it must have been reached. No other may be.
     #[rustfmt::skip]
-    let table: [Row<'_>; 21] = [
+    let table: [Row<'_>; 23] = [
         ("nothing is wrong", well, well, &[]),
         ("a node dies", |_| State { is_up: false, ..WELL }, well, &[(1_250, Evict(VICTIM, EvictionReason::Silent))]),
         ("a node hears nobody", |_| State { hears_peers: false, ..WELL }, well, &[(1_500, Evict(VICTIM, EvictionReason::OneWayLink))]),
@@ -132,6 +132,8 @@ fn each_incident_gets_its_verdict_in_time() {
         ("a disk does 200 operations a second", |_| syncs_in(45), well, &[(2_250, slow(Disk))]),
         ("a disk slows by steps, which once stopped writes for 5.3 s", |at| syncs_in(if at < 900 { 900 } else { 2_650 }), well, &[(2_250, slow(Disk))]),
         ("one sync in a while takes a second", |at| syncs_in(if at % 5_000 < 1_000 { 1_000 } else { 1 }), well, &[]),
+        ("a few long syncs come close together, with quick ones between", |at| syncs_in(if at < 2_400 && (at + 100) % 500 < 480 { 470 } else { 1 }), well, &[]),
+        ("such syncs keep coming", |at| syncs_in(if (at + 100) % 500 < 480 { 470 } else { 1 }), well, &[(4_250, slow(Disk))]),
         ("a disk is only somewhat slower", |_| syncs_in(20), well, &[]),
         ("a slow disk recovers", |at| syncs_in(if at < 10_000 { 900 } else { 1 }), well, &[(2_250, slow(Disk)), (12_500, Healthy)]),
         ("a disk hovers at the limit", |at| syncs_in(if at % 8_000 < 4_000 { 35 } else { 25 }), well, &[(2_250, slow(Disk))]),
