@@ -153,6 +153,10 @@ impl Goal {
                 (node, ReadMode::Auto, Command::Set(canary(node), value, Condition::Always))
             }
             Goal::Read(node, mode) => (node, mode, Command::Get(canary(node))),
+            // An `MGET` of accounts counts as an audit of their whole group.
+            Goal::ReadBack(keys) if keys.len() == 1 => {
+                (NodeId(0), ReadMode::Auto, Command::Get(keys[0]))
+            }
             Goal::ReadBack(keys) => (NodeId(0), ReadMode::Auto, Command::GetMany(keys)),
             Goal::WholeChain => return None,
         };
