@@ -20,5 +20,6 @@ A gateway may have one more request in flight on each path. A full window may st
 A turn belongs to a connection, so a client that reconnects after each failure, or pauses for over five seconds, is still left to chance.
 
 **What remains.** In the second plan a write takes about 440 ms of its 500 even on an idle chain, so many a turn ends in a write that is just too late. One client still
-waits for over a minute under 3 of 200 lucks. Keeping the place for every urgent request gave 0 of 300, but left a real client out in 1 run of 3, since the window stood idle too long.
+waits for over a minute under 3 of 200 lucks. Keeping the place more often gave 0 of 300, but much the same rule left a real client out in 1 run of 3, since the window stood idle too long.
+With 25 waiting clients and two writes a second, one missed the 40 s under 1 of 36 lucks (`head-logs-requests-too-late`'s plan; not traced).
 The first plan passes 48 of 48 lucks, and the audit's run on real processes 4 of 4.
