@@ -194,7 +194,8 @@ impl Chains {
                 // the new lineage.
                 let is_adrift = matches!(self.recovery, Recovery::Serving | Recovery::Interrupted)
                     || (self.recovery == Recovery::Started && !machine.has_followed);
-                if machine.may_be_blank && is_adrift {
+                // During first boot there is nothing to lose.
+                if (machine.may_be_blank && is_adrift) || self.recovery == Recovery::FirstBoot {
                     machine.sound_boots.clear();
                 }
                 (machine.ever_harmed, machine.may_be_blank) = (true, true);
