@@ -1,4 +1,4 @@
-# executables-18: the real processor showed in a run
+# executables-18: the real processor showed in a run (partly fixed)
 
 ## How it showed
 
@@ -22,7 +22,7 @@ Stepping alone was tried first, but a JVM keeps `rcpps` beside hot code, and a s
 
 Programs that execute these, as some built with `-ffast-math` do, cannot be tested. Each change between writing and running a page of generated code
 costs a fault. Stepping every page in which the two bytes of an opcode merely occur would be certain, but too slow for a JVM. So the search decodes from some way before them,
-and code that jumps into the middle of another instruction can evade it.
+and code that jumps into the middle of another instruction can evade it (`tests/audit/executables/repro/executables-18-instruction-inside-another`).
 
 **Review.** `logl` is `unsupported`. The functions of `double`, `sqrtl`, `fmodl`, `strtold` and an unoptimised C++ `uniform_real_distribution` still
 run.
