@@ -13,13 +13,14 @@ That alone left the audit's second plan failing under 4 of 48 lucks, because the
 The window keeps its meaning, and the hold after `UNKNOWN` is unchanged: the spare lane is an ordinary lane to it.
 
 ## Test
-The zoo's `saturated-window-leaves-a-client-out` and `window-is-never-free-in-time`, whose plans are the audit's, and `everyone_gets_a_turn_behind_a_small_window` in `chainkv/sim/tests/checks/overload.rs`.
+The zoo's `saturated-window-leaves-a-client-out` and `window-is-never-free-in-time`, whose plans come from the audit's, and `everyone_gets_a_turn_behind_a_small_window` in `chainkv/sim/tests/checks/overload.rs`.
 
 ## Cost
 A gateway may have one more request in flight on each path. A full window may stand idle for a timeout and 1.25 s while it waits for a client's next try. `Submit` has one more byte, within protocol 7.
 A turn belongs to a connection, so a client that reconnects after each failure, or pauses for over five seconds, is still left to chance.
 
-**What remains.** In the second plan a write takes about 440 ms of its 500 even on an idle chain, so many a turn ends in a write that is just too late. One client still
+**What remains.** In the audit's second plan (`zoo/open/slow-writes-miss-their-turn.json`) a write takes about 440 ms of its 500 even on an idle chain, so many a turn ends in a write that is just too late. One client still
 waits for over a minute under 3 of 200 lucks. Keeping the place more often gave 0 of 300, but much the same rule left a real client out in 1 run of 3, since the window stood idle too long.
-With 25 waiting clients and two writes a second, one missed the 40 s under 1 of 36 lucks (`head-logs-requests-too-late`'s plan; not traced).
+With 25 waiting clients and two writes a second, one missed the 40 s under 1 of 36 lucks (`zoo/open/many-clients-miss-their-turn.json`; not traced).
+`open_bugs_still_show` expects both to fail. The zoo's proofs of the fixed bugs use longer timeouts, under which the clean store passed 200 lucks of 200.
 The first plan passes 48 of 48 lucks, and the audit's run on real processes 4 of 4.

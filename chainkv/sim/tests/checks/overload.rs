@@ -102,3 +102,18 @@ fn keys_can_be_read_back_from_slow_disks() {
 fn many_lanes_leave_no_backlog_behind() {
     passes_under_many_lucks("many-lanes-outlast-the-load");
 }
+
+/// Each plan is expected to fail, but only for want of service. Few lucks show it, so the plan's own
+/// is tried first, and the others matter only once an edit has shifted the schedule.
+#[test]
+fn open_bugs_still_show() {
+    for file in std::fs::read_dir("../../zoo/open").unwrap() {
+        let path = file.unwrap().path();
+        let plan = Plan::from_json(&std::fs::read_to_string(&path).unwrap()).unwrap();
+        let violation = std::iter::once(plan.luck)
+            .chain((1..=2_000).map(Seed))
+            .find_map(|luck| run::<ChainKv>(&Plan { luck, ..plan.clone() }).violation);
+        let property = violation.map(|it| it.property);
+        assert_eq!(property.as_deref(), Some("liveness"), "{}", path.display());
+    }
+}
