@@ -174,7 +174,7 @@ pub struct Delays {
     pub sync_ms: u32,
     /// Its second longest round trip to a peer. The longest may be that peer's fault.
     pub round_trip_ms: u32,
-    /// Its latest round trip to each peer, or zero while load fills that link.
+    /// Its latest round trip to each peer, less what load may account for.
     pub links_ms: [u32; NODES],
     /// Its longest recent step of a checkpoint.
     pub checkpoint_ms: u32,

@@ -7,10 +7,18 @@ use alloc::collections::VecDeque;
 /// This much may be uncommitted however small the window is.
 const WINDOW_BYTES_MIN: u64 = 1 << 20;
 
-/// Writes are slowed down for a node that is catching up to no less than one part in this many, and
-/// to no less than [`RATE_MIN`] bytes a second. A node that needs more is not worth the wait.
-const SLOWDOWN_MAX: u64 = 10;
+/// Writes are slowed down for a node that is catching up to no less than this many bytes a second.
 const RATE_MIN: u64 = 512 << 10;
+
+/// Nor to less than one part in this many, if its link is what limits the node. As a member, it
+/// would go on setting the pace.
+const SLOWDOWN_MAX: u64 = 10;
+
+/// A node that is catching up.
+pub(super) struct Copier {
+    pub(super) bytes_a_second: u64,
+    pub(super) is_link_full: bool,
+}
 
 #[derive(Default)]
 pub(super) struct Pace {
@@ -18,26 +26,24 @@ pub(super) struct Pace {
     uncommitted: VecDeque<(u64, u64)>,
     uncommitted_bytes: u64,
     window: Window,
-    slowdown: Option<Slowdown>,
-}
-
-struct Slowdown {
-    /// Bytes a second before it began.
+    /// Bytes a second while writes were last not slowed.
     free_rate: u64,
-    /// What may still be logged in this tick. A long entry can overdraw it.
-    credit: i64,
+    /// In how many ticks they have come near the rate that a node which is catching up allows.
+    fast_ticks: u64,
+    /// While they are slowed, what may still be logged in this tick. A long entry can overdraw it.
+    credit: Option<i64>,
 }
 
 impl Pace {
     pub(super) fn has_room(&self) -> bool {
         self.uncommitted_bytes < self.window.bytes().max(WINDOW_BYTES_MIN)
-            && self.slowdown.as_ref().is_none_or(|it| it.credit > 0)
+            && self.credit.is_none_or(|credit| credit > 0)
     }
 
     pub(super) fn logged(&mut self, index: u64, bytes: u64) {
         self.uncommitted.push_back((index, bytes));
         self.uncommitted_bytes += bytes;
-        self.slowdown.iter_mut().for_each(|it| it.credit -= bytes as i64);
+        self.credit = self.credit.map(|credit| credit - bytes as i64);
     }
 
     pub(super) fn committed(&mut self, up_to: u64) {
@@ -47,15 +53,25 @@ impl Pace {
         }
     }
 
-    /// Takes the bytes a second at which nodes are catching up. Clients may write half as fast as the
-    /// slowest of them copies, so that it gains.
-    pub(super) fn tick(&mut self, copy_rates: impl Iterator<Item = u64>) {
+    /// Clients may write half as fast as the slowest of these nodes copies, so that it gains. They
+    /// have their way for a second first, which shows how fast that is.
+    pub(super) fn tick(&mut self, copiers: impl Iterator<Item = Copier>) {
         self.window.tick();
-        let free_rate = self.slowdown.as_ref().map_or(self.window.bytes(), |it| it.free_rate);
-        let least = (free_rate / SLOWDOWN_MAX).max(RATE_MIN);
-        let rate = copy_rates.map(|rate| rate / 2).filter(|&rate| rate >= least).min();
-        let debt = self.slowdown.as_ref().map_or(0, |it| it.credit.min(0));
-        self.slowdown =
-            rate.map(|rate| Slowdown { free_rate, credit: debt + (rate / TICKS_A_SECOND) as i64 });
+        let written = self.window.bytes();
+        if self.credit.is_none() {
+            self.free_rate = self.free_rate.max(written);
+        }
+        let rates = copiers.filter_map(|copier| {
+            let least = if copier.is_link_full { self.free_rate / SLOWDOWN_MAX } else { 0 };
+            Some(copier.bytes_a_second / 2).filter(|&rate| rate >= least.max(RATE_MIN))
+        });
+        let Some(rate) = rates.min() else {
+            (self.free_rate, self.fast_ticks, self.credit) = (written, 0, None);
+            return;
+        };
+        self.fast_ticks += u64::from(written > rate / 2);
+        let debt = self.credit.map_or(0, |credit| credit.min(0));
+        self.credit =
+            (self.fast_ticks > TICKS_A_SECOND).then(|| debt + (rate / TICKS_A_SECOND) as i64);
     }
 }

@@ -5,7 +5,7 @@
 use super::Protocol;
 use super::backlog::{EarlyEntries, Submissions};
 use super::lease::Lease;
-use super::pace::Pace;
+use super::pace::{Copier, Pace};
 use super::reads::WaitingReads;
 use crate::engine::StorageError;
 use crate::io::{Io, info};
@@ -294,8 +294,12 @@ impl Protocol {
         let Some(head) = self.membership.as_mut().filter(|it| it.upstream.is_none()) else {
             return;
         };
-        let peers = self.health.peers.reachable(now).filter(|(_, it)| it.slow.is_none());
-        head.pace.tick(peers.map(|(_, it)| it.copy_rate));
+        let peers = &self.health.peers;
+        let sound = peers.reachable(now).filter(|(_, it)| it.slow.is_none());
+        head.pace.tick(sound.map(|(node, it)| Copier {
+            bytes_a_second: it.copy_rate,
+            is_link_full: peers.has_backlog_for(node, now),
+        }));
     }
 
     pub(super) fn tick_replication(&mut self, io: &mut Io<'_>) {

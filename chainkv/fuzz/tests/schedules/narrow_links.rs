@@ -161,3 +161,121 @@ fn writes_do_not_wait_for_a_node_that_copies_far_too_slowly() {
     let written = clients.run(&mut lab, Span::secs(10)) * MB / 4;
     assert!(written > 50 * MB, "only {written} bytes were written");
 }
+
+#[test]
+fn load_that_begins_during_a_rebuild_does_not_wait_for_such_a_node_either() {
+    let mut lab = cluster(Settings::default());
+    lab.wipe(&[4]);
+    lab.await_chain(&ALL[..4]);
+    (0..20).for_each(|it| assert_eq!(lab.ask(0, &write(it, MB)), "+OK"));
+    lab.narrow(&ALL, 12 * MB);
+    lab.narrow(&[4], 3 * MB / 2);
+    lab.start(&[4]);
+    lab.wait(Span::secs(5));
+    let mut clients = Clients::new(&ALL[..4], 8, |it| write(it, MB / 4));
+    let written = clients.run(&mut lab, Span::secs(4)) * MB / 4;
+    assert!(written > 30 * MB, "only {written} bytes were written");
+}
+
+/// All links take 10 ms. Clients keep many writes in flight, and a returning node only one chunk.
+fn gains_with_chunks_of(chunk_bytes: u64) -> bool {
+    let mut lab = cluster(Settings { chunk_bytes, lanes: 16, ..Settings::default() });
+    lab.delay(|_, _| Span::millis(10));
+    lab.kill(&[4]);
+    lab.await_chain(&ALL[..4]);
+    let value = "v".repeat(3 * chunk_bytes as usize / 4);
+    let command = format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n${}\r\n{value}", value.len());
+    let mut clients = Clients::new(&ALL[..4], 64, |_| command.clone());
+    clients.run(&mut lab, Span::secs(1));
+    lab.start(&[4]);
+    let [before, after] = [6, 2].map(|seconds| {
+        assert!(clients.run(&mut lab, Span::secs(seconds)) > 0, "writes stopped");
+        let last = |machine| lab.field(machine, "last_index").parse::<u64>().unwrap();
+        last(0) - last(4)
+    });
+    after < before
+}
+
+#[test]
+fn a_sound_node_gains_however_much_faster_clients_would_write() {
+    assert!(gains_with_chunks_of(32 << 10), "it falls further behind");
+}
+
+/// The known issue review-73.
+#[test]
+#[should_panic(expected = "it falls further behind")]
+fn a_sound_node_gains_however_slowly_it_copies() {
+    assert!(gains_with_chunks_of(1 << 10), "it falls further behind");
+}
+
+/// Five nodes whose links are all kept full, and their order in the chain.
+fn under_full_load() -> (Lab, Clients, [usize; 5]) {
+    let mut lab = cluster(Settings::default());
+    let chain = lab.order_of_chain();
+    lab.narrow(&ALL, 2 * MB);
+    let mut clients = Clients::new(&ALL, 10, |it| write(it, MB / 4));
+    clients.run(&mut lab, Span::secs(2));
+    (lab, clients, chain)
+}
+
+fn delay_link(lab: &mut Lab, ends: [usize; 2], each_way: Span) {
+    lab.delay(move |from, to| each_way * u64::from(ends.contains(&from) && ends.contains(&to)));
+}
+
+fn is_any_out(lab: &Lab, machines: &[usize]) -> bool {
+    machines.iter().any(|&it| lab.field(it, "role") == "non_member")
+}
+
+#[test]
+fn one_end_of_a_slow_link_is_dropped_under_full_load() {
+    let (mut lab, mut clients, [_, _, one, other, _]) = under_full_load();
+    delay_link(&mut lab, [one, other], Span::millis(400));
+    clients.run(&mut lab, Span::secs(5));
+    assert!(is_any_out(&lab, &[one, other]), "the slow link stays");
+    clients.run(&mut lab, Span::secs(10));
+    assert_eq!(ALL.into_iter().filter(|&it| is_any_out(&lab, &[it])).count(), 1);
+    let before = promises(&lab);
+    clients.run(&mut lab, Span::secs(5));
+    assert_eq!(promises(&lab), before, "the chain changed again");
+}
+
+#[test]
+fn load_does_not_hide_a_link_that_was_slow_before_it() {
+    let mut lab = cluster(Settings::default());
+    let [head, _, far, ..] = lab.order_of_chain();
+    delay_link(&mut lab, [head, far], Span::millis(100));
+    lab.wait(Span::secs(8));
+    lab.narrow(&ALL, 2 * MB);
+    let (before, near) = (promises(&lab), ALL.into_iter().find(|&it| !is_any_out(&lab, &[it])));
+    Clients::new(&[near.unwrap()], 4, |it| write(it, MB / 4)).run(&mut lab, Span::secs(15));
+    assert_eq!(promises(&lab), before, "the chain changed again");
+}
+
+/// Its answer to a seal takes longer than the grace, which load keeps anybody from calling slow.
+#[test]
+fn the_head_waits_for_the_node_that_it_has_invited_over_a_full_link() {
+    let mut lab = cluster(Settings::default());
+    lab.kill(&[4]);
+    lab.await_chain(&ALL[..4]);
+    let head = ALL.into_iter().find(|&it| lab.field(it, "role") == "head").unwrap();
+    lab.narrow(&ALL[..4], 2 * MB);
+    let mut clients = Clients::new(&[head], 4, |it| write(it, MB / 4));
+    clients.run(&mut lab, Span::secs(1));
+    delay_link(&mut lab, [head, 4], Span::millis(100));
+    lab.start(&[4]);
+    clients.run(&mut lab, Span::secs(5));
+    let before = promises(&lab);
+    clients.run(&mut lab, Span::secs(10));
+    assert_eq!(promises(&lab), before, "the chain keeps changing");
+}
+
+/// The known issue review-71.
+#[test]
+#[should_panic(expected = "it sets the pace")]
+fn a_node_with_far_narrower_links_is_dropped() {
+    let mut lab = cluster(Settings::default());
+    let [head, _, narrow, ..] = lab.order_of_chain();
+    lab.narrow(&[narrow], MB);
+    Clients::new(&[head], 8, |it| write(it, MB / 4)).run(&mut lab, Span::secs(6));
+    assert!(is_any_out(&lab, &[narrow]), "it sets the pace");
+}

@@ -390,6 +390,7 @@ impl Health {
             syncs.map(|(_, it)| millis(it.sync_ms)).filter(|&took| took <= sync_max).max();
         slowest.unwrap_or(Span::ZERO) * SYNCS_PER_ANSWER
             + self.usual(now, |it| it.round_trip_ms) * 2
+            + self.peers.queueing(now, is_awaited)
     }
 
     /// Whether three voters, none of them slow, are ready to form a chain without `node`.

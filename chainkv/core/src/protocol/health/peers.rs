@@ -10,16 +10,41 @@ pub(in crate::protocol) struct Peers {
     me: NodeId,
     silence: Span,
     latest: [Option<(Status, Instant)>; NODES],
-    /// As each one's latest status showed.
-    round_trips: [Span; NODES],
+    round_trips: [RoundTrip; NODES],
     /// This node's own [`Status::busy_links`].
     pub(in crate::protocol) busy_links: NodeSet,
 }
 
+#[derive(Clone, Copy, Default)]
+struct RoundTrip {
+    /// As the peer's latest status showed.
+    latest: Span,
+    /// Whether that may include time in queues that the cluster's own data fills.
+    is_loaded: bool,
+    /// The last two that did not, or any shorter one since. A single one may have met load that
+    /// nobody had reported yet.
+    unloaded: [Span; 2],
+}
+
+impl RoundTrip {
+    fn record(&mut self, latest: Span, is_loaded: bool) {
+        (self.latest, self.is_loaded) = (latest, is_loaded);
+        self.unloaded = match is_loaded {
+            true => self.unloaded.map(|it| it.min(latest)),
+            false => [latest, self.unloaded[0]],
+        };
+    }
+
+    /// How long it must be even without load, which may account for up to `queueing`.
+    fn without(self, queueing: Span) -> Span {
+        self.latest.saturating_sub(queueing).max(self.unloaded[0].min(self.unloaded[1]))
+    }
+}
+
 impl Peers {
     pub(in crate::protocol) fn new(me: NodeId, silence: Span) -> Peers {
-        let busy_links = NodeSet::default();
-        Peers { me, silence, latest: [None; NODES], round_trips: [Span::ZERO; NODES], busy_links }
+        let (round_trips, busy_links) = Default::default();
+        Peers { me, silence, latest: [None; NODES], round_trips, busy_links }
     }
 
     pub(in crate::protocol) fn record(&mut self, node: NodeId, status: Status, now: Instant) {
@@ -37,8 +62,8 @@ impl Peers {
         // Clocks that drift can make a short round trip come out negative.
         let took = clock(now).wrapping_sub(status.clocks[self.me.index()]).cast_signed();
         let took = u64::try_from(took).ok().filter(|_| is_ours);
-        let queueing = if self.is_loaded(node, now) { QUEUEING } else { Span::ZERO };
-        self.round_trips[node.index()] = Span::millis(took.unwrap_or(0)).saturating_sub(queueing);
+        let is_loaded = self.is_loaded(node, now);
+        self.round_trips[node.index()].record(Span::millis(took.unwrap_or(0)), is_loaded);
     }
 
     /// Whether the cluster's own data fills a link from or to this node or that peer. All of a
@@ -49,6 +74,12 @@ impl Peers {
         busy.any(|(from, to)| {
             [self.me, peer].iter().any(|&end| to.contains(end) || (from == end && !to.is_empty()))
         })
+    }
+
+    /// Whether some node has lately sent this one more than its link could take at once.
+    pub(in crate::protocol) fn has_backlog_for(&self, node: NodeId, now: Instant) -> bool {
+        self.busy_links.contains(node)
+            || self.heard(now).any(|(_, it)| it.busy_links.contains(node))
     }
 
     /// The [`Status::clocks`] to send now.
@@ -64,18 +95,30 @@ impl Peers {
     /// The second longest of the latest round trips.
     pub(super) fn round_trip(&self, now: Instant) -> Span {
         let mut longest = [Span::ZERO; 2];
-        for took in self.heard(now).map(|(node, _)| self.round_trips[node.index()]) {
+        for trip in self.heard(now).map(|(node, _)| self.round_trips[node.index()]) {
+            let took = if trip.is_loaded { trip.without(QUEUEING) } else { trip.latest };
             longest = [longest[0].max(took), longest[1].max(longest[0].min(took))];
         }
         longest[1]
     }
 
-    /// The latest round trip to each peer, or zero where load may be what makes it long.
+    /// The latest round trip to each peer. A single link may be the one that is full both ways.
     pub(super) fn round_trips(&self, now: Instant) -> [Span; NODES] {
-        core::array::from_fn(|peer| match self.is_loaded(NodeId(peer as u8), now) {
-            true => Span::ZERO,
-            false => self.round_trips[peer],
+        core::array::from_fn(|peer| {
+            let trip = self.round_trips[peer];
+            let is_loaded = trip.is_loaded || self.is_loaded(NodeId(peer as u8), now);
+            if is_loaded { trip.without(QUEUEING * 2) } else { trip.latest }
         })
+    }
+
+    /// The most of a round trip to one of these nodes that is being put down to load.
+    pub(super) fn queueing(&self, now: Instant, is_awaited: impl Fn(NodeId) -> bool) -> Span {
+        let awaited = self.heard(now).filter(|&(node, _)| is_awaited(node));
+        let unloaded = self.round_trips(now);
+        let queueing = awaited.map(|(node, _)| {
+            self.round_trips[node.index()].latest.saturating_sub(unloaded[node.index()])
+        });
+        queueing.max().unwrap_or(Span::ZERO)
     }
 
     /// A seal shows that its sender is proposing, before any heartbeat can.
