@@ -24,3 +24,6 @@ renews to the last, with failed proposals and restarts. The simulator's `lease` 
 ## Cost
 
 One more field in `Sealed`, in protocol 7.
+
+**Review.** In 1,500 random schedules a `never_frozen` tail went on renewing while cut off, among restarts, pauses, old disks, spares, late reports and failed proposals.
+865 acknowledged a write, and none then read the old value. With the time of the last renewal left unrecorded, 1,022 did, and two tests in `lease_wait` failed.

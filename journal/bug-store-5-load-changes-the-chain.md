@@ -13,7 +13,7 @@ which each member had to receive whole before it passed any on.
 
 ## Fix
 
-[The protocol](../docs/chainkv/protocol.md#full-links-linksrs-protocolpacers) has the rules. The host lets short messages overtake the others, which it sends in slices of 32 KiB, and tells the node
+[The protocol](../docs/chainkv/protocol.md#full-links-linksrs-protocolpacers) has the rules. The host lets short messages overtake the others, which it sends in slices of up to 32 KiB, and tells the node
 how much is waiting. Nothing long is repeated while it is on its way. The windows of the head and of each gateway hold a second's worth of bytes, and messages are merged less.
 
 At 10 and 20 Mbit/s the chain still changed, in 3 of 4 runs. The machine's TCP was BBR, and four gateways that shared the head's short queue lost so much that they seemed silent.

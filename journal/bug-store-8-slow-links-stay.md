@@ -12,7 +12,7 @@ Each node reported only its second longest round trip. One slow link never shows
 
 Heartbeats carry all four round trips, so each node sees all ten links (`health/round_trips.rs`). The usual round trip is the longest among the best three nodes.
 Each node picks the same largest set with no slow link, and declares a slow link if it is not in it. Of two ends, a member of the last chain stays.
-A link counts as quick while the cluster's own data fills it, since load must not change the chain.
+Load must not change the chain, so [time in its queues is left out](bug-review-links-74-load-hides-slow-links.md).
 
 ## Test
 
@@ -21,3 +21,5 @@ A link counts as quick while the cluster's own data fills it, since load must no
 ## Cost
 
 The chain has four or three members while such links last. A cluster that has two nodes over 100 ms away on purpose must raise `slow_ms`. Heartbeats have five more numbers, in protocol 7.
+
+**Review.** Under heavy writes a slow link was not noticed, and kept the chain changing: [review-74](bug-review-links-74-load-hides-slow-links.md). With no fault, on a machine with four times as much work as cores, the chain stayed for 90 s.

@@ -20,8 +20,11 @@ const CONNECT_TIMEOUT: Span = Span::secs(1);
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
 /// The peer may lose power while a handshake waits for it, and TCP would never say so.
 const HANDSHAKE_TIMEOUT: Span = Span::secs(3);
-/// The length of a slice, and also the most that the kernel may hold back unsent.
-const SLICE_BYTES: usize = 32 << 10;
+/// The length of the first slice of each flush, and also the most that the kernel may hold back unsent.
+/// An urgent message waits for both.
+const SLICE_BYTES_MIN: usize = 4 << 10;
+/// Slices double up to this while the kernel takes them, which saves system calls on a fast link.
+const SLICE_BYTES_MAX: usize = 32 << 10;
 
 /// One link to each node.
 pub struct Outbound(Vec<Link>);
@@ -73,13 +76,13 @@ impl Outbound {
         if link.stream.is_none() && link.output.is_empty() {
             link.output.extend_from_slice(&link.hello.encode());
         }
-        let fits = link.waiting.is_empty() && link.output.len() + message.len() <= SLICE_BYTES;
+        let fits = link.waiting.is_empty() && link.output.len() + message.len() <= SLICE_BYTES_MAX;
         let queue = if is_urgent || fits { &mut link.output } else { &mut link.waiting };
         if queue.len() + message.len() <= QUEUE_BYTES {
             queue.extend_from_slice(&(message.len() as u32).to_le_bytes());
             queue.extend_from_slice(message);
         }
-        link.refill();
+        link.refill(SLICE_BYTES_MIN);
     }
 
     pub fn backlog(&self, to: NodeId) -> usize {
@@ -146,18 +149,20 @@ impl Link {
     }
 
     fn transmit(&mut self) -> io::Result<()> {
+        let mut slice_bytes = SLICE_BYTES_MIN;
         loop {
             self.stream.as_mut().expect("it is established").send(&mut self.output)?;
-            if !self.refill() {
+            if !self.refill(slice_bytes) {
                 self.is_full = !self.waiting.is_empty();
                 return Ok(());
             }
+            slice_bytes = SLICE_BYTES_MAX.min(2 * slice_bytes);
         }
     }
 
     /// Moves a slice to `output` if that is empty, and returns whether it did.
-    fn refill(&mut self) -> bool {
-        let length = self.waiting.len().min(SLICE_BYTES);
+    fn refill(&mut self, slice_bytes: usize) -> bool {
+        let length = self.waiting.len().min(slice_bytes);
         if length == 0 || !self.output.is_empty() {
             return false;
         }
@@ -194,7 +199,7 @@ impl Link {
 
 /// If any of this fails, urgent messages merely wait longer on a full link.
 fn keep_queues_short(socket: SockRef<'_>) {
-    let _ = socket.set_tcp_notsent_lowat(SLICE_BYTES as u32);
+    let _ = socket.set_tcp_notsent_lowat(SLICE_BYTES_MIN as u32);
     // BBR does not slow down for losses, so several senders that fill one short queue lose so much
     // that they seem dead. Reno is the one that every process may choose.
     if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
