@@ -20,3 +20,5 @@ Each connection is also safe for 100 ms, or for 500 ms once it has sent somethin
 ## Cost
 
 In a flood, a login waits its turn: the slowest took 0.35 s, 0.84 s and 1.0 s in those three cases. A flood of talking connections can still displace a client whose login takes over 500 ms.
+
+**Review.** With 1,500 and 4,000 connections that each sent one byte, and no low limit on open files, 20 of 20 logins succeeded.

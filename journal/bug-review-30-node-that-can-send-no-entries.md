@@ -24,3 +24,5 @@ see `lossy::writes_go_on_without_a_member_that_can_send_no_entries` and `zoo/nod
 
 A sound neighbour is out for about 2 s, in which the chain has three members. A sender whose empty answers arrive is tried again after each probation, of up to 16 s, and can then stall writes again.
 A chain that has never committed gets at least 2 s, whatever `stall_ms` is. Heartbeats have three more fields, in protocol 7.
+
+**Review.** On real processes, the head and then a middle node lost every long packet on the way out. Writes stopped for at most 1.5 s.

@@ -35,3 +35,5 @@ Heartbeats have one more field, in protocol 7. Losses are random, so the limit o
 Heartbeats now name the peers that were missed in the last 3 s. A node with more such links than most does not propose or join, and declares a slow link as soon as its chain is in trouble (`health/blame.rs`).
 The same 2,400 minutes then had no stop of over 2.95 s. The test is `lossy::*` in `chainkv/fuzz/tests/schedules`. The cost is one more byte in a heartbeat, and 2 s out of the chain for a node that was paused just before another failed.
 At first, stepping aside doubled the probation with each spell of losses, and the audit's script ran out of time. It no longer does.
+
+**Review.** Under long writes on real processes, the head and the tail lost 40% of their packets on the way out, and the head on the way in. Writes stopped for at most 0.7 s.

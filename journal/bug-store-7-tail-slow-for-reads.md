@@ -20,3 +20,5 @@ one that is far slower than most declares a slow disk. The limit grows with the 
 ## Cost
 
 Up to 32 reads of 512 bytes a second on each node, while any node's lookup is late. Reads that take under four times `slow_ms` are let pass. Heartbeats have two more fields, in protocol 7.
+
+**Review.** On real processes, a tail with reads of 300 ms was dropped after 2.4 s. With such reads on all five, the chain stayed.

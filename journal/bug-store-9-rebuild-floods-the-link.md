@@ -21,3 +21,5 @@ and 40 MB took 40 MB and 21 s at 16 Mbit/s.
 ## Cost
 
 After a slow chunk, a lost request is repeated after up to 2 s, where it was a quarter of one.
+
+**Review.** A rebuild of 10 MB over 4 Mbit/s, with a kill part-way, was sent 11.9 MB.

@@ -218,4 +218,12 @@ mod tests {
         keep_queues_short(SockRef::from(&socket));
         assert!(!socket.tcp_congestion().unwrap().starts_with(b"bbr"));
     }
+
+    #[test]
+    fn the_kernel_holds_little_ahead_of_an_urgent_message() {
+        let socket = new_socket(([127, 0, 0, 1], 0).into()).unwrap();
+        keep_queues_short(SockRef::from(&socket));
+        // A twentieth of a second at 1 Mbit/s.
+        assert!(socket.tcp_notsent_lowat().unwrap() <= 6_250);
+    }
 }
