@@ -102,8 +102,15 @@ impl Protocol {
         } else {
             return Ok(());
         };
-        if self.fits(other) {
+        let is_kept = |kept| self.catch_up.snapshot.is_within(kept);
+        let is_spare = (may_give_up || !self.store.log.is_blank())
+            && other.kept_of(self.lineage()).is_some_and(is_kept);
+        if self.fits(other) && self.catch_up.snapshot.is_empty() {
             self.follow(io, *other);
+        } else if self.fits(other) && is_spare {
+            // A later heartbeat finds the snapshot gone.
+            self.catch_up.stop();
+            self.catch_up.snapshot.discard(io);
         } else if may_give_up {
             sometimes!(io.host, "lineage.data_given_up");
             let (ours, theirs) = (self.lineage().id, other.id);
@@ -187,13 +194,12 @@ impl Protocol {
         }
     }
 
-    /// Whether all that this process holds and knows is just as true in `other`.
+    /// Whether this node's log and route are just as true in `other`.
     fn fits(&self, other: &Lineage) -> bool {
         let last = self.store.log.last();
         let is_before_fork = other.kept_of(self.lineage()).is_some_and(|kept| last <= kept)
             && self.route.is_none_or(|route| route.epoch < other.epoch);
-        self.catch_up.snapshot.is_empty()
-            && (is_before_fork || (last.index == 0 && self.route.is_none()))
+        is_before_fork || (last.index == 0 && self.route.is_none())
     }
 
     fn follow(&mut self, io: &mut Io<'_>, lineage: Lineage) {

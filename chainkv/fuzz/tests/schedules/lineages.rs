@@ -413,3 +413,24 @@ fn disks_that_hold_more_than_a_recovery_kept_do_not_yield_to_one_disk() {
         assert_eq!(lab.disk(machine).get("state"), disk.get("state"));
     }
 }
+
+#[test]
+fn disks_that_were_copying_a_snapshot_follow_the_intact_replica_in_place() {
+    let mut lab = Lab::founded(1);
+    let mut old_disks = vec![];
+    for machine in 0..4 {
+        lab.kill(&[machine]);
+        fill(&mut lab, 4);
+        lab.start(&[machine]);
+        lab.until(|lab| lab.field(machine, "rebuild_bytes").parse::<u64>().unwrap() > 1_000);
+        old_disks.push(lab.disk(machine));
+        lab.await_chain(&ALL);
+    }
+    recover_from_one_disk(&mut lab);
+    lab.set(0, "key", "late");
+    lab.kill(&ALL);
+    old_disks.iter().enumerate().for_each(|(machine, disk)| lab.put_disk(machine, disk));
+    lab.start(&ALL);
+    lab.await_chain(&ALL);
+    assert_eq!((lab.get(0, "key"), lab.exits()), ("late".into(), &[][..]));
+}

@@ -9,6 +9,7 @@ mod lineages;
 mod lossy;
 mod lost_entries;
 mod narrow_links;
+mod nemesis;
 mod random;
 mod replacements;
 mod scans;

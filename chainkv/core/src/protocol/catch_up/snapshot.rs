@@ -7,7 +7,7 @@
 use crate::chain::all_nodes;
 use crate::io::Io;
 use crate::storage::{Chunk, Cursor, Incoming, Store};
-use crate::{CheckEvent, Message};
+use crate::{CheckEvent, Message, Position};
 use reprise_host::{emit, sometimes};
 
 pub(in crate::protocol) struct SnapshotReceiver {
@@ -46,6 +46,11 @@ impl SnapshotReceiver {
     /// Whether no part of a snapshot is here, in memory or on the disk.
     pub(in crate::protocol) fn is_empty(&self) -> bool {
         self.file.is_some() && self.received.as_ref().is_some_and(|it| !it.has_begun())
+    }
+
+    /// Whether nothing that is known to be here is later than `position`.
+    pub(in crate::protocol) fn is_within(&self, position: Position) -> bool {
+        self.received.as_ref().is_none_or(|it| it.newest <= position)
     }
 
     /// Whether a copy has begun of a snapshot that this node's own data does not lead to.
@@ -107,7 +112,8 @@ impl SnapshotReceiver {
         }
     }
 
-    fn discard(&mut self, io: &mut Io<'_>) {
+    /// Does nothing while a job owns the file.
+    pub(in crate::protocol) fn discard(&mut self, io: &mut Io<'_>) {
         if let Some(file) = self.file.take() {
             sometimes!(io.host, "snapshot.discarded");
             emit!(io.host, CheckEvent::SnapshotDiscarded);
