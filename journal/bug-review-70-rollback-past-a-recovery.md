@@ -24,4 +24,4 @@ The schedule that first showed the bug failed again on a87a8bb, and passed with 
 ## Cost
 Each log batch and heartbeat carries eight more positions, of a few bytes each. Disk format 2 and wire version 7 had not been released, so they keep their numbers.
 
-**Review.** The audit's kills, cuts, wipes and rollbacks, run in one process under load, found [review-80](bug-review-80-rollback-during-a-snapshot.md). A rollback with no write since the recovery did no harm, since the gateways register at once.
+**Review.** The audit's kills, cuts, wipes and rollbacks, run in one process under load, found [review-80](bug-review-80-rollback-during-a-snapshot.md) and [review-81](bug-review-81-rollback-just-after-a-recovery.md).

@@ -157,25 +157,32 @@ impl Protocol {
 
     /// Whether `other` has served, though all five nodes together have too few disks that show it:
     /// the rest are blank, or from before it began. Only all five in `other` can then form a chain.
-    /// A restored disk or an order means that an operator has chosen to go back.
+    /// A restored disk or an order means that an operator has chosen to go back. If no disk holds
+    /// more than `other` kept, its START is enough, since the older lineages have not gone on.
     fn is_rolled_back_from(&self, other: &Lineage, now: Instant) -> bool {
         let own = self.status(now);
-        let nodes = self.heard_of_any_lineage(now).map(|(_, peer)| peer).chain([&own]);
+        let nodes = || self.heard_of_any_lineage(now).map(|(_, peer)| peer).chain([&own]);
         let is_no_rival = |node: &&Status| {
             let is_older = other.descends_from(&node.lineage) && !node.forcing;
             !node.restored && (node.blank || node.lineage.id == other.id || is_older)
         };
-        nodes.filter(is_no_rival).count() == NODES && self.witnesses(other, now) > 0
+        let has_gone_on = |node: &Status| {
+            other.kept_of(&node.lineage).is_some_and(|kept| node.last_position > kept)
+        };
+        let is_unopposed =
+            || nodes().any(|node| holds_start(node, other)) && !nodes().any(has_gone_on);
+        nodes().filter(is_no_rival).count() == NODES
+            && (self.witnesses(other, now) > 0 || is_unopposed())
     }
 
     /// How many peers hold the first START of `other` on a used disk, and show that it committed.
     fn witnesses(&self, other: &Lineage, now: Instant) -> usize {
-        let holds_start = |(_, peer): &(NodeId, &Status)| {
+        let is_witness = |(_, peer): &(NodeId, &Status)| {
             let has_served = peer.last_position.index > other.fork.index + 1
                 || peer.route.is_some_and(|route| route.epoch >= other.epoch);
-            peer.lineage.id == other.id && peer.last_position.epoch >= other.epoch && has_served
+            holds_start(peer, other) && has_served
         };
-        self.of_other_lineages(now).filter(holds_start).count()
+        self.of_other_lineages(now).filter(is_witness).count()
     }
 
     fn claim(&self, id: LineageId, now: Instant) -> Claim {
@@ -225,4 +232,8 @@ impl Protocol {
         self.voted_in = None;
         self.heartbeat(io);
     }
+}
+
+fn holds_start(node: &Status, lineage: &Lineage) -> bool {
+    !node.blank && node.lineage.id == lineage.id && node.last_position.epoch >= lineage.epoch
 }

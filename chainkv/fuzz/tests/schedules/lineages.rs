@@ -434,3 +434,22 @@ fn disks_that_were_copying_a_snapshot_follow_the_intact_replica_in_place() {
     lab.await_chain(&ALL);
     assert_eq!((lab.get(0, "key"), lab.exits()), ("late".into(), &[][..]));
 }
+
+#[test]
+fn one_intact_replica_is_enough_though_its_log_ends_with_the_start_of_its_recovery() {
+    for rolled_back in [3, 4] {
+        let mut lab = Lab::founded(1);
+        let old_disks = ALL.map(|machine| lab.disk(machine));
+        lab.set(0, "key", "late");
+        lab.wipe(&[0, 1, 2, 3]);
+        lab.start(&ALL);
+        let old = lab.field(4, "lineage");
+        assert_eq!(lab.force(&ALL), "+OK");
+        lab.until(|lab| lab.field(4, "lineage") != old && lab.field(4, "serving") == "1");
+        lab.kill(&ALL);
+        (0..rolled_back).for_each(|machine| lab.put_disk(machine, &old_disks[machine]));
+        lab.start(&ALL);
+        lab.await_chain(&ALL);
+        assert_eq!((lab.get(0, "key"), lab.exits()), ("late".into(), &[][..]));
+    }
+}
