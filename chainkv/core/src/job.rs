@@ -1,7 +1,7 @@
 //! Work that is done off the event loop, and what it hands back.
 
 use crate::engine::StorageError;
-use crate::storage::{Found, Incoming, Opened, ReadError, Staging};
+use crate::storage::{Found, Growth, Incoming, Opened, ReadError, Staging};
 use crate::{Message, ReadId};
 use alloc::boxed::Box;
 use alloc::sync::Arc;
@@ -29,8 +29,10 @@ pub(crate) enum JobOutput {
     WritesLookedUp(Found),
     /// Keys for a read at the tail.
     ReadLookedUp(ReadId, Found),
-    /// A page of `SCAN`, or the count of `DBSIZE`, for this gateway.
-    Scanned(NodeId, ReadId, Result<Message, StorageError>),
+    /// A page of `SCAN` or the count of `DBSIZE`, for this gateway, and a count that is to be kept.
+    Scanned(NodeId, ReadId, Result<(Message, Option<Growth>), StorageError>),
+    /// How many keys a checkpoint adds.
+    GrowthCounted(Result<Growth, StorageError>),
     /// Part of the log, or of a snapshot, for a peer that is catching up.
     LogRead(NodeId, Result<Message, ReadError>),
     ChunkRead(NodeId, Result<Message, ReadError>),
@@ -48,7 +50,10 @@ impl JobOutput {
     /// Whether the job had been counted by
     /// [`Store::acquire_view`](crate::storage::Store::acquire_view).
     pub(crate) fn held_view(&self) -> bool {
-        matches!(self, Self::ViewReleased | Self::Scanned(..) | Self::ChunkRead(..))
+        matches!(
+            self,
+            Self::ViewReleased | Self::Scanned(..) | Self::GrowthCounted(_) | Self::ChunkRead(..)
+        )
     }
 }
 

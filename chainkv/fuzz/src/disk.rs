@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 thread_local! {
     /// Counts the calls that ask a disk for something.
-    pub(crate) static READS: Cell<u64> = const { Cell::new(0) };
+    pub static READS: Cell<u64> = const { Cell::new(0) };
 }
 
 /// A directory in memory.

@@ -9,6 +9,6 @@ mod fixtures;
 mod rig;
 pub mod targets;
 
-pub use disk::Memory;
+pub use disk::{Memory, READS};
 pub use fixtures::unpack;
 pub use rig::{PASSWORD, Rig, TOKEN, config};

@@ -270,7 +270,12 @@ impl Protocol {
             JobOutput::ViewReleased => {}
             JobOutput::WritesLookedUp(found) => store.writes_looked_up(io.host, found)?,
             JobOutput::ReadLookedUp(id, found) => self.read_looked_up(io, id, found)?,
-            JobOutput::Scanned(to, id, answer) => self.scanned(io, to, id, answer?),
+            JobOutput::Scanned(to, id, result) => {
+                let (answer, counted) = result?;
+                counted.into_iter().for_each(|growth| store.checkpoint_counted(growth));
+                self.scanned(io, to, id, answer)
+            }
+            JobOutput::GrowthCounted(growth) => store.growth_counted(growth?),
             JobOutput::LogRead(peer, answer) | JobOutput::ChunkRead(peer, answer) => {
                 let answer = store.log.unless_trimmed(answer)?;
                 // A request is not progress, since this node's own disk may never answer it.

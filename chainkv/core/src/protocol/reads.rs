@@ -326,14 +326,27 @@ impl Protocol {
         let (to, id, index) = (read.from, read.id, self.store.applied().index);
         let answer = move |replies| Message::ReadDone { read: id, index, leased, replies };
         let first = Command::decode_all(&read.commands).next();
-        let scans_max = if first == Some(Command::Count) { SCANS_MAX / 2 } else { SCANS_MAX };
+        let is_count = first == Some(Command::Count);
+        let scans_max = if is_count { SCANS_MAX / 2 } else { SCANS_MAX };
         if !first.is_some_and(|first| first.is_scan()) {
             io.send(to, answer(replies));
         } else if self.reads.scans.len() < scans_max && !self.reads.scans.contains(&id) {
             sometimes!(io.host, "read.scans");
+            if !is_count {
+                let scan = self.store.scan(&read.commands);
+                let read = move || Ok((answer(scan.read()?), None));
+                job::spawn(io.host, move |_| JobOutput::Scanned(to, id, read()));
+            } else if let Some(count) = self.store.count(io.host) {
+                let read = move || {
+                    let ((keys, to_keep), mut replies) = (count.read()?, Vec::new());
+                    crate::codec::encode(&Reply::Integer(keys), &mut replies);
+                    Ok((answer(replies), to_keep))
+                };
+                job::spawn(io.host, move |_| JobOutput::Scanned(to, id, read()));
+            } else {
+                return;
+            }
             self.reads.scans.push(id);
-            let scan = self.store.scan(&read.commands);
-            job::spawn(io.host, move |_| JobOutput::Scanned(to, id, scan.read().map(answer)));
         }
     }
 

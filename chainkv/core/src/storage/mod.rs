@@ -5,6 +5,7 @@
 
 mod backup;
 mod batch;
+mod count;
 mod directory;
 mod entry;
 mod free_space;
@@ -32,6 +33,7 @@ mod version_1;
 pub use backup::{BackupError, Provenance, is_half_restored, restore, salvage};
 pub(crate) use backup::{copy_files, ensure_empty, finish_backup};
 pub use batch::Batch;
+pub(crate) use count::Growth;
 pub(crate) use directory::{mark_damaged, mark_superseded, remove_set_aside};
 pub use entry::{Entry, RequestId};
 pub(crate) use incoming::Incoming;
@@ -51,6 +53,7 @@ use crate::{Chain, CheckEvent, Config, Member, Position, command};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::cmp::Ordering;
+use count::Counts;
 use directory::trust;
 use free_space::FreeSpace;
 use log::Log;
@@ -93,6 +96,7 @@ pub(crate) struct Store {
     /// Jobs that hold a view of the engine.
     viewers: usize,
     lookups: Lookups,
+    counts: Counts,
     /// Holds the long replies of the entry that was applied last.
     long_replies: Vec<u8>,
     pub(crate) free_space: FreeSpace,
@@ -175,6 +179,7 @@ impl Store {
             found_incoming,
             viewers: 0,
             lookups: Lookups::default(),
+            counts: Counts::default(),
             long_replies: Vec::new(),
             free_space: FreeSpace::default(),
         })
@@ -358,6 +363,7 @@ impl Store {
         self.count_step(host);
         self.next_checkpoint = self.summary.applied;
         self.unsaved_bytes = 0;
+        self.count_growth(host);
     }
 
     fn count_step(&mut self, host: &mut dyn Host) {

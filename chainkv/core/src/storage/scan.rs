@@ -1,11 +1,10 @@
-//! `SCAN`, which reads a range of keys one page at a time, and `DBSIZE`, which counts them all.
+//! `SCAN`, which reads a range of keys one page at a time.
 //!
 //! The handler captures the state at one instant: the checkpoint's view, and the changes since. A
 //! job then merges those, so that a long page neither holds up the event loop nor sees later
 //! writes.
 
 use super::Store;
-use super::key::Key;
 use super::table::Changes;
 use crate::engine::{RESERVED_KEYS, StorageError, View};
 use crate::{Command, Reply, codec};
@@ -19,26 +18,23 @@ const PAGE_BYTES: usize = 2 << 20;
 /// Keys in order, each with whether it exists. A deleted key hides an older entry.
 type Page = BTreeMap<Vec<u8>, bool>;
 
-/// A page, or a count, that is waiting to be read.
+/// One page that is waiting to be read.
 pub(crate) struct Scan {
     command: Vec<u8>,
     view: Arc<dyn View>,
-    /// The changes that a checkpoint is writing, and those made since, or for a page their first.
+    /// The changes that a checkpoint is writing, and the first of those made since.
     frozen: Option<Arc<Changes>>,
-    recent: Vec<(Key, bool)>,
+    recent: Vec<(Vec<u8>, bool)>,
 }
 
 impl Store {
     /// Captures the applied state for an encoded scan. That holds a view.
     pub(crate) fn scan(&mut self, command: &[u8]) -> Scan {
-        let (from, count) = match Command::decode_all(command).next() {
-            Some(Command::Scan { from, count, .. }) => (from, count.max(1) as usize),
-            _ => (&[][..], usize::MAX),
-        };
+        let (from, count, _) = decode(command);
         let view = self.acquire_view();
         let (recent, frozen) = self.table.unsaved();
-        let owned = |(key, exists)| (Key::new(key).into_owned(), exists);
-        let recent = first_changes(recent, from, count).map(owned).collect();
+        let recent =
+            first_changes(recent, from, count).map(|(key, exists)| (key.into(), exists)).collect();
         Scan { command: command.into(), view, frozen: frozen.cloned(), recent }
     }
 }
@@ -46,42 +42,7 @@ impl Store {
 impl Scan {
     /// The encoded reply. This reads the disk.
     pub(crate) fn read(self) -> Result<Vec<u8>, StorageError> {
-        let mut replies = Vec::new();
-        let mut put = |reply: Reply<'_>| codec::encode(&reply, &mut replies);
-        match Command::decode_all(&self.command).next() {
-            Some(Command::Scan { from, count, pattern }) => {
-                self.page(from, count.max(1) as usize, pattern, put)?
-            }
-            _ => put(Reply::Integer(self.count()? as i64)),
-        }
-        Ok(replies)
-    }
-
-    /// The captured changes, with those that a checkpoint is writing. A key's latest comes last.
-    fn changes(&self, from: &[u8], count: usize) -> impl Iterator<Item = (&[u8], bool)> {
-        let frozen = self.frozen.iter().flat_map(move |frozen| first_changes(frozen, from, count));
-        frozen.chain(self.recent.iter().map(|(key, exists)| (&**key, *exists)))
-    }
-
-    fn count(&self) -> Result<u64, StorageError> {
-        let mut changes: Vec<_> = self.changes(&[], usize::MAX).collect();
-        changes.retain(|(key, _)| !is_reserved(key));
-        changes.sort_by_key(|&(key, _)| key);
-        let mut count = self.view.count()?;
-        for &(key, exists) in changes.chunk_by(|a, b| a.0 == b.0).filter_map(<[_]>::last) {
-            count += u64::from(exists);
-            count -= u64::from(self.view.get(key)?.is_some());
-        }
-        Ok(count)
-    }
-
-    fn page(
-        &self,
-        from: &[u8],
-        count: usize,
-        pattern: &[u8],
-        put: impl FnMut(Reply<'_>),
-    ) -> Result<(), StorageError> {
+        let (from, count, pattern) = decode(&self.command);
         let (mut saved, mut bytes) = (Vec::new(), 0);
         self.view.scan(from, &mut |key, _| {
             saved.push((key.to_vec(), true));
@@ -91,7 +52,8 @@ impl Scan {
         // The view was read only so far, so later changes belong to a later page.
         let count = if bytes < PAGE_BYTES { count } else { saved.len() };
         let mut page = Page::from_iter(saved);
-        page.extend(self.changes(from, count).map(|(key, exists)| (key.into(), exists)));
+        let frozen = self.frozen.iter().flat_map(|frozen| first_changes(frozen, from, count));
+        page.extend(frozen.map(|(key, exists)| (key.into(), exists)).chain(self.recent));
 
         let mut bytes = 0;
         let fits = |(key, _): &(&Vec<u8>, &bool)| {
@@ -107,8 +69,19 @@ impl Scan {
             visible.map(|(key, _)| &key[..]).filter(|key| matches(pattern, key)).collect();
         let (cursor, length) = (Reply::Cursor(next.as_deref()), Reply::Array(keys.len() as u32));
         let parts = [Reply::Array(2), cursor, length];
-        parts.into_iter().chain(keys.into_iter().map(Reply::Value)).for_each(put);
-        Ok(())
+        let mut replies = Vec::new();
+        for reply in parts.into_iter().chain(keys.into_iter().map(Reply::Value)) {
+            codec::encode(&reply, &mut replies);
+        }
+        Ok(replies)
+    }
+}
+
+/// Where the page begins, how many keys it covers, and which of them are wanted.
+fn decode(bytes: &[u8]) -> (&[u8], usize, &[u8]) {
+    match Command::decode_all(bytes).next() {
+        Some(Command::Scan { from, count, pattern }) => (from, count.max(1) as usize, pattern),
+        _ => unreachable!("it is a scan"),
     }
 }
 

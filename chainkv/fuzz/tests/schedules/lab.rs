@@ -1,7 +1,7 @@
 //! Any number of machines in one thread, with a network that a test can cut between two events.
 
 use chainkv_core::{Config, Message, NODES, Replica, Role, Secrets, Settings};
-use chainkv_fuzz::{Memory, config};
+use chainkv_fuzz::{Memory, READS, config};
 use reprise_host::{
     ConnId, Disk, Event, File, Host, Instant, Instruments, Job, JobHost, Level, Node, NodeId, Span,
     TimerId, WallTime,
@@ -18,6 +18,8 @@ pub struct Lab {
     /// What each process is told from now on, as it starts.
     pub never_frozen: bool,
     pub settings: Settings,
+    /// How much each read of a disk delays a job.
+    pub read_time: Span,
     replicas: Vec<Option<Replica>>,
     world: World,
 }
@@ -100,7 +102,13 @@ impl Lab {
             chunk_bytes: 256,
             ..Settings::default()
         };
-        let mut lab = Lab { never_frozen: false, settings, replicas: Vec::new(), world };
+        let mut lab = Lab {
+            never_frozen: false,
+            settings,
+            read_time: Span::ZERO,
+            replicas: Vec::new(),
+            world,
+        };
         ALL.into_iter().for_each(|node| _ = lab.add_machine(node));
         lab.start(&ALL);
         lab
@@ -370,8 +378,13 @@ impl Lab {
                 replica.handle(world, Event::Synced { token, result });
             }
             Due::Job(job) => {
-                let output = job(world);
-                replica.handle(world, Event::JobDone(output));
+                let (before, output) = (READS.get(), job(world));
+                let lag = Span::micros(self.read_time.as_micros() * (READS.get() - before));
+                if lag > Span::ZERO {
+                    world.schedule(lag, machine, Due::Job(Box::new(move |_| output)));
+                } else {
+                    replica.handle(world, Event::JobDone(output));
+                }
             }
             Due::IoTask(job) => {
                 let files = |world: &World| world.machines[machine].disk.list().unwrap().len();

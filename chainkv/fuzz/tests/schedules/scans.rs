@@ -29,6 +29,39 @@ fn a_count_of_many_keys_is_answered_within_the_time_limit() {
 }
 
 #[test]
+fn a_count_that_outlasts_its_client_and_its_checkpoint_serves_later_ones() {
+    let mut lab = Lab::founded(1);
+    let small = std::mem::replace(&mut lab.settings, Settings::default());
+    lab.start(&ALL);
+    lab.await_chain(&ALL);
+    // The store's own keys are many too, so neither kind is quickly counted.
+    for first in (0..40_000).step_by(250) {
+        let pair = |key| format!("SET {key:05} v\r\nTRANSFER nobody bob 1 ID {key}\r\n");
+        let conn = lab.send(0, &((first..first + 250).map(pair).collect::<String>() + "PING"));
+        lab.until(|lab| lab.reply(conn).as_deref() == Some("+PONG"));
+    }
+    lab.settings = Settings { cache_bytes: 64 << 10, checkpoint_bytes: 4 << 20, ..small };
+    lab.settings.checkpoint_keys = 16;
+    lab.start(&ALL);
+    lab.await_chain(&ALL);
+    lab.wait(Span::secs(3));
+    lab.read_time = Span::millis(6);
+    let replies = (0..16).map(|round| {
+        let pairs: String = (0..20).map(|key| format!(" new{round:02}-{key} v")).collect();
+        assert_eq!(lab.ask(0, &format!("MSET{pairs} 39999 again")), "+OK");
+        assert_eq!(lab.ask(0, &format!("DEL {round:05}")), ":1");
+        // Every other count meets a checkpoint that is under way.
+        lab.wait(Span::secs(round % 2));
+        let reply = lab.ask(0, "DBSIZE");
+        assert!(reply.starts_with('-') || reply == format!(":{}", 40_019 + 19 * round), "{reply}");
+        reply
+    });
+    let replies: Vec<_> = replies.collect();
+    assert!(replies[0].starts_with("-UNAVAILABLE"), "the first count is too fast for this test");
+    assert!(replies[6..].iter().all(|reply| reply.starts_with(':')), "{replies:?}");
+}
+
+#[test]
 fn the_count_is_exact_wherever_the_keys_lie_and_however_many_are_the_stores_own() {
     for (seed, background_bytes) in (0..4).zip([0, u64::MAX].into_iter().cycle()) {
         let settings =
