@@ -19,8 +19,26 @@ its checkpoint, or that lacks a chain of its own that took requests. `status` an
 ## Cost
 An upgrade of a cluster that was not whole waits for an operator in more cases: if a node lags and fewer than three used disks are current, or if a lagging node's log ends in a chain that failed just as it started.
 
-## What remains
-A recovery names three nodes, so it leaves at most two abandoned disks, and those cases are all covered. Three or more can be there only if somebody has put old disks back.
-If their logs also begin after the recovered disks' end, there is nothing to compare: format 1 keeps no record of trimmed chains, and the same files arise when two nodes are simply away for long.
-Any rule must treat both alike, and waiting would stop that ordinary upgrade. The upgrade's first step, that `status` exits with 0, excludes both.
-`an_upgrade_waits_if_three_abandoned_disks_have_no_log_to_compare` shows it, and is expected to fail.
+## Logs with no part in common
+A recovery names three nodes, so it leaves at most two abandoned disks. Three or more can be there only if somebody has put old disks back, and their logs may begin after the recovered disks' end.
+The recovered node then copies a snapshot, and now looks at its summary before installing it. Two things show another history:
+
+- Within one history a node's session ID only rises. A snapshot with a lower one than this node has committed is of another.
+- Every member has synced a committed START. If the snapshot's chain names this node, and its log ends in an earlier epoch, this is not the disk that took part.
+
+`an_upgrade_waits_if_three_abandoned_disks_have_no_log_to_compare` was expected to fail, and passes. `an_upgrade_waits_if_the_best_checkpoint_lacks_a_session` shows the first rule.
+The cost is that a disk that was rolled back by more than the retained log must be emptied by an operator before an upgrade goes on. `nodes_that_merely_lag_do_not_make_an_upgrade_wait` makes its lag by such a rollback,
+so it now retains the log. `nodes_that_were_away_for_longer_than_the_log_reaches_do_not_make_an_upgrade_wait` covers the snapshot, with nodes that 3b9bb35 really left behind.
+
+## What remains, and why no fix is possible
+Let the abandoned history A part from the recovered one, R. Suppose that in A every node restarted later than R's last index, and that nodes 0 and 1 then left the chain for longer than the log is kept.
+Give the upgrade R's disks of nodes 0 and 1, and A's of the other three.
+
+Now take a cluster that was never recovered. It runs as R does, to R's end. Nodes 0 and 1 then run on with the rest, but store nothing more, as when their disks hang and they only pass on their clients' requests.
+The gateways register where they did in A, and clients write until the keys are A's. Chains fail and logs are trimmed as in A. A checkpoint of format 1 holds only the keys, the last chain, and each node's latest session,
+and it has no record of what was trimmed. So this cluster can end with the same contents on all five disks, and there the three are right, and two nodes merely lag.
+
+Any rule must treat both alike. To wait would need an operator for every upgrade with a node that has been away for long. The upgrade's first step, that `status` exits with 0, excludes both.
+`an_upgrade_waits_if_the_abandoned_history_went_on_and_then_lost_the_recovered_nodes` shows it, and is expected to fail.
+
+**Review.** The two rules above came from it. 120 upgrades of real processes of 3b9bb35, stopped under load after random kills, stops and pauses, needed no operator and lost nothing.

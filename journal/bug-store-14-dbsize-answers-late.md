@@ -18,4 +18,6 @@ the engine's tests now check it wherever they read a whole view.
 
 ## Cost
 A count that takes too long now gets `UNAVAILABLE`, where it used to be answered late. Just after a load of scattered keys, on a machine with five times more work than cores, 2.4 million keys took 2.8 s and
-then 0.8 s. With 4.8 to 9.6 million the first try timed out, and the second took under 2 s. While scattered writes go on at such a rate, a large store may never be counted in time; `SCAN` and the metric still work.
+then 0.8 s. With 4.8 to 9.6 million the first try timed out, and the second took under 2 s.
+
+**Review.** A store whose checkpoints came faster than one count was never counted: see [review-82](bug-review-82-busy-store-is-never-counted.md).

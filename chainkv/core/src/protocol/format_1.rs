@@ -6,7 +6,9 @@ use super::Protocol;
 use super::catch_up::Fetched;
 use crate::chain::{MAJORITY, NodeSet};
 use crate::engine::StorageError;
-use crate::{Entry, Lineage, Status};
+use crate::io::Io;
+use crate::storage::Incoming;
+use crate::{Entry, Epoch, Lineage, Status};
 use reprise_host::Instant;
 
 impl Protocol {
@@ -40,21 +42,53 @@ impl Protocol {
         self.contradicted_by.is_some() && !self.doubtful_nodes(now).is_empty()
     }
 
-    /// Whether part of a more up-to-date log may be merged into this node's. If it is of another
-    /// history, the upgrade waits for an operator. After the upgrade, this node gives up its data.
+    /// Whether part of a more up-to-date log may be merged into this node's.
     pub(super) fn is_same_history(&mut self, fetched: &Fetched) -> Result<bool, StorageError> {
-        let (lineage, last) = (self.lineage(), self.store.log.last());
-        let missed_upgrade = lineage.descends_from(&Lineage::FORMAT_1) && last < lineage.fork;
-        let is_old = self.is_of_format_1() || missed_upgrade;
-        if !is_old || fetched.last_position <= last || !self.would_undo_writes(fetched) {
+        let is_later = fetched.last_position > self.store.log.last();
+        if !self.has_old_data() || !is_later || !self.would_undo_writes(fetched) {
             return Ok(true);
         }
-        if missed_upgrade {
+        self.note_contradiction(fetched.last_position.epoch).map(|()| false)
+    }
+
+    /// Logs that have no part in common may still be told apart by what their checkpoints record.
+    pub(super) fn refuse_snapshot_of_another_history(
+        &mut self,
+        io: &mut Io<'_>,
+    ) -> Result<(), StorageError> {
+        let file = self.catch_up.snapshot.file().filter(|_| self.has_old_data());
+        // Only an operator can know whether such a disk was rolled back, or recovered from.
+        let is_used =
+            self.is_of_format_1() && !self.store.log.is_blank() && !self.store.is_restored;
+        let is_other = |file: &&Incoming| {
+            file.lacks_a_session_of(&self.store) || (is_used && file.had_other_disk(&self.store))
+        };
+        let Some(file) = file.filter(is_other) else {
+            return Ok(());
+        };
+        let peers = self.health.peers.heard(io.host.now());
+        let epochs = peers.map(|(_, peer)| peer.last_position.epoch);
+        let epoch = epochs.fold(file.cursor().newest.epoch, Epoch::max);
+        self.catch_up.stop();
+        self.catch_up.snapshot.discard(io);
+        self.note_contradiction(epoch)
+    }
+
+    /// Whether this node's log may be as format 1 left it.
+    fn has_old_data(&self) -> bool {
+        let (lineage, last) = (self.lineage(), self.store.log.last());
+        self.is_of_format_1() || (lineage.descends_from(&Lineage::FORMAT_1) && last < lineage.fork)
+    }
+
+    /// A log that ends in `epoch` is of another history. The upgrade waits for an operator, and a
+    /// node that has missed the upgrade gives up its data.
+    fn note_contradiction(&mut self, epoch: Epoch) -> Result<(), StorageError> {
+        if !self.is_of_format_1() {
             let why = "this node's data is from before a recovery that an earlier version made";
             return Err(StorageError::Superseded(why.into()));
         }
-        self.contradicted_by = Some(fetched.last_position.epoch);
-        Ok(false)
+        self.contradicted_by = Some(epoch);
+        Ok(())
     }
 
     /// Whether that log contradicts what is committed here, or lacks a chain that took requests. A

@@ -301,6 +301,7 @@ impl Protocol {
     pub(crate) fn advance(&mut self, io: &mut Io<'_>) -> Result<(), StorageError> {
         self.advance_proposal(io);
         if self.membership.is_none() {
+            self.refuse_snapshot_of_another_history(io)?;
             let (need, checkpoint) = (self.need(), self.store.checkpoint());
             self.catch_up.advance(io, &mut self.store, &self.health, need);
             if self.store.checkpoint() != checkpoint {

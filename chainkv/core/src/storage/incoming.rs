@@ -8,7 +8,7 @@ use super::version::DISK_VERSION;
 use super::{Store, directory};
 use crate::engine::{Engine, StorageError};
 use crate::job::{self, JobOutput};
-use crate::{Config, codec};
+use crate::{Config, Entry, codec};
 use alloc::boxed::Box;
 use alloc::vec::Vec;
 use reprise_host::{Disk, Host, JobHost, sometimes};
@@ -78,6 +78,39 @@ impl Incoming {
     /// How far it is durable.
     pub(crate) fn cursor(&self) -> &Cursor {
         &self.cursor
+    }
+
+    /// Whether it is complete, and its chain had this node as a member, whose log lacks that chain.
+    pub(crate) fn had_other_disk(&self, store: &Store) -> bool {
+        let chain = self.complete.as_ref().and_then(|(_, summary)| summary.chain.as_ref());
+        let (me, last) = (store.config.node, store.log.last());
+        chain.is_some_and(|chain| chain.nodes().any(|it| it == me) && last.epoch < chain.epoch)
+    }
+
+    /// Whether it is complete, and yet knows nothing of a session that is committed in `store`.
+    /// Within one history a node's session is only ever replaced by one with a higher ID.
+    pub(crate) fn lacks_a_session_of(&self, store: &Store) -> bool {
+        let Some((_, theirs)) = self.complete.as_ref().filter(|it| !store.reaches(it.1.applied))
+        else {
+            return false;
+        };
+        let lacks = |node: usize, id| theirs.sessions[node].as_ref().is_none_or(|it| it.id < id);
+        let mut applied = store.summary.sessions.iter().enumerate();
+        // A gateway learns its session only once that is committed.
+        let (after, mut registered) = (store.applied().index, Vec::new());
+        let mut unapplied = (after + 1..).zip(store.log.unapplied_after(after));
+        applied.any(|(node, ours)| ours.as_ref().is_some_and(|it| lacks(node, it.id)))
+            || unapplied.any(|(index, entry)| match entry {
+                Entry::Register(gateway) => {
+                    registered.push((gateway.node, index));
+                    false
+                }
+                Entry::Request { request, .. } => {
+                    registered.contains(&(request.node, request.session))
+                        && lacks(request.node.index(), request.session)
+                }
+                Entry::Start(_) => false,
+            })
     }
 
     /// Adds a chunk in a job, which hands the file back.

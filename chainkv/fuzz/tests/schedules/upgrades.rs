@@ -264,6 +264,8 @@ fn nodes_that_merely_lag_do_not_make_an_upgrade_wait() {
     });
     for (seed, lagging) in (1..20).zip([&[4][..], &[0, 4]].into_iter().cycle()) {
         let mut lab = Lab::new(seed);
+        // These nodes were members of the last chain, so only the logs show that they merely lag.
+        lab.settings.log_retain_bytes = 1 << 20;
         boot_from(&mut lab, &ABANDONED, &ALL);
         boot_changed(&mut lab, &unsaved, lagging, |log, _, offsets| {
             log.truncate(offsets[offsets.len() * seed as usize / 20])
@@ -273,14 +275,54 @@ fn nodes_that_merely_lag_do_not_make_an_upgrade_wait() {
     }
 }
 
-/// The known issue review-23. These could as well be the disks of a chain of three, and of two
-/// nodes that have been away for longer than its log reaches.
+/// Nodes 0 and 1 of one history beside the others of another, with no part of the log in common.
+fn with_trimmed_logs(seed: u64, ours: &str, theirs: &str) -> Lab {
+    let mut lab = Lab::new(seed);
+    for (folder, machines) in [(ours, &ALL[..2]), (theirs, &ALL[2..])] {
+        let disks = unpack("format-1-trimmed.tar.gz", folder).map(Memory::of);
+        machines.iter().for_each(|&machine| lab.put_disk(machine, &disks[machine]));
+    }
+    lab.start(&ALL);
+    lab
+}
+
+fn assert_operator_can_keep_recovered_history(mut lab: Lab) {
+    lab.wait(LONG);
+    assert_eq!(lab.persist(0, "GET key"), None, "the abandoned history serves");
+    assert!(lab.field(0, "doubtful_nodes").contains("n4"));
+    lab.wipe(&[2, 3, 4]);
+    lab.start(&[2, 3, 4]);
+    lab.recover(&ALL);
+    assert_eq!((lab.get(4, "key"), lab.exits()), ("recovered".into(), &[][..]));
+}
+
 #[test]
-#[should_panic(expected = "the abandoned history serves")]
 fn an_upgrade_waits_if_three_abandoned_disks_have_no_log_to_compare() {
     let mut lab = Lab::new(1);
     boot_from(&mut lab, &RECOVERED, &[0, 1]);
     boot_changed(&mut lab, &ABANDONED, &[2, 3, 4], |log, _, offsets| log.truncate(offsets[3]));
-    lab.wait(LONG);
-    assert_eq!(lab.persist(0, "GET key"), None, "the abandoned history serves");
+    assert_operator_can_keep_recovered_history(lab);
+}
+
+#[test]
+fn an_upgrade_waits_if_the_best_checkpoint_lacks_a_session() {
+    for seed in 0..3 {
+        assert_operator_can_keep_recovered_history(with_trimmed_logs(seed, "recovered", "absent"));
+    }
+}
+
+#[test]
+fn nodes_that_were_away_for_longer_than_the_log_reaches_do_not_make_an_upgrade_wait() {
+    for history in ["absent", "left"] {
+        let mut lab = with_trimmed_logs(1, history, history);
+        lab.await_chain(&ALL);
+        assert_eq!((lab.get(0, "key"), lab.exits()), ("abandoned".into(), &[][..]));
+    }
+}
+
+/// The known issue review-23. Nodes 0 and 1 could as well have stopped in this very history.
+#[test]
+#[should_panic(expected = "the abandoned history serves")]
+fn an_upgrade_waits_if_the_abandoned_history_went_on_and_then_lost_the_recovered_nodes() {
+    assert_operator_can_keep_recovered_history(with_trimmed_logs(1, "recovered", "left"));
 }
