@@ -146,7 +146,7 @@ fn no_order_of_wipes_and_rollbacks_makes_a_node_exit_or_stay_out() {
                 0 | 1 => nemesis.interrupt(),
                 fault => nemesis.harm_disks(fault > 2),
             }
-            assert_eq!(nemesis.lab.exits(), []);
+            assert!(nemesis.lab.exits().is_empty(), "a node has exited");
         }
         let Nemesis { mut lab, increments, .. } = nemesis;
         let replies = increments.into_iter().filter_map(|conn| lab.reply(conn));
