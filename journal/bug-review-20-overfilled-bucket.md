@@ -19,3 +19,5 @@ which moves the count of IDs to the edge of 100 million on five nodes. It checks
 ## Cost
 Four bytes for each record of an overfilled bucket. After 100 million IDs, a checkpoint with transfers makes one more lookup and a short scan.
 Transfers that the old program logged after its last checkpoint are replayed once at its speed.
+
+**Review.** The expiry, the sweep and the sorted buckets were read for a way to forget an ID early. None was found.

@@ -21,3 +21,5 @@ The simulator writes no format 1, so the zoo has no patch.
 ## Cost
 If the old program's last write was torn on three or more nodes, and its value imitates the very next batches, the upgrade waits for `chainkv recover`, which then loses nothing.
 The copy needs room for one log file.
+
+**Review.** Real processes of 3b9bb35 wrote the logs, and both lengths were then flipped. With two such disks the upgrade kept every write and the `aside.*` copies; with five it waited.

@@ -16,3 +16,5 @@ Refusing it always would let one changed bit keep a node down.
 
 ## Cost
 None. Other damage to the last batch still looks exactly like a torn write; that replica is then not intact, and copies the batch from another.
+
+**Review.** The marker of the last batch was changed on all five disks that real processes of 3b9bb35 had written. The upgrade kept every write.

@@ -19,3 +19,5 @@ The zoo has `outdated-copy-fills-disk`. The `membership` check now fails if an i
 
 ## Cost
 One exit, and the snapshot starts again. A disk that is full only for a moment, during such a copy, loses its outdated data too. While no chain serves, the node still needs room for both.
+
+**Review.** A real process on a real file system, 80% full, exited once, kept its promise and its used disk, and rejoined. By reading: if a log write fails while the snapshot's file is still open, the mark may stay empty. The disk then becomes blank, which is safe.

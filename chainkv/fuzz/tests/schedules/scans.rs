@@ -31,7 +31,7 @@ fn a_count_of_many_keys_is_answered_within_the_time_limit() {
 #[test]
 fn a_count_that_outlasts_its_client_and_its_checkpoint_serves_later_ones() {
     let mut lab = Lab::founded(1);
-    let small = std::mem::replace(&mut lab.settings, Settings::default());
+    let small = std::mem::take(&mut lab.settings);
     lab.start(&ALL);
     lab.await_chain(&ALL);
     // The store's own keys are many too, so neither kind is quickly counted.
