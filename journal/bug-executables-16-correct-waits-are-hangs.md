@@ -27,3 +27,9 @@ Some real hangs of these shapes now show only as `liveness`, or as `unsupported`
 `thread_state`, `a_debug_build_can_wait_for_an_atomic_flag` and `a_loop_that_keeps_a_runnable_thread_from_ending_it_is_not_called_a_hang`.
 A loop that works until a sleeping thread ends it was still a hang; tests: `a_loop_that_waits_seconds_for_an_alarm_or_another_thread_is_not_a_hang` and
 `a_loop_that_a_sleeping_thread_would_end_is_not_called_a_hang`.
+
+**Review.** The last case of the first of those tests passed without its fix, and a loop with two arms still had no preemption point, since the compiler
+puts one arm after the loop. The loader now follows the jumps from a test of a flag. The case is replaced by
+`a_loop_that_works_until_a_flag_is_set_ends_however_it_is_laid_out`, with four loops at four levels of optimisation, which never ends without that.
+Still open: a loop whose flag is tested in a callee is `unsupported` (`tests/audit/run executables-16`). The remedy is a preemption point in every loop, which was not tried:
+it slows all computing, and changes every trace.

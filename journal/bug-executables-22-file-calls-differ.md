@@ -29,3 +29,5 @@ Permissions, and the slash in creating `name/`, were still ignored. The owner's 
 of modification across restarts. Then every call of the dispatcher was read once. `kernel/arguments.rs` refuses the flags that Linux refuses, and stops at those
 that are not emulated. Socket options, limits, priorities, sessions and `prctl` are each emulated, remembered or `unsupported`. Tests: the suites
 `permissions`, `bad_arguments` and `socket_options`, and `a_read_only_file_stays_so_after_a_restart`.
+
+**Review.** Too much had become `unsupported`: see [review-120](bug-review-120-ordinary-settings-are-unsupported.md).

@@ -21,7 +21,12 @@ The conformance suite `closing`.
 
 ## Cost
 
-A server without `SO_REUSEADDR` now fails most seeds with a crash, which hides its other bugs until it is fixed.
+A server without `SO_REUSEADDR` now fails most seeds that have a `crash` fault, which hides its other bugs until it is fixed.
 
 **Review.** Added TIME_WAIT within one life of a node. Tests: the suite `ports`, and for a restart
 `a_server_needs_so_reuseaddr_to_restart_at_once_unless_its_machine_lost_power`.
+
+**Review.** The audit's server was run on real Linux. It answered two requests, was killed, and was started a second later. `bind` failed with `EADDRINUSE`,
+`listen` then took a random port, and its own port refused connections both at once and after 65 s, when TIME_WAIT had ended. It closes each connection first, so
+no reset spares it, and it never exits, so no supervisor would start it again. E33 uses the default profile, in which 85% of seeds kill and restart a process within 3 s.
+So no simulator that behaves as Linux does can pass that server, and the corrected check is right. A power loss clears TIME_WAIT, and closing with unread input leaves none.

@@ -6,6 +6,7 @@
 
 mod addresses;
 mod channels;
+mod control_messages;
 mod counters;
 mod descriptors;
 mod files;

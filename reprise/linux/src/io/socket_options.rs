@@ -1,8 +1,8 @@
 //! `setsockopt` and `getsockopt`. An option takes effect, or only tunes speed and is remembered, or
 //! is unsupported.
 
-use super::Kind;
 use super::sockets::Socket;
+use super::{Kind, control_messages};
 use crate::errno;
 use crate::kernel::{Answer, Running, Stop, fail, unsupported};
 use libc::*;
@@ -23,15 +23,18 @@ fn number(level: i32, name: i32) -> Option<Number> {
     use Number::{Amount, Fixed, Switch};
     Some(match (level, name) {
         // These take effect.
-        (SOL_SOCKET, SO_REUSEADDR | SO_REUSEPORT | SO_KEEPALIVE) | (IPPROTO_IPV6, IPV6_V6ONLY) => {
-            Switch
-        }
+        (SOL_SOCKET, SO_REUSEADDR | SO_REUSEPORT | SO_KEEPALIVE)
+        | (IPPROTO_IP, IP_FREEBIND)
+        | (IPPROTO_IPV6, IPV6_V6ONLY) => Switch,
+        option if control_messages::OPTIONS.contains(&option) => Switch,
         (IPPROTO_TCP, TCP_KEEPIDLE) => Amount(7_200),
         (IPPROTO_TCP, TCP_USER_TIMEOUT) => Amount(0),
 
         // These change only when packets are sent, and the network may delay any.
         (SOL_SOCKET, SO_RCVBUF | SO_SNDBUF) => Amount(BUFFER_BYTES),
         (IPPROTO_TCP, TCP_NODELAY | TCP_CORK | TCP_QUICKACK | TCP_FASTOPEN_CONNECT) => Switch,
+        (IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS) => Switch,
+        (SOL_SOCKET, SO_MAX_PACING_RATE) => Amount(-1),
         (IPPROTO_TCP, TCP_KEEPINTVL) => Amount(75),
         (IPPROTO_TCP, TCP_KEEPCNT) => Amount(9),
         (IPPROTO_TCP, TCP_SYNCNT) => Amount(6),
@@ -53,10 +56,10 @@ fn number(level: i32, name: i32) -> Option<Number> {
             IPV6_MTU_DISCOVER | IPV6_MULTICAST_HOPS | IPV6_MULTICAST_LOOP | IPV6_MULTICAST_ALL,
         ) => Amount(1),
 
-        (SOL_SOCKET, SO_RCVLOWAT) => Fixed(1),
-        (SOL_SOCKET, SO_DEBUG | SO_PASSCRED | SO_TIMESTAMP | SO_TIMESTAMPNS | SO_ZEROCOPY)
-        | (IPPROTO_IP, IP_PKTINFO | IP_RECVTOS | IP_FREEBIND)
-        | (IPPROTO_IPV6, IPV6_RECVPKTINFO | IPV6_RECVTCLASS) => Fixed(0),
+        (SOL_SOCKET, SO_RCVLOWAT | SO_SNDLOWAT) => Fixed(1),
+        (SOL_SOCKET, SO_DEBUG | SO_INCOMING_NAPI_ID)
+        | (IPPROTO_IP, IP_MULTICAST_IF)
+        | (IPPROTO_IPV6, IPV6_MULTICAST_IF) => Fixed(0),
         _ => return None,
     })
 }
@@ -76,7 +79,13 @@ fn check_level(socket: &Socket, level: i32) -> Answer {
 }
 
 fn unknown<T>(level: i32, name: i32) -> Result<T, Stop> {
-    unsupported(format_args!("option {name} of level {level}"))
+    match (level, name) {
+        // Older kernels lack these, so programs try them and carry on without.
+        (SOL_SOCKET, SO_ZEROCOPY) | (IPPROTO_TCP, TCP_INQ | TCP_ULP | TCP_ZEROCOPY_RECEIVE) => {
+            Err(Stop::Refused(errno::ENOPROTOOPT))
+        }
+        _ => unsupported(format_args!("option {name} of level {level}")),
+    }
 }
 
 impl Running<'_> {

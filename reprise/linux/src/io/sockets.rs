@@ -198,7 +198,8 @@ impl Kernel {
             }
             Address::Unix(name) if name.is_empty() => socket.local = Some(Address::Unix(name)),
             Address::Ip(address) if self.machine_at(address.ip()) != Some(self.node) => {
-                return fail(EADDRNOTAVAIL);
+                let is_free = self.socket_at(id).option(libc::IPPROTO_IP, libc::IP_FREEBIND) != 0;
+                return if is_free { unsupported("IP_FREEBIND") } else { fail(EADDRNOTAVAIL) };
             }
             Address::Ip(address) => self.bind_to(id, address)?,
             Address::Unix(name) => {
@@ -456,35 +457,26 @@ impl Running<'_> {
     pub fn sendmsg(&mut self, descriptor: i32, header: u64, flags: i32) -> Answer {
         let [name, name_length, array, count, control, control_length]: [u64; 6] =
             self.memory().read(header)?;
-        let mut offset = 0;
-        while control_length.saturating_sub(offset) >= 16 {
-            let [length, kind]: [u64; 2] = self.memory().read(control.wrapping_add(offset))?;
-            match (kind as i32, (kind >> 32) as i32) {
-                _ if length < 16 || length > (control_length - offset).min(1 << 20) => {
-                    return fail(EINVAL);
-                }
-                (libc::SOL_SOCKET, libc::SCM_RIGHTS) => return unsupported("SCM_RIGHTS"),
-                (libc::IPPROTO_IP, libc::IP_TOS | libc::IP_TTL)
-                | (libc::IPPROTO_IPV6, libc::IPV6_TCLASS | libc::IPV6_HOPLIMIT) => {}
-                (level, kind) => {
-                    return unsupported(format_args!("control message {kind} of level {level}"));
-                }
-            }
-            offset += length.next_multiple_of(8);
-        }
+        self.check_control_messages(control, control_length)?;
         self.send_to(descriptor, Buffers::Many(array, count), flags, name, name_length)
     }
 
     pub fn recvmsg(&mut self, descriptor: i32, header: u64, flags: i32) -> Answer {
         self.check_receiving(descriptor, flags)?;
-        let [name, _, array, count]: [u64; 4] = self.memory().read(header)?;
+        let [name, _, array, count, control, room]: [u64; 6] = self.memory().read(header)?;
+        let (id, room) = (self.socket_of(descriptor)?, if control == 0 { 0 } else { room });
+        let (messages, is_cut) = self.control_messages(id, room as usize)?;
         let (buffers, capacity) =
             (Buffers::Many(array, count), self.capacity(Buffers::Many(array, count))? as u64);
         let whole =
             self.receive_from(descriptor, buffers, flags | libc::MSG_TRUNC, name, header + 8)?;
+        if !messages.is_empty() {
+            self.memory().write_bytes(control, &messages)?;
+        }
+        let cuts = if whole > capacity { libc::MSG_TRUNC } else { 0 }
+            | if is_cut { libc::MSG_CTRUNC } else { 0 };
         // The length of the control data, and the flags.
-        self.memory()
-            .write(header + 40, [0, 0, if whole > capacity { libc::MSG_TRUNC } else { 0 }])?;
+        self.memory().write(header + 40, [messages.len() as i32, 0, cuts])?;
         Ok(if flags & libc::MSG_TRUNC != 0 { whole } else { whole.min(capacity) })
     }
 

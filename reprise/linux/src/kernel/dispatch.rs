@@ -67,6 +67,12 @@ impl Running<'_> {
         {
             self.write_back_mappings();
         }
+        if answer.is_ok()
+            && self.processes.get(self.current_process).is_some()
+            && let Some(limit) = self.passed_limit()
+        {
+            return self.cannot_run(limit);
+        }
         let name = || call.map_or("", |call| call.name());
         let result = match answer {
             Ok(value) => {

@@ -42,26 +42,39 @@ impl Kernel {
     }
 
     pub(super) fn prlimit(&mut self, pid: i32, resource: u32, new: u64, old: u64) -> Answer {
-        const NOT_ENFORCED: [(u32, &str); 5] = [
-            (libc::RLIMIT_AS, "RLIMIT_AS"),
-            (libc::RLIMIT_CPU, "RLIMIT_CPU"),
-            (libc::RLIMIT_DATA, "RLIMIT_DATA"),
-            (libc::RLIMIT_FSIZE, "RLIMIT_FSIZE"),
-            (libc::RLIMIT_NPROC, "RLIMIT_NPROC"),
-        ];
         let id = self.process_named(pid)?;
         let earlier = *self.processes[id].limits.get(resource as usize).ok_or(EINVAL)?;
         if new != 0 {
             let [soft, hard]: [u64; 2] = self.memory().read(new)?;
-            match NOT_ENFORCED.iter().find(|it| it.0 == resource) {
+            match resource {
                 _ if soft > hard => return fail(EINVAL),
                 _ if hard > earlier[1] => return Err(Stop::Refused(EPERM)),
-                Some((_, name)) if soft < i64::MAX as u64 => return unsupported(name),
+                libc::RLIMIT_FSIZE if soft < i64::MAX as u64 => return unsupported("RLIMIT_FSIZE"),
                 _ => self.processes[id].limits[resource as usize] = [soft, hard],
             }
         }
         self.memory().write_if_asked(old, earlier)?;
         Ok(0)
+    }
+
+    /// A limit that is not enforced, and that the current process may have passed. Each use is
+    /// counted generously, so Linux would have let a process go on that passes none.
+    pub(super) fn passed_limit(&self) -> Option<&'static str> {
+        let passes = |resource: u32, used: &dyn Fn() -> u64| {
+            let limit = self.process().limits[resource as usize][0];
+            limit != u64::MAX && used() > limit
+        };
+        let bytes = |with_reserved| self.memory().mapped_bytes(with_reserved);
+        if passes(libc::RLIMIT_AS, &|| bytes(true)) {
+            Some("RLIMIT_AS")
+        } else if passes(libc::RLIMIT_DATA, &|| bytes(false)) {
+            Some("RLIMIT_DATA")
+        } else if passes(libc::RLIMIT_NPROC, &|| self.threads.iter().count() as u64) {
+            Some("RLIMIT_NPROC")
+        } else {
+            let seconds = || self.clock.cpu_time.div_ceil(1_000_000_000);
+            passes(libc::RLIMIT_CPU, &seconds).then_some("RLIMIT_CPU")
+        }
     }
 
     pub(super) fn getrusage(&mut self, who: i32, out: u64) -> Answer {

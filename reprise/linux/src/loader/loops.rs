@@ -141,18 +141,24 @@ pub(super) fn ends_polling_loop(
     has_way_out
 }
 
-/// Whether this is the backward branch of a loop that may do any work, and whose only ways out
-/// test a word that it does not write itself. Only its callees or another thread can end it.
+/// Whether this is a backward branch of a loop that may do any work, and whose only ways out test a
+/// word that it does not write itself. Only its callees or another thread can end it.
 pub(super) fn ends_loop_until_flag(code: &[Instruction], index: usize) -> bool {
     let Some(body) = loop_body(code, index, WORKING_LOOP_MAX) else { return false };
-    let all = &code[index - body.len()..=index];
-    let inside = all[0].ip()..code[index].next_ip();
+    let first = index - body.len();
+    leaves_only_on_flags(&code[first..=index])
+        || (first..=index).any(|test| is_only_way_out(code, test, index))
+}
+
+/// For a loop that is in one piece.
+fn leaves_only_on_flags(all: &[Instruction]) -> bool {
+    let inside = all[0].ip()..all[all.len() - 1].next_ip();
     let mut has_way_out = false;
     for (at, instruction) in all.iter().enumerate() {
         let leaves = !inside.contains(&instruction.near_branch_target());
         match instruction.flow_control() {
-            FlowControl::ConditionalBranch if leaves || at == body.len() => {
-                if !tests_flag(all, at) {
+            FlowControl::ConditionalBranch if leaves || at + 1 == all.len() => {
+                if flag_load(&all[..at]).is_none_or(|load| all.iter().any(|it| changes(it, load))) {
                     return false;
                 }
                 has_way_out = true;
@@ -165,16 +171,55 @@ pub(super) fn ends_loop_until_flag(code: &[Instruction], index: usize) -> bool {
     has_way_out
 }
 
-/// Whether a branch of a loop compares a constant with a word that is at the same address on each
-/// turn, and that is neither on the stack nor written by the loop.
-fn tests_flag(all: &[Instruction], branch: usize) -> bool {
+/// Whether `test` tests a flag that is the only way out of a loop which includes `branch`. A compiler
+/// may put the loop's arms anywhere, each with its own copy of the test, so this follows the jumps.
+fn is_only_way_out(code: &[Instruction], test: usize, branch: usize) -> bool {
+    let load_for = |at: usize| code[at].is_jcc_short_or_near().then(|| flag_load(&code[..at]))?;
+    let Some(load) = load_for(test) else { return false };
+    let is_test = |at: usize| load_for(at).is_some_and(|it| word(it) == word(load));
+    let sides = [code[test].next_ip(), code[test].near_branch_target()];
+    let ([Some(body), None] | [None, Some(body)]) = sides.map(|it| paths(code, it, is_test)) else {
+        return false;
+    };
+    body.contains(&branch) && !body.iter().any(|&it| changes(&code[it], load))
+}
+
+/// The indices of the instructions from an address to the ends, if they are few and no path leaves them.
+fn paths(
+    code: &[Instruction],
+    start: u64,
+    is_end: impl Fn(usize) -> bool,
+) -> Option<BTreeSet<usize>> {
+    let index_of = |address| code.binary_search_by_key(&address, Instruction::ip).ok();
+    let (mut found, mut unvisited) = (BTreeSet::new(), vec![index_of(start)?]);
+    while let Some(index) = unvisited.pop() {
+        if !found.insert(index) {
+            continue;
+        }
+        let instruction = code.get(index).filter(|_| found.len() <= WORKING_LOOP_MAX)?;
+        let target = || index_of(instruction.near_branch_target());
+        match instruction.flow_control() {
+            _ if is_end(index) => {}
+            FlowControl::Next | FlowControl::Call | FlowControl::IndirectCall => {
+                unvisited.push(index + 1)
+            }
+            FlowControl::ConditionalBranch => unvisited.extend([index + 1, target()?]),
+            FlowControl::UnconditionalBranch => unvisited.push(target()?),
+            _ => return None,
+        }
+    }
+    Some(found)
+}
+
+/// If this code ends by comparing a constant with a word that is not on the stack, what loads that.
+fn flag_load(code: &[Instruction]) -> Option<&Instruction> {
     use Mnemonic::{Cmp, Mov, Movzx, Test};
     let with_constant = |it: &Instruction| {
         matches!(it.mnemonic(), Cmp | Test)
             && (it.try_immediate(1).is_ok()
                 || it.op1_kind() == OpKind::Register && it.op0_register() == it.op1_register())
     };
-    let load = match &all[..branch] {
+    let load = match code {
         [.., test] if with_constant(test) && test.op0_kind() == OpKind::Memory => test,
         [.., load, test]
             if with_constant(test)
@@ -184,17 +229,21 @@ fn tests_flag(all: &[Instruction], branch: usize) -> bool {
         {
             load
         }
-        _ => return false,
+        _ => return None,
     };
-    let (base, mut factory) = (load.memory_base(), InstructionInfoFactory::new());
-    let changes_it = |it: &Instruction| {
-        let info = factory.info(it);
-        let is_same =
-            (it.memory_base(), it.memory_displacement64()) == (base, load.memory_displacement64());
-        info.used_registers()
-            .iter()
-            .any(|it| it.access() != OpAccess::Read && it.register().full_register() == base)
-            || is_same && info.used_memory().iter().any(|it| it.access() != OpAccess::Read)
-    };
-    base != Register::RSP && load.memory_index() == Register::None && !all.iter().any(changes_it)
+    (load.memory_base() != Register::RSP && load.memory_index() == Register::None).then_some(load)
+}
+
+fn word(instruction: &Instruction) -> (Register, u64) {
+    (instruction.memory_base(), instruction.memory_displacement64())
+}
+
+/// Whether an instruction writes the word that `load` reads, or changes its address.
+fn changes(instruction: &Instruction, load: &Instruction) -> bool {
+    let mut factory = InstructionInfoFactory::new();
+    let info = factory.info(instruction);
+    let mut written = info.used_registers().iter().filter(|it| it.access() != OpAccess::Read);
+    written.any(|it| it.register().full_register() == load.memory_base())
+        || word(instruction) == word(load)
+            && info.used_memory().iter().any(|it| it.access() != OpAccess::Read)
 }

@@ -158,6 +158,15 @@ impl AddressSpace {
         std::iter::once(stack_and_heap).chain(self.mappings.accessible()).collect()
     }
 
+    /// The size of the modules, stack, heap and mappings, whether or not they have been touched.
+    pub fn mapped_bytes(&self, with_reserved: bool) -> u64 {
+        let mappings =
+            self.mappings.parts(0..u64::MAX, |it| with_reserved || it != Purpose::Reserved);
+        let modules = self.modules.iter().map(|it| it.executable.span.clone());
+        let heap = self.stack_top - STACK_BYTES..self.heap_end;
+        modules.chain([heap]).chain(mappings).map(|it| it.end - it.start).sum()
+    }
+
     pub fn fork(&mut self) -> Result<AddressSpace> {
         self.takes_turns = true;
         self.activate();

@@ -5,7 +5,7 @@ use crate::lab::Program;
 use reprise_linux::Report;
 use serde_json::json;
 
-const SUITES: [&str; 25] = [
+const SUITES: [&str; 26] = [
     "files",
     "directories",
     "locks",
@@ -29,6 +29,7 @@ const SUITES: [&str; 25] = [
     "permissions",
     "bad_arguments",
     "socket_options",
+    "server_settings",
     "static_data",
     "generated_code",
 ];

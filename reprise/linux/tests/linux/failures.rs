@@ -74,7 +74,14 @@ fn a_loop_with_no_way_out_is_a_hang_although_other_threads_run_on() {
 fn a_loop_that_waits_seconds_for_an_alarm_or_another_thread_is_not_a_hang() {
     assert_eq!(plainly(&C, "loop_until_alarm").reports, [SUCCESS]);
     assert_eq!(plainly(&C, "loop_until_released").reports, [SUCCESS]);
-    assert_eq!(plainly(&C, "work_until_released").reports, [SUCCESS]);
+}
+
+#[test]
+fn a_loop_that_works_until_a_flag_is_set_ends_however_it_is_laid_out() {
+    for level in ["-O0", "-O1", "-O2", "-Os"] {
+        let program = Program::compile("working_loops.c", &[level]);
+        assert_eq!(plainly(&program, "").reports, [SUCCESS], "{level}");
+    }
 }
 
 #[test]
@@ -149,6 +156,10 @@ fn what_is_not_emulated_is_never_ignored() {
         "file_limit",
         "store_across_a_ring",
         "address_limit",
+        "data_limit",
+        "process_limit",
+        "cpu_limit",
+        "timestamp",
         "low_water_mark",
         "corked_datagram",
         "signal_on_input",

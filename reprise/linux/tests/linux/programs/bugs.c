@@ -110,7 +110,15 @@ static void use_rare_feature(const char *name) {
         ((void (*)(void))memcpy(code, IS("generated_rsqrtss") ? "\xf3\x0f\x52\xc0\xc3" : "\x48\x0f\xc7\xf0\xc3", 5))();
     }
     if (IS("rdrand_among_constants")) ((void (*volatile)(void)){nameless})();
-    if (IS("address_limit")) setrlimit(RLIMIT_AS, &(struct rlimit){1 << 30, -1});
+    if (IS("address_limit") && !setrlimit(RLIMIT_AS, &(struct rlimit){1 << 30, -1})) mmap(NULL, 1 << 30, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (IS("data_limit") && !setrlimit(RLIMIT_DATA, &(struct rlimit){1 << 24, -1})) sbrk(1 << 24);
+    if (IS("process_limit") && !setrlimit(RLIMIT_NPROC, &(struct rlimit){1, -1})) fork();
+    if (IS("cpu_limit") && !setrlimit(RLIMIT_CPU, &(struct rlimit){1, -1})) for (;;) getppid();
+    if (IS("timestamp")) {
+        int pair[2];
+        socketpair(AF_UNIX, SOCK_DGRAM, 0, pair), setsockopt(pair[0], SOL_SOCKET, SO_TIMESTAMP, &(int){1}, 4), write(pair[1], "", 1);
+        recvmsg(pair[0], &(struct msghdr){.msg_control = (long[8]){0}, .msg_controllen = 64}, 0);
+    }
     if (IS("low_water_mark")) setsockopt(socket(AF_INET, SOCK_STREAM, 0), SOL_SOCKET, SO_RCVLOWAT, &(int){9}, 4);
     if (IS("corked_datagram")) send(socket(AF_INET, SOCK_DGRAM, 0), "!", 1, MSG_MORE);
     if (IS("signal_on_input")) fcntl(0, F_SETFL, O_ASYNC);
@@ -153,11 +161,6 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "loop_until_released")) {
         pthread_create(&thread, NULL, release_late, NULL);
         while (!is_released) {}
-    }
-    if (!strcmp(arguments[1], "work_until_released")) {
-        static volatile long total;
-        pthread_create(&thread, NULL, release_late, NULL), usleep(2990000);
-        for (unsigned state = 1; !is_released;) total += rand_r(&state) % 3 ? strlen(arguments[1]) : rand();
     }
     if (!strcmp(arguments[1], "inversion")) {
         for (long first = 0; first < 2; first++) pthread_create(&thread, NULL, take_both, (void *)first);

@@ -1056,6 +1056,40 @@ static void socket_options(void) {
     for (int count = 0; count < 3; count++) SHOW(connect(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0), (void *)&name, sizeof name));
 }
 
+// Sends a datagram to the socket itself, and shows the control messages that come with it. Like a
+// server's reply, it carries the IP_PKTINFO of the one before.
+static void show_control_messages(int udp, struct sockaddr_in *address, size_t room) {
+    static long control[32];
+    struct msghdr message = {address, sizeof *address, &(struct iovec){buffer, 1}, 1, control, 0};
+    if (((struct cmsghdr *)control)->cmsg_type == IP_PKTINFO) message.msg_controllen = CMSG_SPACE(12);
+    SHOW(sendmsg(udp, &message, 0));
+    message.msg_name = NULL, message.msg_controllen = room;
+    SHOW(recvmsg(udp, &message, 0)), SHOW(message.msg_controllen), SHOW(message.msg_flags);
+    for (struct cmsghdr *it = CMSG_FIRSTHDR(&message); it; it = CMSG_NXTHDR(&message, it)) {
+        SHOW(it->cmsg_level), SHOW(it->cmsg_type), SHOW(it->cmsg_len);
+        if (it->cmsg_type == IP_PKTINFO) SHOW(((struct in_pktinfo *)CMSG_DATA(it))->ipi_addr.s_addr);
+    }
+}
+
+// What servers and their libraries set as they start.
+static void server_settings(void) {
+    int tcp = socket(AF_INET, SOCK_STREAM, 0), udp = socket(AF_INET, SOCK_DGRAM, 0);
+    SHOW(option(tcp, SOL_SOCKET, SO_INCOMING_NAPI_ID)), SHOW(option(tcp, SOL_SOCKET, SO_SNDLOWAT));
+    SHOW(set_option(tcp, SOL_SOCKET, SO_MAX_PACING_RATE, 1 << 20)), SHOW(set_option(tcp, IPPROTO_IP, IP_FREEBIND, 1));
+    SHOW(set_option(tcp, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1));
+    SHOW(set_option(socket(AF_UNIX, SOCK_STREAM, 0), SOL_SOCKET, SO_PASSCRED, 1));
+    set_option(tcp, IPPROTO_TCP, TCP_INQ, 1), set_option(tcp, SOL_SOCKET, SO_ZEROCOPY, 1);
+
+    struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    bind(udp, (void *)&address, sizeof address), getsockname(udp, (void *)&address, &(socklen_t){sizeof address});
+    SHOW(set_option(udp, IPPROTO_IP, IP_PKTINFO, 1)), SHOW(set_option(udp, IPPROTO_IP, IP_RECVTOS, 1));
+    for (size_t room = 0; room <= 64; room += 32) show_control_messages(udp, &address, room);
+
+    SHOW(setrlimit(RLIMIT_AS, &(struct rlimit){1L << 34, 1L << 34})), SHOW(setrlimit(RLIMIT_DATA, &(struct rlimit){1 << 30, 1 << 30}));
+    SHOW(setrlimit(RLIMIT_CPU, &(struct rlimit){3600, 3600})), SHOW(setrlimit(RLIMIT_NPROC, &(struct rlimit){999, 999}));
+    SHOW(malloc(64 << 20) != NULL);
+}
+
 static void child(void) {
     printf("%s", getenv("GREETING"));
     exit(5);
@@ -1070,5 +1104,6 @@ int main(int count, char **arguments) {
     SUITE(shared_mappings) SUITE(protection) SUITE(file_details) SUITE(closing) SUITE(thread_state)
     SUITE(families) SUITE(private_mappings) SUITE(ports) SUITE(child)
     SUITE(permissions) SUITE(bad_arguments) SUITE(socket_options) SUITE(static_data) SUITE(generated_code)
+    SUITE(server_settings)
     return 0;
 }

@@ -1,0 +1,41 @@
+// Loops that work until a sleeping thread sets a flag. No function that they call has a preemption
+// point.
+#include <pthread.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+static volatile int is_told;
+static volatile long total;
+static unsigned state = 1;
+
+static void *tell(void *unused) { return usleep(1000), is_told = 1, NULL; }
+
+static void straight(void) {
+    while (!is_told) total += rand_r(&state);
+}
+
+static void with_two_arms(void) {
+    while (!is_told) total += rand_r(&state) % 3 ? abs(rand_r(&state) - 9) : rand_r(&state) / 7;
+}
+
+static void with_a_rare_arm(void) {
+    while (!is_told)
+        if (__builtin_expect(rand_r(&state) % 999 == 0, 0)) total += rand_r(&state);
+}
+
+static void with_an_inner_loop(void) {
+    while (!is_told)
+        for (int left = rand_r(&state) % 9; left > 0; left--) total += rand_r(&state);
+}
+
+static void (*volatile loops[])(void) = {straight, with_two_arms, with_a_rare_arm, with_an_inner_loop};
+
+int main(void) {
+    for (int index = 0; index < 4; index++) {
+        pthread_t thread;
+        is_told = 0;
+        pthread_create(&thread, NULL, tell, NULL);
+        loops[index]();
+        pthread_join(thread, NULL);
+    }
+}
