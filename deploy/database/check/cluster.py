@@ -58,7 +58,13 @@ class Machine:
 
     def processes(self):
         """PostgreSQL is nobody's child, but everything of a member's runs on its disk."""
-        for process in psutil.process_iter(["cwd", "name", "username"]):
+        # Not `process_iter`: it caches by PID, and so takes a process for a dead one whose PID it got.
+        for pid in psutil.pids():
+            try:
+                process = psutil.Process(pid)
+                process.info = process.as_dict(["cwd", "name", "username"])
+            except psutil.NoSuchProcess:
+                continue
             directory = (process.info["cwd"] or "") + "/"
             if process.info["username"] == "postgres" and directory.startswith(f"{self.disk}/"):
                 yield process
