@@ -23,3 +23,6 @@ that its build is gone.
 Builds are kept for longer, within the same quota.
 
 **Review.** Its script holds again after the review's changes. No other attack was run.
+
+**Its script was corrected.** Its seed fails only on the first core, and it replayed that seed on any core. Since a plan records how its run ended, a replay
+on another core rightly says that it differs, which the script took for a deleted build. `tests/audit/farm/check-build-kept` replays on the first core, and demands the failure.
