@@ -453,3 +453,46 @@ fn one_intact_replica_is_enough_though_its_log_ends_with_the_start_of_its_recove
         assert_eq!((lab.get(0, "key"), lab.exits()), ("late".into(), &[][..]));
     }
 }
+
+/// Four nodes hold the START of a recovery, and have restarted before it could commit. Node 4 was
+/// cut off throughout, and has just come back. `before` runs while it is still a member.
+fn with_a_start_on_four_disks(before: impl FnOnce(&mut Lab)) -> Lab {
+    let mut lab = Lab::founded(1);
+    lab.set(0, "key", "early");
+    before(&mut lab);
+    lab.split(&[&[0, 1, 2, 3]]);
+    lab.start(&ALL);
+    lab.lose(|_, _, kind| kind == "synced" || kind == "ack");
+    let old = lab.field(0, "lineage");
+    assert_eq!(lab.force(&[0, 1, 2, 3]), "+OK");
+    lab.until(|lab| {
+        let has_start = |it| lab.field(it, "last_position").starts_with(&lab.field(0, "promised"));
+        lab.field(0, "lineage") != old && (0..4).all(has_start)
+    });
+    lab.wait(Span::millis(20));
+    lab.start(&[0, 1, 2, 3]);
+    lab.lose(|_, _, _| false);
+    lab.split(&[&ALL]);
+    lab
+}
+
+#[test]
+fn an_interrupted_recovery_that_dropped_nothing_needs_no_second_order() {
+    let mut lab = with_a_start_on_four_disks(|_| {});
+    lab.await_chain(&ALL);
+    assert_eq!((lab.get(4, "key"), lab.exits()), ("early".into(), &[][..]));
+}
+
+#[test]
+fn an_interrupted_recovery_that_would_drop_writes_waits_for_a_second_order() {
+    let mut lab = with_a_start_on_four_disks(|lab| {
+        let old_disks = [0, 1, 2, 3].map(|machine| lab.disk(machine));
+        lab.set(0, "key", "late");
+        (0..4).for_each(|machine| lab.put_disk(machine, &old_disks[machine]));
+    });
+    lab.wait(LONG);
+    assert_eq!((lab.field(0, "other_lineages"), lab.exits()), ("n4".into(), &[][..]));
+    lab.recover(&[0, 1, 2, 3]);
+    lab.await_chain(&ALL);
+    assert!(has_superseded_files(&lab, 4));
+}

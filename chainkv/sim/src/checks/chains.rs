@@ -161,6 +161,8 @@ impl Chains {
     }
 
     pub(super) fn emitted(&mut self, world: &dyn Inspector, node: NodeId, event: &CheckEvent) {
+        let is_last_intact = || self.intact().all(|intact| intact == node);
+        let is_last_copy = matches!(event, CheckEvent::Superseded) && is_last_intact();
         let machine = &mut self.machines[node.index()];
         match event {
             CheckEvent::ChainStarted(chain) => {
@@ -191,11 +193,12 @@ impl Chains {
             CheckEvent::Outdated => (machine.ever_harmed, machine.may_be_blank) = (true, true),
             CheckEvent::Superseded => {
                 // A blank disk goes wherever an operator recovers, unless it is helping to start
-                // the new lineage.
+                // the new lineage. It has synced no START, so no write has depended on it yet.
                 let is_adrift = matches!(self.recovery, Recovery::Serving | Recovery::Interrupted)
                     || (self.recovery == Recovery::Started && !machine.has_followed);
+                let may_leave = machine.may_be_blank && is_adrift && !is_last_copy;
                 // During first boot there is nothing to lose.
-                if (machine.may_be_blank && is_adrift) || self.recovery == Recovery::FirstBoot {
+                if may_leave || self.recovery == Recovery::FirstBoot {
                     machine.sound_boots.clear();
                 }
                 (machine.ever_harmed, machine.may_be_blank) = (true, true);

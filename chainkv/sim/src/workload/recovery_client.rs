@@ -138,7 +138,7 @@ impl Goal {
         match self {
             Goal::Write(_) => pace.fits_write(),
             Goal::Read(_, ReadMode::Lease) if !pace.fits_lease() => false,
-            Goal::Read(..) => pace.fits_read(1, value_bytes),
+            Goal::Read(..) => pace.fits_read(1, UNIQUE_BYTES as usize),
             Goal::ReadBack(keys) => pace.fits_read(keys.len(), value_bytes),
             Goal::WholeChain => true,
         }
