@@ -25,7 +25,7 @@ Safety is not involved: every rule only delays or reorders messages, or leaves a
 ## Test
 
 `narrow_links::writes_that_fill_the_links_*`, `a_gateway_sends_*`, `long_replies_*` and `a_long_write_is_repeated_*` in `chainkv/fuzz`, whose links now have a bandwidth, and
-`an_urgent_message_overtakes_*` and `a_link_backs_off_*` in `reprise/host`. On real processes the chain did not change, and 232 writes of a possible 240 succeeded at 100 Mbit/s, and 251 in 40 s at 48 Mbit/s.
+`an_expedited_message_overtakes_*` and `a_link_backs_off_*` in `reprise/host`. On real processes the chain did not change, and 232 writes of a possible 240 succeeded at 100 Mbit/s, and 251 in 40 s at 48 Mbit/s.
 It also stayed in five runs at 10 and 20 Mbit/s. There, writes of 1 MB take most of their time limit just to cross five links: 11 succeeded in 20 s at 20 Mbit/s, and 1 at 10.
 
 The audit's check passed with no writes at all, and let its writers rest while a dropped node rejoined. The copy in `tests/audit/store` demands a third of the links' capacity,

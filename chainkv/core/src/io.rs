@@ -63,8 +63,8 @@ impl Io<'_> {
         for node in nodes.into_iter().filter(|&node| node != self.me) {
             if streams.carries(node) {
                 streams.send(self.host, node, buffer);
-            } else if message.is_urgent() {
-                self.host.send_urgent(node, buffer);
+            } else if message.is_expedited() {
+                self.host.send_expedited(node, buffer);
             } else {
                 links.send(self.host, node, message.subject(), buffer);
             }

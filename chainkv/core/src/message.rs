@@ -284,7 +284,7 @@ impl Message {
     }
 
     /// Whether it overtakes the messages that carry data, so that load cannot pass for a failure.
-    pub(crate) fn is_urgent(&self) -> bool {
+    pub(crate) fn is_expedited(&self) -> bool {
         self.subject().is_none() && !matches!(self, Message::Append { .. })
     }
 

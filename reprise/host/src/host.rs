@@ -32,7 +32,7 @@ pub trait Host: Instruments {
 
     /// Like [`Host::send`], but the message overtakes the [backlog](Host::backlog). It is for short
     /// messages that must be on time when the link is full, such as heartbeats.
-    fn send_urgent(&mut self, to: NodeId, bytes: &[u8]) {
+    fn send_expedited(&mut self, to: NodeId, bytes: &[u8]) {
         self.send(to, bytes);
     }
 

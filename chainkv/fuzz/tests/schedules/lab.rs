@@ -200,7 +200,7 @@ impl Lab {
         }
     }
 
-    /// The bytes that were sent to a machine since its links were limited, apart from urgent ones.
+    /// The bytes that were sent to a machine since its links were limited, apart from expedited ones.
     pub fn sent_to(&self, machine: usize) -> u64 {
         let links = self.world.links.iter().filter(|((_, to), _)| *to == machine);
         links.map(|(_, link)| link.carried).sum()
@@ -423,13 +423,13 @@ impl World {
         self.schedule(delay, machine, due);
     }
 
-    fn transmit(&mut self, to: NodeId, bytes: &[u8], is_urgent: bool) {
+    fn transmit(&mut self, to: NodeId, bytes: &[u8], is_expedited: bool) {
         let (from, kind) = (self.current, Message::KINDS[Message::kind(bytes).unwrap()]);
         let mut side = self.sides.iter().filter(|side| side.contains(&from)).flatten().copied();
         let to = side.find(|&it| self.machines[it].node == to.0 && self.machines[it].is_running);
         let Some(to) = to.filter(|&to| !(self.loses)(from, to, kind)) else { return };
         let mut delay = Span::micros(self.random.u64(1..=self.delay_max)) + (self.lag)(from, to);
-        if let Some(link) = self.links.get_mut(&(from, to)).filter(|_| !is_urgent) {
+        if let Some(link) = self.links.get_mut(&(from, to)).filter(|_| !is_expedited) {
             let takes = Span::micros(bytes.len() as u64 * 1_000_000 / link.bytes_a_second);
             link.free_at = link.free_at.max(self.now) + takes;
             link.carried += bytes.len() as u64;
@@ -463,7 +463,7 @@ impl Host for World {
         self.transmit(to, bytes, false);
     }
 
-    fn send_urgent(&mut self, to: NodeId, bytes: &[u8]) {
+    fn send_expedited(&mut self, to: NodeId, bytes: &[u8]) {
         self.transmit(to, bytes, true);
     }
 

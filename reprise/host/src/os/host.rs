@@ -79,7 +79,7 @@ impl Host for RealHost {
         self.outbound.send(to, bytes, false);
     }
 
-    fn send_urgent(&mut self, to: NodeId, bytes: &[u8]) {
+    fn send_expedited(&mut self, to: NodeId, bytes: &[u8]) {
         self.outbound.send(to, bytes, true);
     }
 

@@ -243,7 +243,7 @@ mod tests {
     use std::time::Duration;
 
     #[test]
-    fn an_urgent_message_overtakes_a_backlog_which_arrives_whole_and_in_order() {
+    fn an_expedited_message_overtakes_a_backlog_which_arrives_whole_and_in_order() {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
         let setup = |node| Setup {
@@ -276,14 +276,14 @@ mod tests {
         turn(&mut outbound);
         assert!(outbound.backlog(to) > 10 << 20);
 
-        outbound.send(to, b"urgent", true);
+        outbound.send(to, b"expedited", true);
         let (mut received, mut buffer) = (Vec::new(), vec![0; 1 << 20]);
         while received.len() <= ordinary.len() {
             turn(&mut outbound);
             let mut deliver = |_, message: &[u8]| received.push(message.to_vec());
             assert!(link.receive(&setup(1), &mut buffer, &mut deliver).unwrap());
         }
-        let place = received.iter().position(|it| it == b"urgent").unwrap();
+        let place = received.iter().position(|it| it == b"expedited").unwrap();
         assert!(place < 20, "it came after {place} others");
         received.remove(place);
         assert!(received == ordinary && outbound.backlog(to) == 0);

@@ -5,7 +5,7 @@
 //! acknowledged or resent: a node must cope with loss in any case.
 //!
 //! Messages that cannot be sent at once form a second such sequence, which travels in slices. So an
-//! urgent message waits for one slice at most, and yet is lost whenever the others are.
+//! expedited message waits for one slice at most, and yet is lost whenever the others are.
 //!
 //! A connection that a node opens with `Host::connect` begins with a hello too, which says that a
 //! stream follows. From then on both ends treat it as they do a client's.

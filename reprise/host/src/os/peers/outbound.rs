@@ -21,7 +21,7 @@ const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
 /// The peer may lose power while a handshake waits for it, and TCP would never say so.
 const HANDSHAKE_TIMEOUT: Span = Span::secs(3);
 /// The length of the first slice of each flush, and also the most that the kernel may hold back unsent.
-/// An urgent message waits for both.
+/// An expedited message waits for both.
 const SLICE_BYTES_MIN: usize = 4 << 10;
 /// Slices double up to this while the kernel takes them, which saves system calls on a fast link.
 const SLICE_BYTES_MAX: usize = 32 << 10;
@@ -67,7 +67,7 @@ impl Outbound {
     }
 
     /// Queues a message, or drops it if it is too long or the queue is full.
-    pub fn send(&mut self, to: NodeId, message: &[u8], is_urgent: bool) {
+    pub fn send(&mut self, to: NodeId, message: &[u8], is_expedited: bool) {
         let link = &mut self.0[to.index()];
         assert!(to != link.hello.from, "a node must not send to itself");
         if message.len() > MESSAGE_BYTES_MAX {
@@ -77,7 +77,7 @@ impl Outbound {
             link.output.extend_from_slice(&link.hello.encode());
         }
         let fits = link.waiting.is_empty() && link.output.len() + message.len() <= SLICE_BYTES_MAX;
-        let queue = if is_urgent || fits { &mut link.output } else { &mut link.waiting };
+        let queue = if is_expedited || fits { &mut link.output } else { &mut link.waiting };
         if queue.len() + message.len() <= QUEUE_BYTES {
             queue.extend_from_slice(&(message.len() as u32).to_le_bytes());
             queue.extend_from_slice(message);
@@ -197,7 +197,7 @@ impl Link {
     }
 }
 
-/// If any of this fails, urgent messages merely wait longer on a full link.
+/// If any of this fails, expedited messages merely wait longer on a full link.
 fn keep_queues_short(socket: SockRef<'_>) {
     let _ = socket.set_tcp_notsent_lowat(SLICE_BYTES_MIN as u32);
     // BBR does not slow down for losses, so several senders that fill one short queue lose so much
@@ -220,7 +220,7 @@ mod tests {
     }
 
     #[test]
-    fn the_kernel_holds_little_ahead_of_an_urgent_message() {
+    fn the_kernel_holds_little_ahead_of_an_expedited_message() {
         let socket = new_socket(([127, 0, 0, 1], 0).into()).unwrap();
         keep_queues_short(SockRef::from(&socket));
         // A twentieth of a second at 1 Mbit/s.
