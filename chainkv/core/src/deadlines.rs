@@ -19,3 +19,18 @@ pub(crate) fn next_to_serve(
     let in_time = queue.find(|&(_, deadline)| deadline >= due);
     in_time.or_else(|| all.max_by_key(|&(_, deadline)| deadline)).map(|(place, _)| place)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_newest_request_does_not_win_just_because_writes_take_most_of_the_timeout() {
+        let settings = Settings { request_timeout_ms: 500, ..Settings::default() };
+        let queue = [100, 380, 500].map(|ms| Instant(Span::millis(ms))).into_iter().enumerate();
+        assert_eq!(
+            next_to_serve(queue, Instant(Span::ZERO), Span::millis(650), &settings),
+            Some(1)
+        );
+    }
+}

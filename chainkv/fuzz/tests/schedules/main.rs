@@ -2,6 +2,7 @@
 //! back from an earlier life, and two processes of one node.
 
 mod after_unknown;
+mod backlogs;
 mod full_disks;
 mod lab;
 mod lease_wait;
