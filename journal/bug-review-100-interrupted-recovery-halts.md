@@ -1,0 +1,20 @@
+# review-100: an interrupted recovery halted the store, though nothing was in doubt
+
+## How it showed
+A hunt with forced recovery ended with four nodes in a new lineage, whose START had not committed when they restarted. The fifth had nothing that they lacked, but never followed.
+All five were up, and none served until a second `recover`. `liveness` had been made to excuse that.
+
+## Cause
+A used disk followed a descendant only if some peer showed that its START had committed. That proof is needed to give data up, but not to follow with a log that the descendant has kept.
+
+## Fix
+Such a node also follows once three used disks are of the descendant, if all five are heard, no disk is restored and no order stands in the older lineage (`is_awaited_by`).
+
+A node whose log goes beyond the fork still waits for an operator. It may hold acknowledged writes, and nobody can tell whether the old lineage went on. So do nodes in the lineages of two rival orders.
+`liveness` cannot tell these cases from the fixed one, and still excuses a split after an interrupted recovery.
+
+## Test
+`an_interrupted_recovery_that_dropped_nothing_needs_no_second_order` in `chainkv/fuzz/tests/schedules/lineages.rs`, which failed without the fix. The test after it covers the node that must wait.
+
+## Cost
+None measured.
