@@ -17,3 +17,5 @@ applied one too late (`workload/backlog.rs`). Counting every entry would have ex
 
 ## Cost
 The estimate is generous: ten reads for a key, and one for each 2 KiB of the longest value that the plan allows. Between the true cost and that, a read that fails is not noticed. No reference seed is that slow.
+
+**Review.** Read only. A read of a canary was excused as if it held the plan's longest value, though it always holds nine bytes. It is now judged by its own length.

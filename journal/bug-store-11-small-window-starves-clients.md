@@ -24,3 +24,7 @@ waits for over a minute under 3 of 200 lucks. Keeping the place more often gave 
 With 25 waiting clients and two writes a second, one missed the 40 s under 1 of 36 lucks (`zoo/open/many-clients-miss-their-turn.json`; not traced).
 `open_bugs_still_show` expects both to fail. The zoo's proofs of the fixed bugs use longer timeouts, under which the clean store passed 200 lucks of 200.
 The first plan passes 48 of 48 lucks, and the audit's run on real processes 4 of 4.
+
+**Review.** 120 pipelining clients ran for 50 s on real processes, twice, with windows of one and two entries, a timeout of 500 ms, and nodes paused and killed. 2,251 writes got `UNKNOWN`.
+No command took effect twice or out of its connection's order, every client got writes through, and no node grew beyond 65 MB. operator-13's script holds.
+Three older patches of the zoo now remove the spare lane too, so they no longer guard their own fixes alone. `chainkv/fuzz/tests/schedules/backlogs.rs` and a test in `deadlines.rs` do.
