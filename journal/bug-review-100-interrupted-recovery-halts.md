@@ -8,7 +8,8 @@ All five were up, and none served until a second `recover`. `liveness` had been 
 A used disk followed a descendant only if some peer showed that its START had committed. That proof is needed to give data up, but not to follow with a log that the descendant has kept.
 
 ## Fix
-Such a node also follows once three used disks are of the descendant, if all five are heard, no disk is restored and no order stands in the older lineage (`is_awaited_by`).
+One copy of the START is enough to follow in place, if all five are heard, none holds more than the descendant kept, no disk is restored and no order stands in the older lineage.
+That rule (`80be4a44`) was made for rolled-back disks, and covers this case too.
 
 A node whose log goes beyond the fork still waits for an operator. It may hold acknowledged writes, and nobody can tell whether the old lineage went on. So do nodes in the lineages of two rival orders.
 `liveness` cannot tell these cases from the fixed one, and still excuses a split after an interrupted recovery.
