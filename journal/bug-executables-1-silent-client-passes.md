@@ -29,3 +29,5 @@ A server that dies later is found too: by a client that exits although it ran on
 `a_client_that_gives_up_in_silence_or_asserts_only_at_its_start_shows_no_work` and
 `a_server_that_is_deaf_after_a_restart_fails_although_its_client_gives_up_or_only_asserts`. The cost: a system whose only clients are silent commands
 no longer passes, and a workload that runs for ever must not exit with 0 under faults.
+
+**Review.** Both tests fail with the checks of liveness as they were before. The five examples still pass, on four seeds each.

@@ -31,3 +31,5 @@ that are not emulated. Socket options, limits, priorities, sessions and `prctl` 
 `permissions`, `bad_arguments` and `socket_options`, and `a_read_only_file_stays_so_after_a_restart`.
 
 **Review.** Too much had become `unsupported`: see [review-120](bug-review-120-ordinary-settings-are-unsupported.md).
+
+With permissions not enforced, the suite `permissions` and the test of a read-only file fail.

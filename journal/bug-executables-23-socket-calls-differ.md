@@ -30,3 +30,5 @@ A server without `SO_REUSEADDR` now fails most seeds that have a `crash` fault, 
 `listen` then took a random port, and its own port refused connections both at once and after 65 s, when TIME_WAIT had ended. It closes each connection first, so
 no reset spares it, and it never exits, so no supervisor would start it again. E33 uses the default profile, in which 85% of seeds kill and restart a process within 3 s.
 So no simulator that behaves as Linux does can pass that server, and the corrected check is right. A power loss clears TIME_WAIT, and closing with unread input leaves none.
+
+In the simulator that server fails 12 of 12 seeds under `crash` alone, and none under `power_loss` alone. The test of a restart fails if TIME_WAIT is not inherited.

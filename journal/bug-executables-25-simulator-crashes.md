@@ -24,3 +24,5 @@ None.
 
 **Review.** `clock_gettime` with an unmapped pointer was still a crash, and `int 0x80` still killed the simulator. Fixed; tests: the suite
 `protection`, and `a_32_bit_call_from_generated_code_blames_no_program`.
+
+**Review.** With a farm from before its fix, `a_32_bit_call_from_generated_code_is_unsupported_in_a_farms_sandbox_too` fails with SIGSYS.
