@@ -14,3 +14,5 @@ Leading attributes and comments are skipped, and so are the path in `pub(in ..)`
 
 ## Cost
 A finding that had a wrong name gets a new ID.
+
+**Review.** The test fails on the old code, which names the function above.

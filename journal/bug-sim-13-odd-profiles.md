@@ -15,3 +15,5 @@ The clients keep only the keys that were used. Their audit reads the first 5,000
 
 ## Cost
 A profile with such a calm must lengthen it. Traces with up to 5,000 keys are unchanged.
+
+**Review.** chainkv passed 40 seeds of a minute with a calm of 8 s, the shortest that it accepts.

@@ -19,3 +19,5 @@ The test of a replay that differs now uses `rcpss`, since the feature that it us
 
 ## Cost
 Paths for SSE4 and AVX no longer run in a build of handlers. The driver needs `iced-x86`. Older drivers refuse a plan with `recorded.ending`.
+
+**Review.** A system that links `ring`, `blake3`, `sha2`, `zstd` and `crc32fast` builds, and passes 20 seeds.

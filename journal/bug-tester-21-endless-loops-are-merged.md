@@ -16,3 +16,5 @@ The search is bounded, so a loop whose every turn takes over a second may be nam
 
 ## Cost
 The search takes a fifth of the limit, which is a second by default, and the time for its steps. A `spin` that an older build showed has another symptom on a new one.
+
+**Review.** Five more loops each got one right name in four seeds: under 200 calls of recursion, and around `memcpy`, `format!`, a `BTreeMap` and the host.

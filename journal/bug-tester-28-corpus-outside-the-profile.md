@@ -15,3 +15,5 @@ Only an entry that this hunt has run itself is given a second run as it is.
 
 ## Cost
 Nothing was measured. The number of faults is not bounded, since a search piles them up too.
+
+**Review.** By reading, a corpus takes no entry of over 18 KiB, and that bounds the faults of a forged plan as it does a search's own.

@@ -16,3 +16,5 @@ Still open: SIGSTOP cannot be put off. A database for each campaign would cure t
 
 ## Cost
 One more thread. A shell reports the pause as one by SIGSTOP.
+
+**Review.** The test of Ctrl-C fails on the driver from before the fix.

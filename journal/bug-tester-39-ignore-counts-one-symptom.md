@@ -14,3 +14,5 @@ An outcome names its other ignored symptoms, and the totals count them, on a far
 
 ## Cost
 The findings' counts can add up to more than `seeds_failed`. The seed itself is still recorded under the first symptom alone, and a farm's dashboard shows only that. Short runs are counted in one sum, as before.
+
+**Review.** With three ignored symptoms in one run, each had its full count.

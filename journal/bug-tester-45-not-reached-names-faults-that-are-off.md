@@ -14,3 +14,5 @@ A build's catalog has the kinds that its reference profile turns on. The driver 
 
 ## Cost
 `coverage.faults` leaves out kinds that are off. Older builds and campaigns are listed as before.
+
+**Review.** Kinds with `percent = 0` are left out too.

@@ -26,9 +26,9 @@ pub struct Totals {
     pub seeds_failed: u64,
     /// The reference seeds that did not crash, and so reported their stats, faults and probes.
     pub seeds_measured: u64,
-    /// The reference seeds and short runs that a failure ended before their final checks.
+    /// The reference seeds that a failure ended before their final checks.
     #[serde(default)]
-    pub runs_cut_short: u64,
+    pub seeds_cut_short: u64,
     /// For each ignored symptom, as `property: symptom`, the reference seeds that showed it but are on
     /// record under another ignored one. A seed is recorded only once.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -74,6 +74,9 @@ pub struct GuidedTotals {
     pub seeds: u64,
     /// Short runs, not counting second runs.
     pub runs: u64,
+    /// Those that a failure ended before their final checks.
+    #[serde(default)]
+    pub cut_short: u64,
     /// Those that were run again in another process.
     pub second_runs: u64,
     /// Those that are on record as failing.
@@ -113,6 +116,7 @@ impl GuidedTotals {
         for (sum, more) in [
             (&mut self.seeds, other.seeds),
             (&mut self.runs, other.runs),
+            (&mut self.cut_short, other.cut_short),
             (&mut self.second_runs, other.second_runs),
             (&mut self.failed, other.failed),
             (&mut self.failures_unrecorded, other.failures_unrecorded),
@@ -168,7 +172,7 @@ impl Tally {
         totals.add_peak(run.peak_memory, Some(seed));
         // Both runs of a mismatch may have come to their end.
         let has_died = run.failure.as_ref().is_some_and(|it| it.property != MISMATCH);
-        totals.runs_cut_short +=
+        totals.seeds_cut_short +=
             u64::from(run.outcome.as_ref().map_or(has_died, |it| it.cut_short));
         if let Some(outcome) = &run.outcome {
             self.add_outcome(outcome);
@@ -249,7 +253,7 @@ impl Totals {
         self.seeds_checked += other.seeds_checked;
         self.seeds_failed += other.seeds_failed;
         self.seeds_measured += other.seeds_measured;
-        self.runs_cut_short = self.runs_cut_short.saturating_add(other.runs_cut_short);
+        self.seeds_cut_short = self.seeds_cut_short.saturating_add(other.seeds_cut_short);
         add_by_name(&mut self.also_ignored, &other.also_ignored, |sum, seeds| *sum += seeds);
         self.cpu += other.cpu;
         self.shrink_cpu += other.shrink_cpu;

@@ -8,6 +8,9 @@ use crate::{CampaignStatus, Finding, Presence, Profile, Report, Totals};
 use reprise_driver::triage::{FailureType, FindingId};
 use reprise_plan::Failure;
 
+/// A campaign passes only if at least one run in so many came to its final checks.
+const RUNS_PER_WHOLE_RUN_MAX: u64 = 10;
+
 /// What a campaign concludes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -114,10 +117,11 @@ impl Report {
                 let asked = counted(goal.seeds.count(), "seed");
                 format!("has results for only {} of its {asked}", grouped(done))
             }
-            CampaignStatus::Finished if self.has_only_met_ignored_failures() => {
-                "has tested little, since an ignored failure ended every run before its final \
-                 checks; fix that first, or use a profile that avoids it"
-                    .into()
+            CampaignStatus::Finished if let Some(runs) = self.ended_by_ignored_failures() => {
+                format!(
+                    "has tested little, since an ignored failure ended {runs} before the final \
+                     checks; fix that first, or use a profile that avoids it"
+                )
             }
             CampaignStatus::Finished => {
                 let is_ignored = |id: &FindingId| goal.ignore.iter().any(|it| it.id == *id);
@@ -128,11 +132,21 @@ impl Report {
         })
     }
 
-    /// No run gets past a crash, a hang or a failed assertion, even if that is ignored.
-    fn has_only_met_ignored_failures(&self) -> bool {
-        let Totals { runs_cut_short, seeds_checked, guided, .. } = self.totals;
-        runs_cut_short >= seeds_checked.saturating_add(guided.runs)
-            && self.findings.iter().all(|it| it.finding.ignored)
-            && self.reproduced().is_empty()
+    /// No run gets past a crash, a hang or a failed assertion, even if that is ignored. This names
+    /// the runs, if nearly all of one kind ended so. Short runs cannot stand in for reference seeds,
+    /// since they may be over before the failure is due.
+    fn ended_by_ignored_failures(&self) -> Option<String> {
+        let Totals { seeds_cut_short, seeds_checked, guided, .. } = self.totals;
+        if self.findings.iter().any(|it| !it.finding.ignored) || !self.reproduced().is_empty() {
+            return None;
+        }
+        let kinds = [
+            (seeds_cut_short, seeds_checked, "seed"),
+            (guided.cut_short, guided.runs, "short run"),
+        ];
+        let (ended, all, kind) = kinds.into_iter().find(|&(ended, all, _)| {
+            all.saturating_sub(ended) < all.div_ceil(RUNS_PER_WHOLE_RUN_MAX)
+        })?;
+        Some(format!("{} of {}", grouped(ended), counted(all, kind)))
     }
 }

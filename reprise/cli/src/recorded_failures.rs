@@ -4,7 +4,7 @@ use crate::show::note;
 use anyhow::{Context as _, Result};
 use reprise_campaign::guided::may_be_failure_id;
 use reprise_campaign::{Profile, State, StoredFinding};
-use reprise_driver::runner::{Build, RunError, Runner};
+use reprise_driver::runner::{Build, Input, RunError, Runner};
 use reprise_driver::triage::FailureType;
 use reprise_plan::{Plan, Seed};
 use std::collections::BTreeSet;
@@ -52,7 +52,7 @@ impl<'a> RecordedFailures<'a> {
         self.error.map_or(Ok(()), Err)
     }
 
-    /// `None` if the build refuses the profile, and so cannot fail under it.
+    /// `None` if the build refuses the profile.
     fn plan(&mut self, seed: Seed, occurrence: usize) -> Result<Option<Plan>> {
         let StoredFinding { finding, campaign, profile, .. } = &self.history[occurrence];
         let is_short_run = may_be_failure_id(seed)
@@ -64,7 +64,7 @@ impl<'a> RecordedFailures<'a> {
                      the campaign from its farm again with `report`"
                 )
             })?;
-            plan
+            without_unknown_names(&mut self.runner, plan, profile)
         } else {
             match self.runner.expand(seed, Profile::text(profile)) {
                 Err(RunError::Invalid(error)) => {
@@ -81,6 +81,14 @@ impl<'a> RecordedFailures<'a> {
         plan.report.stop_ignoring(property, symptom);
         Ok(Some(plan))
     }
+}
+
+/// A fix may remove a setting, a probe or a `buggify!` site that a short run's plan names.
+fn without_unknown_names(runner: &mut Runner, plan: Plan, profile: &Option<Profile>) -> Plan {
+    let Ok(fitted) = runner.fit(&plan, Profile::text(profile)) else { return plan };
+    let is_refused = (fitted.faults != plan.faults || fitted.settings != plan.settings)
+        && matches!(runner.run(&Input::Plan(&plan)), Err(RunError::Invalid(_)));
+    if is_refused { fitted } else { plan }
 }
 
 impl Iterator for RecordedFailures<'_> {

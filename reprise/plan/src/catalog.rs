@@ -28,6 +28,17 @@ pub struct Catalog {
     /// a campaign's record by that campaign's profile.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub faults: Option<FaultChoice>,
+    /// In a campaign's record, the package of its build, if that names one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub package: Option<String>,
+}
+
+impl Catalog {
+    /// Whether both may describe one system. Two packages can give theirs the same name.
+    pub fn is_of_same_system(&self, other: &Catalog) -> bool {
+        let packages = self.package.as_ref().zip(other.package.as_ref());
+        self.system == other.system && packages.is_none_or(|(own, other)| own == other)
+    }
 }
 
 /// The fields of a profile that turn kinds of fault on and off.

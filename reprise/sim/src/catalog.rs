@@ -27,6 +27,7 @@ pub fn catalog<S: System>() -> Catalog {
         probes: sites_by_name(SiteKind::Probe, machines.probes),
         buggify_sites: sites_by_name(SiteKind::Buggify, &[]),
         faults: None,
+        package: None,
     }
 }
 

@@ -249,7 +249,7 @@ impl Searcher {
         self.false_starts = 0;
         batch.tally.totals.guided.runs += 1;
         let is_whole = matches!(&end, StepEnd::Finished(run) if !run.cut_short);
-        batch.tally.totals.runs_cut_short += u64::from(!is_whole);
+        batch.tally.totals.guided.cut_short += u64::from(!is_whole);
         let mut run = match end {
             StepEnd::Finished(run) => run,
             StepEnd::Died(failure) => {

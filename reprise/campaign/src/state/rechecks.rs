@@ -36,7 +36,7 @@ impl State {
             if seen.campaign < campaign.id
                 && seen.build_id != campaign.build_id
                 && done.iter().all(|recheck| recheck.id != seen.finding.id)
-                && self.campaign(seen.campaign)?.catalog.system == campaign.catalog.system
+                && self.was_seen_in_system_of(&seen, campaign)?
             {
                 let last = self.last_recheck(&seen, None)?;
                 let was_gone =
@@ -52,6 +52,17 @@ impl State {
         let task =
             |seen| self.whole_history(seen, Some(&campaign.build_id))?.task(&mut &*self, gone);
         chosen.iter().rev().map(task).collect()
+    }
+
+    fn was_seen_in_system_of(&self, seen: &StoredFinding, own: &Campaign) -> Result<bool, Error> {
+        let is_own =
+            |id| Ok::<_, Error>(self.campaign(id)?.catalog.is_of_same_system(&own.catalog));
+        if is_own(seen.campaign)? {
+            return Ok(true);
+        }
+        // Another package's system of the same name may have shown the symptom since.
+        let history = self.history(&seen.finding.id)?;
+        history.iter().try_fold(false, |found, it| Ok(found || is_own(it.campaign)?))
     }
 
     /// A recheck of a finding that starts afresh, whatever earlier ones have shown.

@@ -203,6 +203,7 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
     }
     let mut catalog = Runner::new(&build).catalog()?;
     catalog.faults = catalog.faults.map(|reference| Profile::faults(&goal.profile, reference));
+    catalog.package = build.package();
     Ok((goal, build, catalog))
 }
 

@@ -120,14 +120,14 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     }
     spinner.finish_and_clear();
 
-    let mut answer = answer(&named, before.as_ref(), &after, &seen);
     let not_rerun = (failures - seen.rerun) as u64;
-    answer.json["failures_not_rerun"] = not_rerun.into();
-    if seen.verdict == Verdict::Fixed && not_rerun > 0 {
-        let failures = counted(not_rerun, "recorded failure");
-        let remark = format!("This build refuses the plan or the profile of {failures}.");
-        answer.text += &show::paragraph(&remark);
+    // While a fix stands, only those that the build refuses are left out.
+    let refused = if seen.verdict == Verdict::Fixed { not_rerun } else { 0 };
+    if refused > 0 {
+        seen.verdict = Verdict::Inconclusive;
     }
+    let mut answer = answer(&named, before.as_ref(), &after, &seen, refused);
+    answer.json["failures_not_rerun"] = not_rerun.into();
     let stem = format!("{name}-on-{}", after.id().short());
     if let Some(Counterexample { plan, .. }) = &seen.counterexample {
         answer.json["failing_plan"] = keep(cx, &stem, plan, &after, &mut answer.text)?.into();
@@ -204,7 +204,13 @@ fn hardened(plan: &Plan, old: Option<&dyn Oracle>) -> Result<(Plan, String)> {
     }
 }
 
-fn answer(named: &Named, before: Option<&Build>, after: &Build, seen: &Verification) -> Answer {
+fn answer(
+    named: &Named,
+    before: Option<&Build>,
+    after: &Build,
+    seen: &Verification,
+    refused: u64,
+) -> Answer {
     let mut table = Table::new(["", "build", "the plan", ">variations", ">failed", ">rate"]);
     let sides =
         [("before", before.zip(seen.before.as_ref())), ("after", Some((after, &seen.after)))];
@@ -235,7 +241,7 @@ fn answer(named: &Named, before: Option<&Build>, after: &Build, seen: &Verificat
             show::percent(tally.failed as f64 / tally.variations.max(1) as f64),
         ]);
     }
-    let text = format!("{}\n{table}\n{}", style(named).bold(), conclusion(seen));
+    let text = format!("{}\n{table}\n{}", style(named).bold(), conclusion(seen, refused));
     let exit = match seen.verdict {
         Verdict::Fixed => Exit::Clean,
         Verdict::NotFixed => Exit::for_failures(seen.counterexample.iter().map(|it| &it.failure)),
@@ -244,7 +250,8 @@ fn answer(named: &Named, before: Option<&Build>, after: &Build, seen: &Verificat
     Answer { exit, text, json }
 }
 
-fn conclusion(seen: &Verification) -> String {
+/// `refused` counts the recorded failures that the new build would not run.
+fn conclusion(seen: &Verification, refused: u64) -> String {
     let verdict = match seen.verdict {
         Verdict::Fixed => style("Fixed.").green(),
         Verdict::NotFixed => style("Not fixed.").red(),
@@ -280,6 +287,11 @@ fn conclusion(seen: &Verification) -> String {
             };
             format!("{}. {}{remark}", show::headline(failure), failure.summary)
         }
+        (None, _) if refused > 0 => format!(
+            "The bug does not show, but this build refuses the plan or the profile of {}, which \
+             may still fail. Verify the fix apart from the edit that makes it refuse them.",
+            counted(refused, "recorded failure")
+        ),
         (None, Some(before)) if seen.verdict == Verdict::Fixed => format!(
             "The bug showed in {} on the old build, and in none on this one. Nor does it show in \
              {} or {}.",

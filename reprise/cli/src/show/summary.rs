@@ -277,7 +277,7 @@ fn to_json(state: &State, report: &Report, verdict: &Verdict) -> Value {
         "ignoring": campaign.goal.ignore.iter().map(|it| &it.id).collect::<Vec<_>>(),
         "seeds_ignored": seeds_ignored(report),
         "also_ignored": totals.also_ignored,
-        "runs_cut_short": totals.runs_cut_short,
+        "runs_cut_short": totals.seeds_cut_short.saturating_add(totals.guided.cut_short),
         "elapsed_seconds": totals.elapsed.as_secs_f64(),
         "cpu_seconds": totals.cpu.as_secs_f64(),
         "shrink_cpu_seconds": totals.shrink_cpu.as_secs_f64(),

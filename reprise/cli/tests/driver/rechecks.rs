@@ -134,6 +134,35 @@ fn a_build_of_another_package_proves_nothing_although_its_system_has_the_same_na
         let refused = workdir.json(2, &format!("{command} {id} --build ./other"));
         assert!(text(&refused["error"]).contains("another-testbed"), "{refused:#}");
     }
+    let hunt = workdir.json(0, "hunt --build ./other --seeds 0..1 -j1");
+    assert!(list(&hunt["rechecks"]).is_empty(), "{hunt:#}");
+    assert_ne!(listed(&workdir, &id)["label"], "gone");
+}
+
+/// Verifies the fix of a bug that such a hunt also saw, on a build with a setting that others lack.
+fn verify_without_a_setting(hunt: &str, status: i32) -> Value {
+    let workdir = Workdir::new();
+    workdir.plant("spare", &["# draws a spare setting", ALWAYS]);
+    workdir.write("spare.toml", "duration = '1s'\nsettings.spare = 7");
+    let plain = format!("hunt {} --seeds 0..1 -j1", workdir.plant("old", &[ALWAYS]));
+    let id = first_id(&workdir.json(1, &plain));
+    for words in [format!("hunt --build ./spare --no-shrink -j1 {hunt}"), plain] {
+        assert_eq!(first_id(&workdir.json(1, &words)), id);
+    }
+    workdir.plant("new", &[]);
+    workdir.json(status, &format!("verify {id} --build ./new --seeds 0 -j2"))
+}
+
+#[test]
+fn no_fix_is_accepted_while_the_build_refuses_a_recorded_failures_profile() {
+    let verified = verify_without_a_setting("--profile spare.toml --seeds 0..3", 3);
+    assert_eq!(verified["failures_not_rerun"], 3);
+}
+
+#[test]
+fn a_recorded_short_run_is_run_without_a_setting_that_the_build_has_lost() {
+    let verified = verify_without_a_setting("--profile lots.toml --guided --seeds 0..1", 0);
+    assert!(number(&verified["seeds"]) > 2 && verified["failures_not_rerun"] == 0, "{verified:#}");
 }
 
 #[test]

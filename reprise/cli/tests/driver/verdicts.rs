@@ -112,6 +112,27 @@ fn a_hunt_whose_every_run_ends_at_an_ignored_failure_does_not_pass() {
 }
 
 #[test]
+fn a_few_runs_that_escape_an_ignored_panic_do_not_pass_a_hunt() {
+    let workdir = Workdir::new();
+    let build = workdir.plant("build", &["# nearly all lots panic at boot"]);
+    let hunt = format!("hunt {build} --no-shrink -j2 --seeds 0..100");
+    let found = workdir.json(1, &hunt);
+    let little = workdir.json(2, &format!("{hunt} --ignore {}", text(&found["findings"][0]["id"])));
+    assert!((91..100).contains(&number(&little["runs_cut_short"])), "{little:#}");
+}
+
+#[test]
+fn short_runs_do_not_pass_a_hunt_whose_seeds_all_end_at_an_ignored_panic() {
+    let workdir = Workdir::new();
+    let seed = (0..).find(|&seed| workdir.lot(seed).is_multiple_of(2)).unwrap();
+    let build = workdir.plant("build", &["# even lots panic at boot"]);
+    let hunt = format!("hunt {build} --no-shrink -j1 --seeds {seed}..{}", seed + 1);
+    let id = workdir.json(1, &hunt)["findings"][0]["id"].take();
+    let little = workdir.json(2, &format!("{hunt} --guided --ignore {}", text(&id)));
+    assert!(text(&little["shortfall"]).contains("1 of 1 seed"), "{little:#}");
+}
+
+#[test]
 fn a_run_is_counted_under_each_ignored_symptom_that_it_shows() {
     let workdir = Workdir::new();
     let bugs = ["0..10000/1/fresh_reads/stale/Old.", "0..5000/1/fresh_reads/made up/Invented."];

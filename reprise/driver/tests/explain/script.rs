@@ -28,6 +28,7 @@ impl Script {
         let site = SiteInfo { name: "lease.renewed".into(), location: "src/lease.rs:40".into() };
         let catalog = Catalog {
             faults: None,
+            package: None,
             system: "register".into(),
             nodes: 3,
             roles: vec!["primary".into()],

@@ -66,6 +66,7 @@ impl Toy {
         let site = |name: &str| SiteInfo { name: name.into(), location: String::new() };
         let catalog = Catalog {
             faults: None,
+            package: None,
             system: "toy".into(),
             nodes: 3,
             roles: Vec::new(),

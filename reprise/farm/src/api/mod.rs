@@ -51,6 +51,7 @@ pub use overview::{Canary, FindingSummary, Interval, Overview, WorkerView};
 pub use token::{NewToken, Role, TokenInfo};
 pub(crate) use transport::cryptography;
 pub use transport::{Error, ErrorBody};
+pub(crate) use work::SHRINKING_MAX;
 pub use work::{
     Assignment, CorpusPart, End, Exchange, ExchangeReply, LeaseUpdate, Repetition, SpotCheck, Task,
 };

@@ -18,6 +18,10 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+/// Shrinking that has taken this long settles for what it has. It is real time, since a build may
+/// lie about its CPU time.
+pub(crate) const SHRINKING_MAX: Duration = Duration::from_secs(150);
+
 /// A worker's request: its heartbeat, its results, and how much more work it wants.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Exchange {
@@ -82,6 +86,9 @@ pub struct Assignment {
     /// If the task is to shrink a failure that is not one of the goal's seeds, its plan.
     #[serde(default)]
     pub plan: Option<Box<Plan>>,
+    /// If the task is to shrink, what it may use of the goal's limits.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub allowance: Option<Duration>,
     /// Some of the farm's corpus, if the task is seeds and the goal shares a corpus.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub corpus: Option<CorpusPart>,

@@ -138,6 +138,7 @@ mod tests {
             goal: submission.goal,
             limits: Default::default(),
             plan: None,
+            allowance: None,
             corpus: None,
             corpus_room: 0,
             expected: Duration::ZERO,

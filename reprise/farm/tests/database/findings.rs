@@ -15,6 +15,7 @@ on_both_databases!(
     findings_are_new_then_known_then_gone,
     failures_that_outlive_a_fix_are_shrunk_as_a_new_finding,
     a_colleagues_hunt_neither_ends_a_findings_rechecks_nor_makes_it_gone,
+    a_hunt_of_another_package_does_not_make_a_finding_gone,
     the_failures_of_every_campaign_are_rechecked_over_as_many_hunts_as_that_takes,
     rechecks_spend_neither_the_budget_nor_the_time,
     an_ignored_finding_is_counted_and_does_not_end_a_search_for_the_first_failure,
@@ -130,6 +131,22 @@ fn hunt_for(
     farm.finish(id, &mut fake_workers(2, symptom));
     let labels = farm.db.results(id).unwrap().findings.into_iter().map(|it| it.label).collect();
     (labels, farm.db.overview().unwrap().findings[0].label)
+}
+
+fn a_hunt_of_another_package_does_not_make_a_finding_gone(database: TestDatabase) {
+    let (mut farm, mut workers) = (Farm::on(database), fake_workers(2, sevenths));
+    let mut hunt = |package: &str, build: &str, symptom| {
+        workers.iter_mut().for_each(|worker| worker.symptom = symptom);
+        let id = farm.submit_with("ann", "0..10", |it| {
+            (it.build_id, it.goal.recheck) = (fake::build(build).0, true);
+            it.catalog.package = Some(package.into());
+        });
+        farm.finish(id, &mut workers);
+        (farm.db.results(id).unwrap().rechecks.len(), farm.db.overview().unwrap().findings[0].label)
+    };
+    assert_eq!(hunt("store", "old", sevenths), (0, Label::New));
+    assert_eq!(hunt("cache", "edited", never), (0, Label::New));
+    assert_eq!(hunt("store", "new", never), (1, Label::Gone));
 }
 
 fn a_colleagues_hunt_neither_ends_a_findings_rechecks_nor_makes_it_gone(database: TestDatabase) {

@@ -10,6 +10,8 @@ use std::time::Duration;
 on_both_databases!(
     the_seeds_of_a_dead_worker_are_checked_although_the_budget_is_spent,
     a_hunt_whose_time_is_up_does_not_end_on_a_seed_that_no_worker_began,
+    the_search_and_all_jobs_of_shrinking_share_one_budget,
+    shrinking_gets_only_the_time_that_is_left,
     a_seed_that_no_worker_can_finish_gets_a_result_and_the_others_are_checked,
     a_seed_that_kills_its_workers_gets_a_result_which_a_real_failure_replaces,
     a_seed_that_kills_its_workers_takes_no_other_with_it,
@@ -40,6 +42,31 @@ fn a_hunt_whose_time_is_up_does_not_end_on_a_seed_that_no_worker_began(database:
     (0..3).for_each(|_| farm.round(&mut []));
     assert!(!farm.status(id).finished);
     assert_eq!(farm.finish(id, &mut fake_workers(1, sevenths)).seeds_failed, 1);
+}
+
+fn the_search_and_all_jobs_of_shrinking_share_one_budget(database: TestDatabase) {
+    let (mut farm, budget) = (Farm::on(database), Duration::from_secs(100));
+    let id = farm.submit_with("ann", "0..1000", |it| {
+        (it.goal.budget, it.goal.limits_shrinking) = (Some(budget), true);
+    });
+    let mut workers = fake_workers(4, |seed| (seed.0 < 8).then(|| format!("symptom {seed}")));
+    let status = farm.finish(id, &mut workers);
+    // Each of the eight would take 20 s, if it were let.
+    let shrinking = farm.db.results(id).unwrap().totals.shrink_cpu;
+    assert!(shrinking > budget / 4, "{shrinking:?}");
+    assert!(Duration::from_secs(status.seeds_checked) + shrinking <= budget, "{status:?}");
+}
+
+fn shrinking_gets_only_the_time_that_is_left(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    let id = farm.submit_with("ann", "0..1", |it| {
+        (it.goal.time_limit, it.goal.limits_shrinking) = (Some(LEASE_LIFE / 4), true);
+    });
+    let mut workers = fake_workers(1, sevenths);
+    farm.round(&mut workers);
+    farm.pass(LEASE_LIFE / 2);
+    farm.finish(id, &mut workers);
+    assert_eq!(farm.db.results(id).unwrap().totals.shrink_cpu, Duration::ZERO);
 }
 
 /// Does a worker's lease, but fails at the first seed that `is_too_slow`.

@@ -1,7 +1,7 @@
 //! How far a campaign has got, and what it may still hand out.
 
 use super::{FeatureDictionary, Suspect, price, span};
-use crate::api::{Ending, FarmId, Priority, Status};
+use crate::api::{Ending, FarmId, Priority, SHRINKING_MAX, Status};
 use rangemap::RangeSet;
 use reprise_campaign::{Goal, GuidedTotals, SeedRange};
 use reprise_driver::runner::BuildId;
@@ -225,7 +225,8 @@ impl Progress {
         self.worker_errors.retain(|_, at| now - *at < SKIP_AFTER_ERROR);
         self.declined.retain(|_, at| now - *at < SKIP_AFTER_DECLINING);
         let reported = self.seeds_failed.saturating_sub(self.seeds_ignored);
-        let at_limit = self.goal.is_spent(self.search_cpu(), self.search_elapsed(now))
+        let cpu = self.search_cpu() + self.reserve();
+        let at_limit = self.goal.is_spent(cpu, self.search_elapsed(now))
             || (self.goal.first && self.has_found);
         let reached = if self.seeds_checked == self.goal.seeds.count() {
             Some(Ending::Complete)
@@ -294,7 +295,7 @@ impl Progress {
         let unissued = self.goal.seeds.count() - self.seeds_checked - self.seeds_leased;
         let affordable = self.goal.budget.map_or(u64::MAX, |budget| {
             let seeds = budget
-                .saturating_sub(self.search_cpu())
+                .saturating_sub(self.search_cpu() + self.reserve())
                 .div_duration_f64(self.each(self.seeds_cpu));
             (seeds.ceil() as u64).saturating_sub(self.seeds_leased)
         });
@@ -367,6 +368,26 @@ impl Progress {
     /// The CPU time that counts against the budget.
     fn search_cpu(&self) -> Duration {
         self.cpu.saturating_sub(self.recheck_cpu)
+    }
+
+    /// What a search that has found a bug leaves of its budget for shrinking: half at most.
+    fn reserve(&self) -> Duration {
+        let shrinks = self.has_found && self.goal.shrink && self.goal.limits_shrinking;
+        let budget = self.goal.budget.filter(|_| shrinks);
+        let needed = SHRINKING_MAX * self.symptoms as u32;
+        needed.min(budget.unwrap_or_default() / 2).saturating_sub(self.shrink_cpu)
+    }
+
+    /// What shrinking may still use of its budget, if it has one.
+    pub fn cpu_left_to_shrink(&self) -> Option<Duration> {
+        let leased = self.each(self.seeds_cpu).mul_f64(self.seeds_leased as f64);
+        let left = self.goal.budget?.saturating_sub(self.search_cpu()).saturating_sub(leased);
+        Some(if self.ending.is_some() { left } else { left.min(self.reserve()) })
+    }
+
+    /// What is left of its time limit, if it has one.
+    pub fn time_left(&self, now: i64) -> Option<Duration> {
+        Some(self.goal.time_limit?.saturating_sub(self.search_elapsed(now)))
     }
 
     /// The real time that counts against the time limit.

@@ -7,6 +7,7 @@ use reprise_driver::triage::FindingId;
 use reprise_plan::{Failure, Plan, Seed, TraceHash};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
+use std::time::Duration;
 
 /// How long a job waits for another machine before it takes any.
 const PLACEMENT_TIMEOUT: i64 = 30_000;
@@ -63,6 +64,9 @@ pub struct Job {
     pub avoid: Option<Origin>,
     /// Grows with each failed attempt, until the job is given up.
     pub penalty: u32,
+    /// If it is leased for shrinking, what it may use of its campaign's limits.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub allowance: Option<Duration>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

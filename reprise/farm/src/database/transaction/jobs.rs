@@ -19,7 +19,8 @@ impl Transaction<'_> {
         subject: &impl Serialize,
     ) {
         let id = self.farm.next_serial();
-        let job = Job { campaign, kind, since: self.now, leased: false, avoid, penalty: 0 };
+        let (since, allowance) = (self.now, None);
+        let job = Job { campaign, kind, since, leased: false, avoid, penalty: 0, allowance };
         let row = values![id, Json(&job), Json(subject)];
         self.sql.change("INSERT INTO jobs VALUES ($1, $2, $3)", row);
         self.jobs.load([(id, job)]);

@@ -12,7 +12,7 @@ use reprise_campaign::recheck::{Borrowed, Candidate, History, Records, TaskSize}
 use reprise_campaign::{Finding, Goal, Recheck, RecheckTask};
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FindingId;
-use reprise_plan::{Plan, Seed};
+use reprise_plan::{Catalog, Plan, Seed};
 
 /// Only so many of a system's latest findings are considered.
 const CANDIDATES_MAX: u64 = 2_000;
@@ -61,9 +61,10 @@ impl Transaction<'_> {
                 let task = task(self.sql, owner, submission, (seen_in, name), is_own, gone);
                 let name = FindingId(name.into());
                 match task {
+                    Ok(None) => {}
                     // Its seed is no bug, and would only hold up more workers until their limit.
-                    Ok(task) if is_unfinished_run(&task.finding.failure) => {}
-                    Ok(task) if is_shallow(&task, TASK_DEPTH_MAX) => {
+                    Ok(Some(task)) if is_unfinished_run(&task.finding.failure) => {}
+                    Ok(Some(task)) if is_shallow(&task, TASK_DEPTH_MAX) => {
                         self.add_job(id, JobKind::Recheck(seen_in, name), None, &task);
                         self.campaigns.row(id).rechecking += 1;
                     }
@@ -154,7 +155,8 @@ impl Transaction<'_> {
     }
 }
 
-/// The owner's next recheck of the finding that was last seen in this campaign.
+/// The owner's next recheck of the finding that was last seen in this campaign, unless only other
+/// packages have had it.
 fn task(
     sql: &mut Sql,
     owner: &str,
@@ -162,21 +164,23 @@ fn task(
     seen @ (_, name): (FarmId, &str),
     is_own: bool,
     gone: usize,
-) -> Result<RecheckTask, Error> {
-    let query =
-        "SELECT campaign, owner, goal FROM findings JOIN campaigns ON campaigns.id = campaign
+) -> Result<Option<RecheckTask>, Error> {
+    let query = "SELECT campaign, owner, goal, catalog
+                 FROM findings JOIN campaigns ON campaigns.id = campaign
                  WHERE findings.system = $1 AND findings.id = $2
                      AND (owner = $3 OR profile_digest = $4)
                  ORDER BY campaign DESC";
     let (system, digest) = (&*submission.catalog.system, &*submission.profile_digest());
-    let rows: Vec<(FarmId, String, Json<Goal>)> =
+    let rows: Vec<(FarmId, String, Json<Goal>, Json<Catalog>)> =
         sql.rows(query, values![system, name, owner, digest])?;
+    let rows = rows.into_iter().filter(|row| row.3.0.is_of_same_system(&submission.catalog));
+    let rows = Vec::from_iter(rows.map(|(campaign, user, goal, _)| (campaign, user, goal)));
     let profile = &submission.goal.profile;
     let borrowed = (rows.iter().any(|(_, user, _)| user != owner))
         .then(|| Borrowed { profile: profile.clone(), finding: !is_own });
     // Another user's plan cannot stand in for the owner's.
     let sources = rows.iter().filter(|(_, user, _)| user == owner || !is_own);
-    let finding = finding(sql, name, sources.map(|row| row.0))?;
+    let Some(finding) = finding(sql, name, sources.map(|row| row.0))? else { return Ok(None) };
     let occurrence = |(campaign, user, Json(goal)): (_, String, Json<Goal>)| {
         (campaign, if user == owner { goal.profile } else { profile.clone() })
     };
@@ -187,7 +191,7 @@ fn task(
         last_recheck: last_recheck_by(sql, owner, seen, "")?,
         last_recheck_here: here.map(|(recheck, _)| recheck),
     };
-    Ok(RecheckTask { borrowed, ..history.task(&mut Tables(sql), gone)? })
+    Ok(Some(RecheckTask { borrowed, ..history.task(&mut Tables(sql), gone)? }))
 }
 
 /// Its occurrence in the first of these campaigns, with a shrunk plan if it has lately had one.
@@ -195,7 +199,7 @@ fn finding(
     sql: &mut Sql,
     name: &str,
     campaigns: impl Iterator<Item = FarmId>,
-) -> Result<Finding, Error> {
+) -> Result<Option<Finding>, Error> {
     let (query, mut found) = ("SELECT finding FROM findings WHERE campaign = $1 AND id = $2", None);
     for campaign in campaigns.take(20) {
         let Json::<Finding>(earlier) = sql.one(query, values![campaign, name])?;
@@ -208,7 +212,7 @@ fn finding(
             break;
         }
     }
-    found.ok_or_else(|| Error::Inconsistent(format!("no campaign has {name}")))
+    Ok(found)
 }
 
 /// A user's latest recheck of an occurrence, on this build or, if that is empty, on any.

@@ -10,7 +10,7 @@
 //! All of it is charged to the owner, so whoever goes first waits longer afterwards.
 
 use super::Transaction;
-use crate::api::{FarmId, LeaseId};
+use crate::api::{FarmId, LeaseId, SHRINKING_MAX};
 use crate::database::state::{Job, Progress, Work, Worker, millis};
 use reprise_driver::runner::BuildId;
 use std::collections::BTreeSet;
@@ -46,8 +46,9 @@ impl Transaction<'_> {
                 self.open(worker.id, campaign, work, millis(time))
             }
             Choice::Job(id) => {
+                let allowance = self.allowance(&self.jobs[&id]);
                 let job = self.jobs.row(id);
-                job.leased = true;
+                (job.leased, job.allowance) = (true, allowance);
                 let (campaign, time) =
                     (job.campaign, if job.is_long() { LONG_JOB } else { SHORT_JOB });
                 self.open(worker.id, campaign, Work::Job(id), time)
@@ -114,6 +115,20 @@ impl Transaction<'_> {
         let choice = job.map_or(Choice::Seeds(campaign), |&(&id, _)| Choice::Job(id));
         self.farm.shares[tier].rise_to(least);
         Some(choice)
+    }
+
+    /// A job of shrinking gets a part of what its campaign has left, since others may follow.
+    fn allowance(&self, job: &Job) -> Option<Duration> {
+        let progress = &self.campaigns[&job.campaign];
+        if !job.is_long() || !progress.goal.limits_shrinking {
+            return None;
+        }
+        let shrinking = self.jobs.values().filter(|it| it.campaign == job.campaign && it.is_long());
+        let (leased, waiting): (Vec<_>, Vec<_>) = shrinking.partition(|it| it.leased);
+        let promised = leased.iter().filter_map(|it| it.allowance).sum();
+        let cpu = progress.cpu_left_to_shrink().map(|left| left.saturating_sub(promised));
+        let share = cpu.map(|cpu| cpu / waiting.len().max(2) as u32);
+        share.into_iter().chain(progress.time_left(self.now)).chain([SHRINKING_MAX]).min()
     }
 
     /// Nothing is pre-empted, so a campaign whose seeds may take minutes must not get every core.

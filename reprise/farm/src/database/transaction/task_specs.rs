@@ -30,6 +30,7 @@ struct Outline {
     expected: Duration,
     work: Work,
     kind: Option<JobKind>,
+    allowance: Option<Duration>,
     system: String,
     corpus: Option<String>,
     corpus_room: usize,
@@ -93,15 +94,27 @@ impl Transaction<'_> {
         if progress.priority == Priority::Canary {
             limits.memory_bytes = 1;
         }
-        let (expected, kind) = match lease.work {
+        let (expected, job) = match lease.work {
             Work::Seeds { next, until, .. } => (progress.time_for(until - next), None),
-            Work::Job(job) => (span(lease.prepaid), Some(self.jobs[&job].kind.clone())),
+            Work::Job(job) => (span(lease.prepaid), Some(&self.jobs[&job])),
         };
+        let (kind, allowance) = (job.map(|it| it.kind.clone()), job.and_then(|it| it.allowance));
         let (campaign, build_id, work) = (lease.campaign, progress.build.clone(), lease.work);
         let corpus_room = (CORPUS_ENTRIES_UNDER_WAY / self.cores()) as usize;
         let corpus_room = corpus_room.clamp(CORPUS_ROOM_MIN, CORPUS_PART_ENTRIES_MAX);
         let (system, corpus) = (progress.system.clone(), progress.corpus.clone());
-        Outline { campaign, build_id, limits, expected, work, kind, system, corpus, corpus_room }
+        Outline {
+            campaign,
+            build_id,
+            limits,
+            expected,
+            work,
+            kind,
+            allowance,
+            system,
+            corpus,
+            corpus_room,
+        }
     }
 }
 
@@ -131,6 +144,7 @@ impl TaskSpecs {
             expected,
             work,
             ref kind,
+            allowance,
             ref system,
             ref corpus,
             corpus_room,
@@ -175,6 +189,7 @@ impl TaskSpecs {
             limits,
             task,
             plan,
+            allowance,
             corpus,
             corpus_room,
             expected,

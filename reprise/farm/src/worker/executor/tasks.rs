@@ -3,7 +3,7 @@
 use super::abridge::abridge;
 use super::process::{LeaseError, Report};
 use super::seeds::{self, CampaignSearch};
-use crate::api::{Assignment, End, Repetition, SpotCheck, Task};
+use crate::api::{Assignment, End, Repetition, SHRINKING_MAX, SpotCheck, Task};
 use reprise_campaign::{Analysis, Finding, Goal, RecheckTask};
 use reprise_driver::explain::{BuildReplayer, Case, Options, explain};
 use reprise_driver::runner::{Input, Run, RunError, Runner};
@@ -12,9 +12,6 @@ use reprise_plan::{Catalog, Plan, Seed};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-/// Shrinking that has taken this long settles for what it has. It is real time, since a build may
-/// lie about its CPU time.
-const SHRINKING_MAX: Duration = Duration::from_secs(150);
 /// A page with too many events for a farm is drawn again with fewer.
 const PAGE_BYTES_MAX: usize = 5 << 20;
 
@@ -47,15 +44,14 @@ pub fn perform(
 
 fn shrink(
     runner: &mut Runner,
-    Assignment { goal, plan, .. }: &Assignment,
+    Assignment { goal, plan, allowance, .. }: &Assignment,
     seed: Seed,
     report: &mut Report,
 ) -> Result<(), LeaseError> {
     let plan = plan.clone().map_or_else(|| goal.plan(runner, seed), |plan| Ok(*plan))?;
     let catalog = runner.catalog()?;
     // It has one core, so a limit on CPU time is nearly one on real time.
-    let limits = goal.budget.into_iter().chain(goal.time_limit).filter(|_| goal.limits_shrinking);
-    let deadline = Instant::now() + limits.fold(SHRINKING_MAX, Duration::min);
+    let deadline = Instant::now() + allowance.map_or(SHRINKING_MAX, |it| it.min(SHRINKING_MAX));
     let oracle = OneCore { catalog, deadline, state: Mutex::new((runner, report)) };
     let analysis = match analyse(&oracle, &plan) {
         Ok(mut shrunk) => {
@@ -68,6 +64,7 @@ fn shrink(
         }
         // This machine may be to blame, so another should try.
         Err(TriageError::Run(error @ RunError::Process(_))) => return Err(error.into()),
+        Err(TriageError::Stopped) => Analysis::given_up(seed, "the hunt reached its limit"),
         Err(error) => Analysis::given_up(seed, error),
     };
     report.update.batch.analyses.push(analysis);
@@ -127,7 +124,7 @@ impl OneCore<'_> {
         run: impl FnOnce(&mut Runner) -> Result<Run, RunError>,
     ) -> Result<Run, TriageError> {
         let (runner, report) = &mut *self.state.lock().expect("a run does not panic");
-        if Instant::now() > self.deadline {
+        if Instant::now() >= self.deadline {
             return Err(TriageError::Stopped);
         }
         let run = run(runner)?;
