@@ -16,4 +16,8 @@ and odd ones downwards, and a check always pairs an even with an odd one. The al
 
 ## Cost
 Each process reserves 256 MiB of addresses. A block that outlives its run keeps a chunk of 32 KiB from reuse. Traces are unchanged.
-Larger blocks still come from the C library, whose order differs between the two runs only by their histories.
+A block that does not fit in the reservation comes from the C library, in no chosen order.
+
+**Review.** Two blocks of 20,000 bytes or more still had one order in both runs, and hunts passed 60 of 60 seeds. Large blocks now take whole chunks from the reservation's other end,
+and the test has `leak_order_of_large_blocks` too. Blocks that earlier runs left behind can still give two large ones of unlike sizes the same order.
+Eight reference seeds of chainkv took no more CPU time, and had a peak of 64 MB against 63 MB.

@@ -38,7 +38,7 @@ const ALL: &[(&str, Defect)] = by_name! {
     leak_static_counter leak_first_run leak_previous_run leak_into_panic leak_into_log
     leak_among_harmless_statics leak_among_logging leak_distant_address_order leak_cached_luck
     leak_through_tracing leak_processor_features leak_order_of_two_addresses
-    die_by_either_loop die_by_late_deadlock compute_for_a_while
+    die_by_either_loop die_by_late_deadlock compute_for_a_while leak_order_of_large_blocks
 };
 
 #[derive(Clone, Copy)]
@@ -261,6 +261,15 @@ fn leak_distant_address_order(_: &mut dyn Host, _: u32) -> u64 {
 fn leak_order_of_two_addresses(host: &mut dyn Host, ticket: u32) -> u64 {
     let [one, other] = [(); 2].map(|()| black_box(vec![1u8; 1 << (host.random() % 15)]));
     (ticket == FIRST_TICKET && one.as_ptr() < other.as_ptr()).into()
+}
+
+fn leak_order_of_large_blocks(host: &mut dyn Host, ticket: u32) -> u64 {
+    if ticket != FIRST_TICKET {
+        return 0;
+    }
+    let size = 20_000 << (host.random() % 7);
+    let [one, other] = [(); 2].map(|()| black_box(vec![1u8; size]));
+    (one.as_ptr() < other.as_ptr()).into()
 }
 
 /// Only bits that address randomisation leaves alone.

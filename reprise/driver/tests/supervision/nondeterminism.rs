@@ -101,7 +101,9 @@ fn an_order_of_addresses_that_differed_only_by_history_is_shown_from_both_sides(
 fn an_order_of_addresses_is_caught_in_every_seed_however_old_the_processes_are() {
     let mut runner = runner(&TESTBED);
     assert!((100..140).all(|seed| check_seed(&mut runner, seed).failure.is_none()));
-    for defect in ["leak_address_order", "leak_order_of_two_addresses"] {
+    for defect in
+        ["leak_address_order", "leak_order_of_two_addresses", "leak_order_of_large_blocks"]
+    {
         for _ in 0..6 {
             leak(&mut runner, defect);
         }

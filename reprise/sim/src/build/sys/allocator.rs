@@ -3,14 +3,14 @@
 //! the process, each with its own order of addresses and its own garbage in fresh memory.
 //!
 //! Small blocks come from per-thread free lists, one for each size, and are never given back to the
-//! system. The rest come from the C library. Each run starts with empty lists, which the [`Arena`]
-//! fills upwards in even variants and downwards in odd ones. So any two small blocks of a run lie
-//! in one order in the first, and in the opposite order in the second, whatever ran before.
+//! system. Each run starts with empty lists. Their chunks, and large blocks, come from the [`Arena`],
+//! one way round in even variants and the other in odd ones. So two blocks of a run lie in one order
+//! in the first, and the opposite in the second. What does not fit comes from the C library.
 //!
 //! In a [`Trial`], the driver chooses the order and the garbage separately, to find out which of
 //! them made two runs differ.
 
-use super::arena::{Arena, CHUNK_ALIGN, CHUNK_BYTES, lone_chunk};
+use super::arena::{Arena, CHUNK_ALIGN, CHUNK_BYTES, is_in_arena, lone_chunk};
 use crate::build::crash_report::{die, end_trial};
 use reprise_plan::protocol::{Cause, Trial};
 use std::alloc::{GlobalAlloc, Layout, System};
@@ -83,7 +83,8 @@ pub fn vary_heap(variant: u8) {
         heap.mirrored.set(variant % 2 == 1);
         heap.garbage.set(variant.wrapping_mul(0x5b));
     });
-    std::mem::forget(std::hint::black_box(vec![0u8; 2 * SMALL_MAX + 1104 * usize::from(variant)]));
+    // SAFETY: the block is never used. It shifts those that C code gets.
+    std::hint::black_box(unsafe { libc::malloc(2048 + 1104 * usize::from(variant)) });
 }
 
 /// Leaves this thread's new blocks holding whatever they last held, which costs nothing.
@@ -231,13 +232,24 @@ impl Heap {
     #[cold]
     fn refill(&self, class: usize) {
         let (mirrored, size) = (self.mirrored.get(), size_of_class(class));
-        let chunk = self.arena.take(mirrored).unwrap_or_else(lone_chunk);
+        let chunk = self.arena.take(CHUNK_BYTES, mirrored).unwrap_or_else(lone_chunk);
         let count = if chunk.is_null() { 0 } else { CHUNK_BYTES / size };
         for turn in 0..count {
             let place = if mirrored { turn } else { count - 1 - turn };
             // SAFETY: each place below `count` comes up once, and lies within the chunk.
             unsafe { self.push(class, chunk.add(place * size)) };
         }
+    }
+
+    /// # Safety
+    /// As for [`GlobalAlloc::alloc`].
+    #[inline(never)]
+    unsafe fn alloc_large(&self, layout: Layout) -> *mut u8 {
+        let fits = layout.size() > SMALL_MAX && layout.align() <= CHUNK_ALIGN;
+        // From the other end, or the gaps that they leave would upset the order of small blocks.
+        let own = fits.then(|| self.arena.take(layout.size(), !self.mirrored.get())).flatten();
+        // SAFETY: the caller's promises are passed on.
+        own.unwrap_or_else(|| unsafe { System.alloc(layout) })
     }
 
     /// Counts one of a trial's allocations, and gives it its garbage.
@@ -259,7 +271,8 @@ impl Heap {
 
 // SAFETY: a small block belongs to one free list or one owner at a time, and a layout always maps
 // to the same class. A block freed by another thread joins that thread's list, which is sound
-// because chunks live forever. Everything else is passed to `System` unchanged.
+// because chunks live forever. A large block has its chunks to itself until it is freed. Everything
+// else is passed to `System` unchanged.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
@@ -269,7 +282,7 @@ unsafe impl GlobalAlloc for Allocator {
             let block = match class {
                 Some(class) => heap.pop(class),
                 // SAFETY: the caller's promises are passed on.
-                None => unsafe { System.alloc(layout) },
+                None => unsafe { heap.alloc_large(layout) },
             };
             match heap.garbage.get() {
                 // SAFETY: the block is ours, and this long.
@@ -294,6 +307,7 @@ unsafe impl GlobalAlloc for Allocator {
             // SAFETY: the caller gives up a block that `alloc` made for this layout.
             match class_of(layout.size(), layout.align()) {
                 Some(class) => unsafe { heap.push(class, block) },
+                None if is_in_arena(block) => heap.arena.release(block, layout.size()),
                 None => unsafe { System.dealloc(block, layout) },
             }
         });
@@ -302,12 +316,14 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, old: Layout, size: usize) -> *mut u8 {
         let classes = (class_of(old.size(), old.align()), class_of(size, old.align()));
+        let is_own = classes.0.is_some() || is_in_arena(block);
+        let has_room = !is_own || old.size().div_ceil(CHUNK_BYTES) == size.div_ceil(CHUNK_BYTES);
         // SAFETY: the caller's promises are passed on, and both blocks hold the bytes copied.
         unsafe {
             // A trial always moves a block, so that the part which it gains holds garbage too.
-            if classes.0 == classes.1 && HEAP.with(|heap| heap.trial.get().is_none()) {
+            if classes.0 == classes.1 && has_room && HEAP.with(|heap| heap.trial.get().is_none()) {
                 HEAP.with(|heap| heap.charge(size as isize - old.size() as isize));
-                return if classes.0.is_some() { block } else { System.realloc(block, old, size) };
+                return if is_own { block } else { System.realloc(block, old, size) };
             }
             let new = self.alloc(Layout::from_size_align_unchecked(size, old.align()));
             if !new.is_null() {
