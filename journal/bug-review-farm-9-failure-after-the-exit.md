@@ -9,7 +9,8 @@ directory still said `passed`, and nothing told the user.
 
 Until it is heard from, a worker that is cut off with a failure looks exactly like one that died with none. A hunt that waited for it would never end
 after a worker's death. One that refused to pass would fail whenever a machine is lost, though every seed has passed. The farm promises neither, so the exit
-status cannot be fixed. Only a failure that does not repeat is affected, since the lost lease's work is done again.
+status cannot be fixed. The lost lease's seeds are checked again, so of those only a failure that does not repeat is affected. Its short runs depend on the
+corpus, and the next worker may make others.
 
 ## Fix
 
@@ -18,8 +19,12 @@ passed and were reopened, and warns of those that no longer pass. It looks at th
 
 ## Test
 
-`the_next_hunt_tells_of_a_failure_that_came_after_an_earlier_one_had_passed` in `reprise/cli/tests/farm/troubles.rs`. It also shows the exit status of 0.
+`the_next_hunt_tells_of_a_failure_that_came_after_an_earlier_one_had_passed` in `reprise/cli/tests/farm/troubles.rs`. Beside it,
+`known_issue_a_hunt_passes_though_a_worker_that_is_cut_off_has_a_failure` shows the bug, and is expected to fail.
 
 ## Cost
 
 One more request at the end of a hunt. A job that starts from an empty state directory is not told.
+
+**Review.** The argument holds: up to the exit, the coordinator has the same messages whether the silent worker has a failure or not, so any rule gives both
+the same status. The review added the test that is expected to fail, and the remark on short runs.

@@ -20,3 +20,5 @@ that plan. A finding that an earlier version stored, and that is too deep to sen
 ## Cost
 
 One more pass over the JSON that is checked.
+
+**Review.** Plans that were large instead of deep stalled a colleague's hunt too: see [review-111](bug-review-111-large-plans.md).

@@ -20,3 +20,6 @@ one of the token that has most, so a user cannot do the same. The limit is lower
 ## Cost
 
 One short lock for each request with a token.
+
+**Review.** Two processes kept a coordinator with 1,024 descriptors full, from ever new addresses, with silence, half a request or a wrong token.
+Five hunts passed meanwhile, each within 2 s.

@@ -19,3 +19,5 @@ Addresses are looked up in the executable's own bytes.
 ## Cost
 
 The executable is read, not mapped, for each backtrace with a new address. A build with split debugging information has no inlined calls in its backtraces.
+
+**Review.** Named pipes in `.gnu_debuglink` and `.gnu_debugaltlink`, and compressed sections that claim 1 TiB, did not hold up the worker.

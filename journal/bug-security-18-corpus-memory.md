@@ -20,3 +20,5 @@ The unit tests in `reprise/campaign/src/guided/corpus.rs` and `reprise/farm/src/
 ## Cost
 
 A farm's corpus of very large plans has fewer than 4,096. A copy that gives way loses what it had not saved.
+
+**Review.** Downloads that were never read still exhausted the memory: see [review-110](bug-review-110-unread-answers.md).

@@ -68,6 +68,14 @@ pub trait Records {
         campaign: Self::Campaign,
         failures: &[Seed],
     ) -> Result<Vec<(Seed, Plan)>, Self::Error>;
+    /// The sizes of those plans, if they count towards [`TaskSize::plan_bytes`].
+    fn plan_sizes(
+        &mut self,
+        _: Self::Campaign,
+        _: &[Seed],
+    ) -> Result<Vec<(Seed, usize)>, Self::Error> {
+        Ok(Vec::new())
+    }
 }
 
 /// The most failures in one [`RecheckTask`]. Later rechecks go on with the rest.
@@ -77,6 +85,8 @@ pub struct TaskSize {
     pub failures: usize,
     /// Of short runs, whose plans are large.
     pub plans: usize,
+    /// The size of those plans together, unless there is only one.
+    pub plan_bytes: usize,
 }
 
 /// A recorded failure: the first of the occurrences with its profile, its seed, and its own
@@ -102,15 +112,21 @@ impl<Campaign: Copy + Ord> History<Campaign> {
             plans_left -= usize::from(may_be_failure_id(*seed));
             plans_left > 0
         };
-        let part: Vec<_> =
+        let mut part: Vec<_> =
             after.iter().chain(before).take(room as usize).take_while(has_room).collect();
 
-        let mut wanted = BTreeMap::<Campaign, Vec<Seed>>::new();
-        for &&(_, seed, occurrence) in part.iter().filter(|(_, seed, _)| may_be_failure_id(*seed)) {
-            wanted.entry(self.occurrences[occurrence].0).or_default().push(seed);
+        let (mut sizes, mut bytes) = (BTreeMap::new(), 0);
+        for (campaign, seeds) in self.short_runs(&part) {
+            sizes.extend(records.plan_sizes(campaign, &seeds)?);
         }
+        let fits = |(_, seed, _): &&&Entry| {
+            bytes += sizes.get(seed).unwrap_or(&0);
+            bytes <= R::TASK_SIZE.plan_bytes
+        };
+        part.truncate(part.iter().take_while(fits).count().max(1));
+
         let mut plans = BTreeMap::new();
-        for (campaign, seeds) in wanted {
+        for (campaign, seeds) in self.short_runs(&part) {
             plans.extend(records.plans(campaign, &seeds)?);
         }
         let recorded = part.chunk_by(|a, b| a.0 == b.0).map(|entries| RecordedFailures {
@@ -134,6 +150,15 @@ impl<Campaign: Copy + Ord> History<Campaign> {
             has_passed_here,
             borrowed: None,
         })
+    }
+
+    /// Those of the entries that are short runs, by the campaign that has their plans.
+    fn short_runs(&self, entries: &[&Entry]) -> BTreeMap<Campaign, Vec<Seed>> {
+        let mut runs = BTreeMap::<Campaign, Vec<Seed>>::new();
+        for &&(_, seed, occurrence) in entries.iter().filter(|it| may_be_failure_id(it.1)) {
+            runs.entry(self.occurrences[occurrence].0).or_default().push(seed);
+        }
+        runs
     }
 
     /// Every campaign's failures, each once, with the unusual ones of the finding's sample first.

@@ -108,7 +108,7 @@ impl State {
 impl Records for &State {
     type Campaign = CampaignId;
     type Error = Error;
-    const TASK_SIZE: TaskSize = TaskSize { failures: 50_000, plans: 5_000 };
+    const TASK_SIZE: TaskSize = TaskSize { failures: 50_000, plans: 5_000, plan_bytes: usize::MAX };
 
     fn failures(&mut self, campaign: CampaignId, finding: &Finding) -> Result<Vec<Seed>, Error> {
         self.seeds_of(campaign, &finding.id)

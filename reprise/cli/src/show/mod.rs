@@ -14,6 +14,7 @@ pub use finding::{finding_json, headline, label};
 pub use progress::{ProgressView, spinner};
 pub use summary::{Detail, campaign_name, profile_name, summary};
 pub use table::Table;
+pub use terminal::Log;
 pub use words::{ago, counted, flow, grouped, paragraph, percent, quoted, time, width};
 
 use std::io::Write;

@@ -27,6 +27,20 @@ pub fn harmless(text: &str, has_colours: bool) -> String {
     safe
 }
 
+/// Standard error, for a farm's log. JSON escapes only some control characters.
+pub struct Log;
+
+impl std::io::Write for Log {
+    fn write(&mut self, line: &[u8]) -> std::io::Result<usize> {
+        let safe = harmless(&String::from_utf8_lossy(line), false);
+        std::io::stderr().write_all(safe.as_bytes()).map(|()| line.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
 /// Those that reverse the direction of a line count too.
 fn is_control(it: char) -> bool {
     it.is_control() || matches!(it, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')

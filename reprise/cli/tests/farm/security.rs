@@ -5,8 +5,8 @@ use crate::hostile;
 use crate::workdir::{BUGGY, CLEAN, REPRISE, Running, Workdir, list, text, wait_until};
 use reprise_campaign::{Goal, Profile};
 use reprise_driver::runner::{BuildCache, Provenance, Runner};
-use reprise_farm::api::{Client, Key, Priority, Submission};
-use std::io::{BufRead, BufReader, Write};
+use reprise_farm::api::{Client, CorpusPart, Key, Priority, Submission};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -172,6 +172,8 @@ fn a_builds_escape_sequences_reach_no_terminal() {
         let is_raw = ["\x1b]", "\x07", "\x1b[8m", "\u{9b}"].iter().any(|it| output.contains(it));
         assert!(output.contains("marker") && !is_raw, "{words}: {output:?}");
     }
+    let log = workdir.read("services.log");
+    assert!(log.contains("marker") && !log.contains(['\x1b', '\u{9b}']), "{log:?}");
 }
 
 /// Asks for a page's headers, and says whether there was an answer. On a busy machine that may be 503.
@@ -208,4 +210,42 @@ fn strangers_connections_neither_keep_a_user_out_nor_close_a_users() {
     }
     assert!(is_served(&connect(), "/v1/campaigns", &cluster.token));
     assert!(!is_served(&strangers[0], "/healthz", ""));
+}
+
+#[test]
+fn a_user_who_leaves_large_answers_unread_loses_those_and_nobody_else_does() {
+    let cluster = Cluster::on_sqlite();
+    let entry = |number: u64| {
+        serde_json::json!({
+            "plan": format!("{number:17000}"), "features": [number], "build": "0".repeat(32),
+            "events": 0, "trace_hash": "0", "fingerprint": "", "change": "not_compared",
+            "confirmed": true,
+        })
+    };
+    let client = Client::new(&cluster.url, &cluster.token, None).unwrap();
+    for first in (0..1200).step_by(100) {
+        let entries = serde_json::Value::from_iter((first..first + 100).map(entry)).to_string();
+        let entries = serde_json::from_str(&entries).unwrap();
+        client.upload_corpus(&CorpusPart { entries, ..CorpusPart::new("toy".into()) }).unwrap();
+    }
+    // On a busy machine the answer may be 503.
+    let ask = |token: &str| loop {
+        let mut stream = TcpStream::connect(cluster.url.trim_start_matches("http://")).unwrap();
+        let headers = format!("host: farm\r\nconnection: close\r\nauthorization: Bearer {token}");
+        write!(stream, "GET /v1/corpora/toy HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+        let mut status = [0; 12];
+        stream.read_exact(&mut status).unwrap();
+        if status.ends_with(b"200") {
+            break stream;
+        }
+        assert!(status.ends_with(b"503"), "{status:?}");
+    };
+    let is_whole = |mut stream: &TcpStream| {
+        let mut answer = Vec::new();
+        stream.read_to_end(&mut answer).is_ok() && answer.ends_with(b"}]}")
+    };
+    let (slow, greedy) = (ask(&cluster.token), cluster.make_token("greedy", "user"));
+    // Each is 20 MB.
+    let unread = Vec::from_iter((0..20).map(|_| ask(&greedy)));
+    assert_eq!([&slow, &unread[0], &unread[19]].map(is_whole), [true, false, true]);
 }

@@ -2,7 +2,7 @@
 
 use crate::cluster::Cluster;
 use crate::spool::proxy;
-use crate::workdir::{Running, Workdir, list, text, wait_until};
+use crate::workdir::{Reply, Running, Workdir, list, text, wait_until};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use std::fs::File;
 use std::io::{BufRead, BufReader};
@@ -109,10 +109,10 @@ fn a_listed_short_run_whose_plan_was_not_copied_is_not_replayed_as_a_seed() {
     assert!(text(&refusal["error"]).contains("lacks its plan"), "{refusal}");
 }
 
-#[test]
-fn the_next_hunt_tells_of_a_failure_that_came_after_an_earlier_one_had_passed() {
+/// Hunts one seed, which fails on a worker that is then cut off, and passes on the one that this gives.
+/// The failure is reported once the hunt has exited.
+fn hunt_with_a_late_failure(cluster: &Cluster) -> (Reply, Running) {
     use reprise_farm::{api::Client, coordinator::Database, fixtures::FakeWorker};
-    let cluster = Cluster::on_sqlite();
     let client = Client::new(&cluster.url, &cluster.workdir.read("worker-token"), None).unwrap();
     let mut cut_off = FakeWorker::new("cut-off", |_| Some("stale read".into()));
     let hunt = cluster.start("hunt --build CLEAN --seeds 0..1");
@@ -123,12 +123,27 @@ fn the_next_hunt_tells_of_a_failure_that_came_after_an_earlier_one_had_passed() 
     cut_off.work(1);
     let database = Database::open(cluster.workdir.path("record.sqlite").to_str().unwrap()).unwrap();
     database.advance_clock(std::time::Duration::from_secs(60)).unwrap();
-    let _worker = cluster.work("east");
-    hunt.finish().json(0);
+    let worker = cluster.work("east");
+    let reply = hunt.finish();
 
     let late = reprise_farm::api::Exchange { want: 0, leaving: true, ..cut_off.exchange() };
     client.exchange(&late).unwrap();
     wait_until(|| database.status("farm-1".parse().unwrap()).unwrap().finished);
+    (reply, worker)
+}
+
+#[test]
+#[should_panic(expected = "the hunt passed")]
+fn known_issue_a_hunt_passes_though_a_worker_that_is_cut_off_has_a_failure() {
+    let (hunt, _) = hunt_with_a_late_failure(&Cluster::on_sqlite());
+    assert_ne!(hunt.json(0)["verdict"], "passed", "the hunt passed");
+}
+
+#[test]
+fn the_next_hunt_tells_of_a_failure_that_came_after_an_earlier_one_had_passed() {
+    let cluster = Cluster::on_sqlite();
+    let (hunt, _worker) = hunt_with_a_late_failure(&cluster);
+    hunt.json(0);
     assert_eq!(cluster.workdir.json(0, "report farm-1")["verdict"], "passed");
     let errors = || cluster.run("hunt --build CLEAN --seeds 1..2").errors();
     assert!(errors().contains("farm-1 had passed"));

@@ -23,7 +23,7 @@ pub fn serve_if_asked() {
     {
         let [certificate, key] = ["certificate", "key"].map(|name| Path::new(folder).join(name));
         let (listen, tls) = (([127, 0, 0, 1], 0).into(), Some(Tls { certificate, key }));
-        reprise_farm::coordinator::init_logging();
+        reprise_farm::coordinator::init_logging(std::io::stderr);
         let coordinator =
             Coordinator::start(Config { listen, tls, ..Config::new(database) }).unwrap();
         println!("{}", coordinator.url());

@@ -1,11 +1,19 @@
-//! Who holds a coordinator's connections, and which to close when there is no room for another.
+//! Who holds a coordinator's connections, and which to close when there is no room for another, or
+//! for another answer.
 //!
 //! A new connection is always let in, since only its request can show whether it has a token.
 
+use axum::body::{Body, Bytes, HttpBody, to_bytes};
+use axum::response::Response;
 use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tokio::sync::oneshot;
+
+/// The memory for answers that their clients have yet to read. One answer alone may be larger.
+const UNREAD_BYTES_MAX: usize = 256 << 20;
+/// An answer of this size goes straight into the kernel's buffer, and is not counted.
+const SMALL_ANSWER_BYTES: u64 = 8 << 10;
 
 tokio::task_local! {
     /// The connection whose request is being answered.
@@ -32,9 +40,14 @@ struct Table {
     /// Each holder's connections, the oldest first. Dropping a sender closes its connection.
     held: HashMap<Holder, BTreeMap<u64, oneshot::Sender<()>>>,
     strangers: usize,
+    /// The size of the answers that each connection has yet to send.
+    unread: BTreeMap<u64, usize>,
 }
 
 struct Place(Arc<Connections>, u64);
+
+/// An answer that counts against its connection until it has been sent.
+struct Unread(Arc<Connections>, u64, Bytes);
 
 impl Connections {
     pub fn new(capacity: usize) -> Arc<Connections> {
@@ -76,7 +89,35 @@ pub(super) fn vouch_for(name: &str) {
     });
 }
 
+/// Counts an answer that is whole in memory, and makes room for it.
+pub(super) async fn count_answer(response: Response) -> Response {
+    if response.body().size_hint().exact().is_none_or(|size| size <= SMALL_ANSWER_BYTES) {
+        return response;
+    }
+    let (head, body) = response.into_parts();
+    let bytes = to_bytes(body, usize::MAX).await.expect("it is in memory");
+    let counted = CURRENT.try_with(|Place(connections, number)| {
+        connections.table().add_answer(*number, bytes.len());
+        Bytes::from_owner(Unread(Arc::clone(connections), *number, bytes.clone()))
+    });
+    Response::from_parts(head, Body::from(counted.unwrap_or(bytes)))
+}
+
 impl Table {
+    /// If there is no room for it, whoever has left most unread loses the oldest of those answers.
+    fn add_answer(&mut self, number: u64, bytes: usize) {
+        while self.unread.values().sum::<usize>() + bytes > UNREAD_BYTES_MAX {
+            let mut totals = HashMap::new();
+            for (connection, bytes) in &self.unread {
+                totals.entry(self.holders.get(connection)).or_insert((0, *connection)).0 += bytes;
+            }
+            let Some((_, oldest)) = totals.into_values().max() else { break };
+            self.unread.remove(&oldest);
+            self.remove(oldest);
+        }
+        *self.unread.entry(number).or_default() += bytes;
+    }
+
     /// Closes the oldest connection of whoever has most.
     fn close_one(&mut self, of_strangers: bool) {
         let holders = self.held.iter().filter(|(holder, _)| holder.is_stranger() == of_strangers);
@@ -114,5 +155,21 @@ impl Holder {
 impl Drop for Place {
     fn drop(&mut self) {
         self.0.table().remove(self.1);
+    }
+}
+
+impl AsRef<[u8]> for Unread {
+    fn as_ref(&self) -> &[u8] {
+        &self.2
+    }
+}
+
+impl Drop for Unread {
+    fn drop(&mut self) {
+        let Unread(connections, number, answer) = self;
+        let unread = &mut connections.table().unread;
+        if let Some(bytes) = unread.remove(number).filter(|&bytes| bytes > answer.len()) {
+            unread.insert(*number, bytes - answer.len());
+        }
     }
 }

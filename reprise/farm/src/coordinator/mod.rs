@@ -143,11 +143,11 @@ pub fn log_panics() {
     std::panic::set_hook(Box::new(|panic| tracing::error!(%panic, "reprise itself has a bug")));
 }
 
-/// Sends this process's log to standard error, as one JSON object a line.
-pub fn init_logging() {
+/// Sends this process's log to `output`, as one JSON object a line.
+pub fn init_logging<W: std::io::Write + 'static>(output: fn() -> W) {
     let logger = tracing_subscriber::fmt().json().flatten_event(true).with_target(false);
     // It would report a full disk with `eprintln!`, which panics on that disk.
     let logger = logger.log_internal_errors(false);
     // It fails only if there is a logger already.
-    let _ = logger.with_max_level(tracing::Level::INFO).with_writer(std::io::stderr).try_init();
+    let _ = logger.with_max_level(tracing::Level::INFO).with_writer(output).try_init();
 }

@@ -1,8 +1,9 @@
 //! No user's findings can spoil another's rechecks.
 
 use crate::farm::*;
-use reprise_campaign::{Profile, RecheckTask};
-use reprise_farm::api::{End, FarmId, Task};
+use reprise_campaign::guided::failure_id;
+use reprise_campaign::{Batch, Mode, Profile, RecheckTask};
+use reprise_farm::api::{End, Exchange, FarmId, LeaseUpdate, Task};
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 use reprise_plan::{Plan, Seed};
 use std::time::Duration;
@@ -13,6 +14,8 @@ on_both_databases!(
     a_flood_of_a_colleagues_findings_does_not_crowd_out_a_users_own,
     a_recheck_that_is_given_up_counts_only_against_those_who_have_had_the_finding,
     a_deeply_nested_plan_is_refused_and_one_on_record_is_not_sent,
+    large_plans_are_rechecked_a_few_at_a_time,
+    a_reply_carries_only_so_many_large_rechecks_and_the_next_has_the_rest,
 );
 
 fn submit(farm: &Farm, owner: &str, build: &str, seeds: &str) -> FarmId {
@@ -129,4 +132,51 @@ fn a_deeply_nested_plan_is_refused_and_one_on_record_is_not_sent(database: TestD
         assert!(tasks(&mut farm, id).is_empty());
         assert!(farm.db.results(id).unwrap().findings.is_empty());
     }
+}
+
+/// Finishes a campaign of Eve's in which a short run with a plan of 1 MB had each of these symptoms.
+fn fail_with_large_plans(farm: &mut Farm, symptoms: impl Iterator<Item = String>) {
+    let id = farm.submit_with("eve", "0..1", |it| {
+        (it.goal.mode, it.goal.shrink) = (Mode::Mixed, false);
+    });
+    let mut worker = FakeWorker::new("finder", never);
+    farm.talk(&mut worker);
+    for (luck, symptom) in (0..).zip(symptoms) {
+        let plan = Plan { note: "x".repeat(1_000_000), ..fake::plan(Seed(luck)) };
+        let (run, mut seen) = (failure_id(&plan), Batch::default());
+        fake::check(&mut seen, run, worker.seed_time, Some(&symptom));
+        let (failures, examples, plans) = (seen.failures, seen.examples, [(run, plan)].into());
+        let mut batch = Batch { failures, examples, plans, ..Batch::default() };
+        (batch.tally.totals.seeds_failed, batch.tally.totals.guided.failed) = (1, 1);
+        let (assignment, updates, _) = worker.leases.front_mut().unwrap();
+        worker.outbox.push(LeaseUpdate { batch, ..LeaseUpdate::new(assignment.lease, *updates) });
+        *updates += 1;
+        farm.talk(&mut worker);
+    }
+    farm.finish(id, &mut [worker]);
+}
+
+fn large_plans_are_rechecked_a_few_at_a_time(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    fail_with_large_plans(&mut farm, std::iter::repeat_n("stale read".into(), 5));
+    for (count, is_gone) in [(2, false), (2, false), (1, true)] {
+        let id = submit(&farm, "ann", "new", "1..2");
+        let [task] = &tasks(&mut farm, id)[..] else { panic!("not one") };
+        assert_eq!(task.failures().filter(|(_, plan, _)| plan.is_some()).count(), count);
+        assert_eq!(farm.db.export(id).unwrap().rechecks[0].is_gone(), is_gone);
+    }
+}
+
+fn a_reply_carries_only_so_many_large_rechecks_and_the_next_has_the_rest(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    fail_with_large_plans(&mut farm, (0..12).map(|number| format!("noise {number}")));
+    submit(&farm, "ann", "new", "1..2");
+    let (mut worker, mut counts) = (FakeWorker::new("large", never), Vec::new());
+    for _ in 0..2 {
+        let exchange = Exchange { cores: 64, want: 64, ..worker.exchange() };
+        worker.apply(farm.db.exchange(&[&exchange]).unwrap().remove(0));
+        let tasks = worker.leases.iter().map(|(assignment, ..)| &assignment.task);
+        counts.push(tasks.filter(|it| matches!(it, Task::Recheck(_))).count());
+    }
+    assert_eq!(counts, [9, 12]);
 }

@@ -100,7 +100,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     };
     let tls =
         args.tls_certificate.zip(args.tls_key).map(|(certificate, key)| Tls { certificate, key });
-    reprise_farm::coordinator::init_logging();
+    reprise_farm::coordinator::init_logging(|| crate::show::Log);
     let settings = Settings {
         lease_life: Duration::from_secs(args.lease_life),
         keep_builds: Duration::from_secs(u64::from(args.keep_builds) * DAY),

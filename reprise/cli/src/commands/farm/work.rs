@@ -48,7 +48,7 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
         program: "/proc/self/exe".into(),
         run_limit: Duration::from_secs(args.run_limit),
     };
-    reprise_farm::coordinator::init_logging();
+    reprise_farm::coordinator::init_logging(|| crate::show::Log);
     reprise_farm::worker::work(config, &stop)?;
     Ok(Answer { exit: Exit::Clean, text: String::new(), json: json!({ "stopped": name }) })
 }

@@ -9,11 +9,11 @@ use crate::coordinator::api_error::ApiError;
 use crate::coordinator::app::App;
 use crate::coordinator::auth::{User, Worker};
 use crate::coordinator::body::Message;
-use crate::coordinator::metrics;
+use crate::coordinator::{connections, metrics};
 use crate::database::Error;
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -49,6 +49,7 @@ pub(crate) fn router(app: Arc<App>) -> Router {
         .fallback(async || no_such_request(StatusCode::NOT_FOUND))
         .method_not_allowed_fallback(async || no_such_request(StatusCode::METHOD_NOT_ALLOWED))
         .layer(from_fn_with_state(Arc::clone(&app), metrics::count))
+        .layer(map_response(connections::count_answer))
         .with_state(app)
 }
 

@@ -46,8 +46,7 @@ impl Database {
         })?;
         let task_specs = task_specs.read()?;
         let complete = |(reply, leases): (ExchangeReply, Vec<LeaseId>)| {
-            let assignments = leases.into_iter().map(|lease| task_specs.assignment(lease));
-            Ok(ExchangeReply { assignments: assignments.collect::<Result<_, Error>>()?, ..reply })
+            Ok(ExchangeReply { assignments: task_specs.assignments(&leases)?, ..reply })
         };
         answers.into_iter().map(complete).collect()
     }

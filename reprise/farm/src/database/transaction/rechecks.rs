@@ -236,7 +236,7 @@ impl Records for Tables<'_> {
     type Campaign = FarmId;
     type Error = Error;
     /// A task is stored, and is sent in one reply.
-    const TASK_SIZE: TaskSize = TaskSize { failures: 10_000, plans: 256 };
+    const TASK_SIZE: TaskSize = TaskSize { failures: 10_000, plans: 256, plan_bytes: 2 << 20 };
 
     fn failures(&mut self, campaign: FarmId, finding: &Finding) -> Result<Vec<Seed>, Error> {
         let query = "SELECT members FROM findings WHERE campaign = $1 AND id = $2";
@@ -249,5 +249,16 @@ impl Records for Tables<'_> {
         let keys = Vec::from_iter(failures.iter().map(|seed| seed.0.cast_signed()));
         let plans = self.0.rows(query, values![keys, campaign])?;
         Ok(plans.into_iter().map(|(seed, Json(plan))| (seed, plan)).collect())
+    }
+
+    fn plan_sizes(
+        &mut self,
+        campaign: FarmId,
+        failures: &[Seed],
+    ) -> Result<Vec<(Seed, usize)>, Error> {
+        let query = "SELECT seed, CAST(octet_length(plan) AS BIGINT) FROM plans
+                     WHERE seed = ANY($1) AND campaign = $2";
+        let keys = Vec::from_iter(failures.iter().map(|seed| seed.0.cast_signed()));
+        self.0.rows(query, values![keys, campaign])
     }
 }

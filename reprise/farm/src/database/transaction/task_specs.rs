@@ -21,6 +21,8 @@ use std::time::Duration;
 /// All open leases together carry about this many corpus entries, however large the farm is.
 const CORPUS_ENTRIES_UNDER_WAY: u64 = 6_400;
 const CORPUS_ROOM_MIN: usize = 4;
+/// A reply takes no more jobs once it has this much of their plans and findings.
+const SUBJECT_BYTES_MAX: usize = 16 << 20;
 
 /// What a transaction knows of a lease without asking.
 struct Outline {
@@ -136,7 +138,21 @@ impl TaskSpecQueries {
 }
 
 impl TaskSpecs {
-    pub fn assignment(&self, lease: LeaseId) -> Result<Assignment, Error> {
+    /// Those that fit in one reply. The worker is told of the rest when it next asks, as it is after
+    /// a lost reply.
+    pub fn assignments(&self, leases: &[LeaseId]) -> Result<Vec<Assignment>, Error> {
+        let mut bytes = 0;
+        let has_room = |lease: &&LeaseId| {
+            let has_room = bytes < SUBJECT_BYTES_MAX;
+            if let Work::Job(job) = self.outlines[lease].work {
+                bytes += self.subjects.get(&job).map_or(0, String::len);
+            }
+            has_room
+        };
+        leases.iter().take_while(has_room).map(|&lease| self.assignment(lease)).collect()
+    }
+
+    fn assignment(&self, lease: LeaseId) -> Result<Assignment, Error> {
         let Outline {
             campaign,
             ref build_id,
