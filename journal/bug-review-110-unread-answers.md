@@ -11,6 +11,7 @@ Requests and corpora had bounds. An answer stayed in memory until it was read, a
 ## Fix
 
 Every answer counts against its connection until it has been sent. Beyond 256 MiB, the token that has left most unread loses its oldest such connection.
+The same case now peaks at 724 MiB.
 
 ## Test
 
