@@ -170,13 +170,16 @@ fn large_plans_are_rechecked_a_few_at_a_time(database: TestDatabase) {
 fn a_reply_carries_only_so_many_large_rechecks_and_the_next_has_the_rest(database: TestDatabase) {
     let mut farm = Farm::on(database);
     fail_with_large_plans(&mut farm, (0..12).map(|number| format!("noise {number}")));
-    submit(&farm, "ann", "new", "1..2");
-    let (mut worker, mut counts) = (FakeWorker::new("large", never), Vec::new());
-    for _ in 0..2 {
+    let mut worker = FakeWorker::new("large", never);
+    let mut ask = |farm: &Farm| {
         let exchange = Exchange { cores: 64, want: 64, ..worker.exchange() };
         worker.apply(farm.db.exchange(&[&exchange]).unwrap().remove(0));
         let tasks = worker.leases.iter().map(|(assignment, ..)| &assignment.task);
-        counts.push(tasks.filter(|it| matches!(it, Task::Recheck(_))).count());
-    }
-    assert_eq!(counts, [9, 12]);
+        tasks.filter(|it| matches!(it, Task::Recheck(_))).count()
+    };
+    // Jobs get a share of the cores, which a sweep counts.
+    ask(&farm);
+    farm.pass(Duration::from_secs(5));
+    submit(&farm, "ann", "new", "1..2");
+    assert_eq!([ask(&farm), ask(&farm)], [9, 12]);
 }
