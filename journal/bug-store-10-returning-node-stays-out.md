@@ -11,7 +11,7 @@ A node joins only once it has caught up, and nothing slowed the clients for it.
 ## Fix
 
 A node that has been behind for 2 s tells in its heartbeats how fast it copies (`catch_up/rate.rs`). The head keeps writes to half of that (`pace.rs`), until the node has had time to join.
-One bad node must not set the pace, so the head does not do so for a node that is slow, nor go below 512 KiB a second, or below a tenth of the earlier rate where the node's link is full.
+One bad node must not set the pace, so the head does not do so for a node that is slow, nor if writes would fall below 512 KiB a second, or below a tenth of the earlier rate where the node's link is full.
 
 ## Test
 

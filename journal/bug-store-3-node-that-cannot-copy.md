@@ -25,5 +25,5 @@ A node on probation is left out of the quorum too, since all of a quorum must co
 A sound node that is slow to answer one proposal may be left out for 2 s, which shortens the chain and costs one more change.
 
 **Review.** A review checked that a quorum is only ever cut down to a quorum, and ran 2,200 random schedules of ordinary failures, after each of which all five had to rejoin. Those found nothing.
-It then turned the fault round. Real nodes that could *send* no long packet met the limits in 3 of 3 episodes. But if only a node's entries are lost, and its heartbeats to the same peers arrive,
-writes stop until the fault ends (48 of 60 scripted runs had a stop of over 4 s). That is open, as review-30: `chainkv/fuzz/tests/schedules/lost_entries.rs` is expected to fail.
+It then turned the fault round. Real nodes that could *send* no long packet met the limits in 3 of 3 episodes. But if only a node's entries were lost, and its heartbeats to the same peers arrived,
+writes stopped until the fault ended (48 of 60 scripted runs had a stop of over 4 s). That was [review-30](bug-review-30-node-that-can-send-no-entries.md), which has since been fixed.
