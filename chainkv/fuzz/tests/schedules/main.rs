@@ -9,6 +9,7 @@ mod lease_wait;
 mod lineages;
 mod lossy;
 mod lost_entries;
+mod member_ahead;
 mod narrow_links;
 mod nemesis;
 mod random;

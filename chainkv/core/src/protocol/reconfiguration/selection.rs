@@ -82,3 +82,21 @@ pub(super) fn keep_tail(members: &mut [Member], last: &Chain) {
         followers[place..].rotate_left(1);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_hears_only_the_head_shuts_out_no_other_wherever_it_ranks() {
+        let (head, followers) = (NodeId(0), [1, 2, 3, 4].map(NodeId));
+        for half_deaf in followers {
+            let reports = followers.map(|node| {
+                let others = followers.into_iter().filter(|&it| it != node && node != half_deaf);
+                (node, Status { hears: others.chain([head]).collect(), ..Status::default() })
+            });
+            let rest: NodeSet = followers.into_iter().filter(|&it| it != half_deaf).collect();
+            assert_eq!(largest_linked(&reports.each_ref()), rest, "{half_deaf} is half deaf");
+        }
+    }
+}
