@@ -21,3 +21,6 @@ A count that takes too long now gets `UNAVAILABLE`, where it used to be answered
 then 0.8 s. With 4.8 to 9.6 million the first try timed out, and the second took under 2 s.
 
 **Review.** A store whose checkpoints came faster than one count was never counted: see [review-82](bug-review-82-busy-store-is-never-counted.md).
+
+The `UNAVAILABLE` of a first count is this fix's cost, and no known issue: the promise is an answer within the time limit, and that reply has no effect and asks for a retry.
+review-82's test shows it, and that later counts succeed.

@@ -21,3 +21,9 @@ The zoo has `outdated-copy-fills-disk`. The `membership` check now fails if an i
 One exit, and the snapshot starts again. A disk that is full only for a moment, during such a copy, loses its outdated data too. While no chain serves, the node still needs room for both.
 
 **Review.** A real process on a real file system, 80% full, exited once, kept its promise and its used disk, and rejoined. By reading: if a log write fails while the snapshot's file is still open, the mark may stay empty. The disk then becomes blank, which is safe.
+
+**Still open.** One node is cut off until it is outdated, two others die, and the first returns. With room for two copies it completes a chain of three in under a second. With less it exits,
+is no voter any more, and no chain forms: `an_outdated_node_with_room_for_one_copy_completes_a_majority`, an expected failure. No fix was tried.
+
+In that test the node does delete its outdated data, at its second exit, although no chain serves. By reading, `knows_serving_chain` takes peers that have confirmed a chain, but not started it, for serving.
+The node's log did not reach the committed snapshot, so it was not intact.

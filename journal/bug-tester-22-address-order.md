@@ -21,3 +21,5 @@ A block that does not fit in the reservation comes from the C library, in no cho
 **Review.** Two blocks of 20,000 bytes or more still had one order in both runs, and hunts passed 60 of 60 seeds. Large blocks now take whole chunks from the reservation's other end,
 and the test has `leak_order_of_large_blocks` too. Blocks that earlier runs left behind can still give two large ones of unlike sizes the same order.
 Eight reference seeds of chainkv took no more CPU time, and had a peak of 64 MB against 63 MB.
+
+**Still open.** `tests/audit/run tester-22` compares blocks of 1 MiB and 256 KiB in every run, and some runs leave a gap behind that only the lesser fits. A hunt passed 25 of 60 seeds, and caught the rest. No fix was tried.

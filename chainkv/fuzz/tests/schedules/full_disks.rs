@@ -95,6 +95,34 @@ fn nothing_is_deleted_while_no_chain_serves() {
     assert_nothing_is_lost(&mut lab);
 }
 
+/// Only a chain with the outdated node can form, and its disk has this percentage of room.
+fn await_chain_that_needs_the_outdated_node(room: usize) {
+    let mut lab = Lab::founded(1);
+    write(&mut lab, KEYS, "a");
+    // It is cut off and not killed, so that it stays a voter.
+    lab.split(&[&[0, 1, 2, 3]]);
+    lab.await_chain(&[0, 1, 2, 3]);
+    write(&mut lab, 20, "b");
+    lab.leave_room(4, room);
+    lab.kill(&[2, 3]);
+    lab.wait(Span::secs(5));
+    lab.split(&[&ALL]);
+    lab.await_chain(&[0, 1, 4]);
+    assert_eq!(lab.ask(4, "DBSIZE"), format!(":{KEYS}"));
+}
+
+#[test]
+fn an_outdated_node_with_room_for_two_copies_completes_a_majority() {
+    await_chain_that_needs_the_outdated_node(200);
+}
+
+/// The known issue STORE-6.
+#[test]
+#[should_panic(expected = "no chain of [0, 1, 4] formed")]
+fn an_outdated_node_with_room_for_one_copy_completes_a_majority() {
+    await_chain_that_needs_the_outdated_node(25);
+}
+
 #[test]
 fn members_whose_disks_fill_together_delete_nothing() {
     let mut lab = Lab::founded(1);
