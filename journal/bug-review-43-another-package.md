@@ -14,7 +14,8 @@ Only the systems' names were compared.
 
 ## Cost
 After a package is renamed, its findings must be found again before they can be verified. Builds of executables, and those from 3b9bb35, name no package and are not compared.
-Two packages that give their systems one name still share a finding if both show its symptom.
 
 **Review.** A hunt of the other package still rechecked the finding, and could call it gone. Campaigns now record their package, and recheck only its findings,
 on a farm too (the same test, and `findings::a_hunt_of_another_package_does_not_make_a_finding_gone`).
+That also ended the sharing of a finding between two packages that both show its symptom: a program from before gave two such hunts one ID, and one from after gave two.
+The test is `two_packages_with_one_system_name_and_one_symptom_have_a_finding_each`.

@@ -119,17 +119,31 @@ fn a_fix_that_makes_some_seeds_nondeterministic_is_no_fix() {
     assert_eq!(verified["violation"]["kind"], "nondeterminism");
 }
 
-#[test]
-fn a_build_of_another_package_proves_nothing_although_its_system_has_the_same_name() {
-    let workdir = Workdir::new();
-    let old = workdir.plant("old", &[ALWAYS]);
-    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1")));
-    workdir.plant("other", &[]);
+/// Makes the build `./other`, whose system has the testbed's name.
+fn plant_in_another_package(workdir: &Workdir, bugs: &[&str]) {
+    workdir.plant("other", bugs);
     let (mut other, name) =
         (std::fs::read(workdir.path("other")).unwrap(), br#""[package]":"reprise"#);
     let start = other.windows(name.len()).rposition(|it| it == name).unwrap();
     other[start + name.len() - 7..][..7].copy_from_slice(b"another");
     std::fs::write(workdir.path("other"), other).unwrap();
+}
+
+#[test]
+fn two_packages_with_one_system_name_and_one_symptom_have_a_finding_each() {
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &[ALWAYS]);
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1")));
+    plant_in_another_package(&workdir, &[ALWAYS]);
+    assert_ne!(first_id(&workdir.json(1, "hunt --build ./other --seeds 0..1 -j1")), id);
+}
+
+#[test]
+fn a_build_of_another_package_proves_nothing_although_its_system_has_the_same_name() {
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &[ALWAYS]);
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1")));
+    plant_in_another_package(&workdir, &[]);
     for command in ["verify", "replay"] {
         let refused = workdir.json(2, &format!("{command} {id} --build ./other"));
         assert!(text(&refused["error"]).contains("another-testbed"), "{refused:#}");
