@@ -39,10 +39,10 @@ pub fn cluster_id(name: &str) -> u64 {
     xxhash_rust::xxh3::xxh3_64(name.as_bytes())
 }
 
-/// Looks up `host:port`. IPv4 comes first, since that is where a node given by name listens.
+/// Looks up `host:port`. IPv4 comes first, since that is where a node given by name listens. The
+/// order of the answers does not matter, or a name with several addresses would seem to keep moving.
 pub fn resolve(address: &str) -> Result<SocketAddr> {
-    let found =
-        address.to_socket_addrs().map(|addresses| addresses.min_by_key(SocketAddr::is_ipv6));
+    let found = address.to_socket_addrs().map(Iterator::min);
     found
         .with_context(|| format!("`{address}` must be a reachable host:port"))?
         .with_context(|| format!("`{address}` has no IP address"))

@@ -1,6 +1,7 @@
 //! A cluster as `chainkv init` sets it up: with TLS and a password.
 
-use crate::harness::{Process, chainkv, eventually, feed, free_ports, redis_cli, text};
+use crate::harness::{Process, chainkv, eventually, feed, free_ports, redis_cli, signal, text};
+use rustix::process::Signal;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use tempfile::TempDir;
@@ -152,6 +153,19 @@ fn a_machine_is_replaced_at_a_new_address_and_no_other_restarts() {
     assert_eq!(cluster.redis(0, "SET precious data"), "OK");
     cluster.nodes.pop();
     std::fs::remove_dir_all(cluster.path("node4/data")).unwrap();
+    replace_node_4(&mut cluster);
+}
+
+#[test]
+fn a_machine_that_hangs_is_replaced_although_its_connections_stay_open() {
+    let mut cluster = Secured::serving();
+    assert_eq!(cluster.redis(0, "SET precious data"), "OK");
+    signal(cluster.nodes[4].0.id(), Signal::STOP);
+    std::fs::rename(cluster.path("node4/data"), cluster.path("hung")).unwrap();
+    replace_node_4(&mut cluster);
+}
+
+fn replace_node_4(cluster: &mut Secured) {
     cluster.ports[4] = free_ports(2);
     let mut relocate = chainkv();
     relocate.args(["relocate", "4", &format!("127.0.0.1:{}", cluster.ports[4]), "--dir"]);

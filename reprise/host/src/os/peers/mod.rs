@@ -97,7 +97,7 @@ impl Addresses {
         Addresses(Arc::new(Mutex::new(addresses.into_iter().collect())))
     }
 
-    /// Returns whether this is a change. It takes effect at the next attempt to connect.
+    /// Returns whether this is a change. A link to the former address is then given up.
     pub fn set(&self, node: NodeId, address: SocketAddr) -> bool {
         self.list()[node.index()].replace(address) != Some(address)
     }

@@ -11,6 +11,7 @@ use mio::net::TcpStream;
 use rustix::io::Errno;
 use socket2::SockRef;
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 /// The least time between two attempts to connect.
@@ -34,8 +35,9 @@ struct Link {
     tls: Option<Tls>,
     hello: Hello,
     stream: Option<Stream>,
-    /// When the last attempt to connect began.
+    /// When the last attempt to connect began, and to which address.
     tried_at: Option<Instant>,
+    address: Option<SocketAddr>,
     established: bool,
     /// Empty, or a hello and whole messages and slices, less what `stream` has taken.
     output: BytesMut,
@@ -58,6 +60,7 @@ impl Outbound {
             },
             stream: None,
             tried_at: None,
+            address: None,
             established: false,
             output: BytesMut::new(),
             waiting: BytesMut::new(),
@@ -99,7 +102,7 @@ impl Outbound {
     ) -> io::Result<(Stream, Vec<u8>)> {
         let link = &self.0[to.index()];
         assert!(to != link.hello.from, "a node must not connect to itself");
-        let stream = link.connect(registry, source)?;
+        let stream = link.connect(link.addresses.get(to), registry, source)?;
         // A stream must outlast a partition, so it keeps the kernel's own timeout.
         SockRef::from(&stream.socket).set_tcp_user_timeout(None)?;
         Ok((stream, Hello { is_stream: true, ..link.hello }.encode()))
@@ -130,16 +133,19 @@ impl Outbound {
 impl Link {
     fn flush(&mut self, registry: &Registry, now: Instant) -> io::Result<()> {
         let waited = |limit| self.tried_at.is_none_or(|tried_at| now.since(tried_at) >= limit);
+        let address = self.addresses.get(self.hello.to);
         match &mut self.stream {
+            // The kernel of a peer that hangs goes on taking what is meant for its replacement.
+            Some(_) if address != self.address => return Err(io::ErrorKind::NotConnected.into()),
             Some(stream) if stream.is_handshaking() && waited(HANDSHAKE_TIMEOUT) => {
                 return Err(io::ErrorKind::TimedOut.into());
             }
             Some(_) if self.established => self.transmit()?,
             Some(_) if waited(CONNECT_TIMEOUT) => return Err(io::ErrorKind::TimedOut.into()),
             None if waited(RETRY) => {
-                self.tried_at = Some(now);
+                (self.tried_at, self.address) = (Some(now), address);
                 let source = Source::Outbound(self.hello.to.0.into());
-                let stream = self.connect(registry, source)?;
+                let stream = self.connect(address, registry, source)?;
                 keep_queues_short(SockRef::from(&stream.socket));
                 self.stream = Some(stream);
             }
@@ -175,8 +181,13 @@ impl Link {
         true
     }
 
-    fn connect(&self, registry: &Registry, source: Source) -> io::Result<Stream> {
-        let address = self.addresses.get(self.hello.to).ok_or(io::ErrorKind::NotFound)?;
+    fn connect(
+        &self,
+        address: Option<SocketAddr>,
+        registry: &Registry,
+        source: Source,
+    ) -> io::Result<Stream> {
+        let address = address.ok_or(io::ErrorKind::NotFound)?;
         let socket = new_socket(address)?;
         socket.set_nonblocking(true)?;
         socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
