@@ -201,6 +201,25 @@ fn a_sound_node_gains_however_much_faster_clients_would_write() {
     assert!(gains_with_chunks_of(32 << 10), "it falls further behind");
 }
 
+/// It has no room for every other chunk that arrives, since it is still applying the one before.
+#[test]
+fn a_node_that_is_slower_to_apply_than_to_fetch_comes_back() {
+    let settings = Settings { request_keys: 1, lanes: 8, ..Settings::default() };
+    let mut lab = cluster(settings);
+    lab.slow_down(Span::millis(10));
+    lab.kill(&[4]);
+    lab.await_chain(&ALL[..4]);
+    let mut clients = Clients::new(&ALL[..4], 16, |_| format!("SET k {}", "v".repeat(12_000)));
+    clients.run(&mut lab, Span::secs(1));
+    lab.settings = Settings { checkpoint_bytes: 4 << 10, chunk_bytes: 256 << 10, ..settings };
+    lab.start(&[4]);
+    let is_back = (0..15).any(|_| {
+        assert!(clients.run(&mut lab, Span::secs(2)) > 0, "writes stopped");
+        lab.field(4, "voter") == "1"
+    });
+    assert!(is_back, "it is still out");
+}
+
 /// The known issue review-73.
 #[test]
 #[should_panic(expected = "it falls further behind")]

@@ -224,8 +224,9 @@ impl CatchUp {
         if self.is_copying_snapshot() {
             return false;
         }
-        let new =
-            if after == store.log.last() { entries.iter().map(Entry::weight).sum() } else { 0 };
+        // A chunk for which there is no room comes again, and must not count twice towards the rate.
+        let is_taken = after == store.log.last() && can_take_more(store, need);
+        let new = if is_taken { entries.iter().map(Entry::weight).sum() } else { 0 };
         let Some(source) = self.source_answered(io, from, new) else { return false };
         source.last_position = Some(last_position);
         if last_position <= store.log.last() {
