@@ -15,4 +15,4 @@ It names each blank node that holds a copy in a lineage that no used disk has, a
 ## Cost
 None.
 
-**Review.** Read, but not run on real processes. Nothing was found.
+**Review.** Read, but not run on real processes. Nothing was found. The test fails without the fix.

@@ -15,3 +15,5 @@ payments before it and during it could leave. Any other history is still `unsupp
 
 ## Cost
 None for a run that passes.
+
+**Review.** With the proofs turned off, the test fails: its run is `unsupported`. The proofs were also read for a correct history that they would refute, and none was found.

@@ -110,3 +110,23 @@ fn the_wait_counts_from_the_last_renewal_however_many_proposals_fail() {
         assert_ne!(lab.ask(tail, "GET key"), "old", "with seed {seed}");
     }
 }
+
+/// No node knows what another's file says.
+#[test]
+fn nodes_that_never_read_by_a_lease_wait_for_that_of_a_tail_that_does() {
+    let mut tried = 0;
+    for seed in 0..16 {
+        let mut lab = Lab::new(seed);
+        lab.never_frozen = true;
+        lab.start(&[4]);
+        lab.recover(&ALL);
+        let [head, .., 4] = lab.order_of_chain() else { continue };
+        lab.set(head, "key", "old");
+        assert_reads_alone(&mut lab, 4);
+        lab.lose(|from, to, kind| [from, to].contains(&4) && !kind.starts_with("renew"));
+        lab.set(head, "key", "new");
+        assert_ne!(lab.ask(4, "GET key"), "old", "with seed {seed}");
+        tried += 1;
+    }
+    assert!(tried >= 4, "{tried}");
+}
