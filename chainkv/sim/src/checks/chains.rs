@@ -161,8 +161,6 @@ impl Chains {
     }
 
     pub(super) fn emitted(&mut self, world: &dyn Inspector, node: NodeId, event: &CheckEvent) {
-        let is_last_intact = || self.intact().all(|intact| intact == node);
-        let is_last_copy = matches!(event, CheckEvent::Superseded) && is_last_intact();
         let machine = &mut self.machines[node.index()];
         match event {
             CheckEvent::ChainStarted(chain) => {
@@ -191,18 +189,7 @@ impl Chains {
             }
             CheckEvent::DamageFound => machine.found_damage = true,
             CheckEvent::Outdated => (machine.ever_harmed, machine.may_be_blank) = (true, true),
-            CheckEvent::Superseded => {
-                // A blank disk goes wherever an operator recovers, unless it is helping to start
-                // the new lineage. It has synced no START, so no write has depended on it yet.
-                let is_adrift = matches!(self.recovery, Recovery::Serving | Recovery::Interrupted)
-                    || (self.recovery == Recovery::Started && !machine.has_followed);
-                let may_leave = machine.may_be_blank && is_adrift && !is_last_copy;
-                // During first boot there is nothing to lose.
-                if may_leave || self.recovery == Recovery::FirstBoot {
-                    machine.sound_boots.clear();
-                }
-                (machine.ever_harmed, machine.may_be_blank) = (true, true);
-            }
+            CheckEvent::Superseded => self.superseded(node),
             CheckEvent::Booted(boot) => {
                 self.boot_or_exit_at = self.boot_or_exit_at.max(world.now());
                 (machine.running, machine.booted_at) = (Some(*boot), world.now());
@@ -213,6 +200,21 @@ impl Chains {
             }
             _ => {}
         }
+    }
+
+    fn superseded(&mut self, node: NodeId) {
+        let is_last_copy = self.intact().all(|intact| intact == node);
+        let machine = &mut self.machines[node.index()];
+        // A blank disk goes wherever an operator recovers, unless it is helping to start
+        // the new lineage. It has synced no START, so no write has depended on it yet.
+        let is_adrift = matches!(self.recovery, Recovery::Serving | Recovery::Interrupted)
+            || (self.recovery == Recovery::Started && !machine.has_followed);
+        let may_leave = machine.may_be_blank && is_adrift && !is_last_copy;
+        // During first boot there is nothing to lose.
+        if may_leave || self.recovery == Recovery::FirstBoot {
+            machine.sound_boots.clear();
+        }
+        (machine.ever_harmed, machine.may_be_blank) = (true, true);
     }
 
     /// A write that was sent at `called` has been acknowledged. If that was after the current chain
@@ -258,4 +260,18 @@ impl Chains {
         // A rollback may bring back files that had been set aside.
         machine.corrupt = machine.ever_corrupt && damage.kind != DamageKind::Wipe;
     }
+}
+
+#[test]
+fn a_blank_member_may_leave_an_unfinished_recovery_unless_it_is_the_last_intact_one() {
+    let members = [0, 1, 2].map(|node| Member { node: NodeId(node), boot: BootId(1) }).into();
+    let started =
+        (Chain { epoch: Epoch::default(), members }, EventTime { at: Span::ZERO, event: 0 });
+    let mut chains =
+        Chains { started: vec![started], recovery: Recovery::Interrupted, ..Chains::default() };
+    for machine in &mut chains.machines {
+        (machine.sound_boots, machine.may_be_blank) = (vec![BootId(1)], true);
+    }
+    (0..3).for_each(|node| chains.superseded(NodeId(node)));
+    assert_eq!(Vec::from_iter(chains.intact()), [NodeId(2)]);
 }
