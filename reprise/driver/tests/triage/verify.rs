@@ -185,3 +185,26 @@ fn every_recorded_failure_is_run_however_long_they_are() {
         assert_eq!((seen.verdict, seen.rerun), (verdict, 201));
     }
 }
+
+#[test]
+fn a_recorded_failure_is_run_past_another_bug_that_now_ends_it_sooner() {
+    let before = Toy::with(&[Bug::Impatient, Bug::TwoFaced]);
+    let mut patient = Toy::with(&[Bug::Impatient, Bug::TwoFaced]);
+    patient.timeout = Span::secs(300);
+    let plan = short_plan(vec![fault(5, 1, Action::DiskStall)]);
+    let stall = Fault { lasts: Span::secs(400), ..fault(5, 1, Action::DiskStall) };
+    let faults = vec![stall, fault(100, 0, Action::MisdirectedWrite)];
+    let recorded = Plan { calm_at: Span::secs(500), ..short_plan(faults) };
+    assert_eq!(before.culprit(&recorded), Some(Bug::Impatient));
+    assert_eq!(patient.culprit(&recorded), Some(Bug::TwoFaced));
+    let without = Toy::with(&[Bug::TwoFaced]);
+    for (after, verdict) in [(patient, Verdict::NotFixed), (without, Verdict::Fixed)] {
+        // This one shows that the old build has the other bug too.
+        let other = short_plan(vec![fault(100, 0, Action::MisdirectedWrite)]);
+        let other = Plan { calm_at: recorded.calm_at, ..other };
+        let recorded = [other, recorded.clone()].into_iter();
+        let seeds = Seeds { recorded, fresh: std::iter::empty() };
+        let seen = verify(Some(&before), &after, &plan, None, 500, seeds, |_| ()).unwrap();
+        assert_eq!((seen.verdict, seen.rerun, seen.others.len()), (verdict, 2, 1));
+    }
+}

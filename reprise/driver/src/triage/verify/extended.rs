@@ -18,7 +18,8 @@ use crate::triage::parallel::run_all;
 use crate::triage::vary::{KeyedRng, vary};
 use crate::triage::{Difference, FailureType, TriageError, analyse, shrink, timeline};
 use reprise_plan::{
-    Action, Catalog, Failure, FailureKind, Fault, FaultKind, NodeId, Plan, Seed, Span, Target,
+    Action, Catalog, Failure, FailureKind, Fault, FaultKind, IgnoredSymptom, NodeId, Plan, Seed,
+    Span, Target,
 };
 use std::collections::BTreeSet;
 
@@ -28,6 +29,8 @@ const EVENTS_MAX: u64 = 20_000_000;
 const STRETCHED_MAX: usize = 512;
 /// The most failures from each source that are shrunk to see which bug they are.
 const SHRINKS_MAX: usize = 6;
+/// How many other violations a recorded failure is run past, to see whether it still has the bug.
+const OTHERS_IGNORED_MAX: usize = 3;
 /// A failure is new if so many plans show it that the old build passes.
 const NEW_FAILURES_MIN: usize = 8;
 /// The most that is added to one fault.
@@ -80,27 +83,26 @@ impl<'a> ExtendedSearch<'a> {
             progress(runs);
         };
         let Seeds { recorded, fresh } = seeds;
-        self.seen.stretched =
-            self.try_plans(Source::Stretched, stretched, EVENTS_MAX, &mut count)?;
-        self.seen.rerun = self.try_plans(Source::Seed, recorded, u64::MAX, &mut count)?;
-        let fresh = self.try_plans(Source::Seed, fresh, EVENTS_MAX, &mut count)?;
+        self.seen.stretched = self.try_plans(Source::Stretched, stretched, false, &mut count)?;
+        self.seen.rerun = self.try_plans(Source::Seed, recorded, true, &mut count)?;
+        let fresh = self.try_plans(Source::Seed, fresh, false, &mut count)?;
         self.seen.seeds = self.seen.rerun + fresh;
         Ok(())
     }
 
     /// Runs plans until one shows the bug or the allowance is spent, and says how many ran. The
-    /// allowance is `events_max` for as long as the fix stands, and [`EVENTS_MAX`] otherwise.
+    /// allowance is [`EVENTS_MAX`], but recorded failures have no limit while the fix stands.
     fn try_plans(
         &mut self,
         source: Source,
         mut plans: impl Iterator<Item = Plan>,
-        events_max: u64,
+        are_recorded: bool,
         count: &mut dyn FnMut(usize),
     ) -> Result<usize, TriageError> {
         let (mut tried, mut events) = (0, 0);
         self.shrinks_left = SHRINKS_MAX;
         while match self.seen.verdict {
-            Verdict::Fixed => events < events_max,
+            Verdict::Fixed => are_recorded || events < EVENTS_MAX,
             Verdict::Inconclusive => events < EVENTS_MAX,
             Verdict::NotFixed => false,
         } {
@@ -122,10 +124,42 @@ impl<'a> ExtendedSearch<'a> {
                         self.judge(source, plan.clone(), alone)?;
                     }
                 }
-                self.judge(source, plan, run)?;
+                let sooner = run.failure.clone().filter(|_| are_recorded);
+                self.judge(source, plan.clone(), run)?;
+                self.look_past(plan, sooner)?;
             }
         }
         Ok(tried)
+    }
+
+    /// Another bug may now end a recorded failure's run before the bug in question is due.
+    fn look_past(
+        &mut self,
+        mut plan: Plan,
+        mut sooner: Option<Failure>,
+    ) -> Result<(), TriageError> {
+        let Comparison { after, original: Some(original), .. } = self.comparison else {
+            return Ok(());
+        };
+        for _ in 0..OTHERS_IGNORED_MAX {
+            let Some(other) = sooner.filter(|it| it.kind == FailureKind::Violation) else { break };
+            if self.seen.verdict != Verdict::Fixed
+                || FailureType::of(original).covers(&FailureType::of(&other))
+            {
+                break;
+            }
+            let Failure { property, symptom, .. } = other;
+            plan.report.ignore.push(IgnoredSymptom { property, symptom });
+            let Some(run) = run_all(*after, std::slice::from_ref(&plan))?.runs.remove(0) else {
+                break;
+            };
+            self.seen.cpu += run.cpu;
+            if shows(original, &run.failure) {
+                return self.judge(Source::Seed, plan, run);
+            }
+            sooner = run.failure;
+        }
+        Ok(())
     }
 
     fn judge(&mut self, source: Source, plan: Plan, run: Run) -> Result<(), TriageError> {
