@@ -143,6 +143,7 @@ impl<Campaign: Copy + Ord> History<Campaign> {
         let has_passed_here =
             self.last_recheck_here.is_some_and(|it| it.reruns == Some(reruns) && is_clean(it));
         Ok(RecheckTask {
+            profile: self.occurrences.first().and_then(|(_, profile)| profile.clone()),
             finding: self.finding,
             recorded,
             reruns,

@@ -1,7 +1,7 @@
 //! Makes the runs of one recheck.
 
 use super::{Presence, Recheck, Remaining, Reruns};
-use crate::guided::failure_id;
+use crate::guided::{failure_id, may_be_failure_id};
 use crate::{Finding, Profile};
 use reprise_driver::runner::{BuildId, Input, Run, RunError, Runner};
 use reprise_driver::triage::{Difference, FailureType};
@@ -21,6 +21,9 @@ const OTHERS_IGNORED_MAX: usize = 3;
 pub struct RecheckTask {
     /// The finding.
     pub finding: Finding,
+    /// The profile of the campaign that saw it last.
+    #[serde(default)]
+    pub profile: Option<Profile>,
     /// Its recorded failures from [`Reruns::next`] on, in the order in which to run them.
     #[serde(default)]
     pub recorded: Vec<RecordedFailures>,
@@ -131,7 +134,7 @@ enum End {
         failure: Box<Failure>,
         lacks_a_probe: bool,
     },
-    /// The plan names something that this build no longer has.
+    /// The plan names something that this build no longer has, or fails only outside its profile.
     Refused,
 }
 
@@ -150,24 +153,27 @@ impl<'a, Charge: FnMut(Duration) -> bool> Runs<'a, Charge> {
     fn look_for_the_bug(&mut self) -> Result<Presence, RunError> {
         let Finding { plan, failure, variations, .. } = &self.task.finding;
         let borrowed = self.task.borrowed.as_ref().filter(|it| it.finding);
-        let Some(plan) = &self.fitted(plan.clone(), borrowed)? else {
+        let profile = &self.task.profile;
+        let Some(mut plan) = self.fitted(plan.clone(), borrowed)? else {
             return Ok(Presence::Unknown);
         };
-        let run = self.runner.check_again(plan, Some(failure));
+        let run = self.runner.check_again(&plan, Some(failure));
         let own = self.account(run)?;
-        self.note(&own, None, plan);
+        let own = self.within_profile(own, &mut plan, profile)?;
+        self.note(&own, None, &plan);
         if self.has_recurred {
             return Ok(Presence::Present);
         }
         let catalog = self.catalog.clone();
-        let (mut alike, mut passed, mut tried) = (0, usize::from(self.is_clean(plan, own)?), 1);
+        let (mut alike, mut passed, mut tried) = (0, usize::from(self.is_clean(&plan, own)?), 1);
         for plan in variations.plans(&catalog) {
             if self.must_stop() {
                 return Ok(Presence::Unknown);
             }
             tried += 1;
-            let Some(plan) = self.fitted(plan, borrowed)? else { continue };
+            let Some(mut plan) = self.fitted(plan, borrowed)? else { continue };
             let end = self.run(&plan)?;
+            let end = self.within_profile(end, &mut plan, profile)?;
             alike += usize::from(self.note(&end, None, &plan));
             passed += usize::from(self.is_clean(&plan, end)?);
             // One bug's wording may vary, so it is enough that some failure has the finding's.
@@ -189,6 +195,31 @@ impl<'a, Charge: FnMut(Duration) -> bool> Runs<'a, Charge> {
             Err(RunError::Invalid(_)) => Ok(None),
             fitted => Ok(Some(Plan { report: plan.report, ..fitted? })),
         }
+    }
+
+    /// An edit may have narrowed the profile, and a new symptom that needs more than it allows is a
+    /// false alarm. So such a plan is fitted and run again. If it then passes, it shows nothing.
+    fn within_profile(
+        &mut self,
+        end: End,
+        plan: &mut Plan,
+        profile: &Option<Profile>,
+    ) -> Result<End, RunError> {
+        if !matches!(&end, End::Failed { failure, .. } if !self.task.has_its_symptom(failure)) {
+            return Ok(end);
+        }
+        // An older build cannot fit plans.
+        let Ok(fitted) = self.runner.fit(plan, Profile::text(profile)) else { return Ok(end) };
+        if (&fitted.faults, &fitted.settings, &fitted.workload)
+            == (&plan.faults, &plan.settings, &plan.workload)
+        {
+            return Ok(end);
+        }
+        *plan = Plan { report: plan.report.clone(), calm_for: plan.calm_for, ..fitted };
+        Ok(match self.run(plan)? {
+            End::Passed => End::Refused,
+            end => end,
+        })
     }
 
     /// Whether a run that ended so speaks for a fix. It does not if it passed only because its plan
@@ -219,18 +250,26 @@ impl<'a, Charge: FnMut(Duration) -> bool> Runs<'a, Charge> {
                     plan => Some(plan?),
                 },
             };
-            let has_passed = plan.map_or(Ok(false), |plan| self.rerun(seed, plan))?;
+            let has_passed = plan.map_or(Ok(false), |plan| self.rerun(seed, plan, profile))?;
             self.reruns.advance(has_passed);
         }
         Ok(())
     }
 
     /// Says whether a recorded failure's run now gets to its end without the finding's symptom.
-    fn rerun(&mut self, seed: Seed, mut plan: Plan) -> Result<bool, RunError> {
+    fn rerun(
+        &mut self,
+        seed: Seed,
+        mut plan: Plan,
+        profile: &Option<Profile>,
+    ) -> Result<bool, RunError> {
         // Its campaign may have ignored this very finding.
         let FailureType { property, symptom, .. } = &self.task.finding.failure_type;
         plan.report.stop_ignoring(property, symptom);
         let mut end = self.run(&plan)?;
+        if may_be_failure_id(seed) {
+            end = self.within_profile(end, &mut plan, profile)?;
+        }
         self.recheck.rerun += u64::from(!matches!(end, End::Refused));
         self.recheck.passed += u64::from(matches!(end, End::Passed));
         for _ in 0..OTHERS_IGNORED_MAX {

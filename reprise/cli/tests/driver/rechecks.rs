@@ -287,3 +287,19 @@ fn the_findings_of_an_earlier_version_are_listed_replayed_and_rechecked() {
     workdir.json(1, &format!("hunt {back} --seeds 0..1 --no-shrink -j1"));
     assert!(matches!(labels().each_ref().map(text), [_, "new" | "known"]));
 }
+
+#[test]
+fn a_failure_that_needs_what_the_profile_no_longer_allows_is_no_new_finding() {
+    const NARROWER: &str = "# needs a spare setting of 10";
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &["# draws a spare setting", ALWAYS]);
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1")));
+    let narrower = workdir.plant("narrower", &[NARROWER]);
+    workdir.json(1, &format!("replay {id} {narrower}"));
+    workdir.json(0, &format!("hunt {narrower} --seeds 1..2 -j1"));
+    assert_ne!(listed(&workdir, &id)["label"], "gone");
+
+    let buggy = workdir.plant("buggy", &[NARROWER, ALWAYS]);
+    let hunt = workdir.json(1, &format!("hunt {buggy} --seeds 1..2 -j1"));
+    assert_eq!((list(&hunt["findings"]).len(), first_id(&hunt)), (1, id));
+}
