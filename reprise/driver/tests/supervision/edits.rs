@@ -71,6 +71,24 @@ fn a_build_script_runs_again_when_what_it_names_has_changed_and_only_then() {
 }
 
 #[test]
+fn a_folder_that_a_build_script_names_counts_with_its_hidden_and_ignored_files() {
+    let tree = Tree::new(
+        r#"fn main() {
+            let read = |file| std::fs::read_to_string(file).unwrap();
+            println!("cargo::rerun-if-changed=words");
+            println!("cargo::rustc-env=WORD={} {}", read("words/last"), read("words/.hidden"));
+        }"#,
+    );
+    tree.restore("program/words/.gitignore", "last");
+    tree.restore("program/words/.hidden", "four");
+    assert_eq!(tree.prints().unwrap(), "one two three four");
+    tree.restore("program/words/last", "THREE");
+    assert_eq!(tree.prints().unwrap(), "one two THREE four");
+    tree.restore("program/words/.hidden", "FOUR");
+    assert_eq!(tree.prints().unwrap(), "one two THREE FOUR");
+}
+
+#[test]
 fn an_old_date_is_noticed_when_cargo_has_a_build_directory() {
     let tree = Tree::new(SCRIPT);
     tree.restore(".cargo/config.toml", "build.build-dir = 'target/intermediate'");

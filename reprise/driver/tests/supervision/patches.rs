@@ -121,6 +121,12 @@ fn each_patch_and_each_edit_of_a_vendored_package_is_compiled() {
     assert_eq!(tree.run("program", &[]).unwrap(), "clean one");
     tree.edit(&format!("program/{file}"), "one", "four");
     assert_eq!(tree.run("program", &[]).unwrap(), "clean four");
+
+    // Cargo still finds a configuration that is not copied, and with it the real `vendor`.
+    tree.edit("program/.gitignore", "secret", ".cargo");
+    tree.edit(&format!("program/{file}"), "four", "one");
+    let result = tree.run("program", &[tree.patch(file, WORD, &WORD.replace("one", "five"))]);
+    assert!(matches!(result, Err(BuildError::Unpatched { .. })), "{result:?}");
 }
 
 #[test]

@@ -80,7 +80,9 @@ pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
         };
         let unsettled = watch.end()?.into_iter().find(is_unsettled);
         if let Some(copy) = &copy {
-            copy.check_inputs(&[&workspace.local[..], &inputs].concat())?;
+            // Cargo's list of inputs leaves out vendored packages.
+            let folders = workspace.local.iter().chain(&workspace.downloads);
+            copy.check_inputs(folders.chain(&inputs))?;
         }
         match unsettled {
             None => break executable,

@@ -61,8 +61,11 @@ impl PatchedCopy {
 
     /// Refuses a compilation that reads the original of a patched file. `inputs` are files, and
     /// folders that count as a whole.
-    pub fn check_inputs(&self, inputs: &[PathBuf]) -> Result<(), BuildError> {
-        for input in inputs.iter().filter_map(|input| input.canonicalize().ok()) {
+    pub fn check_inputs<'a>(
+        &self,
+        inputs: impl Iterator<Item = &'a PathBuf>,
+    ) -> Result<(), BuildError> {
+        for input in inputs.filter_map(|input| input.canonicalize().ok()) {
             let Ok(input) = input.strip_prefix(&self.original) else { continue };
             if let Some(file) = self.changed.iter().find(|file| file.starts_with(input)) {
                 let reason = "a path leads from the copy back to the real tree; name that file, \

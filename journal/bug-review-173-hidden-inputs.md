@@ -1,0 +1,16 @@
+# review-173: a hidden or ignored input of a build script went by its date
+
+## How it showed
+A build script named a folder with `rerun-if-changed`. A hidden or git-ignored file in it was put back with an old date, and the build was stale.
+
+## Cause
+A folder's digest left such files out. That suits a whole package, for which cargo does the same, but cargo counts every file of a named folder.
+
+## Fix
+They are left out only of a folder that holds a package.
+
+## Test
+`supervision::edits::a_folder_that_a_build_script_names_counts_with_its_hidden_and_ignored_files`.
+
+## Cost
+More files are read before and after each compilation. That was not measured.
