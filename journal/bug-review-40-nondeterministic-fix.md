@@ -15,3 +15,5 @@ Stretched variations, recorded failures and fresh seeds are checked as a hunt ch
 
 ## Cost
 That part of `verify` makes twice the runs. The variations before it still run once. Few long seeds fit in the allowance, so a rare leak can still need a hunt.
+
+**Review.** `verify` accepted none of four more fixes that leak in a few seeds: through a log line, a static, an address after a restart, and a `HashMap`.

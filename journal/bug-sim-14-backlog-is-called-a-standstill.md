@@ -10,4 +10,4 @@
 
 **Cost.** None seen.
 
-**Review.** The clean store also passed a suspension of a day and, under a light load, a pause of three nodes, a clog and a disk stall, each of more than five hours.
+**Review.** The clean store also passed a suspension of a day and, under a light load, a pause of three nodes, a clog and a disk stall, each of more than five hours. The test fails without the higher limit.

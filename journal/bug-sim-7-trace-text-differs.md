@@ -15,3 +15,5 @@ A difference is the finding "the words of the trace". Nodes' states, which only 
 
 ## Cost
 A violation has two traced runs and one untraced, where it had one and two. A crash or a hang has one run more.
+
+**Review.** An address in a log line, in a violation's summary or in the reason for an exit was called nondeterminism, and so was the log line in short runs. One in a panic's message, or printed before it, leaves the symptom and the trace file alike in every replay, but not the summary or evidence.

@@ -25,4 +25,4 @@ without following links. The links are then made anew. That also disarms a slot 
 
 Workspaces that share a target directory copy their tree again when they take turns in a slot.
 
-**Review.** Tried nested workspaces that share a target directory, a linked or relative target directory, a link that becomes a folder, and a patch that makes a link and writes through it. No file of the real tree changed.
+**Review.** Tried nested workspaces that share a target directory, a linked or relative target directory, a link that becomes a folder, and a patch that makes a link and writes through it. No file of the real tree changed. No file was harmed with git's variables set, in a worktree or a subfolder of a repository, with five more target directories, with hard and symbolic links, by a patch that writes through a link that it adds, or from a slot that 3b9bb35 had left.

@@ -23,4 +23,4 @@ those from the folders around the copy.
 
 One more `cargo metadata` for each patched build. A patch can no longer change `.cargo/config.toml` or `rust-toolchain.toml`.
 
-**Review.** Tried an absolute `#[path]`, an absolute link to a folder, a neighbour that depends on or includes the patched file, and a build script's input. Each was patched or refused. A second patch of a vendored package had no effect: see [review-tester-2](bug-review-tester-2-stale-vendored-packages.md).
+**Review.** Tried an absolute `#[path]`, an absolute link to a folder, a neighbour that depends on or includes the patched file, and a build script's input. Each was patched or refused. A second patch of a vendored package had no effect: see [review-tester-2](bug-review-tester-2-stale-vendored-packages.md). A later review found [review-172](bug-review-172-unpatched-vendored-package.md) and [review-174](bug-review-174-build-script-reads-the-real-tree.md).

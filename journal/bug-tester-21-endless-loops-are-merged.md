@@ -17,4 +17,4 @@ The search is bounded, so a loop whose every turn takes over a second may be nam
 ## Cost
 The search takes a fifth of the limit, which is a second by default, and the time for its steps. A `spin` that an older build showed has another symptom on a new one.
 
-**Review.** Five more loops each got one right name in four seeds: under 200 calls of recursion, and around `memcpy`, `format!`, a `BTreeMap` and the host.
+**Review.** Five more loops each got one right name in four seeds: under 200 calls of recursion, and around `memcpy`, `format!`, a `BTreeMap` and the host. Two loops in one function are still one finding: [review-175](bug-review-175-crashes-in-one-function.md).

@@ -16,4 +16,4 @@ Kills that do not stop are an error, and no finding. A farm's workers use the sa
 ## Cost
 A real crash that leaves no message takes eight runs, not two. A run that the kernel always kills for memory stops the hunt with an error.
 
-**Review.** Hunts of a correct system passed under 37 to 68 random signals to their processes, with each of SIGKILL, SIGTERM, SIGSEGV and SIGABRT.
+**Review.** Hunts of a correct system passed under 37 to 68 random signals to their processes, with each of SIGKILL, SIGTERM, SIGSEGV and SIGABRT. The test fails if two deaths are blamed, SIGKILL included.

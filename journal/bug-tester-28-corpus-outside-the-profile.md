@@ -16,4 +16,4 @@ Only an entry that this hunt has run itself is given a second run as it is.
 ## Cost
 Nothing was measured. The number of faults is not bounded, since a search piles them up too.
 
-**Review.** By reading, a corpus takes no entry of over 18 KiB, and that bounds the faults of a forged plan as it does a search's own.
+**Review.** By reading, a corpus takes no entry of over 18 KiB, and that bounds the faults of a forged plan as it does a search's own. Old corpora raised no false alarm after more edits of the profile: its kinds of fault, a pause's length, a setting's range, the fewest clients and the calm. An old finding's plan did: see [review-171](bug-review-171-recheck-outside-the-profile.md). The first test fails if `repair` fits no numbers.

@@ -14,3 +14,5 @@ The fault keeps its trigger, and is only moved into the calm. An experiment that
 
 ## Cost
 None.
+
+**Review.** Four plans with triggered faults (two at once, of no length, outlasting the run) were explained in full and as a page, hardened and verified. Forty failing short runs were explained too.

@@ -14,3 +14,5 @@ All three say so. `explain --json` has `shrinking_stopped_early`.
 
 ## Cost
 None.
+
+**Review.** `explain --full`, its page, `report --full` and `hunt --explain` all say so.
