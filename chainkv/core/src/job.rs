@@ -38,6 +38,8 @@ pub(crate) enum JobOutput {
     ChunkRead(NodeId, Result<Message, ReadError>),
     /// The file of the snapshot that is being received has been reopened, added to or removed.
     SnapshotWritten(Result<Incoming, StorageError>),
+    /// That file holds an empty state, which is to replace an outdated one.
+    EmptyStateMade(Result<Incoming, StorageError>),
     /// That file has taken the place of this node's state.
     SnapshotAdopted(Result<(), DiskError>),
 }

@@ -82,8 +82,7 @@ impl Protocol {
     ) -> Result<(), StorageError> {
         let may_give_up = if self.has_confirmed(other, now) {
             false
-        } else if self.knows_serving_chain(now)
-            || self.health.verdict(now) == Some(Verdict::Healthy)
+        } else if self.knows_sound_chain(now) || self.health.verdict(now) == Some(Verdict::Healthy)
         {
             return Ok(());
         } else if self.store.log.is_blank() {
@@ -129,7 +128,7 @@ impl Protocol {
         let is_copy = log.is_blank() || self.store.is_restored;
         let is_needed = || {
             self.membership.is_some()
-                || self.knows_serving_chain(now)
+                || self.knows_sound_chain(now)
                 || self.claim(own.id, now).is_recovering
         };
         let was_sealed_again = || log.promised() > other.epoch && !is_copy && !is_needed();

@@ -17,6 +17,7 @@ mod reads;
 mod reconfiguration;
 mod replication;
 mod report;
+mod room;
 mod timeouts;
 
 pub use report::Role;
@@ -34,7 +35,8 @@ use lineages::Lineages;
 use reads::{Read, Reads};
 use reconfiguration::Reconfiguration;
 use replication::Membership;
-use reprise_host::{Host, Instant, NodeId, Span, buggify, sometimes};
+use reprise_host::{DiskError, Instant, NodeId, Span, buggify, sometimes};
+use room::Room;
 use timeouts::SHORT_SILENCE;
 
 pub(crate) struct Protocol {
@@ -56,6 +58,7 @@ pub(crate) struct Protocol {
     reads: Reads,
     reconfiguration: Reconfiguration,
     catch_up: CatchUp,
+    room: Room,
     sender: Sender,
     health: Health,
     ticks: u64,
@@ -79,6 +82,7 @@ impl Protocol {
             route: None,
             settings,
             catch_up: CatchUp::new(io, &store),
+            room: Room::default(),
             store,
             voted_in: None,
             processes: Processes::default(),
@@ -242,6 +246,7 @@ impl Protocol {
 
     pub(crate) fn log_synced(&mut self, io: &mut Io<'_>) {
         self.store.log.synced();
+        self.store.finish_deletion(io.host);
         self.health.syncs.stop(io.host.now());
     }
 
@@ -287,6 +292,10 @@ impl Protocol {
                 }
                 self.sender.read(io, peer, answer);
             }
+            JobOutput::SnapshotWritten(Err(StorageError::Disk(DiskError::Full))) => {
+                self.on_no_room(io)?
+            }
+            JobOutput::EmptyStateMade(empty) => self.empty_state_made(empty?),
             JobOutput::SnapshotWritten(file) => self.catch_up.snapshot.written(io, file?),
             JobOutput::SnapshotAdopted(adopted) => {
                 adopted?;
@@ -300,6 +309,7 @@ impl Protocol {
     /// Does whatever the last event made possible.
     pub(crate) fn advance(&mut self, io: &mut Io<'_>) -> Result<(), StorageError> {
         self.advance_proposal(io);
+        self.advance_room(io);
         if self.membership.is_none() {
             self.refuse_snapshot_of_another_history(io)?;
             let (need, checkpoint) = (self.need(), self.store.checkpoint());
@@ -321,26 +331,10 @@ impl Protocol {
         Ok(())
     }
 
-    /// Frees what space it can before the process ends for a full disk. Damaged and outdated data
-    /// may be of use to an operator, but while a chain serves, a sound copy matters more.
-    pub(crate) fn make_room(&self, host: &mut dyn Host) {
-        if !self.is_serving() {
-            return;
-        }
-        storage::remove_set_aside(host);
-        let is_outdated =
-            self.membership.is_none() && self.catch_up.snapshot.is_needed(&self.store);
-        if is_outdated && self.store.log.last().index > 0 {
-            match self.store.mark_outdated(&*host.disk()) {
-                Ok(()) => warning!(host, "restart this node; it will delete its outdated data"),
-                Err(error) => warning!(host, "the data could not be marked as outdated: {error}"),
-            }
-        }
-    }
-
     fn need(&self) -> Need {
         match self.reconfiguration.need(self.me.node, self.store.log.last()) {
             Need::Best if self.is_of_format_1() => Need::Awaited(None),
+            Need::Best if matches!(self.room, Room::Lacking) => Need::Awaited(None),
             _ if self.is_contradicted(self.health.ticked_at()) => Need::Awaited(None),
             need => need,
         }

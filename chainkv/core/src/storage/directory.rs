@@ -10,7 +10,7 @@ use alloc::format;
 use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
-use reprise_host::{Disk, DiskError, File, Host, Instruments, sometimes};
+use reprise_host::{Disk, DiskError, File, Instruments, sometimes};
 
 /// The engine's file.
 pub(super) const STATE: &str = "state";
@@ -67,10 +67,19 @@ pub(super) fn open_engine(
         return Err(StorageError::Damaged("there is a log but no checkpoint".into()));
     }
     sometimes!(instruments, "recovery.empty_disk");
-    let mut engine = create_incoming(disk, config)?;
-    engine.checkpoint(Vec::new(), &Summary::default().encode(Owner::of(config)))?;
+    let engine = create_empty(disk, config)?;
     adopt_incoming(disk)?;
     Ok((engine, false))
+}
+
+/// An engine beside the present one, with a checkpoint of nothing.
+pub(super) fn create_empty(
+    disk: &dyn Disk,
+    config: &Config,
+) -> Result<Box<dyn Engine>, StorageError> {
+    let mut engine = create_incoming(disk, config)?;
+    engine.checkpoint(Vec::new(), &Summary::default().encode(Owner::of(config)))?;
+    Ok(engine)
 }
 
 /// An empty engine beside the present one.
@@ -175,8 +184,7 @@ pub(super) fn set_aside(
 }
 
 /// Frees the space that damaged files take.
-pub(crate) fn remove_set_aside(host: &mut dyn Host) {
-    let disk = host.disk();
+pub(crate) fn remove_set_aside(disk: &dyn Disk, host: &mut dyn Instruments) {
     for name in disk.list().into_iter().flatten().filter(|name| name.starts_with(ASIDE)) {
         sometimes!(host, "recovery.set_aside_removed");
         match disk.remove(&name) {

@@ -146,6 +146,20 @@ impl Incoming {
         Incoming::new(engine, next, summary)
     }
 
+    /// Replaces the file with a snapshot of nothing, in a job. Damaged files go too.
+    pub(crate) fn make_empty(host: &mut dyn Host, config: &Config) {
+        let config = config.clone();
+        job::spawn(host, move |host| {
+            let disk = host.disk();
+            directory::remove_set_aside(&*disk, host);
+            let cursor = Cursor { next_key: None, ..Cursor::default() };
+            let engine = directory::create_empty(&*disk, &config);
+            JobOutput::EmptyStateMade(
+                engine.and_then(|engine| Incoming::new(engine, cursor, Some(Summary::default()))),
+            )
+        });
+    }
+
     /// Removes the file in an IO task, which hands back an empty one.
     pub(crate) fn discard(self, host: &mut dyn Host) {
         job::spawn_io(host, move |host| JobOutput::SnapshotWritten(self.remove(&*host.disk())));

@@ -58,7 +58,7 @@ use directory::trust;
 use free_space::FreeSpace;
 use log::Log;
 use lookups::Lookups;
-use reprise_host::{Disk, Host, Instant, Instruments, Span, buggify, emit, sometimes};
+use reprise_host::{Disk, DiskError, Host, Instant, Instruments, Span, buggify, emit, sometimes};
 use summary::{Owner, Summary};
 use table::Table;
 use trial::Trial;
@@ -93,6 +93,8 @@ pub(crate) struct Store {
     pub(crate) step_began: Instant,
     /// Whether the boot found part of a snapshot.
     found_incoming: bool,
+    /// An outdated state whose file stays until the log has been voided; see `outdated.rs`.
+    deleted: Option<Table>,
     /// Jobs that hold a view of the engine.
     viewers: usize,
     lookups: Lookups,
@@ -177,6 +179,7 @@ impl Store {
             checkpoint_steps: 0,
             step_began: Instant(Span::ZERO),
             found_incoming,
+            deleted: None,
             viewers: 0,
             lookups: Lookups::default(),
             counts: Counts::default(),
@@ -437,18 +440,34 @@ impl Store {
     /// then the log is not settled, so the node reports and confirms nothing, and no other snapshot
     /// may be written.
     pub(crate) fn install(&mut self, host: &mut dyn Host, incoming: Incoming) {
+        assert!(!self.reaches(incoming.cursor().newest));
+        let outdated = self.replace_in_memory(host, incoming);
+        self.adopt(host, outdated, directory::adopt_incoming);
+    }
+
+    /// Gives the state that was replaced.
+    fn replace_in_memory(&mut self, host: &mut dyn Host, incoming: Incoming) -> Table {
         let (engine, summary) = incoming.complete.expect("it is complete");
         let position = summary.applied;
-        assert!(self.can_install() && !self.reaches(position));
+        assert!(self.can_install());
         let outdated = core::mem::replace(&mut self.table, Table::new(engine, host.random()));
         self.summary = summary;
         self.log.restart_after(position);
-        self.log.awaits_snapshot = true;
         (self.committed, self.checkpoint, self.unsaved_bytes) = (position.index, position, 0);
         self.lookups = Lookups::default();
+        outdated
+    }
+
+    fn adopt(
+        &mut self,
+        host: &mut dyn Host,
+        outdated: Table,
+        swap_files: impl FnOnce(&dyn Disk) -> Result<(), DiskError> + Send + 'static,
+    ) {
+        self.log.awaits_snapshot = true;
         job::spawn_io(host, move |host| {
             sometimes!(host, "snapshot.installing");
-            let adopted = directory::adopt_incoming(&*host.disk());
+            let adopted = swap_files(&*host.disk());
             // Closing the old file frees its blocks, which takes the disk too.
             drop(outdated);
             JobOutput::SnapshotAdopted(adopted)
@@ -458,6 +477,8 @@ impl Store {
     pub(crate) fn adopted(&mut self, host: &mut dyn Host) {
         self.log.awaits_snapshot = false;
         emit!(host, CheckEvent::SnapshotInstalled);
-        info!(host, "installed a snapshot up to {:?}", self.checkpoint);
+        if self.checkpoint.index > 0 {
+            info!(host, "installed a snapshot up to {:?}", self.checkpoint);
+        }
     }
 }

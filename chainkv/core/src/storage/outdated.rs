@@ -1,11 +1,11 @@
 //! Giving up outdated data, when the disk cannot hold a snapshot beside it.
 //!
-//! The node leaves a mark and exits, so that no vote survives, and the next boot deletes the data.
-//! The disk does not become blank. It has lost nothing that a quorum relies on, since every member of
-//! the newest chain holds all that is committed, and this log did not reach the snapshot.
+//! The process keeps its vote, and the disk does not become blank. Neither has lost anything that a
+//! quorum relies on, since every member of the newest chain holds all that is committed, and this log
+//! did not reach the snapshot. A process that must exit leaves a mark, and the next deletes the data.
 
 use super::directory::{self, OUTDATED};
-use super::{Store, sealed};
+use super::{Incoming, Store, sealed};
 use crate::io::warning;
 use crate::{CheckEvent, Epoch, Lineage};
 use reprise_host::{Disk, DiskError, Host, emit, sometimes};
@@ -14,6 +14,28 @@ use reprise_host::{Disk, DiskError, Host, emit, sometimes};
 pub(super) type Kept = ((Epoch, Lineage), bool);
 
 impl Store {
+    /// Replaces the state and the log with `empty`. As for a snapshot, the log is not settled until the
+    /// disk has followed.
+    ///
+    /// The log is voided first. A crash then leaves the old checkpoint alone, which is an old disk.
+    /// The old log beside an empty checkpoint would be taken for damage.
+    pub(crate) fn delete_outdated(&mut self, host: &mut dyn Host, empty: Incoming) {
+        announce(host);
+        sometimes!(host, "snapshot.outdated_data_deleted");
+        self.deleted = Some(self.replace_in_memory(host, empty));
+    }
+
+    /// Removes the files, if the batch that was just synced has voided the log.
+    pub(crate) fn finish_deletion(&mut self, host: &mut dyn Host) {
+        let Some(deleted) = self.deleted.take() else { return };
+        let segments = self.log.trim(0, 0);
+        self.log.touch();
+        self.adopt(host, deleted, |disk| {
+            segments.into_iter().try_for_each(|segment| segment.remove(disk))?;
+            directory::adopt_incoming(disk)
+        });
+    }
+
     /// Tells the next process to delete the data. This one must end now.
     pub(crate) fn mark_outdated(&self, disk: &dyn Disk) -> Result<(), DiskError> {
         directory::remove_incoming(disk)?;
@@ -40,8 +62,7 @@ impl Store {
 pub(super) fn delete(host: &mut dyn Host) -> Result<Option<Kept>, DiskError> {
     let disk = host.disk();
     let kept = sealed::read(&*disk.open(OUTDATED)?)?;
-    emit!(host, CheckEvent::Outdated);
-    warning!(host, "deleting the outdated data, to make room for a copy of the present data");
+    announce(host);
     for name in disk.list()?.iter().filter(|name| directory::holds_data(name)) {
         disk.remove(name)?;
         sometimes!(host, "recovery.outdated_file_deleted");
@@ -51,4 +72,9 @@ pub(super) fn delete(host: &mut dyn Host) -> Result<Option<Kept>, DiskError> {
     disk.remove(OUTDATED)?;
     disk.sync()?;
     Ok(kept)
+}
+
+fn announce(host: &mut dyn Host) {
+    emit!(host, CheckEvent::Outdated);
+    warning!(host, "deleting the outdated data, to make room for a copy of the present data");
 }

@@ -31,7 +31,7 @@ fn assert_nothing_is_lost(lab: &mut Lab) {
 fn after_deletion() -> Lab {
     let mut lab = with_outdated_node();
     lab.start(&[4]);
-    lab.until(|lab| !lab.exits().is_empty());
+    lab.until(|lab| lab.field(4, "last_index") == "0");
     lab.split(&[&[0, 1, 2, 3]]);
     lab.wait(Span::secs(1));
     assert_eq!(lab.field(4, "last_index"), "0");
@@ -43,7 +43,41 @@ fn a_node_deletes_its_outdated_data_to_make_room() {
     let mut lab = with_outdated_node();
     lab.start(&[4]);
     assert_nothing_is_lost(&mut lab);
-    assert_eq!((lab.exits(), &*lab.field(4, "damage_found")), (&[4][..], "0"));
+    assert_eq!((lab.exits(), &*lab.field(4, "damage_found")), (&[][..], "0"));
+}
+
+#[test]
+fn a_node_with_no_room_even_for_an_empty_state_exits_once_to_delete_it() {
+    let mut lab = with_outdated_node();
+    lab.leave_room(4, 1);
+    lab.start(&[4]);
+    lab.until(|lab| !lab.exits().is_empty());
+    assert_eq!([lab.field(4, "last_index"), lab.field(4, "blank")], ["0", "0"]);
+    lab.leave_room(4, 1_000_000);
+    assert_nothing_is_lost(&mut lab);
+}
+
+#[test]
+fn a_crash_at_any_step_of_the_deletion_keeps_the_promise_and_a_used_disk() {
+    let mut lab = with_outdated_node();
+    lab.start(&[4]);
+    lab.until(|lab| lab.field(4, "last_index") == "0");
+    let (promised, mut disks) = (lab.field(4, "promised"), Vec::new());
+    while lab.field(4, "rebuild_bytes") == "0" {
+        disks.push(lab.disk(4).files());
+        lab.step(lab.now() + Span::secs(1));
+    }
+    disks.dedup();
+    assert!(disks.len() >= 3);
+    lab.split(&[&[0, 1, 2, 3]]);
+    for disk in disks {
+        lab.put_disk(4, &Memory::of(disk));
+        lab.start(&[4]);
+        let fields = ["promised", "blank", "damage_found"].map(|name| lab.field(4, name));
+        assert_eq!(fields, [&promised, "0", "0"]);
+    }
+    lab.split(&[&ALL]);
+    assert_nothing_is_lost(&mut lab);
 }
 
 #[test]
@@ -87,7 +121,8 @@ fn nothing_is_deleted_while_no_chain_serves() {
     lab.kill(&[2, 3]);
     lab.wait(Span::secs(5));
     lab.start(&[4]);
-    lab.until(|lab| lab.exits().len() > 2);
+    lab.until(|lab| lab.field(4, "rebuild_bytes") != "0");
+    lab.wait(Span::secs(30));
     assert!(lab.disk(4).files()["state"].len() >= last.len());
     assert_ne!(lab.field(4, "last_index"), "0");
 
@@ -95,9 +130,24 @@ fn nothing_is_deleted_while_no_chain_serves() {
     assert_nothing_is_lost(&mut lab);
 }
 
+#[test]
+fn a_chain_that_is_confirmed_but_does_not_start_is_not_serving() {
+    let mut lab = with_outdated_node();
+    lab.lose(|_, to, kind| kind == "confirmed" || (to == 4 && kind == "seal"));
+    lab.kill(&[3]);
+    lab.until(|lab| lab.field(0, "chain").split('>').count() == 3);
+    lab.wait(Span::secs(2));
+    lab.start(&[4]);
+    for _ in 0..200 {
+        lab.wait(Span::millis(100));
+        assert_ne!(lab.field(4, "last_index"), "0");
+        assert_eq!(lab.field(4, "serving"), "0");
+    }
+}
+
 /// Only a chain with the outdated node can form, and its disk has this percentage of room.
-fn await_chain_that_needs_the_outdated_node(room: usize) {
-    let mut lab = Lab::founded(1);
+fn with_outdated_voter(seed: u64, room: usize) -> Lab {
+    let mut lab = Lab::founded(seed);
     write(&mut lab, KEYS, "a");
     // It is cut off and not killed, so that it stays a voter.
     lab.split(&[&[0, 1, 2, 3]]);
@@ -106,21 +156,62 @@ fn await_chain_that_needs_the_outdated_node(room: usize) {
     lab.leave_room(4, room);
     lab.kill(&[2, 3]);
     lab.wait(Span::secs(5));
+    lab
+}
+
+fn await_chain_that_needs_the_outdated_node(mut lab: Lab) {
     lab.split(&[&ALL]);
     lab.await_chain(&[0, 1, 4]);
-    assert_eq!(lab.ask(4, "DBSIZE"), format!(":{KEYS}"));
+    assert_eq!((lab.ask(4, "DBSIZE"), lab.exits()), (format!(":{KEYS}"), &[][..]));
 }
 
 #[test]
 fn an_outdated_node_with_room_for_two_copies_completes_a_majority() {
-    await_chain_that_needs_the_outdated_node(200);
+    await_chain_that_needs_the_outdated_node(with_outdated_voter(1, 200));
 }
 
-/// The known issue STORE-6.
 #[test]
-#[should_panic(expected = "no chain of [0, 1, 4] formed")]
 fn an_outdated_node_with_room_for_one_copy_completes_a_majority() {
-    await_chain_that_needs_the_outdated_node(25);
+    (1..4).for_each(|seed| await_chain_that_needs_the_outdated_node(with_outdated_voter(seed, 25)));
+}
+
+#[test]
+fn an_outdated_node_keeps_its_data_and_its_vote_until_there_is_a_quorum() {
+    let mut lab = with_outdated_voter(1, 25);
+    let last = lab.field(4, "last_position");
+    lab.split(&[&[0, 4]]);
+    lab.until(|lab| lab.field(4, "rebuild_bytes") != "0");
+    lab.wait(Span::secs(20));
+    assert_eq!([lab.field(4, "last_position"), lab.field(4, "voter")], [&last, "1"]);
+    await_chain_that_needs_the_outdated_node(lab);
+}
+
+/// Node 0 has missed a write, and node 4 has deleted all that it ever held.
+#[test]
+fn a_voter_that_has_deleted_its_data_does_not_hide_a_later_chain() {
+    let mut lab = Lab::founded(1);
+    write(&mut lab, KEYS, "a");
+    lab.split(&[&[0, 1, 2, 3]]);
+    lab.await_chain(&[0, 1, 2, 3]);
+    write(&mut lab, 20, "b");
+    lab.split(&[&[1, 2, 3]]);
+    lab.await_chain(&[1, 2, 3]);
+    lab.set(1, "key0", "last");
+    lab.leave_room(4, 25);
+    lab.split(&[&[1, 2, 3, 4]]);
+    lab.until(|lab| lab.field(4, "last_index") == "0");
+    lab.split(&[&[0, 1, 4]]);
+    lab.await_chain(&[0, 1, 4]);
+    assert_eq!(lab.get(4, "key0"), "last");
+}
+
+#[test]
+fn a_recovery_takes_in_an_outdated_node_with_room_for_one_copy() {
+    let mut lab = with_outdated_node();
+    lab.kill(&[0, 1, 2, 3]);
+    lab.start(&[0, 1, 4]);
+    lab.recover(&[0, 1, 4]);
+    assert_eq!((lab.ask(4, "DBSIZE"), lab.exits()), (format!(":{KEYS}"), &[][..]));
 }
 
 #[test]

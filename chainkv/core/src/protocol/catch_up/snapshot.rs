@@ -58,9 +58,9 @@ impl SnapshotReceiver {
         self.received.as_ref().is_none_or(|it| it.newest <= position)
     }
 
-    /// Whether a copy has begun of a snapshot that this node's own data does not lead to.
-    pub(in crate::protocol) fn is_needed(&self, store: &Store) -> bool {
-        self.received.as_ref().is_some_and(|it| it.has_begun() && !store.reaches(it.newest))
+    /// The latest checkpoint that a chunk was read from, if a copy has begun.
+    pub(in crate::protocol) fn position(&self) -> Option<Position> {
+        self.received.as_ref().filter(|it| it.has_begun()).map(|it| it.newest)
     }
 
     /// Whether a copy has begun, and a peer whose log begins after this index could go on with it.
@@ -120,11 +120,16 @@ impl SnapshotReceiver {
     /// Does nothing while a job owns the file.
     pub(in crate::protocol) fn discard(&mut self, io: &mut Io<'_>) {
         if let Some(file) = self.file.take() {
-            sometimes!(io.host, "snapshot.discarded");
-            emit!(io.host, CheckEvent::SnapshotDiscarded);
-            (self.received, self.gathered, self.total_bytes) = (None, None, 0);
+            self.forget(io);
             file.discard(io.host);
         }
+    }
+
+    /// Takes no more chunks until a job hands a file back.
+    pub(in crate::protocol) fn forget(&mut self, io: &mut Io<'_>) {
+        sometimes!(io.host, "snapshot.discarded");
+        emit!(io.host, CheckEvent::SnapshotDiscarded);
+        (self.received, self.gathered, self.total_bytes) = (None, None, 0);
     }
 
     /// Starts to write what has been gathered. Returns whether that made room for more.

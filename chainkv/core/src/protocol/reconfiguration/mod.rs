@@ -150,7 +150,7 @@ impl Protocol {
             return Err(ForceError::Count);
         } else if !boots.contains(&self.me.boot) {
             return Err(ForceError::NotNamed);
-        } else if self.knows_serving_chain(now) {
+        } else if self.knows_sound_chain(now) {
             return Err(ForceError::Serving);
         }
         if self.of_other_lineages(now).any(|(_, peer)| boots.contains(&peer.boot)) {
@@ -191,10 +191,19 @@ impl Protocol {
     }
 
     /// Whether this node, or one that it hears, is in a chain that it finds no fault with.
+    /// It may have yet to start, but some chain has served.
+    pub(super) fn knows_sound_chain(&self, now: Instant) -> bool {
+        self.knows_member(now, |member| member.route.is_some())
+    }
+
+    /// The same, if that very chain's START has committed.
     pub(super) fn knows_serving_chain(&self, now: Instant) -> bool {
-        let is_serving = |status: &Status| status.healthy && status.route.is_some();
-        is_serving(&self.status(now))
-            || self.health.peers.heard(now).any(|(_, peer)| is_serving(peer))
+        self.knows_member(now, |member| member.route.is_some_and(|it| it.epoch == member.promised))
+    }
+
+    fn knows_member(&self, now: Instant, holds: impl Fn(&Status) -> bool) -> bool {
+        let is_one = |status: &Status| status.healthy && holds(status);
+        is_one(&self.status(now)) || self.health.peers.heard(now).any(|(_, peer)| is_one(peer))
     }
 
     pub(super) fn tick_reconfiguration(&mut self, io: &mut Io<'_>, now: Instant) {

@@ -1,0 +1,101 @@
+//! A disk that cannot hold a snapshot beside its outdated data.
+//!
+//! That data is not intact, but may be of use to an operator. So it is deleted only for a chain that
+//! serves, or that is waiting for this node's copy. The process runs on meanwhile, since a quorum may
+//! need its vote.
+
+use super::Protocol;
+use super::catch_up::Need;
+use crate::Position;
+use crate::engine::StorageError;
+use crate::io::{Io, warning};
+use crate::storage::{self, Incoming};
+use reprise_host::{DiskError, Host, sometimes};
+
+#[derive(Default)]
+pub(super) enum Room {
+    #[default]
+    Enough,
+    /// A snapshot did not fit. Nothing is copied until a chain needs that.
+    Lacking,
+    /// The snapshot at this position did not fit, and an empty state is to replace the outdated one.
+    /// A job makes it.
+    Making(Position, Option<Incoming>),
+}
+
+impl Protocol {
+    /// The write of a snapshot has found the disk full. It harmed no other file.
+    pub(super) fn on_no_room(&mut self, io: &mut Io<'_>) -> Result<(), StorageError> {
+        let snapshot = self.outdated_by().ok_or(DiskError::Full)?;
+        self.catch_up.stop();
+        self.catch_up.snapshot.forget(io);
+        if self.is_copy_needed() {
+            self.room = Room::Making(snapshot, None);
+            Incoming::make_empty(io.host, &self.store.config);
+        } else {
+            sometimes!(io.host, "snapshot.waits_for_room");
+            warning!(
+                io.host,
+                "the disk is too full for a snapshot; waiting until a chain needs it"
+            );
+            self.room = Room::Lacking;
+            Incoming::default().discard(io.host);
+        }
+        Ok(())
+    }
+
+    pub(super) fn empty_state_made(&mut self, empty: Incoming) {
+        let Room::Making(_, slot) = &mut self.room else {
+            unreachable!("only that starts the job")
+        };
+        *slot = Some(empty);
+    }
+
+    pub(super) fn advance_room(&mut self, io: &mut Io<'_>) {
+        match self.room {
+            // The copy is tried again first, since somebody may have made room.
+            Room::Lacking if self.is_copy_needed() => self.room = Room::Enough,
+            Room::Making(_, Some(_)) if self.store.can_install() => {
+                let is_outdated = self.outdated_by().is_some();
+                let Room::Making(_, Some(empty)) = core::mem::take(&mut self.room) else { return };
+                if is_outdated {
+                    self.catch_up.stop();
+                    self.store.delete_outdated(io.host, empty);
+                } else {
+                    empty.discard(io.host);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Frees what space it can before the process ends, because some other write found the disk full.
+    pub(crate) fn make_room(&self, host: &mut dyn Host) {
+        if !self.is_copy_needed() {
+            return;
+        }
+        storage::remove_set_aside(&*host.disk(), host);
+        if self.outdated_by().is_some() {
+            match self.store.mark_outdated(&*host.disk()) {
+                Ok(()) => warning!(host, "restart this node; it will delete its outdated data"),
+                Err(error) => warning!(host, "the data could not be marked as outdated: {error}"),
+            }
+        }
+    }
+
+    /// Whether a chain serves, or one whose quorum is frozen waits for this node to copy its log.
+    fn is_copy_needed(&self) -> bool {
+        let need = self.reconfiguration.need(self.me.node, self.store.log.last());
+        self.is_serving() || matches!(need, Need::Awaited(Some(_)))
+    }
+
+    /// The snapshot that is being copied, if it shows that this node's data is outdated.
+    fn outdated_by(&self) -> Option<Position> {
+        let snapshot = match self.room {
+            Room::Making(snapshot, _) => snapshot,
+            _ => self.catch_up.snapshot.position()?,
+        };
+        let has_data = self.store.log.last().index > 0;
+        (self.membership.is_none() && has_data && !self.store.reaches(snapshot)).then_some(snapshot)
+    }
+}
