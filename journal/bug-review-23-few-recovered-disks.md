@@ -26,11 +26,11 @@ The recovered node then copies a snapshot, and now looks at its summary before i
 - Within one history a node's session ID only rises. A snapshot with a lower one than this node has committed is of another.
 - Every member has synced a committed START. If the snapshot's chain names this node, and its log ends in an earlier epoch, this is not the disk that took part.
 
-`an_upgrade_waits_if_three_abandoned_disks_have_no_log_to_compare` was expected to fail, and passes. `an_upgrade_waits_if_the_best_checkpoint_lacks_a_session` shows the first rule.
+`an_upgrade_waits_if_abandoned_disks_have_no_log_to_compare` was expected to fail, and passes. `an_upgrade_waits_if_the_best_checkpoint_lacks_a_session` shows the first rule.
 The cost is that a disk that was rolled back by more than the retained log must be emptied by an operator before an upgrade goes on. `nodes_that_merely_lag_do_not_make_an_upgrade_wait` makes its lag by such a rollback,
-so it now retains the log. `nodes_that_were_away_for_longer_than_the_log_reaches_do_not_make_an_upgrade_wait` covers the snapshot, with nodes that 3b9bb35 really left behind.
+so it now retains the log.
 
-## What remains, and why no fix is possible
+## Logs that nothing can tell apart
 Let the abandoned history A part from the recovered one, R. Suppose that in A every node restarted later than R's last index, and that nodes 0 and 1 then left the chain for longer than the log is kept.
 Give the upgrade R's disks of nodes 0 and 1, and A's of the other three.
 
@@ -38,7 +38,19 @@ Now take a cluster that was never recovered. It runs as R does, to R's end. Node
 The gateways register where they did in A, and clients write until the keys are A's. Chains fail and logs are trimmed as in A. A checkpoint of format 1 holds only the keys, the last chain, and each node's latest session,
 and it has no record of what was trimmed. So this cluster can end with the same contents on all five disks, and there the three are right, and two nodes merely lag.
 
-Any rule must treat both alike. To wait would need an operator for every upgrade with a node that has been away for long. The upgrade's first step, that `status` exits with 0, excludes both.
-`an_upgrade_waits_if_the_abandoned_history_went_on_and_then_lost_the_recovered_nodes` shows it, and is expected to fail.
+Any rule must treat both alike, so the choice is between waiting and going on.
 
-**Review.** The two rules above came from it. 120 upgrades of real processes of 3b9bb35, stopped under load after random kills, stops and pauses, needed no operator and lost nothing.
+- **With two such disks, the upgrade waits.** A used disk takes a snapshot only if the other four are used and hold one log. That costs an operator's visit if two nodes merely lag beyond the log,
+  or if one does and another is blank. Such a cluster was down to three nodes when it was stopped.
+- **With one, it goes on, and the node keeps its files as `superseded.*`.** One node that is away for long is ordinary, and should not stop an upgrade. The cost is room for both copies, until an operator
+  deletes the old one. A full disk does not delete it.
+
+`an_upgrade_waits_if_the_abandoned_history_went_on_and_then_lost_the_recovered_nodes` was expected to fail, and passes. `a_disk_that_cannot_be_compared_keeps_its_data_wherever_the_node_crashes` reads the kept files by the documented steps.
+`nodes_that_were_away_for_longer_than_the_log_reaches_do_not_make_an_upgrade_wait` had two such nodes, with the same kind of disks as the bug. Two tests replace it: one node needs no operator, and two join once they are emptied.
+
+## What remains
+A snapshot no longer destroys a used disk's data of format 1. But if one recovered disk stands beside four abandoned ones of that kind, the abandoned history serves, and an operator must fetch the other from `superseded.*`.
+A recovery names three nodes, so somebody must have put old disks back in two of them. The only other rule is to wait for every node that lags beyond the log.
+The upgrade's first step, that `status` exits with 0, excludes the case. `an_upgrade_waits_if_four_abandoned_disks_went_on_and_then_lost_the_recovered_node` shows it, and is expected to fail.
+
+**Review.** The rules on sessions and members came from it. With those, 120 upgrades of real processes of 3b9bb35, stopped under load after random kills, stops and pauses, needed no operator and lost nothing.

@@ -3,27 +3,30 @@
 ## How it showed
 A node was away for longer than the log is kept. On a disk that was 61% full it then exited over 30 times in 30 s, and rejoined only once an operator had emptied its directory.
 
+A first fix had the node leave a mark and exit, if a chain served. A review found two faults in that. One node is cut off until it is outdated, two others die, and the first returns:
+it exited, was no voter any more, and no chain formed. And at its second exit it deleted its data, although no chain served.
+
 ## Cause
-A snapshot is written beside the node's own state, and only damaged files were ever given up for room.
+A snapshot is written beside the node's own state, and only damaged files were ever given up for room. Any failed write ended the process, even one that harmed only the unfinished snapshot.
+`knows_serving_chain` took a member that had confirmed a chain for one that served in it, if it knew of any earlier chain.
 
 ## Fix
-A node marks its data as outdated before it exits for a full disk, if a chain serves, it is no member, and it is copying a snapshot that its log does not reach. Five members whose disks fill
-together meet none of that. The next boot deletes the state and the log, and the mark last. It does not matter which write failed, since a log write can fail for the room that the snapshot took.
+A snapshot that does not fit no longer ends the process. If a chain serves, or a frozen quorum waits for this node's copy, the node replaces its state and log with empty ones, and copies again.
+If not, it drops the snapshot and waits. Either way it keeps its vote. A chain now serves only once its own START has committed, which is also what `status` reports.
+Five members whose disks fill together meet none of that. [The protocol](../docs/chainkv/protocol.md#catching-up-protocolcatch_up) has the argument.
 
+The mark remains for a process that must exit: a log write can fail for the room that the snapshot took, and even an empty state may not fit. It carries the promise, the lineage and the blank flag over.
 The audit proposed the mark for damage. That would report damage where there is none, and leave a blank disk, so two wipes and one full disk would have needed an operator.
-The new mark carries the promise, the lineage and the blank flag over. [The protocol](../docs/chainkv/protocol.md#catching-up-protocolcatch_up) has the argument.
+
+A chain of three that needs this node cannot serve before it has made room. So waiting for a serving chain, as the audit proposed, cannot be the only rule.
 
 ## Test
-`chainkv/fuzz/tests/schedules/full_disks.rs`: the node rejoins, also from half a deletion, and after two wipes and an outage; nothing is deleted if no chain serves, or if all five disks fill.
-The zoo has `outdated-copy-fills-disk`. The `membership` check now fails if an intact replica deletes its data.
+`chainkv/fuzz/tests/schedules/full_disks.rs`. The node rejoins with no exit, completes a majority or a forced recovery, and survives a crash at each step of the deletion.
+Nothing is deleted without a quorum, for a chain that never starts, or if all five disks fill. Seven of these tests fail without the second fix.
+The zoo has `outdated-copy-fills-disk`. The `membership` check fails if an intact replica deletes its data.
+
+Three tests waited for the node's exit, and now wait for the deletion or for 30 s of none. The one that demanded a single exit now demands none, and a new one covers the mark.
 
 ## Cost
-One exit, and the snapshot starts again. A disk that is full only for a moment, during such a copy, loses its outdated data too. While no chain serves, the node still needs room for both.
-
-**Review.** A real process on a real file system, 80% full, exited once, kept its promise and its used disk, and rejoined. By reading: if a log write fails while the snapshot's file is still open, the mark may stay empty. The disk then becomes blank, which is safe.
-
-**Still open.** One node is cut off until it is outdated, two others die, and the first returns. With room for two copies it completes a chain of three in under a second. With less it exits,
-is no voter any more, and no chain forms: `an_outdated_node_with_room_for_one_copy_completes_a_majority`, an expected failure. No fix was tried.
-
-In that test the node does delete its outdated data, at its second exit, although no chain serves. By reading, `knows_serving_chain` takes peers that have confirmed a chain, but not started it, for serving.
-The node's log did not reach the committed snapshot, so it was not intact.
+The snapshot starts again, and twice if the node had to wait. A disk that is full only for a moment, during such a copy, loses its outdated data too.
+A log write that meets the full disk in the moment before the snapshot is removed still costs the vote. If even the mark's contents do not fit, the disk becomes blank, which is safe.

@@ -126,7 +126,7 @@ pub fn doubt<'a>(nodes: impl Iterator<Item = &'a Status>) -> Option<String> {
         "The upgrade WAITS: the log of node {} is the furthest, but another disk may hold a different history.\n\
          Start any node that is down. If the wait goes on, choose which data to keep.\n\
          If that data is from before a `recover` or a restore, move it away and start the node again.\n\
-         If not, move the other nodes' data away, start them, and run `chainkv recover`.",
+         If not, move the other nodes' data away, start them, and run `chainkv recover` if no chain forms.",
         doubtful.replace('n', "").replace(',', " and ")
     ))
 }

@@ -8,8 +8,8 @@ use crate::chain::{MAJORITY, NodeSet};
 use crate::engine::StorageError;
 use crate::io::Io;
 use crate::storage::Incoming;
-use crate::{Entry, Epoch, Lineage, Status};
-use reprise_host::Instant;
+use crate::{Entry, Epoch, Lineage, NODES, Position, Status};
+use reprise_host::{Instant, NodeId};
 
 impl Protocol {
     pub(super) fn is_of_format_1(&self) -> bool {
@@ -20,7 +20,8 @@ impl Protocol {
     /// as well be the right ones, and the others be old. Only an operator can know which.
     ///
     /// Such a log either contradicts this node's, or ends in a chain that some used disk has missed,
-    /// and that fewer than three have reached or were waiting for.
+    /// and that fewer than three have reached or were waiting for. Or it cannot be compared with this
+    /// node's, and the other four do not all hold it.
     pub(super) fn doubtful_nodes(&self, now: Instant) -> NodeSet {
         if !self.is_of_format_1() {
             return NodeSet::default();
@@ -32,7 +33,9 @@ impl Protocol {
             let epoch = node.last_position.epoch;
             let knows = |it: &&Status| it.last_position.epoch >= epoch || it.promised == epoch;
             let witnesses = used().filter(knows).count();
-            self.contradicted_by == Some(epoch) || witnesses < used().count().min(MAJORITY)
+            self.contradicted_by == Some(epoch)
+                || (self.incomparable_with == Some(epoch) && !self.others_agree(now))
+                || witnesses < used().count().min(MAJORITY)
         };
         nodes().filter(|(_, status)| is_doubtful(status)).map(|(node, _)| node).collect()
     }
@@ -40,6 +43,34 @@ impl Protocol {
     /// Whether this node must copy nothing, because a log that contradicts its own is still there.
     pub(super) fn is_contradicted(&self, now: Instant) -> bool {
         self.contradicted_by.is_some() && !self.doubtful_nodes(now).is_empty()
+    }
+
+    /// Two used disks that need a snapshot may be all that is left of a recovered cluster, beside three
+    /// from before it. So a used disk gives way only to the log of all four others.
+    pub(super) fn may_take_snapshot(
+        &mut self,
+        from: NodeId,
+        snapshot: Position,
+        now: Instant,
+    ) -> bool {
+        let is_at_stake = self.is_used_of_format_1() && !self.store.reaches(snapshot);
+        let waits = is_at_stake && !self.others_agree(now);
+        let sender = self.health.peers.latest(from).filter(|_| waits);
+        self.incomparable_with = sender.map(|(status, _)| status.last_position.epoch);
+        !waits
+    }
+
+    /// Whether the other four disks are used, and hold one log. Those that lag copy it for the first
+    /// chain, and compare it with their own as they do.
+    fn others_agree(&self, now: Instant) -> bool {
+        let peers = || self.health.peers.heard(now).map(|(_, peer)| peer);
+        let best = peers().map(|peer| peer.last_position).max();
+        let agrees = |it: &&Status| !it.blank && !it.restored && Some(it.last_position) == best;
+        peers().filter(agrees).count() == NODES - 1
+    }
+
+    fn is_used_of_format_1(&self) -> bool {
+        self.is_of_format_1() && !self.store.log.is_blank() && !self.store.is_restored
     }
 
     /// Whether part of a more up-to-date log may be merged into this node's.
@@ -58,8 +89,7 @@ impl Protocol {
     ) -> Result<(), StorageError> {
         let file = self.catch_up.snapshot.file().filter(|_| self.has_old_data());
         // Only an operator can know whether such a disk was rolled back, or recovered from.
-        let is_used =
-            self.is_of_format_1() && !self.store.log.is_blank() && !self.store.is_restored;
+        let is_used = self.is_used_of_format_1();
         let is_other = |file: &&Incoming| {
             file.lacks_a_session_of(&self.store) || (is_used && file.had_other_disk(&self.store))
         };

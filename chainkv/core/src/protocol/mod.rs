@@ -51,6 +51,8 @@ pub(crate) struct Protocol {
     lineages: Lineages,
     /// The last epoch of a log of format 1 that is of another history than this node's.
     contradicted_by: Option<Epoch>,
+    /// The same for one that begins too late to be compared with this node's.
+    incomparable_with: Option<Epoch>,
     /// This node's part in the epoch that it has promised, if it has confirmed one.
     membership: Option<Membership>,
     /// When this process last answered a renewal, or else when it booted. It outlives each epoch.
@@ -88,6 +90,7 @@ impl Protocol {
             processes: Processes::default(),
             lineages: Lineages::default(),
             contradicted_by: None,
+            incomparable_with: None,
             membership: None,
             renewed_at: io.host.now(),
             reads: Reads::default(),
@@ -143,7 +146,9 @@ impl Protocol {
                 }
             }
             Message::SnapshotOffer { snapshot } => {
-                self.catch_up.on_snapshot_offer(io, &mut self.store, from, snapshot);
+                if self.may_take_snapshot(from, snapshot, io.host.now()) {
+                    self.catch_up.on_snapshot_offer(io, &mut self.store, from, snapshot);
+                }
             }
             Message::SnapshotFetch { after } => {
                 // The cursor names a checkpoint, so that much is committed. Within a chain that has

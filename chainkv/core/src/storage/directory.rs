@@ -6,10 +6,10 @@ use crate::Config;
 use crate::engine::{Engine, StorageError};
 use crate::io::warning;
 use alloc::boxed::Box;
-use alloc::format;
 use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
+use alloc::{format, vec};
 use reprise_host::{Disk, DiskError, File, Instruments, sometimes};
 
 /// The engine's file.
@@ -130,9 +130,7 @@ pub(super) fn keep_before_cutting(
     name: &str,
     bytes: &[u8],
 ) -> Result<(), DiskError> {
-    let copy = disk.create(&format!("{ASIDE}{name}"))?;
-    copy.write(0, bytes)?;
-    copy.sync()?;
+    write_file(disk, &format!("{ASIDE}{name}"), bytes)?;
     mark(disk, RESTORED)
 }
 
@@ -170,9 +168,7 @@ pub(super) fn set_aside(
     let marker = if prefix == ASIDE { DAMAGED } else { SUPERSEDED };
     mark(disk, marker)?;
     let names = disk.list()?;
-    // An operator may have deleted some, so a count could name files that are still here.
-    let number = |name: &String| name.strip_prefix(prefix)?.split_once('.')?.0.parse::<u32>().ok();
-    let earlier = names.iter().filter_map(number).max().map_or(0, |last| u64::from(last) + 1);
+    let earlier = next_number(names.iter(), prefix);
     for name in names.iter().filter(|name| holds_data(name)) {
         disk.rename(name, &format!("{prefix}{earlier}.{name}"))?;
         sometimes!(instruments, "recovery.file_set_aside");
@@ -181,6 +177,43 @@ pub(super) fn set_aside(
     disk.sync()?;
     disk.remove(marker)?;
     disk.sync()
+}
+
+/// An operator may have deleted some, so a count could name files that are still here.
+fn next_number<'a>(names: impl Iterator<Item = &'a String>, prefix: &str) -> u64 {
+    let number = |name: &String| name.strip_prefix(prefix)?.split_once('.')?.0.parse::<u32>().ok();
+    names.filter_map(number).max().map_or(0, |last| u64::from(last) + 1)
+}
+
+/// Adopts the incoming engine, and keeps the present data as `superseded.*`. The log is copied,
+/// since it still holds the promise. After a crash among the renames, the boot sets the rest aside.
+pub(super) fn adopt_incoming_and_keep(disk: &dyn Disk) -> Result<(), DiskError> {
+    let names = disk.list()?;
+    // Copies that an earlier try left without their engine are overwritten.
+    let number = next_number(names.iter().filter(|name| name.ends_with(STATE)), SUPERSEDED_DATA);
+    let kept = |name: &str| format!("{SUPERSEDED_DATA}{number}.{name}");
+    for name in names.iter().filter(|name| segment_number(name).is_some()) {
+        let file = match disk.open(name) {
+            // It was being trimmed.
+            Err(DiskError::NotFound) => continue,
+            opened => opened?,
+        };
+        let mut bytes = vec![0; file.size()? as usize];
+        file.read(0, &mut bytes)?;
+        write_file(disk, &kept(name), &bytes)?;
+    }
+    mark(disk, SUPERSEDED)?;
+    disk.rename(STATE, &kept(STATE))?;
+    disk.sync()?;
+    adopt_incoming(disk)?;
+    disk.remove(SUPERSEDED)?;
+    disk.sync()
+}
+
+fn write_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> Result<(), DiskError> {
+    let file = disk.create(name)?;
+    file.write(0, bytes)?;
+    file.sync()
 }
 
 /// Frees the space that damaged files take.

@@ -441,8 +441,18 @@ impl Store {
     /// may be written.
     pub(crate) fn install(&mut self, host: &mut dyn Host, incoming: Incoming) {
         assert!(!self.reaches(incoming.cursor().newest));
+        let swap_files = if self.may_be_of_another_history() {
+            warning!(
+                host,
+                "keeping the data of format 1 as `superseded.*`, since the others' logs \
+                            begin too late to show whether it is only outdated"
+            );
+            directory::adopt_incoming_and_keep
+        } else {
+            directory::adopt_incoming
+        };
         let outdated = self.replace_in_memory(host, incoming);
-        self.adopt(host, outdated, directory::adopt_incoming);
+        self.adopt(host, outdated, swap_files);
     }
 
     /// Gives the state that was replaced.

@@ -14,7 +14,7 @@ use super::{Store, replies};
 use crate::command::{RESERVED_PREFIX, transfer_ids};
 use crate::engine::StorageError;
 use crate::io::info;
-use crate::{Command, Entry};
+use crate::{Command, Entry, Lineage};
 use alloc::collections::BTreeSet;
 use alloc::format;
 use alloc::vec::Vec;
@@ -37,6 +37,15 @@ pub(super) fn unreadable(what: &str) -> StorageError {
 }
 
 impl Store {
+    /// Whether this used disk holds only what format 1 wrote. That format did not record recoveries,
+    /// so a snapshot of the same lineage may lack writes that were acknowledged here.
+    pub(crate) fn may_be_of_another_history(&self) -> bool {
+        let (lineage, last) = (self.log.lineage(), self.log.last());
+        let is_old = lineage.id == Lineage::FORMAT_1.id
+            || lineage.kept_of(&Lineage::FORMAT_1).is_some_and(|kept| last < kept);
+        is_old && !self.log.is_blank() && last.index > 0
+    }
+
     /// Saves the checkpoint again in the present format, if it has an earlier one. That is atomic,
     /// and must come before any batch: older programs look only at the checkpoint's version, and
     /// would cut newer batches off as a torn write.

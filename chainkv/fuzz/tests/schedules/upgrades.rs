@@ -275,54 +275,145 @@ fn nodes_that_merely_lag_do_not_make_an_upgrade_wait() {
     }
 }
 
-/// Nodes 0 and 1 of one history beside the others of another, with no part of the log in common.
-fn with_trimmed_logs(seed: u64, ours: &str, theirs: &str) -> Lab {
+/// The first one or two nodes of one history beside the others of another, with no part of the log in
+/// common.
+fn with_trimmed_logs(seed: u64, away: usize, ours: &str, theirs: &str) -> Lab {
+    let archive = ["format-1-one-away.tar.gz", "format-1-trimmed.tar.gz"][away - 1];
     let mut lab = Lab::new(seed);
-    for (folder, machines) in [(ours, &ALL[..2]), (theirs, &ALL[2..])] {
-        let disks = unpack("format-1-trimmed.tar.gz", folder).map(Memory::of);
+    for (folder, machines) in [(ours, &ALL[..away]), (theirs, &ALL[away..])] {
+        let disks = unpack(archive, folder).map(Memory::of);
         machines.iter().for_each(|&machine| lab.put_disk(machine, &disks[machine]));
     }
     lab.start(&ALL);
     lab
 }
 
-fn assert_operator_can_keep_recovered_history(mut lab: Lab) {
+fn assert_upgrade_waits(lab: &mut Lab) {
     lab.wait(LONG);
     assert_eq!(lab.persist(0, "GET key"), None, "the abandoned history serves");
     assert!(lab.field(0, "doubtful_nodes").contains("n4"));
-    lab.wipe(&[2, 3, 4]);
-    lab.start(&[2, 3, 4]);
+}
+
+fn assert_operator_can_keep_recovered_history(mut lab: Lab, recovered: usize) {
+    assert_upgrade_waits(&mut lab);
+    lab.wipe(&ALL[recovered..]);
+    lab.start(&ALL[recovered..]);
     lab.recover(&ALL);
     assert_eq!((lab.get(4, "key"), lab.exits()), ("recovered".into(), &[][..]));
 }
 
 #[test]
-fn an_upgrade_waits_if_three_abandoned_disks_have_no_log_to_compare() {
-    let mut lab = Lab::new(1);
-    boot_from(&mut lab, &RECOVERED, &[0, 1]);
-    boot_changed(&mut lab, &ABANDONED, &[2, 3, 4], |log, _, offsets| log.truncate(offsets[3]));
-    assert_operator_can_keep_recovered_history(lab);
-}
-
-#[test]
-fn an_upgrade_waits_if_the_best_checkpoint_lacks_a_session() {
-    for seed in 0..3 {
-        assert_operator_can_keep_recovered_history(with_trimmed_logs(seed, "recovered", "absent"));
+fn an_upgrade_waits_if_abandoned_disks_have_no_log_to_compare() {
+    for recovered in [1, 2] {
+        let (mut lab, (kept, stale)) = (Lab::new(1), ALL.split_at(recovered));
+        boot_from(&mut lab, &RECOVERED, kept);
+        boot_changed(&mut lab, &ABANDONED, stale, |log, _, offsets| log.truncate(offsets[3]));
+        assert_operator_can_keep_recovered_history(lab, recovered);
     }
 }
 
 #[test]
-fn nodes_that_were_away_for_longer_than_the_log_reaches_do_not_make_an_upgrade_wait() {
+fn an_upgrade_waits_if_the_best_checkpoint_lacks_a_session() {
+    for (seed, away) in (0..3).flat_map(|seed| [(seed, 1), (seed, 2)]) {
+        let lab = with_trimmed_logs(seed, away, "recovered", "absent");
+        assert_operator_can_keep_recovered_history(lab, away);
+    }
+}
+
+/// Nodes 0 and 1 could as well have stopped in this very history.
+#[test]
+fn an_upgrade_waits_if_the_abandoned_history_went_on_and_then_lost_the_recovered_nodes() {
+    for seed in 0..3 {
+        let lab = with_trimmed_logs(seed, 2, "recovered", "left");
+        assert_operator_can_keep_recovered_history(lab, 2);
+    }
+}
+
+#[test]
+fn two_nodes_that_were_away_for_longer_than_the_log_reaches_join_once_they_are_emptied() {
     for history in ["absent", "left"] {
-        let mut lab = with_trimmed_logs(1, history, history);
+        let mut lab = with_trimmed_logs(1, 2, history, history);
+        for machine in [1, 0] {
+            assert_upgrade_waits(&mut lab);
+            lab.wipe(&[machine]);
+            lab.start(&[machine]);
+        }
         lab.await_chain(&ALL);
         assert_eq!((lab.get(0, "key"), lab.exits()), ("abandoned".into(), &[][..]));
     }
 }
 
-/// The known issue review-23. Nodes 0 and 1 could as well have stopped in this very history.
+#[test]
+fn one_node_that_was_away_for_longer_than_the_log_reaches_does_not_make_an_upgrade_wait() {
+    for (seed, history) in (0..8).zip(["absent", "left"].into_iter().cycle()) {
+        let mut lab = with_trimmed_logs(seed, 1, history, history);
+        if seed >= 4 {
+            // As after a kill under load, the others' logs do not all end together.
+            let disks = ALL.map(|machine| lab.disk(machine));
+            boot_changed(&mut lab, &disks, &[1], |log, _, _| log.truncate(log.len() - 1));
+        }
+        lab.await_chain(&ALL);
+        assert_eq!((lab.get(0, "key"), lab.exits()), ("abandoned".into(), &[][..]));
+    }
+}
+
+/// What a scratch cluster reads from the files that node 0 has kept, by the documented steps.
+fn read_superseded(disk: &Memory) -> String {
+    let files = disk.files();
+    let state = files.keys().find(|it| it.starts_with("superseded.") && it.ends_with("state"));
+    let prefix = state.expect("the data is gone").strip_suffix("state").unwrap();
+    let kept =
+        files.iter().filter_map(|(name, it)| Some((name.strip_prefix(prefix)?.into(), it.clone())));
+    let mut scratch = Lab::new(1);
+    scratch.put_disk(0, &Memory::of(kept.collect()));
+    scratch.start(&[0]);
+    scratch.recover(&ALL);
+    scratch.get(0, "key")
+}
+
+#[test]
+fn a_disk_that_cannot_be_compared_keeps_its_data_wherever_the_node_crashes() {
+    let mut lab = with_trimmed_logs(1, 1, "recovered", "left");
+    let before = lab.disk(0).files();
+    lab.await_chain(&ALL);
+    let after = lab.disk(0).files();
+    assert_eq!((read_superseded(&lab.disk(0)), lab.exits()), ("recovered".into(), &[][..]));
+
+    // The logs have been copied. Then come the mark, and each of the two renames.
+    let is_copy = |name: &String| name.starts_with("superseded.0.log");
+    let mut files = before.clone();
+    files.extend(after.clone().into_iter().filter(|it| is_copy(&it.0)));
+    for step in 0..4 {
+        match step {
+            1 => drop(files.insert("superseded".into(), Vec::new())),
+            2 => {
+                let state = files.remove("state").unwrap();
+                files.insert("superseded.0.state".into(), state);
+            }
+            3 => drop(files.insert("state".into(), after["state"].clone())),
+            _ => {}
+        }
+        let mut lab = with_trimmed_logs(1, 1, "recovered", "left");
+        lab.put_disk(0, &Memory::of(files.clone()));
+        lab.start(&[0]);
+        assert_eq!(lab.field(0, "damage_found"), "0");
+        lab.await_chain(&ALL);
+        assert_eq!(read_superseded(&lab.disk(0)), "recovered");
+    }
+}
+
+#[test]
+fn such_a_disk_is_not_deleted_to_make_room() {
+    let mut lab = with_trimmed_logs(1, 1, "recovered", "left");
+    let last = lab.field(0, "last_position");
+    lab.leave_room(0, 5);
+    lab.until(|lab| lab.exits().len() > 2);
+    assert_eq!(lab.field(0, "last_position"), last);
+}
+
+/// The known issue review-23. Node 0 could as well have stopped in this very history.
 #[test]
 #[should_panic(expected = "the abandoned history serves")]
-fn an_upgrade_waits_if_the_abandoned_history_went_on_and_then_lost_the_recovered_nodes() {
-    assert_operator_can_keep_recovered_history(with_trimmed_logs(1, "recovered", "left"));
+fn an_upgrade_waits_if_four_abandoned_disks_went_on_and_then_lost_the_recovered_node() {
+    assert_operator_can_keep_recovered_history(with_trimmed_logs(1, 1, "recovered", "left"), 1);
 }
