@@ -33,6 +33,8 @@ pub enum CheckEvent {
     ReadAnswered { conn: ConnId, first_command: u64, count: u32, index: u64, leased: bool },
     /// As the tail, it took a lease from this renewal round.
     LeaseGranted { round: u64 },
+    /// It accepted an operator's order to recover.
+    Ordered,
     /// As the head, it began a lineage, with the chain that it is about to start.
     LineageBegun,
     /// It entered a lineage that another node had begun.

@@ -71,7 +71,7 @@ impl Lineage {
     }
 
     /// The position up to which this lineage has the history of `ancestor`, if it descends from it.
-    pub(crate) fn kept_of(&self, ancestor: &Lineage) -> Option<Position> {
+    pub fn kept_of(&self, ancestor: &Lineage) -> Option<Position> {
         self.ancestors.iter().find(|it| it.id == ancestor.id).map(|it| it.kept)
     }
 }

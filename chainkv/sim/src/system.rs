@@ -4,14 +4,14 @@ use crate::checks::{self, Checks};
 use crate::model::KeyValue;
 use crate::record::Record;
 use crate::stats::Stats;
-use crate::workload::{ClientOptions, OPERATIONS, OPERATOR_PASSWORD, SWEEP, Workload};
+use crate::workload::{ClientOptions, OPERATIONS, OPERATOR_PASSWORD, SWEEP, ToEmpty, Workload};
 use crate::{describe, fault_budget};
 use chainkv_core::{CheckEvent, Config, Message, NODES, Replica, Role, Secrets, Settings, Timer};
 use reprise::linearizability::History;
 use reprise::plan::{PlanError, Setting, Violation};
 use reprise::{
-    ClientEvent, Clients, Damage, Host, Inspector, NodeId, Observation, Rng, Setup, Span, Spec,
-    Survival, System, TimerId,
+    ClientEvent, Clients, Damage, DamageKind, Host, Inspector, NodeId, Observation, Rng, Setup,
+    Span, Spec, Survival, System, TimerId,
 };
 use std::collections::BTreeMap;
 
@@ -54,6 +54,15 @@ pub struct ChainKv {
 }
 
 impl ChainKv {
+    /// Lets this one boot the nodes of a run that `other` drives.
+    pub fn boot_for(&mut self, other: &ChainKv) {
+        self.workload.operator.splits.to_empty = other.to_empty().clone();
+    }
+
+    fn to_empty(&self) -> &ToEmpty {
+        &self.workload.operator.splits.to_empty
+    }
+
     /// What the clients have asked and been told so far.
     pub fn history(&self) -> &History<KeyValue> {
         &self.record.history
@@ -143,7 +152,9 @@ impl System for ChainKv {
 
     fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Replica> + 'static {
         let (config, percent) = (self.config.clone(), self.never_frozen_percent);
+        let to_empty = self.to_empty().clone();
         move |node, host| {
+            to_empty.before_boot(node, &*host.disk()).expect("faults have stopped");
             // A machine's clock starts at random. Asking the host for a number would alter boot IDs.
             let never_frozen = Rng::new(host.now().0.as_micros()).below(100) < percent;
             Replica::boot(host, Config { node, never_frozen, ..config.clone() })
@@ -169,9 +180,6 @@ impl System for ChainKv {
             _ => None,
         };
         let driven = self.workload.drive(clients, &mut self.record, &self.checks.chains, event);
-        if self.workload.has_forced() {
-            self.checks.excuse_delays();
-        }
         self.workload.answered.iter().for_each(|&op| self.stats.answered(&self.record, op));
         let out_of_step = source.filter(|_| driven.is_err());
         clients
@@ -202,9 +210,20 @@ impl System for ChainKv {
                 if self.workload.has_begun() {
                     self.checks.chains.end_first_boot();
                 }
+                if matches!(event, CheckEvent::Ordered) && self.workload.has_forced() {
+                    self.checks.excuse_delays(now);
+                }
                 self.checks.emitted(world, &self.record, node, event)
             }
-            Observation::Sent { from, to, bytes } => self.checks.sent(world, (from, to), bytes),
+            Observation::Sent { from, to, bytes } => {
+                let operator = &mut self.workload.operator;
+                if operator.reads_heartbeats(&self.checks.chains, world.now())
+                    && let Some(Message::Heartbeat(status)) = Message::decode(bytes)
+                {
+                    operator.splits.heard(from, Some(status));
+                }
+                self.checks.sent(world, (from, to), bytes)
+            }
             Observation::Delivered { from, to, bytes } => {
                 self.checks.delivered(world, from, to, bytes);
                 Ok(())
@@ -213,13 +232,20 @@ impl System for ChainKv {
                 if crashed {
                     self.stats.crashed(&self.record);
                 }
+                self.workload.operator.splits.heard(node, None);
                 self.checks.down(world, &self.record, node)
             }
             Observation::Damaged(damage) => {
                 self.checks.damaged(damage);
                 Ok(())
             }
-            Observation::Booting(_) => Ok(()),
+            Observation::Booting(node) => {
+                if self.to_empty().contains(node) {
+                    self.workload.operator.emptied(node, world.now());
+                    self.checks.damaged(Damage { node, kind: DamageKind::Wipe, at: world.now() });
+                }
+                Ok(())
+            }
         }
     }
 

@@ -7,8 +7,9 @@
 //! deadline is postponed while those show progress.
 //!
 //! It does not check progress while faults last. A command that the plan's own delays leave no time
-//! for need only be answered. A store that has lost every copy of its data, or that an interrupted
-//! recovery has split, must wait for a person, and its nodes need only run and give their status.
+//! for need only be answered. A store that has lost every copy of its data must wait for a person,
+//! and its nodes need only run and give their status. Any other must recover, if need be after the
+//! simulated operator has taken a step that the documents ask for.
 
 use super::{Chains, Pace};
 use crate::record::Record;
@@ -50,7 +51,7 @@ pub fn check_recovered(
     workload: &Workload,
 ) -> Result<(), Violation> {
     let Some(goal) = workload.recovery_client.unmet() else { return Ok(()) };
-    if !chains.has_survivor() || (chains.may_be_split() && workload.operator.sees_lineages()) {
+    if !chains.has_survivor() {
         return check_running(workload);
     }
     let alike = |other: Goal| match (goal, other) {

@@ -55,7 +55,7 @@ use membership::Membership;
 use rebuild::Rebuilds;
 use reprise::linearizability::OpId;
 use reprise::plan::Violation;
-use reprise::{Damage, Inspector, NodeId, Setup};
+use reprise::{Damage, Inspector, NodeId, Setup, Span};
 use silence::Silence;
 use single_fault::SingleFault;
 use std::collections::BTreeMap;
@@ -96,6 +96,8 @@ pub struct Checks {
     storms: Storms,
     has_low_latency: bool,
     fits_timeouts: bool,
+    /// When a node last accepted an order to recover, unless all five have served in one chain since.
+    ordered_at: Option<Span>,
     /// Whether any write has succeeded, so that first boot is over.
     has_served: bool,
     /// The nodes' configuration, if the run is to end with a backup and a restore.
@@ -184,6 +186,7 @@ impl Checks {
             storms: Storms::default(),
             has_low_latency: has_low_latency(setup, &config.settings),
             fits_timeouts: excuses::fits_timeouts(setup, &config.settings),
+            ordered_at: None,
             has_served: false,
             backup: (setup.settings["backup"] == 1).then(|| config.clone()),
             deferred: None,
@@ -198,9 +201,23 @@ impl Checks {
         self.watches_nodes = others.any(|(name, _)| world.reports(name));
     }
 
-    /// Orders to recover change the chain and hold writes up, whatever the faults are.
-    pub fn excuse_delays(&mut self) {
-        (self.has_low_latency, self.fits_timeouts) = (false, false);
+    /// An order to recover changes the chain and holds writes up, whatever the faults are. It may also
+    /// leave nodes out until an operator comes.
+    pub fn excuse_delays(&mut self, now: Span) {
+        self.ordered_at = Some(now);
+    }
+
+    /// A write that was sent at `called` has succeeded, which may show that a recovery is over.
+    fn end_excuse(&mut self, called: Span, now: Span) {
+        let began = self.ordered_at.zip(self.chains.current()).map(|(at, it)| at.max(it.1.at));
+        if began.is_some_and(|began| began < called) && self.chains.is_whole() {
+            self.ordered_at = None;
+            self.single_fault.ignore_faults_before(now);
+        }
+    }
+
+    fn has_time_limits(&self) -> bool {
+        self.has_low_latency && self.ordered_at.is_none()
     }
 
     /// A client was told that an operation was carried out.
@@ -212,7 +229,9 @@ impl Checks {
     ) -> Result<(), Violation> {
         let is_read = record.history.input(op).is_read();
         if !is_read {
-            self.chains.acknowledged(record.details(op).called.at);
+            let called = record.details(op).called.at;
+            self.chains.acknowledged(called);
+            self.end_excuse(called, world.now());
         }
         if !self.watches_nodes {
             return Ok(());
@@ -245,11 +264,11 @@ impl Checks {
     }
 
     pub fn every_second(&mut self, world: &dyn Inspector, record: &Record) {
-        if self.has_low_latency && self.watches_nodes {
+        if self.has_time_limits() && self.watches_nodes {
             let verdict = self.availability.check(view!(self, world, record));
             self.defer(world, verdict);
         }
-        if self.has_low_latency && self.has_served {
+        if self.has_time_limits() && self.has_served {
             self.defer(world, self.single_fault.check(view!(self, world, record)));
         }
     }
@@ -301,10 +320,10 @@ impl Checks {
             }
             CheckEvent::ChainStarted(ref chain) => {
                 self.durability.audit_all(context, Occasion::NewChain)?;
-                if self.fits_timeouts && self.has_served {
+                if self.fits_timeouts && self.ordered_at.is_none() && self.has_served {
                     self.defer(world, churn::check_has_cause(view!(self, world, record)));
                 }
-                if self.has_low_latency && self.has_served {
+                if self.has_time_limits() && self.has_served {
                     let verdict = self.churn.chain_started(view!(self, world, record), chain);
                     self.defer(world, verdict);
                 }

@@ -26,6 +26,8 @@ pub struct SingleFault {
     slow: Span,
     /// When a write was last acknowledged.
     acknowledged_at: Span,
+    /// When the last forced recovery was over.
+    recovered_at: Span,
 }
 
 impl SingleFault {
@@ -35,11 +37,21 @@ impl SingleFault {
             + settings.stall_ms.saturating_sub(usual.stall_ms)
             + settings.retry_ms.saturating_sub(usual.retry_ms);
         let slow = Span::millis(4 * settings.slow_ms + 100);
-        SingleFault { extra: Span::millis(extra), slow, acknowledged_at: Span::ZERO }
+        SingleFault {
+            extra: Span::millis(extra),
+            slow,
+            acknowledged_at: Span::ZERO,
+            recovered_at: Span::ZERO,
+        }
     }
 
     pub fn acknowledged(&mut self, now: Span) {
         self.acknowledged_at = now;
+    }
+
+    /// They struck a cluster that was not healthy.
+    pub fn ignore_faults_before(&mut self, now: Span) {
+        self.recovered_at = now;
     }
 
     /// To be called every second or so.
@@ -47,7 +59,9 @@ impl SingleFault {
         let now = view.world.now();
         let faults = faults_since(view.world, now.saturating_sub(QUIET));
         let Some((node, began)) = only_victim(view, &faults) else { return Ok(()) };
-        if faults_since(view.world, began.saturating_sub(QUIET)).len() > faults.len() {
+        if began < self.recovered_at
+            || faults_since(view.world, began.saturating_sub(QUIET)).len() > faults.len()
+        {
             return Ok(());
         }
         self.check_stop(view, node, began)?;

@@ -2,8 +2,8 @@
 //!
 //! It names only nodes whose disks have never been harmed. Any three of those include an intact
 //! member of every chain, so no acknowledged write may be lost, and every check of safety applies.
-//! An interrupted recovery may leave nodes in a lineage that came to nothing. Only then need the
-//! store not recover.
+//! An interrupted recovery may leave nodes in a lineage that came to nothing. `splits.rs` deals
+//! with those.
 
 use super::operator::log_in;
 use super::resp::say;

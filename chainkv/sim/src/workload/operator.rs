@@ -6,9 +6,11 @@
 //! The operator forces recovery until it has seen every node vote. No operation is sent before
 //! that, so forcing can lose nothing. Once faults have stopped, it forces again if three disks were
 //! lost. It always names all five nodes, and does nothing unless one is intact, or no chain has
-//! formed: forcing would then found a second cluster.
+//! formed: forcing would then found a second cluster. Before that it empties the directories that
+//! `splits.rs` names.
 
 use super::resp::{Frame, Frames, NoFrame, say};
+use super::splits::Splits;
 use crate::checks::{Chains, replies};
 use crate::record::FIRST_OWN_CLIENT;
 use chainkv_core::NODES;
@@ -27,8 +29,7 @@ pub struct Operator {
     calm_at: Span,
     /// The nodes that have given their status since faults stopped.
     heard: [bool; NODES],
-    /// Which nodes last said that they hear another lineage.
-    hear_lineages: [bool; NODES],
+    pub splits: Splits,
     polls: u32,
     restarts: usize,
     /// Whether this attempt has forced recovery.
@@ -51,6 +52,8 @@ struct Watched {
     /// The latest, or empty.
     status: String,
     has_voted: bool,
+    /// Whether it has been told to, on this connection.
+    is_restarting: bool,
 }
 
 impl Operator {
@@ -58,8 +61,9 @@ impl Operator {
         Operator { calm_at, ..Operator::default() }
     }
 
-    pub fn sees_lineages(&self) -> bool {
-        self.hear_lineages.contains(&true)
+    /// Whether it needs to know each node's lineage, and how far its log goes.
+    pub fn reads_heartbeats(&self, chains: &Chains, now: Span) -> bool {
+        now >= self.calm_at && chains.may_be_split() && !self.saw_whole_chain
     }
 
     /// The nodes that have given no status since faults stopped.
@@ -122,11 +126,9 @@ impl Operator {
         let at = self.nodes.iter().position(|node| node.conn == Some(conn)).expect("it is ours");
         let is_recovering = self.is_done();
         self.nodes[at].hear(NodeId(at as u8), bytes)?;
-        if let Some(others) = self.nodes[at].field("other_lineages:") {
-            self.hear_lineages[at] = !others.is_empty();
-            self.heard[at] |= clients.now() >= self.calm_at;
-        }
+        self.heard[at] |= !self.nodes[at].status.is_empty() && clients.now() >= self.calm_at;
         if is_recovering {
+            self.mend_split(clients, chains);
             self.follow_recovery(at, clients.now());
             let blank = self.nodes.iter().filter(|node| node.field("blank:") == Some("1"));
             if chains.may_lack_disks() && blank.count() > NODES / 2 {
@@ -141,6 +143,27 @@ impl Operator {
             self.force(clients, chains, conn);
         }
         Ok(())
+    }
+
+    fn mend_split(&mut self, clients: &mut dyn Clients, chains: &Chains) {
+        let now = clients.now();
+        if self.reads_heartbeats(chains, now) && self.splits.decide(chains, now) {
+            self.progress_at = Some(now);
+        }
+        for (node, watched) in (0..).map(NodeId).zip(&mut self.nodes) {
+            if self.splits.to_empty.contains(node)
+                && let Some(conn) = watched.conn.filter(|_| !watched.is_restarting)
+            {
+                clients.log(format_args!("{node} stays out, so its directory will be emptied"));
+                say(clients, conn, "CHAINKV RESTART");
+                watched.is_restarting = true;
+            }
+        }
+    }
+
+    /// The node starts on an empty directory, and has all to copy again.
+    pub fn emptied(&mut self, node: NodeId, now: Span) {
+        (self.furthest[node.index()], self.progress_at) = ((0, 0), Some(now));
     }
 
     fn force(&mut self, clients: &mut dyn Clients, chains: &Chains, conn: ConnId) {

@@ -13,13 +13,13 @@ use super::health::{EvictionReason, Verdict, are_linked};
 use super::timeouts::{BACKOFF, FORCE_STANDS, SETTLING};
 use crate::chain::MAJORITY;
 use crate::io::{Io, Timer, warning};
-use crate::{BootId, NODES, Position, Slowness, Status};
+use crate::{BootId, CheckEvent, NODES, Position, Slowness, Status};
 use acceptor::PendingReply;
 use alloc::vec::Vec;
 use core::iter;
 use proposer::Proposal;
 use quorum::{can_be_forced, is_quorum};
-use reprise_host::{Instant, NodeId, Span, buggify, sometimes};
+use reprise_host::{Instant, NodeId, Span, buggify, emit, sometimes};
 
 /// This node's part in a chain change, its own or another's.
 #[derive(Default)]
@@ -170,6 +170,7 @@ impl Protocol {
             warning!(io.host, "an operator forces recovery with {boots:?}");
         }
         self.reconfiguration.force = Some(Force { boots, until: now + FORCE_STANDS });
+        emit!(io.host, CheckEvent::Ordered);
         // A healthy chain that does not serve yet may be the one that the order is forming.
         if self.reconfiguration.proposal.is_none() && !own.healthy {
             self.propose(io, Reason::Forced);

@@ -1,12 +1,12 @@
 //! Injected bugs that `liveness` and `availability` must catch.
 
-use super::{absence, fires, snapshot, unloaded};
-use crate::injected_bug::InjectedBug;
+use super::{absence, fires, snapshot, unloaded, with};
+use crate::injected_bug::{Inbox, InjectedBug};
 use crate::{plan, run};
-use chainkv_core::{Entry, Message};
+use chainkv_core::{Entry, Message, Status};
 use reprise::plan::{Plan, Target};
-use reprise::{Disk, File, NodeId, Span};
-use serde_json::json;
+use reprise::{Disk, File, Host, NodeId, Span};
+use serde_json::{Value, json};
 use std::sync::Arc;
 
 fn crash_of(role: &str) -> Plan {
@@ -142,4 +142,82 @@ fn a_store_that_has_lost_every_copy_may_stop_but_its_nodes_must_run() {
         }
     }
     fires::<GivesNoStatus>(&wipes(&["10s"; 5]), "liveness", "a node never runs again");
+}
+
+/// All five crash, and an operator recovers with the first three before the others return.
+fn forced_recovery(more_faults: &[Value]) -> Plan {
+    let crash = |nodes: &[u8], lasts| json!({ "at": "5s", "lasts": lasts, "target": { "nodes": nodes }, "do": "crash" });
+    let faults = [&[crash(&[0, 1, 2], "1s"), crash(&[3], "7s"), crash(&[4], "14s")], more_faults];
+    let mut plan = with(plan(faults.concat().into()), &[("recover_every_ms", 2_000)]);
+    plan.workload.rate = 20;
+    plan
+}
+
+#[test]
+fn liveness_catches_a_split_that_needs_no_operator() {
+    /// Takes the heartbeats of a later lineage for those of an unrelated one.
+    #[derive(Default)]
+    struct FollowsNoRecovery(Option<Status>);
+    impl InjectedBug for FollowsNoRecovery {
+        fn send(&mut self, message: Message) -> Option<Message> {
+            if let Message::Heartbeat(status) = &message {
+                self.0 = Some(*status);
+            }
+            Some(message)
+        }
+
+        fn receive(&mut self, _host: &mut dyn Host, from: NodeId, mut message: Message) -> Inbox {
+            if let (Message::Heartbeat(peer), Some(own)) = (&mut message, &self.0)
+                && own.last_position.index > 1
+                && peer.lineage.id != own.lineage.id
+            {
+                let id = peer.lineage.id;
+                peer.lineage = Default::default();
+                peer.lineage.id = id;
+            }
+            vec![(from, message)]
+        }
+    }
+    fires::<FollowsNoRecovery>(&forced_recovery(&[]), "liveness", "writes fail");
+}
+
+#[test]
+fn a_store_must_recover_once_a_disk_of_another_recovery_is_emptied() {
+    /// Copies nothing to a blank disk.
+    #[derive(Default)]
+    struct StaysBlank(bool);
+    impl InjectedBug for StaysBlank {
+        fn send(&mut self, message: Message) -> Option<Message> {
+            if let Message::Heartbeat(status) = &message {
+                self.0 = status.blank;
+            }
+            Some(message).filter(|it| !(self.0 && matches!(it, Message::Fetch { .. })))
+        }
+    }
+    // Nobody hears of the lineage that node 0 begins, so a later order begins another.
+    let loss = json!({ "per_million": 1_000_000, "kind": "heartbeat" });
+    let mute =
+        json!({ "at": "5s", "lasts": "25s", "target": { "nodes": [0] }, "do": { "loss": loss } });
+    let mut plan = forced_recovery(&[mute]);
+    plan.calm_at = Span::secs(30);
+    let plan = with(plan, &[("force_every_ms", 7_000), ("recover_every_ms", 0)]);
+    fires::<StaysBlank>(&plan, "liveness", "a node never rejoins the chain");
+}
+
+#[test]
+fn time_limits_apply_again_once_a_forced_recovery_is_over() {
+    /// Seals nobody for a while, from half a minute after it boots.
+    #[derive(Default)]
+    struct SendsNoSealsLater(u32);
+    impl InjectedBug for SendsNoSealsLater {
+        fn send(&mut self, message: Message) -> Option<Message> {
+            self.0 += u32::from(matches!(message, Message::Heartbeat(_)));
+            let is_mute = (200..560).contains(&self.0) && matches!(message, Message::Seal { .. });
+            (!is_mute).then_some(message)
+        }
+    }
+    let crash = json!({ "at": "55s", "lasts": "20s", "target": { "nodes": [4] }, "do": "crash" });
+    let mut plan = forced_recovery(&[crash]);
+    plan.calm_at = Span::secs(80);
+    fires::<SendsNoSealsLater>(&plan, "availability", "one failure stops writes for too long");
 }
