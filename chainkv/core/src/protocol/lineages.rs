@@ -157,7 +157,8 @@ impl Protocol {
     /// Whether `other` has served, though all five nodes together have too few disks that show it:
     /// the rest are blank, or from before it began. Only all five in `other` can then form a chain.
     /// A restored disk or an order means that an operator has chosen to go back. If no disk holds
-    /// more than `other` kept, its START is enough, since the older lineages have not gone on.
+    /// more than `other` kept, one used disk in it is enough, since the older lineages have not gone on.
+    /// Even its START may have been lost in a crash.
     fn is_rolled_back_from(&self, other: &Lineage, now: Instant) -> bool {
         let own = self.status(now);
         let nodes = || self.heard_of_any_lineage(now).map(|(_, peer)| peer).chain([&own]);
@@ -168,8 +169,8 @@ impl Protocol {
         let has_gone_on = |node: &Status| {
             other.kept_of(&node.lineage).is_some_and(|kept| node.last_position > kept)
         };
-        let is_unopposed =
-            || nodes().any(|node| holds_start(node, other)) && !nodes().any(has_gone_on);
+        let has_entered = |node: &Status| !node.blank && node.lineage.id == other.id;
+        let is_unopposed = || nodes().any(has_entered) && !nodes().any(has_gone_on);
         nodes().filter(is_no_rival).count() == NODES
             && (self.witnesses(other, now) > 0 || is_unopposed())
     }

@@ -496,3 +496,21 @@ fn an_interrupted_recovery_that_would_drop_writes_waits_for_a_second_order() {
     lab.await_chain(&ALL);
     assert!(has_superseded_files(&lab, 4));
 }
+
+#[test]
+fn a_recovery_whose_start_is_on_no_disk_needs_no_second_order() {
+    let mut lab = Lab::founded(1);
+    lab.set(0, "key", "acknowledged");
+    lab.kill(&ALL);
+    lab.start(&[0, 1, 2]);
+    let old = lab.field(1, "lineage");
+    lab.lose(|_, _, kind| kind == "append");
+    assert_eq!(lab.force(&[0, 1, 2]), "+OK");
+    lab.until(|lab| [1, 2].iter().all(|&it| lab.field(it, "lineage") != old));
+    lab.wait(Span::millis(100));
+    lab.wipe(&[0]);
+    lab.lose(|_, _, _| false);
+    lab.start(&ALL);
+    lab.await_chain(&ALL);
+    assert_eq!((lab.get(4, "key"), lab.exits()), ("acknowledged".into(), &[][..]));
+}

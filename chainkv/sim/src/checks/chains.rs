@@ -111,6 +111,10 @@ impl Chains {
         self.machines.iter().filter(|it| it.may_be_blank).count() > NODES / 2
     }
 
+    pub fn may_lack_all_disks(&self) -> bool {
+        self.machines.iter().all(|it| it.may_be_blank)
+    }
+
     /// Whether forcing recovery with all five nodes would lose nothing.
     pub fn has_survivor(&self) -> bool {
         self.current().is_none() || self.intact().next().is_some()

@@ -51,7 +51,9 @@ pub fn check_recovered(
     workload: &Workload,
 ) -> Result<(), Violation> {
     let Some(goal) = workload.recovery_client.unmet() else { return Ok(()) };
-    if !chains.has_survivor() {
+    // A copy on a blank disk may be a part of the data, so even `recover` refuses it.
+    let has_only_copies = chains.may_lack_all_disks() && workload.operator.sees_only_blank_disks();
+    if !chains.has_survivor() || (has_only_copies && workload.has_begun()) {
         return check_running(workload);
     }
     let alike = |other: Goal| match (goal, other) {

@@ -29,6 +29,8 @@ pub struct Operator {
     calm_at: Span,
     /// The nodes that have given their status since faults stopped.
     heard: [bool; NODES],
+    /// Which nodes last said that their disks are blank.
+    are_blank: [bool; NODES],
     pub splits: Splits,
     polls: u32,
     restarts: usize,
@@ -64,6 +66,10 @@ impl Operator {
     /// Whether it needs to know each node's lineage, and how far its log goes.
     pub fn reads_heartbeats(&self, chains: &Chains, now: Span) -> bool {
         now >= self.calm_at && chains.may_be_split() && !self.saw_whole_chain
+    }
+
+    pub fn sees_only_blank_disks(&self) -> bool {
+        self.are_blank == [true; NODES]
     }
 
     /// The nodes that have given no status since faults stopped.
@@ -126,7 +132,10 @@ impl Operator {
         let at = self.nodes.iter().position(|node| node.conn == Some(conn)).expect("it is ours");
         let is_recovering = self.is_done();
         self.nodes[at].hear(NodeId(at as u8), bytes)?;
-        self.heard[at] |= !self.nodes[at].status.is_empty() && clients.now() >= self.calm_at;
+        if let Some(blank) = self.nodes[at].field("blank:") {
+            self.are_blank[at] = blank == "1";
+            self.heard[at] |= clients.now() >= self.calm_at;
+        }
         if is_recovering {
             self.mend_split(clients, chains);
             self.follow_recovery(at, clients.now());
