@@ -10,6 +10,7 @@ use crate::Position;
 use crate::engine::StorageError;
 use crate::io::{Io, warning};
 use crate::storage::{self, Incoming};
+use alloc::boxed::Box;
 use reprise_host::{DiskError, Host, sometimes};
 
 #[derive(Default)]
@@ -20,7 +21,7 @@ pub(super) enum Room {
     Lacking,
     /// The snapshot at this position did not fit, and an empty state is to replace the outdated one.
     /// A job makes it.
-    Making(Position, Option<Incoming>),
+    Making(Position, Option<Box<Incoming>>),
 }
 
 impl Protocol {
@@ -48,7 +49,7 @@ impl Protocol {
         let Room::Making(_, slot) = &mut self.room else {
             unreachable!("only that starts the job")
         };
-        *slot = Some(empty);
+        *slot = Some(Box::new(empty));
     }
 
     pub(super) fn advance_room(&mut self, io: &mut Io<'_>) {
@@ -60,7 +61,7 @@ impl Protocol {
                 let Room::Making(_, Some(empty)) = core::mem::take(&mut self.room) else { return };
                 if is_outdated {
                     self.catch_up.stop();
-                    self.store.delete_outdated(io.host, empty);
+                    self.store.delete_outdated(io.host, *empty);
                 } else {
                     empty.discard(io.host);
                 }
