@@ -37,3 +37,4 @@ A checkpoint that has lost its whole log now counts as damaged, since only the l
 
 **Review.** A review found two more ways to lose writes: [disks of format 1](bug-review-protocol-1-format-1-histories.md) and [copies of a START that never committed](bug-review-protocol-2-uncommitted-start-spreads.md).
 It found nothing in 2,200 random schedules each of interrupted first boots, of interrupted recoveries and restores, and of ordinary failures, all of which had to end with five nodes in the chain.
+No test in `lineages.rs` sent a late answer to a fetch across a recovery. `a_late_answer_to_a_fetch_does_not_end_the_recovered_chain` does, and fails if such a message's lineage is ignored.

@@ -21,3 +21,5 @@ Four bytes for each record of an overfilled bucket. After 100 million IDs, a che
 Transfers that the old program logged after its last checkpoint are replayed once at its speed.
 
 **Review.** The expiry, the sweep and the sorted buckets were read for a way to forget an ID early. None was found.
+On real processes, a build that kept only 200 IDs, in 32 buckets of three, never forgot one at the very edge of its time, through kills, wipes, recoveries and full disks.
+After 2,000 colliding IDs under 3b9bb35, an upgrade, 1,000 more and rebuilds, each had paid once.

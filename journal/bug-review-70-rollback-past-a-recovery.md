@@ -25,3 +25,5 @@ The schedule that first showed the bug failed again on a87a8bb, and passed with 
 Each log batch and heartbeat carries eight more positions, of a few bytes each. Disk format 2 and wire version 7 had not been released, so they keep their numbers.
 
 **Review.** The audit's kills, cuts, wipes and rollbacks, run in one process under load, found [review-80](bug-review-80-rollback-during-a-snapshot.md) and [review-81](bug-review-81-rollback-just-after-a-recovery.md).
+A second review ran 3,000 random schedules of recoveries, rollbacks, wipes, planned stops and lost messages. No acknowledged write was lost except to a later recovery.
+The cluster waited for an operator only with disks of several lineages, or three blank ones.

@@ -16,3 +16,5 @@ In `chainkv/fuzz/tests/schedules`: `disks_that_were_copying_a_snapshot_follow_th
 
 ## Cost
 None.
+
+**Review.** The random schedules of [review-70](bug-review-70-rollback-past-a-recovery.md)'s second review found nothing.

@@ -14,3 +14,5 @@ That evidence is needed only because the older lineage may have gone on. If all 
 
 ## Cost
 None.
+
+**Review.** The random schedules of [review-70](bug-review-70-rollback-past-a-recovery.md)'s second review found nothing.

@@ -18,3 +18,5 @@ While a store of over 65,536 keys is being counted, its tail looks up each chang
 and so may every count on a disk that cannot look up two checkpoints' keys within the time limit.
 
 With real processes under scattered writes, all 31 counts of up to 680,000 keys were exact, and took at most 0.6 s.
+
+**Review.** On real processes, 1,726 counts of over 68,000 keys were exact, while keys came and went and nodes were killed, wiped, cut off and restarted.

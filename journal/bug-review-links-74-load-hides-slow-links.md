@@ -22,3 +22,5 @@ In the cases above, the chain changed once, and the two nodes were dropped after
 ## Cost
 
 On full links a chain change can take one more round trip. A link that becomes slow under unbroken load still stays, if its round trip is under 600 ms: see [review-71](bug-review-links-71-narrow-node-stays.md).
+
+**Review.** Under full load, seven links in turn were given delays of 350 to 800 ms. A node was dropped within 5 s in all 21 cases. Ten seconds later, four of them had one more chain change in 15 s, and the rest none.

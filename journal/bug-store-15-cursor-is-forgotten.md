@@ -17,3 +17,4 @@ The limit is in the table of limits, and in the error.
 Up to 8 MiB, or 1,024 long keys as before, and for each connection that scans 4 KiB or one key.
 
 **Review.** Read for a way to lose an open connection's cursor or to use unbounded memory. None was found.
+On real processes, with keys of up to 60,000 bytes, cursors of open and closed connections outlived up to 2,000 other scans.

@@ -514,3 +514,31 @@ fn a_recovery_whose_start_is_on_no_disk_needs_no_second_order() {
     lab.await_chain(&ALL);
     assert_eq!((lab.get(4, "key"), lab.exits()), ("acknowledged".into(), &[][..]));
 }
+
+/// The answer names a later epoch than the recovered chain's, which would end a chain of its own lineage.
+#[test]
+fn a_late_answer_to_a_fetch_does_not_end_the_recovered_chain() {
+    let (mut lab, others) = (Lab::founded(1), [1, 2, 3, 4]);
+    lab.kill(&[0]);
+    lab.await_chain(&others);
+    lab.lose(|from, to, kind| kind == "fetched" || (to == 0 && from < 3));
+    lab.start(&[0]);
+    lab.wait(Span::secs(2));
+    lab.delay(|from, _| LONG * 2 * u64::from(from == 0));
+    lab.wait(Span::millis(600));
+    lab.delay(|_, _| Span::ZERO);
+    let arrival = lab.now() + LONG * 2;
+
+    lab.lose(|_, _, _| false);
+    lab.split(&[&[0], &others]);
+    change_chain_twice(&mut lab, &others);
+    lab.wipe(&[1, 2]);
+    lab.split(&[&[0, 1, 2], &[3, 4]]);
+    lab.start(&[1, 2]);
+    lab.recover(&[0, 1, 2]);
+    lab.lose(|from, to, kind| (from > 2) != (to > 2) && kind != "fetched");
+    lab.split(&[&ALL]);
+    let before = lab.field(0, "promised");
+    lab.wait(arrival.saturating_sub(lab.now()) + Span::secs(1));
+    assert_eq!(lab.field(0, "promised"), before);
+}
