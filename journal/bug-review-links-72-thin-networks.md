@@ -1,24 +1,30 @@
-# review-72: load still changes the chain on the narrowest networks (partly fixed)
+# review-72: load changed the chain on the narrowest networks
 
 ## How it showed
 
-With no fault, twenty clients wrote 65 kB at a time over 5 Mbit/s. In three runs of 20 s the chain changed 3 to 5 times, and writes got a quarter of the links.
+With no fault, twenty clients wrote 65 kB at a time over 5 Mbit/s. In three runs of 20 s the chain changed 3 to 5 times. A first fix made slices shorter, but at 1 Mbit/s 7 to 9 chains were still proposed in 12 s.
 
 ## Cause
 
-A heartbeat waited behind one slice of 32 KiB, and as much again in the kernel. Four gateways share the head's link, so that took 0.4 s, before any loss.
+- The kernel was told to hold 4 KiB unsent, but held over 40 KB: it adds each write to its last unsent buffer without looking at that limit. Four gateways share the head's link, so a heartbeat waited 1.6 s behind that.
+- The link's queue held about seven packets. Four senders lost a fifth of theirs, and one could pause for seconds while TCP's timeouts doubled.
+- An entry of 1 MB needs 8 s for each link, which passed for a stall.
 
 ## Fix
 
-The kernel holds 4 KiB, and each flush begins with a slice of that size. Slices double while the kernel takes them. In two runs the chain then stayed, and writes got four fifths of the links.
+The host marks the end of each write (`MSG_EOR`), lets slices grow more slowly, and asks TCP not to double its timeouts while few packets are in flight.
 
-**Still open:** the chain changed in one run of two at 2 Mbit/s, and in one of two with writes of 1 MB at 10 Mbit/s. It broke up at 1 Mbit/s.
-A sound node is not heard for over a second, probably while TCP recovers from the losses that the load causes. Heartbeats on a connection of their own would hide a dead data link, so that was not tried.
+Losses remain, so the protocol allows for them, but only where no link has lately carried 1.5 MB a second and load fills one. A peer may then be 4 s later than otherwise, provided that another node still hears it on time.
+A dead node has no such witness, and one narrow node on a fast network gets no allowance. Data that is crossing such a link counts as progress, for a chain and for a proposer.
+
+The allowance alone, at 2 s, did not keep the chain at 1 Mbit/s. With `MSG_EOR` too, it stayed in 4 runs of 6. With all of this it stayed in 24 of 24, at 1, 2 and 10 Mbit/s, with writes of 65 kB and 1 MB.
 
 ## Test
 
-`the_kernel_holds_little_ahead_of_an_expedited_message` in `reprise/host`. `tests/audit/run review-72` is expected to fail.
+In `chainkv/fuzz/tests/schedules/narrow_links.rs`: `a_link_that_pauses_*`, `an_entry_that_takes_seconds_*` and `a_full_thin_network_does_not_hide_a_dead_node`.
+Only `thin_network` in `tests/audit/store/check` tests the host's part, since that needs a real narrow link.
 
 ## Cost
 
-Three more system calls for each flush of a long backlog. Over links of 20 and 50 ms, writes were about a tenth to a fifth slower, in one run each on an overloaded machine.
+Heartbeats have one more byte. On a thin network that is full, a dead node is noticed after up to 2.5 s, and a link that is cut one way after about 5 s. A long backlog takes a few more system calls.
+Nearly all long writes still time out at 1 Mbit/s under such load, as the documents allow.

@@ -11,7 +11,7 @@ A node joins only once it has caught up, and nothing slowed the clients for it.
 ## Fix
 
 A node that has been behind for 2 s tells in its heartbeats how fast it copies (`catch_up/rate.rs`). The head keeps writes to half of that (`pace.rs`), until the node has had time to join.
-One bad node must not set the pace, so the head does not do so for a node that is slow, nor if writes would fall below 512 KiB a second, or below a tenth of the earlier rate where the node's link is full.
+One bad node must not set the pace, so the head does not do so for a node that is far slower than the others. [review-73](bug-review-links-73-slow-copier-stays-out.md) has the rule.
 
 ## Test
 
@@ -20,9 +20,7 @@ In `flooded_rebuild` of `tests/audit/store/check`, a node rejoined in 6 s under 
 
 ## Cost
 
-Heartbeats have a new field. Writes are slower while a node catches up, and may wait a tick for their turn. A node whose link carries under a fifth of what clients write,
-or that copies under 1 MiB a second, gets no help. That is the known issue review-73, and `a_sound_node_gains_however_slowly_it_copies` is expected to fail.
-With no such limit, a node on a link of 1 Mbit/s would stop all writes for 16 s after each one of 1 MB. Several chunks in flight would help a sound node; that was not tried.
+Heartbeats have a new field. Writes are slower while a node catches up, and may wait a tick for their turn.
 
 **Review.** Two faults were found and fixed. The limit of a tenth also applied to a sound node, which has one chunk in flight where clients have many writes
 (`a_sound_node_gains_however_much_faster_*`). And load that began during a rebuild had no earlier rate, so a narrow link cut it from 12 MB/s to 1 (`load_that_begins_during_a_rebuild_*`).

@@ -19,11 +19,11 @@ The zoo's `saturated-window-leaves-a-client-out` and `window-is-never-free-in-ti
 A gateway may have one more request in flight on each path. A full window may stand idle for a timeout and 1.25 s while it waits for a client's next try. `Submit` has one more byte, within protocol 7.
 A turn belongs to a connection, so a client that reconnects after each failure, or pauses for over five seconds, is still left to chance.
 
-**What remains.** In the audit's second plan (`zoo/open/slow-writes-miss-their-turn.json`) a write takes about 440 ms of its 500 even on an idle chain, so many a turn ends in a write that is just too late. One client still
-waits for over a minute under 3 of 200 lucks. Keeping the place more often gave 0 of 300, but much the same rule left a real client out in 1 run of 3, since the window stood idle too long.
-With 25 waiting clients and two writes a second, one missed the 40 s under 1 of 36 lucks (`zoo/open/many-clients-miss-their-turn.json`; not traced).
-`open_bugs_still_show` expects both to fail. The zoo's proofs of the fixed bugs use longer timeouts, under which the clean store passed 200 lucks of 200.
-The first plan passes 48 of 48 lucks, and the audit's run on real processes 4 of 4.
+**The rest.** Two plans still failed under 1 or 2 lucks in 100: `slow-writes-miss-their-turn` and `many-clients-miss-their-turn`, now in `chainkv/sim/regressions`. A trace of the first showed two causes.
+A write takes about 440 ms of its 500 there, and the gateway often gave up some 50 ms before the answer came, so most entries were wasted. And a connection that was held after `UNKNOWN` lost its turn to newer writes that waited for the same lane.
+Now an urgent write is waited for 200 ms longer, which is within the half second that clients are told to allow, and the connection whose turn it is goes first on its lane.
+Each plan then passed 2,000 lucks of 2,000, and the first had 40 writes acknowledged where it had 17. With 20 s allowed in place of 60 and 40, they fail under 10% and 0% of lucks, where they failed under 41% and 22%.
+The tests are `turns_end_in_time_*` in `overload.rs` and `a_turn_is_not_lost_*` in `gateway/abandoned.rs`. The wait still grows with the number of clients, since the window passes two writes a second.
 
 **Review.** 120 pipelining clients ran for 50 s on real processes, twice, with windows of one and two entries, a timeout of 500 ms, and nodes paused and killed. 2,251 writes got `UNKNOWN`.
 No command took effect twice or out of its connection's order, every client got writes through, and no node grew beyond 65 MB. operator-13's script holds.

@@ -39,4 +39,4 @@ Reno is slower than BBR on a long link that loses packets.
 The simulator's links still have no bandwidth, so no plan in `zoo/` shows this bug.
 
 **Review.** With TLS and full links, 230 long writes were read back intact, across a restart. Oversized, nested, empty and random slices from a peer stopped no write, and cost at most 200 MB.
-Killing each member under full load stopped writes for under 3 s in 45 schedules. But [the narrowest networks](bug-review-links-72-thin-networks.md) still change the chain, and [a node with narrow links now stays in it](bug-review-links-71-narrow-node-stays.md).
+Killing each member under full load stopped writes for under 3 s in 45 schedules. But [the narrowest networks](bug-review-links-72-thin-networks.md) still changed the chain, and [a node with narrow links stayed in it](bug-review-links-71-narrow-node-stays.md).

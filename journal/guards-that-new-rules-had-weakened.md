@@ -16,3 +16,16 @@ back and that rule left in:
 | `half-deaf-node-spoils-every-chain` | `a_node_that_hears_only_the_head_shuts_out_no_other_wherever_it_ranks` (new) | The wrong members were picked. |
 | `proposer-waits-for-a-member-that-is-ahead` | `a_proposer_starts_again_at_once_when_a_member_has_passed_its_log` (new) | The next proposal took 4.4 s, against a limit of 0.3 s. |
 | `deaf-head-stops-all-writes` | `each_incident_gets_its_verdict_in_time`, row "a node hears nobody" | The node was evicted as slow, and not for its one-way link. |
+
+**Two more patches** were widened in the same way. The five parts of `lossy-node-pays-nothing` have a test each in `chainkv/fuzz/tests/schedules/lossy.rs`,
+which failed with only that part taken out:
+
+| Part | Test |
+|---|---|
+| Missed heartbeats make a node slow | `a_node_that_misses_every_other_heartbeat_*` |
+| A seal from outside is ignored | `a_sound_chain_ignores_a_seal_from_outside` |
+| A proposer's waits are bounded | `a_proposer_soon_goes_on_without_*` |
+| A silent member is put on probation | `a_member_that_is_dropped_as_silent_*` |
+| The tail's word ends the lease wait | `late_word_from_the_tail_*` |
+
+`slow-link-stays-in-chain` needed no new test: with only its first mistake put back, the row "a link is slow" of `each_incident_gets_its_verdict_in_time` fails.

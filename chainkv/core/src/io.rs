@@ -7,6 +7,8 @@ use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 use reprise_host::{Host, NodeId, Span, TimerId};
 
+const PADDING_BYTES_MAX: u32 = 64 << 10;
+
 /// A replica's timers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Timer {
@@ -81,6 +83,16 @@ impl Io<'_> {
     ) {
         Message::encode_append(epoch, after, entries, self.outbox.lineage, &mut self.outbox.buffer);
         self.outbox.links.send(self.host, to, None, &self.outbox.buffer);
+    }
+
+    /// Sends a probe of this many bytes, in parts so that neither end needs a long buffer.
+    pub(crate) fn send_probe(&mut self, to: NodeId, number: u64, mut bytes: u32) {
+        self.outbox.links.padded(to, bytes.into());
+        while bytes > 0 {
+            let padding = alloc::vec![0; bytes.min(PADDING_BYTES_MAX) as usize];
+            bytes -= padding.len() as u32;
+            self.send(to, Message::Probe { number: (bytes == 0).then_some(number), padding });
+        }
     }
 
     pub(crate) fn set_timer(&mut self, timer: Timer, after: Span) {

@@ -42,7 +42,9 @@ pub use command::{Command, Condition, Reply};
 pub use gateway::Secrets;
 pub use io::Timer;
 pub use lineage::{Lineage, LineageId};
-pub use message::{Delays, Message, ReadId, ReadMode, Refusal, Slowness, Status, WIRE_VERSION};
+pub use message::{
+    Delays, Message, Rates, ReadId, ReadMode, Refusal, Slowness, Status, WIRE_VERSION,
+};
 pub use processes::Processes;
 pub use protocol::Role;
 pub use replica::Replica;

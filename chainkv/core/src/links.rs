@@ -2,6 +2,7 @@
 //! waiting behind others, and on a full link each needless repeat makes the next more likely.
 
 use crate::chain::{NodeSet, all_nodes};
+use crate::window::Window;
 use crate::{NODES, Position, ReadId, RequestId};
 use alloc::vec::Vec;
 use reprise_host::{Host, NodeId};
@@ -12,6 +13,9 @@ pub(crate) const LONG_MESSAGE_BYTES: usize = 8 << 10;
 /// A message that has left the host's queue is given as many ticks to arrive as it spent there, up
 /// to this.
 const TICKS_TO_ARRIVE_MAX: u8 = 4;
+
+/// A link is full if this many of the last six ticks found a backlog.
+const FULL_TICKS: u32 = 5;
 
 /// What a message and its repeats have in common.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,6 +37,13 @@ struct Link {
     sent: u64,
     /// Rises with each tick that finds a backlog, and falls with each that does not.
     busy_ticks: u8,
+    /// A bit for each recent tick, which says whether it found one.
+    backlogs: u8,
+    is_draining: bool,
+    /// How much of `sent` had left by the last tick, and how much of the rest is padding.
+    left_at_tick: u64,
+    padding: u64,
+    carried: Window,
     long_messages: Vec<LongMessage>,
 }
 
@@ -72,6 +83,11 @@ impl Links {
         }));
     }
 
+    /// Notes that this much of what was sent is only there to probe the link.
+    pub(crate) fn padded(&mut self, to: NodeId, bytes: u64) {
+        self.0[to.index()].padding += bytes;
+    }
+
     pub(crate) fn tick(&mut self, host: &mut dyn Host) {
         let count = |ticks: u8, is_queued| match is_queued {
             true => (ticks + 1).min(TICKS_TO_ARRIVE_MAX + 1),
@@ -80,6 +96,7 @@ impl Links {
         for (to, link) in all_nodes().zip(&mut self.0) {
             let left = link.left(host, to);
             link.busy_ticks = count(link.busy_ticks, link.sent > left);
+            link.measure(left);
             link.long_messages.retain_mut(|it| {
                 it.busy_ticks = count(it.busy_ticks, it.end > left);
                 it.busy_ticks > 0
@@ -91,9 +108,31 @@ impl Links {
     pub(crate) fn busy(&self) -> NodeSet {
         all_nodes().filter(|to| self.0[to.index()].busy_ticks > 0).collect()
     }
+
+    /// The peers that took part of a backlog between the last two ticks, which shows that they are up.
+    pub(crate) fn draining(&self) -> NodeSet {
+        all_nodes().filter(|to| self.0[to.index()].is_draining).collect()
+    }
+
+    /// The peers whose links have been full for a second, and what each link carried in that time.
+    pub(crate) fn usage(&self) -> (NodeSet, [u32; NODES]) {
+        let is_full = |to: &NodeId| (self.0[to.index()].backlogs << 2).count_ones() >= FULL_TICKS;
+        let carried = self.0.each_ref().map(|it| it.carried.bytes().try_into().unwrap_or(u32::MAX));
+        (all_nodes().filter(is_full).collect(), carried)
+    }
 }
 
 impl Link {
+    fn measure(&mut self, left: u64) {
+        let bytes = left.saturating_sub(self.left_at_tick);
+        self.left_at_tick += bytes;
+        self.carried.got_through(bytes.saturating_sub(self.padding));
+        self.carried.tick();
+        self.padding = self.padding.saturating_sub(bytes);
+        self.is_draining = bytes > 0 && self.backlogs & 1 == 1;
+        self.backlogs = self.backlogs << 1 | u8::from(self.sent > left);
+    }
+
     /// How many of the bytes that were sent have left the host's queue.
     fn left(&self, host: &mut dyn Host, to: NodeId) -> u64 {
         self.sent.saturating_sub(host.backlog(to) as u64)

@@ -75,6 +75,11 @@ pub enum Message {
     SnapshotChunk { after: Cursor, chunk: Chunk },
     /// To everyone: please keep the log after this index, which the snapshot needs to go on.
     SnapshotKeep { after: u64 },
+
+    /// Tries how fast a link is. The last message of each try has a number, and is answered.
+    Probe { number: Option<u64>, padding: Vec<u8> },
+    /// The answer.
+    Probed { number: u64 },
 }
 
 layout!(enum Message {
@@ -100,6 +105,8 @@ layout!(enum Message {
     19: SnapshotChunk { after, chunk },
     20: SnapshotKeep { after },
     21: Synced { epoch, index },
+    22: Probe { number, padding },
+    23: Probed { number },
 });
 
 /// What a process says about itself.
@@ -128,6 +135,8 @@ pub struct Status {
     pub route: Option<Route>,
     /// The peers that it has heard from lately.
     pub hears: NodeSet,
+    /// Those of them that it has heard within `silence_ms`. Load on a thin network excuses the rest.
+    pub hears_on_time: NodeSet,
     /// The peers whose heartbeats have lately had a gap.
     pub missed_from: NodeSet,
     /// It is in a chain, and sees nothing wrong with it.
@@ -152,6 +161,8 @@ pub struct Status {
     pub delays: Delays,
     /// The peers to which it has lately sent more than the link could take at once.
     pub busy_links: NodeSet,
+    /// What its links carry.
+    pub rates: Rates,
     /// The bytes a second at which it copies, if it is behind or has only just caught up.
     pub copy_rate: u64,
     /// Its log begins after this index.
@@ -163,8 +174,8 @@ pub struct Status {
 
 layout!(struct Status {
     boot, lineage, promised, last_position, voted_in, blank, restored, has_data, forcing, route,
-    hears, missed_from, healthy, proposing, caught_up, congested, slow, synced, committed,
-    lacks_from, doubts_reads, delays, busy_links, copy_rate, log_base, clocks,
+    hears, hears_on_time, missed_from, healthy, proposing, caught_up, congested, slow, synced, committed,
+    lacks_from, doubts_reads, delays, busy_links, rates, copy_rate, log_base, clocks,
 });
 
 /// How long things take on one node.
@@ -188,13 +199,28 @@ pub struct Delays {
 
 layout!(struct Delays { sync_ms, round_trip_ms, links_ms, checkpoint_ms, lookup_ms, read_ms, missed_heartbeats });
 
+/// What the links from one node to each peer carry, in bytes a second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Rates {
+    /// In the last second, apart from padding.
+    pub carried: [u32; NODES],
+    /// The peers whose links were full for all that time.
+    pub full: NodeSet,
+    /// The most that each has lately carried, or that a probe has shown it to carry.
+    pub proven: [u32; NODES],
+    /// The rate at which a link between it and another member is full, or zero. All nodes then probe.
+    pub limit: u32,
+}
+
+layout!(struct Rates { carried, full, proven, limit });
+
 /// What is slow about a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Slowness {
     /// Its syncs, or its reads.
     #[error("disk")]
     Disk,
-    /// Its round trips, or the messages that it loses.
+    /// Its round trips, its bandwidth, or the messages that it loses.
     #[error("link")]
     Link,
     /// A checkpoint has stopped, and its memory is full.
@@ -253,7 +279,7 @@ layout!(enum Refusal { 0: NotYet, 1: Expired, 2: Skew, 3: ClocksDisagree });
 
 impl Message {
     /// The name of each variant, in order.
-    pub const KINDS: [&str; 22] = [
+    pub const KINDS: [&str; 24] = [
         "heartbeat",
         "submit",
         "append",
@@ -276,7 +302,12 @@ impl Message {
         "snapshot_chunk",
         "snapshot_keep",
         "synced",
+        "probe",
+        "probed",
     ];
+
+    /// How many of the first [`Message::KINDS`] occur where no link is ever full.
+    pub const KINDS_WITHOUT_PROBES: usize = 22;
 
     /// An encoded message's index in [`Message::KINDS`], without decoding or checking it.
     pub fn kind(bytes: &[u8]) -> Option<usize> {
@@ -285,7 +316,7 @@ impl Message {
 
     /// Whether it overtakes the messages that carry data, so that load cannot pass for a failure.
     pub(crate) fn is_expedited(&self) -> bool {
-        self.subject().is_none() && !matches!(self, Message::Append { .. })
+        self.subject().is_none() && !matches!(self, Message::Append { .. } | Message::Probe { .. })
     }
 
     /// What it is about, if it is a request or an answer that carries data.

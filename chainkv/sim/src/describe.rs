@@ -64,6 +64,8 @@ pub fn message(bytes: &[u8]) -> String {
             format!("snapshot_chunk of {keys} keys{first}{last}; next {next}")
         }
         Message::SnapshotKeep { after } => format!("snapshot_keep the log after #{after}"),
+        Message::Probe { padding, .. } => format!("probe of {} bytes", padding.len()),
+        Message::Probed { number } => format!("probed {number}"),
     }
 }
 

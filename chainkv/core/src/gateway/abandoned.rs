@@ -49,13 +49,20 @@ impl Abandoned {
         self.0.values().filter(|hold| hold.next.is_some()).map(|hold| hold.write.lane.into())
     }
 
-    /// Takes the writes that wait for `lane`, as far as they fit in one request. Those with the most
-    /// time left go first. Their connections stay held.
-    pub(super) fn gather_writes(&mut self, lane: usize, settings: &Settings) -> Option<Gathered> {
+    /// Takes the writes that wait for `lane`, as far as they fit in one request. The connection
+    /// whose `turn` it is goes first, and then those with the most time left. All stay held.
+    pub(super) fn gather_writes(
+        &mut self,
+        lane: usize,
+        turn: Option<ConnId>,
+        settings: &Settings,
+    ) -> Option<Gathered> {
         let holds = self.0.values_mut().filter(|hold| usize::from(hold.write.lane) == lane);
         let mut writes: VecDeque<Batch> =
             holds.filter_map(|hold| hold.next.take_if(|it| it.path == Path::Write)).collect();
-        writes.make_contiguous().sort_by_key(|batch| Reverse(batch.deadline));
+        writes
+            .make_contiguous()
+            .sort_by_key(|it| Reverse((Some(it.source.conn) == turn, it.deadline)));
         let request = (!writes.is_empty()).then(|| gather(&mut writes, settings, false));
         for batch in writes {
             self.hold(batch);
@@ -77,5 +84,26 @@ impl Abandoned {
     pub(super) fn pop_late(&mut self, now: Instant) -> Option<Batch> {
         let is_late = |batch: &mut Batch| batch.deadline <= now;
         self.0.values_mut().find_map(|hold| hold.next.take_if(is_late))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use reprise_host::{NodeId, Span};
+
+    #[test]
+    fn a_turn_is_not_lost_to_a_newer_write_that_waits_for_the_same_lane() {
+        let settings = Settings { request_keys: 1, ..Settings::default() };
+        let mut abandoned = Abandoned::default();
+        for conn in [1, 2, 3] {
+            let write = RequestId { node: NodeId(0), session: 1, lane: 0, sequence: conn };
+            let mut batch = Batch::new(ConnId(conn), 0, Path::Write, Instant(Span::millis(conn)));
+            batch.load.keys = 1;
+            abandoned.add(write, ConnId(conn));
+            abandoned.hold(batch);
+        }
+        let (_, sources, _) = abandoned.gather_writes(0, Some(ConnId(1)), &settings).unwrap();
+        assert_eq!(sources[0].conn, ConnId(1));
     }
 }

@@ -52,6 +52,10 @@ const LOGGED_REPLIES_BYTES: u32 = LONG_BYTES as u32;
 /// This many bytes of writes may be in flight however small the window is.
 const WINDOW_BYTES_MIN: u64 = 512 << 10;
 
+/// An urgent write is waited for this much longer, so that its turn does not end in an answer that
+/// is just too late. With the wait for a tick, that is within the half second that clients allow.
+const GRACE: Span = Span::millis(200);
+
 /// Why a command has no reply of its own.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 enum Failure {
@@ -241,7 +245,8 @@ impl Gateway {
             if self.session.is_none() || !self.paths[Path::Write.index()].is_idle(lane) {
                 continue;
             }
-            let writes = self.abandoned.gather_writes(lane, &self.settings);
+            let turn = self.paths[Path::Write.index()].turns.first();
+            let writes = self.abandoned.gather_writes(lane, turn, &self.settings);
             sometimes!(io.host, writes.is_none(), "gateway.sends_empty_request");
             let deadline = io.host.now() + Span::millis(self.settings.request_timeout_ms);
             let request = writes.unwrap_or((Vec::new(), Vec::new(), deadline));
@@ -297,6 +302,8 @@ impl Gateway {
         (mut commands, sources, deadline): Gathered,
     ) {
         let is_urgent = path == Path::Write && self.is_urgent(lane);
+        // The deadline of a merged request is already later than some of its commands' own.
+        let deadline = if is_urgent && sources.len() == 1 { deadline + GRACE } else { deadline };
         let (lanes, now) = (&mut self.paths[path.index()], io.host.now());
         sometimes!(io.host, sources.len() > 1, "gateway.batched");
         self.requests += 1;

@@ -167,6 +167,14 @@ impl Protocol {
                 }
             }
             Message::SnapshotKeep { after } => self.sender.on_keep(&self.store, from, after),
+            Message::Probe { number: None, .. } => {}
+            Message::Probe { number: Some(number), .. } => {
+                io.send(from, Message::Probed { number })
+            }
+            Message::Probed { number } => {
+                let now = io.host.now();
+                self.probe_links(io, Some((from, number)), now);
+            }
             Message::Registered { .. }
             | Message::Written { .. }
             | Message::ReadDone { .. }
@@ -178,11 +186,16 @@ impl Protocol {
     pub(crate) fn tick(&mut self, io: &mut Io<'_>) {
         let now = io.host.now();
         self.ticks += 1;
+        let complaints = |it: &Protocol| {
+            let is_limited = it.health.capacity.rates().limit > 0;
+            let is_busy = !it.health.peers.busy_links.is_empty();
+            (it.health.slow(), it.health.lacks_from(now, false), is_limited, is_busy)
+        };
+        let before = complaints(self);
         io.outbox.links.tick(io.host);
         self.health.peers.busy_links = io.outbox.links.busy();
-        let complaints = |it: &Protocol| (it.health.slow(), it.health.lacks_from(now, false));
-        let before = complaints(self);
         self.tick_health(io, now);
+        self.probe_links(io, None, now);
         self.tick_pace(now);
         self.tick_replication(io);
         self.tick_reads(io);
@@ -221,6 +234,8 @@ impl Protocol {
             lookup_round: store.lookup_round(),
             lookups: store.lookups_under_way() as u64,
             has_late_read,
+            link_usage: io.outbox.links.usage(),
+            draining_links: io.outbox.links.draining(),
         };
         self.health.tick(now, sample);
         // A long lookup may be a stuck disk or just much work. A sync tells which.
@@ -233,13 +248,25 @@ impl Protocol {
         sometimes!(io.host, is_overloaded, "chain.waits_out_overload");
         match (was_slow, self.health.slow()) {
             (None, Some(cause)) => {
-                let delays = self.health.delays(now);
-                warning!(io.host, "this node's {cause} is far slower than most: {delays:?}");
+                let (delays, rates) = (self.health.delays(now), self.health.capacity.rates());
+                warning!(
+                    io.host,
+                    "this node's {cause} is far slower than most: {delays:?}, {rates:?}"
+                );
             }
             (Some(cause), None) => info!(io.host, "this node's {cause} has recovered"),
             _ => {}
         }
         self.time_a_read(io, now);
+    }
+
+    /// Goes on with a probe whose last step has this answer, or begins the next one.
+    fn probe_links(&mut self, io: &mut Io<'_>, answer: Option<(NodeId, u64)>, now: Instant) {
+        let Health { capacity, peers, .. } = &mut self.health;
+        let next = answer.and_then(|answer| capacity.answered(answer, peers, now));
+        if let Some(step) = next.or_else(|| capacity.begin_probe(self.me.node, peers, now)) {
+            io.send_probe(step.to, step.number, step.bytes);
+        }
     }
 
     fn time_a_read(&mut self, io: &mut Io<'_>, now: Instant) {
@@ -363,6 +390,7 @@ impl Protocol {
             forcing: self.reconfiguration.is_forcing(),
             route: self.route,
             hears: health.peers.heard(now).map(|(node, _)| node).collect(),
+            hears_on_time: health.peers.on_time(now).map(|(node, _)| node).collect(),
             missed_from: health.missed_from(now),
             healthy: matches!(health.verdict(now), Some(Verdict::Healthy | Verdict::Overloaded)),
             proposing: self.reconfiguration.is_public(),
@@ -375,6 +403,7 @@ impl Protocol {
             doubts_reads: health.doubts_reads,
             delays: health.delays(now),
             busy_links: health.peers.busy_links,
+            rates: health.capacity.rates(),
             copy_rate: self.membership.as_ref().map_or(self.catch_up.rate(now), |_| 0),
             log_base: log.base().index,
             clocks: health.peers.clocks(now),

@@ -1,23 +1,21 @@
 //! How many bytes the head may log. An entry in the log must travel the whole chain however late it
 //! is, so a load that is too high has to wait before the log, where it can still be turned away.
 
+use super::health::TIMES_WIDER;
 use crate::window::{TICKS_A_SECOND, Window};
 use alloc::collections::VecDeque;
 
 /// This much may be uncommitted however small the window is.
 const WINDOW_BYTES_MIN: u64 = 1 << 20;
 
-/// Writes are slowed down for a node that is catching up to no less than this many bytes a second.
-const RATE_MIN: u64 = 512 << 10;
-
-/// Nor to less than one part in this many, if its link is what limits the node. As a member, it
-/// would go on setting the pace.
-const SLOWDOWN_MAX: u64 = 10;
+/// However slowly a node copies, no write holds up the next for more than this many seconds.
+const DEBT_MAX: u64 = 2;
 
 /// A node that is catching up.
 pub(super) struct Copier {
     pub(super) bytes_a_second: u64,
-    pub(super) is_link_full: bool,
+    /// Whether it is slow only because it asks for one chunk at a time.
+    pub(super) is_sound: bool,
 }
 
 #[derive(Default)]
@@ -54,24 +52,25 @@ impl Pace {
     }
 
     /// Clients may write half as fast as the slowest of these nodes copies, so that it gains. They
-    /// have their way for a second first, which shows how fast that is.
+    /// have their way for a second first, which shows how fast that is. A node that is far slower
+    /// gets no help unless it is sound, since as a member it would be dropped again.
     pub(super) fn tick(&mut self, copiers: impl Iterator<Item = Copier>) {
         self.window.tick();
         let written = self.window.bytes();
         if self.credit.is_none() {
             self.free_rate = self.free_rate.max(written);
         }
-        let rates = copiers.filter_map(|copier| {
-            let least = if copier.is_link_full { self.free_rate / SLOWDOWN_MAX } else { 0 };
-            Some(copier.bytes_a_second / 2).filter(|&rate| rate >= least.max(RATE_MIN))
-        });
-        let Some(rate) = rates.min() else {
+        let least = self.free_rate / u64::from(TIMES_WIDER);
+        let helped = copiers.filter(|it| it.is_sound || it.bytes_a_second > least);
+        let Some(rate) = helped.map(|it| it.bytes_a_second / 2).min() else {
             (self.free_rate, self.fast_ticks, self.credit) = (written, 0, None);
             return;
         };
         self.fast_ticks += u64::from(written > rate / 2);
-        let debt = self.credit.map_or(0, |credit| credit.min(0));
-        self.credit =
-            (self.fast_ticks > TICKS_A_SECOND).then(|| debt + (rate / TICKS_A_SECOND) as i64);
+        let debt = self
+            .credit
+            .map_or(0, |credit| credit.clamp(-((rate.min(u32::MAX.into()) * DEBT_MAX) as i64), 0));
+        self.credit = (self.fast_ticks > TICKS_A_SECOND)
+            .then(|| debt + (rate / TICKS_A_SECOND).max(1) as i64);
     }
 }

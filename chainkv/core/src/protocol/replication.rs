@@ -295,10 +295,11 @@ impl Protocol {
             return;
         };
         let peers = &self.health.peers;
-        let sound = peers.reachable(now).filter(|(_, it)| it.slow.is_none());
-        head.pace.tick(sound.map(|(node, it)| Copier {
+        let copiers = peers.reachable(now).filter(|(_, it)| it.slow.is_none() && it.copy_rate > 0);
+        head.pace.tick(copiers.map(|(node, it)| Copier {
             bytes_a_second: it.copy_rate,
-            is_link_full: peers.has_backlog_for(node, now),
+            is_sound: it.copy_rate >= self.settings.chunk_bytes
+                && !peers.has_backlog_for(node, now),
         }));
     }
 

@@ -43,6 +43,15 @@ pub(super) const HEARTBEAT_MISSED: Span = Span::millis(750);
 /// This much of a round trip is put down to queues while the cluster's own data fills the link.
 pub(super) const QUEUEING: Span = Span::millis(250);
 
+/// On a thin network that data also makes TCP lose packets, so messages may be this much later still.
+pub(super) const RETRANSMISSION: Span = Span::secs(4);
+
+/// How often each link is probed while some link is full.
+pub(super) const PROBE_PERIOD: Span = Span::secs(16);
+
+/// How often a narrow link is, once another has proved wide.
+pub(super) const PROBE_RETRY: Span = Span::secs(2);
+
 /// How long a node reports the heartbeats that it has missed.
 pub(super) const LOSS_MEMORY: Span = Span::secs(7);
 

@@ -1,6 +1,6 @@
 //! Any number of machines in one thread, with a network that a test can cut between two events.
 
-use chainkv_core::{Config, Message, NODES, Replica, Role, Secrets, Settings};
+use chainkv_core::{Config, LineageId, Message, NODES, Replica, Role, Secrets, Settings};
 use chainkv_fuzz::{Memory, READS, config};
 use reprise_host::{
     ConnId, Disk, Event, File, Host, Instant, Instruments, Job, JobHost, Level, Node, NodeId, Span,
@@ -43,6 +43,8 @@ struct World {
     /// By sending and receiving machine, for the links that have a limit.
     links: BTreeMap<(usize, usize), Link>,
     lag: Box<dyn Fn(usize, usize) -> Span>,
+    /// That of the last message.
+    lineage: LineageId,
     replies: Vec<Vec<u8>>,
     exits: Vec<usize>,
     has_exited: bool,
@@ -90,6 +92,7 @@ impl Lab {
             loses: Box::new(|_, _, _| false),
             links: BTreeMap::new(),
             lag: Box::new(|_, _| Span::ZERO),
+            lineage: LineageId::default(),
             replies: Vec::new(),
             exits: Vec::new(),
             has_exited: false,
@@ -193,9 +196,22 @@ impl Lab {
         self.world.loses = Box::new(loses);
     }
 
+    /// Delivers a message that its sender never made.
+    pub fn forge(&mut self, from: usize, to: usize, message: &Message) {
+        let mut bytes = Vec::new();
+        message.encode(self.world.lineage, &mut bytes);
+        self.world.soon(to, Due::Message(NodeId(self.world.machines[from].node), bytes));
+    }
+
     /// Limits each link that leads to one of these machines.
     pub fn narrow(&mut self, machines: &[usize], bytes_a_second: u64) {
-        for link in ALL.into_iter().flat_map(|from| machines.iter().map(move |&to| (from, to))) {
+        self.narrow_links(|_, to| machines.contains(&to), bytes_a_second);
+    }
+
+    /// Limits each link for which `is_limited(from, to)` holds.
+    pub fn narrow_links(&mut self, is_limited: impl Fn(usize, usize) -> bool, bytes_a_second: u64) {
+        let links = ALL.into_iter().flat_map(|from| ALL.map(|to| (from, to)));
+        for link in links.filter(|&(from, to)| is_limited(from, to)) {
             self.world.links.insert(link, Link { bytes_a_second, free_at: Span::ZERO, carried: 0 });
         }
     }
@@ -425,6 +441,7 @@ impl World {
 
     fn transmit(&mut self, to: NodeId, bytes: &[u8], is_expedited: bool) {
         let (from, kind) = (self.current, Message::KINDS[Message::kind(bytes).unwrap()]);
+        self.lineage = Message::lineage(bytes).unwrap();
         let mut side = self.sides.iter().filter(|side| side.contains(&from)).flatten().copied();
         let to = side.find(|&it| self.machines[it].node == to.0 && self.machines[it].is_running);
         let Some(to) = to.filter(|&to| !(self.loses)(from, to, kind)) else { return };

@@ -1,6 +1,8 @@
-//! One node loses a share of its messages, at random.
+//! One node loses a share of its messages. The rules against that hide each other's mistakes, so each
+//! also has a test in which only the messages that it is about are lost.
 
 use crate::lab::{ALL, Lab};
+use chainkv_core::{Epoch, Message};
 use reprise_host::Span;
 use std::cell::RefCell;
 
@@ -38,4 +40,77 @@ fn a_node_rejoins_as_soon_after_its_fifth_spell_of_losses_as_after_its_first() {
         lab.longest_stop(1, Span::secs(10));
         assert!(lab.is_chain(&ALL), "node 4 is still out after spell {spell}");
     }
+}
+
+/// Five nodes whose chain has settled, and their order in it.
+fn settled() -> (Lab, [usize; 5]) {
+    let mut lab = Lab::founded(1);
+    lab.wait(Span::secs(3));
+    let chain = lab.order_of_chain();
+    (lab, chain)
+}
+
+#[test]
+fn a_node_that_misses_every_other_heartbeat_leaves_a_chain_that_still_commits() {
+    let (mut lab, [head, _, victim, ..]) = settled();
+    let is_lost = RefCell::new([false; 5]);
+    lab.lose(move |from, to, kind| {
+        let is_lost = &mut is_lost.borrow_mut()[from];
+        let counts = to == victim && kind == "heartbeat";
+        *is_lost ^= counts;
+        counts && *is_lost
+    });
+    lab.longest_stop(head, Span::secs(8));
+    assert_eq!(lab.field(victim, "role"), "non_member");
+}
+
+#[test]
+fn a_sound_chain_ignores_a_seal_from_outside() {
+    let (mut lab, _) = settled();
+    lab.kill(&[4]);
+    lab.await_chain(&ALL[..4]);
+    lab.wait(Span::secs(1));
+    let promised = lab.field(0, "promised");
+    let seal = Message::Seal { epoch: Epoch { counter: 99, ..Epoch::default() } };
+    (0..4).for_each(|to| lab.forge(4, to, &seal));
+    lab.wait(Span::secs(1));
+    assert_eq!(lab.field(0, "promised"), promised);
+}
+
+#[test]
+fn a_proposer_soon_goes_on_without_a_node_whose_confirmations_are_lost() {
+    let (mut lab, [_, dead, ..]) = settled();
+    lab.kill(&[dead]);
+    lab.until(|lab| ALL.iter().any(|&it| lab.is_proposing(it)));
+    let proposer = ALL.into_iter().find(|&it| lab.is_proposing(it)).unwrap();
+    let victim = ALL.into_iter().find(|&it| it != dead && it != proposer).unwrap();
+    lab.lose(move |from, _, kind| from == victim && kind == "confirmed");
+    let stop = lab.longest_stop(proposer, Span::secs(3));
+    assert!(stop < Span::millis(1_500), "writes stopped for {stop}");
+}
+
+#[test]
+fn a_member_that_is_dropped_as_silent_is_not_taken_back_as_soon_as_it_is_heard() {
+    let (mut lab, [head, _, victim, ..]) = settled();
+    lab.lose(move |from, to, kind| (from, to) == (victim, head) && kind == "heartbeat");
+    lab.until(|lab| lab.is_proposing(head));
+    lab.lose(|_, _, _| false);
+    lab.wait(Span::millis(1_900));
+    assert_eq!([head, victim].map(|it| lab.field(it, "role")), ["head", "non_member"]);
+}
+
+#[test]
+fn late_word_from_the_tail_ends_the_lease_wait() {
+    let (mut lab, [_, dead, .., tail]) = settled();
+    lab.kill(&[dead]);
+    lab.lose(move |from, to, kind| (from == tail || to == tail) && kind == "seal");
+    let proposer = |lab: &Lab| ALL.into_iter().find(|&it| it != tail && lab.is_proposing(it));
+    lab.until(|lab| proposer(lab).is_some());
+    let proposer = proposer(&lab).unwrap();
+    let began = lab.now();
+    lab.wait(Span::millis(200));
+    lab.lose(|_, _, _| false);
+    lab.until(|lab| !lab.is_proposing(proposer));
+    let took = lab.now().saturating_sub(began);
+    assert!(took < Span::millis(480), "the chain started after {took}");
 }

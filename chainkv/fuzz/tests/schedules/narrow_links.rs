@@ -220,11 +220,31 @@ fn a_node_that_is_slower_to_apply_than_to_fetch_comes_back() {
     assert!(is_back, "it is still out");
 }
 
-/// The known issue review-73.
 #[test]
-#[should_panic(expected = "it falls further behind")]
 fn a_sound_node_gains_however_slowly_it_copies() {
     assert!(gains_with_chunks_of(1 << 10), "it falls further behind");
+}
+
+#[test]
+fn a_node_comes_back_under_load_unless_it_would_be_dropped_as_narrow() {
+    for (others, own) in [(MB / 2, MB / 2), (3 * MB, MB / 2)] {
+        let mut lab = cluster(Settings::default());
+        lab.narrow(&ALL, others);
+        lab.kill(&[4]);
+        lab.await_chain(&ALL[..4]);
+        let mut clients = Clients::new(&ALL[..4], 8, |it| write(it, VALUE_BYTES));
+        clients.run(&mut lab, Span::secs(2));
+        lab.narrow(&[4], own);
+        lab.start(&[4]);
+        let epoch = |lab: &Lab| lab.field(0, "promised")[1..2].parse::<u8>().unwrap();
+        let before = epoch(&lab);
+        let is_back = (0..80).any(|_| {
+            assert!(clients.run(&mut lab, Span::secs(2)) > 0, "writes stopped");
+            lab.field(4, "voter") == "1"
+        });
+        assert!(is_back, "it is still out, where the others carry {others} bytes a second");
+        assert_eq!(epoch(&lab), before + 1, "it took several chains");
+    }
 }
 
 /// Five nodes whose links are all kept full, and their order in the chain.
@@ -258,6 +278,16 @@ fn one_end_of_a_slow_link_is_dropped_under_full_load() {
     assert_eq!(promises(&lab), before, "the chain changed again");
 }
 
+/// The known issue review-71.
+#[test]
+#[should_panic(expected = "the slow link stays")]
+fn one_end_of_a_link_that_is_no_slower_than_a_queue_is_dropped_under_full_load() {
+    let (mut lab, mut clients, [_, _, one, other, _]) = under_full_load();
+    delay_link(&mut lab, [one, other], Span::millis(100));
+    clients.run(&mut lab, Span::secs(6));
+    assert!(is_any_out(&lab, &[one, other]), "the slow link stays");
+}
+
 #[test]
 fn load_does_not_hide_a_link_that_was_slow_before_it() {
     let mut lab = cluster(Settings::default());
@@ -288,13 +318,134 @@ fn the_head_waits_for_the_node_that_it_has_invited_over_a_full_link() {
     assert_eq!(promises(&lab), before, "the chain keeps changing");
 }
 
-/// The known issue review-71.
-#[test]
-#[should_panic(expected = "it sets the pace")]
-fn a_node_with_far_narrower_links_is_dropped() {
+fn members(lab: &Lab) -> Vec<usize> {
+    ALL.into_iter().filter(|&it| !is_any_out(lab, &[it])).collect()
+}
+
+/// The links that are narrow, by the places of their ends in the chain.
+type Narrow = fn(usize, usize) -> bool;
+
+/// Fills links of 20 MB a second, and then cuts some of them to a twentieth.
+fn narrowed_under_load(is_narrow: Narrow) -> (Lab, Clients, [usize; 5]) {
     let mut lab = cluster(Settings::default());
-    let [head, _, narrow, ..] = lab.order_of_chain();
-    lab.narrow(&[narrow], MB);
-    Clients::new(&[head], 8, |it| write(it, MB / 4)).run(&mut lab, Span::secs(6));
-    assert!(is_any_out(&lab, &[narrow]), "it sets the pace");
+    let chain = lab.order_of_chain();
+    let place = |machine| chain.iter().position(|&it| it == machine).unwrap();
+    lab.narrow(&ALL, 20 * MB);
+    let mut clients = Clients::new(&ALL, 10, |it| write(it, MB / 4));
+    clients.run(&mut lab, Span::secs(1));
+    // Only the head receives on four links at once.
+    let rate = if is_narrow(4, 0) { MB / 4 } else { MB };
+    lab.narrow_links(|from, to| is_narrow(place(from), place(to)), rate);
+    (lab, clients, chain)
+}
+
+#[test]
+fn a_node_with_far_narrower_links_is_dropped() {
+    let cases: [(Narrow, &[usize]); 6] = [
+        (|_, to| to == 0, &[0]),
+        (|_, to| to == 2, &[2]),
+        (|_, to| to == 4, &[4]),
+        (|from, _| from == 0, &[0]),
+        (|from, to| from == 3 || to == 3, &[3]),
+        (|from, to| (from, to) == (1, 2), &[1, 2]),
+    ];
+    for (case, (is_narrow, to_blame)) in cases.into_iter().enumerate() {
+        let (mut lab, mut clients, chain) = narrowed_under_load(is_narrow);
+        clients.run(&mut lab, Span::secs(5));
+        let to_blame: Vec<_> = to_blame.iter().map(|&place| chain[place]).collect();
+        assert!(is_any_out(&lab, &to_blame), "in case {case} it sets the pace");
+        assert_eq!(members(&lab).len(), 4, "in case {case}");
+    }
+}
+
+#[test]
+fn two_narrow_nodes_are_both_dropped() {
+    let (mut lab, mut clients, chain) = narrowed_under_load(|_, to| to == 1 || to == 3);
+    clients.run(&mut lab, Span::secs(10));
+    assert_eq!(chain.map(|it| is_any_out(&lab, &[it])), [false, true, false, true, false]);
+}
+
+#[test]
+fn a_narrow_node_stays_out_until_its_links_recover() {
+    let (mut lab, mut clients, chain) = narrowed_under_load(|_, to| to == 2);
+    clients.run(&mut lab, Span::secs(5));
+    // It could keep up with this load, and would then hold up the next.
+    let (before, mut clients) = (promises(&lab), Clients::new(&ALL, 1, |_| "SET k v".into()));
+    clients.run(&mut lab, Span::secs(70));
+    assert_eq!((promises(&lab), members(&lab).len()), (before, 4));
+    for _ in 0..2 {
+        lab.narrow(&ALL, 20 * MB);
+        lab.wait(Span::secs(7));
+        assert!(lab.is_chain(&ALL), "it is still out");
+        lab.narrow(&[chain[2]], MB);
+        Clients::new(&ALL, 10, |it| write(it, MB / 4)).run(&mut lab, Span::secs(6));
+        assert!(is_any_out(&lab, &[chain[2]]), "what it proved earlier keeps it in");
+    }
+}
+
+#[test]
+fn a_narrow_node_returns_once_all_are_as_narrow() {
+    let (mut lab, mut clients, _) = narrowed_under_load(|_, to| to == 2);
+    clients.run(&mut lab, Span::secs(4));
+    lab.wait(Span::secs(2));
+    assert_eq!(members(&lab).len(), 4);
+    lab.narrow(&ALL, MB);
+    lab.wait(Span::secs(40));
+    lab.await_chain(&ALL);
+}
+
+#[test]
+fn the_chain_stays_unless_three_nodes_have_far_wider_links() {
+    let cases: [(&[usize], u64); 2] = [(&[2], 5 * MB), (&[1, 2, 3], 20 * MB)];
+    for (narrow, others) in cases {
+        let mut lab = cluster(Settings::default());
+        lab.narrow(&ALL, others);
+        lab.narrow(narrow, MB);
+        let (before, mut clients) =
+            (promises(&lab), Clients::new(&ALL, 10, |it| write(it, MB / 4)));
+        let written = clients.run(&mut lab, Span::secs(20)) * MB / 4;
+        assert_eq!(promises(&lab), before, "the chain changed");
+        assert!(written > 16 * MB, "probes left room for only {written} bytes");
+    }
+}
+
+/// Five nodes whose clients fill links of 1 Mbit/s with writes of this length.
+fn thin_network(bytes: u64) -> (Lab, Clients, [usize; 5]) {
+    let mut lab = cluster(Settings::default());
+    let chain = lab.order_of_chain();
+    lab.narrow(&ALL, MB / 8);
+    let mut clients = Clients::new(&ALL, 10, |it| write(it, bytes));
+    clients.run(&mut lab, Span::secs(1));
+    (lab, clients, chain)
+}
+
+/// That is what TCP does where several senders fill one short queue.
+#[test]
+fn a_link_that_pauses_on_a_full_thin_network_does_not_change_the_chain() {
+    let (mut lab, mut clients, [head, others @ ..]) = thin_network(VALUE_BYTES);
+    let before = promises(&lab);
+    for paused in others {
+        lab.lose(move |from, to, kind| (from, to) == (paused, head) && kind == "heartbeat");
+        clients.run(&mut lab, Span::secs(3));
+    }
+    assert_eq!(promises(&lab), before, "the chain changed");
+}
+
+#[test]
+fn an_entry_that_takes_seconds_over_each_link_does_not_change_the_chain() {
+    let (mut lab, mut clients, _) = thin_network(MB);
+    let before = promises(&lab);
+    clients.run(&mut lab, Span::secs(20));
+    assert_eq!(promises(&lab), before, "the chain changed");
+}
+
+#[test]
+fn a_full_thin_network_does_not_hide_a_dead_node() {
+    for place in 0..5 {
+        let (mut lab, mut clients, chain) = thin_network(VALUE_BYTES);
+        lab.kill(&[chain[place]]);
+        clients.run(&mut lab, Span::millis(2_500));
+        let promised = lab.field(chain[(place + 1) % 5], "promised");
+        assert!(!promised.starts_with("e1."), "member {place} is still waited for");
+    }
 }

@@ -103,17 +103,13 @@ fn many_lanes_leave_no_backlog_behind() {
     passes_under_many_lucks("many-lanes-outlast-the-load");
 }
 
-/// Each plan is expected to fail, but only for want of service. Few lucks show it, so the plan's own
-/// is tried first, and the others matter only once an edit has shifted the schedule.
+/// With the window always taken, most turns once ended in an answer that was just too late.
 #[test]
-fn open_bugs_still_show() {
-    for file in std::fs::read_dir("../../zoo/open").unwrap() {
-        let path = file.unwrap().path();
-        let plan = Plan::from_json(&std::fs::read_to_string(&path).unwrap()).unwrap();
-        let violation = std::iter::once(plan.luck)
-            .chain((1..=2_000).map(Seed))
-            .find_map(|luck| run::<ChainKv>(&Plan { luck, ..plan.clone() }).violation);
-        let property = violation.map(|it| it.property);
-        assert_eq!(property.as_deref(), Some("liveness"), "{}", path.display());
-    }
+fn turns_end_in_time_where_writes_take_most_of_the_timeout() {
+    let text = std::fs::read_to_string("regressions/slow-writes-miss-their-turn.json").unwrap();
+    let plan = Plan::from_json(&text).unwrap();
+    let outcomes = (1..=8).map(|luck| run::<ChainKv>(&Plan { luck: Seed(luck), ..plan.clone() }));
+    let acknowledged: u64 = outcomes.map(|it| it.stats["writes_acked"]).sum();
+    // Each run has about 40, and had about 17.
+    assert!(acknowledged > 8 * 28, "{acknowledged}");
 }

@@ -1,4 +1,5 @@
-//! Plans on which a check once raised a false alarm. docs/bugs-found.md describes them.
+//! Plans on which a check once raised a false alarm, or that showed a bug too rarely for the zoo.
+//! docs/bugs-found.md and the journal describe them.
 
 #[test]
 fn no_false_alarm_comes_back() {

@@ -6,12 +6,14 @@ use bytes::{Buf, BytesMut};
 use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
-use socket2::{Domain, Socket, Type};
-use std::io::{self, ErrorKind, Read, Write};
+use socket2::{Domain, SockRef, Socket, Type};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::{Shutdown, SocketAddr};
 use std::time::Duration;
 
 const BACKLOG: i32 = 4096;
+const MSG_EOR: i32 = 0x80;
+const MSG_NOSIGNAL: i32 = 0x4000;
 
 /// A drained buffer that grew beyond this gives its memory back.
 const IDLE_BUFFER_BYTES: usize = 16 << 10;
@@ -116,13 +118,23 @@ pub struct Stream {
     pub writable: bool,
     /// The end of input is waiting, so a short read does not mean that there is no more to learn.
     pub ending: bool,
+    /// Whether the kernel must keep each write apart. Otherwise it adds to the last one that is unsent,
+    /// up to 64 KiB, whatever its limit on unsent bytes is.
+    pub separates_writes: bool,
 }
 
 impl Stream {
     pub fn new(mut socket: TcpStream, registry: &Registry, source: Source) -> io::Result<Stream> {
         socket.set_nodelay(true)?;
         registry.register(&mut socket, source.into(), Interest::READABLE | Interest::WRITABLE)?;
-        Ok(Stream { socket, tls: None, readable: false, writable: false, ending: false })
+        Ok(Stream {
+            socket,
+            tls: None,
+            readable: false,
+            writable: false,
+            ending: false,
+            separates_writes: false,
+        })
     }
 
     pub fn note(&mut self, event: &Event) {
@@ -169,9 +181,11 @@ impl Stream {
     /// Sends as much of `output` as the kernel takes.
     pub fn send(&mut self, output: &mut BytesMut) -> io::Result<()> {
         while self.writable && !output.is_empty() && !self.is_handshaking() {
+            let flags = if self.separates_writes { MSG_NOSIGNAL | MSG_EOR } else { MSG_NOSIGNAL };
+            let mut socket = Flagged(SockRef::from(&self.socket), flags);
             let sent = match &mut self.tls {
-                Some(tls) => tls.send(&mut self.socket, output),
-                None => self.socket.write(output).map(|length| output.advance(length)),
+                Some(tls) => tls.send(&mut socket, output),
+                None => socket.write(output).map(|length| output.advance(length)),
             };
             match sent {
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
@@ -192,5 +206,22 @@ impl Stream {
         }
         // This fails only if the connection is gone, which the next read finds.
         let _ = self.socket.shutdown(Shutdown::Write);
+    }
+}
+
+/// A socket whose writes have these flags.
+struct Flagged<'a>(SockRef<'a>, i32);
+
+impl Write for Flagged<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.send_with_flags(bytes, self.1)
+    }
+
+    fn write_vectored(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
+        self.0.send_vectored_with_flags(parts, self.1)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

@@ -74,7 +74,7 @@ PARTS = {part.__name__: part for part in (
     safety.lies, safety.storm, safety.load, safety.outages, safety.clocks, safety.frozen, safety.rebuild,
     availability.single, availability.lossy, availability.long_packets, availability.thin_link, availability.slow,
     availability.short_cpu, availability.slow_link, availability.slow_reads, availability.long_read,
-    availability.crowded, availability.overload, availability.thin_network,
+    availability.crowded, availability.overload, availability.thin_network, availability.narrow_node,
     availability.far_rebuild, availability.busy_rebuild, availability.flooded_rebuild,
     availability.half_full, availability.planned,
     availability.no_chain, interface.commands, interface.counting, interface.backup, interface.operator)}

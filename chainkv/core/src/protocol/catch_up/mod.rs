@@ -227,7 +227,11 @@ impl CatchUp {
         // A chunk for which there is no room comes again, and must not count twice towards the rate.
         let is_taken = after == store.log.last() && can_take_more(store, need);
         let new = if is_taken { entries.iter().map(Entry::weight).sum() } else { 0 };
+        let asked_at = self.source.as_ref().map(|source| source.answered_at);
         let Some(source) = self.source_answered(io, from, new) else { return false };
+        // While a long answer crossed a full link, the log grew by more than a new chain would wait for.
+        let is_outdated =
+            asked_at.is_some_and(|at| source.sending_at > at && source.answered_at > at + TICK);
         source.last_position = Some(last_position);
         if last_position <= store.log.last() {
             sometimes!(io.host, last_position < store.log.last(), "copy.source_is_behind");
@@ -249,7 +253,7 @@ impl CatchUp {
         // A duplicate chunk must not cause a request, or each duplicate would start its own stream
         // of requests.
         let is_news = matched > core::mem::replace(&mut source.matched, matched);
-        if store.log.last() < last_position {
+        if store.log.last() < last_position || (is_outdated && is_news) {
             self.wants_more |= is_news && !buggify!(io.host, "copy.slowly");
         } else {
             let now = io.host.now();

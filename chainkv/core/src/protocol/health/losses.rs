@@ -21,6 +21,7 @@ impl LossMeter {
             if let Some((_, at)) = peers.latest(node)
                 && (HEARTBEAT_MISSED..LOSS_MEMORY).contains(&now.since(at))
                 && is_on_time
+                && now.since(at) >= HEARTBEAT_MISSED + peers.allowance(node, now)
                 && gaps.back() != Some(&at)
             {
                 gaps.push_back(at);

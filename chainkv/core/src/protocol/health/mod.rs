@@ -7,6 +7,7 @@
 //! is.
 
 mod blame;
+mod capacity;
 mod distrust;
 mod gaps;
 mod losses;
@@ -16,6 +17,7 @@ mod round_trips;
 #[cfg(test)]
 mod tests;
 
+pub(super) use capacity::TIMES_WIDER;
 pub(super) use peers::{Peers, are_linked};
 
 use super::timeouts::{
@@ -23,6 +25,7 @@ use super::timeouts::{
 };
 use crate::chain::{MAJORITY, NodeSet};
 use crate::{Chain, Delays, NODES, Settings, Slowness};
+use capacity::Capacity;
 use distrust::Distrust;
 use gaps::Gaps;
 use losses::LossMeter;
@@ -89,6 +92,10 @@ pub(super) struct Sample {
     /// The lookups under way, and whether a client's has taken long.
     pub(super) lookups: u64,
     pub(super) has_late_read: bool,
+    /// The peers whose links are full, and the bytes a second that each link carries.
+    pub(super) link_usage: (NodeSet, [u32; NODES]),
+    /// The peers that are taking in a backlog.
+    pub(super) draining_links: NodeSet,
 }
 
 pub(super) struct Health {
@@ -97,6 +104,7 @@ pub(super) struct Health {
     pub(super) peers: Peers,
     pub(super) distrust: Distrust,
     pub(super) gaps: Gaps,
+    pub(super) capacity: Capacity,
     pub(super) syncs: SyncMeter,
     pub(super) reads: ReadMeter,
     /// Whether this node's reads of its disk are being judged.
@@ -134,6 +142,7 @@ impl Health {
             peers: Peers::new(me, Span::millis(settings.silence_ms)),
             distrust: Distrust::default(),
             gaps: Gaps::default(),
+            capacity: Capacity::default(),
             syncs: SyncMeter::default(),
             reads: ReadMeter::default(),
             doubts_reads: false,
@@ -172,17 +181,26 @@ impl Health {
     pub(super) fn tick(&mut self, now: Instant, sample: Sample) {
         // Time that the process spent paused says nothing about its disk or its links.
         let elapsed = now.since(self.ticked_at).min(TICK + TICK / 4);
+        let is_network_thin = self.capacity.is_network_thin(self.me, &self.peers, now);
+        self.peers.tick(is_network_thin, sample.draining_links, now);
         self.losses.tick(now, &self.peers, elapsed == now.since(self.ticked_at));
         let has_committed = sample.committed > self.sample.committed;
         (self.sample, self.ticked_at) = (sample, now);
         self.checkpoints.tick(now, elapsed, &sample);
         self.lookups.tick(now, elapsed, &sample);
+        self.tick_capacity(now);
         self.assess_self(now, elapsed);
         self.syncs.tick(self.sync_max(now), self.score > Span::ZERO);
         self.tick_reads(now);
         self.gaps.forget_restarted(&self.peers);
         self.watch_chain(now, has_committed);
         self.take_blame(now);
+    }
+
+    fn tick_capacity(&mut self, now: Instant) {
+        let members = self.watched.iter().flat_map(|it| it.chain.nodes()).collect();
+        let (usage, is_suspect) = (self.sample.link_usage, self.score > Span::ZERO);
+        self.capacity.tick((self.me, members), usage, is_suspect, &self.peers, now);
     }
 
     fn tick_reads(&mut self, now: Instant) {
@@ -200,6 +218,8 @@ impl Health {
         let is_forming =
             self.peers.heard(now).any(|(_, it)| it.proposing && it.promised == chain.epoch);
         let has_reason = sample.is_idle || is_forming || self.is_congested(chain, now);
+        let hops = || chain.nodes().zip(chain.nodes().skip(1));
+        let has_reason = has_reason || hops().any(|(from, to)| self.is_crossing(from, to, now));
         let members = || self.peers.heard(now).filter(|it| chain.nodes().any(|node| node == it.0));
         let holders = members().filter(|(_, it)| it.last_position.index > sample.committed).count();
         let is_loaded = members().any(|(node, _)| self.peers.is_loaded(node, now));
@@ -211,6 +231,11 @@ impl Health {
             watched.progress_at = now;
         }
         watched.has_served = sample.is_serving;
+    }
+
+    /// Whether data is on its way over this link of a thin network.
+    pub(super) fn is_crossing(&self, from: NodeId, to: NodeId, now: Instant) -> bool {
+        self.capacity.is_crossing(self.me, (from, to), &self.peers, now)
     }
 
     fn assess_self(&mut self, now: Instant, elapsed: Span) {
@@ -288,7 +313,7 @@ impl Health {
             || self.reads.latency(now) > self.read_max(now) / divisor
     }
 
-    /// The rule for round trips misses one slow link, and takes two far nodes for the usual.
+    /// The rule for round trips misses one slow or narrow link, and takes two far nodes for the usual.
     fn has_slow_link(&self, now: Instant, divisor: u64) -> bool {
         let mut links = RoundTrips::default();
         let hears = self.peers.heard(now).map(|(node, _)| node).collect();
@@ -298,6 +323,7 @@ impl Health {
         }
         let limit = |usual| (self.settings.slow_ms + u64::from(usual)) * TIMES_USUAL / divisor;
         links.leave_out(self.me, self.sample.last_chain, limit)
+            || self.capacity.is_narrow(self.me, self.sample.last_chain, &self.peers, now)
     }
 
     fn is_lossy(&self, now: Instant, divisor: u64) -> bool {
@@ -424,7 +450,7 @@ impl Health {
             let evict = |reason| Some(Verdict::Evict(other.node, reason));
             let latest = self.peers.latest(other.node).filter(|(_, at)| at > since);
             let heard_at = latest.map_or(*since, |(_, at)| at);
-            if now.since(heard_at) >= silence {
+            if now.since(heard_at) >= silence + self.peers.allowance(other.node, now) {
                 return evict(EvictionReason::Silent);
             }
             let Some((status, _)) = latest else { continue };

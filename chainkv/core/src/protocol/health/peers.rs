@@ -2,7 +2,7 @@
 //! it depends on what a heartbeat said, not on when it came.
 
 use crate::chain::{NodeSet, all_nodes};
-use crate::protocol::timeouts::QUEUEING;
+use crate::protocol::timeouts::{QUEUEING, RETRANSMISSION};
 use crate::{Chain, NODES, Status};
 use reprise_host::{Instant, NodeId, Span};
 
@@ -11,6 +11,8 @@ pub(in crate::protocol) struct Peers {
     silence: Span,
     latest: [Option<(Status, Instant)>; NODES],
     round_trips: [RoundTrip; NODES],
+    /// When data last filled a thin network, which may hold up each peer.
+    crowded_at: [Option<Instant>; NODES],
     /// This node's own [`Status::busy_links`].
     pub(in crate::protocol) busy_links: NodeSet,
 }
@@ -43,8 +45,49 @@ impl RoundTrip {
 
 impl Peers {
     pub(in crate::protocol) fn new(me: NodeId, silence: Span) -> Peers {
-        let (round_trips, busy_links) = Default::default();
-        Peers { me, silence, latest: [None; NODES], round_trips, busy_links }
+        let (round_trips, crowded_at, busy_links) = Default::default();
+        Peers { me, silence, latest: [None; NODES], round_trips, crowded_at, busy_links }
+    }
+
+    /// A backlog for a node that has failed is no sign of load. So a link excuses only other nodes, and
+    /// only while both ends are on time, unless it is seen to be `draining`.
+    pub(super) fn tick(&mut self, is_network_thin: bool, draining: NodeSet, now: Instant) {
+        if !is_network_thin {
+            self.crowded_at = Default::default();
+            return;
+        }
+        let on_time: NodeSet = self.on_time(now).map(|(node, _)| node).chain([self.me]).collect();
+        let own = [(self.me, self.busy_links)];
+        let busy = self.heard(now).map(|(node, it)| (node, it.busy_links)).chain(own);
+        let links = busy.flat_map(|(from, to)| to.iter().map(move |to| [from, to]));
+        let links = links.filter(|ends| ends.iter().all(|&end| on_time.contains(end)));
+        let others = links.flat_map(|ends| all_nodes().filter(move |it| !ends.contains(it)));
+        let crowded: NodeSet = others.chain(draining.iter()).collect();
+        crowded.iter().for_each(|peer| self.crowded_at[peer.index()] = Some(now));
+    }
+
+    /// How much later than otherwise a peer's messages may be, with nothing wrong but the load. A
+    /// peer that the others miss too has failed, and is not waited for.
+    pub(super) fn allowance(&self, peer: NodeId, now: Instant) -> Span {
+        let is_crowded =
+            self.crowded_at[peer.index()].is_some_and(|at| now.since(at) < self.silence);
+        let witnesses = || self.on_time(now).filter(|&(node, _)| node != peer);
+        let is_up = || {
+            witnesses().next().is_none()
+                || witnesses().any(|(_, it)| it.hears_on_time.contains(peer))
+        };
+        if is_crowded && is_up() { RETRANSMISSION } else { Span::ZERO }
+    }
+
+    /// The peers that are heard without any [`Self::allowance`].
+    pub(in crate::protocol) fn on_time(
+        &self,
+        now: Instant,
+    ) -> impl Iterator<Item = (NodeId, &Status)> {
+        all_nodes().filter_map(move |node| {
+            let (status, at) = self.latest(node)?;
+            (now.since(at) < self.silence).then_some((node, status))
+        })
     }
 
     pub(in crate::protocol) fn record(&mut self, node: NodeId, status: Status, now: Instant) {
@@ -95,8 +138,10 @@ impl Peers {
     /// The second longest of the latest round trips.
     pub(super) fn round_trip(&self, now: Instant) -> Span {
         let mut longest = [Span::ZERO; 2];
-        for trip in self.heard(now).map(|(node, _)| self.round_trips[node.index()]) {
-            let took = if trip.is_loaded { trip.without(QUEUEING) } else { trip.latest };
+        for (node, _) in self.heard(now) {
+            let (trip, queueing) =
+                (self.round_trips[node.index()], QUEUEING + self.allowance(node, now));
+            let took = if trip.is_loaded { trip.without(queueing) } else { trip.latest };
             longest = [longest[0].max(took), longest[1].max(longest[0].min(took))];
         }
         longest[1]
@@ -107,7 +152,8 @@ impl Peers {
         core::array::from_fn(|peer| {
             let trip = self.round_trips[peer];
             let is_loaded = trip.is_loaded || self.is_loaded(NodeId(peer as u8), now);
-            if is_loaded { trip.without(QUEUEING * 2) } else { trip.latest }
+            let queueing = QUEUEING * 2 + self.allowance(NodeId(peer as u8), now);
+            if is_loaded { trip.without(queueing) } else { trip.latest }
         })
     }
 
@@ -148,7 +194,7 @@ impl Peers {
     ) -> impl Iterator<Item = (NodeId, &Status)> {
         all_nodes().filter_map(move |node| {
             let (status, at) = self.latest(node)?;
-            (now.since(at) < self.silence).then_some((node, status))
+            (now.since(at) < self.silence + self.allowance(node, now)).then_some((node, status))
         })
     }
 

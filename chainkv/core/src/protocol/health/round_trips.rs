@@ -24,17 +24,12 @@ impl RoundTrips {
         Some(as_seen(one, other)?.min(as_seen(other, one)?))
     }
 
-    /// Each set of nodes that could be a chain, with its longest round trip.
-    fn chains(&self) -> impl Iterator<Item = (NodeSet, u32)> {
-        let sets = (0..1_u8 << NODES).filter(|bits| bits.count_ones() as usize >= MAJORITY);
-        sets.filter_map(|bits| {
-            let set: NodeSet = all_nodes().filter(|node| bits >> node.0 & 1 == 1).collect();
-            let mut pairs = set.iter().flat_map(|one| set.iter().map(move |other| (one, other)));
-            let longest = pairs.try_fold(0, |longest, (one, other)| match one < other {
-                true => Some(longest.max(self.round_trip(one, other)?)),
-                false => Some(longest),
-            });
-            Some((set, longest?))
+    /// The longest round trip of each set of nodes that could be a chain.
+    fn longest_of_chains(&self) -> impl Iterator<Item = u32> {
+        possible_chains().filter_map(|set| {
+            pairs(set).try_fold(0, |longest, (one, other)| {
+                Some(longest.max(self.round_trip(one, other)?))
+            })
         })
     }
 
@@ -51,12 +46,30 @@ impl RoundTrips {
                 .filter_map(|peer| self.round_trip(node, peer))
                 .any(|it| u64::from(it) > limit)
         };
-        let usual = || self.chains().map(|(_, longest)| longest).min();
+        let usual = || self.longest_of_chains().min();
         let Some(limit) = exceeds(limit(0)).then(usual).flatten().map(limit) else { return false };
-        let quick = self.chains().filter(|&(_, longest)| u64::from(longest) <= limit);
-        let best = quick.min_by_key(|(set, _)| {
-            Reverse((set.iter().count(), set.iter().filter(|&it| last.contains(it)).count()))
-        });
-        exceeds(limit) && best.is_some_and(|(set, _)| !set.contains(node))
+        let is_quick =
+            |one, other| self.round_trip(one, other).is_some_and(|it| u64::from(it) <= limit);
+        exceeds(limit) && best_chain(last, is_quick).is_some_and(|set| !set.contains(node))
     }
+}
+
+/// The largest set of nodes whose links are all good, and then the one with most of the `last` chain.
+pub(super) fn best_chain(
+    last: NodeSet,
+    is_good: impl Fn(NodeId, NodeId) -> bool,
+) -> Option<NodeSet> {
+    let good = possible_chains().filter(|&set| pairs(set).all(|(one, other)| is_good(one, other)));
+    good.min_by_key(|set| {
+        Reverse((set.iter().count(), set.iter().filter(|&it| last.contains(it)).count()))
+    })
+}
+
+fn possible_chains() -> impl Iterator<Item = NodeSet> {
+    let sets = (0..1_u8 << NODES).filter(|bits| bits.count_ones() as usize >= MAJORITY);
+    sets.map(|bits| all_nodes().filter(|node| bits >> node.0 & 1 == 1).collect())
+}
+
+fn pairs(set: NodeSet) -> impl Iterator<Item = (NodeId, NodeId)> {
+    set.iter().flat_map(move |one| set.iter().filter(move |&it| one < it).map(move |it| (one, it)))
 }

@@ -30,6 +30,9 @@ impl Protocol {
             let (late, prompt): (Vec<Report>, Vec<Report>) =
                 proposal.reports.iter().partition(|&&(node, _)| waiting_for.contains(node));
             let Some(&(first, _)) = late.first() else { return };
+            if late.iter().any(|&(node, _)| self.health.is_crossing(self.me.node, node, now)) {
+                return;
+            }
             if waited >= allowed && self.are_enough(&prompt) && !self.health.should_step_aside(now)
             {
                 sometimes!(io.host, "proposal.goes_on_without_late_node");

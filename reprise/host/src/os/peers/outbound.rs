@@ -24,7 +24,7 @@ const HANDSHAKE_TIMEOUT: Span = Span::secs(3);
 /// The length of the first slice of each flush, and also the most that the kernel may hold back unsent.
 /// An expedited message waits for both.
 const SLICE_BYTES_MIN: usize = 4 << 10;
-/// Slices double up to this while the kernel takes them, which saves system calls on a fast link.
+/// Slices grow up to this while the kernel takes them, which saves system calls on a fast link.
 const SLICE_BYTES_MAX: usize = 32 << 10;
 
 /// One link to each node.
@@ -147,7 +147,7 @@ impl Link {
                 let source = Source::Outbound(self.hello.to.0.into());
                 let stream = self.connect(address, registry, source)?;
                 keep_queues_short(SockRef::from(&stream.socket));
-                self.stream = Some(stream);
+                self.stream = Some(Stream { separates_writes: true, ..stream });
             }
             _ => {}
         }
@@ -155,14 +155,14 @@ impl Link {
     }
 
     fn transmit(&mut self) -> io::Result<()> {
-        let mut slice_bytes = SLICE_BYTES_MIN;
+        let mut taken = 0;
         loop {
+            taken += self.output.len();
             self.stream.as_mut().expect("it is established").send(&mut self.output)?;
-            if !self.refill(slice_bytes) {
+            if !self.refill((taken / 3).clamp(SLICE_BYTES_MIN, SLICE_BYTES_MAX)) {
                 self.is_full = !self.waiting.is_empty();
                 return Ok(());
             }
-            slice_bytes = SLICE_BYTES_MAX.min(2 * slice_bytes);
         }
     }
 
@@ -211,6 +211,8 @@ impl Link {
 /// If any of this fails, expedited messages merely wait longer on a full link.
 fn keep_queues_short(socket: SockRef<'_>) {
     let _ = socket.set_tcp_notsent_lowat(SLICE_BYTES_MIN as u32);
+    // On a narrow link few packets are in flight, so most losses end in a timeout, and those double.
+    let _ = socket.set_tcp_thin_linear_timeouts(true);
     // BBR does not slow down for losses, so several senders that fill one short queue lose so much
     // that they seem dead. Reno is the one that every process may choose.
     if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
