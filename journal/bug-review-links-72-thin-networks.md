@@ -26,5 +26,6 @@ Only `thin_network` in `tests/audit/store/check` tests the host's part, since th
 
 ## Cost
 
-Heartbeats have one more byte. On a thin network that is full, a dead node is noticed after up to 2.5 s, and a link that is cut one way after about 5 s. A long backlog takes a few more system calls.
+Heartbeats have one more byte. On a thin network that is full, a dead node is noticed after up to 2.5 s, and a link that is cut one way after about 5 s. A long backlog takes more system calls.
+Over links of 20 ms, writes of 1 MB fell from 8.4 and 9.0 to 6.4 and 7.3 MB/s, on an overloaded machine and with the probes of review-71. On loopback there was no clear change.
 Nearly all long writes still time out at 1 Mbit/s under such load, as the documents allow.
