@@ -19,6 +19,7 @@ An answer that took over 250 ms on a full link no longer counts as catching up.
 ## Test
 
 `narrow_links::a_sound_node_gains_however_slowly_it_copies` and `a_node_comes_back_under_load_unless_it_would_be_dropped_as_narrow`, in `chainkv/fuzz/tests/schedules`.
+`a_slow_rebuild_does_not_swell_the_sender` in `chainkv/sim` needs a rebuild that outlasts twenty checkpoints, and now saw 14. It hides the copy rate from the head, so that its writes run freely as before.
 
 ## Cost
 

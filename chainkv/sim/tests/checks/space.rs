@@ -20,7 +20,11 @@ struct RecordsFileSize {
 }
 
 impl InjectedBug for RecordsFileSize {
-    fn receive(&mut self, host: &mut dyn Host, from: NodeId, message: Message) -> Inbox {
+    fn receive(&mut self, host: &mut dyn Host, from: NodeId, mut message: Message) -> Inbox {
+        // The head would slow the writes down for the copy, which would then outlast few checkpoints.
+        if let Message::Heartbeat(status) = &mut message {
+            status.copy_rate = 0;
+        }
         if let Message::SnapshotFetch { .. } = message {
             CHECKPOINTS.fetch_max(*self.checkpoints.get_or_insert(0), Relaxed);
             host.spawn_io(Box::new(|host| {
