@@ -26,3 +26,7 @@ mapping raised no SIGBUS, missed later writes to its file, and grew by zeros. Al
 
 `mprotect` still did nothing to static data, the heap or the main stack, any page could run, and `mremap` lost a protection. All are now enforced, and
 static data moves between processes in pieces that each have one protection. Tests: the suites `static_data` and `generated_code`.
+
+**Review.** Thirty-odd accesses were compared with Linux. Running a file's constants or the main stack, and using memory past the heap's end, still passed, and
+`mprotect` across a hole succeeded. All four are fixed, at the cost of an `mprotect` for each `brk`; tests: the suites `doubtful_code` and `static_data`.
+A call into a closed library still passes ([review-123](bug-review-123-library-outlives-dlclose.md)). So does a wild pointer to an address that `mmap` has yet to hand out.

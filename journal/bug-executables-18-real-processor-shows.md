@@ -2,27 +2,37 @@
 
 ## How it showed
 
-`rsqrtss`, `rcpss`, `logl` and `xgetbv` gave other bits under QEMU, and `rdrand` differed between runs.
+`rsqrtss`, `rcpss`, `logl` and `xgetbv` gave other bits under QEMU, and `rdrand` differed between runs. After the first fix, that still happened where code jumped
+into the middle of another instruction, in generated code and in a program's own file alike.
 
 ## Cause
 
-The loader left these instructions alone.
+The loader left these instructions alone. The first search of generated code read its bytes in order, as a disassembler does.
 
 ## Fix
 
-It rewrites them, and a run that executes one is `unsupported`. Generated code is not rewritten. So each page of it is searched before it runs, and again after
-each store to it (`kernel/generated_code.rs`). Such an instruction, or `cpuid`, gets a breakpoint if it lies among ordinary code. If it might be data, its page runs a step at a time.
-Stepping alone was tried first, but a JVM keeps `rcpps` beside hot code, and a small Java program then did not finish in 100 s.
+The loader rewrites them, and a run that executes one is `unsupported`.
+
+Generated code is not rewritten. Each page of it is searched before it runs, and again after each store to it (`kernel/generated_code.rs`). If such an opcode, or that of `cpuid`,
+lies at any offset, the page never runs freely. The simulator decodes from where the thread really is, and runs a copy of the next few instructions (`memory/copies.rs`).
+This replaces the guesses at what is code, and the breakpoints. Stepping such pages was tried first, and a small Java program did not finish in 100 s. Breakpoints
+on hidden opcodes were not tried: they change constants and the distances of calls, which a JVM reads back.
+
+A page of a program's own file gets the same treatment if a jump, an operand or a relocation leads to a hidden opcode. A file's constants can no longer run.
+
+**Still open:** an address inside one of a file's instructions that the program computes at run time (`tests/audit/run executables-18`). Such opcodes lie on 58 of the 339 pages of glibc's code,
+59 of Redis's 277 and 355 of etcd's 2,559. Checking those pages would slow every program as it slows Node below, and an emulator could run none. Moving each
+enclosing instruction to a stub would only turn the mismatch into a crash for which the program is blamed. Neither was built.
 
 ## Test
 
-`what_is_not_emulated_is_never_ignored` in `reprise/linux/tests/linux/failures.rs`, and the conformance suite `generated_code`.
+`what_is_not_emulated_is_never_ignored` and `an_instruction_that_is_hidden_inside_another_does_not_show_the_real_processor` in `reprise/linux/tests/linux/failures.rs`,
+and the conformance suites `generated_code` and `doubtful_code`.
 
 ## Cost
 
 Programs that execute these, as some built with `-ffast-math` do, cannot be tested. Each change between writing and running a page of generated code
-costs a fault. Stepping every page in which the two bytes of an opcode merely occur would be certain, but too slow for a JVM. So the search decodes from some way before them,
-and code that jumps into the middle of another instruction can evade it (`tests/audit/executables/repro/executables-18-instruction-inside-another`).
+costs a fault. On a busy machine, a checked seed of a small Java program that computes takes 25 s of CPU, where it took 8.
 
 **Review.** `logl` is `unsupported`. The functions of `double`, `sqrtl`, `fmodl`, `strtold` and an unoptimised C++ `uniform_real_distribution` still
 run.

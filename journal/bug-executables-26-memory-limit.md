@@ -23,3 +23,8 @@ filled between two counts, and its verdict is that same `unsupported`.
 
 A leak must fill 8 GiB before it is a finding, where 2.5 was enough, and the simulator may hold 3.6 GiB. A leak of zeros, or one inside a single huge mapping
 that is filled at once, is `unsupported`, at an event that can vary. Crash reports have the new cause `capacity`.
+
+**Review.** A sparse 6 GiB, a fork of 1.2 GiB, a `realloc` up to 2 GiB and refilling after `MADV_DONTNEED` ran as on Linux. But filling and freeing 1.5 GiB eight times was stopped as a hang, on a busy
+machine: time passed only when the count grew, so all rounds were one event. Now it also passes after each large mapping.
+Test: `time_passes_whenever_a_program_fills_much_memory_although_it_freed_as_much`. And 9.4 GiB given back with `MADV_FREE` was a `memory` finding. A process
+that has held 256 MiB now loses such pages at once, as Linux may make it; test: `a_large_process_does_not_hold_what_it_has_freed_lazily`.

@@ -1,16 +1,16 @@
-# review-121: an object file in a `read_only` directory fails the build
+# review-121: an object file in a `read_only` directory failed the build
 
 ## How it showed
-A review shared Python's library, which has a `.o` file. With any such file, even one that nothing opens, the build ends with "cannot load …: it is not a usable ELF file: it has nothing to load".
+A review shared Python's library, which has a `.o` file. With any such file, even one that nothing opens, the build ended with "cannot load …: it is not a usable ELF file: it has nothing to load".
 
 ## Cause
-By the error, every ELF file under `read_only` is prepared for loading, and one that cannot be is an error.
+Every ELF file of a build is prepared for loading, and one that could not be was an error.
 
 ## Fix
-Open, and none was tried. Share a copy of the directory without that file.
+Such a file is plain data, as is one for another processor. Running it with `execve` is `unsupported`. A node's program and its libraries are still checked when the build is made.
 
 ## Test
-`tests/audit/run review-121`, an expected failure. The same system passes before the file is added.
+`a_shared_directory_may_hold_elf_files_that_nothing_loads` in `reprise/cli/tests/executables/verdicts.rs`.
 
 ## Cost
-None yet.
+None.

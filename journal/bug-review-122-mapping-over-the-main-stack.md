@@ -1,17 +1,18 @@
-# review-122: a program that is refused a mapping over its main stack is blamed for a failed start
+# review-122: a program that was refused a mapping over its main stack was blamed for a failed start
 
 ## How it showed
 A review embedded a JVM on a program's main thread. It was refused `MAP_FIXED` over its stack, and was reported as a failed start.
 
 ## Cause
-The main stack lies outside what a node may map, so `kernel/mmap.rs` refuses with `ENOMEM`. A program that then exits at once is rightly `unsupported`.
-But opening a file on the disk counts as having carried on (`is_progress` in `kernel/dispatch.rs`), so one that first writes an error report is blamed. That may follow any refusal.
+The main stack lies outside what a node may map, so the call failed with `ENOMEM`. A program that then exits at once is `unsupported`.
+But opening a file on the disk counted as having carried on, so one that first wrote an error report was blamed. That could follow any refusal.
 
 ## Fix
-Open, and none was tried.
+Anonymous `MAP_FIXED` and `munmap` work on the main stack. A fixed address anywhere else outside the node's mappings is `unsupported` at once, since Linux would grant it.
+After a refusal, opening a file shows progress only if the program can read what the file held.
 
 ## Test
-`tests/audit/run review-122`, an expected failure. Its small C program passes on Linux. No JVM is in the test.
+The conformance suite `main_stack`, the case `foreign_address` in `reprise/linux/tests/linux/failures.rs`, and `refused_and_reports` in `reprise/cli/tests/executables/verdicts.rs`.
 
 ## Cost
-None yet.
+A program that is refused a call, only writes new files, and exits with an error within a second for a reason of its own, is `unsupported` and no longer a `failed_start`.

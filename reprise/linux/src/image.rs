@@ -1,6 +1,6 @@
 //! The read-only files that every node sees: programs, libraries and the like.
 
-use crate::loader::{Executable, LoadError};
+use crate::loader::{Executable, LoadError, dependencies};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -12,6 +12,13 @@ pub struct Image(Arc<BTreeMap<String, ImageFile>>);
 pub(crate) struct ImageFile {
     pub bytes: &'static [u8],
     pub executable: Option<Arc<Executable>>,
+}
+
+impl ImageFile {
+    /// Whether it is an ELF file that Linux might run, although the simulator cannot.
+    pub fn is_foreign_program(&self) -> bool {
+        self.executable.is_none() && self.bytes.starts_with(&object::elf::ELFMAG)
+    }
 }
 
 impl Image {
@@ -47,8 +54,7 @@ impl Image {
 }
 
 fn load(name: &str, bytes: &'static [u8]) -> Result<Option<Arc<Executable>>, LoadError> {
-    match Executable::load(name, bytes) {
-        Err(LoadError::NotElf) => Ok(None),
-        result => result.map(|executable| Some(Arc::new(executable))),
-    }
+    // Any other file is only data, even an object file or a program for another processor.
+    let is_loadable = dependencies(bytes).is_ok();
+    is_loadable.then(|| Executable::load(name, bytes).map(Arc::new)).transpose()
 }

@@ -113,9 +113,22 @@ static void work_until_told(void) {
     for (unsigned state = 1; work_unless_told(&state);) {}
 }
 
+// The loop is too short to hold a jump.
+static void spin_without_room(void) {
+    pthread_create(&(pthread_t){0}, NULL, tell_late, NULL), usleep(10);
+    __asm__ volatile("1: mov (%0), %%ecx; jrcxz 1b" ::"D"(&is_told) : "rcx");
+}
+
 static volatile unsigned long turns;
 static void scan_log(void) { for (int turn = 0; turn < 999000; turn++) turns++; }
 static void poll_peers(void) { turns++; }
+
+static void *tick(void *unused) { for (;;) usleep(10000); }
+
+static void loop_beside_a_timer(void) {
+    pthread_create(&(pthread_t){0}, NULL, tick, NULL);
+    for (;;) poll_peers();
+}
 
 static void loop_over_functions(void) {
     pthread_create(&(pthread_t){0}, NULL, tell_late, NULL), usleep(10);
@@ -165,6 +178,8 @@ int main(int count, char **arguments) {
     if (!strncmp(name, "ask", 3)) ask();
     if (IS("patient_client")) patient_client();
     if (strstr(name, "work_until_told")) work_until_told();
+    if (IS("spin_without_room")) spin_without_room();
+    if (IS("loop_beside_a_timer")) loop_beside_a_timer();
     if (IS("loop_over_functions")) loop_over_functions();
     if (IS("use_memory")) use_memory(atol(arguments[2]));
     if (IS("write_once")) write_once();
@@ -177,6 +192,7 @@ int main(int count, char **arguments) {
     if (is_restart && strstr(name, "refused") && inotify_init() < 0) {
         if (IS("refused_and_panics")) puts("thread 'main' panicked at src/main.rs:4:7:");
         if (IS("refused_and_crashes")) *(volatile int *)8 = 1;
+        if (IS("refused_and_reports")) dprintf(creat("error.log", 0600), "no inotify\n");
         if (IS("refused_and_lingers")) usleep(5000);
         return 1;
     }

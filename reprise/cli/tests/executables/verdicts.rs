@@ -141,6 +141,7 @@ fn a_failure_after_a_refused_call_blames_no_program_and_hides_no_crash() {
     for (way, symptom) in [
         ("refused_and_panics", "inotify_init"),
         ("refused_and_lingers", "inotify_init"),
+        ("refused_and_reports", "inotify_init"),
         ("refused_and_crashes", "inotify_init, and then SIGSEGV in main"),
     ] {
         let hunt = hunt(&system(&machine("node", &[way]), CRASHES), 2);
@@ -158,8 +159,7 @@ fn a_32_bit_call_from_generated_code_blames_no_program() {
 
 #[test]
 fn a_loop_that_keeps_a_runnable_thread_from_ending_it_is_not_called_a_hang() {
-    let error = refusal(&machine("node", &["work_until_told"]));
-    assert!(error.contains("a switch of threads in a loop"), "{error}");
+    hunt(&system(&machine("node", &["work_until_told"]), NO_FAULTS), 0);
 }
 
 /// A server that replies, and its client, under short crashes.
@@ -202,8 +202,29 @@ fn a_server_needs_so_reuseaddr_to_restart_at_once_unless_its_machine_lost_power(
 
 #[test]
 fn a_loop_that_a_sleeping_thread_would_end_is_not_called_a_hang() {
-    let error = refusal(&machine("node", &["work_until_told_late"]));
+    hunt(&system(&machine("node", &["work_until_told_late"]), NO_FAULTS), 0);
+}
+
+#[test]
+fn a_loop_that_cannot_be_interrupted_is_not_called_a_hang() {
+    let error = refusal(&machine("node", &["spin_without_room"]));
     assert!(error.contains("a switch of threads in a loop"), "{error}");
+}
+
+#[test]
+fn an_endless_loop_is_a_hang_although_another_thread_keeps_waking() {
+    let replay = run(&system(&machine("node", &["loop_beside_a_timer"]), NO_FAULTS), 1, "replay 1");
+    assert_eq!(replay["violation"]["symptom"], "in loop_beside_a_timer");
+}
+
+#[test]
+fn a_shared_directory_may_hold_elf_files_that_nothing_loads() {
+    let shared = "read_only = { \"/usr/share/app\" = \"assets\" }\n";
+    let workdir = system(&(shared.to_string() + &machine("node", &["idle"])), NO_FAULTS);
+    std::fs::create_dir(workdir.path("assets")).unwrap();
+    compile_source(&workdir, "int unused;", &["-c", "-o", "assets/unused.o"]);
+    workdir.write("assets/for-another-processor", "\x7fELF\x01\x01\x01");
+    run(&workdir, 0, "replay 1");
 }
 
 #[test]

@@ -31,9 +31,14 @@ pub(super) fn size_of(file: &dyn File) -> u64 {
 }
 
 /// The simulated disk would answer a longer file with `ENOSPC`, however sparse it is.
+pub(crate) const FILE_BYTES_MAX: u64 = 16 << 30;
+
 pub(super) fn supported_size(size: u64) -> Answer {
-    const BYTES_MAX: u64 = 16 << 30;
-    if size as i64 > BYTES_MAX as i64 { unsupported("a file of over 16 GiB") } else { Ok(size) }
+    if size as i64 > FILE_BYTES_MAX as i64 {
+        unsupported("a file of over 16 GiB")
+    } else {
+        Ok(size)
+    }
 }
 
 impl OpenFile {

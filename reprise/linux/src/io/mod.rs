@@ -26,6 +26,7 @@ mod tcp;
 mod transfer;
 mod udp;
 
+pub(crate) use files::FILE_BYTES_MAX;
 pub(crate) use locks::Lock;
 pub(crate) use shared_mappings::{MappingFault, SharedMapping};
 pub(crate) use transfer::{Buffers, Transfer};

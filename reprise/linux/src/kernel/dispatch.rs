@@ -76,7 +76,7 @@ impl Running<'_> {
         let name = || call.map_or("", |call| call.name());
         let result = match answer {
             Ok(value) => {
-                if self.refused.is_some() && self.is_progress(call, value) {
+                if self.refused.is_some() && self.is_progress(call, arguments, value) {
                     self.refused = None;
                 }
                 value
@@ -122,9 +122,15 @@ impl Running<'_> {
 
     /// Whether a call's success shows that the program has carried on after a refusal.
     #[cold]
-    fn is_progress(&self, call: Option<Sysno>, result: u64) -> bool {
+    fn is_progress(&self, call: Option<Sysno>, arguments: [u64; 6], result: u64) -> bool {
+        // A file that it cannot read, or that must be empty, may be for an error report.
+        let reads_disk = |flags: u64| {
+            flags as i32 & (O_WRONLY | O_TRUNC | libc::O_EXCL) == 0
+                && self.is_on_disk(result as i32)
+        };
         match call {
-            Some(Sysno::open | Sysno::openat) => self.is_on_disk(result as i32),
+            Some(Sysno::open) => reads_disk(arguments[1]),
+            Some(Sysno::openat) => reads_disk(arguments[2]),
             call => matches!(
                 call,
                 Some(Sysno::listen | Sysno::connect | Sysno::fsync | Sysno::fdatasync)

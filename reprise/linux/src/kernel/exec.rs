@@ -152,6 +152,9 @@ impl Running<'_> {
             arguments.splice(..arguments.len().min(1), words.chain([path]));
             path = arguments[0].clone();
         }
+        if self.image.file(&path).is_some_and(|it| it.is_foreign_program()) {
+            return unsupported(format_args!("{path}, which the simulator cannot load"));
+        }
         let (memory, registers) = match self.load(&path, &arguments, &environment) {
             Err(ENOMEM) => return unsupported("too many programs running on one machine"),
             loaded => loaded?,

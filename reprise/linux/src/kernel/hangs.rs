@@ -1,4 +1,5 @@
-//! A thread that the watchdog has stopped: which function holds its loop, and whether that is a hang.
+//! A thread that only computes: whether to interrupt it, and if the watchdog has stopped it, which
+//! function holds its loop and whether that is a hang.
 
 use super::{Kernel, NEVER, Running};
 use crate::sys::switch::Exit;
@@ -12,11 +13,18 @@ const SIGNALS_PER_FUNCTION: u32 = 8;
 const SIGNALS_MAX: u32 = 32;
 /// Nothing is mapped here, so a return to it faults.
 const TRAP: u64 = 8;
+/// So many time slices take about one simulated second.
+const SLICES_ON_TRUST: u32 = 512;
 
 impl Kernel {
     /// Whether every path from an address comes back to it, if the functions that it calls return.
     fn has_no_way_out(&self, start: u64) -> bool {
         const INSTRUCTIONS_MAX: usize = 100_000;
+        let skip_count = |address: u64| {
+            let module = self.memory().module_at(address);
+            module.map_or(address, |it| it.base + it.executable.skip_count(address - it.base))
+        };
+        let start = skip_count(start);
         let (mut sources, mut unvisited) = (BTreeMap::from([(start, Vec::new())]), vec![start]);
         while let Some(address) = unvisited.pop() {
             let instruction = self.instruction_at(address);
@@ -28,7 +36,7 @@ impl Kernel {
                 FlowControl::UnconditionalBranch => vec![target],
                 _ => return false,
             };
-            for successor in successors {
+            for successor in successors.into_iter().map(skip_count) {
                 unvisited.extend((!sources.contains_key(&successor)).then_some(successor));
                 sources.entry(successor).or_default().push(address);
             }
@@ -47,11 +55,24 @@ impl Kernel {
             || self.io.next_timer() != NEVER
     }
 
+    /// Whether other code should run now, since it might end the current thread's loop. A loop that
+    /// goes on, and seems to be endless, is left to the watchdog.
+    pub(super) fn should_interrupt_loop(&self, another_is_runnable: bool) -> bool {
+        let thread = &self.threads[self.current];
+        if thread.busy_slices < SLICES_ON_TRUST {
+            return self.threads.iter().nth(1).is_some() || self.has_deadlines();
+        }
+        let returns = self.frames(self.current).skip(1).map(|(it, call)| it.base + call + 1);
+        (another_is_runnable || self.has_deadlines())
+            && !returns.chain([thread.registers.rip]).any(|it| self.has_no_way_out(it))
+    }
+
     /// The watchdog stops a thread at no particular instruction, perhaps in a function that the loop
     /// calls. So this runs it on until it is in a function that does not return, and gives the
     /// stack and an address there. The thread is of no use afterwards.
     fn find_loop(&mut self) -> (Stack, u64) {
         let (current, mut signals) = (self.current, 0);
+        self.arena.processor.allow_turns(u64::MAX);
         loop {
             let found = (self.stack(current), self.thread().registers.rip);
             let exit =

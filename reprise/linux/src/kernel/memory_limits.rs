@@ -49,7 +49,9 @@ impl Running<'_> {
             self.machine().run_out_of_memory();
         }
         // Filling memory is slow, and the watchdog would take too much of it in one event for a hang.
-        if counted >= earlier.counted + BYTES_PER_COUNT / 2 {
+        // After a large mapping, all that it holds may be new.
+        let old = if earlier.mapped_since_count >= BYTES_PER_COUNT { 0 } else { earlier.counted };
+        if counted >= old + BYTES_PER_COUNT / 2 {
             self.charge(u64::MAX);
         }
         let memory = &mut self.process_mut().memory;

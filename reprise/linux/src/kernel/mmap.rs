@@ -1,13 +1,16 @@
 //! The system calls that manage memory.
 
 use super::memory_limits::OVER_CAPACITY;
-use super::{Answer, Running, Stop, fail, unsupported};
+use super::{Answer, Running, fail, unsupported};
 use crate::errno::{EEXIST, EFAULT, EINVAL, ENOMEM, Result};
 use crate::memory::Purpose;
 use crate::sys::PAGE;
 use crate::sys::pages::Access;
 use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_FIXED_NOREPLACE, MAP_SHARED, MAP_STACK};
 use std::ops::Range;
+
+/// Linux would grant it, so a program has no reason to cope with a refusal.
+const FOREIGN_ADDRESS: &str = "a fixed address that the simulator keeps for other uses";
 
 pub(super) fn pages(start: u64, length: u64) -> Result<Range<u64>> {
     let end = length.checked_next_multiple_of(PAGE).and_then(|length| start.checked_add(length));
@@ -61,12 +64,13 @@ impl Running<'_> {
                 return fail(EEXIST);
             }
             self.forget_shared_mappings(range.clone());
-            // Linux has the address, but it is outside what a node may use.
-            self.process_mut()
-                .memory
-                .map_at(range, purpose)
-                .map(|()| hint)
-                .map_err(Stop::Refused)?
+            let memory = &mut self.process_mut().memory;
+            if has(MAP_ANONYMOUS) && memory.is_on_main_stack(&range) {
+                memory.reset_stack(range);
+            } else if memory.map_at(range, purpose).is_err() {
+                return unsupported(FOREIGN_ADDRESS);
+            }
+            hint
         } else {
             self.process_mut().memory.map(hint / PAGE * PAGE, length, purpose)?
         };
@@ -106,15 +110,19 @@ impl Running<'_> {
             return unsupported("a program's own pages");
         }
         self.forget_shared_mappings(range.clone());
-        self.process_mut().memory.unmap(range);
+        let memory = &mut self.process_mut().memory;
+        // The stack would grow over those addresses again.
+        if memory.is_on_main_stack(&range) {
+            memory.reset_stack(range)
+        } else {
+            memory.unmap(range)
+        }
         Ok(0)
     }
 
     pub(super) fn mprotect(&mut self, start: u64, length: u64, protection: u64) -> Answer {
-        let (range, access) = (pages(start, length)?, access_of(protection));
-        if !range.is_empty() && self.memory().is_free(&range) {
-            return fail(ENOMEM);
-        }
+        let (asked, access) = (pages(start, length)?, access_of(protection));
+        let range = self.memory().before_hole(&asked);
         if self.memory().marks.dropped.overlaps(&range) {
             return unsupported(OVER_CAPACITY);
         }
@@ -137,8 +145,8 @@ impl Running<'_> {
             .runnable
             .set(range.clone(), protection as i32 & libc::PROT_EXEC != 0);
         self.process_mut().memory.set_access(range.clone(), access);
-        self.protect_mapped_files(range, access)?;
-        Ok(0)
+        self.protect_mapped_files(range.clone(), access)?;
+        if range == asked { Ok(0) } else { fail(ENOMEM) }
     }
 
     pub(super) fn mremap(&mut self, [start, old, new, flags, target, _]: [u64; 6]) -> Answer {
@@ -167,7 +175,10 @@ impl Running<'_> {
         }
         let access = memory.access_at(start);
         let moved_to = if is_fixed {
-            memory.map_at(pages(target, length)?, purpose).map(|()| target)?
+            if memory.map_at(pages(target, length)?, purpose).is_err() {
+                return unsupported(FOREIGN_ADDRESS);
+            }
+            target
         } else if memory.is_free(&(old.end..new.end)) {
             memory.map_at(old.end..new.end, purpose).map(|()| start)?
         } else if flags & libc::MREMAP_MAYMOVE != 0 {
@@ -212,7 +223,15 @@ impl Running<'_> {
             }
             // Shared memory keeps its contents.
             libc::MADV_DONTNEED if memory.marks.shared.contains(start) => {}
-            libc::MADV_DONTNEED => memory.discard(range),
+            libc::MADV_DONTNEED => {
+                memory.discard(range);
+                self.note_mapping(length);
+            }
+            // Linux frees these pages when memory is short, so they must not count as held.
+            libc::MADV_FREE if memory.is_large && !memory.marks.shared.contains(start) => {
+                memory.discard(range);
+                self.note_mapping(length);
+            }
             libc::MADV_DONTFORK | libc::MADV_DOFORK => {
                 memory.marks.not_inherited.set(range, advice == libc::MADV_DONTFORK)
             }

@@ -4,6 +4,7 @@
 //! it at a *preemption point*: a system call, an atomic exchange or a turn of a spin loop. And
 //! computing takes no simulated time, so a busy thread could keep time from ever passing. It is
 //! therefore descheduled for a moment whenever the node has done a time slice of work in one event.
+//! Other loops have no preemption points, but their turns are counted, and a long run of them ends the slice.
 
 use super::{Answer, Kernel, NEVER, Running, Stop, ThreadId, Wait, machine};
 use crate::Report;
@@ -18,6 +19,8 @@ const SYSTEM_CALL_WORK: u64 = 16;
 const SLICE_COST: u64 = 200_000;
 const SLICE_COST_MAX: u64 = 20_000_000;
 const SLICES_PER_INCREASE: u64 = 32;
+/// So many turns of loops, with no other exit between them, are a time slice too.
+const TURNS_PER_SLICE: u64 = 1 << 18;
 
 /// An empty loop has a preemption point, so time passes and the watchdog never stops it. It is a
 /// hang after this many nanoseconds, in which another thread may yet end the process.
@@ -35,6 +38,8 @@ pub(super) struct Scheduler {
     pub interest: Interest,
     /// Whether the latest system call was `sched_yield`.
     yielded: bool,
+    /// Whether the thread is left to compute until the watchdog stops it.
+    ignores_turns: bool,
 }
 
 impl Kernel {
@@ -172,6 +177,10 @@ impl Running<'_> {
             in_call = exit == Exit::Syscall;
             match exit {
                 Exit::Syscall | Exit::Countdown => {}
+                Exit::Turns if self.should_interrupt_loop(!self.scheduler.runnable.is_empty()) => {
+                    self.scheduler.slice = 0;
+                }
+                Exit::Turns => self.scheduler.ignores_turns = true,
                 Exit::Cpuid => super::cpuid::answer(&mut self.thread().registers),
                 Exit::Rdtsc | Exit::Rdtscp => {
                     self.read_cycle_counter(exit == Exit::Rdtscp);
@@ -211,6 +220,8 @@ impl Running<'_> {
         processes[thread.process].memory.activate();
         let allowed = scheduler.slice.min(scheduler.until_fault);
         let mut left = allowed;
+        let ignores_turns = std::mem::take(&mut scheduler.ignores_turns);
+        arena.processor.allow_turns(if ignores_turns { u64::MAX } else { TURNS_PER_SLICE });
         let exit = arena.processor.run(&mut thread.registers, &mut left);
         scheduler.slice -= allowed - left;
         scheduler.until_fault -= allowed - left;

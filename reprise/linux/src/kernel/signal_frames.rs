@@ -203,6 +203,13 @@ impl Running<'_> {
             }
             None => (signal, code),
         };
+        // Go and the JVM tell by its address what a fault means.
+        let rip = self.thread().registers.rip;
+        if let Some(module) = self.memory().module_at(rip)
+            && let Some(address) = module.executable.counted_instruction(rip - module.base)
+        {
+            self.thread().registers.rip = module.base + address;
+        }
         let stack = self.detailed_stack(self.current);
         let signals = &mut self.process_mut().signals;
         signals.origin = Some((signal, stack));

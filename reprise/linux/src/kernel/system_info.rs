@@ -3,6 +3,7 @@
 use super::time::timeval;
 use super::{Answer, Kernel, Stop, fail, unsupported};
 use crate::errno::{EINVAL, EPERM};
+use crate::io::FILE_BYTES_MAX;
 use crate::memory::STACK_BYTES;
 
 /// Runtimes start a worker thread for each processor. Two are enough for races, and cheap.
@@ -49,7 +50,7 @@ impl Kernel {
             match resource {
                 _ if soft > hard => return fail(EINVAL),
                 _ if hard > earlier[1] => return Err(Stop::Refused(EPERM)),
-                libc::RLIMIT_FSIZE if soft < i64::MAX as u64 => return unsupported("RLIMIT_FSIZE"),
+                libc::RLIMIT_FSIZE if soft < FILE_BYTES_MAX => return unsupported("RLIMIT_FSIZE"),
                 _ => self.processes[id].limits[resource as usize] = [soft, hard],
             }
         }
@@ -65,11 +66,13 @@ impl Kernel {
             limit != u64::MAX && used() > limit
         };
         let bytes = |with_reserved| self.memory().mapped_bytes(with_reserved);
+        // A program may forbid itself any more, and then only a second thread passes the limit.
+        let threads = || Some(self.threads.iter().count() as u64).filter(|&it| it > 1).unwrap_or(0);
         if passes(libc::RLIMIT_AS, &|| bytes(true)) {
             Some("RLIMIT_AS")
         } else if passes(libc::RLIMIT_DATA, &|| bytes(false)) {
             Some("RLIMIT_DATA")
-        } else if passes(libc::RLIMIT_NPROC, &|| self.threads.iter().count() as u64) {
+        } else if passes(libc::RLIMIT_NPROC, &threads) {
             Some("RLIMIT_NPROC")
         } else {
             let seconds = || self.clock.cpu_time.div_ceil(1_000_000_000);

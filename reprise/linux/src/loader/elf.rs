@@ -111,6 +111,14 @@ impl<'a> Elf<'a> {
         Ok(layout)
     }
 
+    /// Nested functions keep a little code on the main stack. A file that is silent may do so too.
+    pub fn runs_its_stack(&self) -> bool {
+        let mut headers = self.file.elf_program_headers().iter();
+        headers
+            .find(|it| it.p_type(LE) == elf::PT_GNU_STACK)
+            .is_none_or(|it| it.p_flags(LE) & elf::PF_X != 0)
+    }
+
     pub fn entry(&self) -> u64 {
         self.file.entry()
     }

@@ -10,6 +10,9 @@ use std::ops::Range;
 pub(super) struct Function {
     pub range: Range<u64>,
     pub name: Option<&'static str>,
+    /// Whether an unwinding table or Go's table has it. Otherwise the program may run it from a copy
+    /// that it makes, as V8 does with its built-in functions.
+    pub stays_in_place: bool,
 }
 
 /// In order of address, and without overlaps.
@@ -23,9 +26,10 @@ impl Functions {
             .map(|it| Function {
                 range: it.address()..it.address() + it.size(),
                 name: it.name().ok(),
+                stays_in_place: false,
             })
             .chain(go_functions(elf).unwrap_or_default())
-            .chain(unwound.map(|range| Function { range, name: None }))
+            .chain(unwound.map(|range| Function { range, name: None, stays_in_place: true }))
             .collect();
         let code = elf.code();
         found.retain(|Function { range, .. }| {
@@ -40,6 +44,7 @@ impl Functions {
             later.range.end = later.range.end.max(earlier.range.end);
             earlier.range.end =
                 if is_same { later.range.end } else { earlier.range.end.min(later.range.start) };
+            earlier.stays_in_place |= is_same && later.stays_in_place;
             is_same
         });
         Functions(found)
@@ -67,6 +72,7 @@ fn go_functions(elf: &Elf<'static>) -> Option<Vec<Function>> {
         Some(Function {
             range: text + half(entry)? as u64..text + half(entry + 8)? as u64,
             name: std::ffi::CStr::from_bytes_until_nul(name).ok()?.to_str().ok(),
+            stays_in_place: true,
         })
     };
     (0..count).map(function).collect()

@@ -11,11 +11,13 @@ pub(crate) mod owners;
 mod rewrite;
 mod stubs;
 mod targets;
+mod turns;
+mod unportable;
 mod unwind;
 
 pub use elf::{Dependencies, dependencies};
 pub(crate) use lines::Lines;
-pub(crate) use rewrite::is_unportable;
+pub(crate) use unportable::{OPCODE_BYTES_MAX, asks_the_processor, opcodes_in};
 pub(crate) use unwind::Frame;
 
 use crate::sys::pages::{self, Access};
@@ -66,6 +68,7 @@ pub(crate) struct Executable {
     pub name: String,
     pub interpreter: Option<String>,
     pub is_fixed: bool,
+    pub runs_its_stack: bool,
     pub entry: u64,
     /// The address of its program headers, and their number.
     pub program_headers: (u64, u64),
@@ -76,6 +79,7 @@ pub(crate) struct Executable {
     contents: Contents,
     /// The pages of code from which no real system call can be made.
     rewritten_pages: Vec<Range<u64>>,
+    stub_pages: Range<u64>,
     /// The pages that Linux would let it run.
     pub executable_pages: Vec<Range<u64>>,
     /// Those with something that was not rewritten, and that would show the real processor if it ran.
@@ -128,11 +132,13 @@ impl Executable {
             pages::protect(base + range.start..base + range.end, access)
         };
         let has_backstop = crate::sys::traps::has_backstop();
+        let code = if has_backstop { &self.executable_pages } else { &self.rewritten_pages };
         for part in [self.span.start..self.writable.start, self.writable.end..self.span.end] {
-            protect(&part, if has_backstop { Access::Code } else { Access::Read });
-        }
-        if !has_backstop {
-            self.rewritten_pages.iter().for_each(|it| protect(it, Access::Code));
+            protect(&part, Access::Read);
+            for pages in code.iter().chain([&self.stub_pages]) {
+                let end = pages.end.min(part.end);
+                protect(&(pages.start.max(part.start).min(end)..end), Access::Code);
+            }
         }
         let doubtful = self.doubtful_pages.iter().filter(|page| !self.writable.contains(page));
         doubtful.for_each(|&page| protect(&(page..page + PAGE), Access::Read));
@@ -146,7 +152,7 @@ impl Executable {
         let owners = owners::add_table(&mut elf, &functions);
         let rewrite::Rewritten { code, stubs, pieces, doubtful_pages } =
             rewrite::rewrite(&elf, &functions, owners, &mut memory);
-        let mut rewritten_pages = rewrite::safe_pages(&elf, &memory, &pieces);
+        let rewritten_pages = rewrite::safe_pages(&elf, &memory, &pieces);
 
         let alignment = if elf.is_fixed { LARGE_PAGE } else { PAGE };
         let start = (elf.span.start / alignment * alignment).max(elf.span.start.min(0x1_0000));
@@ -154,7 +160,6 @@ impl Executable {
         if span.end > FIXED_END {
             return Err(LoadError::Malformed("its segments reach beyond 2 GiB".into()));
         }
-        rewritten_pages.push(elf.span.end..span.end);
         let data = memory.at(elf.writable.start).into();
         let parts = [(memory.start, memory.bytes), (elf.span.end, code)];
         let contents = share(&span, &parts).map_or(Contents::Copied(parts), Contents::Shared);
@@ -163,9 +168,11 @@ impl Executable {
             name: name.into(),
             interpreter: elf.dependencies()?.interpreter,
             is_fixed: elf.is_fixed,
+            runs_its_stack: elf.runs_its_stack(),
             entry: elf.entry(),
             program_headers: elf.program_headers(),
             header: elf.header_with_page_alignment(),
+            stub_pages: elf.span.end..span.end,
             span,
             contents,
             rewritten_pages,
@@ -189,6 +196,17 @@ impl Executable {
     /// The address that an instruction had before it was moved to a stub.
     pub fn original_address(&self, address: u64) -> u64 {
         self.stubs.original_address(address)
+    }
+
+    /// The end of the code that counts a loop's turn, if an address is in such code. Otherwise that address.
+    pub fn skip_count(&self, address: u64) -> u64 {
+        self.stubs.count_before(address).map_or(address, |count| count.end.max(address))
+    }
+
+    /// If a stub counts a turn just before this instruction, where the instruction was. It can run again from there.
+    pub fn counted_instruction(&self, address: u64) -> Option<u64> {
+        let count = self.stubs.count_before(address).filter(|it| it.end == address)?;
+        Some(self.original_address(count.start))
     }
 
     /// Whether a system call returns to this address.

@@ -9,12 +9,14 @@ use super::loops::{
 use super::owners;
 use super::stubs::{Site, StubMap, Stubs, Surroundings};
 use super::targets::Targets;
+use super::turns;
+use super::unportable::{asks_the_processor, is_unportable};
 use crate::sys::PAGE;
 use iced_x86::{Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic, OpKind};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-const JUMP_BYTES: u64 = 5;
+pub(super) const JUMP_BYTES: u64 = 5;
 /// A signal's return stub.
 const SIGRETURN: [u8; 9] = [0x48, 0xc7, 0xc0, 15, 0, 0, 0, 0x0f, 0x05];
 
@@ -34,10 +36,11 @@ pub(super) fn rewrite(
     owners: Option<u64>,
     memory: &mut Layout,
 ) -> Rewritten {
-    let mut doubtful_pages = Vec::new();
     let mut pieces = pieces_of_code(elf, functions, memory);
     let mut targets = Targets::find(memory, &pieces, elf.is_fixed);
+    let named_by_code = targets.operands.clone();
     targets.note_pointers(elf, memory);
+    let mut doubtful_pages = pages_with_hidden_code(&targets, memory);
     let short = functions.0.iter().map(|it| &it.range);
     let short = short.filter(|it| it.end - it.start <= loops::GETTER_BYTES_MAX);
     let getters = short.filter(|it| loops::is_getter(decode(memory, it))).map(|it| it.start);
@@ -53,15 +56,20 @@ pub(super) fn rewrite(
         (0..code.len())
             .filter_map(|index| endless_loop(&code, index))
             .for_each(|range| stubs.add_endless_loop(range));
-        let constants = constants_from(piece, functions, &targets, memory);
-        doubtful_pages.extend(doubtful(&code, constants).map(|it| it.ip() / PAGE * PAGE));
-        let site =
-            |index: usize| site(&code, index, &getters).filter(|_| code[index].ip() < constants);
+        let constants = constants_from(&code, piece, functions, &targets, memory);
+        let is_constant = find_constants(&code, constants, &named_by_code);
+        doubtful_pages.extend(doubtful(&code, &is_constant).map(|it| it.ip() / PAGE * PAGE));
+        let site = |index: usize| site(&code, index, &getters).filter(|_| !is_constant[index]);
         let mut sites = Vec::from_iter((0..code.len()).map(site));
         if functions.at(piece.start).is_some_and(loops::loads_an_atomic) {
             sites[0].get_or_insert(Site::AtomicLoad);
         }
-        rewrite_piece(&mut code, &sites, constants, &targets, &mut stubs, memory);
+        let is_taken = rewrite_piece(&mut code, &sites, is_constant, &targets, &mut stubs, memory);
+        let function = functions.at(piece.start).filter(|it| it.stays_in_place);
+        if let Some(function) = function.filter(|_| stubs.surroundings.may_preempt) {
+            let code = &code[..code.partition_point(|it| it.ip() < function.range.end)];
+            turns::count(code, is_taken, &targets, &mut stubs, memory);
+        }
         !code.iter().any(|it| is_system_call(memory.at(it.ip())))
     });
     let (code, stubs) = stubs.finish();
@@ -143,9 +151,10 @@ fn pieces_of_code(elf: &Elf, functions: &Functions, memory: &Layout) -> Vec<Rang
 }
 
 /// Where the part of a piece begins that may be a table of constants: in a short gap after a
-/// function, at the first address that an instruction or a pointer names. Nothing there is changed. If it is
+/// function, if an instruction or a pointer names an address there. Nothing there is changed. If it is
 /// code after all, the backstop catches its system calls.
 fn constants_from(
+    code: &[Instruction],
     piece: &Range<u64>,
     functions: &Functions,
     targets: &Targets,
@@ -155,34 +164,84 @@ fn constants_from(
     let gap =
         functions.at(piece.start).map_or(piece.start, |it| it.range.end).min(piece.end)..piece.end;
     let is_short = gap.end - gap.start <= TABLE_BYTES_MAX && !functions.0.is_empty();
-    targets
-        .operands
-        .range(gap)
-        .copied()
-        .find(|&it| !memory.at(it).starts_with(&SIGRETURN))
-        .filter(|_| is_short)
-        .unwrap_or(piece.end)
+    let mut named = targets.operands.range(gap.clone()).copied().filter(|_| is_short);
+    let Some(first) = named.find(|&it| !memory.at(it).starts_with(&SIGRETURN)) else {
+        return piece.end;
+    };
+    // Code may name the middle of a table. What lies before is code only if something leads there.
+    let last = code[..code.partition_point(|it| it.ip() < gap.start)].last();
+    let is_reached = last.is_some_and(falls_through) || targets.has_entry_in(gap.start..first);
+    if is_reached { first } else { gap.start }
 }
 
-/// The instructions from `constants` on that ask the processor, if that part could be a function.
-fn doubtful(code: &[Instruction], constants: u64) -> impl Iterator<Item = &Instruction> {
-    let rest = &code[code.partition_point(|it| it.ip() < constants)..];
-    let may_run = rest.iter().any(|it| matches!(it.mnemonic(), Mnemonic::Ret | Mnemonic::Jmp));
-    rest.iter().filter(move |it| {
-        may_run && (it.mnemonic() == Mnemonic::Cpuid || is_unportable(it.mnemonic()))
-    })
+fn falls_through(instruction: &Instruction) -> bool {
+    use FlowControl::{Exception, IndirectBranch, Return, UnconditionalBranch};
+    !matches!(instruction.flow_control(), Exception | IndirectBranch | Return | UnconditionalBranch)
 }
 
+/// Says for each instruction whether it may really be constants. Besides all from `after_function`
+/// on, that is a table inside a function: from an address that code names and no jump leads to, up to
+/// the next that a jump does lead to.
+fn find_constants(code: &[Instruction], after_function: u64, named: &BTreeSet<u64>) -> Vec<bool> {
+    let (mut jumped_to, mut is_reached, mut is_table) = (BTreeSet::new(), true, false);
+    let span =
+        code.get(1).zip(code.last()).map_or(0..0, |(second, last)| second.ip()..last.next_ip());
+    if named.range(span).next().is_none() {
+        return code.iter().map(|it| it.ip() >= after_function).collect();
+    }
+    let is_constant = |it: &Instruction| {
+        is_reached |= jumped_to.contains(&it.ip());
+        is_table = !is_reached && (is_table || named.range(it.ip()..it.next_ip()).next().is_some());
+        if !is_table {
+            jumped_to.insert(it.near_branch_target());
+            is_reached &= falls_through(it);
+        }
+        is_table || it.ip() >= after_function
+    };
+    code.iter().map(is_constant).collect()
+}
+
+/// The instructions among the constants that ask the processor, if those could be a function.
+fn doubtful<'a>(
+    code: &'a [Instruction],
+    is_constant: &'a [bool],
+) -> impl Iterator<Item = &'a Instruction> {
+    let constants = code.iter().zip(is_constant).filter(|it| *it.1).map(|it| it.0);
+    let may_run =
+        constants.clone().any(|it| matches!(it.mnemonic(), Mnemonic::Ret | Mnemonic::Jmp));
+    constants.filter(move |it| may_run && asks_the_processor(it))
+}
+
+/// The pages on which code could ask the processor unnoticed, after it has jumped to an address
+/// that the file names and at which no known instruction starts.
+fn pages_with_hidden_code(targets: &Targets, memory: &Layout) -> Vec<u64> {
+    let (mut visited, mut pages) = (BTreeSet::new(), Vec::new());
+    let mut unvisited = targets.entries.clone();
+    while let Some(at) = unvisited.pop() {
+        if !targets.is_between_instructions(at) || !visited.insert(at) {
+            continue;
+        }
+        let it = Decoder::with_ip(64, memory.at(at), at, DecoderOptions::NONE).decode();
+        pages.extend(asks_the_processor(&it).then_some(at / PAGE * PAGE));
+        unvisited.extend((falls_through(&it) && !it.is_privileged()).then_some(it.next_ip()));
+        unvisited.push(it.near_branch_target());
+    }
+    pages
+}
+
+/// `is_taken` says which instructions must be left alone. It is returned with those that were moved.
 fn rewrite_piece(
     code: &mut [Instruction],
     sites: &[Option<Site>],
-    constants: u64,
+    mut is_taken: Vec<bool>,
     targets: &Targets,
     stubs: &mut Stubs,
     memory: &mut Layout,
-) {
+) -> Vec<bool> {
     // There is one real thread, so a lock only costs time. This prefix has no effect.
-    for instruction in code.iter_mut().filter(|it| it.has_lock_prefix() && it.ip() < constants) {
+    for (instruction, _) in
+        code.iter_mut().zip(&is_taken).filter(|it| it.0.has_lock_prefix() && !it.1)
+    {
         let bytes = memory.get_mut(instruction.ip()..instruction.next_ip());
         bytes.iter_mut().filter(|byte| **byte == 0xf0).take(1).for_each(|byte| *byte = 0x3e);
         instruction.set_has_lock_prefix(false);
@@ -201,17 +260,25 @@ fn rewrite_piece(
         let moved = window.clone().unwrap_or(index..index + 1);
         let (start, end) = (code[moved.start].ip(), code[moved.end - 1].next_ip());
         let Some(stub) = stubs.add(&code[moved.clone()], &sites[moved.clone()]) else { continue };
-        let bytes = memory.get_mut(start..end);
-        bytes.fill(0xcc);
         if window.is_some() {
-            bytes[0] = 0xe9;
-            bytes[1..5].copy_from_slice(&((stub - start - JUMP_BYTES) as u32).to_le_bytes());
+            jump_to_stub(memory, start..end, stub);
         } else {
+            let bytes = memory.get_mut(start..end);
+            bytes.fill(0xcc);
             bytes[..2].copy_from_slice(&[0x0f, 0x0b]); // ud2
             stubs.add_trap(start, stub);
         }
         done = moved.end;
+        is_taken[moved].fill(true);
     }
+    is_taken
+}
+
+pub(super) fn jump_to_stub(memory: &mut Layout, window: Range<u64>, stub: u64) {
+    let (distance, bytes) = ((stub - window.start - JUMP_BYTES) as u32, memory.get_mut(window));
+    bytes.fill(0xcc);
+    bytes[0] = 0xe9;
+    bytes[1..5].copy_from_slice(&distance.to_le_bytes());
 }
 
 fn site(code: &[Instruction], index: usize, getters: &BTreeSet<u64>) -> Option<Site> {
@@ -232,14 +299,6 @@ fn site(code: &[Instruction], index: usize, getters: &BTreeSet<u64>) -> Option<S
             || ends_loop_until_flag(code, index))
         .then_some(Site::WaitingLoop),
     }
-}
-
-/// Approximations, which each processor makes in its own way, and what the virtual one lacks.
-pub(crate) fn is_unportable(mnemonic: Mnemonic) -> bool {
-    use Mnemonic::*;
-    matches!(mnemonic, Rcpps | Rcpss | Rsqrtps | Rsqrtss | Vrcpps | Vrcpss | Vrsqrtps | Vrsqrtss)
-        || matches!(mnemonic, F2xm1 | Fcos | Fpatan | Fptan | Fsin | Fsincos | Fyl2x | Fyl2xp1)
-        || matches!(mnemonic, Rdpid | Rdrand | Rdseed | Xgetbv)
 }
 
 /// The instructions around `index` that make room for a jump, none of them before `earliest`.

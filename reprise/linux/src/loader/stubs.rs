@@ -1,10 +1,13 @@
 //! Assembles the stubs. A stub runs the instructions that its jump displaced, with each site among
 //! them replaced, and jumps back. It keeps the flags and never touches the stack.
 
-use crate::sys::switch::{COUNTDOWN, GATE, REASON, Reason, SAVED, SPARE, SYSCALL_GATE};
+use crate::sys::switch::{COUNTDOWN, GATE, REASON, Reason, SAVED, SPARE, SYSCALL_GATE, TURNS};
 use iced_x86::{Code, Encoder, Instruction, InstructionInfoFactory, OpKind, Register};
 use std::collections::BTreeMap;
 use std::ops::Range;
+
+/// The length of the code that leaves the guest, once `rcx` is saved.
+const LEAVE_BYTES: u8 = 22;
 
 /// An instruction that cannot run as it is.
 #[derive(Clone, Copy, PartialEq)]
@@ -48,12 +51,19 @@ pub(super) struct StubMap {
     pub traps: BTreeMap<u64, u64>,
     /// The original addresses of loops that only a signal can end.
     pub endless_loops: Vec<Range<u64>>,
+    /// The code that counts turns of loops, in order.
+    counts: Vec<Range<u64>>,
 }
 
 impl StubMap {
     pub fn original_address(&self, address: u64) -> u64 {
         let before = &self.origins[..self.origins.partition_point(|it| u64::from(it.0) <= address)];
         before.last().map_or(address, |it| it.1.into())
+    }
+
+    /// The last count of turns that starts at or before an address.
+    pub fn count_before(&self, address: u64) -> Option<&Range<u64>> {
+        self.counts[..self.counts.partition_point(|it| it.start <= address)].last()
     }
 }
 
@@ -129,7 +139,7 @@ impl Stubs {
         }
         let next = moved.last()?.next_ip();
         self.stands_for(next);
-        self.encode(&Instruction::with_branch(Code::Jmp_rel32_64, next).ok()?)?;
+        self.jump(next)?;
 
         for (resume, origin) in countdowns {
             let (distance, end) = ((self.here() - resume) as u32, (resume - self.start) as usize);
@@ -138,6 +148,26 @@ impl Stubs {
             self.leave(Reason::Countdown, Some(resume));
         }
         Some(stub)
+    }
+
+    /// Starts a stub with the count of a loop's turn, and returns its address. A thread that is stopped
+    /// there resumes at `origin`, in its own code.
+    pub fn count_turn(&mut self, origin: u64, keeps_flags: bool) -> u64 {
+        let start = self.here();
+        self.stands_for(origin);
+        if keeps_flags {
+            self.count_keeping_flags(TURNS, Reason::Turns, Some(origin));
+        } else {
+            self.with_address(&[0x48, 0xff, 0x0c, 0x25], TURNS); // dec qword [TURNS]
+            self.code.extend([0x75, 8 + LEAVE_BYTES]); // jnz past
+            self.leave(Reason::Turns, Some(origin));
+        }
+        self.map.counts.push(start..self.here());
+        start
+    }
+
+    pub fn jump(&mut self, target: u64) -> Option<()> {
+        self.encode(&Instruction::with_branch(Code::Jmp_rel32_64, target).ok()?)
     }
 
     /// Whether this site may take a Rust mutex.
@@ -221,18 +251,20 @@ impl Stubs {
     }
 
     fn count_down_keeping_flags(&mut self, resume: Option<u64>) {
-        const LEAVE_BYTES: u8 = 22;
-        const RESTORE_BYTES: u8 = 8;
-        if !self.surroundings.may_preempt {
-            return;
+        if self.surroundings.may_preempt {
+            self.count_keeping_flags(COUNTDOWN, Reason::Countdown, resume);
         }
+    }
+
+    fn count_keeping_flags(&mut self, counter: u64, reason: Reason, resume: Option<u64>) {
+        const RESTORE_BYTES: u8 = 8;
         self.with_address(&[0x48, 0x89, 0x0c, 0x25], SAVED); // mov [SAVED], rcx
-        self.with_address(&[0x48, 0x8b, 0x0c, 0x25], COUNTDOWN); // mov rcx, [COUNTDOWN]
+        self.with_address(&[0x48, 0x8b, 0x0c, 0x25], counter); // mov rcx, [counter]
         self.code.extend([0x48, 0x8d, 0x49, 0xff]); // lea rcx, [rcx - 1]
-        self.with_address(&[0x48, 0x89, 0x0c, 0x25], COUNTDOWN); // mov [COUNTDOWN], rcx
+        self.with_address(&[0x48, 0x89, 0x0c, 0x25], counter); // mov [counter], rcx
         self.code.extend([0xe3, 2, 0xeb, LEAVE_BYTES]); // jrcxz to leave; jmp to restore
         let next = self.here() + u64::from(LEAVE_BYTES + RESTORE_BYTES);
-        self.leave_having_saved(Reason::Countdown, resume.or(Some(next)));
+        self.leave_having_saved(reason, resume.or(Some(next)));
         self.with_address(&[0x48, 0x8b, 0x0c, 0x25], SAVED); // mov rcx, [SAVED]
         assert_eq!(self.here(), next);
     }
@@ -244,7 +276,7 @@ impl Stubs {
         self.code.extend(condition.iter().flat_map(|it| [0x70 | (it ^ 1), 0])); // the opposite jump
         let (start, target) = (self.code.len(), branch.near_branch_target());
         self.count_down_keeping_flags(Some(target));
-        self.encode(&Instruction::with_branch(Code::Jmp_rel32_64, target).ok()?)?;
+        self.jump(target)?;
         if condition.is_some() {
             self.code[start - 1] = (self.code.len() - start) as u8;
         }

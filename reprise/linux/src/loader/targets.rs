@@ -13,6 +13,10 @@ use std::ops::Range;
 pub(super) struct Targets {
     code: Range<u64>,
     bits: Vec<u64>,
+    /// Likewise a bit for each address, which says whether an instruction starts there.
+    starts: Vec<u64>,
+    /// The addresses that an instruction jumps to or computes, or that a relocation gives, in order.
+    pub entries: Vec<u64>,
     /// The addresses within the code that some instruction loads from or computes.
     pub operands: BTreeSet<u64>,
 }
@@ -21,9 +25,12 @@ impl Targets {
     /// `pieces` are the ranges that hold instructions, in order.
     pub fn find(memory: &Layout, pieces: &[Range<u64>], is_fixed: bool) -> Targets {
         let code = pieces.first().map_or(0, |it| it.start)..pieces.last().map_or(0, |it| it.end);
+        let bits = vec![0; (code.end - code.start) as usize / 64 + 1];
         let mut targets = Targets {
-            bits: vec![0; (code.end - code.start) as usize / 64 + 1],
+            starts: bits.clone(),
+            bits,
             code,
+            entries: Vec::new(),
             operands: BTreeSet::new(),
         };
         let (mut tables, mut instruction) = (BTreeSet::new(), Instruction::default());
@@ -33,7 +40,11 @@ impl Targets {
                 Decoder::with_ip(64, memory.get(piece), piece.start, DecoderOptions::NONE);
             while decoder.can_decode() {
                 decoder.decode_out(&mut instruction);
-                targets.insert(instruction.near_branch_target());
+                let offset = instruction.ip() - targets.code.start;
+                targets.starts[offset as usize / 64] |= 1 << (offset % 64);
+                if targets.insert(instruction.near_branch_target()) {
+                    targets.entries.push(instruction.near_branch_target());
+                }
                 // Calls return to the next instruction, and exceptions land after calls and jumps.
                 let falls_through = instruction.mnemonic() == Mnemonic::Syscall
                     || matches!(
@@ -53,6 +64,7 @@ impl Targets {
                     && targets.code.contains(&instruction.immediate(1))
                 {
                     targets.operands.insert(instruction.immediate(1));
+                    targets.entries.push(instruction.immediate(1));
                 }
                 if instruction.mnemonic() == Mnemonic::Lea && instruction.is_ip_rel_memory_operand()
                 {
@@ -60,6 +72,8 @@ impl Targets {
                 }
             }
         }
+
+        targets.entries.extend(&tables);
 
         // An address that code computes may be a label, or a jump table of 32-bit offsets.
         let ends = tables.iter().copied().skip(1).chain([u64::MAX]);
@@ -83,6 +97,9 @@ impl Targets {
     pub fn note_pointers(&mut self, elf: &Elf, memory: &Layout) {
         let relocated =
             elf.file.dynamic_relocations().into_iter().flatten().map(|(_, it)| it.addend() as u64);
+        let relocated = Vec::from_iter(relocated);
+        self.entries.extend(&relocated);
+        self.entries.sort_unstable();
         let symbols = elf.file.symbols().chain(elf.file.dynamic_symbols());
         let named = symbols.filter(|it| it.kind() == SymbolKind::Data).map(|it| it.address());
         // Without a fixed address a pointer must be relocated, so it is in writable data.
@@ -92,8 +109,9 @@ impl Targets {
             elf.writable.start
         });
         let words = data.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word));
-        self.operands
-            .extend(relocated.chain(named).chain(words).filter(|it| self.code.contains(it)));
+        self.operands.extend(
+            relocated.into_iter().chain(named).chain(words).filter(|it| self.code.contains(it)),
+        );
     }
 
     /// Says whether the address is within the code.
@@ -104,6 +122,18 @@ impl Targets {
             self.bits[offset as usize / 64] |= 1 << (offset % 64);
         }
         is_code
+    }
+
+    pub fn has_entry_in(&self, range: Range<u64>) -> bool {
+        self.entries
+            .get(self.entries.partition_point(|&it| it < range.start))
+            .is_some_and(|it| range.contains(it))
+    }
+
+    /// Whether an address is within the code, and yet no instruction is known to start there.
+    pub fn is_between_instructions(&self, address: u64) -> bool {
+        let offset = address.wrapping_sub(self.code.start);
+        self.code.contains(&address) && self.starts[offset as usize / 64] & 1 << (offset % 64) == 0
     }
 
     pub fn contains(&self, address: u64) -> bool {

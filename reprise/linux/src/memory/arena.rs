@@ -5,6 +5,7 @@
 //! addresses as another: a forked child, and a program that is linked at a fixed address. They take
 //! turns. The pages of the one that is not running are moved to its *parking area*.
 
+use super::copies::{Copies, Origin};
 use super::fixed_code::FixedCode;
 use crate::loader::Executable;
 use crate::sys::GUEST_RANGE;
@@ -25,6 +26,7 @@ const FIXED_PARKING: u64 = 2 << 30;
 pub const ANONYMOUS: u64 = 4 << 30;
 const CHUNK: u64 = 1 << 30;
 const CODE_PARKING: u64 = GUEST_RANGE.end - SLOT_BYTES;
+const COPIES: u64 = GUEST_RANGE.end - (32 << 20);
 
 /// An address space. Its number is also that of its parking area.
 pub type SpaceId = usize;
@@ -59,13 +61,15 @@ struct State {
     /// Whose data is at the fixed addresses.
     fixed_occupant: Option<SpaceId>,
     fixed_code: FixedCode,
+    copies: Copies,
 }
 
 static STATE: Mutex<State> = Mutex::new(State {
     slots: BTreeMap::new(),
     spaces: Vec::new(),
     fixed_occupant: None,
-    fixed_code: FixedCode::new(CODE_PARKING..GUEST_RANGE.end),
+    fixed_code: FixedCode::new(CODE_PARKING..GUEST_RANGE.end - (2 << 30)),
+    copies: Copies::new(COPIES..GUEST_RANGE.end),
 });
 
 /// One thread's exclusive use of the guests' addresses, for as long as it has any process.
@@ -217,6 +221,16 @@ impl Arena {
         if state.space(id).fixed.is_some() && state.take_fixed_addresses(id) {
             state.space(id).fixed_ranges(id).for_each(unpark);
         }
+    }
+
+    /// Where a copy of the first instructions of some code is, if one can be made.
+    pub fn copy_of(&self, address: u64, code: &[u8]) -> Option<u64> {
+        self.state.borrow_mut().copies.get(address, code)
+    }
+
+    /// What an address stands for, if it is in such a copy.
+    pub fn origin_of(&self, address: u64) -> Option<Origin> {
+        self.state.borrow().copies.origin(address)
     }
 
     pub fn split_at(&self, id: SpaceId, edges: [u64; 2]) {

@@ -1,6 +1,7 @@
 //! A process's memory: its executables, stack, heap and mappings, and checked access to them.
 
 mod arena;
+mod copies;
 mod fixed_code;
 mod mappings;
 mod ranges;
@@ -8,6 +9,7 @@ mod strings;
 mod usage;
 
 pub(crate) use arena::Arena;
+pub(crate) use copies::SOURCE_BYTES_MAX;
 pub(crate) use mappings::Purpose;
 pub(crate) use strings::raw_bytes;
 
@@ -20,7 +22,6 @@ use bytemuck::Pod;
 use mappings::Mappings;
 use ranges::Ranges;
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -29,8 +30,6 @@ use std::sync::Arc;
 pub(crate) const STACK_BYTES: u64 = 8 << 20;
 const HEAP: u64 = ANONYMOUS + STACK_BYTES;
 const MAPPINGS: u64 = ANONYMOUS + (1 << 30);
-
-const INVALID_OPCODE: u8 = 0x06;
 
 /// An executable or library in an address space.
 #[derive(Clone)]
@@ -80,19 +79,19 @@ pub(crate) struct AddressSpace {
     /// Whether another address space may need the same addresses.
     takes_turns: bool,
     /// Whether it has been found to hold much memory.
-    is_large: bool,
+    pub is_large: bool,
     pub modules: Vec<Module>,
     /// The top of the main thread's stack, and the start of the heap.
     stack_top: u64,
     heap_end: u64,
     mappings: Mappings,
     pub marks: Marks,
-    /// The bytes of generated code that an invalid opcode stands in for.
-    breakpoints: BTreeMap<u64, u8>,
+    /// The pages of generated code that must not run freely, until they next change.
+    doubtful: Ranges,
     /// The end of the highest mapping that there has been.
     high_water: u64,
     /// The pages that are really protected: stacks' guard pages, those of shared mappings, those
-    /// that have been unmapped, and those that the program has not asked to write.
+    /// that have been unmapped or lie past the heap, and those that the program has not asked to write.
     /// Each is a start and an end, and they are in order.
     protected: Vec<(u64, u64, Access)>,
     /// Where system calls have written to tracked pages, which raised no fault.
@@ -105,7 +104,7 @@ impl AddressSpace {
         let (id, slot) = arena.create(node).ok_or(ENOMEM)?;
         arena.extend(id, slot + MAPPINGS);
         let stack_top = slot + HEAP + stagger(node);
-        Ok(AddressSpace {
+        let mut space = AddressSpace {
             arena,
             id,
             slot,
@@ -117,10 +116,12 @@ impl AddressSpace {
             mappings: Mappings::new(slot + MAPPINGS + stagger(node)..slot + SLOT_BYTES),
             high_water: slot + MAPPINGS,
             marks: Marks::default(),
-            breakpoints: BTreeMap::new(),
+            doubtful: Ranges::default(),
             protected: Vec::new(),
             tracked_writes: RefCell::default(),
-        })
+        };
+        space.protect(stack_top..slot + MAPPINGS, Access::None);
+        Ok(space)
     }
 
     /// Puts the pages in place, so that the process can run.
@@ -141,6 +142,9 @@ impl AddressSpace {
         self.takes_turns |= executable.is_fixed;
         for pages in &executable.executable_pages {
             self.marks.runnable.set(base + pages.start..base + pages.end, true);
+        }
+        if executable.runs_its_stack {
+            self.marks.runnable.set(self.slot + ANONYMOUS..self.stack_top, true);
         }
         self.modules.push(Module { base, executable: executable.clone() });
         Ok(base)
@@ -180,7 +184,7 @@ impl AddressSpace {
             modules: self.modules.clone(),
             mappings: self.mappings.clone(),
             marks: self.marks.clone(),
-            breakpoints: self.breakpoints.clone(),
+            doubtful: Ranges::default(),
             protected: Vec::new(),
             tracked_writes: RefCell::default(),
             ..*self
@@ -196,9 +200,12 @@ impl AddressSpace {
         if (self.stack_top..=self.slot + MAPPINGS).contains(&end) {
             self.activate();
             let (old, new) = (self.heap_end.next_multiple_of(PAGE), end.next_multiple_of(PAGE));
-            self.unprotect(new.min(old)..old);
-            self.marks.forget(&(new.min(old)..old));
-            pages::clear(new.min(old)..old);
+            if new < old {
+                self.marks.forget(&(new..old));
+                self.withdraw(new..old);
+            } else {
+                self.unprotect(old..new);
+            }
             self.heap_end = end;
         }
         self.heap_end
@@ -227,9 +234,29 @@ impl AddressSpace {
         Ok(())
     }
 
+    pub fn is_on_main_stack(&self, range: &Range<u64>) -> bool {
+        self.slot + ANONYMOUS <= range.start && range.end <= self.stack_top
+    }
+
+    /// Makes some pages of the main stack as they were before their first use.
+    pub fn reset_stack(&mut self, range: Range<u64>) {
+        self.unprotect(range.clone());
+        self.marks.forget(&range);
+        self.clear(range);
+    }
+
     /// Whether `mmap` has handed this page out.
     pub fn is_mapped(&self, page: u64) -> bool {
         !self.mappings.parts(page..page.saturating_add(PAGE), |_| true).is_empty()
+    }
+
+    /// The start of a range, up to the first page that `mmap` could have handed out and has not.
+    pub fn before_hole(&self, range: &Range<u64>) -> Range<u64> {
+        if !self.mappings.may_hold(range) {
+            return range.clone();
+        }
+        let parts = self.mappings.parts(range.clone(), |_| true).into_iter().rev();
+        range.start..parts.fold(range.start, |end, it| if it.start == end { it.end } else { end })
     }
 
     pub fn is_free(&self, range: &Range<u64>) -> bool {
@@ -280,7 +307,8 @@ impl AddressSpace {
 
     /// Zeroes the anonymous pages in a range. A file's pages would read the same afterwards.
     pub fn discard(&mut self, range: Range<u64>) {
-        let heap = range.start.max(self.slot + ANONYMOUS)..range.end.min(self.slot + MAPPINGS);
+        let heap = range.start.max(self.slot + ANONYMOUS)
+            ..range.end.min(self.heap_end.next_multiple_of(PAGE));
         for part in self.mappings.anonymous_in(range).into_iter().chain([heap]) {
             if !part.is_empty() {
                 let protected = Vec::from_iter(self.protected_pages(part.clone()));
@@ -338,39 +366,34 @@ impl AddressSpace {
         }
     }
 
-    /// Whether the program may run a page. Nested functions keep a little code on the main stack.
     pub fn may_run(&self, page: u64) -> bool {
-        let is_stack = (self.slot + ANONYMOUS..self.stack_top).contains(&page);
-        (is_stack || self.marks.runnable.contains(page)) && self.check(page, 1, false).is_ok()
+        self.marks.runnable.contains(page) && self.check(page, 1, false).is_ok()
     }
 
     /// Whether a page is a file's code that always may run.
     pub fn is_rewritten(&self, page: u64) -> bool {
-        let is_doubtful = |it: &Module| it.executable.doubtful_pages.contains(&(page - it.base));
-        self.has_constants_in(&(page..page + PAGE))
-            && !self.module_at(page).is_some_and(is_doubtful)
+        self.has_constants_in(&(page..page + PAGE)) && !self.is_doubtful(page)
     }
 
-    /// Lets a page run until its bytes or its protection next change. Until then the instructions at
-    /// `breakpoints` are replaced by an invalid one.
-    pub fn let_run(&mut self, page: u64, breakpoints: &[u64]) {
+    /// Whether a page is known to hold code that must not run freely.
+    pub fn is_doubtful(&self, page: u64) -> bool {
+        let by_loader = |it: &Module| {
+            it.executable.doubtful_pages.contains(&(page - it.base))
+                && self.has_constants_in(&(page..page + PAGE))
+        };
+        self.doubtful.contains(page) || self.module_at(page).is_some_and(by_loader)
+    }
+
+    /// Records the search of a page, which holds until its bytes or its protection next change.
+    pub fn guard_code(&mut self, page: u64, is_doubtful: bool) {
         if self.access_at(page) == Access::All {
             self.protect(page..page + PAGE, Access::Guarded);
         }
-        for &address in breakpoints {
-            self.breakpoints.extend(self.read::<u8>(address).map(|byte| (address, byte)));
-            self.overwrite(address, &[INVALID_OPCODE]);
+        if is_doubtful {
+            self.doubtful.set(page..page + PAGE, true);
+        } else {
+            pages::protect(page..page + PAGE, Access::Code);
         }
-        pages::protect(page..page + PAGE, Access::Code);
-    }
-
-    /// Says whether the page had any.
-    pub fn remove_breakpoints(&mut self, page: u64) -> bool {
-        let had_any = self.breakpoints.range(page..page + PAGE).next().is_some();
-        if had_any {
-            self.protect(page..page + PAGE, self.access_at(page));
-        }
-        had_any
     }
 
     /// Lets a page run, and be written if the program may write it, or ends that again.
@@ -403,15 +426,7 @@ impl AddressSpace {
             self.record_protection(start..range.start, access);
             self.record_protection(range.end..end, access);
         }
-        while let Some((&address, &byte)) =
-            self.breakpoints.range(range.start..).next().filter(|it| *it.0 < range.end)
-        {
-            self.breakpoints.remove(&address);
-            // A system call may have written there since.
-            if self.read(address) == Ok(INVALID_OPCODE) {
-                pages::write(address, &[byte]);
-            }
-        }
+        self.doubtful.set(range, false);
     }
 
     #[inline]

@@ -36,6 +36,8 @@ pub const SPARE: u64 = CONTROL + 152;
 pub(super) const FAULT_IS_FETCH: u64 = CONTROL + 168;
 /// The five words that `iretq` takes.
 const INTERRUPT_FRAME: u64 = CONTROL + 176;
+/// How many more turns of loops the thread may make.
+pub const TURNS: u64 = CONTROL + 216;
 
 /// With this flag, the processor traps after one instruction.
 pub const TRAP_FLAG: u64 = 0x100;
@@ -56,6 +58,7 @@ pub enum Reason {
     Rdtscp,
     Syscall32,
     Unportable,
+    Turns,
     Fault,
     Spinning,
 }
@@ -73,6 +76,8 @@ pub enum Exit {
     Syscall32,
     /// It reached an instruction whose result differs between processors, or between runs.
     Unportable,
+    /// It made as many turns of loops as it was allowed.
+    Turns,
     /// The processor refused an instruction.
     Fault {
         signal: i32,
@@ -217,7 +222,8 @@ global_asm!(
     "mov rax, qword ptr [{resume}]; mov [rcx + {rip}], rax",
     "mov rsp, qword ptr [{host_stack}]",
     "pushfq; pop qword ptr [rcx + {flags}]",
-    "fxsave64 [rcx + {floats}]",
+    "test dword ptr [rcx + {flags}], {rare_flags}; jz 4f; push 0; popfq",
+    "4: fxsave64 [rcx + {floats}]",
     //
     "reprise_leave_guest:",
     "mov rsp, qword ptr [{host_stack}]",
@@ -243,6 +249,7 @@ global_asm!(
     flags = const offset_of!(Registers, flags),
     fs = const offset_of!(Registers, fs),
     floats = const offset_of!(Registers, floats),
+    rare_flags = const RARE_FLAGS,
     default_mxcsr = const DEFAULT_MXCSR,
 );
 
@@ -322,7 +329,7 @@ impl Processor {
             );
         }
         *countdown = load(COUNTDOWN);
-        const EXITS: [Exit; 7] = [
+        const EXITS: [Exit; 8] = [
             Exit::Syscall,
             Exit::Countdown,
             Exit::Cpuid,
@@ -330,6 +337,7 @@ impl Processor {
             Exit::Rdtscp,
             Exit::Syscall32,
             Exit::Unportable,
+            Exit::Turns,
         ];
         match load(REASON) as usize {
             reason if reason < EXITS.len() => EXITS[reason],
@@ -355,6 +363,16 @@ impl Processor {
         }
         store(TICKS, 0);
         store(TICKS_MAX, reads);
+    }
+
+    #[inline]
+    pub fn allow_turns(&self, turns: u64) {
+        store(TURNS, turns);
+    }
+
+    /// What the guest last put in [`SPARE`].
+    pub fn spare(&self) -> u64 {
+        load(SPARE)
     }
 
     /// How often the guest has read the clocks since they were offered.

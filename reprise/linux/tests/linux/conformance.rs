@@ -5,7 +5,7 @@ use crate::lab::Program;
 use reprise_linux::Report;
 use serde_json::json;
 
-const SUITES: [&str; 26] = [
+const SUITES: [&str; 28] = [
     "files",
     "directories",
     "locks",
@@ -32,6 +32,8 @@ const SUITES: [&str; 26] = [
     "server_settings",
     "static_data",
     "generated_code",
+    "doubtful_code",
+    "main_stack",
 ];
 
 fn conforms(options: &[&str]) {

@@ -171,10 +171,35 @@ fn what_is_not_emulated_is_never_ignored() {
         "generated_rsqrtss",
         "generated_across_pages",
         "rdrand_among_constants",
+        "foreign_address",
     ] {
         let reports = plainly(&C, case).reports;
         assert!(matches!(reports[..], [Report::Unsupported { .. }]), "{case}: {reports:?}");
     }
+}
+
+#[test]
+fn an_instruction_that_is_hidden_inside_another_does_not_show_the_real_processor() {
+    let generated = ["hidden_rdrand", "hidden_rsqrtss", "hidden_behind_a_pointer"];
+    let loaded = ["jump_into_own_instruction", "pointer_into_own_instruction"];
+    for case in generated.into_iter().chain(loaded) {
+        let reports = plainly(&C, case).reports;
+        let [Report::Unsupported { call, .. }] = &reports[..] else {
+            panic!("{case}: {reports:?}")
+        };
+        assert!(call.contains("depends on the real processor"), "{case}: {call}");
+    }
+}
+
+/// Otherwise all the rounds would be one event, which the watchdog takes for a hang.
+#[test]
+fn time_passes_whenever_a_program_fills_much_memory_although_it_freed_as_much() {
+    assert_eq!(plainly(&C, "refill").lines, ["1"; 4]);
+}
+
+#[test]
+fn a_large_process_does_not_hold_what_it_has_freed_lazily() {
+    assert_eq!(plainly(&C, "lazy_free").lines, ["0"]);
 }
 
 #[test]

@@ -89,6 +89,12 @@ void nameless(void);
 __asm__(".pushsection .text; .balign 4096; .cfi_startproc; ret; .cfi_endproc; nameless: rdrand %rax; ret\n"
         ".balign 4096; .cfi_startproc; ret; .cfi_endproc; .popsection");
 
+// Each has `rdrand` and `ret` as the constant of a `mov`.
+void jumps_inside(void), inside(void);
+__asm__(".pushsection .text; .balign 4096; jumps_inside: .cfi_startproc; jmp . + 4; movabs $0xc3f0c70f48, %rax; ret; .cfi_endproc\n"
+        ".balign 4096; .cfi_startproc; inside = . + 2; movabs $0xc3f0c70f48, %rax; ret; .cfi_endproc\n"
+        ".balign 4096; .cfi_startproc; ret; .cfi_endproc; .popsection");
+
 static void use_rare_feature(const char *name) {
     static const char constant[4096] __attribute__((aligned(4096))) = "x";
     if (IS("rsqrtss")) __asm__ volatile("rsqrtss %%xmm0, %%xmm0" ::: "xmm0");
@@ -109,6 +115,33 @@ static void use_rare_feature(const char *name) {
         ((void (*)(void))memcpy(page, "\xc3", 1))();
         ((void (*)(void))memcpy(code, IS("generated_rsqrtss") ? "\xf3\x0f\x52\xc0\xc3" : "\x48\x0f\xc7\xf0\xc3", 5))();
     }
+    if (!strncmp(name, "hidden", 6)) {
+        char *page = mmap(NULL, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        // A jump to `rdrand` or `rsqrtss`, and a `ret`, which are the constant of a `mov`.
+        memcpy(memset(page, 0x90, 4096) + 200, "\xeb\x02\x48\xb8\x48\x0f\xc7\xf0\xc3\x90\x90\x90\xc3", 13);
+        if (IS("hidden_rsqrtss")) memcpy(page + 204, "\xf3\x0f\x52\xc0", 4);
+        // The page first runs as a disassembler would read it.
+        ((void (*)(void))page + 202)();
+        ((void (*)(void))page + (IS("hidden_behind_a_pointer") ? 204 : 0))();
+    }
+    if (IS("refill")) {
+        for (int round = 0; round < 4; round++) {
+            struct timespec before, after;
+            clock_gettime(CLOCK_MONOTONIC, &before);
+            volatile char *bytes = malloc(300 << 20);
+            for (int at = 0; at < 300 << 20; at += 4096) bytes[at] = 1;
+            free((char *)bytes), clock_gettime(CLOCK_MONOTONIC, &after);
+            printf("%d\n", (after.tv_sec - before.tv_sec) * 1000000000 + after.tv_nsec - before.tv_nsec > 100000);
+        }
+    }
+    if (IS("lazy_free")) {
+        char *bytes = mmap(NULL, 300 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        for (int at = 0; at < 300 << 20; at += 4096) bytes[at] = 1;
+        madvise(bytes, 300 << 20, MADV_FREE), printf("%d\n", bytes[0]);
+    }
+    if (IS("jump_into_own_instruction")) jumps_inside();
+    if (IS("pointer_into_own_instruction")) ((void (*volatile)(void)){inside})();
+    if (IS("foreign_address")) mmap((void *)(1L << 40), 4096, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
     if (IS("rdrand_among_constants")) ((void (*volatile)(void)){nameless})();
     if (IS("address_limit") && !setrlimit(RLIMIT_AS, &(struct rlimit){1 << 30, -1})) mmap(NULL, 1 << 30, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (IS("data_limit") && !setrlimit(RLIMIT_DATA, &(struct rlimit){1 << 24, -1})) sbrk(1 << 24);

@@ -886,7 +886,24 @@ extern const unsigned char pointed_to[8];
 static const unsigned char *volatile pointer = pointed_to;
 __asm__(".pushsection .text; pointed_to: .byte 1, 2, 3, 0, 0x87, 7, 8, 9; .cfi_startproc; ret; .cfi_endproc; .popsection");
 
+// Its table reads as `syscall`, a locked addition, and a loop round a load.
+const unsigned char *own_table(void);
+__asm__(".pushsection .text; .type own_table, @function; own_table: .cfi_startproc; lea 1f(%rip), %rax; ret\n"
+        "1: .byte 1, 2, 3, 0, 0x0f, 5, 0xf0, 1, 7, 0x48, 0x39, 7, 0x75, 0xfb, 0x90, 0x90\n"
+        ".cfi_endproc; .size own_table, . - own_table; .popsection");
+
+// Only the middle of its table is named.
+const unsigned char *table_after(void);
+__asm__(".pushsection .text; table_after: .cfi_startproc; lea 1f + 8(%rip), %rax; ret; .cfi_endproc\n"
+        "1: .byte 0x0f, 5; .fill 8, 1, 0x90; .cfi_startproc; ret; .cfi_endproc; .popsection");
+
 static void static_data(void) {
+    for (int at = 0; at < 16; at++) printf("%x%c", own_table()[at], at < 15 ? ' ' : '\n');
+    SHOW(table_after()[-8] << 8 | table_after()[-7]);
+    char *end = sbrk(0), *holed = anonymous(NULL, 3 * PAGE, PROT_READ | PROT_WRITE, 0);
+    SHOW(touch(end + 9 * PAGE, 1)), SHOW(brk(end + 16 * PAGE) + touch(end + 9 * PAGE, 1));
+    SHOW(brk(end) + touch(end + 9 * PAGE, 0)), SHOW(munmap(holed + PAGE, PAGE));
+    SHOW(mprotect(holed, 3 * PAGE, PROT_READ)), SHOW(touch(holed, 1)), SHOW(touch(holed + 2 * PAGE, 1));
     for (int at = 0; at < 8; at++) printf("%x%c", pointer[at], at < 7 ? ' ' : '\n');
     static char data[3 * PAGE] __attribute__((aligned(PAGE))) = "abc";
     static const char *const relocated[] = {data};
@@ -944,6 +961,60 @@ static void generated_code(void) {
     pid_t child = fork();
     if (child == 0) _exit(run_code(code + PAGE - 2) + run_code(PUT(code + PAGE + 9, "\xb8\4\0\0\0\xc3")));
     SHOW(outcome(child));
+}
+
+// Jumps and calls of each kind, operands that are relative to the code, and two faults. Its
+// constants hold the opcodes of `rdrand` and `cpuid`.
+extern const char varied[], varied_faults[], varied_end[];
+__asm__(".pushsection .rodata; varied: push %rbx; mov $0xf0c70f, %eax; mov $50, %ecx; lea 3f(%rip), %rbx\n"
+        "1: stc; call 3f; adc $0, %eax; call *%rbx; push %rbx; call *(%rsp); call 6f; add 4f(%rip), %eax\n"
+        "mov %ecx, %esi; add %esi, 4f(%rip); add %esi, %eax; dec %ecx; jg 1b\n"
+        "mov %rbx, 5f(%rip); call *5f(%rip); fld1; fistpl 4f(%rip); add 4f(%rip), %eax\n"
+        "lea 2f(%rip), %rdx; jmp *%rdx; ud2; 2: pop %rbx; ret\n"
+        "3: lea (%rax, %rcx, 2), %eax; ret; 4: .long 0xa20f; 5: .quad 0; 6: ret $8\n"
+        "varied_faults: mov $7, %esi; mov $8, %ecx; mov varied + 4096(%rip), %eax; call *(%rcx); ret\n"
+        "varied_end: .popsection");
+
+static char *faulting_code;
+
+// Skips the instruction, which is the longer one unless `rcx` holds its operand's address.
+static void show_fault(int signal, siginfo_t *info, void *context) {
+    greg_t *registers = ((ucontext_t *)context)->uc_mcontext.gregs;
+    SHOW(registers[REG_RIP] - (long)faulting_code), SHOW(registers[REG_RSI]), SHOW(registers[REG_RCX]);
+    SHOW(registers[REG_RSP] % 16);
+    registers[REG_RIP] += (long)info->si_addr == registers[REG_RCX] ? 2 : 6;
+}
+
+// It has no unwinding table, like the built-in functions that V8 copies to run them.
+extern const char movable[], movable_end[];
+__asm__(".pushsection .text; .type movable, @function; movable: mov $9, %ecx; xor %eax, %eax; push %rcx\n"
+        "1: add (%rsp), %eax; sub $1, %ecx; jne 1b; pop %rcx; ret; movable_end: .size movable, . - movable; .popsection");
+
+static void doubtful_code(void) {
+    char *code = anonymous(NULL, 2 * PAGE, PROT_READ | PROT_WRITE | PROT_EXEC, 0);
+    memcpy(code, varied, varied_end - varied), mprotect(code + PAGE, PAGE, PROT_NONE);
+    SHOW(run_code(code)), SHOW(run_code(code));
+    // It reads as it was written, and a change to it takes effect.
+    SHOW(*(int *)(code + 2)), code[7] = 9, SHOW(run_code(code));
+    sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = show_fault, .sa_flags = SA_SIGINFO}, NULL);
+    ((void (*)(void))(faulting_code = code + (varied_faults - varied)))();
+    SHOW(run_code(memcpy(code, movable, movable_end - movable)));
+    // This instruction lies across two pages, and so does the opcode of `cpuid` in its constant.
+    mprotect(code + PAGE, PAGE, PROT_READ | PROT_WRITE | PROT_EXEC);
+    SHOW(run_code(PUT(code + PAGE - 2, "\xb8\x0f\xa2\0\0\xc3")));
+    // Neither constants nor the stack can run.
+    static const char constants[2 * PAGE] = {[PAGE] = 0xc3};
+    SHOW(run_code((char *)constants + PAGE)), SHOW(run_code((char[]){0xc3}));
+}
+
+// A JVM puts guard pages on the stack of the thread that starts it, and later takes them away.
+static void main_stack(void) {
+    char *pages = (char *)((long)__builtin_frame_address(0) / PAGE * PAGE) - 16 * PAGE;
+    SHOW(touch(pages, 1)), pages[PAGE] = 5;
+    SHOW(anonymous(pages, 2 * PAGE, PROT_NONE, MAP_FIXED) == pages), SHOW(touch(pages, 0));
+    SHOW(mprotect(pages + PAGE, PAGE, PROT_READ)), SHOW(pages[PAGE]), SHOW(touch(pages + PAGE, 1));
+    SHOW(anonymous(pages, PAGE, PROT_READ | PROT_WRITE, MAP_FIXED) == pages), SHOW(touch(pages, 1));
+    SHOW(munmap(pages, 2 * PAGE)), SHOW(touch(pages + PAGE, 1));
 }
 
 // Root may do anything, and simulated processes are not root.
@@ -1087,6 +1158,7 @@ static void server_settings(void) {
 
     SHOW(setrlimit(RLIMIT_AS, &(struct rlimit){1L << 34, 1L << 34})), SHOW(setrlimit(RLIMIT_DATA, &(struct rlimit){1 << 30, 1 << 30}));
     SHOW(setrlimit(RLIMIT_CPU, &(struct rlimit){3600, 3600})), SHOW(setrlimit(RLIMIT_NPROC, &(struct rlimit){999, 999}));
+    SHOW(setrlimit(RLIMIT_FSIZE, &(struct rlimit){1L << 40, 1L << 40})), SHOW(setrlimit(RLIMIT_NPROC, &(struct rlimit){0, 0}));
     SHOW(malloc(64 << 20) != NULL);
 }
 
@@ -1104,6 +1176,6 @@ int main(int count, char **arguments) {
     SUITE(shared_mappings) SUITE(protection) SUITE(file_details) SUITE(closing) SUITE(thread_state)
     SUITE(families) SUITE(private_mappings) SUITE(ports) SUITE(child)
     SUITE(permissions) SUITE(bad_arguments) SUITE(socket_options) SUITE(static_data) SUITE(generated_code)
-    SUITE(server_settings)
+    SUITE(server_settings) SUITE(doubtful_code) SUITE(main_stack)
     return 0;
 }

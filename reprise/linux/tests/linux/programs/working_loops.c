@@ -28,10 +28,30 @@ static void with_an_inner_loop(void) {
         for (int left = rand_r(&state) % 9; left > 0; left--) total += rand_r(&state);
 }
 
-static void (*volatile loops[])(void) = {straight, with_two_arms, with_a_rare_arm, with_an_inner_loop};
+__attribute__((noinline)) static int work_unless_told(void) { return total += rand_r(&state), !is_told; }
+static int (*volatile work)(void) = work_unless_told;
+
+static void with_the_test_in_a_callee(void) {
+    while (work_unless_told()) {}
+}
+
+static void with_the_test_behind_a_pointer(void) {
+    while (work()) {}
+}
+
+static volatile int untold;
+
+static void with_a_test_of_two_variables(void) {
+    for (int before = untold; is_told == before && total != -1;) total = (total * 31 + 7) & 0xffff;
+}
+
+static void (*volatile loops[])(void) = {
+    straight, with_two_arms, with_a_rare_arm, with_an_inner_loop,
+    with_the_test_in_a_callee, with_the_test_behind_a_pointer, with_a_test_of_two_variables,
+};
 
 int main(void) {
-    for (int index = 0; index < 4; index++) {
+    for (int index = 0; index < sizeof loops / sizeof *loops; index++) {
         pthread_t thread;
         is_told = 0;
         pthread_create(&thread, NULL, tell, NULL);

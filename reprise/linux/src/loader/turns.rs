@@ -1,0 +1,115 @@
+//! Counts the turns of the loops that have no preemption point, so that one which computes until
+//! another thread ends it can be interrupted, wherever and however it looks for that end.
+
+use super::elf::Layout;
+use super::rewrite::{JUMP_BYTES, jump_to_stub};
+use super::stubs::Stubs;
+use super::targets::Targets;
+use iced_x86::{
+    Code, FlowControl, Instruction, InstructionInfoFactory, Mnemonic, OpAccess, OpKind, Register,
+};
+use std::ops::Range;
+
+/// So much of a loop, in instructions, is examined.
+const BODY_MAX: usize = 256;
+
+/// `is_taken` says which instructions are in stubs already, or may be constants.
+pub(super) fn count(
+    code: &[Instruction],
+    mut is_taken: Vec<bool>,
+    targets: &Targets,
+    stubs: &mut Stubs,
+    memory: &mut Layout,
+) {
+    for (last, branch) in code.iter().enumerate() {
+        let is_branch = branch.is_jcc_short_or_near() || branch.is_jmp_short_or_near();
+        let first =
+            code[..=last].binary_search_by_key(&branch.near_branch_target(), Instruction::ip);
+        let Some(first) = first.ok().filter(|_| is_branch) else { continue };
+        if last - first < BODY_MAX && !may_wait(&code[first..=last]) {
+            continue;
+        }
+        // Each turn passes the branch. If there is no room there, most pass what lies just before.
+        let body = (first..=last).rev().take(BODY_MAX);
+        let mut places =
+            body.take_while(|&at| !is_taken[at]).filter_map(|at| room(code, at, targets));
+        let Some(place) =
+            places.find(|it| it.start >= first && !is_taken[it.clone()].contains(&true))
+        else {
+            continue;
+        };
+        insert_count(&code[place.clone()], stubs, memory);
+        is_taken[place].fill(true);
+    }
+}
+
+/// Whether a loop can notice another thread: it calls something, or reads other than along an array.
+fn may_wait(body: &[Instruction]) -> bool {
+    let is_stepped = |register: Register| {
+        body.iter().any(|it| {
+            use Mnemonic::{Add, Dec, Inc, Lea, Sub};
+            let changes = it.op0_register().full_register() == register;
+            changes
+                && register != Register::None
+                && (matches!(it.mnemonic(), Add | Sub | Inc | Dec)
+                    || it.mnemonic() == Lea && it.memory_base() == register)
+        })
+    };
+    let mut factory = InstructionInfoFactory::new();
+    body.iter().any(|instruction| {
+        matches!(instruction.flow_control(), FlowControl::Call | FlowControl::IndirectCall)
+            || factory.info(instruction).used_memory().iter().any(|it| {
+                it.access() != OpAccess::Write && !is_stepped(it.base()) && !is_stepped(it.index())
+            })
+    })
+}
+
+/// The instructions that end with this one and that a count can replace. Only the first may fault,
+/// so that a handler can be given its true address.
+fn room(code: &[Instruction], last: usize, targets: &Targets) -> Option<Range<usize>> {
+    let (instruction, mut first) = (&code[last], last);
+    let fits = |first: usize| instruction.next_ip() - code[first].ip() >= JUMP_BYTES;
+    // A label that `targets` lacks is least likely between a branch and what it tests.
+    while instruction.is_jcc_short_or_near()
+        && first > 0
+        && (!fits(first) || first == last && sets_all_flags(&code[first - 1]))
+        && !targets.contains(code[first].ip())
+        && code[first - 1].flow_control() == FlowControl::Next
+        && cannot_fault(&code[first])
+    {
+        first -= 1;
+    }
+    let can_move = instruction.flow_control() == FlowControl::Next
+        || instruction.is_jcc_short_or_near()
+        || matches!(instruction.code(), Code::Jmp_rel32_64 | Code::Call_rel32_64);
+    (can_move && fits(first)).then_some(first..last + 1)
+}
+
+fn cannot_fault(instruction: &Instruction) -> bool {
+    use Mnemonic::{Add, And, Cmp, Dec, Inc, Mov, Or, Sub, Test, Xor};
+    instruction.is_jcc_short_or_near()
+        || matches!(
+            instruction.mnemonic(),
+            Add | And | Cmp | Dec | Inc | Mov | Or | Sub | Test | Xor
+        ) && instruction.op_kinds().all(|it| it != OpKind::Memory)
+}
+
+fn sets_all_flags(instruction: &Instruction) -> bool {
+    use Mnemonic::{Add, And, Cmp, Sub, Test};
+    matches!(instruction.mnemonic(), Add | And | Cmp | Sub | Test)
+}
+
+fn insert_count(place: &[Instruction], stubs: &mut Stubs, memory: &mut Layout) -> Option<()> {
+    let (first, end) = (place.first()?, place.last()?.next_ip());
+    if first.is_call_near() {
+        // The call stays where it is, so that it returns there, and the stub stands for the callee.
+        let stub = stubs.count_turn(first.near_branch_target(), false);
+        stubs.jump(first.near_branch_target())?;
+        memory.get_mut(end - 4..end).copy_from_slice(&((stub - end) as u32).to_le_bytes());
+    } else {
+        let stub = stubs.count_turn(first.ip(), !sets_all_flags(first));
+        stubs.add(place, &vec![None; place.len()])?;
+        jump_to_stub(memory, first.ip()..end, stub);
+    }
+    Some(())
+}

@@ -1,0 +1,217 @@
+//! Copies of short runs of instructions, for pages that must not run where they are.
+//!
+//! A copy holds only instructions that were decoded from the address at which the thread really
+//! arrived, and ends at the first jump that is taken. So nothing hidden in their bytes can run.
+
+use crate::loader::asks_the_processor;
+use crate::sys::pages::{self, Access};
+use crate::sys::switch::{GATE, REASON, Reason, SAVED, SPARE};
+use iced_x86::{
+    Code, CpuidFeature, Decoder, DecoderOptions, Encoder, FlowControl, Instruction,
+    InstructionInfoFactory, Mnemonic, OpKind, Register,
+};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// The most code that one copy stands for.
+pub const SOURCE_BYTES_MAX: usize = 128;
+const COPY_BYTES_MAX: u64 = 32 * SOURCE_BYTES_MAX as u64;
+
+/// The instruction for which a part of a copy stands.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    pub address: u64,
+    /// A register whose own value is in [`SPARE`] meanwhile.
+    pub borrowed: Option<Register>,
+}
+
+/// All the copies. One is used only while its source is unchanged, so they can outlive a run.
+pub(super) struct Copies {
+    room: Range<u64>,
+    end: u64,
+    /// By the address of its source: the bytes of that, and where the copy is.
+    known: BTreeMap<u64, (Vec<u8>, u64)>,
+    /// By the address of the part, in order.
+    origins: Vec<(u64, Origin)>,
+}
+
+impl Copies {
+    pub const fn new(room: Range<u64>) -> Copies {
+        Copies { end: room.end, room, known: BTreeMap::new(), origins: Vec::new() }
+    }
+
+    /// Where to run the first instructions of `source`, unless the very first cannot be copied.
+    pub fn get(&mut self, address: u64, source: &[u8]) -> Option<u64> {
+        if let Some((_, copy)) = self.known.get(&address).filter(|it| it.0 == source) {
+            return Some(*copy);
+        }
+        if self.end + COPY_BYTES_MAX > self.room.end {
+            pages::map(self.room.clone(), Access::WritableCode, None);
+            *self = Copies { end: self.room.start, ..Copies::new(self.room.clone()) };
+        }
+        let copy = Block::make(address, source)?;
+        let start = self.end;
+        pages::write(start, &copy.code);
+        self.end += copy.code.len() as u64;
+        self.origins.extend(copy.origins.into_iter().map(|(at, it)| (start + at as u64, it)));
+        self.known.insert(address, (source.into(), start));
+        Some(start)
+    }
+
+    pub fn origin(&self, address: u64) -> Option<Origin> {
+        let address = Some(address).filter(|it| self.room.contains(it))?;
+        let before = &self.origins[..self.origins.partition_point(|it| it.0 <= address)];
+        before.last().map(|it| it.1)
+    }
+}
+
+/// Whether an instruction that does not jump has the same effect at another address.
+fn can_move(instruction: &Instruction) -> bool {
+    use CpuidFeature::{FPU, FPU287, FPU387};
+    // The x87 remembers where its last instruction was, and `popf` can turn stepping on.
+    !instruction.cpuid_features().iter().any(|it| matches!(it, FPU | FPU287 | FPU387))
+        && !matches!(instruction.mnemonic(), Mnemonic::Popf | Mnemonic::Popfq)
+        && !asks_the_processor(instruction)
+}
+
+/// Its code keeps the flags, and changes no register before the last point at which it can fault.
+#[derive(Default)]
+struct Block {
+    code: Vec<u8>,
+    origins: Vec<(usize, Origin)>,
+}
+
+impl Block {
+    fn make(start: u64, source: &[u8]) -> Option<Block> {
+        let (mut copy, mut next) = (Block::default(), start);
+        for instruction in Decoder::with_ip(64, source, start, DecoderOptions::NONE) {
+            let (length, parts) = (copy.code.len(), copy.origins.len());
+            let bytes = &source[(next - start) as usize..][..instruction.len()];
+            copy.stands_for(next, None);
+            match copy.add(&instruction, bytes) {
+                Some(true) => next = instruction.next_ip(),
+                Some(false) => return Some(copy),
+                None => {
+                    copy.code.truncate(length);
+                    copy.origins.truncate(parts);
+                    break;
+                }
+            }
+        }
+        copy.stands_for(next, None);
+        copy.leave_for(next);
+        (next != start).then_some(copy)
+    }
+
+    /// Says whether the next instruction can follow, unless this one cannot be copied.
+    fn add(&mut self, instruction: &Instruction, bytes: &[u8]) -> Option<bool> {
+        let is_call = matches!(instruction.code(), Code::Call_rel32_64 | Code::Call_rm64);
+        if is_call {
+            let back = instruction.next_ip();
+            self.with_word(&[0xc7, 0x44, 0x24, 0xf8], back); // mov dword [rsp - 8], low half
+            self.with_word(&[0xc7, 0x44, 0x24, 0xfc], back >> 32); // mov dword [rsp - 4], high half
+        }
+        match instruction.code() {
+            _ if instruction.flow_control() == FlowControl::Next && can_move(instruction) => {
+                if instruction.is_ip_rel_memory_operand() {
+                    self.encode(instruction)?;
+                } else {
+                    self.code.extend(bytes);
+                }
+                return Some(true);
+            }
+            _ if instruction.is_jcc_short_or_near() => {
+                let opposite = (instruction.condition_code() as u8 - 1) ^ 1;
+                self.code.extend([0x70 | opposite, 0]);
+                let start = self.code.len();
+                self.leave_for(instruction.near_branch_target());
+                self.code[start - 1] = (self.code.len() - start) as u8;
+                return Some(true);
+            }
+            Code::Jmp_rel8_64 | Code::Jmp_rel32_64 | Code::Call_rel32_64 => {
+                self.save_rcx();
+                self.set(Register::RCX, instruction.near_branch_target());
+            }
+            Code::Jmp_rm64 | Code::Call_rm64 => {
+                let mut load = *instruction;
+                load.set_code(Code::Mov_r64_rm64);
+                load.set_op1_kind(instruction.op0_kind());
+                load.set_op1_register(instruction.op0_register());
+                load.set_op0_kind(OpKind::Register);
+                load.set_op0_register(Register::RCX);
+                self.save_rcx();
+                self.encode(&load)?;
+            }
+            Code::Retnq | Code::Retnq_imm16 => {
+                self.save_rcx();
+                self.code.push(0x59); // pop rcx
+                let arguments = instruction.try_immediate(0).unwrap_or(0);
+                self.with_word(&[0x48, 0x8d, 0xa4, 0x24], arguments); // lea rsp, [rsp + arguments]
+            }
+            _ => return None,
+        }
+        if is_call {
+            self.code.extend([0x48, 0x8d, 0x64, 0x24, 0xf8]); // lea rsp, [rsp - 8]
+        }
+        self.leave();
+        Some(false)
+    }
+
+    /// An operand that is relative to the instruction is out of a copy's reach, so a register points to it.
+    fn encode(&mut self, instruction: &Instruction) -> Option<()> {
+        let (mut moved, mut encoder) = (*instruction, Encoder::new(64));
+        if !instruction.is_ip_rel_memory_operand() {
+            encoder.encode(&moved, 0).ok()?;
+            self.code.extend(encoder.take_buffer());
+            return Some(());
+        }
+        let mut factory = InstructionInfoFactory::new();
+        let used = factory.info(instruction).used_registers();
+        let pointer = [Register::RSI, Register::RDI]
+            .into_iter()
+            .find(|&free| used.iter().all(|it| it.register().full_register() != free))?;
+        moved.set_memory_base(pointer);
+        moved.set_memory_displacement64(0);
+        moved.set_memory_displ_size(0);
+        encoder.encode(&moved, 0).ok()?;
+
+        let operands = (pointer.number() as u8) << 3 | 4;
+        self.with_word(&[0x48, 0x89, operands, 0x25], SPARE); // mov [SPARE], pointer
+        self.stands_for(instruction.ip(), Some(pointer));
+        self.set(pointer, instruction.ip_rel_memory_address());
+        self.code.extend(encoder.take_buffer());
+        self.with_word(&[0x48, 0x8b, operands, 0x25], SPARE); // mov pointer, [SPARE]
+        Some(())
+    }
+
+    fn stands_for(&mut self, address: u64, borrowed: Option<Register>) {
+        self.origins.push((self.code.len(), Origin { address, borrowed }));
+    }
+
+    fn with_word(&mut self, opcode: &[u8], word: u64) {
+        self.code.extend(opcode);
+        self.code.extend((word as u32).to_le_bytes());
+    }
+
+    fn set(&mut self, register: Register, value: u64) {
+        self.code.extend([0x48, 0xb8 | register.number() as u8]);
+        self.code.extend(value.to_le_bytes());
+    }
+
+    fn save_rcx(&mut self) {
+        self.with_word(&[0x48, 0x89, 0x0c, 0x25], SAVED); // mov [SAVED], rcx
+    }
+
+    fn leave_for(&mut self, target: u64) {
+        self.save_rcx();
+        self.set(Register::RCX, target);
+        self.leave();
+    }
+
+    /// The thread resumes at the address in `rcx`.
+    fn leave(&mut self) {
+        self.with_word(&[0xc6, 0x04, 0x25], REASON); // mov byte [REASON], reason
+        self.code.push(Reason::Countdown as u8);
+        self.with_word(&[0xff, 0x24, 0x25], GATE); // jmp [GATE]
+    }
+}
