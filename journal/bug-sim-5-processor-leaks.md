@@ -1,4 +1,4 @@
-# SIM-5: a run could depend on the processor unnoticed (partly fixed)
+# SIM-5: a run could depend on the processor unnoticed
 
 ## How it showed
 Code that tested `is_x86_feature_detected!`, or called the C library's `exp10`, gave a finding that had another trace under `qemu-x86_64 -cpu qemu64`.
@@ -11,13 +11,17 @@ A build of handlers saw the real `cpuid`, and both runs of a seed share a proces
 After linking, the driver replaces every `cpuid`, the C library's too, by a call of a fixed answer: a plain x86-64 (`runner/build/cpuid.rs`).
 Trapping it would not do, since emulators and some processors cannot. A plan also records how its run ended, and `replay` exits with 2 if that differs.
 
-Still open: instructions such as `rcpps` give different results on different processors. A hunt does not notice, and only a replay elsewhere does.
+Instructions such as `rcpps`, `fsin` and `rdrand` have no fixed answer. The driver writes an illegal opcode over each (`runner/build/unportable.rs`), and a run that reaches one is
+nondeterminism, with the property `instruction`. One that is only linked does no harm. The list is the one for executables. Both rewrites now cover assembly code whose symbol has no size.
+Disassembly cannot see code that a handler generates, or one instruction inside another. Only a replay elsewhere shows those.
 
 ## Test
 `a_build_and_its_c_library_see_the_same_processor_everywhere` and `a_replay_with_the_recorded_hash_and_another_verdict_differs`, in the driver's `supervision` tests.
-The test of a replay that differs now uses `rcpss`, since the feature that it used to ask for no longer differs. `tests/audit/run sim-5` shows what is open.
+`an_instruction_that_depends_on_the_processor_is_the_same_leak_everywhere` has four instructions, one of them in the C library.
+Three tests of mismatches need a leak that is not trapped, so their `rcpss` and `rdrand` now hide inside a `mov`. The acceptance tests expect `rdrand` among the trapped calls.
 
 ## Cost
 Paths for SSE4 and AVX no longer run in a build of handlers. The driver needs `iced-x86`. Older drivers refuse a plan with `recorded.ending`.
+A system that executes such an instruction now fails even if the result does not matter, and one that does so before `main` does not start.
 
 **Review.** A system that links `ring`, `blake3`, `sha2`, `zstd` and `crc32fast` builds, and passes 20 seeds.

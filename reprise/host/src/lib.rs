@@ -21,6 +21,7 @@ pub mod os;
 mod scheduling;
 mod site;
 mod time;
+mod unportable;
 pub mod wire;
 
 pub use disk::{Disk, DiskError, File};

@@ -30,6 +30,8 @@ pub use outcome::{FaultEffect, Outcome, TraceHash, Violation};
 pub use plan::{Ending, LuckChange, Plan, PlanError, RecordedRun};
 pub use probability::{FailureProbability, FailureProbabilityAt};
 pub use reporting::{IgnoredSymptom, Reporting};
+#[doc(hidden)]
+pub use reprise_host::unportable_instructions;
 pub use reprise_host::{NodeId, Span};
 pub use seed::{ParseSeedError, Seed};
 pub use trace::{

@@ -20,6 +20,10 @@ pub const EXECUTABLES_MARK: &[u8; 16] = b"reprise bundle 1";
 /// Where a build finds `/dev/null` already open, if it may open no file itself.
 pub const NOTHING_DESCRIPTOR: i32 = 3;
 
+/// The driver writes this illegal opcode over each instruction whose result depends on the
+/// processor. The next byte is that instruction's number.
+pub const UNPORTABLE_OPCODE: u8 = 0x06;
+
 /// The first byte of a reply's line.
 pub const REPLY_MARK: u8 = b'=';
 
@@ -306,6 +310,8 @@ pub enum Leak {
     /// A mathematical function whose last digit depends on the processor. Only older builds trap
     /// these.
     FloatingPoint,
+    /// An instruction whose result depends on the processor. The report's detail is its number.
+    Instruction,
     /// Any other system call.
     SystemCall,
 }

@@ -102,6 +102,20 @@ fn a_dependence_on_the_processor_fails_a_replay_elsewhere_and_the_two_machines_l
 }
 
 #[test]
+fn an_instruction_that_depends_on_the_processor_is_the_same_leak_everywhere() {
+    let mut machines = [runner(&UNSAFE), Runner::new(&UNSAFE).under(OLD_PROCESSOR)];
+    assert_eq!(check_seed(&mut machines[0], 7).failure, None, "linking one is harmless");
+    for instruction in ["rcpss", "rdrand", "fyl2x", "rsqrtps"] {
+        let plan = plan_with(&mut machines[0], 7, &format!("leak_{instruction}"));
+        let [here, there] = machines.each_mut().map(|it| it.check(&Input::Plan(&plan)).unwrap());
+        assert_eq!((here.trace_hash, &here.failure), (there.trace_hash, &there.failure));
+        let Failure { kind, property, symptom, .. } = here.failure.expect(instruction);
+        assert_eq!((kind, &*property), (FailureKind::Nondeterminism, "instruction"));
+        assert!(symptom.starts_with(&format!("{instruction} in ")), "{symptom}");
+    }
+}
+
+#[test]
 fn a_build_and_its_c_library_see_the_same_processor_everywhere() {
     let mut machines = [runner(&UNSAFE), Runner::new(&UNSAFE).under(OLD_PROCESSOR)];
     for defect in ["leak_processor_features", "leak_c_mathematics"] {

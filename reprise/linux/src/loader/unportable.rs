@@ -7,10 +7,7 @@ pub(crate) const OPCODE_BYTES_MAX: usize = 4;
 
 /// Approximations, which each processor makes in its own way, and what the virtual one lacks.
 pub(super) fn is_unportable(mnemonic: Mnemonic) -> bool {
-    use Mnemonic::*;
-    matches!(mnemonic, Rcpps | Rcpss | Rsqrtps | Rsqrtss | Vrcpps | Vrcpss | Vrsqrtps | Vrsqrtss)
-        || matches!(mnemonic, F2xm1 | Fcos | Fpatan | Fptan | Fsin | Fsincos | Fyl2x | Fyl2xp1)
-        || matches!(mnemonic, Rdpid | Rdrand | Rdseed | Xgetbv)
+    reprise_host::unportable_instructions!(Mnemonic).contains(&mnemonic)
 }
 
 pub(crate) fn asks_the_processor(instruction: &Instruction) -> bool {

@@ -5,7 +5,7 @@ use super::freshness::{Edit, Watch};
 use super::patched::PatchedCopy;
 use super::slot::Slot;
 use super::workspace::{TARGET, Workspace};
-use super::{BuildError, Mode, Source, cpuid, generators, patched, sources};
+use super::{BuildError, Mode, Source, cpuid, functions, generators, patched, sources, unportable};
 use cargo_config2::Config;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -92,7 +92,10 @@ pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
             Some(_) => {}
         }
     };
-    cpuid::replace(&mut executable)?;
+    let functions = functions::to_rewrite(&executable);
+    cpuid::replace(&mut executable, &functions)?;
+    // That may have moved one of these into a stub, which is among the functions too.
+    unportable::trap(&mut executable, &functions);
     generators::record(&mut executable, &workspace.generators)?;
     Ok(executable)
 }

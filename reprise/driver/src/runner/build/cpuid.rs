@@ -5,15 +5,12 @@
 //! neighbours move into the stub too.
 
 use super::BuildError;
-use iced_x86::{Decoder, DecoderOptions, Encoder, FlowControl, Instruction, Mnemonic};
-use object::{Object, ObjectSection, ObjectSymbol, SymbolKind};
-use std::collections::BTreeMap;
+use super::functions::Function;
+use iced_x86::{Encoder, FlowControl, Instruction, Mnemonic};
 use std::ops::Range;
 
 const ANSWER: &str = "reprise_cpuid";
 const STUBS: &str = "reprise_cpuid_stubs";
-/// A build that has this symbol runs executables, and shows them a processor of its own.
-const EXEMPT: &str = "reprise_real_cpuid";
 
 const CPUID: [u8; 2] = [0x0f, 0xa2];
 const CALL: u8 = 0xe8;
@@ -25,27 +22,25 @@ const SKIP_RED_ZONE: [u8; 5] = [0x48, 0x8d, 0x64, 0x24, 0x80];
 /// `lea rsp, [rsp + 128]`
 const RESTORE_STACK: [u8; 8] = [0x48, 0x8d, 0xa4, 0x24, 0x80, 0, 0, 0];
 
-/// Some code, and its place in memory and in the file.
-struct Code {
-    address: u64,
-    bytes: Range<usize>,
-}
-
-/// Rewrites every `cpuid` in the functions of the symbol table.
-pub fn replace(executable: &mut [u8]) -> Result<(), BuildError> {
-    let Some((functions, answer, room)) = survey(executable) else { return Ok(()) };
+/// Rewrites every `cpuid` in these functions.
+pub fn replace(executable: &mut [u8], functions: &[Function]) -> Result<(), BuildError> {
+    let named = |name| functions.iter().find(|function| function.name == name);
+    let (Some(answer), Some(room)) = (named(ANSWER), named(STUBS)) else { return Ok(()) };
     let mut stubs = Vec::new();
-    for (name, function) in functions.into_values() {
-        let code = &mut executable[function.bytes];
-        let decoder = Decoder::with_ip(64, code, function.address, DecoderOptions::NONE);
-        let instructions: Vec<Instruction> = decoder.into_iter().collect();
+    for function in functions {
+        if !executable[function.bytes.clone()].windows(2).any(|bytes| bytes == CPUID) {
+            continue;
+        }
+        let instructions: Vec<Instruction> = function.decode(executable).into_iter().collect();
+        let code = &mut executable[function.bytes.clone()];
+        let name = addr2line::demangle_auto(function.name.as_str().into(), None);
         let mut settled = 0;
         while let Some(site) = (settled..instructions.len()).find(|&at| is_cpuid(&instructions[at]))
         {
             let start = room.address + stubs.len() as u64;
             let rewritten = with_neighbours(&instructions, site, settled).and_then(|moved| {
                 settled = moved.end;
-                stubs.extend(stub(&instructions[moved.clone()], start, answer)?);
+                stubs.extend(stub(&instructions[moved.clone()], start, answer.address)?);
                 (stubs.len() <= room.bytes.len()).then_some(&instructions[moved])
             });
             let moved = rewritten.ok_or_else(|| {
@@ -59,34 +54,8 @@ pub fn replace(executable: &mut [u8]) -> Result<(), BuildError> {
             place[..JUMP_BYTES].copy_from_slice(&branch(JUMP, moved[0].ip(), start));
         }
     }
-    executable[room.bytes][..stubs.len()].copy_from_slice(&stubs);
+    executable[room.bytes.clone()][..stubs.len()].copy_from_slice(&stubs);
     Ok(())
-}
-
-/// By address, the functions that may have a `cpuid`, with their names.
-type Suspects = BTreeMap<u64, (String, Code)>;
-
-/// Also gives the address of the answer, and the room for stubs.
-fn survey(executable: &[u8]) -> Option<(Suspects, u64, Code)> {
-    let file = object::File::parse(executable).ok()?;
-    let code = |symbol: &object::Symbol<'_, '_>| {
-        let section = file.section_by_index(symbol.section_index()?).ok()?;
-        let start = section.file_range()?.0 + symbol.address().checked_sub(section.address())?;
-        let bytes = start as usize..(start + symbol.size()) as usize;
-        Some(Code { address: symbol.address(), bytes })
-    };
-    if file.symbol_by_name(EXEMPT).is_some() {
-        return None;
-    }
-    let functions = file.symbols().filter(|symbol| symbol.kind() == SymbolKind::Text);
-    let suspects = functions.filter_map(|symbol| {
-        let code = code(&symbol)?;
-        executable.get(code.bytes.clone())?.windows(2).find(|bytes| *bytes == CPUID)?;
-        let name = addr2line::demangle_auto(symbol.name().ok()?.into(), None).into();
-        Some((code.address, (name, code)))
-    });
-    let (answer, room) = (file.symbol_by_name(ANSWER)?, file.symbol_by_name(STUBS)?);
-    Some((suspects.collect(), answer.address(), code(&room)?))
 }
 
 fn is_cpuid(instruction: &Instruction) -> bool {

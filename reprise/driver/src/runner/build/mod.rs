@@ -6,6 +6,7 @@ mod cpuid;
 mod enclosing;
 mod error;
 mod freshness;
+mod functions;
 mod generators;
 mod id;
 mod patched;
@@ -14,6 +15,7 @@ mod slot;
 mod sources;
 mod steps;
 mod symbols;
+pub(super) mod unportable;
 mod workspace;
 
 pub use cache::{BuildCache, DEFAULT_STATE, Provenance};

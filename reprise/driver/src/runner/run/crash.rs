@@ -1,7 +1,7 @@
 //! Turns a build's report of a panic, signal, hang or forbidden OS call into a [`Failure`].
 
 use super::recording::Recording;
-use crate::runner::build::{Frame, Symbols, is_of_tester};
+use crate::runner::build::{Frame, Symbols, is_of_tester, unportable};
 use reprise_plan::protocol::{Cause, CrashReport, IN_COLUMN, Leak, RAISED_AT};
 use reprise_plan::{Actor, Failure, FailureKind, HandlerInfo};
 use std::collections::BTreeMap;
@@ -99,6 +99,8 @@ pub fn explained(crash: &CrashReport<'_>, recording: &Recording, symbols: &Symbo
         }
         Cause::Leak(leak) => {
             let what = describe(*leak).1;
+            let named = unportable::name(detail).filter(|_| *leak == Leak::Instruction);
+            let detail = named.as_deref().unwrap_or(detail);
             (format!("{detail} in {place}"), format!("The code{line} {what} ({detail}), {during}."))
         }
     };
@@ -197,6 +199,7 @@ fn describe(leak: Leak) -> (&'static str, &'static str) {
         Leak::Process => ("process", "depended on a real process"),
         Leak::Sleep => ("sleep", "waited in real time"),
         Leak::FloatingPoint => ("floating_point", "used mathematics that varies by processor"),
+        Leak::Instruction => ("instruction", "used an instruction that depends on the processor"),
         Leak::SystemCall => ("system_call", "called the operating system"),
     }
 }

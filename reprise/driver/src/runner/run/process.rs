@@ -58,6 +58,10 @@ impl Process {
                 if let Some(errors) = errors {
                     let _ = errors.take(4096).read_to_string(&mut message);
                 }
+                if status.contains("SIGILL") {
+                    message += "Code that runs before `main` may have used an instruction that \
+                                depends on the processor, such as `rdrand` or `fsin`.";
+                }
                 Err(failed(&format!("it ended with {status} before it was ready\n{message}")))
             }
         }

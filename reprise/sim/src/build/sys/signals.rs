@@ -5,7 +5,7 @@ use super::loop_search;
 use crate::build::crash_report::{armed, die, die_spinning};
 use crate::build::{pace, system_calls};
 use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP, c_int, c_void, siginfo_t};
-use reprise_plan::protocol::{Cause, Leak};
+use reprise_plan::protocol::{Cause, Leak, UNPORTABLE_OPCODE};
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize};
@@ -124,7 +124,7 @@ extern "C" fn on_signal(signal: c_int, info: &siginfo_t, context: &mut libc::uco
         MEMORY_EXCEEDED => crate::build::watchdog::stop_for_resident_size(),
         SIGSYS => on_system_call(&mut context.uc_mcontext.gregs),
         SIGSEGV | SIGBUS => on_fault(info, register(libc::REG_RIP) as *const c_void),
-        SIGILL => die(Cause::Signal, format_args!("an illegal instruction")),
+        SIGILL => on_illegal_instruction(register(libc::REG_RIP) as *const u8),
         SIGFPE => die(Cause::Signal, format_args!("an arithmetic fault")),
         _ => die(Cause::Signal, format_args!("signal {signal}")),
     }
@@ -160,6 +160,16 @@ fn was_waiting(instruction: i64, result: i64) -> bool {
     let is_call = |address: i64| unsafe { *(address as *const [u8; 2]) } == SYSCALL;
     (result == libc::SYS_futex && is_call(instruction))
         || (result == -i64::from(libc::EINTR) && is_call(instruction - 2))
+}
+
+fn on_illegal_instruction(instruction: *const u8) -> ! {
+    // SAFETY: the processor has just fetched the first byte, and the driver wrote both.
+    if let Some(number) =
+        unsafe { (*instruction == UNPORTABLE_OPCODE).then(|| *instruction.add(1)) }
+    {
+        die(Cause::Leak(Leak::Instruction), format_args!("{number}"));
+    }
+    die(Cause::Signal, format_args!("an illegal instruction"))
 }
 
 fn on_fault(info: &siginfo_t, instruction: *const c_void) -> ! {

@@ -44,7 +44,7 @@ fn a_call_to_the_real_world_is_trapped_at_its_line() {
     isolated(|t| {
         let table = "instant:clock cycles:clock hasher:entropy thread:thread file:file \
             socket:socket variable:environment directory:environment pid:process sleep:sleep \
-            system_call:system_call";
+            system_call:system_call rdrand:instruction";
         for_each(t, table, "0..4", |found, name, _| {
             assert_same(found, &json!({"kind": "nondeterminism", "property": name, "seeds": 4}));
             assert!(found.to_string().contains("src/mistakes.rs:"), "no line in {found}");
@@ -56,8 +56,7 @@ fn a_call_to_the_real_world_is_trapped_at_its_line() {
 fn a_leak_that_cannot_be_trapped_shows_between_two_runs_of_even_one_seed() {
     isolated(|t| {
         let table = "heap_address:timer stack_address:timer code_address:timer variables:timer \
-            uninitialised:mistakes.rs arguments:timer static:CALLS thread_local:FIRST_LUCK \
-            rdrand:timer";
+            uninitialised:mistakes.rs arguments:timer static:CALLS thread_local:FIRST_LUCK";
         for seeds in ["0..4", "2..3"] {
             for_each(t, table, seeds, |found, name, state| {
                 assert_same(found, &json!({"kind": "nondeterminism", "property": "mismatch"}));
