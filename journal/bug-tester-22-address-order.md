@@ -19,7 +19,11 @@ Each process reserves 256 MiB of addresses. A block that outlives its run keeps 
 A block that does not fit in the reservation comes from the C library, in no chosen order.
 
 **Review.** Two blocks of 20,000 bytes or more still had one order in both runs, and hunts passed 60 of 60 seeds. Large blocks now take whole chunks from the reservation's other end,
-and the test has `leak_order_of_large_blocks` too. Blocks that earlier runs left behind can still give two large ones of unlike sizes the same order.
+and the test has `leak_order_of_large_blocks` too.
 Eight reference seeds of chainkv took no more CPU time, and had a peak of 64 MB against 63 MB.
 
-**Still open.** `tests/audit/run tester-22` compares blocks of 1 MiB and 256 KiB in every run, and some runs leave a gap behind that only the lesser fits. A hunt passed 25 of 60 seeds, and caught the rest. No fix was tried.
+**What earlier runs left behind.** With blocks of 1 MiB and 256 KiB, and a gap that only the lesser fitted, a hunt still passed 25 of 60 seeds. A run now puts all its large blocks in the
+longest gap, and never reuses a block or chunk that is older than itself, even one that it frees. A process whose longest gap is under 128 MiB is replaced. Blocks whose size is no multiple of
+their alignment now come from the reservation too. A seed that is traced also gets an untraced second run, since tracing allocates.
+The tests are `an_order_of_addresses_is_caught_whatever_earlier_runs_left_behind`, and one of the same kind in `arena.rs`. Each `free` costs one more test of a bit, and a violation one more run.
+No order is chosen for the C library's own blocks, or for those that are aligned to more than a page.

@@ -209,6 +209,9 @@ pub enum Reply<'a> {
         /// It changed a static or thread-local word that no earlier run had changed.
         #[serde(rename = "left_residue")]
         leaked_statics: bool,
+        /// Runs have left so much in the process's heap that it should make no more.
+        #[serde(default)]
+        is_cluttered: bool,
         /// The process's CPU time since it started.
         cpu_micros: u64,
     },

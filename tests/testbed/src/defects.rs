@@ -39,6 +39,7 @@ const ALL: &[(&str, Defect)] = by_name! {
     leak_among_harmless_statics leak_among_logging leak_distant_address_order leak_cached_luck
     leak_through_tracing leak_processor_features leak_order_of_two_addresses
     die_by_either_loop die_by_late_deadlock compute_for_a_while leak_order_of_large_blocks
+    leak_order_among_leftovers
 };
 
 #[derive(Clone, Copy)]
@@ -270,6 +271,22 @@ fn leak_order_of_large_blocks(host: &mut dyn Host, ticket: u32) -> u64 {
     let size = 20_000 << (host.random() % 7);
     let [one, other] = [(); 2].map(|()| black_box(vec![1u8; size]));
     (one.as_ptr() < other.as_ptr()).into()
+}
+
+/// Leaves gaps behind that only the lesser block would fit, and frees a block of an earlier run.
+fn leak_order_among_leftovers(host: &mut dyn Host, ticket: u32) -> u64 {
+    thread_local!(static KEPT: std::cell::Cell<Vec<u8>> = const { std::cell::Cell::new(Vec::new()) });
+    if ticket != FIRST_TICKET {
+        return 0;
+    }
+    let block = |bytes| black_box(Vec::<u8>::with_capacity(bytes));
+    let lesser = if host.random().is_multiple_of(2) { 256 << 10 } else { 3_000 };
+    drop(KEPT.take());
+    let is_before = block(lesser * 4).as_ptr() < block(lesser).as_ptr();
+    let (_gap, kept) = (block(lesser), block(lesser));
+    kept.leak();
+    KEPT.set(block(lesser));
+    is_before.into()
 }
 
 /// Only bits that address randomisation leaves alone.

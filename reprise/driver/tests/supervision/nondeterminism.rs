@@ -116,6 +116,18 @@ fn an_order_of_addresses_is_caught_in_every_seed_however_old_the_processes_are()
 }
 
 #[test]
+fn an_order_of_addresses_is_caught_whatever_earlier_runs_left_behind() {
+    let mut runner = runner(&TESTBED);
+    let plan = plan_with(&mut runner, 7, "leak_order_among_leftovers");
+    for luck in 0..40 {
+        let with = |luck| Plan { luck: Seed(luck), ..plan.clone() };
+        runner.run(&Input::Plan(&with(1_000 + luck))).unwrap();
+        let failure = runner.check(&Input::Plan(&with(luck))).unwrap().failure;
+        assert_eq!(failure.map(|it| it.kind), Some(FailureKind::Nondeterminism), "luck {luck}");
+    }
+}
+
+#[test]
 fn uninitialised_memory_is_traced_to_its_allocation() {
     for defect in ["leak_fresh_memory", "leak_padding"] {
         let failure = shows_both_sides(&mut runner(&UNSAFE), defect);

@@ -198,15 +198,21 @@ impl Server {
         set_back: &[Variable],
     ) -> Result<Reply<'static>, PlanError> {
         let mut observer = Observer::new(plan, tracing, limits, &mut self.recorder);
-        sys::reset_free_lists();
+        sys::begin_heap_run();
         if let Some(trial) = trial {
             observer.stop_after(trial.last_event);
             sys::begin_trial(trial);
         }
         let run = || supervised(limits, || crate::run::<S>(plan, &mut observer));
-        let outcome = self.statics.with_initial_values(set_back, run)?;
+        let outcome = self.statics.with_initial_values(set_back, run);
+        let (is_cluttered, outcome) = (sys::end_heap_run(), outcome?);
         let leaked_statics = self.statics.any_newly_changed();
-        Ok(Reply::Finished { outcome, leaked_statics, cpu_micros: sys::process_cpu_micros() })
+        Ok(Reply::Finished {
+            outcome,
+            leaked_statics,
+            is_cluttered,
+            cpu_micros: sys::process_cpu_micros(),
+        })
     }
 }
 

@@ -68,8 +68,12 @@ impl Check<'_> {
             self.vary_history(there, was_new)?;
         }
         // A crash needs no other second run than the one in a fresh process.
-        if first.run.outcome.is_some() || compares_text {
-            reruns.push_back((there, if compares_text { Tracing::Discard } else { Tracing::Off }));
+        if first.run.outcome.is_some() {
+            reruns.push_back((there, Tracing::Off));
+        }
+        // Tracing allocates too, so only the run above has its addresses in the opposite order.
+        if compares_text {
+            reruns.push_back((there, Tracing::Discard));
         }
         let is_sampled = first.run.trace_hash.0.is_multiple_of(PASSES_PER_RERUN);
         let is_replayed = first.run.failure.is_some() || is_sampled;

@@ -231,7 +231,8 @@ impl Runner {
         let process = self.processes[slot].as_mut().expect("it was just asked");
         let has_vanished = answer.is_err();
         let (mut run, leaked_statics, cpu_micros) = match answer {
-            Ok(Reply::Finished { outcome, leaked_statics, cpu_micros }) => {
+            Ok(Reply::Finished { outcome, leaked_statics, is_cluttered, cpu_micros }) => {
+                process.retired |= is_cluttered;
                 (finished(outcome), leaked_statics, cpu_micros)
             }
             Ok(Reply::Died(crash)) => {
@@ -243,7 +244,7 @@ impl Runner {
         };
         run.cpu = process.charge(cpu_micros);
         run.slowest = if is_traced { Duration::ZERO } else { run.cpu };
-        if !process.retired {
+        if run.outcome.is_some() {
             run.peak_memory = process.peak_memory();
         }
         process.retired |= slot == FRESH || run.peak_memory > RESIDENT_BYTES_MAX;

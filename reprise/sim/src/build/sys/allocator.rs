@@ -92,15 +92,24 @@ pub fn stop_filling_blocks() {
     HEAP.with(|heap| heap.garbage.set(0));
 }
 
-/// Empties this thread's free lists, whose order comes from what ran before.
-pub fn reset_free_lists() {
+/// Empties this thread's free lists, and sets aside all that earlier runs have left.
+pub fn begin_heap_run() {
     HEAP.with(|heap| {
         for class in 1..CLASSES {
             while !heap.free[class].get().is_null() {
                 heap.arena.give_back(heap.pop(class), size_of_class(class));
             }
         }
+        heap.arena.begin_run();
     });
+}
+
+/// Returns whether the heap is too cluttered for another run.
+pub fn end_heap_run() -> bool {
+    HEAP.with(|heap| {
+        heap.arena.end_run();
+        heap.arena.is_cluttered()
+    })
 }
 
 /// Makes this thread's heap depend on the trial alone, once its free lists are empty.
@@ -156,10 +165,12 @@ pub fn prefetch<T>(address: *const T) {
 #[inline]
 fn class_of(size: usize, align: usize) -> Option<usize> {
     // If a size is a multiple of its alignment, so is the size of its class.
-    let is_aligned = align <= GRAIN || (align <= CHUNK_ALIGN && size & (align - 1) == 0);
+    let size = if align <= GRAIN { size } else { size.next_multiple_of(align) };
     match size {
-        ..=FINE_MAX if is_aligned => Some(size.div_ceil(GRAIN)),
-        ..=SMALL_MAX if is_aligned => Some(FINE_CLASSES + (size - FINE_MAX).div_ceil(COARSE_GRAIN)),
+        ..=FINE_MAX => Some(size.div_ceil(GRAIN)),
+        ..=SMALL_MAX if align <= CHUNK_ALIGN => {
+            Some(FINE_CLASSES + (size - FINE_MAX).div_ceil(COARSE_GRAIN))
+        }
         _ => None,
     }
 }
@@ -232,7 +243,7 @@ impl Heap {
     #[cold]
     fn refill(&self, class: usize) {
         let (mirrored, size) = (self.mirrored.get(), size_of_class(class));
-        let chunk = self.arena.take(CHUNK_BYTES, mirrored).unwrap_or_else(lone_chunk);
+        let chunk = self.arena.take_chunk(mirrored).unwrap_or_else(lone_chunk);
         let count = if chunk.is_null() { 0 } else { CHUNK_BYTES / size };
         for turn in 0..count {
             let place = if mirrored { turn } else { count - 1 - turn };
@@ -245,9 +256,10 @@ impl Heap {
     /// As for [`GlobalAlloc::alloc`].
     #[inline(never)]
     unsafe fn alloc_large(&self, layout: Layout) -> *mut u8 {
-        let fits = layout.size() > SMALL_MAX && layout.align() <= CHUNK_ALIGN;
+        let fits = layout.align() <= CHUNK_ALIGN;
         // From the other end, or the gaps that they leave would upset the order of small blocks.
-        let own = fits.then(|| self.arena.take(layout.size(), !self.mirrored.get())).flatten();
+        let own =
+            fits.then(|| self.arena.take_large(layout.size(), !self.mirrored.get())).flatten();
         // SAFETY: the caller's promises are passed on.
         own.unwrap_or_else(|| unsafe { System.alloc(layout) })
     }
@@ -306,6 +318,9 @@ unsafe impl GlobalAlloc for Allocator {
             heap.room.set(heap.room.get().wrapping_add(layout.size() as isize));
             // SAFETY: the caller gives up a block that `alloc` made for this layout.
             match class_of(layout.size(), layout.align()) {
+                Some(class) if heap.arena.is_inherited(block) => {
+                    heap.arena.give_back(block, size_of_class(class));
+                }
                 Some(class) => unsafe { heap.push(class, block) },
                 None if is_in_arena(block) => heap.arena.release(block, layout.size()),
                 None => unsafe { System.dealloc(block, layout) },

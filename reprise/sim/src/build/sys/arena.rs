@@ -1,8 +1,12 @@
 //! The chunks that the allocator cuts into small blocks, or joins into large ones. They come from
 //! one reservation, so that their order is ours to choose.
+//!
+//! That order must not depend on what earlier runs left behind. So a run never reuses their chunks,
+//! and its large blocks, which would fit some gaps and not others, all go in the longest gap.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
+use std::ops::Range;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 
@@ -18,6 +22,10 @@ pub struct Arena {
     start: Cell<*mut u8>,
     /// A bit for each chunk.
     taken: [Cell<u64>; CHUNKS / 64],
+    /// Those that were taken when the run began.
+    inherited: [Cell<u64>; CHUNKS / 64],
+    /// The first chunk and the end of what was then the longest gap.
+    gap: Cell<(usize, usize)>,
     /// How many of each taken chunk's blocks have been given back.
     given_back: [Cell<u16>; CHUNKS],
 }
@@ -27,6 +35,8 @@ impl Arena {
         Arena {
             start: Cell::new(null_mut()),
             taken: [const { Cell::new(0) }; CHUNKS / 64],
+            inherited: [const { Cell::new(0) }; CHUNKS / 64],
+            gap: Cell::new((0, CHUNKS)),
             given_back: [const { Cell::new(0) }; CHUNKS],
         }
     }
@@ -44,15 +54,63 @@ impl Arena {
         };
     }
 
-    /// Takes the lowest free chunks that hold so many bytes in a row, or the highest.
-    pub fn take(&self, bytes: usize, highest: bool) -> Option<*mut u8> {
+    pub fn begin_run(&self) {
+        self.inherited.iter().zip(&self.taken).for_each(|(to, from)| to.set(from.get()));
+        let Range { start, end } = self.longest_gap();
+        self.gap.set((start, end));
+    }
+
+    pub fn end_run(&self) {
+        self.inherited.iter().for_each(|word| word.set(0));
+        self.gap.set((0, CHUNKS));
+    }
+
+    /// Whether so much is left behind that another run may find too little room.
+    pub fn is_cluttered(&self) -> bool {
+        self.longest_gap().len() < CHUNKS / 2
+    }
+
+    fn longest_gap(&self) -> Range<usize> {
+        let (mut longest, mut first) = (0..0, 0);
+        let words = self.taken.iter().map(Cell::get).enumerate().filter(|&(_, word)| word != 0);
+        let taken = words.flat_map(|(index, word)| {
+            (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| index * 64 + bit)
+        });
+        for chunk in taken.chain([CHUNKS]) {
+            if chunk - first > longest.len() {
+                longest = first..chunk;
+            }
+            first = chunk + 1;
+        }
+        longest
+    }
+
+    /// Whether a block is older than the run.
+    #[inline]
+    pub fn is_inherited(&self, block: *mut u8) -> bool {
+        let chunk = block.addr().wrapping_sub(self.start.get().addr()) / CHUNK_BYTES;
+        self.inherited.get(chunk / 64).is_some_and(|word| word.get() >> (chunk % 64) & 1 == 1)
+    }
+
+    /// Takes the lowest free chunk, or the highest.
+    pub fn take_chunk(&self, highest: bool) -> Option<*mut u8> {
+        self.take(CHUNK_BYTES, highest, 0)
+    }
+
+    /// Takes the lowest free chunks of the run's gap that hold so many bytes, or the highest.
+    pub fn take_large(&self, bytes: usize, highest: bool) -> Option<*mut u8> {
+        let (first, end) = self.gap.get();
+        self.take(bytes, highest, if highest { CHUNKS - end } else { first })
+    }
+
+    fn take(&self, bytes: usize, highest: bool, skipped: usize) -> Option<*mut u8> {
         let start = Some(self.start.get()).filter(|start| !start.is_null())?;
         let count = Some(bytes.div_ceil(CHUNK_BYTES)).filter(|&count| count <= CHUNKS)?;
         // The chunks from `first` to `next`, counted from that end, are free.
-        let (mut first, mut next) = (0, 0);
+        let (mut first, mut next) = (skipped, skipped);
         while next - first < count {
             let chunk = if highest { CHUNKS.checked_sub(next + 1)? } else { next };
-            let word = self.taken.get(chunk / 64)?.get();
+            let word = self.taken.get(chunk / 64)?.get() | self.inherited[chunk / 64].get();
             let taken_in_a_row = match highest {
                 true => (word << (63 - chunk % 64)).leading_ones(),
                 false => (word >> (chunk % 64)).trailing_ones(),
@@ -67,7 +125,7 @@ impl Arena {
         Some(start.wrapping_add(lowest * CHUNK_BYTES))
     }
 
-    /// Frees what [`Arena::take`] gave. On any thread but the arena's own, it stays taken.
+    /// Frees what was taken. On any thread but the arena's own, it stays taken.
     pub fn release(&self, block: *mut u8, bytes: usize) {
         let lowest = block.addr().wrapping_sub(self.start.get().addr()) / CHUNK_BYTES;
         let count = if self.start.get().is_null() { 0 } else { bytes.div_ceil(CHUNK_BYTES) };
@@ -112,7 +170,7 @@ fn blocks_never_overlap_and_lie_mirrored_from_the_other_end() {
         let (mut rng, mut live, mut seen) = (crate::Rng::new(1), Vec::new(), Vec::new());
         for _ in 0..3_000 {
             let bytes = (1 + rng.below(150) as usize) * CHUNK_BYTES;
-            let block = arena.take(bytes, highest);
+            let block = arena.take_large(bytes, highest);
             if let Some(block) = block {
                 let (from, to) = (block.addr() - start, block.addr() - start + bytes);
                 let is_apart = |&(other, size): &(*mut u8, usize)| {
@@ -131,4 +189,39 @@ fn blocks_never_overlap_and_lie_mirrored_from_the_other_end() {
     };
     let upwards = offsets(false);
     assert!((1_000..3_000).contains(&upwards.len()) && upwards == offsets(true));
+}
+
+#[test]
+fn any_two_blocks_of_a_run_lie_mirrored_whatever_earlier_runs_left_behind() {
+    let addresses = |highest: bool, history: u64| {
+        let arena = Box::new(Arena::new());
+        arena.start.set(std::ptr::without_provenance_mut(1 << 40));
+        let take = |rng: &mut crate::Rng| match rng.below(12) as usize * CHUNK_BYTES {
+            0..=CHUNK_BYTES => (arena.take_chunk(!highest).unwrap(), 0),
+            bytes => (arena.take_large(bytes, highest).unwrap(), bytes),
+        };
+        let mut past = crate::Rng::new(history);
+        let mut earlier: Vec<_> = (0..200).map(|_| take(&mut past)).collect();
+        let mut free_one = || {
+            let (block, bytes) = earlier.swap_remove(past.below(earlier.len() as u64) as usize);
+            arena.release(block, bytes.max(1));
+        };
+        (0..80).for_each(|_| free_one());
+
+        arena.begin_run();
+        let (mut rng, mut live, mut orders) = (crate::Rng::new(0), Vec::new(), Vec::new());
+        for _ in 0..100 {
+            free_one();
+            let (block, bytes) = take(&mut rng);
+            orders.extend(live.iter().map(|&(other, _)| (other < block) == highest));
+            live.push((block, bytes));
+            let some = rng.below(live.len() as u64) as usize;
+            if live[some].1 > 0 && rng.below(2) == 0 {
+                let (block, bytes) = live.swap_remove(some);
+                arena.release(block, bytes);
+            }
+        }
+        orders
+    };
+    assert!((1..20).all(|history| addresses(false, 0) == addresses(true, history)));
 }

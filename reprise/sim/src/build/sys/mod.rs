@@ -21,8 +21,8 @@ mod signals;
 mod wrappers;
 
 pub use allocator::{
-    Allocator, allow_memory, begin_trial, keep_freed_memory, prefer_huge_pages, prefetch,
-    reset_free_lists, stop_filling_blocks, trial_allocations, vary_heap,
+    Allocator, allow_memory, begin_heap_run, begin_trial, end_heap_run, keep_freed_memory,
+    prefer_huge_pages, prefetch, stop_filling_blocks, trial_allocations, vary_heap,
 };
 pub use generators::{Scope, find_generators, knows_generators, renew_generators};
 pub use image::{FRAMES_MAX, Statics, reprise_stop, walk_stack};
