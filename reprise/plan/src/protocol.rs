@@ -152,13 +152,34 @@ pub struct Limits {
     pub memory_bytes: u64,
     /// Bytes written to standard output and standard error. One handler may use a 64th of them.
     pub output_bytes: u64,
-    /// CPU time within one handler. A slow machine allows as much more as it needs for that work.
+    /// The work of one handler, as the CPU time that ordinary code would need for it.
     pub handler_cpu_ms: u64,
     /// The share of the events that the build allows a plan of this length and load.
     pub events_percent: u64,
     /// What an earlier run showed of the limit on CPU time.
     #[serde(default)]
     pub precedent: Precedent,
+    /// How that limit is applied.
+    #[serde(default)]
+    pub counting: Counting,
+}
+
+/// Whether a handler's work is counted, which gives the same verdict on every machine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Counting {
+    /// It is estimated from CPU time and the speed of the machine, as older builds always do.
+    #[default]
+    Never,
+    /// A handler that may be near the limit ends the run with [`Cause::Slow`].
+    OnDemand,
+    /// It is counted. The process can make no other run.
+    Now,
+    /// It has been counted, and the [`Precedent`] is the verdict.
+    Done {
+        /// What the counted run took on this machine.
+        cpu_ms: u64,
+    },
 }
 
 /// How a plan has run before on this build. CPU time is never the same twice, so a run that repeats
@@ -183,6 +204,7 @@ impl Default for Limits {
             handler_cpu_ms: 5_000,
             events_percent: 100,
             precedent: Precedent::None,
+            counting: Counting::Never,
         }
     }
 }
@@ -280,6 +302,8 @@ pub enum Cause {
     Output,
     /// It passed [`Limits::handler_cpu_ms`].
     Spin,
+    /// A handler's work must be counted. This is no verdict; see [`Counting::OnDemand`].
+    Slow,
     /// A handler waited for another thread, and there is none.
     Blocked,
     /// Events kept coming while simulated time stood still.

@@ -39,7 +39,8 @@ const ALL: &[(&str, Defect)] = by_name! {
     leak_among_harmless_statics leak_among_logging leak_distant_address_order leak_cached_luck
     leak_through_tracing leak_processor_features leak_order_of_two_addresses
     die_by_either_loop die_by_late_deadlock compute_for_a_while leak_order_of_large_blocks
-    leak_order_among_leftovers
+    leak_order_among_leftovers compute_under_the_limit compute_over_the_limit
+    spin_empty spin_politely spin_copying spin_unwinding
 };
 
 #[derive(Clone, Copy)]
@@ -150,6 +151,49 @@ fn compute_for_a_while(_: &mut dyn Host, ticket: u32) -> u64 {
     for _ in 0..if ticket == FIRST_TICKET { 1_200_000 } else { 0 } {
         black_box(&mut sums).iter_mut().for_each(|sum| *sum = *sum * 0.999 + 0.5);
     }
+    0
+}
+
+/// Each turn is six to eight instructions, and takes twelve cycles.
+fn multiply(ticket: u32, turns: u64) -> u64 {
+    let turn = |it: u64, _| (0..3).fold(it, |it, _| it.wrapping_mul(it) ^ 0x55);
+    (0..black_box(if ticket == FIRST_TICKET { turns } else { 0 })).fold(black_box(3), turn)
+}
+
+/// Under a limit of 400 ms, this is well within the work allowed, but takes longer than that.
+fn compute_under_the_limit(host: &mut dyn Host, ticket: u32) -> u64 {
+    host.log(Level::Info, format_args!("computing"));
+    multiply(ticket, 360_000_000)
+}
+
+/// And this is over it, although it returns.
+fn compute_over_the_limit(_: &mut dyn Host, ticket: u32) -> u64 {
+    multiply(ticket, 600_000_000)
+}
+
+#[expect(clippy::empty_loop, reason = "that is the defect")]
+fn spin_empty(_: &mut dyn Host, _: u32) -> u64 {
+    loop {}
+}
+
+fn spin_politely(_: &mut dyn Host, _: u32) -> u64 {
+    loop {
+        std::hint::spin_loop();
+    }
+}
+
+/// Nearly all of its time goes to one instruction in the C library.
+fn spin_copying(_: &mut dyn Host, _: u32) -> u64 {
+    let (from, mut to) = (vec![1u8; 100_000], vec![0; 100_000]);
+    loop {
+        black_box(&mut to).copy_from_slice(black_box(&from));
+    }
+}
+
+/// The simulator itself unwinds like this, when it kills a process in mid-handler.
+fn spin_unwinding(_: &mut dyn Host, _: u32) -> u64 {
+    let unwind = || -> u64 { std::panic::resume_unwind(Box::new(())) };
+    while std::panic::catch_unwind(|| black_box(unwind)()).is_err() {}
     0
 }
 

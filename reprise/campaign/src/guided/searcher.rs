@@ -5,7 +5,8 @@ use super::schedule::{Schedule, Source};
 use crate::{Batch, Goal, Mode, Profile};
 use fastrand::Rng;
 use reprise_driver::runner::{
-    BuildId, Input, Run, RunError, Runner, SearchProcess, StepEnd, StepResult, unrepeated_in_search,
+    BuildId, Input, Run, RunError, Runner, SPIN, SearchProcess, StepEnd, StepResult,
+    unrepeated_in_search,
 };
 use reprise_driver::triage::FailureType;
 use reprise_plan::{
@@ -467,7 +468,9 @@ impl Searcher {
                 return Ok(());
             }
         }
-        self.check(runner, plan, Some(unrepeated_in_search(Some(&seen))), batch)
+        // The search goes by CPU time, which only suggests a `spin`.
+        let otherwise = (seen.property != SPIN).then(|| unrepeated_in_search(Some(&seen)));
+        self.check(runner, plan, otherwise, batch)
     }
 
     /// Checks a plan as a reference seed is checked, and records its failure. If it passes, the

@@ -25,5 +25,5 @@ pub use reprise_plan::{Failure, FailureKind, HandlerInfo};
 pub(crate) use run::PANIC_SITE;
 pub use run::{
     BisectStep, Input, MACHINE_MISMATCH, MISMATCH, ReplayDiffers, Run, RunError, RunHash, Runner,
-    SearchProcess, StepEnd, StepResult, Supervisor, Wait, unrepeated_in_search,
+    SPIN, SearchProcess, StepEnd, StepResult, Supervisor, Wait, unrepeated_in_search,
 };

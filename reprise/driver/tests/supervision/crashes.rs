@@ -130,21 +130,29 @@ fn an_endless_loop_is_named_by_the_function_that_holds_it() {
 }
 
 #[test]
-fn the_limit_on_cpu_time_leans_towards_a_recorded_verdict() {
-    let limited = |handler_cpu_ms| {
-        Runner::new(&TESTBED).with_limits(Limits { handler_cpu_ms, ..Limits::default() })
-    };
-    let mut plan = plan_with(&mut limited(1_000), 7, "die_by_spin");
-    let spun = limited(200).run(&Input::Plan(&plan)).unwrap();
-    limited(200).record(&mut plan, &spun);
-    let replay = limited(8_000).run(&Input::Plan(&plan)).unwrap();
-    assert!(replay.cpu < Duration::from_secs(8), "{:?}", replay.cpu);
-    assert!(limited(200).compare_with_recorded(&plan, &replay).unwrap().is_some());
+fn an_endless_loop_is_a_spin_whatever_it_does() {
+    let limits = Limits { handler_cpu_ms: 250, ..Limits::default() };
+    let mut runner = Runner::new(&TESTBED).with_limits(limits);
+    for defect in ["spin_empty", "spin_politely", "spin_copying", "spin_unwinding"] {
+        let plan = plan_with(&mut runner, 7, defect);
+        let run = runner.check(&Input::Plan(&plan)).unwrap();
+        assert_eq!(run.failure.expect(defect).property, "spin");
+    }
+}
 
-    limited(200).record(&mut plan, &Run { failure: None, ..spun });
-    let replay = limited(200).run(&Input::Plan(&plan)).unwrap();
-    assert!(replay.cpu >= Duration::from_secs(2), "{:?}", replay.cpu);
-    assert!(limited(200).compare_with_recorded(&plan, &replay).is_err());
+#[test]
+fn a_recorded_verdict_changes_no_count_and_is_compared_with_it() {
+    let limits = Limits { handler_cpu_ms: 200, ..Limits::default() };
+    let limited = || Runner::new(&TESTBED).with_limits(limits);
+    let mut plan = plan_with(&mut limited(), 7, "die_by_spin");
+    let spun = limited().run(&Input::Plan(&plan)).unwrap();
+    limited().record(&mut plan, &spun);
+    let replay = limited().run(&Input::Plan(&plan)).unwrap();
+    assert!(limited().compare_with_recorded(&plan, &replay).unwrap().is_some());
+
+    limited().record(&mut plan, &Run { failure: None, ..spun });
+    let replay = limited().run(&Input::Plan(&plan)).unwrap();
+    assert!(limited().compare_with_recorded(&plan, &replay).is_err());
 }
 
 #[test]

@@ -154,3 +154,21 @@ fn a_slow_machine_gives_a_long_handler_more_time_and_still_stops_an_endless_one(
         assert_eq!((&ours, ours.1.is_some()), (&theirs, spins));
     }
 }
+
+#[test]
+fn a_handler_near_the_limit_gets_its_verdict_by_work_on_any_machine() {
+    let limits = Limits { handler_cpu_ms: 400, ..Limits::default() };
+    let unlimited = Limits { handler_cpu_ms: 1_000_000, ..limits };
+    let traced = |limits, machine, defect| {
+        let mut runner = Runner::new(&TESTBED).with_limits(limits).under(machine);
+        let plan = plan_with(&mut runner, 7, defect);
+        let (run, events) = trace(&mut runner, &plan);
+        (run.failure.map(|failure| failure.property), run.trace_hash, events)
+    };
+    let passed = traced(unlimited, "", "compute_under_the_limit");
+    let spun = traced(limits, "", "compute_over_the_limit");
+    assert_eq!((&passed.0, spun.0.as_deref()), (&None, Some("spin")));
+    assert!(traced(limits, "", "compute_under_the_limit") == passed);
+    assert!(traced(limits, OLD_PROCESSOR, "compute_under_the_limit") == passed);
+    assert!(traced(limits, OLD_PROCESSOR, "compute_over_the_limit") == spun);
+}

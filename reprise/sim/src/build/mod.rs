@@ -8,6 +8,7 @@
 //! After a panic, a hang or a forbidden call, the process reports the cause and exits.
 
 mod channel;
+mod counting;
 mod crash_report;
 mod logging;
 mod observer;

@@ -1,10 +1,13 @@
 //! Stops a handler that never returns. It goes by the simulation thread's CPU time and state, and
 //! never by the wall clock, so a slow, starved or paused machine is not a hang.
+//!
+//! Where work can be [counted](super::counting), CPU time only decides when to do that.
 
+use crate::build::counting::{SPEEDUP_MAX, WORK_PER_MS};
 use crate::build::crash_report::{armed, die, die_spinning};
 use crate::build::pace::{CpuTime, Pace};
 use crate::build::sys::{self, Thread};
-use reprise_plan::protocol::{Cause, Limits, Precedent};
+use reprise_plan::protocol::{Cause, Counting, Limits, Precedent};
 use std::fs::File;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -30,6 +33,9 @@ static RESIDENT_BYTES_MAX: AtomicU64 = AtomicU64::new(u64::MAX);
 static LIMIT_IS_CAPACITY: AtomicBool = AtomicBool::new(false);
 static HANDLER_CPU_MS: AtomicU64 = AtomicU64::new(0);
 static HAS_PRECEDENT: AtomicBool = AtomicBool::new(false);
+static COUNTS_ON_DEMAND: AtomicBool = AtomicBool::new(false);
+static WAS_COUNTED: AtomicBool = AtomicBool::new(false);
+static COUNTED_CPU_MS: AtomicU64 = AtomicU64::new(0);
 static SPUN_AT: AtomicU64 = AtomicU64::new(u64::MAX);
 static EVENT: AtomicU64 = AtomicU64::new(0);
 
@@ -41,6 +47,7 @@ pub fn note_progress() {
         die_spinning();
     }
     PROGRESS.store(progress() + 1, Relaxed);
+    sys::count_from_zero();
 }
 
 #[inline]
@@ -63,6 +70,26 @@ pub fn allow(limits: Limits) {
     // So far above the allocator's exact count that only C code can get there first.
     let resident_bytes = limits.memory_bytes.saturating_mul(2).saturating_add(512 << 20);
     RESIDENT_BYTES_MAX.store(resident_bytes, Relaxed);
+
+    let counted = if let Counting::Done { cpu_ms } = limits.counting { Some(cpu_ms) } else { None };
+    WAS_COUNTED.store(counted.is_some(), Relaxed);
+    COUNTED_CPU_MS.store(counted.unwrap_or(0), Relaxed);
+    COUNTS_ON_DEMAND.store(limits.counting == Counting::OnDemand, Relaxed);
+    if limits.counting == Counting::Now {
+        sys::begin_counting(limits.handler_cpu_ms.saturating_mul(WORK_PER_MS));
+    }
+}
+
+/// How the present handler ends the run if it is merely slow, since it is the count that judges it.
+pub fn cause_if_slow() -> Option<Cause> {
+    if COUNTS_ON_DEMAND.load(Relaxed) {
+        return Some(Cause::Slow);
+    }
+    (WAS_COUNTED.load(Relaxed) && has_spun_here()).then_some(Cause::Spin)
+}
+
+fn has_spun_here() -> bool {
+    EVENT.load(Relaxed) == SPUN_AT.load(Relaxed)
 }
 
 /// Executables count their own memory, so for them the limit is only the simulator's capacity.
@@ -102,11 +129,18 @@ struct Silence {
 
 impl Silence {
     fn is_over_limit(&mut self, limit_micros: u64) -> bool {
-        if EVENT.load(Relaxed) == SPUN_AT.load(Relaxed) {
+        if self.used.total() == 0 {
+            return false;
+        }
+        if cause_if_slow().is_some() {
+            return self.used.total() >= limit_micros / SPEEDUP_MAX;
+        }
+        if has_spun_here() {
             return self.used.total() >= limit_micros / MARGIN_SPUN;
         }
         let margin = if HAS_PRECEDENT.load(Relaxed) { MARGIN_IN_TIME } else { 1 };
-        let allowed = limit_micros.saturating_mul(margin);
+        let counted_micros = COUNTED_CPU_MS.load(Relaxed).saturating_mul(1_000);
+        let allowed = limit_micros.max(counted_micros).saturating_mul(margin);
         self.used.total() >= allowed
             && self.pace.get_or_insert_with(Pace::measure).on_reference(self.used) >= allowed
     }
@@ -115,6 +149,7 @@ impl Silence {
 /// Watches `thread` until the driver closes `socket` or dies, and then exits.
 pub fn watch(thread: &Thread, socket: &File) -> ! {
     let (mut progress, mut cpu_micros, mut silence) = (0, 0, Silence::default());
+    let mut counter = 0;
     // In a sandbox this is a peak, which starts at that of the process that started this one.
     let inherited_bytes = sys::resident_bytes();
     while !sys::wait_for_hangup(socket, TICK_MS) && silence.interrupts < INTERRUPTS_MAX {
@@ -134,7 +169,16 @@ pub fn watch(thread: &Thread, socket: &File) -> ! {
         *(if sys::sampled_floating_point() { floating } else { ordinary }) += used;
         silence.blocked_ticks = if used == 0 { silence.blocked_ticks + 1 } else { 0 };
 
+        // Time is no limit while work is being counted.
+        if std::mem::replace(&mut counter, sys::counter()) != counter {
+            silence.used = CpuTime::default();
+        }
+
         let limit_micros = HANDLER_CPU_MS.load(Relaxed).saturating_mul(1_000);
+        // The count begins the search by itself.
+        if sys::is_searching_for_loop() {
+            silence.search_left.get_or_insert(limit_micros / SEARCH_SHARE);
+        }
         if let Some(left) = &mut silence.search_left
             && (used > 0 || silence.interrupts > 0)
         {

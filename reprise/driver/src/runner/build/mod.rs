@@ -26,7 +26,9 @@ pub use symbols::Frame;
 pub(crate) use symbols::{Static, Symbols};
 
 use crate::runner::Supervisor;
+use reprise_plan::protocol::EXECUTABLES_MARK;
 use std::collections::BTreeMap;
+use std::io::{Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -131,6 +133,16 @@ impl Build {
     /// Whether it came from a farm, and so must not reach the user's files.
     pub fn is_untrusted(&self) -> bool {
         self.provenance == Some(Provenance::Farm)
+    }
+
+    /// Whether it runs unmodified executables, and not handlers.
+    pub(crate) fn holds_executables(&self) -> bool {
+        let mut end = [0; EXECUTABLES_MARK.len()];
+        let read = std::fs::File::open(&self.path).and_then(|mut file| {
+            file.seek(SeekFrom::End(-(end.len() as i64)))?;
+            file.read_exact(&mut end)
+        });
+        read.is_ok() && end == *EXECUTABLES_MARK
     }
 
     /// Its ID.

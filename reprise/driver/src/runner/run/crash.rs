@@ -84,11 +84,11 @@ pub fn explained(crash: &CrashReport<'_>, recording: &Recording, symbols: &Symbo
             ),
         ),
         // Unless the loop was found, where the handler was interrupted is a matter of chance.
-        Cause::Spin if crash.looping.is_empty() => (
+        Cause::Spin | Cause::Slow if crash.looping.is_empty() => (
             format!("{} {detail}", name(&handler)),
             format!("The run used up its CPU time {during}, and was stopped{line}."),
         ),
-        Cause::Spin => (
+        Cause::Spin | Cause::Slow => (
             format!("{} {detail} in {place}", name(&handler)),
             format!("The run used up its CPU time in a loop{line}, {during}."),
         ),
@@ -179,7 +179,7 @@ fn classify(cause: Cause) -> (FailureKind, &'static str) {
         Cause::Memory => (FailureKind::Crash, MEMORY),
         Cause::Capacity => (FailureKind::Unsupported, reprise_plan::Violation::UNSUPPORTED),
         Cause::Output => (FailureKind::Crash, "output"),
-        Cause::Spin => (FailureKind::Hang, SPIN),
+        Cause::Spin | Cause::Slow => (FailureKind::Hang, SPIN),
         Cause::Blocked => (FailureKind::Hang, "blocked"),
         Cause::Standstill => (FailureKind::Hang, "standstill"),
         Cause::Storm => (FailureKind::Hang, "event_storm"),

@@ -1,11 +1,13 @@
 //! Runs a build in child processes.
 //!
 //! - `runner` and `process` make single runs, and `crash` turns a process's end into a failure.
+//! - `counted` has the work of a slow handler counted.
 //! - `check` runs a seed twice. If the two runs differ, that is a *mismatch*.
 //! - `mismatch` finds the first event that differs, and `diff` shows both versions of it.
 //! - `experiments` and `leaked_static` find the cause, which `diagnosis` puts into words.
 
 mod check;
+mod counted;
 mod crash;
 mod diagnosis;
 mod diff;
@@ -25,6 +27,7 @@ mod trace_text;
 mod two_machines;
 
 pub(crate) use crash::PANIC_SITE;
+pub use crash::SPIN;
 pub(crate) use crash::backtrace;
 pub use mismatch::MISMATCH;
 pub use recorded::{ReplayDiffers, RunHash};

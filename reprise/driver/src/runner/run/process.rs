@@ -5,7 +5,9 @@ use super::recording::Recording;
 use super::stopped::{StoppedTicks, status, while_spawning};
 use super::supervisor::{Supervisor, TICK, Watch};
 use super::trace_filter::TraceFilter;
-use reprise_plan::protocol::{CrashReport, REPLY_MARK, Reply, Request, VERSION, VERSION_MIN};
+use reprise_plan::protocol::{
+    Cause, CrashReport, REPLY_MARK, Reply, Request, VERSION, VERSION_MIN,
+};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
@@ -139,8 +141,12 @@ impl Process {
             match &line[..] {
                 [REPLY_MARK, reply @ .., b'\n'] => {
                     self.watch.iter_mut().for_each(Watch::end_request);
-                    trace.release()?;
-                    return serde_json::from_slice(reply).map(Some).map_err(misunderstood);
+                    let reply = serde_json::from_slice(reply).map_err(misunderstood)?;
+                    // Such a run is made again, and may then take back its provisional events.
+                    if !matches!(reply, Reply::Died(CrashReport { cause: Cause::Slow, .. })) {
+                        trace.release()?;
+                    }
+                    return Ok(Some(reply));
                 }
                 [.., b'\n'] => trace.take(&line)?,
                 _ => return self.watch.as_ref().map_or(Ok(()), Watch::verdict).map(|()| None),

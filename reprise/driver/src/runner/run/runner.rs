@@ -3,11 +3,12 @@
 //! Each process has a numbered *slot*, which decides its environment variables and working
 //! directory.
 
+use super::counted::CountedRuns;
 use super::process::{Process, Sink, misunderstood};
 use super::recording::Recording;
 use super::{Input, Run, RunError, crash};
 use crate::runner::Build;
-use reprise_plan::protocol::{Limits, Precedent, Reply, Request, Tracing};
+use reprise_plan::protocol::{Cause, Limits, Reply, Request, Tracing};
 use reprise_plan::{
     Catalog, Failure, FailureKind, Outcome, Plan, Seed, Span, TraceEvent, TraceOptions,
 };
@@ -48,6 +49,9 @@ pub struct Runner {
     pub(super) processes: [Option<Process>; PERSISTENT + 1],
     /// Counts checked runs, to rotate the processes.
     pub(super) checks: usize,
+    /// Executables are known by the addresses of their code, so they cannot run from copies of it.
+    pub(super) can_count: bool,
+    pub(super) counted: CountedRuns,
 }
 
 /// One run in one process.
@@ -59,6 +63,8 @@ pub(super) struct Attempt {
     pub leaked_statics: bool,
     /// Whether its processes ended without a message, as they would if killed from outside.
     pub has_vanished: bool,
+    /// Whether it ended with [`Cause::Slow`], and so has no verdict.
+    pub needs_count: bool,
 }
 
 impl Runner {
@@ -67,8 +73,9 @@ impl Runner {
     /// If `$REPRISE_EMULATOR` is set, it is passed to [`Runner::under`].
     pub fn new(build: &Build) -> Runner {
         let emulator = std::env::var("REPRISE_EMULATOR").unwrap_or_default();
-        let (program, limits, processes, checks) = Default::default();
-        let runner = Runner { build: build.clone(), program, limits, processes, checks };
+        let (program, limits, processes, checks, counted) = Default::default();
+        let (build, can_count) = (build.clone(), !build.holds_executables());
+        let runner = Runner { build, program, limits, processes, checks, can_count, counted };
         runner.under(&emulator)
     }
 
@@ -217,19 +224,20 @@ impl Runner {
         self.attempt_after(self.recorded_precedent(input), slot, input, tracing, sink)
     }
 
-    pub(super) fn attempt_after(
+    pub(super) fn attempt_within(
         &mut self,
-        precedent: Precedent,
+        limits: Limits,
         slot: usize,
         input: &Input<'_>,
         tracing: Tracing,
         sink: Sink<'_>,
     ) -> Result<Attempt, RunError> {
         let is_traced = !matches!(tracing, Tracing::Off);
-        let request = Request::Run(input.subject(), tracing, Limits { precedent, ..self.limits });
+        let request = Request::Run(input.subject(), tracing, limits);
         let answer = self.ask(slot, &request, sink)?;
         let process = self.processes[slot].as_mut().expect("it was just asked");
         let has_vanished = answer.is_err();
+        let needs_count = matches!(&answer, Ok(Reply::Died(crash)) if crash.cause == Cause::Slow);
         let (mut run, leaked_statics, cpu_micros) = match answer {
             Ok(Reply::Finished { outcome, leaked_statics, is_cluttered, cpu_micros }) => {
                 process.retired |= is_cluttered;
@@ -251,7 +259,7 @@ impl Runner {
         if process.retired {
             process.end();
         }
-        Ok(Attempt { run, slot, leaked_statics, has_vanished })
+        Ok(Attempt { run, slot, leaked_statics, has_vanished, needs_count })
     }
 
     /// Asks something that is not a run, so that a crash is an error and not a result.

@@ -11,6 +11,7 @@ compile_error!("simulation builds run on x86-64 Linux only");
 
 mod allocator;
 mod arena;
+mod counter;
 mod generators;
 mod image;
 mod loop_search;
@@ -24,6 +25,7 @@ pub use allocator::{
     Allocator, allow_memory, begin_heap_run, begin_trial, end_heap_run, keep_freed_memory,
     prefer_huge_pages, prefetch, stop_filling_blocks, trial_allocations, vary_heap,
 };
+pub use counter::{begin_counting, count_from_zero, counter};
 pub use generators::{Scope, find_generators, knows_generators, renew_generators};
 pub use image::{FRAMES_MAX, Statics, reprise_stop, walk_stack};
 pub use loop_search::{end_search_for_loop, is_searching_for_loop, take_search_steps};

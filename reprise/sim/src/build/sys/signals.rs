@@ -1,9 +1,10 @@
 //! Signal handlers, which turn segfaults, trapped system calls and the watchdog's signals into
 //! crash reports.
 
+use super::counter::{self, Trap};
 use super::loop_search;
 use crate::build::crash_report::{armed, die, die_spinning};
-use crate::build::{pace, system_calls};
+use crate::build::{pace, system_calls, watchdog};
 use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP, c_int, c_void, siginfo_t};
 use reprise_plan::protocol::{Cause, Leak, UNPORTABLE_OPCODE};
 use std::ptr::null_mut;
@@ -103,17 +104,13 @@ extern "C" fn on_signal(signal: c_int, info: &siginfo_t, context: &mut libc::uco
         // run.
         super::exit_now();
     }
-    let is_own_stack = (STACK_END.load(Relaxed)..STACK_START.load(Relaxed))
-        .contains(&(register(libc::REG_RSP) as usize));
     match signal {
         SAMPLE => sample(register(libc::REG_RIP) as usize),
         SPINNING | BLOCKED | MEMORY_EXCEEDED if !armed() => {}
-        SPINNING if is_own_stack && !loop_search::is_searching_for_loop() => {
-            if !loop_search::begin(&mut context.uc_mcontext.gregs) {
-                die_spinning();
-            }
-        }
-        SPINNING => die_spinning(),
+        SPINNING => match watchdog::cause_if_slow() {
+            Some(cause) => die(cause, format_args!("ran on without returning")),
+            None => on_spinning(&mut context.uc_mcontext.gregs),
+        },
         SIGTRAP => {
             if !loop_search::on_trap(&mut context.uc_mcontext.gregs) {
                 die(Cause::Signal, format_args!("signal {signal}"));
@@ -121,12 +118,27 @@ extern "C" fn on_signal(signal: c_int, info: &siginfo_t, context: &mut libc::uco
         }
         BLOCKED if !was_waiting(register(libc::REG_RIP), register(libc::REG_RAX)) => {}
         BLOCKED => die(Cause::Blocked, format_args!("waited for another thread")),
-        MEMORY_EXCEEDED => crate::build::watchdog::stop_for_resident_size(),
+        MEMORY_EXCEEDED => watchdog::stop_for_resident_size(),
         SIGSYS => on_system_call(&mut context.uc_mcontext.gregs),
         SIGSEGV | SIGBUS => on_fault(info, register(libc::REG_RIP) as *const c_void),
-        SIGILL => on_illegal_instruction(register(libc::REG_RIP) as *const u8),
+        SIGILL => match counter::on_trap(&mut context.uc_mcontext.gregs) {
+            Trap::OverLimit if armed() => on_spinning(&mut context.uc_mcontext.gregs),
+            Trap::OverLimit | Trap::Handled => {}
+            Trap::Foreign => {
+                on_illegal_instruction(context.uc_mcontext.gregs[libc::REG_RIP as usize] as _)
+            }
+        },
         SIGFPE => die(Cause::Signal, format_args!("an arithmetic fault")),
         _ => die(Cause::Signal, format_args!("signal {signal}")),
+    }
+}
+
+/// Begins the search for the loop, or ends the run.
+fn on_spinning(registers: &mut [libc::greg_t]) {
+    let is_own_stack = (STACK_END.load(Relaxed)..STACK_START.load(Relaxed))
+        .contains(&(registers[libc::REG_RSP as usize] as usize));
+    if !is_own_stack || loop_search::is_searching_for_loop() || !loop_search::begin(registers) {
+        die_spinning();
     }
 }
 
