@@ -9,14 +9,20 @@
 //!
 //! What was cut off may have been what led to the kill. The run then starts once more, and lets
 //! that kill wait until the handler or job is done.
+//!
+//! A power loss kills several nodes at once, and a start for each would be slow. So the jobs that
+//! the other kills of that instant would fall in are held back too. That is a guess, since holding
+//! one node's job may change what the others do. If it does, those kills are taken one at a time.
 
-use super::{Due, World};
+use super::{Due, QueuedEvent, World};
 use reprise_host::NodeId;
 
 /// What the abandoned attempts at a run have shown.
 #[derive(Clone, Default)]
 pub(crate) struct Foresight {
     kills: Vec<ForeseenKill>,
+    /// The instants for which a guess was wrong.
+    misjudged: Vec<u64>,
     /// How many events no later attempt can change. They are not traced again.
     pub settled_events: u64,
 }
@@ -31,6 +37,17 @@ struct ForeseenKill {
     is_ahead: bool,
     /// Whether it failed to come once it was foreseen.
     is_mistaken: bool,
+    basis: Basis,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Basis {
+    /// An attempt has reached the kill.
+    Seen,
+    /// An attempt ended at another kill of the same instant.
+    Guess,
+    /// And in this attempt, its first job has come when it was expected.
+    GoodGuess,
 }
 
 /// A job that has run, but whose last change to the disk lies in the future.
@@ -62,6 +79,9 @@ impl World<'_> {
     pub(super) fn schedule_foreseen_kills(&mut self) {
         for kill in &mut self.foresight.kills {
             kill.is_ahead = !kill.is_mistaken;
+            if kill.basis == Basis::GoodGuess {
+                kill.basis = Basis::Guess;
+            }
             self.queue.push(kill.at, Due::Foreseen(kill.node), 0);
         }
         if let Some(last) = self.foresight.kills.iter().map(|kill| kill.at).max() {
@@ -81,6 +101,14 @@ impl World<'_> {
     /// Returns whether a job that is due must wait for a kill. The faults that it would have set
     /// off still fire on time.
     pub fn hold_back(&mut self, node: NodeId, job: u32) -> bool {
+        let is_first = |it: &&mut ForeseenKill| {
+            it.basis == Basis::Guess && it.node == node && it.jobs[0].id == job
+        };
+        if let Some(kill) = self.foresight.kills.iter_mut().find(is_first)
+            && kill.jobs[0].began == self.now
+        {
+            kill.basis = Basis::GoodGuess;
+        }
         let held = self.kills_ahead(node).flat_map(|kill| &kill.jobs).find(|held| held.id == job);
         let Some(set_off) = held.map(|held| held.set_off.clone()) else { return false };
         for TriggeredFault { fault, fires_at, .. } in set_off {
@@ -93,17 +121,20 @@ impl World<'_> {
     /// Meets a kill that falls now. Returns the jobs that were held back for it, or `None` if the
     /// run must start again.
     pub fn meet_kill(&mut self, node: NodeId) -> Option<Vec<UnfinishedJob>> {
-        let (now, machine) = (self.now, &self.machines[node.index()]);
+        let now = self.now;
         let is_this = |kill: &ForeseenKill| (kill.node, kill.at) == (node, now);
-        let is_known = |in_handler: bool| {
-            self.foresight.kills.iter().any(|it| is_this(it) && it.jobs.is_empty() == in_handler)
+        let in_wait = self.kill_in_wait(node, Basis::Seen);
+        let is_new = |kill: &ForeseenKill| {
+            let is_alike = |it: &ForeseenKill| it.jobs.is_empty() == kill.jobs.is_empty();
+            !self.foresight.kills.iter().any(|it| is_this(it) && is_alike(it))
         };
-        let in_handler = now < machine.local_time;
-        let unfinished = |job: &&UnfinishedJob| !in_handler && now < job.last_change;
-        let jobs: Vec<_> = machine.unfinished_jobs.iter().filter(unfinished).cloned().collect();
-        if (in_handler || !jobs.is_empty()) && !is_known(in_handler) {
-            let kill = ForeseenKill { node, at: now, jobs, is_ahead: true, is_mistaken: false };
+        if self.has_guesses() && (in_wait.is_some() || self.has_now(Basis::Guess)) {
+            self.give_up_guesses();
+            return None;
+        }
+        if let Some(kill) = in_wait.filter(is_new) {
             self.foresight.kills.push(kill);
+            self.guess_other_kills();
             self.start_again();
             return None;
         }
@@ -117,8 +148,61 @@ impl World<'_> {
         Some(held)
     }
 
+    /// The kill that would fall in a wait of this node now, if there is such a wait.
+    fn kill_in_wait(&self, node: NodeId, basis: Basis) -> Option<ForeseenKill> {
+        let (at, machine) = (self.now, &self.machines[node.index()]);
+        let in_handler = at < machine.local_time;
+        let unfinished = |job: &&UnfinishedJob| !in_handler && at < job.last_change;
+        let jobs: Vec<_> = machine.unfinished_jobs.iter().filter(unfinished).cloned().collect();
+        (in_handler || !jobs.is_empty()).then_some(ForeseenKill {
+            node,
+            at,
+            jobs,
+            is_ahead: true,
+            is_mistaken: false,
+            basis,
+        })
+    }
+
+    /// Uses up the rest of this instant's events, so the attempt must end.
+    fn guess_other_kills(&mut self) {
+        let mut queued = QueuedEvent::new(Due::End);
+        while !self.foresight.misjudged.contains(&self.now)
+            && self.queue.pop(&mut queued) == self.now
+            && !matches!(queued.due, Due::End)
+        {
+            if let Due::Kill { node, fault: Some(_) } = queued.due
+                && !self.foresight.kills.iter().any(|it| (it.node, it.at) == (node, self.now))
+            {
+                let guess = self.kill_in_wait(node, Basis::Guess);
+                self.foresight.kills.extend(guess.filter(|it| !it.jobs.is_empty()));
+            }
+        }
+    }
+
+    fn has_now(&self, basis: Basis) -> bool {
+        self.foresight.kills.iter().any(|it| it.at == self.now && it.basis == basis)
+    }
+
+    fn has_guesses(&self) -> bool {
+        self.has_now(Basis::Guess) || self.has_now(Basis::GoodGuess)
+    }
+
+    fn give_up_guesses(&mut self) {
+        self.foresight.kills.retain(|it| it.at != self.now || it.basis == Basis::Seen);
+        self.foresight.misjudged.push(self.now);
+        self.start_again();
+    }
+
     /// Comes after all else that happens at the time of a foreseen kill.
     pub fn confirm_foreseen_kill(&mut self, node: NodeId) {
+        let now = self.now;
+        if self.has_guesses() && self.foresight.kills.iter().any(|it| it.at == now && it.is_ahead) {
+            return self.give_up_guesses();
+        }
+        for kill in self.foresight.kills.iter_mut().filter(|it| it.at == now) {
+            kill.basis = Basis::Seen;
+        }
         let is_missing = |kill: &ForeseenKill| kill.is_ahead && kill.node == node;
         let missing =
             self.foresight.kills.iter_mut().find(|it| it.at == self.now && is_missing(it));

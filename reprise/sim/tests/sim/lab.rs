@@ -131,6 +131,8 @@ pub fn ms(millis: u64) -> Span {
 pub struct Story {
     pub outcome: Outcome,
     pub events: Vec<TraceEvent>,
+    /// How often the run started again.
+    pub restarts: usize,
 }
 
 #[derive(Default)]
@@ -138,6 +140,7 @@ struct TraceCollector {
     events: Vec<TraceEvent>,
     /// How many events came before the latest provisional ones.
     settled: usize,
+    restarts: usize,
 }
 
 impl Watcher for TraceCollector {
@@ -155,6 +158,7 @@ impl Watcher for TraceCollector {
 
     fn restarting(&mut self) {
         self.events.truncate(self.settled);
+        self.restarts += 1;
     }
 }
 
@@ -164,7 +168,7 @@ pub fn tell<T: Toy>(plan: &Plan) -> Story {
     let outcome = reprise::run::<Lab<T>>(plan, &mut collector).unwrap();
     assert_eq!(reprise::run::<Lab<T>>(plan, &mut ()).unwrap(), outcome);
     assert!(collector.events.iter().map(|event| event.number).eq(0..outcome.events));
-    Story { outcome, events: collector.events }
+    Story { outcome, events: collector.events, restarts: collector.restarts }
 }
 
 impl Story {

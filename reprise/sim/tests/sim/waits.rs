@@ -1,10 +1,12 @@
 //! Kills that fall while a handler or job waits for the disk.
 
-use crate::lab::{Story, Toy, ms, one_fault, plan, tell};
+use crate::lab::{NODES, Story, Toy, ms, one_fault, plan, tell};
 use crate::say;
 use reprise_host::{Event, File, Host, Node, NodeId, TimerId, sometimes};
 use serde_json::{Value, json};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// Every node ticks ten times a second. At 1 s the leader, node 0, writes a record and syncs it, in
 /// a job if `IN_JOB`. At 2 s nodes 0 and 1 each hit a probe.
@@ -114,6 +116,58 @@ fn a_power_loss_cuts_a_slow_job_short_and_handlers_run_until_then() {
         assert_record_lost(&story, kill);
         assert_eq!(story.count(0, "tick", 1050, 1950), 9, "before {kill}");
     }
+}
+
+/// Every node saves a record in a job, at 1 s. If `LED`, only the first node does so then. The others
+/// follow at 1.5 s, or as soon as that node has seen its job begin.
+struct Crowd<const LED: bool> {
+    saver: Saver<true>,
+    has_spawned: bool,
+    has_begun: Arc<AtomicBool>,
+}
+
+impl<const LED: bool> Toy for Crowd<LED> {
+    fn boot(node: NodeId, host: &mut dyn Host) -> Option<Self> {
+        let saver = Saver::boot(node, host)?;
+        Some(Crowd { has_spawned: saver.ticks > 0, saver, has_begun: Arc::default() })
+    }
+}
+
+impl<const LED: bool> Node for Crowd<LED> {
+    fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        let Saver { node, file, ticks } = &mut self.saver;
+        let is_due = match event {
+            Event::Timer(timer) => {
+                host.set_timer(timer, ms(100));
+                *ticks += 1;
+                *ticks == if LED && node.0 > 0 { 15 } else { 10 }
+            }
+            _ => true,
+        };
+        if LED && node.0 == 0 && self.has_begun.load(Relaxed) {
+            (1..NODES).for_each(|other| host.send(NodeId(other), b"save"));
+        }
+        if is_due && !std::mem::replace(&mut self.has_spawned, true) {
+            let (file, has_begun) = (file.clone(), self.has_begun.clone());
+            host.spawn(Box::new(move |_| {
+                has_begun.store(true, Relaxed);
+                Box::new(file.write(0, b"record").and_then(|()| file.sync()))
+            }));
+        }
+    }
+}
+
+#[test]
+fn a_power_loss_in_the_jobs_of_all_nodes_starts_the_run_again_once_unless_they_interact() {
+    let slow =
+        json!({ "at": "500ms", "lasts": "3s", "target": "all", "do": slow_by_two_seconds() });
+    let plan = plan(json!([slow, power_loss(json!({ "target": "all" }))]));
+    let (apart, led) = (tell::<Crowd<false>>(&plan), tell::<Crowd<true>>(&plan));
+    for (story, node) in [&apart, &led].into_iter().flat_map(|it| (0..NODES).map(move |n| (it, n)))
+    {
+        assert!(matches!(story.numbers(node, "recovered")[..], [(_, 0)]), "node {node}");
+    }
+    assert_eq!((apart.restarts, led.restarts), (1, usize::from(NODES) + 1));
 }
 
 fn slow_by_two_seconds() -> Value {
