@@ -1,4 +1,4 @@
-# tester-38: a paused hunt hung the others in its state directory (partly fixed)
+# tester-38: a paused hunt hung the others in its state directory
 
 ## How it showed
 When Ctrl-Z fell inside a save, other hunts saved nothing and ignored Ctrl-C. After 120 s they failed, and blamed the free space.
@@ -9,12 +9,14 @@ All campaigns share one write lock, which the paused process held. The wait for 
 ## Fix
 Ctrl-Z takes effect only once the process holds neither lock. A hunt that waits for one obeys Ctrl-C within five seconds. Both waits end after 120 s, with an error that names the cause.
 
-Still open: SIGSTOP cannot be put off. A database for each campaign would cure that, and needs a new layout. A separate process for writing was rejected, since a kill of it would leave a save's fate unknown.
+SIGSTOP cannot be put off. So a process that has waited for 4 s looks up the lock's holder. If that is a stopped `reprise`, it sends SIGCONT and then SIGTSTP, and the holder
+finishes its save and stops again (`state/frozen.rs`). That cannot reach another user's process, one in another PID namespace, or one that a debugger or a control group has frozen;
+those still give the error. A database for each campaign would cover them too, and needs a new layout.
 
 ## Test
-`driver::stopping::ctrl_z_never_falls_inside_a_save` and `ctrl_c_ends_a_hunt_that_waits_for_another_processs_lock`. `tests/audit/run tester-38` shows what is left.
+`driver::stopping::ctrl_z_never_falls_inside_a_save` and `ctrl_c_ends_a_hunt_that_waits_for_another_processs_lock`. `a_hunt_that_is_frozen_inside_a_save_lets_another_go_on_and_stays_frozen` is for SIGSTOP.
 
 ## Cost
-One more thread. A shell reports the pause as one by SIGSTOP.
+One more thread. A shell reports the pause as one by SIGSTOP. A frozen hunt may run for the length of one save, and if its owner continues it in just that moment, must be continued again.
 
 **Review.** The test of Ctrl-C fails on the driver from before the fix.

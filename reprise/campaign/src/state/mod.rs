@@ -6,6 +6,7 @@
 mod campaigns;
 mod column;
 mod findings;
+mod frozen;
 mod import;
 mod rechecks;
 mod results;
@@ -48,7 +49,7 @@ impl State {
         let file = file.map_err(|error| Error::File(lock.clone(), error))?;
         let interrupted = Arc::<AtomicBool>::default();
         let mut file = Some(file);
-        let _opening = wait_for_turn(&interrupted, || {
+        let _opening = wait_for_turn(&lock, &interrupted, || {
             match file.as_ref().expect("it is taken last").try_lock() {
                 Ok(()) => Ok(file.take()),
                 Err(TryLockError::WouldBlock) => Ok(None),
@@ -100,7 +101,8 @@ impl State {
 
     /// Takes the write lock at the start, since SQLite cannot wait for it later.
     fn write(&self) -> Result<Turn<Transaction<'_>>, Error> {
-        wait_for_turn(&self.interrupted, || {
+        // That is the file which SQLite locks.
+        wait_for_turn(&self.directory.join("results.sqlite-shm"), &self.interrupted, || {
             self.database.busy_timeout(Duration::ZERO)?;
             let begun = Transaction::new_unchecked(&self.database, TransactionBehavior::Immediate);
             self.database.busy_timeout(TIMEOUT)?;

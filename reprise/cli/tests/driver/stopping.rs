@@ -125,14 +125,39 @@ fn try_lock(workdir: &Workdir) -> Option<rusqlite::Connection> {
     record.execute_batch("BEGIN IMMEDIATE").is_ok().then_some(record)
 }
 
-#[test]
-fn ctrl_z_never_falls_inside_a_save() {
+/// Makes each save take long, so that a pause would fall inside most.
+fn with_slow_saves() -> Workdir {
     let workdir = Workdir::new();
     workdir.json(0, "campaigns");
-    // Each save now takes long, so that a pause would fall inside most.
     let slow =
         "CREATE TRIGGER slow AFTER UPDATE ON totals BEGIN SELECT length(randomblob(30000000)); END";
     try_lock(&workdir).unwrap().execute_batch(&format!("{slow}; COMMIT")).unwrap();
+    workdir
+}
+
+#[test]
+fn a_hunt_that_is_frozen_inside_a_save_lets_another_go_on_and_stays_frozen() {
+    let workdir = with_slow_saves();
+    let hunt = workdir.start("hunt --build CLEAN --seeds 0..1000000000 --jobs 1 --json");
+    wait_for_progress(&workdir, 0);
+    let status = format!("/proc/{}/status", hunt.0.as_ref().unwrap().id());
+    let is_paused = || std::fs::read_to_string(&status).unwrap().contains("(stopped)");
+    wait_until(|| {
+        hunt.signal(SIGCONT);
+        wait_until(|| try_lock(&workdir).is_none());
+        hunt.signal(SIGSTOP);
+        wait_until(is_paused);
+        try_lock(&workdir).is_none()
+    });
+    let other = workdir.json(0, "hunt --build CLEAN --blind --seeds 0..10 --jobs 1");
+    assert_eq!(other["seeds_checked"], 10);
+    wait_until(is_paused);
+    assert!(try_lock(&workdir).is_some());
+}
+
+#[test]
+fn ctrl_z_never_falls_inside_a_save() {
+    let workdir = with_slow_saves();
     let hunt = workdir.start("hunt --build CLEAN --seeds 0..1000000000 --jobs 1");
     wait_for_progress(&workdir, 0);
     let status = format!("/proc/{}/status", hunt.0.as_ref().unwrap().id());
