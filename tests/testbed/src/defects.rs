@@ -38,8 +38,12 @@ const ALL: &[(&str, Defect)] = by_name! {
     leak_static_counter leak_first_run leak_previous_run leak_into_panic leak_into_log
     leak_among_harmless_statics leak_among_logging leak_distant_address_order leak_cached_luck
     leak_through_tracing leak_processor_features leak_order_of_two_addresses
-    die_by_either_loop die_by_late_deadlock compute_for_a_while leak_order_of_large_blocks
-    leak_order_among_leftovers compute_under_the_limit compute_over_the_limit
+    die_by_either_loop die_by_late_deadlock leak_order_of_large_blocks leak_order_among_leftovers
+};
+
+/// Handlers that test the limit on work. Under the default limit, those that return are harmless.
+const LONG_HANDLERS: &[(&str, Defect)] = by_name! {
+    compute_for_a_while compute_under_the_limit compute_over_the_limit
     spin_empty spin_politely spin_copying spin_unwinding
 };
 
@@ -51,11 +55,12 @@ pub struct Defects {
 
 impl Defects {
     pub fn settings() -> impl Iterator<Item = &'static str> {
-        ALL.iter().map(|&(name, _)| name).chain([NEEDS_RESTART])
+        ALL.iter().chain(LONG_HANDLERS).map(|&(name, _)| name).chain([NEEDS_RESTART])
     }
 
     pub fn new(settings: &BTreeMap<String, u64>) -> Defects {
-        let chosen = ALL.iter().find(|(name, _)| settings[*name] != 0).map(|&(_, defect)| defect);
+        let mut known = ALL.iter().chain(LONG_HANDLERS);
+        let chosen = known.find(|(name, _)| settings[*name] != 0).map(|&(_, defect)| defect);
         Defects { chosen, needs_restart: settings[NEEDS_RESTART] != 0 }
     }
 
