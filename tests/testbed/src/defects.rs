@@ -331,7 +331,9 @@ fn leak_order_among_leftovers(host: &mut dyn Host, ticket: u32) -> u64 {
     let block = |bytes| black_box(Vec::<u8>::with_capacity(bytes));
     let lesser = if host.random().is_multiple_of(2) { 256 << 10 } else { 3_000 };
     drop(KEPT.take());
-    let is_before = block(lesser * 4).as_ptr() < block(lesser).as_ptr();
+    let pair = [block(lesser * 4), block(lesser)];
+    let is_before = pair[0].as_ptr() < pair[1].as_ptr();
+    drop(pair);
     let (_gap, kept) = (block(lesser), block(lesser));
     kept.leak();
     KEPT.set(block(lesser));
