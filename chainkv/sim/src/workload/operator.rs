@@ -141,8 +141,11 @@ impl Operator {
             self.follow_recovery(at, clients.now());
             let blank = self.nodes.iter().filter(|node| node.field("blank:") == Some("1"));
             if chains.may_lack_disks() && blank.count() > NODES / 2 {
-                // Any node will do, so it picks the one that has most to fetch.
-                let emptiest = self.nodes.iter().min_by_key(|node| node.number("last_index:"));
+                // Any node of a used disk's lineage will do, so it picks the one with most to fetch.
+                let used = self.nodes.iter().find(|node| node.field("blank:") == Some("0"));
+                let lineage = used.and_then(|node| node.field("lineage:"));
+                let fit = self.nodes.iter().filter(|node| node.field("lineage:") == lineage);
+                let emptiest = fit.min_by_key(|node| node.number("last_index:"));
                 self.force(clients, chains, emptiest.and_then(|node| node.conn).unwrap_or(conn));
             }
         } else if self.is_done() {
