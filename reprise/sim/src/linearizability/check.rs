@@ -4,6 +4,7 @@ use crate::linearizability::diagnose::{blame_refusal, diagnose};
 use crate::linearizability::merge::merge;
 use crate::linearizability::order::{self, DeadEnd, took_effect};
 use crate::linearizability::partition::{Part, parts};
+use crate::linearizability::precedence::find_cycle;
 use crate::linearizability::refute::refute;
 use crate::linearizability::repair::{OrderedPart, repair};
 use crate::linearizability::search::{Searched, search};
@@ -21,10 +22,13 @@ pub fn check<M: Model>(history: &History<M>, mut budget: u64) -> Verdict {
         return Verdict::Linearizable;
     }
     let (mut unordered, mut ordered) = (parts(history), Vec::new());
-    let mut repair_budget = budget / 2;
+    let (mut repair_budget, proof_budget) = (budget / 2, budget.saturating_mul(4));
     loop {
         match order_each(history, std::mem::take(&mut unordered), &mut budget) {
             Ok(more) => ordered.extend(more),
+            Err(doubt @ Verdict::Undecided(_)) => {
+                return find_cycle(history, proof_budget).map_or(doubt, Verdict::Violated);
+            }
             Err(verdict) => return verdict,
         }
         let Err(cycle) = merge(history, ordered.iter().map(|it| &it.order[..])) else {

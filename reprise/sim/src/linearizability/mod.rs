@@ -13,6 +13,7 @@
 //! 6. `merge`: if every part has an order, merge those under the order of each stream.
 //! 7. `repair`: if they form a cycle, look for another order of one part. Failing that, the parts
 //!    on the cycle are joined, and checked again as one.
+//! 8. `precedence`: if a search gives up, look for a cycle in what must precede what.
 //!
 //! Hints steer the work and never enter a proof, so a wrong one can neither hide a violation nor
 //! invent one. There are no threads, clocks or random keys: a history has one verdict.
@@ -25,6 +26,7 @@ mod merge;
 mod model;
 mod order;
 mod partition;
+mod precedence;
 mod refute;
 mod repair;
 mod search;
@@ -35,4 +37,6 @@ pub use cells::Cells;
 pub use check::{DEFAULT_BUDGET, check, hinted_output};
 pub use history::{History, OpId, Outcome};
 pub use model::{Access, Key, Leaves, Model};
+#[doc(hidden)]
+pub use precedence::find_cycle;
 pub use verdict::{Contradiction, Symptom, Verdict};

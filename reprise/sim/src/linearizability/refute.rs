@@ -16,6 +16,8 @@ struct Use<V> {
     id: Option<OpId>,
     called: Tick,
     returned: Tick,
+    /// By when it has taken effect, if it ever does.
+    settled: Tick,
     access: Access<V>,
 }
 
@@ -33,13 +35,14 @@ pub(crate) fn refute<M: Model>(history: &History<M>, part: &Part) -> Option<Cont
     let mut keys = BTreeMap::<Key, Vec<Use<M::Value>>>::new();
     for &id in part.ops.iter().filter(|&&id| !history.op(id).is_refused()) {
         let (called, returned) = (history.op(id).called, history.op(id).returned);
+        let settled = history.op(history.op(id).before.unwrap_or(id)).returned;
         history.accesses(id, |access| {
             let uses = keys.entry(access.key).or_insert_with(|| {
                 let leaves = Leaves::Value(history.model.initial());
                 let access = Access { key: access.key, finds: None, leaves };
-                vec![Use { id: None, called: 0, returned: 0, access }]
+                vec![Use { id: None, called: 0, returned: 0, settled: 0, access }]
             });
-            uses.push(Use { id: Some(id), called, returned, access });
+            uses.push(Use { id: Some(id), called, returned, settled, access });
         });
     }
     let found = keys.values().flat_map(|uses| KeyProof { history, uses }.contradictions());
@@ -72,12 +75,16 @@ impl<M: Model> KeyProof<'_, M> {
                 all[..count].iter().rev().copied().filter(move |&write| write != at)
             };
             let may_be_current = |&write: &usize| {
-                replacer.is_none_or(|replacer| uses[write].returned > uses[replacer].called)
+                replacer.is_none_or(|replacer| uses[write].settled > uses[replacer].called)
+                    && self.replacer_in_stream(write, at, value).is_none()
             };
             let mut sources = in_time(Some(value)).chain(in_time(None)).filter(may_be_current);
             match (sources.next(), sources.next()) {
                 (None, _) => found.push(match in_time(Some(value)).next() {
-                    Some(old) => self.outdated(at, [old].into_iter().chain(replacer)),
+                    Some(old) => {
+                        let replacer = self.replacer_in_stream(old, at, value).or(replacer);
+                        self.outdated(at, [old].into_iter().chain(replacer))
+                    }
                     None => self.blame(Symptom::ImpossibleOutput, at, replacer),
                 }),
                 (Some(source), None) => found.extend(self.enrol(&mut zones[source], at)),
@@ -99,6 +106,30 @@ impl<M: Model> KeyProof<'_, M> {
         })
     }
 
+    /// A use that follows `write` in its stream, precedes `at`, and left something other than `value`.
+    fn replacer_in_stream(&self, write: usize, at: usize, value: &M::Value) -> Option<usize> {
+        let overlaps = |&later: &usize| self.uses[later].called < self.uses[write].settled;
+        (write + 1..at).take_while(overlaps).find(|&later| {
+            let used = &self.uses[later];
+            self.precedes_in_stream(write, later)
+                && (used.returned < self.uses[at].called || self.precedes_in_stream(later, at))
+                && used.returned != NEVER
+                && used.access.after().is_some_and(|after| after != value)
+        })
+    }
+
+    /// Whether their stream puts `first`, if it takes effect, before `second`, which has returned.
+    fn precedes_in_stream(&self, first: usize, second: usize) -> bool {
+        let Some((first, second)) = self.uses[first].id.zip(self.uses[second].id) else {
+            return false;
+        };
+        let op = self.history.op(first);
+        let place = if op.returned == NEVER { op.before } else { Some(first) };
+        op.stream.is_some()
+            && op.stream == self.history.op(second).stream
+            && place.is_some_and(|place| place <= second)
+    }
+
     fn enrol(&self, zone: &mut Zone, at: usize) -> Option<Contradiction> {
         if self.uses[at].returned < self.uses[zone.first_to_return].returned {
             zone.first_to_return = at;
@@ -112,7 +143,9 @@ impl<M: Model> KeyProof<'_, M> {
     }
 
     fn overlaps(&self, mut zones: Vec<Zone>) -> Vec<Contradiction> {
-        let begun_by = |zone: &Zone| self.uses[zone.first_to_return].returned;
+        let begun_by = |zone: &Zone| {
+            self.uses[zone.first_to_return].returned.min(self.uses[zone.source].settled)
+        };
         let lasted_to = |zone: &Zone| self.uses[zone.last_called].called;
         zones.sort_by_key(begun_by);
         // For each prefix of the zones, the one that lasted longest.

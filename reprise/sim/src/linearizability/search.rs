@@ -197,7 +197,9 @@ impl<'a, M: Model> Search<'a, M> {
         'visits: for &(_, mut list) in self.visited.range(same_state) {
             while let Some(link) = list.map(|at| &self.lists[at]).filter(|link| !link.on_path) {
                 self.steps += 1;
-                if !self.entries[link.entry].placed {
+                // One that can no longer be placed is as good as used up.
+                let entry = &self.entries[link.entry];
+                if !entry.placed && entry.precedes.is_none_or(|later| !self.entries[later].placed) {
                     continue 'visits;
                 }
                 list = link.earlier;

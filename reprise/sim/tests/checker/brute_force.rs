@@ -3,14 +3,20 @@
 use crate::bank::{Ask, Bank};
 use reprise::Rng;
 use reprise::linearizability::{
-    Cells, DEFAULT_BUDGET, History, Model, OpId, Outcome, Verdict, check,
+    Cells, DEFAULT_BUDGET, History, Model, OpId, Outcome, Verdict, check, find_cycle,
 };
 
 const KEYS: u64 = 3;
 const STREAMS: u64 = 3;
 
 /// Whether some order of the operations that are not yet `placed` explains all their outputs.
-fn has_order(history: &History<Bank>, streams: &[u32], placed: u32, cells: &Cells<i64>) -> bool {
+/// With `gives_up`, one with no output keeps its place in its stream.
+fn has_order(
+    history: &History<Bank>,
+    (streams, gives_up): (&[u32], bool),
+    placed: u32,
+    cells: &Cells<i64>,
+) -> bool {
     let is_open = |id: &OpId| placed & 1 << id.0 == 0;
     let has_returned = |id: &OpId| matches!(history.outcome(*id), Outcome::Returned(_));
     let due = || history.ids().filter(is_open).filter(has_returned);
@@ -24,6 +30,15 @@ fn has_order(history: &History<Bank>, streams: &[u32], placed: u32, cells: &Cell
             if due().any(|first| history.precedes(first, id) || is_pipelined_after(first)) {
                 return false;
             }
+            let has_overtaken = |later: OpId| {
+                later > id
+                    && !is_open(&later)
+                    && has_returned(&later)
+                    && streams[later.0 as usize] == streams[id.0 as usize]
+            };
+            if gives_up && history.ids().any(has_overtaken) {
+                return false;
+            }
             let mut cells = cells.clone();
             let output = Bank.apply(&mut cells, history.input(id));
             let fits = match history.outcome(id) {
@@ -31,12 +46,12 @@ fn has_order(history: &History<Bank>, streams: &[u32], placed: u32, cells: &Cell
                 Outcome::Unknown => true,
                 Outcome::Refused => false,
             };
-            fits && has_order(history, streams, placed | 1 << id.0, &cells)
+            fits && has_order(history, (streams, gives_up), placed | 1 << id.0, &cells)
         })
 }
 
 /// A history of a store that keeps real time, but only sometimes the order of a stream.
-fn random_history(rng: &mut Rng) -> (History<Bank>, Vec<u32>) {
+fn random_history(rng: &mut Rng, gives_up: bool) -> (History<Bank>, Vec<u32>) {
     let (mut history, mut streams, mut cells) = (History::new(Bank), Vec::new(), Cells::new(0));
     let (mut waiting, mut done) = (Vec::<OpId>::new(), Vec::new());
     let (operations, hints) = (4 + rng.below(7) as usize, rng.below(3));
@@ -71,8 +86,10 @@ fn random_history(rng: &mut Rng) -> (History<Bank>, Vec<u32>) {
                 };
                 if !waiting.iter().chain(done.iter().map(|it| &it.0)).any(is_earlier) {
                     let (_, output) = done.extract_if(.., |it| it.0 == id).next().unwrap();
-                    if rng.below(10) > 0 {
+                    if rng.below(if gives_up { 3 } else { 10 }) > 0 {
                         history.finish(id, output);
+                    } else if gives_up {
+                        history.give_up(id);
                     }
                 }
             }
@@ -83,19 +100,45 @@ fn random_history(rng: &mut Rng) -> (History<Bank>, Vec<u32>) {
     (history, streams)
 }
 
-#[test]
-fn the_checker_agrees_with_brute_force_on_pipelines_across_keys() {
-    let mut violated = 0;
+fn agrees_with_brute_force(gives_up: bool) {
+    let (mut violated, mut cycles) = (0, 0);
     for seed in 0..60_000 {
-        let (history, streams) = random_history(&mut Rng::new(seed));
-        let is_good = has_order(&history, &streams, 0, &Cells::new(0));
+        let (history, streams) = random_history(&mut Rng::new(seed), gives_up);
+        let is_good = has_order(&history, (&streams, gives_up), 0, &Cells::new(0));
         match check(&history, DEFAULT_BUDGET) {
             Verdict::Linearizable if is_good => {}
             Verdict::Violated(_) if !is_good => violated += 1,
             verdict => panic!("seed {seed}: {verdict:?}"),
         }
+        // No search gives up on so small a history.
+        let cycle = find_cycle(&history, DEFAULT_BUDGET);
+        assert!(!is_good || cycle.is_none(), "seed {seed}: {cycle:?}");
+        cycles += u32::from(cycle.is_some());
     }
-    assert!((5_000..55_000).contains(&violated), "{violated}");
+    assert!((5_000..55_000).contains(&violated) && cycles > 2_500, "{violated} {cycles}");
+}
+
+#[test]
+fn the_checker_agrees_with_brute_force_on_pipelines_across_keys() {
+    agrees_with_brute_force(false);
+}
+
+#[test]
+fn it_agrees_too_where_writes_are_given_up() {
+    agrees_with_brute_force(true);
+}
+
+#[test]
+fn a_violation_across_keys_is_proved_among_more_writes_than_a_search_can_order() {
+    let mut history = History::new(Bank);
+    let mut writes = Vec::from([0, 1].map(|key| history.call_on(0, Ask::Put(vec![key], 1))));
+    writes.extend((2..42).map(|value| history.call(Ask::Put(vec![1], value))));
+    let reads = [1, 0].map(|key| history.call_on(1, Ask::Get(vec![key])));
+    history.finish(reads[0], vec![1]);
+    history.finish(reads[1], vec![0]);
+    writes.into_iter().for_each(|write| history.finish(write, vec![]));
+    let Verdict::Violated(found) = check(&history, 100_000) else { panic!("it was not proved") };
+    assert_eq!(found.operations, [OpId(0), OpId(1), reads[0], reads[1]]);
 }
 
 #[test]

@@ -48,3 +48,14 @@ fn it_may_not_follow_the_next_operation_of_its_stream() {
         assert!(!is_linearizable(true, next, found));
     }
 }
+
+#[test]
+fn no_search_is_needed_to_prove_that_it_overwrote_the_next_write_of_its_stream() {
+    let mut history = History::new(Bank);
+    let [late, next] = [1, 2].map(|value| history.call_on(0, Ask::Put(vec![0], value)));
+    history.give_up(late);
+    history.finish(next, vec![]);
+    let read = history.call(Ask::Get(vec![0]));
+    history.finish(read, vec![1]);
+    assert!(matches!(check(&history, 0), Verdict::Violated(_)));
+}
