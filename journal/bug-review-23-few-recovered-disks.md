@@ -47,6 +47,7 @@ Any rule must treat both alike, so the choice is between waiting and going on.
 
 `an_upgrade_waits_if_the_abandoned_history_went_on_and_then_lost_the_recovered_nodes` was expected to fail, and passes. `a_disk_that_cannot_be_compared_keeps_its_data_wherever_the_node_crashes` reads the kept files by the documented steps.
 `nodes_that_were_away_for_longer_than_the_log_reaches_do_not_make_an_upgrade_wait` had two such nodes, with the same kind of disks as the bug. Two tests replace it: one node needs no operator, and two join once they are emptied.
+Six upgrades of real processes of 3b9bb35, killed under load, four of them with one node beyond the log, needed no operator and no restart, and lost nothing.
 
 ## What remains
 A snapshot no longer destroys a used disk's data of format 1. But if one recovered disk stands beside four abandoned ones of that kind, the abandoned history serves, and an operator must fetch the other from `superseded.*`.
