@@ -12,6 +12,9 @@ use std::ops::Range;
 
 /// So much of a loop, in instructions, is examined.
 const BODY_MAX: usize = 256;
+/// An interpreter may loop by computed jumps alone, with one at the end of each of its handlers.
+const HANDLERS_MIN: usize = 8;
+const HANDLER_END: usize = 4;
 
 /// `is_taken` says which instructions are in stubs already, or may be constants.
 pub(super) fn count(
@@ -21,14 +24,15 @@ pub(super) fn count(
     stubs: &mut Stubs,
     memory: &mut Layout,
 ) {
+    let is_interpreter = code.iter().filter(|it| it.is_jmp_near_indirect()).count() >= HANDLERS_MIN;
     for (last, branch) in code.iter().enumerate() {
-        let is_branch = branch.is_jcc_short_or_near() || branch.is_jmp_short_or_near();
-        let first =
-            code[..=last].binary_search_by_key(&branch.near_branch_target(), Instruction::ip);
-        let Some(first) = first.ok().filter(|_| is_branch) else { continue };
-        if last - first < BODY_MAX && !may_wait(&code[first..=last]) {
+        let first = if is_interpreter && branch.is_jmp_near_indirect() {
+            last.saturating_sub(HANDLER_END)
+        } else if let Some(first) = start_of_waiting_loop(&code[..=last]) {
+            first
+        } else {
             continue;
-        }
+        };
         // Each turn passes the branch. If there is no room there, most pass what lies just before.
         let body = (first..=last).rev().take(BODY_MAX);
         let mut places =
@@ -41,6 +45,13 @@ pub(super) fn count(
         insert_count(&code[place.clone()], stubs, memory);
         is_taken[place].fill(true);
     }
+}
+
+/// Where the loop that ends some code starts, if there is one and it may wait.
+fn start_of_waiting_loop(code: &[Instruction]) -> Option<usize> {
+    let branch = code.last().filter(|it| it.is_jcc_short_or_near() || it.is_jmp_short_or_near())?;
+    let first = code.binary_search_by_key(&branch.near_branch_target(), Instruction::ip).ok()?;
+    (code.len() - first > BODY_MAX || may_wait(&code[first..])).then_some(first)
 }
 
 /// Whether a loop can notice another thread: it calls something, or reads other than along an array.
@@ -70,7 +81,8 @@ fn room(code: &[Instruction], last: usize, targets: &Targets) -> Option<Range<us
     let (instruction, mut first) = (&code[last], last);
     let fits = |first: usize| instruction.next_ip() - code[first].ip() >= JUMP_BYTES;
     // A label that `targets` lacks is least likely between a branch and what it tests.
-    while instruction.is_jcc_short_or_near()
+    let is_branch = instruction.is_jcc_short_or_near() || instruction.is_jmp_near_indirect();
+    while is_branch
         && first > 0
         && (!fits(first) || first == last && sets_all_flags(&code[first - 1]))
         && !targets.contains(code[first].ip())
@@ -80,17 +92,17 @@ fn room(code: &[Instruction], last: usize, targets: &Targets) -> Option<Range<us
         first -= 1;
     }
     let can_move = instruction.flow_control() == FlowControl::Next
-        || instruction.is_jcc_short_or_near()
+        || is_branch
         || matches!(instruction.code(), Code::Jmp_rel32_64 | Code::Call_rel32_64);
     (can_move && fits(first)).then_some(first..last + 1)
 }
 
 fn cannot_fault(instruction: &Instruction) -> bool {
-    use Mnemonic::{Add, And, Cmp, Dec, Inc, Mov, Or, Sub, Test, Xor};
+    use Mnemonic::{Add, And, Cmp, Dec, Inc, Jmp, Mov, Or, Sub, Test, Xor};
     instruction.is_jcc_short_or_near()
         || matches!(
             instruction.mnemonic(),
-            Add | And | Cmp | Dec | Inc | Mov | Or | Sub | Test | Xor
+            Add | And | Cmp | Dec | Inc | Jmp | Mov | Or | Sub | Test | Xor
         ) && instruction.op_kinds().all(|it| it != OpKind::Memory)
 }
 

@@ -45,9 +45,20 @@ static void with_a_test_of_two_variables(void) {
     for (int before = untold; is_told == before && total != -1;) total = (total * 31 + 7) & 0xffff;
 }
 
+// Each handler of this interpreter jumps to the next by itself, as Python's do.
+#define NEXT goto *handlers[total = (total + 1) & 7 | is_told << 3]
+#define HANDLER(number) handler##number: state += number; NEXT;
+__attribute__((optimize("no-crossjumping", "no-gcse", "O2"))) static void with_computed_jumps(void) {
+    static void *const handlers[16] = {
+        &&handler0, &&handler1, &&handler2, &&handler3, &&handler4, &&handler5, &&handler6, &&handler7, [8 ... 15] = &&end,
+    };
+    HANDLER(0) HANDLER(1) HANDLER(2) HANDLER(3) HANDLER(4) HANDLER(5) HANDLER(6) HANDLER(7)
+end:;
+}
+
 static void (*volatile loops[])(void) = {
     straight, with_two_arms, with_a_rare_arm, with_an_inner_loop,
-    with_the_test_in_a_callee, with_the_test_behind_a_pointer, with_a_test_of_two_variables,
+    with_the_test_in_a_callee, with_the_test_behind_a_pointer, with_a_test_of_two_variables, with_computed_jumps,
 };
 
 int main(void) {
