@@ -1,6 +1,5 @@
 //! What a campaign has found and done, read from the database alone.
 
-use crate::tally::symptom_name;
 use crate::{
     Campaign, CampaignId, CampaignStatus, Count, Error, Finding, IgnoredFinding, Label, Origin,
     Recheck, State, StoredFinding, Tally, Totals,
@@ -104,12 +103,11 @@ fn listed(
     findings: &[StoredFinding],
     totals: &Totals,
 ) -> Result<Vec<StoredFinding>, Error> {
-    let seeds =
-        |it: &FailureType| totals.also_ignored.get(&symptom_name(&it.property, &it.symptom));
+    let seeds = |it: &FailureType| totals.also_showing(it).0;
     let mut listed = findings.to_vec();
     for IgnoredFinding { id, failure_type } in &campaign.goal.ignore {
         let is_listed = listed.iter().any(|it| it.finding.failure_type == *failure_type);
-        if is_listed || seeds(failure_type).is_none() {
+        if is_listed || seeds(failure_type) == 0 {
             continue;
         }
         // It never came first here, so it keeps the example of an earlier campaign.
@@ -121,7 +119,7 @@ fn listed(
         }));
     }
     for StoredFinding { finding, .. } in &mut listed {
-        finding.seeds += seeds(&finding.failure_type).unwrap_or(&0);
+        finding.seeds += seeds(&finding.failure_type);
     }
     Ok(listed)
 }

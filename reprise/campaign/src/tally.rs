@@ -2,6 +2,7 @@
 //! own.
 
 use reprise_driver::runner::{MISMATCH, Run};
+use reprise_driver::triage::FailureType;
 use reprise_plan::{GuidedRun, Outcome, Seed};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -10,7 +11,7 @@ use std::time::Duration;
 /// What some checked seeds did and cost.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
-    /// The sums, whose size does not grow with the number of seeds.
+    /// The sums, whose size is bounded however many seeds there are.
     pub totals: Totals,
     /// For each stat, how many seeds had each value other than zero, cut to three significant
     /// digits. That is enough for a median, and bounds the size.
@@ -33,6 +34,9 @@ pub struct Totals {
     /// record under another ignored one. A seed is recorded only once.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub also_ignored: BTreeMap<String, u64>,
+    /// Which those are, up to [`Totals::ALSO_IGNORED_SEEDS_MAX`] in all.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub also_ignored_seeds: BTreeMap<String, Vec<Seed>>,
     /// All CPU time: checking, shrinking and the driver's own.
     pub cpu: Duration,
     /// The part spent on shrinking.
@@ -175,7 +179,7 @@ impl Tally {
         totals.seeds_cut_short +=
             u64::from(run.outcome.as_ref().map_or(has_died, |it| it.cut_short));
         if let Some(outcome) = &run.outcome {
-            self.add_outcome(outcome);
+            self.add_outcome(seed, outcome);
         }
     }
 
@@ -189,11 +193,13 @@ impl Tally {
         self.totals.add_probes(run.probe_hits.iter().map(|&hits| count(hits)));
     }
 
-    fn add_outcome(&mut self, outcome: &Outcome) {
+    fn add_outcome(&mut self, seed: Seed, outcome: &Outcome) {
         let totals = &mut self.totals;
         totals.seeds_measured += 1;
         for it in outcome.also_ignored.iter().filter(|_| outcome.violation.is_none()) {
-            *slot(&mut totals.also_ignored, &symptom_name(&it.property, &it.symptom)) += 1;
+            let name = symptom_name(&it.property, &it.symptom);
+            *slot(&mut totals.also_ignored, &name) += 1;
+            slot(&mut totals.also_ignored_seeds, &name).push(seed);
         }
         for (name, &value) in &outcome.stats {
             slot(&mut totals.stats, name).add(Count::of_one_seed(value));
@@ -236,6 +242,17 @@ impl Tally {
 }
 
 impl Totals {
+    /// Totals are written whole at each save, so they name only so many seeds.
+    pub const ALSO_IGNORED_SEEDS_MAX: usize = 100_000;
+
+    /// How many seeds showed this ignored symptom but are on record under another, and those of them
+    /// that are named here.
+    pub fn also_showing(&self, failure_type: &FailureType) -> (u64, &[Seed]) {
+        let name = symptom_name(&failure_type.property, &failure_type.symptom);
+        let seeds = self.also_ignored_seeds.get(&name).map_or(&[][..], Vec::as_slice);
+        (self.also_ignored.get(&name).copied().unwrap_or(0), seeds)
+    }
+
     /// The seeds of the goal's range that are done, whichever kind of run they stood for.
     pub fn seeds_done(&self) -> u64 {
         self.seeds_checked + self.guided.seeds
@@ -255,6 +272,7 @@ impl Totals {
         self.seeds_measured += other.seeds_measured;
         self.seeds_cut_short = self.seeds_cut_short.saturating_add(other.seeds_cut_short);
         add_by_name(&mut self.also_ignored, &other.also_ignored, |sum, seeds| *sum += seeds);
+        self.add_also_ignored_seeds(&other.also_ignored_seeds);
         self.cpu += other.cpu;
         self.shrink_cpu += other.shrink_cpu;
         self.elapsed += other.elapsed;
@@ -269,6 +287,14 @@ impl Totals {
         self.add_probes(other.probes.iter().copied());
     }
 
+    fn add_also_ignored_seeds(&mut self, others: &BTreeMap<String, Vec<Seed>>) {
+        let named: usize = self.also_ignored_seeds.values().map(Vec::len).sum();
+        let all = others.iter().flat_map(|(name, seeds)| seeds.iter().map(move |it| (name, *it)));
+        for (name, seed) in all.take(Totals::ALSO_IGNORED_SEEDS_MAX.saturating_sub(named)) {
+            slot(&mut self.also_ignored_seeds, name).push(seed);
+        }
+    }
+
     fn add_probes(&mut self, counts: impl ExactSizeIterator<Item = Count>) {
         self.probes.resize(self.probes.len().max(counts.len()), Count::default());
         for (sum, count) in self.probes.iter_mut().zip(counts) {
@@ -278,7 +304,7 @@ impl Totals {
 }
 
 /// A key of [`Totals::also_ignored`]. A farm takes no longer name.
-pub(crate) fn symptom_name(property: &str, symptom: &str) -> String {
+fn symptom_name(property: &str, symptom: &str) -> String {
     let name = format!("{property}: {symptom}");
     name[..name.floor_char_boundary(256)].into()
 }
@@ -323,19 +349,22 @@ mod tests {
     fn median(values: &[Option<u64>]) -> u64 {
         let mut tally = Tally::default();
         for value in values {
-            tally.add_outcome(&Outcome {
-                trace_hash: TraceHash(0),
-                events: 0,
-                simulated: Span::ZERO,
-                violation: None,
-                stats: value.iter().map(|&value| ("writes".into(), value)).collect(),
-                probe_hits: Vec::new(),
-                probe_last_hit: Vec::new(),
-                ignored: None,
-                also_ignored: Vec::new(),
-                cut_short: false,
-                faults: Vec::new(),
-            });
+            tally.add_outcome(
+                Seed(0),
+                &Outcome {
+                    trace_hash: TraceHash(0),
+                    events: 0,
+                    simulated: Span::ZERO,
+                    violation: None,
+                    stats: value.iter().map(|&value| ("writes".into(), value)).collect(),
+                    probe_hits: Vec::new(),
+                    probe_last_hit: Vec::new(),
+                    ignored: None,
+                    also_ignored: Vec::new(),
+                    cut_short: false,
+                    faults: Vec::new(),
+                },
+            );
         }
         tally.median("writes")
     }

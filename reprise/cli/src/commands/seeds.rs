@@ -4,7 +4,9 @@ use crate::campaign_choice::CampaignChoice;
 use crate::show::{campaign_name, note, quoted};
 use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, ensure};
+use reprise_campaign::Report;
 use reprise_driver::triage::FindingId;
+use reprise_plan::Seed;
 use serde_json::json;
 
 #[derive(clap::Args)]
@@ -31,7 +33,10 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
             None => state.failing_seeds(campaign.id)?,
         },
         Some(finding) => {
-            let seeds = state.seeds_of(campaign.id, finding)?;
+            let mut seeds = state.seeds_of(campaign.id, finding)?;
+            seeds.extend(also_showing(&Report::read(&state, campaign.id)?, finding));
+            seeds.sort_unstable();
+            seeds.dedup();
             ensure!(!seeds.is_empty(), "--finding: {name} has no finding {finding}");
             seeds
         }
@@ -56,4 +61,16 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
             "failing": failing,
         }),
     })
+}
+
+/// The seeds that showed an ignored finding's symptom, but are on record under another.
+fn also_showing(report: &Report, id: &FindingId) -> Vec<Seed> {
+    let Some(listed) = report.listed.iter().find(|it| it.finding.is_called(id)) else {
+        return Vec::new();
+    };
+    let (count, seeds) = report.totals.also_showing(&listed.finding.failure_type);
+    if let left_out @ 1.. = count.saturating_sub(seeds.len() as u64) {
+        note(format_args!("note: {left_out} more showed it, and are listed under another finding"));
+    }
+    seeds.to_vec()
 }

@@ -145,4 +145,9 @@ fn a_run_is_counted_under_each_ignored_symptom_that_it_shows() {
     let listed = Vec::from_iter(list(&both["findings"]).iter().map(counts));
     assert_eq!(listed, [counts(first), counts(second)]);
     assert_eq!([&both["seeds_failed"], &both["seeds_ignored"]], [20, 20]);
+    let seeds = |campaign: &str| {
+        workdir.json(0, &format!("seeds {campaign} --finding {}", text(&second["id"])))["failing"]
+            .take()
+    };
+    assert_eq!(seeds("3"), seeds("2"));
 }

@@ -4,6 +4,10 @@ use crate::cluster::{Cluster, ENDLESS, descendants, process_id};
 use crate::workdir::{list, number, text, wait_until};
 use nix::sys::signal::Signal::SIGINT;
 use reprise_farm::api::Client;
+use reprise_farm::coordinator::Tokens;
+use serde_json::Value;
+use std::io::Write;
+use std::net::TcpStream;
 
 on_both_databases! {
     a_hunt_on_a_farm_ends_like_a_local_one,
@@ -198,4 +202,29 @@ fn two_farms_campaigns_of_one_name_can_both_be_named_here() {
     assert_eq!(seeds_by_name(), ["hunt-1: 3", "farm-1: 5"]);
     assert_eq!(first.json(0, &format!("seeds farm-1 {state}"))["campaign"], "farm-1");
     assert_eq!(seeds_by_name(), ["farm-1: 3", "hunt-2: 5"]);
+}
+
+#[test]
+fn a_seed_is_listed_under_each_ignored_symptom_that_it_shows() {
+    let cluster = Cluster::on_sqlite();
+    let _worker = cluster.work("east");
+    let bugs = ["0..10000/1/fresh_reads/stale/Old.", "0..5000/1/fresh_reads/made up/Invented."];
+    let hunt = format!("hunt {} --seeds 0..20 --no-shrink", cluster.workdir.plant("both", &bugs));
+    let found = |summary: &Value| text(&summary["findings"][0]["id"]).to_owned();
+    let hunt = format!("{hunt} --ignore {}", found(&cluster.json(1, &hunt)));
+    let one = cluster.json(1, &hunt);
+    let both = cluster.json(0, &format!("{hunt} --ignore {}", found(&one)));
+    let seeds = |summary: &Value| {
+        let words = format!("seeds {} --finding {}", text(&summary["campaign"]), found(&one));
+        cluster.json(0, &words)["failing"].take()
+    };
+    assert_eq!(seeds(&both), seeds(&one));
+
+    let (name, cookie) = (text(&both["campaign"]), Tokens::fingerprint(&cluster.token));
+    wait_until(|| {
+        let mut stream = TcpStream::connect(&cluster.url["http://".len()..]).unwrap();
+        let request = format!("GET /campaigns/{name} HTTP/1.0\r\ncookie: reprise_reader={cookie}");
+        write!(stream, "{request}\r\n\r\n").unwrap();
+        std::io::read_to_string(stream).unwrap().contains("Also ignored")
+    });
 }

@@ -213,6 +213,9 @@ fn check_tally(tally: &Tally) -> Result<(), String> {
         .chain([totals.seeds_measured])
         .chain(totals.also_ignored.values().copied());
     require(seeds.all(|seeds| seeds <= totals.seeds_checked), "a tally counts too many seeds")?;
+    let is_counted =
+        |(name, seeds): (_, &Vec<_>)| totals.also_ignored.get(name) >= Some(&(seeds.len() as u64));
+    require(totals.also_ignored_seeds.iter().all(is_counted), "a tally names too many seeds")?;
     let mut names = totals
         .stats
         .keys()

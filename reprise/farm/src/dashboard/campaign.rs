@@ -16,7 +16,14 @@ pub fn campaign(reader: &str, results: &Results) -> String {
     let status = &results.status;
     let (tone, stage) = stage(status);
     let coverage = results.coverage();
-    let in_brief = |it: &FindingView| FindingSummary::of(&it.finding, it.label, it.campaign);
+    let in_brief = |it: &FindingView| {
+        let summary = FindingSummary::of(&it.finding, it.label, it.campaign);
+        let (more, _) = results.totals.also_showing(&it.finding.failure_type);
+        FindingSummary {
+            seeds: summary.seeds + if it.campaign == status.id { more } else { 0 },
+            ..summary
+        }
+    };
     let breadcrumbs = [(status.id.to_string(), campaign_address(status.id))];
     Frame { reader: Some(reader), breadcrumbs: &breadcrumbs, live: !status.finished }.around(html! {
         div.lead {
@@ -32,6 +39,7 @@ pub fn campaign(reader: &str, results: &Results) -> String {
         }
         (tiles(results))
         (findings(&results.findings.iter().map(in_brief).collect::<Vec<_>>()))
+        (also_ignored(results))
         (rechecks(results))
         @if results.totals.seeds_measured > 0 {
             (never_hit(&coverage, results.totals.seeds_measured))
@@ -60,6 +68,21 @@ fn tiles(Results { status, totals, .. }: &Results) -> Markup {
             (tile("CPU time", Tone::Plain, span(status.cpu.as_secs()), slowest.unwrap_or_default()))
         }
     }
+}
+
+/// A symptom that never came first in its runs is in no finding of this campaign.
+fn also_ignored(Results { totals, .. }: &Results) -> Markup {
+    let table = html! {
+        table {
+            tr { th { "Symptom" } th.number { "Seeds" } }
+            @for (symptom, &seeds) in &totals.also_ignored { tr {
+                td.wide { (symptom) }
+                td.number { (grouped(seeds)) }
+            } }
+        }
+    };
+    let note = "in seeds that showed another first";
+    html! { @if !totals.also_ignored.is_empty() { (card("ignored", "Also ignored", note, table)) } }
 }
 
 fn rechecks(Results { status, findings, rechecks, .. }: &Results) -> Markup {
