@@ -20,3 +20,5 @@ The same case now peaks at 724 MiB.
 ## Cost
 
 Two short locks for each answer of over 8 KiB. If honest users have over 256 MiB under way at once, a download is cut off and its client asks again.
+
+**Review.** Answers that were still being made had no such bound: see [review-152](bug-review-152-one-user-fills-the-queues.md).

@@ -19,3 +19,5 @@ Workers have a pool of their own, and each user may hold a quarter of the users'
 ## Cost
 
 Bodies may take 64 MiB of a coordinator's memory, not 32.
+
+**Review.** Beside 8,000 connections that kept asking for a write, a colleague's hunt took 4 s. Requests for large copies did stall it: see [review-152](bug-review-152-one-user-fills-the-queues.md).

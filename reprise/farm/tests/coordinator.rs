@@ -245,7 +245,7 @@ fn a_coordinator_outlives_its_database_and_is_ready_only_while_it_can_write() {
     let TestDatabase::Postgres(server) = &mut database else { unreachable!() };
 
     server.crash();
-    until(|| check("/readyz") == 503);
+    assert_eq!(check("/readyz"), 503);
     assert_eq!(
         (check("/healthz"), send(&coordinator, &user, "GET /v1/campaigns", "").0),
         (200, 503)
@@ -345,4 +345,32 @@ fn one_users_idle_requests_hold_up_neither_workers_nor_other_users(database: Tes
 fn the_kubernetes_recipe_gives_a_coordinator_a_folder_for_temporary_files() {
     let recipe = std::fs::read_to_string("../../deploy/kubernetes/coordinators.yaml").unwrap();
     assert!(recipe.contains("{name: tmp, mountPath: /tmp}") && recipe.contains("emptyDir"));
+}
+
+#[test]
+fn one_users_slow_requests_take_one_place_in_a_queue_and_others_are_served_meanwhile() {
+    let database = TestDatabase::postgres();
+    let coordinator = Coordinator::start(config(&database)).unwrap();
+    let [ann, eve] = ["ann", "eve"].map(|name| token(&database, name, Role::User));
+    let id = submit(&Client::new(coordinator.url(), &ann, None).unwrap(), "0..1");
+    database.execute(
+        "ALTER TABLE plans RENAME TO kept;
+         CREATE VIEW plans AS SELECT seed, campaign, plan FROM kept
+             UNION ALL SELECT -1, 1, '' FROM pg_sleep(1000)",
+    );
+    let request = format!(
+        "GET /v1/campaigns/{id}/plans/0 HTTP/1.1\r\nhost: farm\r\nauthorization: Bearer {eve}\r\n\r\n"
+    );
+    let _waiting = [(); 100].map(|()| {
+        let mut stream = TcpStream::connect(&coordinator.url()["http://".len()..]).unwrap();
+        stream.write_all(request.as_bytes()).unwrap();
+        stream
+    });
+    let query = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    let places = || database.text(query).parse::<u32>().unwrap();
+    until(|| places() > 0);
+    for _ in 0..5 {
+        assert!(places() < 3);
+        until(|| send(&coordinator, &ann, &format!("GET /v1/campaigns/{id}/failing"), "").0 == 200);
+    }
 }

@@ -17,7 +17,9 @@ impl Maintenance {
         let corpora = Arc::clone(&app.corpora);
         let mut grouper = Grouper::new(db.clone());
         let sweep = move || {
-            app.db.sweep()?;
+            let (began, swept) = (Instant::now(), app.db.sweep());
+            app.last_sweep.send_modify(|last| *last = (began, swept.clone()));
+            swept?;
             *app.swept.lock().expect("nothing panics over it") = Instant::now();
             Ok(())
         };

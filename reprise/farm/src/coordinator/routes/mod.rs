@@ -19,10 +19,10 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 type Shared = State<Arc<App>>;
-type Answer<T> = Result<Json<T>, ApiError>;
+type Answer = Result<Response, ApiError>;
 
 pub(crate) fn router(app: Arc<App>) -> Router {
     Router::new()
@@ -64,7 +64,7 @@ async fn exchange(
     State(app): Shared,
     Worker(_): Worker,
     message: Message,
-) -> Answer<ExchangeReply> {
+) -> Result<Json<ExchangeReply>, ApiError> {
     let (mut reply, offered) = app.batcher.exchange(message).await?;
     // The exchange has committed, and a corpus is not worth withholding the answer for.
     let _ = catch_unwind(AssertUnwindSafe(|| {
@@ -74,22 +74,29 @@ async fn exchange(
     Ok(Json(reply))
 }
 
-async fn overview(State(app): Shared, _: User) -> Result<Response, ApiError> {
+async fn overview(State(app): Shared, _: User) -> Answer {
     Ok(Json(&*app.overview().await?).into_response())
 }
 
 /// Sweeps write to the database each second.
 const SWEEP_AGE_MAX: Duration = Duration::from_secs(5);
+const SWEEP_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The liveness check. It ignores the database, which restarting a coordinator would not repair.
 async fn alive() -> &'static str {
     "alive\n"
 }
 
-/// The readiness check: whether this coordinator can write to the database.
+/// The readiness check: whether this coordinator can write to the database. It waits for the next
+/// sweep, which writes, so that no number of checks adds to the database's work.
 async fn ready(State(app): Shared) -> Result<&'static str, ApiError> {
-    match app.swept.lock().expect("nothing panics over it").elapsed() {
-        age if age < SWEEP_AGE_MAX => Ok("ready\n"),
-        age => Err(Error::Unavailable(format!("no write for {} s", age.as_secs())).into()),
+    let age = || app.swept.lock().expect("nothing panics over it").elapsed();
+    let stale = || Error::Unavailable(format!("no write for {} s", age().as_secs()));
+    if age() >= SWEEP_AGE_MAX {
+        return Err(stale().into());
     }
+    let (asked, mut sweeps) = (Instant::now(), app.last_sweep.subscribe());
+    let next = tokio::time::timeout(SWEEP_TIMEOUT, sweeps.wait_for(|(began, _)| *began >= asked));
+    next.await.map_err(|_| stale())?.expect("the sender lives").1.clone()?;
+    Ok("ready\n")
 }

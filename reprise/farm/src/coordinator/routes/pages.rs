@@ -7,7 +7,7 @@ use crate::coordinator::api_error::ApiError;
 use crate::coordinator::app::{App, Queue};
 use crate::coordinator::body::Named;
 use crate::dashboard;
-use crate::database::Error;
+use crate::database::{Database, Error};
 use axum::Router;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
@@ -39,33 +39,40 @@ async fn campaign(
     name: Result<Named<FarmId>, ApiError>,
 ) -> Page {
     let Named(id) = name?;
-    let results = app.ask(Queue::Read, move |db| db.results(id)).await?;
-    Ok(page(StatusCode::OK, dashboard::campaign(&reader, &results)))
+    let draw = app.answer(&reader, Queue::Findings, {
+        let reader = reader.clone();
+        move |db| Ok(page(StatusCode::OK, dashboard::campaign(&reader, &db.results(id)?)))
+    });
+    Ok(draw.await?)
 }
 
 type FindingName = Result<Named<(FarmId, String)>, ApiError>;
 
 async fn finding(State(app): Shared, Reader(reader): Reader, name: FindingName) -> Page {
-    Ok(page(StatusCode::OK, dashboard::finding(&reader, &find(&app, name).await?)))
-}
-
-async fn diagram(State(app): Shared, _: Reader, name: FindingName) -> Page {
-    let FindingView { campaign, finding, .. } = find(&app, name).await?;
-    let drawn = app.ask(Queue::Read, move |db| {
-        db.diagram(campaign, &finding.id)?.ok_or(Error::Unknown("diagram of it yet".into()))
+    let Named(name) = name?;
+    let draw = app.answer(&reader, Queue::Findings, {
+        let reader = reader.clone();
+        move |db| Ok(page(StatusCode::OK, dashboard::finding(&reader, &find(db, name)?)))
     });
-    Ok(html(StatusCode::OK, dashboard::DIAGRAM_POLICY, drawn.await?))
+    Ok(draw.await?)
 }
 
-async fn find(app: &App, name: FindingName) -> Result<FindingView, ApiError> {
-    let Named((campaign, id)) = name?;
-    app.ask(Queue::Read, move |db| {
-        let unknown = || Error::Unknown(format!("finding {id} in {campaign}"));
-        let id = id.parse().map_err(|_| unknown())?;
-        let found = db.results(campaign)?.findings.into_iter().find(|it| it.finding.is_called(&id));
-        found.ok_or_else(unknown)
-    })
-    .await
+async fn diagram(State(app): Shared, Reader(reader): Reader, name: FindingName) -> Page {
+    let Named(name) = name?;
+    let fetch = app.answer(&reader, Queue::Findings, move |db| {
+        let FindingView { campaign, finding, .. } = find(db, name)?;
+        let drawn = db.diagram(campaign, &finding.id)?;
+        let drawn = drawn.ok_or(Error::Unknown("diagram of it yet".into()))?;
+        Ok(html(StatusCode::OK, dashboard::DIAGRAM_POLICY, drawn))
+    });
+    Ok(fetch.await?)
+}
+
+fn find(db: &Database, (campaign, id): (FarmId, String)) -> Result<FindingView, Error> {
+    let unknown = || Error::Unknown(format!("finding {id} in {campaign}"));
+    let id = id.parse().map_err(|_| unknown())?;
+    let found = db.results(campaign)?.findings.into_iter().find(|it| it.finding.is_called(&id));
+    found.ok_or_else(unknown)
 }
 
 pub(super) fn page(status: StatusCode, text: String) -> Response {

@@ -3,9 +3,7 @@
 //! Builds are streamed through temporary files, so none is ever whole in memory.
 
 use super::{Answer, Shared};
-use crate::api::{
-    Audit, BUILD_BYTES_MAX, CorpusPart, FarmId, NewToken, Results, Status, Submission, TokenInfo,
-};
+use crate::api::{BUILD_BYTES_MAX, CorpusPart, FarmId, NewToken, Submission};
 use crate::coordinator::api_error::ApiError;
 use crate::coordinator::app::Queue;
 use crate::coordinator::auth::{Admin, Anyone, User};
@@ -17,19 +15,17 @@ use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::header::CONTENT_LENGTH;
 use axum::response::IntoResponse;
-use reprise_campaign::Import;
 use reprise_driver::runner::BuildId;
-use reprise_plan::{Plan, Seed};
-use std::collections::BTreeMap;
+use reprise_plan::Seed;
 use std::io::Write;
 use std::sync::Arc;
 
 pub(super) async fn build_size(
     State(app): Shared,
-    _: User,
+    User(user): User,
     Named(id): Named<BuildId>,
-) -> Answer<Option<u64>> {
-    app.ask(Queue::Write, move |db| db.build_size(&id)).await.map(Json)
+) -> Answer {
+    app.answer(&user.name, Queue::Write, move |db| db.build_size(&id).map(Json)).await
 }
 
 pub(super) async fn upload_build(
@@ -37,14 +33,15 @@ pub(super) async fn upload_build(
     User(user): User,
     Named(id): Named<BuildId>,
     body: Body,
-) -> Answer<()> {
+) -> Answer {
     let mut file = tempfile::tempfile().map_err(scratch_trouble)?;
     let keep = |chunk: Bytes| Ok(file.write_all(&chunk).map_err(scratch_trouble)?);
     receive(body, BUILD_BYTES_MAX, keep).await?;
     let (build, owner) = (id.to_string(), user.name.clone());
-    app.ask(Queue::Bulk, move |db| db.store_build(&owner, &id, file)).await?;
+    let store = move |db: &Database| db.store_build(&owner, &id, file).map(Json);
+    let stored = app.answer(&user.name, Queue::Bulk, store).await?;
     tracing::info!(build, by = user.name, "build uploaded");
-    Ok(Json(()))
+    Ok(stored)
 }
 
 pub(super) async fn download_build(
@@ -56,108 +53,115 @@ pub(super) async fn download_build(
     Ok(([(CONTENT_LENGTH, copy.bytes)], copy.into_body()))
 }
 
-pub(super) async fn submit(
-    State(app): Shared,
-    User(user): User,
-    message: Message,
-) -> Answer<Status> {
+pub(super) async fn submit(State(app): Shared, User(user): User, message: Message) -> Answer {
     let submission: Submission = message.parse()?;
-    app.ask(Queue::Write, move |db| db.submit(&user.name, &submission)).await.map(Json)
+    app.answer(&user.name.clone(), Queue::Write, move |db| {
+        db.submit(&user.name, &submission).map(Json)
+    })
+    .await
 }
 
 pub(super) async fn cancel(
     State(app): Shared,
     User(user): User,
     Named(id): Named<FarmId>,
-) -> Answer<Status> {
-    app.ask(Queue::Write, move |db| db.cancel(&user, id)).await.map(Json)
+) -> Answer {
+    app.answer(&user.name.clone(), Queue::Write, move |db| db.cancel(&user, id).map(Json)).await
 }
 
-pub(super) async fn list_campaigns(State(app): Shared, _: User) -> Answer<Vec<Status>> {
-    app.ask(Queue::Read, Database::campaigns).await.map(Json)
+pub(super) async fn list_campaigns(State(app): Shared, User(user): User) -> Answer {
+    app.answer(&user.name, Queue::Read, |db| db.campaigns().map(Json)).await
 }
 
 pub(super) async fn status(
     State(app): Shared,
-    _: User,
+    User(user): User,
     Named(id): Named<FarmId>,
-) -> Answer<Status> {
-    app.ask(Queue::Read, move |db| db.status(id)).await.map(Json)
+) -> Answer {
+    app.answer(&user.name, Queue::Read, move |db| db.status(id).map(Json)).await
 }
 
 pub(super) async fn results(
     State(app): Shared,
-    _: User,
+    User(user): User,
     Named(id): Named<FarmId>,
-) -> Answer<Results> {
-    app.ask(Queue::Read, move |db| db.results(id)).await.map(Json)
+) -> Answer {
+    app.answer(&user.name, Queue::Findings, move |db| db.results(id).map(Json)).await
 }
 
 pub(super) async fn export(
     State(app): Shared,
-    _: User,
+    User(user): User,
     Named(id): Named<FarmId>,
-) -> Answer<Import> {
-    app.ask(Queue::Bulk, move |db| db.export(id)).await.map(Json)
+) -> Answer {
+    app.answer(&user.name, Queue::Bulk, move |db| db.export(id).map(Json)).await
 }
 
 pub(super) async fn plans(
     State(app): Shared,
-    _: User,
+    User(user): User,
     Named((id, from)): Named<(FarmId, u64)>,
-) -> Answer<BTreeMap<Seed, Plan>> {
-    app.ask(Queue::Bulk, move |db| db.plans(id, Seed(from))).await.map(Json)
+) -> Answer {
+    app.answer(&user.name, Queue::Bulk, move |db| db.plans(id, Seed(from)).map(Json)).await
 }
 
 pub(super) async fn failing(
     State(app): Shared,
-    _: User,
+    User(user): User,
     Named(id): Named<FarmId>,
-) -> Answer<Vec<Seed>> {
-    app.ask(Queue::Bulk, move |db| db.failing_seeds(id)).await.map(Json)
+) -> Answer {
+    app.answer(&user.name, Queue::Bulk, move |db| db.failing_seeds(id).map(Json)).await
 }
 
-pub(super) async fn audit(State(app): Shared, _: User, Named(id): Named<FarmId>) -> Answer<Audit> {
-    app.ask(Queue::Bulk, move |db| db.audit(id)).await.map(Json)
+pub(super) async fn audit(
+    State(app): Shared,
+    User(user): User,
+    Named(id): Named<FarmId>,
+) -> Answer {
+    app.answer(&user.name, Queue::Bulk, move |db| db.audit(id).map(Json)).await
 }
 
-pub(super) async fn upload_corpus(State(app): Shared, _: User, message: Message) -> Answer<()> {
+pub(super) async fn upload_corpus(
+    State(app): Shared,
+    User(user): User,
+    message: Message,
+) -> Answer {
     let (part, corpora): (CorpusPart, _) = (message.parse()?, Arc::clone(&app.corpora));
     part.check().map_err(ApiError::malformed)?;
-    app.ask(Queue::Bulk, move |_| corpora.upload(part)).await.map(Json)
+    app.answer(&user.name, Queue::Bulk, move |_| corpora.upload(part).map(Json)).await
 }
 
 pub(super) async fn download_corpus(
     State(app): Shared,
-    _: User,
+    User(user): User,
     Named(name): Named<String>,
-) -> Answer<CorpusPart> {
+) -> Answer {
     let (part, corpora) = (CorpusPart::new(name), Arc::clone(&app.corpora));
     part.check().map_err(ApiError::malformed)?;
-    app.ask(Queue::Bulk, move |_| corpora.download(&part.name)).await.map(Json)
+    app.answer(&user.name, Queue::Bulk, move |_| corpora.download(&part.name).map(Json)).await
 }
 
 pub(super) async fn create_token(
     State(app): Shared,
     Admin(admin): Admin,
     message: Message,
-) -> Answer<TokenInfo> {
+) -> Answer {
     let token: NewToken = message.parse()?;
     let made = app.ask(Queue::Write, move |db| db.create_token(&token)).await?;
     tracing::info!(by = admin.name, token = made.id, name = made.name, role = %made.role, "token made");
-    Ok(Json(made))
+    Ok(Json(made).into_response())
 }
 
-pub(super) async fn list_tokens(State(app): Shared, _: Admin) -> Answer<Vec<TokenInfo>> {
-    app.ask(Queue::Read, Database::tokens).await.map(Json)
+pub(super) async fn list_tokens(State(app): Shared, Admin(admin): Admin) -> Answer {
+    app.answer(&admin.name, Queue::Read, |db| db.tokens().map(Json)).await
 }
 
 pub(super) async fn revoke_token(
     State(app): Shared,
     Admin(admin): Admin,
     Named(id): Named<u32>,
-) -> Answer<()> {
+) -> Answer {
     app.ask(Queue::Write, move |db| db.revoke_token(id)).await?;
     tracing::info!(by = admin.name, token = id, "token revoked");
-    Ok(Json(()))
+    Ok(Json(()).into_response())
 }
