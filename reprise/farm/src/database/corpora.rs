@@ -14,8 +14,12 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-/// How many corpora the database holds, and so a coordinator at most.
-const CORPORA_MAX: usize = 64;
+/// The space for corpora in the database, where even the smallest counts for something. Beyond it,
+/// those that were saved longest ago are deleted.
+const STORED_BYTES_MAX: usize = 1 << 30;
+const STORED_BYTES_EACH: usize = 256 << 10;
+/// How many a coordinator holds at once.
+const COPIES_MAX: usize = 64;
 /// The memory for one copy, and for all. A full corpus of chainkv's is about 15 MB of text.
 const COPY_BYTES_MAX: usize = 48 << 20;
 const BYTES_MAX: usize = 320 << 20;
@@ -174,9 +178,13 @@ impl Corpora {
                 row,
             );
             sql.change(
-                "DELETE FROM corpora
-                 WHERE name NOT IN (SELECT name FROM corpora ORDER BY saved DESC LIMIT $1)",
-                values![CORPORA_MAX],
+                "DELETE FROM corpora WHERE name IN (
+                     SELECT name FROM (
+                         SELECT name, sum(length(contents) + CAST($2 AS BIGINT))
+                             OVER (ORDER BY saved DESC, name) AS bytes
+                         FROM corpora) AS latest
+                     WHERE bytes > CAST($1 AS BIGINT))",
+                values![STORED_BYTES_MAX, STORED_BYTES_EACH],
             );
             Ok(())
         })
@@ -189,7 +197,7 @@ impl Corpora {
     /// Acts on a copy, which is made if need be, in place of the least recently used.
     fn with<T>(&self, name: &str, act: impl FnOnce(&mut Copy) -> T) -> T {
         let mut copies = self.copies();
-        if copies.len() >= CORPORA_MAX && !copies.contains_key(name) {
+        if copies.len() >= COPIES_MAX && !copies.contains_key(name) {
             drop_oldest(&mut copies);
         }
         let copy = copies.entry(name.into()).or_insert_with(Copy::new);

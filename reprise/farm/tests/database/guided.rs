@@ -17,6 +17,7 @@ on_both_databases!(
     a_failure_that_is_told_after_its_campaign_was_cancelled_is_kept,
     a_failure_counts_only_from_the_worker_that_had_the_lease,
     forty_corpora_that_are_in_use_at_once_are_all_saved,
+    corpora_are_kept_by_their_size_and_not_by_their_number,
     a_corpus_reaches_another_coordinator_and_each_lease_gets_other_plans,
 );
 
@@ -161,4 +162,27 @@ fn a_corpus_reaches_another_coordinator_and_each_lease_gets_other_plans(database
         plans.extend(assignment.corpus.unwrap().entries.iter().map(Entry::id));
     }
     assert_eq!(plans.len(), 20);
+}
+
+fn corpora_are_kept_by_their_size_and_not_by_their_number(database: TestDatabase) {
+    let farm = Farm::on(database);
+    let save = |name: &str| {
+        let part = CorpusPart { entries: vec![entry(1)], ..CorpusPart::new(name.into()) };
+        Corpora::new(farm.db.clone()).upload(part).unwrap();
+    };
+    let plans = |name| Corpora::new(farm.db.clone()).download(name).unwrap().entries.len();
+    let add_later = |from: u32, until: u32| {
+        farm.database.execute(&format!(
+            "UPDATE corpora SET saved = saved - 1000;
+             WITH RECURSIVE numbers(n) AS (SELECT {from} UNION SELECT n + 1 FROM numbers WHERE n + 1 < {until})
+             INSERT INTO corpora SELECT 'other-' || n, 1, saved + 1, contents FROM numbers, corpora
+             WHERE name = 'first'"
+        ));
+        save(&format!("latest-{until}"));
+    };
+    save("first");
+    add_later(0, 100);
+    assert_eq!(plans("first"), 1);
+    add_later(100, 5_000);
+    assert_eq!((plans("first"), plans("latest-5000")), (0, 1));
 }
