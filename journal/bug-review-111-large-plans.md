@@ -22,3 +22,5 @@ A recheck carries 2 MiB of recorded plans, and only those are read from the data
 ## Cost
 
 One more query for each campaign whose short runs are rechecked. A finding whose plans average over 8 KiB takes more hunts to be `gone`.
+
+**Review.** Large catalogs in many campaigns stalled the farm too: see [review-153](bug-review-153-history-under-the-lock.md).

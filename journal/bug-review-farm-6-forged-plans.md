@@ -25,4 +25,4 @@ One more request to the build for each borrowed plan, which then runs with the w
 A build from an earlier version refuses the request, so only colleagues' seeds are rechecked on it.
 
 **Review.** Twenty-three forged plans, written to stay within the caps, were replayed on chainkv: no load, skipped operations, bursts in the calm, stacked faults on every
-node, 9,000 faults, and 16 load windows at once. None failed. The heaviest took minutes on a busy machine, and only the 150 s of a recheck bounds their variations.
+node, 9,000 faults, and 16 load windows at once. None failed. The heaviest took minutes on a busy machine, and [review-154](bug-review-154-colleagues-plans-spoil-rechecks.md) has since bounded those.

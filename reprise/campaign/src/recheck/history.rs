@@ -41,6 +41,8 @@ pub struct History<Campaign> {
     pub finding: Finding,
     /// Each campaign that saw it, the latest first, with that campaign's profile.
     pub occurrences: Vec<(Campaign, Option<Profile>)>,
+    /// How many of those are this user's. On a farm, other users' come after them.
+    pub own: usize,
     /// Its latest recheck since then, and that recheck's build.
     pub last_recheck: Option<(Recheck, BuildId)>,
     /// The latest such on the build that is now to be rechecked.
@@ -129,8 +131,11 @@ impl<Campaign: Copy + Ord> History<Campaign> {
         for (campaign, seeds) in self.short_runs(&part) {
             plans.extend(records.plans(campaign, &seeds)?);
         }
-        let recorded = part.chunk_by(|a, b| a.0 == b.0).map(|entries| RecordedFailures {
+        let are_alike =
+            |a: &&Entry, b: &&Entry| a.0 == b.0 && self.is_borrowed(a) == self.is_borrowed(b);
+        let recorded = part.chunk_by(are_alike).map(|entries| RecordedFailures {
             profile: self.occurrences[entries[0].0].1.clone(),
+            borrowed: self.is_borrowed(entries[0]),
             failures: entries
                 .iter()
                 .map(|(_, seed, _)| (*seed, plans.get(seed).cloned()))
@@ -153,6 +158,10 @@ impl<Campaign: Copy + Ord> History<Campaign> {
         })
     }
 
+    fn is_borrowed(&self, (.., occurrence): &Entry) -> bool {
+        *occurrence >= self.own
+    }
+
     /// Those of the entries that are short runs, by the campaign that has their plans.
     fn short_runs(&self, entries: &[&Entry]) -> BTreeMap<Campaign, Vec<Seed>> {
         let mut runs = BTreeMap::<Campaign, Vec<Seed>>::new();
@@ -162,8 +171,8 @@ impl<Campaign: Copy + Ord> History<Campaign> {
         runs
     }
 
-    /// Every campaign's failures, each once, with the unusual ones of the finding's sample first.
-    /// Also says whether that is all of them.
+    /// Every campaign's failures, each once, with the unusual ones of the finding's sample first, and
+    /// other users' last. Also says whether that is all of them.
     fn ring<R: Records<Campaign = Campaign>>(
         &self,
         records: &mut R,
@@ -181,10 +190,11 @@ impl<Campaign: Copy + Ord> History<Campaign> {
         ring.sort();
         ring.dedup_by_key(|&mut (profile, seed, _)| (profile, seed));
         let places: BTreeMap<_, _> = self.finding.sample.iter().zip(0..).collect();
-        let (mut sample, rest): (Vec<Entry>, Vec<Entry>) = ring
+        let (mut sample, mut rest): (Vec<Entry>, Vec<Entry>) = ring
             .into_iter()
             .partition(|(profile, seed, _)| *profile == 0 && places.contains_key(seed));
         sample.sort_by_key(|(_, seed, _)| places[seed]);
+        rest.sort_by_key(|it| self.is_borrowed(it));
         Ok(([sample, rest].concat(), is_whole))
     }
 

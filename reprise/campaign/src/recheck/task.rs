@@ -13,6 +13,10 @@ use std::time::Duration;
 const RERUN_CPU_WHILE_KNOWN: Duration = Duration::from_secs(1);
 /// The same once the bug is absent, which may reveal a bug that this one was hiding.
 pub(super) const RERUN_CPU_AFTER_A_FIX: Duration = Duration::from_secs(8);
+/// Another user's plan can be as heavy as the profile allows. No more of a borrowed finding's
+/// variations are begun after this much CPU time, and a borrowed plan's run is given up after this
+/// much real time. Either leaves the finding undecided.
+const BORROWED_TIME_MAX: Duration = Duration::from_secs(10);
 /// How many other violations a recorded failure is run past, to see whether it has the finding's.
 const OTHERS_IGNORED_MAX: usize = 3;
 
@@ -61,6 +65,9 @@ fn uncounted() -> Reruns {
 pub struct RecordedFailures {
     /// The profile.
     pub profile: Option<Profile>,
+    /// Whether only other users have recorded them.
+    #[serde(default)]
+    pub borrowed: bool,
     /// The failures. A reference seed needs no plan.
     pub failures: Vec<(Seed, Option<Plan>)>,
 }
@@ -68,7 +75,7 @@ pub struct RecordedFailures {
 impl RecheckTask {
     /// Its recorded failures, each with its profile.
     pub fn failures(&self) -> impl Iterator<Item = (Seed, Option<&Plan>, &Option<Profile>)> {
-        self.recorded.iter().flat_map(|RecordedFailures { profile, failures }| {
+        self.recorded.iter().flat_map(|RecordedFailures { profile, failures, .. }| {
             failures.iter().map(move |(seed, plan)| (*seed, plan.as_ref(), profile))
         })
     }
@@ -151,8 +158,26 @@ impl<'a, Charge: FnMut(Duration) -> bool> Runs<'a, Charge> {
     }
 
     fn look_for_the_bug(&mut self) -> Result<Presence, RunError> {
+        match self.task.borrowed.as_ref().filter(|it| it.finding) {
+            None => self.run_its_plans(None),
+            borrowed => {
+                Ok(self.warily(|it| it.run_its_plans(borrowed)).unwrap_or(Presence::Unknown))
+            }
+        }
+    }
+
+    /// Makes runs of another user's plans. If one cannot be finished the recheck ends there, with
+    /// no error, since that user could otherwise keep every hunt of this one's from passing.
+    fn warily<T>(&mut self, runs: impl FnOnce(&mut Self) -> Result<T, RunError>) -> Option<T> {
+        self.runner.limit_waits(Some(BORROWED_TIME_MAX));
+        let result = runs(self);
+        self.runner.limit_waits(None);
+        self.stopped |= result.is_err();
+        result.ok()
+    }
+
+    fn run_its_plans(&mut self, borrowed: Option<&Borrowed>) -> Result<Presence, RunError> {
         let Finding { plan, failure, variations, .. } = &self.task.finding;
-        let borrowed = self.task.borrowed.as_ref().filter(|it| it.finding);
         let profile = &self.task.profile;
         let Some(mut plan) = self.fitted(plan.clone(), borrowed)? else {
             return Ok(Presence::Unknown);
@@ -167,7 +192,7 @@ impl<'a, Charge: FnMut(Duration) -> bool> Runs<'a, Charge> {
         let catalog = self.catalog.clone();
         let (mut alike, mut passed, mut tried) = (0, usize::from(self.is_clean(&plan, own)?), 1);
         for plan in variations.plans(&catalog) {
-            if self.must_stop() {
+            if self.must_stop() || (borrowed.is_some() && self.cpu >= BORROWED_TIME_MAX) {
                 return Ok(Presence::Unknown);
             }
             tried += 1;
@@ -233,36 +258,57 @@ impl<'a, Charge: FnMut(Duration) -> bool> Runs<'a, Charge> {
 
     fn rerun_failures(&mut self, cpu: Duration) -> Result<(), RunError> {
         let (task, limit) = (self.task, self.cpu + cpu);
-        for (seed, plan, profile) in task.failures() {
-            let is_full = self.recheck.remaining.len() >= Recheck::SYMPTOMS_MAX;
-            if self.must_stop() || self.cpu >= limit || is_full {
-                break;
+        for RecordedFailures { profile, borrowed, failures } in &task.recorded {
+            let borrowed = task.borrowed.as_ref().filter(|_| *borrowed);
+            for (seed, plan) in failures {
+                let is_full = self.recheck.remaining.len() >= Recheck::SYMPTOMS_MAX;
+                if self.must_stop() || self.cpu >= limit || is_full {
+                    return Ok(());
+                }
+                let rerun = |runs: &mut Self| {
+                    let plan = runs.plan_of(*seed, plan.as_ref(), profile, borrowed)?;
+                    let has_passed =
+                        plan.map_or(Ok(None), |plan| runs.rerun(*seed, plan, profile))?;
+                    // What this build or profile refuses is no failure of this user's to be fixed.
+                    Ok(has_passed.unwrap_or(borrowed.is_some()))
+                };
+                let has_passed = match borrowed.and(plan.as_ref()) {
+                    Some(_) => self.warily(rerun).unwrap_or(false),
+                    None => rerun(self)?,
+                };
+                self.reruns.advance(has_passed);
             }
-            let borrowed = task.borrowed.as_ref().filter(|it| it.profile == *profile);
-            let plan = match plan {
-                Some(plan) => self.fitted(plan.clone(), borrowed)?,
-                None => match self.runner.expand(seed, Profile::text(profile)) {
-                    Err(RunError::Invalid(_)) => None,
-                    // This campaign may leave out the property that the other one saw broken.
-                    plan if borrowed.is_some() => {
-                        Some(Plan { report: Reporting::default(), ..plan? })
-                    }
-                    plan => Some(plan?),
-                },
-            };
-            let has_passed = plan.map_or(Ok(false), |plan| self.rerun(seed, plan, profile))?;
-            self.reruns.advance(has_passed);
         }
         Ok(())
     }
 
-    /// Says whether a recorded failure's run now gets to its end without the finding's symptom.
+    /// What to run for a recorded failure, unless the build refuses it.
+    fn plan_of(
+        &mut self,
+        seed: Seed,
+        plan: Option<&Plan>,
+        profile: &Option<Profile>,
+        borrowed: Option<&Borrowed>,
+    ) -> Result<Option<Plan>, RunError> {
+        if let Some(plan) = plan {
+            return self.fitted(plan.clone(), borrowed);
+        }
+        Ok(match self.runner.expand(seed, Profile::text(profile)) {
+            Err(RunError::Invalid(_)) => None,
+            // This campaign may leave out the property that the other one saw broken.
+            plan if borrowed.is_some() => Some(Plan { report: Reporting::default(), ..plan? }),
+            plan => Some(plan?),
+        })
+    }
+
+    /// Says whether a recorded failure's run now gets to its end without the finding's symptom,
+    /// unless the build refuses it.
     fn rerun(
         &mut self,
         seed: Seed,
         mut plan: Plan,
         profile: &Option<Profile>,
-    ) -> Result<bool, RunError> {
+    ) -> Result<Option<bool>, RunError> {
         // Its campaign may have ignored this very finding.
         let FailureType { property, symptom, .. } = &self.task.finding.failure_type;
         plan.report.stop_ignoring(property, symptom);
@@ -270,7 +316,10 @@ impl<'a, Charge: FnMut(Duration) -> bool> Runs<'a, Charge> {
         if may_be_failure_id(seed) {
             end = self.within_profile(end, &mut plan, profile)?;
         }
-        self.recheck.rerun += u64::from(!matches!(end, End::Refused));
+        if matches!(end, End::Refused) {
+            return Ok(None);
+        }
+        self.recheck.rerun += 1;
         self.recheck.passed += u64::from(matches!(end, End::Passed));
         for _ in 0..OTHERS_IGNORED_MAX {
             let is_own = self.note(&end, Some(seed), &plan);
@@ -278,12 +327,12 @@ impl<'a, Charge: FnMut(Duration) -> bool> Runs<'a, Charge> {
             let Failure { kind, property, symptom, .. } = (**failure).clone();
             if is_own || kind != FailureKind::Violation || plan.report.ignores(&property, &symptom)
             {
-                return Ok(false);
+                return Ok(Some(false));
             }
             plan.report.ignore.push(IgnoredSymptom { property, symptom });
             end = self.run(&plan)?;
         }
-        Ok(matches!(end, End::Passed))
+        Ok(Some(matches!(end, End::Passed)))
     }
 
     /// Keeps a run's failure, and says whether it has the finding's symptom. `recorded` is its seed,

@@ -78,6 +78,7 @@ impl State {
     ) -> Result<History<CampaignId>, Error> {
         let history = self.history(&seen.finding.id)?;
         let occurrences = history.iter().map(|it| (it.campaign, it.profile.clone())).collect();
+        let own = history.len();
         let finding =
             seen.finding.clone().with_shrunk_plan(history.into_iter().map(|it| it.finding));
         let (mut last_recheck, mut last_recheck_here) = (None, None);
@@ -86,7 +87,7 @@ impl State {
                 self.last_recheck(seen, None)?.map(|(_, recheck, build)| (recheck, build));
             last_recheck_here = self.last_recheck(seen, build)?.map(|(_, recheck, _)| recheck);
         }
-        Ok(History { finding, occurrences, last_recheck, last_recheck_here })
+        Ok(History { finding, occurrences, own, last_recheck, last_recheck_here })
     }
 
     /// The latest after this occurrence, on this build or on any, with its campaign and build.

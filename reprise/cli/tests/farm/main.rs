@@ -12,6 +12,7 @@ macro_rules! on_both_databases {
     };
 }
 
+mod borrowed;
 mod cluster;
 mod dashboard;
 mod hostile;

@@ -6,6 +6,7 @@ use reprise_campaign::{Batch, Mode, Profile, RecheckTask};
 use reprise_farm::api::{End, Exchange, FarmId, LeaseUpdate, Task};
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 use reprise_plan::{Plan, Seed};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 on_both_databases!(
@@ -15,6 +16,7 @@ on_both_databases!(
     a_recheck_that_is_given_up_counts_only_against_those_who_have_had_the_finding,
     a_deeply_nested_plan_is_refused_and_one_on_record_is_not_sent,
     large_plans_are_rechecked_a_few_at_a_time,
+    a_users_own_failures_are_rechecked_first_and_are_not_taken_for_a_colleagues,
     a_reply_carries_only_so_many_large_rechecks_and_the_next_has_the_rest,
 );
 
@@ -182,4 +184,46 @@ fn a_reply_carries_only_so_many_large_rechecks_and_the_next_has_the_rest(databas
     farm.pass(Duration::from_secs(5));
     submit(&farm, "ann", "new", "1..2");
     assert_eq!([ask(&farm), ask(&farm)], [9, 12]);
+}
+
+fn a_users_own_failures_are_rechecked_first_and_are_not_taken_for_a_colleagues(
+    database: TestDatabase,
+) {
+    let (mut farm, mut workers) = (Farm::on(database), fake_workers(1, sevenths));
+    for (owner, seeds) in [("ann", "7..15"), ("eve", "0..22")] {
+        farm.finish(submit(&farm, owner, "old", seeds), &mut workers);
+    }
+    let id = submit(&farm, "ann", "new", "1..2");
+    let [task] = &tasks(&mut farm, id)[..] else { panic!("not one") };
+    let parts = task
+        .recorded
+        .iter()
+        .map(|it| (it.borrowed, BTreeSet::from_iter(it.failures.iter().map(|(seed, _)| seed.0))));
+    assert_eq!(Vec::from_iter(parts), [(false, [7, 14].into()), (true, [0, 21].into())]);
+}
+
+#[test]
+fn a_colleagues_large_findings_take_turns() {
+    let mut farm = Farm::on(TestDatabase::sqlite());
+    fail_with_large_plans(&mut farm, (0..18).map(|number| format!("noise {number}")));
+    let mut hunt = || {
+        let id = submit(&farm, "ann", "new", "1..2");
+        BTreeSet::from_iter(tasks(&mut farm, id).into_iter().map(|it| it.finding.id))
+    };
+    let (first, second) = (hunt(), hunt());
+    assert_eq!((first.len(), first.union(&second).count()), (17, 18));
+}
+
+#[test]
+fn the_history_of_findings_is_read_without_the_write_lock() {
+    let mut farm = Farm::on(TestDatabase::postgres());
+    farm.finish(submit(&farm, "eve", "old", "0..1"), &mut fake_workers(1, sevenths));
+    // A transaction that has taken the lock sees no finding.
+    farm.database.execute(
+        "ALTER TABLE findings RENAME TO kept;
+         CREATE VIEW findings AS SELECT * FROM kept WHERE txid_current_if_assigned() IS NULL",
+    );
+    let id = submit(&farm, "ann", "new", "1..2");
+    farm.database.execute("DROP VIEW findings; ALTER TABLE kept RENAME TO findings");
+    assert_eq!(tasks(&mut farm, id).len(), 1);
 }

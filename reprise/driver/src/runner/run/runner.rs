@@ -46,6 +46,8 @@ pub struct Runner {
     /// The executable, after the emulator and its arguments if there is one.
     program: Vec<OsString>,
     pub(super) limits: Limits,
+    /// See [`Runner::limit_waits`].
+    wait_max: Option<Duration>,
     pub(super) processes: [Option<Process>; PERSISTENT + 1],
     /// Counts checked runs, to rotate the processes.
     pub(super) checks: usize,
@@ -73,9 +75,10 @@ impl Runner {
     /// If `$REPRISE_EMULATOR` is set, it is passed to [`Runner::under`].
     pub fn new(build: &Build) -> Runner {
         let emulator = std::env::var("REPRISE_EMULATOR").unwrap_or_default();
-        let (program, limits, processes, checks, counted) = Default::default();
+        let (program, limits, wait_max, processes, checks, counted) = Default::default();
         let (build, can_count) = (build.clone(), !build.holds_executables());
-        let runner = Runner { build, program, limits, processes, checks, can_count, counted };
+        let runner =
+            Runner { build, program, limits, wait_max, processes, checks, can_count, counted };
         runner.under(&emulator)
     }
 
@@ -89,6 +92,12 @@ impl Runner {
     /// Replaces the default limits.
     pub fn with_limits(self, limits: Limits) -> Runner {
         Runner { limits, ..self }
+    }
+
+    /// From now on, a supervised build's run is [ended](RunError::Ended) after this long, even if its
+    /// supervisor would allow more.
+    pub fn limit_waits(&mut self, limit: Option<Duration>) {
+        self.wait_max = limit;
     }
 
     /// The build that it runs.
@@ -296,6 +305,7 @@ impl Runner {
                 }
             }
             let process = self.processes[slot].as_mut().expect("it was just started");
+            process.limit_waits(self.wait_max);
             let mut seen = 0;
             let mut only_new_lines = |line: &[u8]| {
                 seen += 1;

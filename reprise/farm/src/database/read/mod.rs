@@ -2,7 +2,10 @@
 
 mod audit;
 mod overview;
+mod rechecks;
 mod results;
+
+pub(crate) use rechecks::{DueRecheck, due_rechecks};
 
 use crate::api::{FarmId, Status};
 use crate::database::Error;

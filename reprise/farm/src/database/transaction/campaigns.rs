@@ -2,7 +2,7 @@
 
 use super::Transaction;
 use crate::api::{Ending, FarmId, Priority, Role, Status, Submission, TokenInfo};
-use crate::database::sql::{Json, values};
+use crate::database::sql::{Json, Sql, values};
 use crate::database::state::{JobKind, Progress};
 use crate::database::{Database, Error, read};
 
@@ -13,12 +13,20 @@ impl Database {
     /// Starts a campaign, unless this user's submission with this key has started it already.
     pub fn submit(&self, owner: &str, submission: &Submission) -> Result<Status, Error> {
         submission.check().map_err(Error::Invalid)?;
-        self.transaction(|tx| {
+        let started = |sql: &mut Sql| {
             let query = "SELECT id FROM campaigns WHERE owner = $1 AND key = $2";
-            if let Some(id) = tx.sql.maybe(query, values![owner, &*submission.key.0])? {
+            sql.maybe::<FarmId>(query, values![owner, &*submission.key.0])
+        };
+        let rechecks = self.pool.read(|sql| match started(sql)? {
+            None if submission.goal.recheck => read::due_rechecks(sql, owner, submission),
+            _ => Ok(Vec::new()),
+        })?;
+        self.transaction(|tx| {
+            if let Some(id) = started(tx.sql)? {
                 return read::status(tx.sql, id);
             }
             let id = tx.start(owner, submission)?;
+            tx.add_rechecks(id, rechecks)?;
             Ok(tx.campaigns[&id].clone().status(id, submission.goal.clone(), tx.now))
         })
     }
@@ -68,9 +76,6 @@ impl Transaction<'_> {
             "INSERT INTO campaigns VALUES ($1, $2, $3, $4, $5, $6, $7, $8)",
             values![id, owner, &*key.0, build, system, Json(goal), Json(catalog), &*digest],
         );
-        if goal.recheck {
-            self.add_rechecks(id, owner, submission)?;
-        }
         tracing::info!(campaign = %id, owner, build = %build_id, seeds = %goal.seeds, "submitted");
         Ok(id)
     }

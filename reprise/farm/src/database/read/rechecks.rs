@@ -1,0 +1,217 @@
+//! Which rechecks a new campaign is to make, by the rules of [`reprise_campaign::recheck`].
+//!
+//! This may read a long history, so it is done before the write lock is taken.
+
+use crate::api::{FarmId, Submission, is_shallow};
+use crate::database::Error;
+use crate::database::grouper::from_gaps;
+use crate::database::sql::{Json, Packed, Sql, values};
+use crate::database::state::is_unfinished_run;
+use reprise_campaign::recheck::{Borrowed, Candidate, History, Records, TaskSize};
+use reprise_campaign::{Finding, Goal, Recheck, RecheckTask};
+use reprise_driver::runner::BuildId;
+use reprise_driver::triage::FindingId;
+use reprise_plan::{Catalog, Plan, Seed};
+use std::collections::BTreeMap;
+
+/// Only so many of a system's latest findings are considered.
+const CANDIDATES_MAX: u64 = 2_000;
+/// A deeper task could not be read within a worker's reply. Earlier versions stored such plans.
+const TASK_DEPTH_MAX: usize = 116;
+/// Tasks are written under the lock. Once those of other users' findings are this large together,
+/// the rest wait for a later hunt.
+const BORROWED_BYTES_MAX: usize = 32 << 20;
+
+pub(crate) struct DueRecheck {
+    pub seen_in: FarmId,
+    pub finding: FindingId,
+    /// There is none if the finding's record cannot be read, or cannot be sent.
+    pub task: Option<RecheckTask>,
+}
+
+/// Of the findings that were last seen on other builds of this system. One that the owner has never
+/// had must be of the same profile, as a shared corpus is. A digest is only its sender's word, so
+/// nothing of another user's is run except under this campaign's own profile.
+pub(crate) fn due_rechecks(
+    sql: &mut Sql,
+    owner: &str,
+    submission: &Submission,
+) -> Result<Vec<DueRecheck>, Error> {
+    let (system, build) = (&*submission.catalog.system, &submission.build_id);
+    let query = "SELECT seen.campaign, seen.id, coalesce(rechecks.campaign, 0), coalesce(still_fails, 1),
+             latest.is_own
+         FROM (SELECT findings.id, max(campaign) AS campaign,
+                   CAST(max(CASE WHEN owner = $3 THEN 1 ELSE 0 END) AS BIGINT) AS is_own
+               FROM findings JOIN campaigns ON campaigns.id = campaign
+               WHERE findings.system = $1 GROUP BY findings.id) AS latest
+         JOIN findings AS seen ON seen.campaign = latest.campaign AND seen.id = latest.id
+         JOIN campaigns ON campaigns.id = seen.campaign
+         LEFT JOIN rechecks ON rechecks.finding = seen.id AND rechecks.campaign = (
+             SELECT made.campaign FROM rechecks AS made JOIN campaigns AS later ON later.id = made.campaign
+             WHERE made.finding = seen.id AND made.seen_in = seen.campaign AND later.owner = $3
+             ORDER BY made.campaign DESC LIMIT 1)
+         WHERE (latest.is_own = 1 AND (build <> $2 OR owner <> $3))
+             OR (build <> $2 AND profile_digest = $5)
+         ORDER BY latest.is_own DESC, seen.campaign DESC, place LIMIT $4";
+    let digest = &*submission.profile_digest();
+    let rows: Vec<(FarmId, String, u64, bool, bool)> =
+        sql.rows(query, values![system, build.as_str(), owner, CANDIDATES_MAX, digest])?;
+    let mut reader = Reader { sql, owner, submission, is_same_system: BTreeMap::new() };
+    let (mut due, mut borrowed_bytes) = (Vec::new(), 0);
+    // Chosen apart, so that no number of other users' findings can crowd out the owner's.
+    for is_own in [true, false] {
+        let rows = rows.iter().filter(|row| row.4 == is_own);
+        let candidates = rows.map(|(seen_in, name, rechecked_in, still_fails, _)| Candidate {
+            name: (*seen_in, name.as_str()),
+            rechecked_in: (*rechecked_in > 0).then_some(*rechecked_in),
+            was_gone: !still_fails,
+        });
+        let (chosen, gone) = Candidate::choose(candidates.collect());
+        for (seen_in, name) in chosen {
+            let task = match reader.task((seen_in, name), is_own, gone) {
+                Ok(None) => continue,
+                // Its seed is no bug, and would only hold up more workers until their limit.
+                Ok(Some(task)) if is_unfinished_run(&task.finding.failure) => continue,
+                Ok(task) => task.filter(|it| is_shallow(it, TASK_DEPTH_MAX)),
+                Err(Error::Inconsistent(_)) => None,
+                Err(error) => return Err(error),
+            };
+            if !is_own {
+                borrowed_bytes += serde_json::to_vec(&task).expect("plain data").len();
+            }
+            due.push(DueRecheck { seen_in, finding: FindingId(name.into()), task });
+            if borrowed_bytes > BORROWED_BYTES_MAX {
+                break;
+            }
+        }
+    }
+    Ok(due)
+}
+
+struct Reader<'a> {
+    sql: &'a mut Sql,
+    owner: &'a str,
+    submission: &'a Submission,
+    /// Of each campaign whose catalog has been read. That may be large, and many findings share it.
+    is_same_system: BTreeMap<FarmId, bool>,
+}
+
+impl Reader<'_> {
+    /// The owner's next recheck of the finding that was last seen in this campaign, unless only other
+    /// packages have had it.
+    fn task(
+        &mut self,
+        seen @ (_, name): (FarmId, &str),
+        is_own: bool,
+        gone: usize,
+    ) -> Result<Option<RecheckTask>, Error> {
+        let (owner, Submission { catalog, goal, build_id, .. }) = (self.owner, self.submission);
+        // Another user's goal is of no use, since the failures are listed under this one's profile.
+        let query = "SELECT campaign, CASE WHEN owner = $3 THEN goal ELSE 'null' END
+                     FROM findings JOIN campaigns ON campaigns.id = campaign
+                     WHERE findings.system = $1 AND findings.id = $2
+                         AND (owner = $3 OR profile_digest = $4)
+                     ORDER BY campaign DESC";
+        let values = values![&*catalog.system, name, owner, &*self.submission.profile_digest()];
+        let (mut own, mut others) = (Vec::new(), Vec::new());
+        for (campaign, Json(own_goal)) in self.sql.rows::<(_, Json<Option<Goal>>)>(query, values)? {
+            match own_goal {
+                _ if !self.is_of_same_system(campaign)? => {}
+                Some(own_goal) => own.push((campaign, own_goal.profile)),
+                None => others.push((campaign, goal.profile.clone())),
+            }
+        }
+        // Another user's plan cannot stand in for the owner's.
+        let sources = if is_own { &own } else { &others }.iter().map(|it| it.0);
+        let Some(finding) = finding(self.sql, name, sources)? else { return Ok(None) };
+        let borrowed = (!others.is_empty())
+            .then(|| Borrowed { profile: goal.profile.clone(), finding: !is_own });
+        let here = last_recheck_by(self.sql, owner, seen, build_id.as_str())?;
+        let history = History {
+            finding,
+            own: own.len(),
+            occurrences: [own, others].concat(),
+            last_recheck: last_recheck_by(self.sql, owner, seen, "")?,
+            last_recheck_here: here.map(|(recheck, _)| recheck),
+        };
+        Ok(Some(RecheckTask { borrowed, ..history.task(&mut Tables(self.sql), gone)? }))
+    }
+
+    fn is_of_same_system(&mut self, campaign: FarmId) -> Result<bool, Error> {
+        if !self.is_same_system.contains_key(&campaign) {
+            let query = "SELECT catalog FROM campaigns WHERE id = $1";
+            let Json::<Catalog>(other) = self.sql.one(query, values![campaign])?;
+            self.is_same_system.insert(campaign, other.is_of_same_system(&self.submission.catalog));
+        }
+        Ok(self.is_same_system[&campaign])
+    }
+}
+
+/// Its occurrence in the first of these campaigns, with a shrunk plan if it has lately had one.
+fn finding(
+    sql: &mut Sql,
+    name: &str,
+    campaigns: impl Iterator<Item = FarmId>,
+) -> Result<Option<Finding>, Error> {
+    let (query, mut found) = ("SELECT finding FROM findings WHERE campaign = $1 AND id = $2", None);
+    for campaign in campaigns.take(20) {
+        let Json::<Finding>(earlier) = sql.one(query, values![campaign, name])?;
+        let is_shrunk = earlier.shrunk;
+        found = Some(match found {
+            Some(latest) => Finding::with_shrunk_plan(latest, [earlier].into_iter()),
+            None => earlier,
+        });
+        if is_shrunk {
+            break;
+        }
+    }
+    Ok(found)
+}
+
+/// A user's latest recheck of an occurrence, on this build or, if that is empty, on any.
+fn last_recheck_by(
+    sql: &mut Sql,
+    owner: &str,
+    (seen_in, name): (FarmId, &str),
+    build: &str,
+) -> Result<Option<(Recheck, BuildId)>, Error> {
+    let query = "SELECT recheck, build FROM rechecks JOIN campaigns ON campaigns.id = campaign
+                 WHERE finding = $1 AND seen_in = $2 AND owner = $3 AND $4 IN (build, '')
+                 ORDER BY campaign DESC LIMIT 1";
+    let row: Option<(Json<Recheck>, String)> =
+        sql.maybe(query, values![name, seen_in, owner, build])?;
+    Ok(row.and_then(|(Json(recheck), build)| Some((recheck, build.parse().ok()?))))
+}
+
+struct Tables<'a>(&'a mut Sql);
+
+impl Records for Tables<'_> {
+    type Campaign = FarmId;
+    type Error = Error;
+    /// A task is stored, and is sent in one reply.
+    const TASK_SIZE: TaskSize = TaskSize { failures: 10_000, plans: 256, plan_bytes: 2 << 20 };
+
+    fn failures(&mut self, campaign: FarmId, finding: &Finding) -> Result<Vec<Seed>, Error> {
+        let query = "SELECT members FROM findings WHERE campaign = $1 AND id = $2";
+        let Packed(gaps) = self.0.one(query, values![campaign, &*finding.id.0])?;
+        Ok(from_gaps(gaps))
+    }
+
+    fn plans(&mut self, campaign: FarmId, failures: &[Seed]) -> Result<Vec<(Seed, Plan)>, Error> {
+        let query = "SELECT seed, plan FROM plans WHERE seed = ANY($1) AND campaign = $2";
+        let keys = Vec::from_iter(failures.iter().map(|seed| seed.0.cast_signed()));
+        let plans = self.0.rows(query, values![keys, campaign])?;
+        Ok(plans.into_iter().map(|(seed, Json(plan))| (seed, plan)).collect())
+    }
+
+    fn plan_sizes(
+        &mut self,
+        campaign: FarmId,
+        failures: &[Seed],
+    ) -> Result<Vec<(Seed, usize)>, Error> {
+        let query = "SELECT seed, CAST(octet_length(plan) AS BIGINT) FROM plans
+                     WHERE seed = ANY($1) AND campaign = $2";
+        let keys = Vec::from_iter(failures.iter().map(|seed| seed.0.cast_signed()));
+        self.0.rows(query, values![keys, campaign])
+    }
+}
