@@ -62,6 +62,8 @@ fn index_failure_types(sql: &mut Sql) -> Result<(), Error> {
 fn owe_gaps(tx: &mut Transaction<'_>) -> Result<(), Error> {
     for (&campaign, progress) in tx.campaigns.iter_mut().filter(|(_, it)| it.finished.is_none()) {
         read::accounted(tx.sql, campaign)?.0.iter().for_each(|seeds| progress.owe(seeds.end));
+        let lost = "SELECT until FROM closed_leases WHERE campaign = $1";
+        tx.sql.rows(lost, values![campaign])?.into_iter().for_each(|until| progress.owe(until));
     }
     Ok(())
 }

@@ -4,6 +4,7 @@ use crate::farm::*;
 use reprise_farm::api::{End, Ending, Priority, Task};
 use reprise_farm::database::Error;
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
+use std::io::Cursor;
 use std::time::Duration;
 
 on_both_databases!(
@@ -265,6 +266,17 @@ fn the_audit_sees_a_database_that_was_tampered_with(database: TestDatabase) {
                UPDATE checked SET start = 1 WHERE campaign = 10"#,
             "0..1 were issued, but have no result",
         ),
+        (
+            r#"UPDATE progress SET state = replace(state, '"complete"', '"limit"') WHERE campaign = 11;
+               INSERT INTO closed_leases VALUES (1, 1, 11, 20, 22, 'null', 1)"#,
+            "20..22 were issued, but have no result",
+        ),
+        (
+            "UPDATE failure_types SET example =
+             replace(example, 'stale read', 'too many ways of failing to tell apart')
+             WHERE campaign = 12",
+            "several symptoms share one finding",
+        ),
         ("DELETE FROM builds", "the build that its findings need is gone"),
     ] {
         let id = farm.submit("ann", "0..20");
@@ -274,6 +286,17 @@ fn the_audit_sees_a_database_that_was_tampered_with(database: TestDatabase) {
         let problems = farm.db.audit(id).unwrap().problems;
         assert!(problems.iter().any(|it| it.contains(problem)), "{problems:?}");
     }
+    // A worker of an earlier version sent only some of its failing short runs.
+    let mut worker = FakeWorker::new("old", never);
+    farm.database.execute("DELETE FROM chunks");
+    farm.db.store_build("ann", &fake::build("old").0, Cursor::new(fake::build("old").1)).unwrap();
+    let id = farm.submit("ann", "1..2");
+    farm.talk(&mut worker);
+    worker.work(1);
+    worker.outbox[0].batch.tally.totals.guided.failures_unrecorded = 3;
+    farm.talk(&mut worker);
+    let problem = "3 failing short runs were counted, but not recorded";
+    assert_eq!(farm.db.audit(id).unwrap().problems, [problem]);
 }
 
 /// Two databases that start alike stand for one that is restored from a backup.

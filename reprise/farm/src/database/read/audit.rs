@@ -8,7 +8,7 @@ use crate::database::sql::{Json, Packed, Sql, values};
 use crate::database::state::Progress;
 use crate::database::{Database, Error};
 use rangemap::RangeSet;
-use reprise_campaign::Example;
+use reprise_campaign::{Example, Finding};
 use reprise_plan::Seed;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -63,7 +63,10 @@ impl Database {
         }
         if progress.finished.is_some() {
             problems.extend(listing.problems(&failing));
-            problems.extend(skipped(&progress, &checked));
+            problems.extend(skipped(&progress, &checked, listing.lost_until));
+        }
+        if let count @ 1.. = totals.guided.failures_unrecorded {
+            problems.push(format!("{count} failing short runs were counted, but not recorded"));
         }
         let is_unlisted = |seed: &&Seed| failing.binary_search(seed).is_err();
         let unlisted = guided.iter().filter(is_unlisted);
@@ -89,7 +92,11 @@ struct Listing {
     members: Vec<Seed>,
     /// The seed of each failure type's example.
     examples: Vec<Seed>,
+    /// Whether one failure type stands for many.
+    has_merged_symptoms: bool,
     lacks_build: bool,
+    /// The end of the last lease that was taken back from a worker that has not been heard from.
+    lost_until: u64,
 }
 
 impl Listing {
@@ -103,7 +110,12 @@ impl Listing {
         let query = "SELECT count(*) FROM campaigns WHERE id = $1 AND system <> ''
                      AND NOT EXISTS (SELECT 1 FROM builds WHERE builds.id = build)";
         let lacks_build = sql.one(query, values![id])?;
+        let query = "SELECT until FROM closed_leases WHERE campaign = $1 AND awaited > 0";
+        let lost = sql.rows::<u64>(query, values![id])?;
         Ok(Listing {
+            has_merged_symptoms: (examples.iter())
+                .any(|it| it.0.failure.symptom == Finding::MANY_SYMPTOMS),
+            lost_until: lost.into_iter().max().unwrap_or(0),
             members,
             examples: examples.iter().map(|it| it.0.seed).collect(),
             lacks_build,
@@ -122,6 +134,9 @@ impl Listing {
             missing(&self.members, failing, "is in a finding, but has no failure on record"),
             missing(&self.examples, failing, "was seen to fail, but has no failure on record"),
             twice.map(|pair| format!("seed {} is in two findings", pair[0])).collect(),
+            Vec::from_iter(
+                self.has_merged_symptoms.then(|| "several symptoms share one finding".into()),
+            ),
             Vec::from_iter(lacks_build.then(|| "the build that its findings need is gone".into())),
         ]
         .concat()
@@ -129,12 +144,12 @@ impl Listing {
 }
 
 /// A limit stops only new seeds, so it leaves no gap below a seed that was checked or lost.
-fn skipped(progress: &Progress, checked: &RangeSet<u64>) -> Vec<String> {
+fn skipped(progress: &Progress, checked: &RangeSet<u64>, lost_until: u64) -> Vec<String> {
     if progress.ending != Some(Ending::Limit) || (progress.goal.first && progress.has_found) {
         return Vec::new();
     }
     let start = progress.goal.seeds.numbers().start;
-    let until = checked.last().map_or(start, |it| it.end).max(progress.owed_until);
+    let until = checked.last().map_or(start, |it| it.end).max(progress.owed_until).max(lost_until);
     let skipped = |gap| format!("seeds {gap:?} were issued, but have no result");
     checked.gaps(&(start..until)).map(skipped).collect()
 }
