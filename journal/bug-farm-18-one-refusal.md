@@ -25,3 +25,5 @@ refused twice by itself ends only its own lease, and its failures are set aside 
 After a refusal, a worker's backlog takes one request for each update.
 
 **Review.** A proxy answered 400 to every request for 12 s of a hunt of 600 seeds. It still had the failures of a local hunt, and no other.
+
+**Review.** Eleven answers in a row with nine different statuses, one a 200 with no reply in it, lost no failure. The hunt did not wait for it: see [review-155](bug-review-155-refused-failure.md).

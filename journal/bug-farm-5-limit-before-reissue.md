@@ -22,3 +22,5 @@ the leases above it, and finishes when none is left. `farm audit` reports a gap 
 A hunt may go on past its limit for as long as its leases take, and waits for a worker if it has none.
 
 **Review.** A hunt of two seconds with a seed over the run limit waited for that seed, and exited with 2.
+
+**Review.** With its worker paused, or its executor killed, the failing seed was checked after the time limit. After SIGTERM it was not: see [review-150](bug-review-150-stopped-worker-skips-a-seed.md).

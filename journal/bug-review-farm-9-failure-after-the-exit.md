@@ -28,3 +28,5 @@ One more request at the end of a hunt. A job that starts from an empty state dir
 
 **Review.** The argument holds: up to the exit, the coordinator has the same messages whether the silent worker has a failure or not, so any rule gives both
 the same status. The review added the test that is expected to fail, and the remark on short runs.
+
+A second review agrees for a worker that is silent. It found one case where the worker is not, and that could be fixed: [review-155](bug-review-155-refused-failure.md).

@@ -11,8 +11,7 @@ A lease of seeds cost a guessed second until it reported, so that campaign's own
 ## Fix
 
 Until its first seed has a result, a campaign gets no more than one user's share of the cores, if others are hunting. Any lease that reports
-nothing is charged by the clock, as jobs were. Nothing is pre-empted, so a build that turns slow later can still hold more than its share
-for one run.
+nothing is charged by the clock, as jobs were. Review-151 deals with a build that turns slow later.
 
 ## Test
 
@@ -21,3 +20,5 @@ for one run.
 ## Cost
 
 A new campaign on a shared farm spreads a little more slowly.
+
+**Review.** A build that turns slow, and six slow campaigns, each still took every core: see [review-151](bug-review-151-slow-build-still-takes-every-core.md).

@@ -57,6 +57,9 @@ pub struct ExchangeReply {
     pub assignments: Vec<Assignment>,
     /// Leases to end as [`End::Done`] as soon as the run under way, if any, has its result.
     pub drain: Vec<LeaseId>,
+    /// Leases to end as [`End::Done`] at once, since another user needs their cores.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub preempted: Vec<LeaseId>,
     /// Leases that are not open: ended, cancelled or reissued. Kill their runs, and send only
     /// those of their updates that [still matter](LeaseUpdate::matters_if_late).
     pub withdrawn: Vec<LeaseId>,
@@ -180,6 +183,9 @@ pub struct LeaseUpdate {
     /// be to blame.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stopped_at: Option<Seed>,
+    /// Whether the lease had a failure that was refused on its way. That comes later, if it can.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub owes_failure: bool,
 }
 
 impl LeaseUpdate {
@@ -204,8 +210,18 @@ impl LeaseUpdate {
 
     /// An update with nothing in it yet.
     pub fn new(lease: LeaseId, number: u32) -> LeaseUpdate {
-        let (batch, plans, spot_check, corpus, end, stopped_at) = Default::default();
-        LeaseUpdate { lease, number, batch, plans, spot_check, corpus, end, stopped_at }
+        let (batch, plans, spot_check, corpus, end, stopped_at, owes_failure) = Default::default();
+        LeaseUpdate {
+            lease,
+            number,
+            batch,
+            plans,
+            spot_check,
+            corpus,
+            end,
+            stopped_at,
+            owes_failure,
+        }
     }
 }
 

@@ -137,8 +137,13 @@ impl Lease {
         let unsent = self.sealed.iter().map(|sized| sized.update.batch.tally.totals.seeds_done());
         let stopped_at = self.seed(self.seeds_checked - unsent.sum::<u64>());
         let end = Some(End::Failed(why.chars().take(1000).collect()));
-        let update =
-            LeaseUpdate { end, stopped_at, ..LeaseUpdate::new(refused.lease, refused.number) };
+        let owes_failure = self.sealed.iter().any(|sized| sized.update.has_failure());
+        let update = LeaseUpdate {
+            end,
+            stopped_at,
+            owes_failure,
+            ..LeaseUpdate::new(refused.lease, refused.number)
+        };
         let unsent =
             std::mem::replace(&mut self.sealed, [SizedUpdate { update, bytes: 16 << 10 }].into());
         // Their numbers are no longer theirs.

@@ -110,6 +110,9 @@ impl LeaseTable {
         for id in reply.drain {
             leases.entry(id).and_modify(Lease::drain);
         }
+        for id in reply.preempted {
+            leases.entry(id).and_modify(|lease| lease.end(End::Done));
+        }
         for id in reply.withdrawn {
             leases.entry(id).and_modify(Lease::withdraw);
         }
@@ -173,6 +176,24 @@ mod tests {
         assert!(sent.iter().any(|update| update.batch.checked.contains(&0)));
         table.apply(&sent, ExchangeReply::default());
         assert!(table.leases().is_empty());
+    }
+
+    #[test]
+    fn a_lease_that_is_preempted_ends_at_once() {
+        let table = with_one_lease();
+        table.apply(&[], ExchangeReply { preempted: vec![ID], ..Default::default() });
+        assert_eq!(table.with(ID, |lease| lease.has_ended()), Some(true));
+    }
+
+    #[test]
+    fn a_lease_that_is_given_up_says_whether_it_owes_a_failure() {
+        for symptom in [None, Some("stale read")] {
+            let (table, mut update) = (with_one_lease(), LeaseUpdate::new(ID, 0));
+            fake::check(&mut update.batch, Seed(0), Duration::ZERO, symptom);
+            table.with(ID, |lease| lease.add(SizedUpdate { update, bytes: 100 }));
+            table.with(ID, |lease| lease.give_up("HTTP status 413"));
+            assert_eq!(table.load(9)[0].owes_failure, symptom.is_some());
+        }
     }
 
     #[test]

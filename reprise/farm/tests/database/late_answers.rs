@@ -3,13 +3,15 @@
 
 use crate::farm::*;
 use reprise_campaign::{Label, Presence};
-use reprise_farm::api::{Exchange, FarmId, Task};
+use reprise_farm::api::{End, Ending, Exchange, FarmId, Task};
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 use reprise_plan::{FailureKind, Seed};
+use std::time::Duration;
 
 on_both_databases!(
     a_pass_of_a_seed_that_fails_before_or_after_is_nondeterminism,
     a_seed_that_ends_in_two_ways_is_no_longer_its_findings_example,
+    a_campaign_waits_for_a_failure_that_a_worker_owes_and_does_not_pass_without_it,
     a_pass_that_agrees_with_the_record_changes_nothing,
     a_pass_does_not_contradict_a_seed_that_was_given_up,
     a_recheck_that_fails_outweighs_one_that_passes_before_or_after,
@@ -184,5 +186,33 @@ fn a_confirmation_that_differs_outweighs_one_that_agrees_before_or_after(databas
         finish(&mut farm, id, (&worker, is_told_first), sevenths);
         let view = farm.db.results(id).unwrap().findings.remove(0);
         assert!(!view.finding.replayed && !view.confirmation.unwrap().same);
+    }
+}
+
+fn a_campaign_waits_for_a_failure_that_a_worker_owes_and_does_not_pass_without_it(
+    database: TestDatabase,
+) {
+    let (mut farm, mut others) = (Farm::on(database), fake_workers(1, never));
+    for is_delivered in [true, false] {
+        let (id, mut refused) = (farm.submit("ann", "0..1"), FakeWorker::new("refused", sevenths));
+        farm.talk(&mut refused);
+        let mut courier = refused.clone();
+        courier.work(1);
+        refused.end(End::Failed("the farm refused: HTTP status 413".into()));
+        (refused.outbox[0].stopped_at, refused.outbox[0].owes_failure) = (Some(Seed(0)), true);
+        tell(&farm, &refused);
+        (0..4).for_each(|_| farm.round(&mut others));
+        assert_eq!(farm.status(id).seeds_checked, 1);
+        if is_delivered {
+            tell(&farm, &courier);
+        }
+        while !farm.status(id).finished {
+            farm.pass(Duration::from_secs(60));
+            farm.round(&mut others);
+        }
+        let status = farm.finish(id, &mut others);
+        assert!(status.seeds_failed == 1 || matches!(status.ending, Some(Ending::Broken(_))));
+        assert_eq!((status.seeds_failed, status.reopened), (is_delivered.into(), false));
+        (0..3).for_each(|_| farm.round(&mut others));
     }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 on_both_databases!(
     the_seeds_of_a_dead_worker_are_checked_although_the_budget_is_spent,
+    the_seeds_of_a_lease_that_is_cut_short_are_checked_although_the_time_is_up,
     a_hunt_whose_time_is_up_does_not_end_on_a_seed_that_no_worker_began,
     the_search_and_all_jobs_of_shrinking_share_one_budget,
     shrinking_gets_only_the_time_that_is_left,
@@ -32,6 +33,25 @@ fn the_seeds_of_a_dead_worker_are_checked_although_the_budget_is_spent(database:
     assert_eq!(farm.status(id).ending, Some(Ending::Limit));
     farm.pass(2 * LEASE_LIFE);
     assert_eq!((farm.finish(id, &mut others).seeds_checked, farm.failing(id)), (2, vec![0]));
+}
+
+fn the_seeds_of_a_lease_that_is_cut_short_are_checked_although_the_time_is_up(
+    database: TestDatabase,
+) {
+    let mut farm = Farm::on(database);
+    let id = farm.submit_with("ann", "0..1000", |it| it.goal.time_limit = Some(LEASE_LIFE / 4));
+    let mut workers = fake_workers(1, |seed| (seed.0 == 2).then(|| "stale read".into()));
+    while !matches!(workers[0].task(), Some(Task::Seeds { seeds, .. }) if seeds.numbers() == (1..3))
+    {
+        farm.round(&mut workers);
+    }
+    farm.pass(LEASE_LIFE / 2);
+    // Its executor had checked seed 1, and was killed during seed 2 before it had said so.
+    workers[0].end(End::Done);
+    workers[0].outbox[0].stopped_at = Some(Seed(1));
+    farm.talk(&mut workers[0]);
+    farm.pass(Duration::from_secs(5));
+    assert_eq!((farm.finish(id, &mut workers).seeds_checked, farm.failing(id)), (3, vec![2]));
 }
 
 fn a_hunt_whose_time_is_up_does_not_end_on_a_seed_that_no_worker_began(database: TestDatabase) {

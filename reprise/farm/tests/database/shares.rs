@@ -1,13 +1,15 @@
 //! Many users on one farm.
 
 use crate::farm::*;
-use reprise_farm::api::{Exchange, FarmId, Priority, Task};
+use reprise_farm::api::{Exchange, ExchangeReply, FarmId, Priority, Task};
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 use std::time::Duration;
 
 on_both_databases!(
     users_get_equal_time_however_many_campaigns_they_have_and_however_slow,
     a_build_whose_seeds_take_minutes_does_not_take_every_core,
+    slow_campaigns_of_one_user_get_one_share_between_them,
+    cores_are_taken_back_from_a_build_whose_later_seeds_take_minutes,
     a_newcomer_gets_the_next_core_but_no_credit_for_time_away,
     workers_keep_to_the_build_that_they_run_and_leases_stay_long_in_a_busy_farm,
     a_background_background_campaign_gets_only_idle_time,
@@ -50,17 +52,60 @@ fn users_get_equal_time_however_many_campaigns_they_have_and_however_slow(databa
 }
 
 fn a_build_whose_seeds_take_minutes_does_not_take_every_core(database: TestDatabase) {
+    beside_slow_campaigns(database, 1);
+}
+
+fn slow_campaigns_of_one_user_get_one_share_between_them(database: TestDatabase) {
+    beside_slow_campaigns(database, 6);
+}
+
+fn beside_slow_campaigns(database: TestDatabase, count: usize) {
     let mut farm = Farm::on(database);
     let quick = farm.submit("ann", ENDLESS);
     let mut workers = fake_workers(4, never);
     (0..10).for_each(|_| farm.round(&mut workers));
-    farm.submit("bob", ENDLESS);
+    (0..count).for_each(|_| _ = farm.submit("bob", ENDLESS));
     let is_quick = |worker: &FakeWorker| worker.task().is_some() && campaign_of(worker) == quick;
     for _ in 0..20 {
         workers.iter_mut().filter(|it| is_quick(it)).for_each(|worker| worker.work(u64::MAX));
         farm.talk_to_all(&mut workers);
     }
     assert_eq!(workers.iter().filter(|it| is_quick(it)).count(), 2);
+}
+
+fn cores_are_taken_back_from_a_build_whose_later_seeds_take_minutes(database: TestDatabase) {
+    let (mut farm, mut workers) = (Farm::on(database), fake_workers(4, sevenths));
+    let slow = farm.submit_with("bob", "0..300", |it| it.goal.shrink = false);
+    let has_seeds = |it: &FakeWorker| matches!(it.task(), Some(Task::Seeds { .. }));
+    while farm.status(slow).seeds_checked == 0 || !workers.iter().all(has_seeds) {
+        farm.round(&mut workers);
+    }
+    // From here on its runs do not end, so its leases cannot be drained.
+    let wait = |farm: &Farm, workers: &mut [FakeWorker]| {
+        for _ in 0..16 {
+            farm.pass(LEASE_LIFE / 4);
+            for worker in &mut *workers {
+                worker.apply(ExchangeReply { drain: Vec::new(), ..farm.hear(worker) });
+            }
+        }
+    };
+    let leases =
+        |workers: &[FakeWorker]| Vec::from_iter(workers.iter().map(|it| it.leases[0].0.lease));
+    let before = leases(&workers);
+    wait(&farm, &mut workers);
+    assert_eq!(leases(&workers), before, "nobody else was waiting");
+
+    let quick = farm.submit("ann", ENDLESS);
+    for _ in 0..20 {
+        if farm.status(quick).leases == 0 {
+            wait(&farm, &mut workers);
+        }
+    }
+    assert_eq!([slow, quick].map(|id| farm.status(id).leases), [2, 2]);
+    farm.db.cancel(&user("ann"), quick).unwrap();
+    farm.talk_to_all(&mut workers);
+    assert_eq!(farm.finish(slow, &mut workers).seeds_checked, 300);
+    assert_eq!(farm.failing(slow), Vec::from_iter((0..300).step_by(7)));
 }
 
 fn a_newcomer_gets_the_next_core_but_no_credit_for_time_away(database: TestDatabase) {

@@ -207,5 +207,6 @@ fn is_quiet(tx: &Transaction<'_>, id: FarmId) -> bool {
         job_leases += usize::from(job.leased);
         !job.is_awaited()
     });
-    progress.has_issued_all() && none_awaited && progress.leases == job_leases
+    let is_owed_nothing = progress.has_issued_all() && progress.failures_owed.is_empty();
+    is_owed_nothing && none_awaited && progress.leases == job_leases
 }

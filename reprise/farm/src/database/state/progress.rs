@@ -1,7 +1,7 @@
 //! How far a campaign has got, and what it may still hand out.
 
 use super::{FeatureDictionary, Suspect, price, span};
-use crate::api::{Ending, FarmId, Priority, SHRINKING_MAX, Status};
+use crate::api::{Ending, FarmId, LeaseId, Priority, SHRINKING_MAX, Status};
 use rangemap::RangeSet;
 use reprise_campaign::{Goal, GuidedTotals, SeedRange};
 use reprise_driver::runner::BuildId;
@@ -71,6 +71,10 @@ pub struct Progress {
     /// Seeds that have passed by a late report, and are still unissued or leased.
     #[serde(default)]
     pub passed_ahead: RangeSet<u64>,
+    /// The closed leases whose workers have said that they owe a failure, and when they did. It does
+    /// not finish without those.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub failures_owed: Vec<(LeaseId, i64)>,
     /// A limit does not stop the seeds below this from being issued. Each lies below a checked one,
     /// or was lost with its lease, and may have failed there.
     #[serde(default)]
@@ -169,6 +173,7 @@ impl Progress {
             has_found: false,
             failed_ahead: RangeSet::new(),
             passed_ahead: RangeSet::new(),
+            failures_owed: Vec::new(),
             owed_until: 0,
             suspects: BTreeMap::new(),
             seeds_given_up: 0,

@@ -95,6 +95,7 @@ impl Transaction<'_> {
         }
         self.jobs.retain(|_, job| job.campaign != id);
         let progress = self.campaigns.row(id);
+        progress.failures_owed.clear();
         if !progress.is_abandoned() {
             tracing::info!(campaign = %id, %ending, "stopped");
             progress.ending = Some(ending);

@@ -135,6 +135,7 @@ impl Transaction<'_> {
             return Ok(());
         }
         let (campaign, ahead) = (*campaign, self.seeds_ahead(*campaign));
+        self.campaigns.row(campaign).failures_owed.retain(|&(lease, _)| lease != update.lease);
         self.report_failures(campaign, worker, update, |_, Seed(seed)| {
             if ahead.contains(&seed) { Source::Ahead } else { Source::Checked }
         });

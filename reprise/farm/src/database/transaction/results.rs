@@ -55,12 +55,27 @@ impl Transaction<'_> {
         let lease = self.close(update.lease);
         let (campaign, work) = (lease.campaign, lease.work);
         let stopped_at = update.stopped_at.filter(|seed| work.seeds().contains(&seed.0));
-        if lease.has_failures || stopped_at.is_some() || matches!(end, End::Failed(_)) {
+        if lease.has_failures
+            || lease.is_preempted
+            || stopped_at.is_some()
+            || matches!(end, End::Failed(_))
+        {
             self.remember(update.lease, &lease, Some(end));
+        }
+        if update.owes_failure {
+            self.campaigns.row(campaign).failures_owed.push((update.lease, self.now));
+        }
+        // It was cut short, and its worker does not hear of each pass at once. So the seed that was
+        // under way, and might have failed, can be any of those left.
+        if stopped_at.is_some() {
+            self.campaigns.row(campaign).owe(work.seeds().end);
         }
         match (end, work) {
             (End::Failed(why), _) => {
                 self.note_worker_error(campaign, work, worker, stopped_at, why)?
+            }
+            // It was told to stop, so its job has not been handed back.
+            (End::Done, Work::Job(_)) if lease.is_preempted && update.batch.rechecks.is_empty() => {
             }
             (_, Work::Job(job)) => self.take_answer(job, worker, update)?,
             (_, Work::Seeds { start, next, .. }) if start == next => {
@@ -72,7 +87,9 @@ impl Transaction<'_> {
             }
         }
         match (end, stopped_at) {
-            (End::Done, Some(seed)) if work.seeds_left().contains(&seed.0) => {
+            (End::Done, Some(seed))
+                if work.seeds_left().contains(&seed.0) && !lease.is_preempted =>
+            {
                 self.blame_seed(campaign, work, seed, None, "its runs kept being killed")?
             }
             _ => {}

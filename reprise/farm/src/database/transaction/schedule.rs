@@ -131,13 +131,17 @@ impl Transaction<'_> {
         share.into_iter().chain(progress.time_left(self.now)).chain([SHRINKING_MAX]).min()
     }
 
-    /// Nothing is pre-empted, so a campaign whose seeds may take minutes must not get every core.
+    /// A user's campaigns with no result yet, whose seeds may take minutes, get only one share of the
+    /// cores between them. More might have to be pre-empted.
     fn holds_enough_untried(&self, progress: &Progress) -> bool {
-        progress.seeds_checked == 0 && progress.seeds_leased > 0 && {
+        progress.seeds_checked == 0 && {
             let is_rival = |it: &&Progress| it.tier() == progress.tier() && it.ending.is_none();
-            let users = self.campaigns.values().filter(is_rival).map(|it| &it.owner);
-            let users = BTreeSet::from_iter(users).len() as u64;
-            users > 1 && progress.seeds_leased >= self.cores().div_ceil(users)
+            let rivals = self.campaigns.values().filter(is_rival);
+            let untried =
+                rivals.clone().filter(|it| it.owner == progress.owner && it.seeds_checked == 0);
+            let held: u64 = untried.map(|it| it.seeds_leased).sum();
+            let users = BTreeSet::from_iter(rivals.map(|it| &it.owner)).len() as u64;
+            users > 1 && held >= self.cores().div_ceil(users)
         }
     }
 

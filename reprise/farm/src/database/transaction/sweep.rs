@@ -1,4 +1,4 @@
-//! The checks that run each second: expired leases, builds that cannot run, and the canary.
+//! The checks that run each second: expired and overdue leases, builds that cannot run, and the canary.
 //!
 //! The canary is a campaign that must fail. It shows that a failure still becomes a finding.
 
@@ -15,6 +15,8 @@ use std::time::Duration;
 const BROKEN_FOR_ALL: i64 = 3_000;
 /// The same, when there are others, or when a lone worker may be the one at fault.
 const BROKEN_FOR_SOME: i64 = 30_000;
+/// How long a campaign with nothing else to do waits for a failure that a worker owes it.
+const OWED_FAILURE_TIMEOUT: i64 = 45_000;
 const CANARY_TIMEOUT: i64 = 300_000;
 
 impl Database {
@@ -27,11 +29,13 @@ impl Database {
             // After an outage, workers get a whole lease timeout to come back.
             if tx.now - tx.farm.resumed >= life {
                 tx.expire(tx.now - life)?;
+                tx.preempt()?;
             }
             tx.sql.flush()?;
             let (workers, machines, cores) = worker_counts.one()?;
             tx.farm.worker_counts = WorkerCounts { workers, machines, cores };
             tx.judge_builds(tx.now - life)?;
+            tx.give_up_owed_failures()?;
             tx.judge_canary()?;
             tx.start_canary()
         })
@@ -98,6 +102,24 @@ impl Transaction<'_> {
             {
                 self.abandon(id, Ending::Broken(why))?;
             }
+        }
+        Ok(())
+    }
+
+    /// A campaign that is known to lack a failure must not pass.
+    fn give_up_owed_failures(&mut self) -> Result<(), Error> {
+        let is_late =
+            |(_, since): &(_, i64)| self.now - since.max(&self.farm.resumed) > OWED_FAILURE_TIMEOUT;
+        let stuck = self.campaigns.iter().filter(|&(&id, it)| {
+            it.failures_owed.last().is_some_and(is_late)
+                && it.has_issued_all()
+                && it.leases == 0
+                && self.jobs.values().all(|job| job.campaign != id)
+        });
+        for id in Vec::from_iter(stuck.map(|(&id, _)| id)) {
+            let why =
+                "a worker has a failure that is refused on its way here; see the workers' logs";
+            self.abandon(id, Ending::Broken(why.into()))?;
         }
         Ok(())
     }
