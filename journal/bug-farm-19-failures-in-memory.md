@@ -22,3 +22,5 @@ lease has ended. Only syncing and sending are batched. A worker spools everythin
 One unsynced file is written for each failure. A power cut can still take the last second's.
 
 **Review.** 1,500 seeds under dropped, delayed and repeated calls, with workers frozen and killed in one state directory, cut copies of spools and a killed coordinator, gave the failures of a local hunt.
+
+**Review.** A worker's ext4 disk lost power 20 times just after it had sent failures that were dropped on their way. All 545 arrived from its spool. `farm up` lost power 16 times and lost no result.

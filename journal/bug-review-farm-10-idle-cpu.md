@@ -20,3 +20,5 @@ The case `spin` of `sandbox::a_build_that_has_answered_is_still_held_to_its_limi
 ## Cost
 
 One more read of `/proc` ten times a second for each idle process. Pauses shorter than a tick, 0.1 s, are not measured.
+
+**Review.** A build that spun in a second thread after it had answered, also under a name that imitates `/proc/PID/stat`, was stopped at 2.2 s of CPU time.

@@ -19,3 +19,5 @@ The watchdog does not act on a figure that is no higher than the one that it sta
 ## Cost
 
 Under so large a driver, memory that C code takes is noticed only above the driver's peak. The sandbox's own limit still holds.
+
+**Review.** On a real worker, an endless loop was a `hang` and a hoarding run a `crash (memory)`, as in a local hunt. No other way to a large driver was tried.

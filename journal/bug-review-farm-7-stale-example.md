@@ -19,3 +19,5 @@ When an example's row gets another type, the type takes one of its remaining fai
 ## Cost
 
 One scan of the campaign's failures when that happens. A row keeps no summary or evidence, so such an example has none until it is shrunk or replayed.
+
+**Review.** With real workers, a seed failed on one machine, passed on another, and was reported late from a killed worker's spool, with and without shrinking. The finding's example was another seed, and replayed.

@@ -19,3 +19,5 @@ It calls `Goal::ignores`, as a local hunt does.
 ## Cost
 
 None.
+
+**Review.** Hunts under a profile that ignores two symptoms, beside a third, gave a local hunt's findings and exit status: plain, with `--first` and with `--guided`. The limit of a million was not reached.

@@ -20,3 +20,5 @@ recipe.
 ## Cost
 
 None.
+
+**Review.** A coordinator ran as the recipe has it, but outside Kubernetes: not as root, with a read-only root and an empty `/tmp`, over TLS and on PostgreSQL. A hunt uploaded its build and found its bug.

@@ -22,4 +22,4 @@ styles that reprise uses, none of which hides text. A finding's headline loses t
 A failure's summary can still contain newlines and those styles.
 
 **Review.** Eleven commands, with and without `--json`, printed nothing raw. The coordinator's log did: JSON leaves U+009B and U+202E as they are. Logs now pass
-through the same filter, and the test looks at that one.
+through the same filter, and the test looks at that one. It fails without the filter.

@@ -21,4 +21,6 @@ ended is killed, since an honest one is then exiting anyway. The systemd unit se
 
 One sleeping thread for each confined process.
 
-**Review.** The audit's script held in its four cases. A reading of the system-call filter found no other way to start a process or to hold memory that the status does not show; no new attack was run.
+**Review.** The audit's script held in its four cases. A reading of the system-call filter found no other way to start a process or to hold memory that the status does not show.
+Six more builds then ran on a worker: with `MAP_POPULATE`, page tables alone, pages made `PROT_NONE`, a first thread that ends late, and two names that imitate the status's fields.
+Each was ended, by 4,162 MiB at most.
