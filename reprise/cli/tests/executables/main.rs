@@ -123,6 +123,14 @@ fn hunt_here_and_on_a_farm(bug: &str, seeds: &str, status: i32) -> Value {
     let there =
         Running::start(hunt.env("REPRISE_TOKEN", text(&farm["token"]))).finish().json(status);
     assert_eq!(there["seeds_failed"], here["seeds_failed"]);
+
+    // A colleague gets the build from the farm, and so replays it in the sandbox.
+    let mut copy = workdir.command(&format!("report --state colleague --farm {url} --json"));
+    Running::start(copy.env("REPRISE_TOKEN", text(&farm["token"]))).finish().json(0);
+    let replay = format!("replay {}", text(&there["findings"][0]["id"]));
+    workdir.json(status, &format!("{replay} --trace own"));
+    workdir.json(status, &format!("{replay} --trace theirs --state colleague"));
+    assert!(!workdir.read("own").is_empty() && workdir.read("own") == workdir.read("theirs"));
     there["findings"][0]["property"].clone()
 }
 
