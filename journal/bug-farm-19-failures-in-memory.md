@@ -24,3 +24,4 @@ One unsynced file is written for each failure. A power cut can still take the la
 **Review.** 1,500 seeds under dropped, delayed and repeated calls, with workers frozen and killed in one state directory, cut copies of spools and a killed coordinator, gave the failures of a local hunt.
 
 **Review.** A worker's ext4 disk lost power 20 times just after it had sent failures that were dropped on their way. All 545 arrived from its spool. `farm up` lost power 16 times and lost no result.
+When every seed fails, the worker's own process takes 1.0 ms of CPU time for each, where 3b9bb35's took 0.5 ms. At a load average near 200, one core checked 36 such seeds a second, and 42 with 3b9bb35.
