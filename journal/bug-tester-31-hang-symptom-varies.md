@@ -20,3 +20,5 @@ does not return holds the loop (`reprise/linux/src/kernel/hangs.rs`).
 ## Cost
 
 Such findings can get new IDs. A callee that takes over 0.8 s of CPU time for one call is still taken for the loop, so near that length the name can vary.
+
+**Review.** Loops around `memset`, around recursion, in a second thread and over inlined functions each had one name in five replays. Two others did not: see [review-176](bug-review-176-loops-without-returns.md).

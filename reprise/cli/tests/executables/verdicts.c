@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <pthread.h>
+#include <setjmp.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -135,6 +136,20 @@ static void loop_over_functions(void) {
     for (;;) scan_log(), poll_peers();
 }
 
+// Nearly all the time goes to `wait_for_votes`, and nothing ever returns.
+#define TAIL_CALLS __attribute__((noipa, optimize("O2")))
+TAIL_CALLS static void wait_for_votes(void);
+TAIL_CALLS static void call_election(void) { turns++, wait_for_votes(); }
+TAIL_CALLS static void wait_for_votes(void) {
+    for (int turn = 0; turn < 999000; turn++) turns++;
+    call_election();
+}
+
+static jmp_buf retry;
+static void give_up(void) { scan_log(), longjmp(retry, 1); }
+static void attempt(void) { give_up(); }
+static void loop_by_jumps(void) { setjmp(retry), attempt(); }
+
 static void use_memory(long mib) {
     volatile char *pieces[64];
     for (int piece = 0; piece < mib / 100; piece++) {
@@ -181,6 +196,8 @@ int main(int count, char **arguments) {
     if (IS("spin_without_room")) spin_without_room();
     if (IS("loop_beside_a_timer")) loop_beside_a_timer();
     if (IS("loop_over_functions")) loop_over_functions();
+    if (IS("call_election")) call_election();
+    if (IS("loop_by_jumps")) loop_by_jumps();
     if (IS("use_memory")) use_memory(atol(arguments[2]));
     if (IS("write_once")) write_once();
     if (IS("gives_up")) return puts("history: 1 read k"), 0;

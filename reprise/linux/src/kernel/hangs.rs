@@ -19,6 +19,12 @@ const SLICES_ON_TRUST: u32 = 512;
 impl Kernel {
     /// Whether every path from an address comes back to it, if the functions that it calls return.
     fn has_no_way_out(&self, start: u64) -> bool {
+        self.cycle_through(start, false).is_some()
+    }
+
+    /// The instructions on the paths that lead from an address back to it. If some path does not,
+    /// there is no answer unless `may_be_left`.
+    fn cycle_through(&self, start: u64, may_be_left: bool) -> Option<BTreeSet<u64>> {
         const INSTRUCTIONS_MAX: usize = 100_000;
         let skip_count = |address: u64| {
             let module = self.memory().module_at(address);
@@ -30,11 +36,12 @@ impl Kernel {
             let instruction = self.instruction_at(address);
             let (next, target) = (instruction.next_ip(), instruction.near_branch_target());
             let successors = match instruction.flow_control() {
-                _ if sources.len() > INSTRUCTIONS_MAX => return false,
+                _ if sources.len() > INSTRUCTIONS_MAX => return None,
                 FlowControl::Next | FlowControl::Call | FlowControl::IndirectCall => vec![next],
                 FlowControl::ConditionalBranch => vec![next, target],
                 FlowControl::UnconditionalBranch => vec![target],
-                _ => return false,
+                _ if may_be_left => Vec::new(),
+                _ => return None,
             };
             for successor in successors.into_iter().map(skip_count) {
                 unvisited.extend((!sources.contains_key(&successor)).then_some(successor));
@@ -45,7 +52,7 @@ impl Kernel {
         while let Some(address) = unvisited.pop() {
             unvisited.extend(sources[&address].iter().filter(|&&it| returning.insert(it)));
         }
-        returning.len() == sources.len()
+        (may_be_left || returning.len() == sources.len()).then_some(returning)
     }
 
     /// Whether time alone would make some other code of the node run.
@@ -69,31 +76,37 @@ impl Kernel {
 
     /// The watchdog stops a thread at no particular instruction, perhaps in a function that the loop
     /// calls. So this runs it on until it is in a function that does not return, and gives the
-    /// stack and an address there. The thread is of no use afterwards.
-    fn find_loop(&mut self) -> (Stack, u64) {
-        let (current, mut signals) = (self.current, 0);
+    /// stack, and an address there unless the loop goes through a `longjmp`. The thread is of no
+    /// use afterwards.
+    fn find_loop(&mut self) -> (Stack, Option<u64>) {
+        let (current, mut signals, mut left_by_a_jump) = (self.current, 0, 0);
         self.arena.processor.allow_turns(u64::MAX);
-        loop {
-            let found = (self.stack(current), self.thread().registers.rip);
-            let exit =
-                self.return_address(current).filter(|it| self.memory().write(it.0, TRAP).is_ok());
+        'calls: loop {
+            let address = Some(self.thread().registers.rip).filter(|_| left_by_a_jump == 0);
+            let mut found = (self.stack(current), address);
+            let call = self.call_above(current, left_by_a_jump);
+            let call = call.filter(|it| self.memory().write(it.slot, TRAP).is_ok());
+            found.0.frames.drain(..call.map_or(0, |it| it.depth));
             let limit =
-                SIGNALS_MAX.min(signals + if exit.is_some() { SIGNALS_PER_FUNCTION } else { 1 });
+                SIGNALS_MAX.min(signals + if call.is_some() { SIGNALS_PER_FUNCTION } else { 1 });
             while signals < limit {
                 let (Kernel { threads, arena, .. }, mut countdown) = (&mut *self, u64::MAX);
-                match (arena.processor.run(&mut threads[current].registers, &mut countdown), exit) {
+                match (arena.processor.run(&mut threads[current].registers, &mut countdown), call) {
+                    // After a `longjmp`, later calls overwrite the trap.
+                    (Exit::Spinning, Some(call)) if self.memory().read(call.slot) != Ok(TRAP) => {
+                        (signals, left_by_a_jump) = (signals + 1, call.slot);
+                        continue 'calls;
+                    }
                     (Exit::Spinning, _) => signals += 1,
-                    (Exit::Fault { .. }, Some((_, caller)))
-                        if threads[current].registers.rip == TRAP =>
-                    {
-                        self.thread().registers.rip = caller;
+                    (Exit::Fault { .. }, Some(call)) if self.thread().registers.rip == TRAP => {
+                        self.thread().registers.rip = call.returns_to;
                         break;
                     }
                     (Exit::Fault { signal: libc::SIGILL, .. }, _) if self.enter_stub() => {}
                     _ => return found,
                 }
             }
-            if signals == limit && (exit.is_some() || limit == SIGNALS_MAX) {
+            if signals == limit && (call.is_some() || limit == SIGNALS_MAX) {
                 return found;
             }
         }
@@ -103,8 +116,16 @@ impl Kernel {
 impl Running<'_> {
     /// On Linux other threads would have had their turns by now, and might have ended the loop.
     pub(super) fn report_spinning(&mut self, another_is_runnable: bool) {
-        let (stack, address) = self.find_loop();
-        if (another_is_runnable || self.has_deadlines()) && !self.has_no_way_out(address) {
+        let (mut stack, address) = self.find_loop();
+        let cycle = address.and_then(|it| self.cycle_through(it, true)).unwrap_or_default();
+        // Tail calls can spread a loop over several functions, so it goes by the first of their names.
+        let first = cycle.iter().filter_map(|&it| self.function_at(self.current, it)).min();
+        if let Some((frame, function)) = stack.frames.first_mut().zip(first) {
+            frame.function = function;
+        }
+        if (another_is_runnable || self.has_deadlines())
+            && !address.is_some_and(|it| self.has_no_way_out(it))
+        {
             self.halt_as_unsupported(
                 "a switch of threads in a loop that only computes".into(),
                 stack,

@@ -17,9 +17,24 @@ const LIBRARY_SOURCES: &str = "/rustc/ /rust/deps/ /usr/include/ /deps/rustix- /
 const LIBRARY_NAMES: &str = "_ std:: core:: alloc:: rust_ rustix:: mio:: tokio:: parking_lot lock_api:: \
     pthread_ abort raise gsignal runtime. runtime/ syscall. internal/ os. sync. net. golang.org/x/sys";
 
+/// A call that has not returned yet.
+#[derive(Clone, Copy)]
+pub(super) struct Call {
+    /// How many frames lie inside its own.
+    pub depth: usize,
+    /// Where its return address is kept.
+    pub slot: u64,
+    pub returns_to: u64,
+}
+
 impl Kernel {
     /// Each frame of a thread's stack, innermost first, as an address in an executable.
     pub fn frames(&self, id: ThreadId) -> impl Iterator<Item = (&Module, u64)> {
+        self.unwind(id).map(|(module, address, _)| (module, address))
+    }
+
+    /// The same, each with the registers of its caller.
+    fn unwind(&self, id: ThreadId) -> impl Iterator<Item = (&Module, u64, Option<Frame>)> {
         let (registers, memory) =
             (&self.threads[id].registers, &self.processes[self.threads[id].process].memory);
         // A return address is that of the instruction after the call, which may be in another
@@ -31,20 +46,30 @@ impl Kernel {
             let module = memory.module_at(frame.rip.wrapping_sub(1))?;
             let address = module.executable.original_address(frame.rip - 1 - module.base);
             next = module.executable.caller(address, frame, &|at| memory.read(at).ok());
-            Some((module, address))
+            Some((module, address, next))
         })
         .take(FRAMES_MAX)
     }
 
-    /// Where a thread's innermost function keeps its return address, and that address.
-    pub(super) fn return_address(&self, id: ThreadId) -> Option<(u64, u64)> {
-        let (registers, memory) =
-            (&self.threads[id].registers, &self.processes[self.threads[id].process].memory);
-        let (module, address) = self.frames(id).next()?;
-        let frame = Frame { rip: registers.rip + 1, rsp: registers.rsp, rbp: registers.rbp };
-        let caller = module.executable.caller(address, frame, &|at| memory.read(at).ok())?;
-        let place = caller.rsp.wrapping_sub(8);
-        (memory.read(place) == Ok(caller.rip)).then_some((place, caller.rip))
+    /// A thread's innermost call whose return address lies above a place on its stack.
+    pub(super) fn call_above(&self, id: ThreadId, above: u64) -> Option<Call> {
+        let memory = &self.processes[self.threads[id].process].memory;
+        for (depth, (_, _, caller)) in self.unwind(id).enumerate() {
+            let Frame { rip: returns_to, rsp, .. } = caller?;
+            let slot = rsp.wrapping_sub(8);
+            if slot > above {
+                let call = Call { depth, slot, returns_to };
+                return (memory.read(slot) == Ok(returns_to)).then_some(call);
+            }
+        }
+        None
+    }
+
+    /// The function at an address in a thread's process.
+    pub(super) fn function_at(&self, id: ThreadId, address: u64) -> Option<String> {
+        let Module { executable, base, .. } =
+            self.processes[self.threads[id].process].memory.module_at(address)?;
+        Some(executable.function_name(executable.original_address(address - base)))
     }
 
     pub fn thread_name(&self, id: ThreadId) -> String {
