@@ -35,7 +35,7 @@ puts one arm after the loop. The loader now follows the jumps from a test of a f
 **A flag that a callee tests** was then still `unsupported`. Now the loader also counts the turns of every loop that calls something, or reads other than along an array (`loader/turns.rs`), and the computed jumps of an interpreter such as Python.
 After 262,144 turns with no other exit the thread's time slice ends. These are not preemption points, so faults strike where they did. After a simulated second
 a loop with no way out is left to the watchdog, and is still a hang. Counting in every function crashed Node, which runs a copy of its built-in functions, so only functions with an unwinding table are counted.
-Tests: four more loops in `working_loops.c`; `an_endless_loop_is_a_hang_although_another_thread_keeps_waking`; and the two tests of `work_until_told`, which now demand a pass.
+Tests: five more loops in `working_loops.c`; `an_endless_loop_is_a_hang_although_another_thread_keeps_waking`; and the two tests of `work_until_told`, which now demand a pass.
 `a_loop_that_cannot_be_interrupted_is_not_called_a_hang` keeps their old demand. Each counted turn costs a jump and a decrement. An endless loop that has a way out, beside a thread with a timer, now shows only as `liveness`.
 
 Still open (`tests/audit/run executables-16`): loops in generated code, in functions that use AVX or have no unwinding table, and with no five bytes for a jump. A loop that waits over a second inside an outer loop with no way out is also left to the watchdog.

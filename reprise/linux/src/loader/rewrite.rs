@@ -38,7 +38,6 @@ pub(super) fn rewrite(
 ) -> Rewritten {
     let mut pieces = pieces_of_code(elf, functions, memory);
     let mut targets = Targets::find(memory, &pieces, elf.is_fixed);
-    let named_by_code = targets.operands.clone();
     targets.note_pointers(elf, memory);
     let mut doubtful_pages = pages_with_hidden_code(&targets, memory);
     let short = functions.0.iter().map(|it| &it.range);
@@ -57,7 +56,7 @@ pub(super) fn rewrite(
             .filter_map(|index| endless_loop(&code, index))
             .for_each(|range| stubs.add_endless_loop(range));
         let constants = constants_from(&code, piece, functions, &targets, memory);
-        let is_constant = find_constants(&code, constants, &named_by_code);
+        let is_constant = find_constants(&code, constants, &targets);
         doubtful_pages.extend(doubtful(&code, &is_constant).map(|it| it.ip() / PAGE * PAGE));
         let site = |index: usize| site(&code, index, &getters).filter(|_| !is_constant[index]);
         let mut sites = Vec::from_iter((0..code.len()).map(site));
@@ -180,18 +179,23 @@ fn falls_through(instruction: &Instruction) -> bool {
 }
 
 /// Says for each instruction whether it may really be constants. Besides all from `after_function`
-/// on, that is a table inside a function: from an address that code names and no jump leads to, up to
-/// the next that a jump does lead to.
-fn find_constants(code: &[Instruction], after_function: u64, named: &BTreeSet<u64>) -> Vec<bool> {
-    let (mut jumped_to, mut is_reached, mut is_table) = (BTreeSet::new(), true, false);
+/// on, that is a table inside a function: from an address that the function names and no jump leads
+/// to, up to the next that a jump or a pointer does lead to.
+fn find_constants(code: &[Instruction], after_function: u64, targets: &Targets) -> Vec<bool> {
     let span =
         code.get(1).zip(code.last()).map_or(0..0, |(second, last)| second.ip()..last.next_ip());
-    if named.range(span).next().is_none() {
+    let named = code.iter().filter(|it| it.op_kinds().any(|it| it == OpKind::Memory));
+    let named = named.map(Instruction::memory_displacement64).filter(|it| span.contains(it));
+    let named = BTreeSet::from_iter(named.filter(|it| targets.operands.contains(it)));
+    if named.is_empty() {
         return code.iter().map(|it| it.ip() >= after_function).collect();
     }
+    let (mut jumped_to, mut is_reached, mut is_table) = (BTreeSet::new(), true, false);
     let is_constant = |it: &Instruction| {
-        is_reached |= jumped_to.contains(&it.ip());
-        is_table = !is_reached && (is_table || named.range(it.ip()..it.next_ip()).next().is_some());
+        let is_named = named.range(it.ip()..it.next_ip()).next().is_some();
+        is_reached |=
+            jumped_to.contains(&it.ip()) || !is_named && targets.pointers.contains(&it.ip());
+        is_table = !is_reached && (is_table || is_named);
         if !is_table {
             jumped_to.insert(it.near_branch_target());
             is_reached &= falls_through(it);

@@ -19,6 +19,8 @@ pub(super) struct Targets {
     pub entries: Vec<u64>,
     /// The addresses within the code that some instruction loads from or computes.
     pub operands: BTreeSet<u64>,
+    /// Those of them that the file's data gives.
+    pub pointers: BTreeSet<u64>,
 }
 
 impl Targets {
@@ -32,6 +34,7 @@ impl Targets {
             code,
             entries: Vec::new(),
             operands: BTreeSet::new(),
+            pointers: BTreeSet::new(),
         };
         let (mut tables, mut instruction) = (BTreeSet::new(), Instruction::default());
         for piece in pieces {
@@ -109,9 +112,10 @@ impl Targets {
             elf.writable.start
         });
         let words = data.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word));
-        self.operands.extend(
-            relocated.into_iter().chain(named).chain(words).filter(|it| self.code.contains(it)),
-        );
+        self.pointers =
+            relocated.into_iter().chain(words).filter(|it| self.code.contains(it)).collect();
+        self.operands
+            .extend(named.filter(|it| self.code.contains(it)).chain(self.pointers.iter().copied()));
     }
 
     /// Says whether the address is within the code.

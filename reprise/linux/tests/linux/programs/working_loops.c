@@ -56,9 +56,17 @@ __attribute__((optimize("no-crossjumping", "no-gcse", "O2"))) static void with_c
 end:;
 }
 
+// Another function names an address inside this one, as a mere number may. That makes it no table.
+void with_a_named_arm(void), named_arm(void);
+__asm__(".pushsection .text; with_a_named_arm: .cfi_startproc; mov .Larm(%rip), %rax; jmp *%rax; named_arm: nop\n"
+        "4: mov is_told(%rip), %ecx; cmp untold(%rip), %ecx; je 4b; ret; .cfi_endproc\n"
+        ".cfi_startproc; lea named_arm(%rip), %rax; ret; .cfi_endproc\n"
+        ".section .data.rel.ro; .Larm: .quad 4b; .popsection");
+
 static void (*volatile loops[])(void) = {
     straight, with_two_arms, with_a_rare_arm, with_an_inner_loop,
     with_the_test_in_a_callee, with_the_test_behind_a_pointer, with_a_test_of_two_variables, with_computed_jumps,
+    with_a_named_arm,
 };
 
 int main(void) {
