@@ -21,3 +21,4 @@ The worker ends the lease, and not the coordinator, so a lease that was just ren
 ## Cost
 
 The work of a pre-empted run is lost, and is charged to its owner. Replies have a new field, `preempted`, which an older worker ignores. Shrinking is not pre-empted.
+The design used to say that nothing is pre-empted, which is part of the audit's promise F49. That is given up on purpose, since F31's fair shares cannot hold against such a build without it.
