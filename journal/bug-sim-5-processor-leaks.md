@@ -1,4 +1,4 @@
-# SIM-5: a run could depend on the processor unnoticed
+# SIM-5: a run could depend on the processor unnoticed (fixed for compiled code)
 
 ## How it showed
 Code that tested `is_x86_feature_detected!`, or called the C library's `exp10`, gave a finding that had another trace under `qemu-x86_64 -cpu qemu64`.
@@ -13,11 +13,13 @@ Trapping it would not do, since emulators and some processors cannot. A plan als
 
 Instructions such as `rcpps`, `fsin` and `rdrand` have no fixed answer. The driver writes an illegal opcode over each (`runner/build/unportable.rs`), and a run that reaches one is
 nondeterminism, with the property `instruction`. One that is only linked does no harm. The list is the one for executables. Both rewrites now cover assembly code whose symbol has no size.
-Disassembly cannot see code that a handler generates, or one instruction inside another. Only a replay elsewhere shows those.
+
+Still open: disassembly cannot see code that a handler generates, or one instruction inside another. Only a replay elsewhere shows those.
 
 ## Test
 `a_build_and_its_c_library_see_the_same_processor_everywhere` and `a_replay_with_the_recorded_hash_and_another_verdict_differs`, in the driver's `supervision` tests.
 `an_instruction_that_depends_on_the_processor_is_the_same_leak_everywhere` has four instructions, one of them in the C library.
+`an_instruction_that_hides_inside_another_is_a_leak_too` is an expected failure.
 Three tests of mismatches need a leak that is not trapped, so their `rcpss` and `rdrand` now hide inside a `mov`. The acceptance tests expect `rdrand` among the trapped calls.
 
 ## Cost

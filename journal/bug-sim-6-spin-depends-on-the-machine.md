@@ -24,5 +24,5 @@ In the driver's `supervision` tests: `a_handler_near_the_limit_gets_its_verdict_
 The decoder is compared with a disassembler in `counting/decode.rs`. `tests/audit/run sim-6` shows what is open.
 
 ## Cost
-A run with a slow handler is made three times, and ends its process. An endless loop that waits for memory, or that computes with floating-point numbers under an emulator, takes
+A run with a slow handler is made three times, and ends its process. Two counted reference seeds of chainkv had their usual hashes, and took three and five times as long. An endless loop that waits for memory, or that computes with floating-point numbers under an emulator, takes
 far longer than 5 s to be stopped. The limit is less than 5 s for code that does many instructions in each cycle. Older drivers do not understand a build that asks for a count.
