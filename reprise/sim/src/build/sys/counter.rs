@@ -6,7 +6,7 @@ use std::cell::RefCell;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 
-/// A whole run of chainkv needs about a tenth of this.
+/// If this fills up, counting ends, and the limit goes by time.
 const MEMORY_BYTES: usize = 128 << 20;
 /// The copies must reach the executable's variables with 32 bits.
 const DISTANCE_MAX: u64 = 1 << 30;
