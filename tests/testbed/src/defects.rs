@@ -322,22 +322,19 @@ fn leak_order_of_large_blocks(host: &mut dyn Host, ticket: u32) -> u64 {
     (one.as_ptr() < other.as_ptr()).into()
 }
 
-/// Leaves gaps behind that only the lesser block would fit, and frees a block of an earlier run.
+/// Some runs leave a gap behind that only the lesser block would fit, and others fill it.
 fn leak_order_among_leftovers(host: &mut dyn Host, ticket: u32) -> u64 {
-    thread_local!(static KEPT: std::cell::Cell<Vec<u8>> = const { std::cell::Cell::new(Vec::new()) });
-    if ticket != FIRST_TICKET {
-        return 0;
+    let block = |kibibytes: usize| black_box(Vec::<u8>::with_capacity(kibibytes << 10));
+    // Later than the comparisons, so that those see only what earlier runs left.
+    if ticket == FIRST_TICKET + 5 {
+        let (gap, kept) = (block(64), block(64));
+        kept.leak();
+        if host.random().is_multiple_of(2) {
+            gap.leak();
+        }
     }
-    let block = |bytes| black_box(Vec::<u8>::with_capacity(bytes));
-    let lesser = if host.random().is_multiple_of(2) { 256 << 10 } else { 3_000 };
-    drop(KEPT.take());
-    let pair = [block(lesser * 4), block(lesser)];
-    let is_before = pair[0].as_ptr() < pair[1].as_ptr();
-    drop(pair);
-    let (_gap, kept) = (block(lesser), block(lesser));
-    kept.leak();
-    KEPT.set(block(lesser));
-    is_before.into()
+    let pair = (ticket == FIRST_TICKET).then(|| [block(256), block(64)]);
+    pair.is_some_and(|[greater, lesser]| greater.as_ptr() < lesser.as_ptr()).into()
 }
 
 /// Only bits that address randomisation leaves alone.
