@@ -64,12 +64,18 @@ pub(super) fn rewrite(
             sites[0].get_or_insert(Site::AtomicLoad);
         }
         let is_taken = rewrite_piece(&mut code, &sites, is_constant, &targets, &mut stubs, memory);
+        // Where an instruction was, there may now be a part of a jump that reads as a system call.
+        let is_left = |it: &Instruction| is_system_call(memory.at(it.ip()));
+        let has_call_left = code
+            .iter()
+            .filter(|it| matches!(it.mnemonic(), Mnemonic::Syscall | Mnemonic::Int))
+            .any(is_left);
         let function = functions.at(piece.start).filter(|it| it.stays_in_place);
         if let Some(function) = function.filter(|_| stubs.surroundings.may_preempt) {
             let code = &code[..code.partition_point(|it| it.ip() < function.range.end)];
             turns::count(code, is_taken, &targets, &mut stubs, memory);
         }
-        !code.iter().any(|it| is_system_call(memory.at(it.ip())))
+        !has_call_left
     });
     let (code, stubs) = stubs.finish();
     Rewritten { code, stubs, pieces, doubtful_pages }
