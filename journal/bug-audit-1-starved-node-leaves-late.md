@@ -1,4 +1,4 @@
-# audit-1: a node that is short of CPU can stay in the chain for over 5 s (open)
+# audit-1: a node that was short of CPU could stay in the chain for over 5 s
 
 ## How it showed
 
@@ -7,17 +7,18 @@ The other five took under 5 s. On 3b9bb35 it was one episode of ten, at 6.0 s. N
 
 ## Cause
 
-By reading only: nothing measures a node's own lack of CPU. It shows as long round trips, and those scatter between 0 and 400 ms
-(this node reported 118, 180, 101 and 294), so the 2 s for which they must stay long can begin again.
+Nothing measured a node's own lack of CPU. It showed as long round trips, but those scatter between 0 and 400 ms, and each tick that found them short took back part of the 2 s for which they must be long.
+Each late tick also counted for only 312 ms of its 400, so that one long pause would not count.
 
 ## Fix
 
-None has been tried.
+Heartbeats say how late their sender's last two ticks both were. Once a node is under suspicion, it counts as slow for all the time that this exceeds four times the usual, plus four times `slow_ms`.
+Lateness alone raises no suspicion, and neither one pause nor a shortage on all nodes stands out.
 
 ## Test
 
-`tests/audit/run audit-1`, which holds in most runs.
+`short_of_cpu.rs` in `chainkv/fuzz/tests/schedules`. Its first test failed at the third of its 30 seeds. `short_cpu` in `tests/audit/store/check` plays it on real processes.
 
 ## Cost
 
-None.
+Heartbeats have one more number, within protocol 7. Such a node still reports a slow link, and not a slow CPU.

@@ -28,5 +28,8 @@ In `chainkv/fuzz/tests/schedules/narrow_links.rs`: `a_node_with_far_narrower_lin
 ## Cost
 
 Heartbeats have twelve more numbers, and there are two new messages, within protocol 7. While a link is full, each link carries up to about a quarter of a second of padding every 16 s, and at most 43 MB a probe.
-While a node is out, its own links are probed every 2 s, and it stays out even if the load ends. A link of over 16 MiB a second is never called narrow. Clients' traffic is not counted, so a node whose own clients take nearly all of its link can be dropped.
+While a node is out, its own links are probed every 2 s, and it stays out even if the load ends. A link of over 16 MiB a second is never called narrow.
 The simulator's links have no bandwidth, so no hunt runs a probe.
+
+**Review.** Five real nodes on one core kept their chain under twenty writers of 1 MB. A node whose own clients filled its link was dropped: see [review-190](bug-review-links-190-busy-node-passes-for-narrow.md).
+No simple way to close the open case was found, and none was tried.

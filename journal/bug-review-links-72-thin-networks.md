@@ -22,10 +22,12 @@ The allowance alone, at 2 s, did not keep the chain at 1 Mbit/s. With `MSG_EOR` 
 ## Test
 
 In `chainkv/fuzz/tests/schedules/narrow_links.rs`: `a_link_that_pauses_*`, `an_entry_that_takes_seconds_*` and `a_full_thin_network_does_not_hide_a_dead_node`.
-Only `thin_network` in `tests/audit/store/check` tests the host's part, since that needs a real narrow link.
+`the_kernel_keeps_to_that_limit_*` in `reprise/host/src/os/peers/outbound.rs` guards `MSG_EOR`, and `thin_network` in `tests/audit/store/check` plays it all on real processes.
 
 ## Cost
 
-Heartbeats have one more byte. On a thin network that is full, a dead node is noticed after up to 2.5 s, and a link that is cut one way after about 5 s. A long backlog takes more system calls.
+Heartbeats have one more byte. On a thin network that is full, a dead node is noticed after up to 2.5 s, and a link that is cut one way after about 3 s, or 5 s below 4 Mbit/s. A long backlog takes more system calls.
 Over links of 20 ms, writes of 1 MB fell from 8.4 and 9.0 to 6.4 and 7.3 MB/s, on an overloaded machine and with the probes of review-71. On loopback there was no clear change.
 Nearly all long writes still time out at 1 Mbit/s under such load, as the documents allow.
+
+**Review.** Sixteen kinds of cut and crash were timed on full links of 1 to 16 Mbit/s. Some stopped writes for too long: see [review-191](bug-review-links-191-cut-link-on-a-thin-network.md).

@@ -24,3 +24,5 @@ An answer that took over 250 ms on a full link no longer counts as catching up.
 ## Cost
 
 While a node catches up, writes can fall to a sixteenth, and further if `chunk_bytes` is small. One write goes every 2 s however slowly the node copies, so it does not gain if each takes it longer than that.
+
+**Review.** The audit's scripts for STORE-9 and protocol-7 hold. By reading, a light load is slowed too: a node that copies at half of its rate holds it to a quarter until the copy ends.

@@ -28,3 +28,4 @@ The tests are `turns_end_in_time_*` in `overload.rs` and `a_turn_is_not_lost_*` 
 **Review.** 120 pipelining clients ran for 50 s on real processes, twice, with windows of one and two entries, a timeout of 500 ms, and nodes paused and killed. 2,251 writes got `UNKNOWN`.
 No command took effect twice or out of its connection's order, every client got writes through, and no node grew beyond 65 MB. operator-13's script holds.
 Three older patches of the zoo now remove the spare lane too, so they no longer guard their own fixes alone. `chainkv/fuzz/tests/schedules/backlogs.rs` and a test in `deadlines.rs` do.
+A later review took the 200 ms away again: `turns_end_in_time_*` then fails, with 143 writes where it needs 225. The audit's scripts for STORE-11 and protocol-11 hold.

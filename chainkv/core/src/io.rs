@@ -1,6 +1,6 @@
 //! A wrapper around the host, with typed messages and named timers.
 
-use crate::links::Links;
+use crate::links::{ClientTraffic, Links};
 use crate::streams::Streams;
 use crate::{Entry, Epoch, LineageId, Message, Position};
 use alloc::collections::VecDeque;
@@ -37,6 +37,7 @@ pub(crate) struct Outbox {
     pub(crate) to_self: VecDeque<Message>,
     pub(crate) streams: Streams,
     pub(crate) links: Links,
+    pub(crate) clients: ClientTraffic,
 }
 
 pub(crate) struct Io<'a> {

@@ -122,6 +122,23 @@ impl Links {
     }
 }
 
+/// What the node exchanges with its clients, who may share its bandwidth with its peers.
+#[derive(Default)]
+pub(crate) struct ClientTraffic {
+    pub(crate) sent: Window,
+    pub(crate) received: Window,
+}
+
+impl ClientTraffic {
+    /// Gives the bytes that were sent and received in the last second.
+    pub(crate) fn tick(&mut self) -> [u32; 2] {
+        [&mut self.sent, &mut self.received].map(|window| {
+            window.tick();
+            window.bytes().try_into().unwrap_or(u32::MAX)
+        })
+    }
+}
+
 impl Link {
     fn measure(&mut self, left: u64) {
         let bytes = left.saturating_sub(self.left_at_tick);

@@ -195,9 +195,11 @@ pub struct Delays {
     pub read_ms: u32,
     /// How many heartbeats it has lately missed, from the peer with the second most.
     pub missed_heartbeats: u32,
+    /// How late its last two ticks both were, which shows a lack of CPU.
+    pub tick_ms: u32,
 }
 
-layout!(struct Delays { sync_ms, round_trip_ms, links_ms, checkpoint_ms, lookup_ms, read_ms, missed_heartbeats });
+layout!(struct Delays { sync_ms, round_trip_ms, links_ms, checkpoint_ms, lookup_ms, read_ms, missed_heartbeats, tick_ms });
 
 /// What the links from one node to each peer carry, in bytes a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

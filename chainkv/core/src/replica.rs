@@ -123,7 +123,10 @@ impl Replica {
                         protocol.serve_backup(io, backup, request)?;
                     }
                 }
-                None => gateway.received(io, protocol, conn, bytes),
+                None => {
+                    io.outbox.clients.received.got_through(bytes.len() as u64);
+                    gateway.received(io, protocol, conn, bytes);
+                }
             },
             Event::Closed(conn) => match io.outbox.streams.party(conn) {
                 Some(backup) => {

@@ -203,6 +203,7 @@ impl Gateway {
             }
         }
         if !output.is_empty() {
+            io.outbox.clients.sent.got_through(output.len() as u64);
             io.host.write(conn, output);
         }
         if connection.is_deferred && !was_deferred {

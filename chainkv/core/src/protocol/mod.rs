@@ -235,6 +235,7 @@ impl Protocol {
             lookups: store.lookups_under_way() as u64,
             has_late_read,
             link_usage: io.outbox.links.usage(),
+            client_traffic: io.outbox.clients.tick(),
             draining_links: io.outbox.links.draining(),
         };
         self.health.tick(now, sample);

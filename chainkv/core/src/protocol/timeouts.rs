@@ -43,7 +43,7 @@ pub(super) const HEARTBEAT_MISSED: Span = Span::millis(750);
 /// This much of a round trip is put down to queues while the cluster's own data fills the link.
 pub(super) const QUEUEING: Span = Span::millis(250);
 
-/// On a thin network that data also makes TCP lose packets, so messages may be this much later still.
+/// On a thin network that data also makes TCP lose packets, so messages may be up to this much later.
 pub(super) const RETRANSMISSION: Span = Span::secs(4);
 
 /// How often each link is probed while some link is full.

@@ -15,6 +15,7 @@ mod nemesis;
 mod random;
 mod replacements;
 mod scans;
+mod short_of_cpu;
 mod slow_links;
 mod slow_reads;
 mod upgrades;

@@ -409,6 +409,21 @@ fn the_chain_stays_unless_three_nodes_have_far_wider_links() {
     }
 }
 
+#[test]
+fn a_node_whose_own_clients_take_most_of_its_bandwidth_stays() {
+    let mut lab = cluster(Settings::default());
+    assert_eq!(lab.ask(0, &write(0, VALUE_BYTES)), "+OK");
+    let (before, [head, _, busy, ..]) = (promises(&lab), lab.order_of_chain());
+    lab.narrow(&ALL, 10 * MB);
+    // This is what its replies leave for its peers.
+    lab.narrow_links(|from, _| from == busy, MB / 2);
+    let mut clients = Clients::new(&[head], 8, |it| write(it, VALUE_BYTES));
+    let read = |_| format!("MGET{}", " 0.0".repeat(8));
+    clients.each.extend(Clients::new(&[busy], 2, read).each);
+    clients.run(&mut lab, Span::secs(8));
+    assert_eq!(promises(&lab), before, "the chain changed");
+}
+
 /// Five nodes whose clients fill links of 1 Mbit/s with writes of this length.
 fn thin_network(bytes: u64) -> (Lab, Clients, [usize; 5]) {
     let mut lab = cluster(Settings::default());
@@ -447,5 +462,41 @@ fn a_full_thin_network_does_not_hide_a_dead_node() {
         clients.run(&mut lab, Span::millis(2_500));
         let promised = lab.field(chain[(place + 1) % 5], "promised");
         assert!(!promised.starts_with("e1."), "member {place} is still waited for");
+    }
+}
+
+/// The longest time in which no write succeeds, once a member's messages to the one before are lost.
+fn stop_after_a_cut(bytes_a_second: u64, place: usize) -> Span {
+    let mut lab = cluster(Settings::default());
+    let chain = lab.order_of_chain();
+    lab.narrow(&ALL, bytes_a_second);
+    let mut clients = Clients::new(&ALL, 10, |it| write(it, VALUE_BYTES));
+    clients.run(&mut lab, Span::secs(3));
+    lab.lose(move |from, to, _| (from, to) == (chain[place], chain[place - 1]));
+    let (mut succeeded_at, mut longest) = (lab.now(), Span::ZERO);
+    for _ in 0..100 {
+        if clients.run(&mut lab, Span::millis(100)) > 0 {
+            succeeded_at = lab.now();
+        }
+        longest = longest.max(lab.now().saturating_sub(succeeded_at));
+    }
+    longest
+}
+
+#[test]
+fn a_cut_link_stops_writes_for_under_four_seconds_on_a_full_thin_network() {
+    for place in 1..5 {
+        let stop = stop_after_a_cut(MB, place);
+        assert!(stop < Span::secs(4), "writes stopped for {stop}");
+    }
+}
+
+/// The known issue review-191.
+#[test]
+#[should_panic(expected = "writes stopped")]
+fn a_cut_link_stops_writes_for_under_four_seconds_on_the_thinnest_networks() {
+    for place in 1..5 {
+        let stop = stop_after_a_cut(MB / 8, place);
+        assert!(stop < Span::secs(4), "writes stopped for {stop}");
     }
 }

@@ -4,10 +4,10 @@
 //! A probe begins small, and grows only while it is answered quickly. So it costs little on a
 //! network that is narrow throughout, and only links that have proved far wider change the chain.
 
-use super::Peers;
 use super::round_trips::best_chain;
+use super::{Peers, Sample};
 use crate::chain::{NodeSet, all_nodes};
-use crate::protocol::timeouts::{PROBE_PERIOD, PROBE_RETRY, TICK};
+use crate::protocol::timeouts::{PROBE_PERIOD, PROBE_RETRY, RETRANSMISSION, TICK};
 use crate::window::TICKS_A_SECOND;
 use crate::{NODES, Rates};
 use reprise_host::{Instant, NodeId, Span};
@@ -26,6 +26,8 @@ const LIMIT_MIN: u32 = THIN / TIMES_WIDER;
 /// Where no link carries this many bytes a second, queues hold so few packets that load alone makes
 /// TCP pause.
 const THIN: u32 = 1_500_000;
+/// Below this the pauses are longer still.
+const THINNEST: u32 = THIN / 3;
 
 /// A link that has failed may take a few bytes a second too, as it is tried again.
 const MOVING: u32 = 16 << 10;
@@ -95,20 +97,21 @@ impl Capacity {
     pub(super) fn tick(
         &mut self,
         (me, members): (NodeId, NodeSet),
-        (full, carried): (NodeSet, [u32; NODES]),
+        sample: &Sample,
         is_suspect: bool,
         peers: &Peers,
         now: Instant,
     ) {
-        (self.own.full, self.own.carried) = (full, carried);
+        (self.own.full, self.own.carried) = sample.link_usage;
         let kept = if is_suspect { self.own.limit } else { 0 };
-        self.own.limit = limit(me, members, &self.all_rates(me, peers, now)).unwrap_or(kept);
+        let rates = self.all_rates(me, peers, now);
+        self.own.limit = limit(me, members, &rates, sample.client_traffic).unwrap_or(kept);
         self.forget_contradicted(me, peers, now);
         if self.period_began.is_none_or(|at| now.since(at) >= PROBE_PERIOD) {
             self.period_began = Some(now);
             self.links.iter_mut().for_each(|it| it.best = [0, it.best[0], it.best[1]]);
         }
-        self.links.iter_mut().zip(carried).for_each(|(link, rate)| link.record(rate));
+        self.links.iter_mut().zip(self.own.carried).for_each(|(link, rate)| link.record(rate));
         self.step.take_if(|step| now.since(step.sent_at) > TICK);
     }
 
@@ -209,13 +212,15 @@ impl Capacity {
         })
     }
 
-    /// Whether no link has lately shown itself to be fast.
-    pub(super) fn is_network_thin(&self, me: NodeId, peers: &Peers, now: Instant) -> bool {
-        self.all_rates(me, peers, now)
-            .iter()
-            .flatten()
-            .flat_map(|it| it.proven)
-            .all(|rate| rate < THIN)
+    /// How long load may make TCP pause, judging by the widest link. It is zero unless the network
+    /// is thin. A cut link is noticed this much later, so it is no longer than it need be.
+    pub(super) fn allowance(&self, me: NodeId, peers: &Peers, now: Instant) -> Span {
+        let rates = self.all_rates(me, peers, now);
+        match rates.iter().flatten().flat_map(|it| it.proven).max().unwrap_or(0) {
+            ..THINNEST => RETRANSMISSION,
+            THINNEST..THIN => RETRANSMISSION / 2,
+            THIN.. => Span::ZERO,
+        }
     }
 
     /// Whether data is on its way over this link of a thin network, where that can take seconds.
@@ -230,7 +235,7 @@ impl Capacity {
             peers.heard(now).find(|it| it.0 == from).map(|(_, it)| (it.busy_links, it.rates));
         let sender = if from == me { Some((peers.busy_links, self.own)) } else { peer };
         sender.is_some_and(|(busy, it)| busy.contains(to) && it.carried[to.index()] >= MOVING)
-            && self.is_network_thin(me, peers, now)
+            && self.allowance(me, peers, now) > Span::ZERO
     }
 
     fn all_rates(&self, me: NodeId, peers: &Peers, now: Instant) -> [Option<Rates>; NODES] {
@@ -242,14 +247,21 @@ impl Capacity {
 }
 
 /// The least rate at which a link between `me` and another member is full. The link may only have
-/// had its share of either machine's capacity, so all that those sent or received counts.
-fn limit(me: NodeId, members: NodeSet, rates: &[Option<Rates>; NODES]) -> Option<u32> {
+/// had its share of either machine's capacity, so all that those sent or received counts. This
+/// node's clients count only here, so that they cannot excuse the other end.
+fn limit(
+    me: NodeId,
+    members: NodeSet,
+    rates: &[Option<Rates>; NODES],
+    [to_clients, from_clients]: [u32; 2],
+) -> Option<u32> {
     let others = members.iter().filter(|&node| node != me && rates[node.index()].is_some());
     let limits = others.flat_map(|other| [(me, other), (other, me)]).filter_map(|(from, to)| {
         let sender = rates[from.index()].filter(|it| it.full.contains(to))?;
-        let sent = sender.carried.into_iter().fold(0, u32::saturating_add);
-        let received = rates.iter().flatten().map(|it| it.carried[to.index()]);
-        Some(received.fold(0, u32::saturating_add).max(sent).max(LIMIT_MIN))
+        let (sent, received) = if from == me { (to_clients, 0) } else { (0, from_clients) };
+        let sent = sender.carried.into_iter().fold(sent, u32::saturating_add);
+        let carried = rates.iter().flatten().map(|it| it.carried[to.index()]);
+        Some(carried.fold(received, u32::saturating_add).max(sent).max(LIMIT_MIN))
     });
     limits.min().filter(|&limit| limit <= LIMIT_MAX)
 }

@@ -94,6 +94,8 @@ pub(super) struct Sample {
     pub(super) has_late_read: bool,
     /// The peers whose links are full, and the bytes a second that each link carries.
     pub(super) link_usage: (NodeSet, [u32; NODES]),
+    /// The bytes a second that it sends to its clients, and receives from them.
+    pub(super) client_traffic: [u32; 2],
     /// The peers that are taking in a backlog.
     pub(super) draining_links: NodeSet,
 }
@@ -114,6 +116,8 @@ pub(super) struct Health {
     losses: LossMeter,
     sample: Sample,
     ticked_at: Instant,
+    /// How late the last two ticks were.
+    lateness: [Span; 2],
     /// Rises while this node is slow and falls while it is not. Once it is high enough `slow` is
     /// set, until it has fallen to zero.
     score: Span,
@@ -151,6 +155,7 @@ impl Health {
             losses: LossMeter::default(),
             sample: Sample::default(),
             ticked_at: Instant(Span::ZERO),
+            lateness: [Span::ZERO; 2],
             score: Span::ZERO,
             slow: None,
             probation: PROBATION,
@@ -181,8 +186,9 @@ impl Health {
     pub(super) fn tick(&mut self, now: Instant, sample: Sample) {
         // Time that the process spent paused says nothing about its disk or its links.
         let elapsed = now.since(self.ticked_at).min(TICK + TICK / 4);
-        let is_network_thin = self.capacity.is_network_thin(self.me, &self.peers, now);
-        self.peers.tick(is_network_thin, sample.draining_links, now);
+        self.lateness = [now.since(self.ticked_at).saturating_sub(TICK), self.lateness[0]];
+        let allowance = self.capacity.allowance(self.me, &self.peers, now);
+        self.peers.tick(allowance, sample.draining_links, now);
         self.losses.tick(now, &self.peers, elapsed == now.since(self.ticked_at));
         let has_committed = sample.committed > self.sample.committed;
         (self.sample, self.ticked_at) = (sample, now);
@@ -199,8 +205,8 @@ impl Health {
 
     fn tick_capacity(&mut self, now: Instant) {
         let members = self.watched.iter().flat_map(|it| it.chain.nodes()).collect();
-        let (usage, is_suspect) = (self.sample.link_usage, self.score > Span::ZERO);
-        self.capacity.tick((self.me, members), usage, is_suspect, &self.peers, now);
+        let is_suspect = self.score > Span::ZERO;
+        self.capacity.tick((self.me, members), &self.sample, is_suspect, &self.peers, now);
     }
 
     fn tick_reads(&mut self, now: Instant) {
@@ -252,6 +258,10 @@ impl Health {
             }
             Some(_) if self.checkpoints.step_age() >= step_max => {
                 (Some(Slowness::Checkpoint), self.probation)
+            }
+            // Its round trips scatter, so once they have raised a suspicion its ticks decide.
+            _ if self.score > Span::ZERO && self.is_short_of_cpu(now) => {
+                (Some(Slowness::Link), self.score + TICK + millis(self.delays(now).tick_ms))
             }
             _ => match self.slowness_now(now) {
                 None => (None, self.score.saturating_sub(elapsed)),
@@ -326,6 +336,11 @@ impl Health {
             || self.capacity.is_narrow(self.me, self.sample.last_chain, &self.peers, now)
     }
 
+    fn is_short_of_cpu(&self, now: Instant) -> bool {
+        let floor = Span::millis(self.settings.slow_ms) * TIMES_USUAL;
+        millis(self.delays(now).tick_ms) > floor + self.usual(now, |it| it.tick_ms) * TIMES_USUAL
+    }
+
     fn is_lossy(&self, now: Instant, divisor: u64) -> bool {
         let usual = u64::from(self.usual_of(now, |it| it.missed_heartbeats));
         u64::from(self.losses.missed()) > (MISSED_MAX + usual * TIMES_USUAL) / divisor
@@ -370,6 +385,7 @@ impl Health {
             lookup_ms: in_millis(self.lookups.longest()),
             read_ms: in_millis(self.reads.latency(now)),
             missed_heartbeats: self.losses.missed(),
+            tick_ms: in_millis(self.lateness[0].min(self.lateness[1])),
         }
     }
 

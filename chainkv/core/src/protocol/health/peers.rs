@@ -2,7 +2,7 @@
 //! it depends on what a heartbeat said, not on when it came.
 
 use crate::chain::{NodeSet, all_nodes};
-use crate::protocol::timeouts::{QUEUEING, RETRANSMISSION};
+use crate::protocol::timeouts::QUEUEING;
 use crate::{Chain, NODES, Status};
 use reprise_host::{Instant, NodeId, Span};
 
@@ -13,6 +13,8 @@ pub(in crate::protocol) struct Peers {
     round_trips: [RoundTrip; NODES],
     /// When data last filled a thin network, which may hold up each peer.
     crowded_at: [Option<Instant>; NODES],
+    /// For how long it may.
+    allowance: Span,
     /// This node's own [`Status::busy_links`].
     pub(in crate::protocol) busy_links: NodeSet,
 }
@@ -45,14 +47,15 @@ impl RoundTrip {
 
 impl Peers {
     pub(in crate::protocol) fn new(me: NodeId, silence: Span) -> Peers {
-        let (round_trips, crowded_at, busy_links) = Default::default();
-        Peers { me, silence, latest: [None; NODES], round_trips, crowded_at, busy_links }
+        let (round_trips, crowded_at, allowance, busy_links) = Default::default();
+        Peers { me, silence, latest: [None; NODES], round_trips, crowded_at, allowance, busy_links }
     }
 
     /// A backlog for a node that has failed is no sign of load. So a link excuses only other nodes, and
     /// only while both ends are on time, unless it is seen to be `draining`.
-    pub(super) fn tick(&mut self, is_network_thin: bool, draining: NodeSet, now: Instant) {
-        if !is_network_thin {
+    pub(super) fn tick(&mut self, allowance: Span, draining: NodeSet, now: Instant) {
+        self.allowance = allowance;
+        if allowance == Span::ZERO {
             self.crowded_at = Default::default();
             return;
         }
@@ -76,7 +79,7 @@ impl Peers {
             witnesses().next().is_none()
                 || witnesses().any(|(_, it)| it.hears_on_time.contains(peer))
         };
-        if is_crowded && is_up() { RETRANSMISSION } else { Span::ZERO }
+        if is_crowded && is_up() { self.allowance } else { Span::ZERO }
     }
 
     /// The peers that are heard without any [`Self::allowance`].

@@ -239,4 +239,42 @@ mod tests {
         // A twentieth of a second at 1 Mbit/s.
         assert!(socket.tcp_notsent_lowat().unwrap() <= 6_250);
     }
+
+    /// The limit alone is not enough: the kernel would add each write to its last unsent one.
+    #[test]
+    fn the_kernel_keeps_to_that_limit_when_a_peer_stops_reading() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, peer) = (listener.local_addr().unwrap(), NodeId(1));
+        let mut outbound = Outbound::new(&Setup {
+            node: NodeId(0),
+            cluster: 1,
+            peers: Addresses::new([None, Some(address)]),
+            peer_listen: address,
+            listen: address,
+            directory: Default::default(),
+            tls: None,
+        });
+        let (poll, now) = (mio::Poll::new().unwrap(), Instant(Span::ZERO));
+        outbound.send(peer, &[], true);
+        outbound.flush(poll.registry(), now);
+        let (receiver, _) = listener.accept().unwrap();
+        let stream = outbound.0[1].stream.as_mut().unwrap();
+        SockRef::from(&stream.socket).set_tcp_user_timeout(None).unwrap();
+        let (mut taken, mut held) = (0, 0);
+        // What is merely on its way counts as held too, so a busy machine may need several tries.
+        for _ in 0..2_000 {
+            stream.writable = true;
+            while stream.writable {
+                let mut output = BytesMut::zeroed(3_000);
+                stream.send(&mut output).unwrap();
+                taken += 3_000 - output.len();
+            }
+            held = taken - rustix::io::ioctl_fionread(&receiver).unwrap() as usize;
+            if held <= 3 * SLICE_BYTES_MIN {
+                return;
+            }
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        panic!("it holds {held} bytes");
+    }
 }

@@ -1,0 +1,55 @@
+//! Nodes that run for only a moment at a time.
+
+use crate::lab::{ALL, Lab};
+use reprise_host::Span;
+
+/// Lets these machines run for 4 ms after each pause.
+fn starve(lab: &mut Lab, machines: &[usize], pause: Span, lasts: Span) {
+    let end = lab.now() + lasts;
+    while lab.now() + pause < end {
+        lab.pause(machines);
+        lab.wait(pause);
+        lab.resume(machines);
+        lab.wait(Span::millis(4));
+    }
+}
+
+/// A cluster on a busy network, which lengthens the usual round trip. Its nodes tick at different times.
+fn cluster(seed: u64) -> Lab {
+    let mut lab = Lab::new(seed);
+    let mut random = fastrand::Rng::with_seed(seed);
+    for machine in ALL {
+        lab.wait(Span::millis(random.u64(..500)));
+        lab.start(&[machine]);
+    }
+    lab.recover(&ALL);
+    lab.delay(|_, _| Span::millis(8));
+    lab.wait(Span::secs(3));
+    lab
+}
+
+#[test]
+fn a_node_that_is_short_of_cpu_leaves_within_five_seconds_and_returns_once_it_has_enough() {
+    for seed in 0..30 {
+        let mut lab = cluster(seed);
+        let victim = lab.order_of_chain()[seed as usize % 5];
+        let others: Vec<_> = ALL.into_iter().filter(|&it| it != victim).collect();
+        let pause = Span::millis(390 + seed * 4);
+        starve(&mut lab, &[victim], pause, Span::secs(5));
+        assert!(lab.is_chain(&others), "with seed {seed} it is still in the chain");
+        let promised = lab.field(others[0], "promised");
+        starve(&mut lab, &[victim], pause, Span::secs(20));
+        assert_eq!(lab.field(others[0], "promised"), promised, "with seed {seed} it came back");
+        lab.await_chain(&ALL);
+    }
+}
+
+#[test]
+fn the_chain_stays_while_all_nodes_are_short_of_cpu() {
+    for seed in 0..10 {
+        let mut lab = cluster(seed);
+        let promised = lab.field(0, "promised");
+        starve(&mut lab, &ALL, Span::millis(300 + seed * 20), Span::secs(20));
+        assert_eq!(lab.field(0, "promised"), promised, "with seed {seed}");
+    }
+}
