@@ -132,3 +132,4 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 Each bug that [the audit](../docs/audit/README.md) found, and that has been fixed, has a file `bug-ID-short-name.md`: how it showed, its cause, the fix, its test, its cost,
 and what a review tried against the fix. A bug with several IDs has one file, which names them all. The files `bug-review-*` are bugs that those reviews found,
 and `bug-check-*` bugs in the checks themselves. Some fixes hid older planted bugs; see [how those are guarded again](guards-that-new-rules-had-weakened.md).
+The findings in other people's software were [run again on the corrected simulator](findings-on-the-corrected-simulator.md).
