@@ -338,7 +338,7 @@ fn a_restore_can_be_run_again_whichever_call_it_was_killed_at() {
     let mut nodes = Nodes::with_one_stopped();
     assert_success(&nodes.run("backup", "copy"));
     nodes.lose_every_disk();
-    for call in ["fsync", "fdatasync", "rename"] {
+    for call in ["fsync", "fdatasync", "renameat"] {
         for number in 1.. {
             let mut restore = Command::new("strace");
             let kill = format!("--inject={call}:signal=KILL:when={number}");

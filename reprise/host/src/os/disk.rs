@@ -2,18 +2,23 @@
 
 use crate::os::{HostError, once_released};
 use crate::{Disk, DiskError, File};
+use nix::dir::{Dir, Entry, Type};
+use nix::errno::Errno;
+use nix::fcntl::{AtFlags, OFlag, openat, renameat};
+use nix::sys::stat::{Mode, SFlag, fstatat};
+use nix::unistd::{UnlinkatFlags, unlinkat};
 use rustix::fs::{Advice, fadvise};
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 /// A directory that no other process can lock while this value lives. Only their owner can read
 /// the files and directories that it makes.
 pub struct Directory {
-    path: PathBuf,
-    /// The lock is on the directory itself, so there is no lock file to list or to go stale.
+    /// The lock is on the directory itself, so there is no lock file to list or to go stale. Files
+    /// are named relative to this handle, since the path may come to name another process's directory.
     handle: fs::File,
 }
 
@@ -24,7 +29,7 @@ impl Directory {
             create_durably(&std::path::absolute(path)?)?;
             let handle = fs::File::open(path)?;
             once_released(ErrorKind::WouldBlock, || Ok(handle.try_lock()?))?;
-            Ok(Directory { path: path.into(), handle })
+            Ok(Directory { handle })
         };
         lock().map_err(|error: io::Error| match error.kind() {
             ErrorKind::WouldBlock => HostError::Locked(path.into()),
@@ -32,11 +37,24 @@ impl Directory {
         })
     }
 
-    fn open_file(&self, name: &str, create: bool) -> Result<Arc<dyn File>, DiskError> {
-        let mut options = fs::File::options();
-        options.read(true).write(true).create_new(create).mode(0o600);
-        let file = options.open(self.path.join(name));
-        Ok(Arc::new(RealFile { file: file.map_err(disk_error)?, synced: Mutex::new(Ok(())) }))
+    fn open_file(&self, name: &str, flags: OFlag) -> Result<Arc<dyn File>, DiskError> {
+        let flags = flags | OFlag::O_RDWR | OFlag::O_CLOEXEC;
+        let file = loop {
+            match openat(&self.handle, name, flags, Mode::S_IRUSR | Mode::S_IWUSR) {
+                Err(Errno::EINTR) => {}
+                opened => break opened.map_err(disk_error)?.into(),
+            }
+        };
+        Ok(Arc::new(RealFile { file, synced: Mutex::new(Ok(())) }))
+    }
+
+    fn is_folder(&self, entry: &Entry) -> bool {
+        // Not every file system gives the type with the name.
+        let by_status = || {
+            fstatat(&self.handle, entry.file_name(), AtFlags::AT_SYMLINK_NOFOLLOW)
+                .is_ok_and(|it| it.st_mode & SFlag::S_IFMT.bits() == SFlag::S_IFDIR.bits())
+        };
+        entry.file_type().map_or_else(by_status, |it| it == Type::Directory)
     }
 }
 
@@ -47,7 +65,8 @@ fn create_durably(path: &Path) -> io::Result<()> {
     fs::File::open(parent)?.sync_all()
 }
 
-fn disk_error(error: io::Error) -> DiskError {
+fn disk_error(error: impl Into<io::Error>) -> DiskError {
+    let error = error.into();
     match error.kind() {
         ErrorKind::NotFound => DiskError::NotFound,
         ErrorKind::UnexpectedEof => DiskError::PastEnd,
@@ -61,7 +80,9 @@ fn disk_error(error: io::Error) -> DiskError {
 impl Disk for Directory {
     fn create(&self, name: &str) -> Result<Arc<dyn File>, DiskError> {
         match self.remove(name) {
-            Ok(()) | Err(DiskError::NotFound) => self.open_file(name, true),
+            Ok(()) | Err(DiskError::NotFound) => {
+                self.open_file(name, OFlag::O_CREAT | OFlag::O_EXCL)
+            }
             Err(error) => Err(error),
         }
     }
@@ -71,16 +92,17 @@ impl Disk for Directory {
     }
 
     fn open(&self, name: &str) -> Result<Arc<dyn File>, DiskError> {
-        self.open_file(name, false)
+        self.open_file(name, OFlag::empty())
     }
 
     fn list(&self) -> Result<Vec<String>, DiskError> {
         let mut names = Vec::new();
-        for entry in fs::read_dir(&self.path).map_err(disk_error)? {
+        let flags = OFlag::O_RDONLY | OFlag::O_CLOEXEC;
+        for entry in Dir::openat(&self.handle, ".", flags, Mode::empty()).map_err(disk_error)? {
             let entry = entry.map_err(disk_error)?;
             // Directories, such as lost+found, and names that are not text were not made by a node.
-            if !entry.file_type().map_err(disk_error)?.is_dir() {
-                names.extend(entry.file_name().into_string());
+            if !self.is_folder(&entry) {
+                names.extend(entry.file_name().to_str().map(String::from));
             }
         }
         names.sort();
@@ -88,11 +110,11 @@ impl Disk for Directory {
     }
 
     fn rename(&self, from: &str, to: &str) -> Result<(), DiskError> {
-        fs::rename(self.path.join(from), self.path.join(to)).map_err(disk_error)
+        renameat(&self.handle, from, &self.handle, to).map_err(disk_error)
     }
 
     fn remove(&self, name: &str) -> Result<(), DiskError> {
-        fs::remove_file(self.path.join(name)).map_err(disk_error)
+        unlinkat(&self.handle, name, UnlinkatFlags::NoRemoveDir).map_err(disk_error)
     }
 
     fn sync(&self) -> Result<(), DiskError> {
@@ -133,6 +155,36 @@ impl File for RealFile {
     }
 
     fn drop_cache(&self) -> Result<(), DiskError> {
-        fadvise(&self.file, 0, None, Advice::DontNeed).map_err(|errno| disk_error(errno.into()))
+        fadvise(&self.file, 0, None, Advice::DontNeed).map_err(disk_error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_directory_that_was_moved_away_leaves_its_replacement_alone() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("data");
+        let old = Directory::lock(&path).unwrap();
+        for name in ["log", "incoming"] {
+            old.create(name).unwrap();
+        }
+        fs::create_dir(path.join("lost+found")).unwrap();
+        fs::rename(&path, folder.path().join("moved")).unwrap();
+        let new = Directory::lock(&path).unwrap();
+        let names = ["incoming", "log", "next", "state"];
+        for name in names {
+            new.create(name).unwrap().write(0, name.as_bytes()).unwrap();
+        }
+
+        old.open("log").unwrap().write(0, b"old").unwrap();
+        old.create("next").unwrap();
+        old.rename("incoming", "state").unwrap();
+        old.remove("log").unwrap();
+        assert_eq!(new.list().unwrap(), names);
+        names.iter().for_each(|&it| assert_eq!(fs::read_to_string(path.join(it)).unwrap(), it));
+        assert_eq!(old.list().unwrap(), ["next", "state"]);
     }
 }
