@@ -46,10 +46,11 @@ pub fn table(addresses: &[Address], statuses: &[Result<Status>]) -> String {
 
 /// What is wrong with the cluster, in sentences. `members` nodes are in a chain that is serving.
 pub fn findings(answered: &[&Status], members: usize) -> Vec<String> {
-    let mut lines = Vec::new();
-    if members == 0 && answered.iter().any(|status| status.is("quorum")) {
+    let mut lines = Vec::from_iter(doubt(answered.iter().copied()));
+    let is_unexplained = members == 0 && lines.is_empty();
+    if is_unexplained && answered.iter().any(|status| status.is("quorum")) {
         lines.push("No chain is serving, but there is a quorum, so one should form soon.".into());
-    } else if members == 0 && !answered.is_empty() {
+    } else if is_unexplained && !answered.is_empty() {
         let voters = answered.iter().filter(|status| status.is("voter")).count();
         lines.push(format!(
             "NO QUORUM, so no node is serving. Nodes that answer: {}. Voters among them: {voters}.\n\
@@ -71,7 +72,6 @@ pub fn findings(answered: &[&Status], members: usize) -> Vec<String> {
         ));
     }
     lines.extend(answered.iter().filter_map(|status| stray_copy(status, &used)));
-    lines.extend(doubt(answered.iter().copied()));
     let slow = answered.iter().flat_map(|status| status.field("slow_nodes").split(','));
     for node in slow.filter_map(|name| name.strip_prefix('n')).collect::<BTreeSet<_>>() {
         let own = answered.iter().find(|status| status.field("node") == node);
@@ -147,6 +147,16 @@ fn cell<'a>(status: &'a Status, field: &str) -> &'a str {
         (true, true) => "yes",
         (true, false) => "no",
         (false, _) => status.field(field),
+    }
+}
+
+#[test]
+fn an_upgrade_that_waits_gives_no_other_advice() {
+    for quorum in ["0", "1"] {
+        let fields = [("quorum", quorum), ("doubtful_nodes", "n0,n1")];
+        let fields = fields.map(|(name, value)| (name.into(), value.into())).into();
+        let lines = findings(&[&Status { address: Address::local(6379).remove(0), fields }], 0);
+        assert!(lines.len() == 1 && lines[0].contains("WAITS"), "{lines:?}");
     }
 }
 

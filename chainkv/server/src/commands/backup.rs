@@ -103,7 +103,8 @@ pub fn restore(arguments: &RestoreArguments) -> Result<ExitCode> {
 fn advise(error: BackupError) -> anyhow::Error {
     let advice = match error {
         BackupError::NoChain => {
-            "See `chainkv status`. If the cluster is lost, --salvage saves what this directory holds"
+            "See `chainkv status`. If the nodes run an earlier version, back up with the program that they run. \
+             If that has no `backup`, or the cluster is lost, --salvage saves what this directory holds"
         }
         BackupError::Incomplete { .. } | BackupError::OtherLineage | BackupError::Blank => {
             "Start the node, wait until `chainkv status` exits with 0, stop it, and try again"

@@ -273,7 +273,10 @@ fn a_backup_is_refused_for_a_directory_of_an_earlier_lineage_that_is_further_alo
 fn what_is_left_of_a_dead_cluster_is_saved_and_restored_only_under_a_flag() {
     let mut nodes = Nodes::with_one_stopped();
     nodes.processes = Default::default();
-    assert_unable(&nodes.run("backup --wait 1", "copy"), "--salvage");
+    let refusal = nodes.run("backup --wait 1", "copy");
+    assert_unable(&refusal, "--salvage");
+    // Nodes of another protocol are just as silent.
+    assert_unable(&refusal, "back up with the program that they run");
     assert_unable(&nodes.run("restore --salvage", "copy"), "`manifest` is missing");
     let salvage = nodes.run("backup --salvage", "copy");
     assert!(salvage.status.success() && text(&salvage).contains("MAY LACK"), "{}", text(&salvage));
