@@ -55,3 +55,5 @@ A recovery names three nodes, so somebody must have put old disks back in two of
 The upgrade's first step, that `status` exits with 0, excludes the case. `an_upgrade_waits_if_four_abandoned_disks_went_on_and_then_lost_the_recovered_node` shows it, and is expected to fail.
 
 **Review.** The rules on sessions and members came from it. With those, 120 upgrades of real processes of 3b9bb35, stopped under load after random kills, stops and pauses, needed no operator and lost nothing.
+A second review killed real clusters of 3b9bb35 under load, and upgraded them. With one node beyond the log, or one or two wiped, no operator was needed. With two beyond it, or one and a wiped one, the upgrade waited,
+and the steps that `status` gave ended the wait. Nothing was lost. Both tests of the kept files fail if the files are not kept.

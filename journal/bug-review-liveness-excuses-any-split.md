@@ -22,3 +22,5 @@ In `chainkv/sim/tests/checks/firing/liveness.rs`, each with a bug that the old c
 
 ## Cost
 None to the store. The operator takes ancestry from the store's own `Lineage::kept_of`, so a mistake there could still be excused; `schedules/lineages.rs` tests that.
+
+**Review.** A hunt with `forced-recovery.toml` raised no false alarm in 394 seeds and 25,241 short runs. By reading, the excuse for five blank disks applies only if the simulator itself has seen each of them lose data.

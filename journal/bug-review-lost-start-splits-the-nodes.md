@@ -17,3 +17,6 @@ Some of those seeds had a different end: every disk was blank, and one held a co
 
 ## Cost
 None.
+
+**Review.** In 1,501 random schedules with a lost START (`schedules/random.rs`), no disk gave up its data and no count was lost. The old lineage had gone on in about half of them.
+A disk with an entry beyond the fork stays out even if that entry never committed, so an operator must then empty one side.

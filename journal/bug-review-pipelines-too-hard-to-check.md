@@ -17,3 +17,6 @@ The comparison with brute force now covers writes that were given up, and checks
 
 ## Cost
 Only a history on which the search has given up pays for the new proof, which has its own budget. A history can still be too hard, for example if its values repeat.
+
+**Review.** No proof found a violation in 600,000 histories that one machine really produced, with every command, repeated values and lost replies (`chainkv/sim/tests/checks/good_histories.rs`),
+nor in 100,000 each for the models of `RegisterClients` and of executables. Hunts of 1,000 seeds each on the Raft and omnipaxos examples found nothing.

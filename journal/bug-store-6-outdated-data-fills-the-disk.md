@@ -30,3 +30,6 @@ Three tests waited for the node's exit, and now wait for the deletion or for 30 
 ## Cost
 The snapshot starts again, and twice if the node had to wait. A disk that is full only for a moment, during such a copy, loses its outdated data too.
 A log write that meets the full disk in the moment before the snapshot is removed still costs the vote. If even the mark's contents do not fit, the disk becomes blank, which is safe.
+
+**Review.** `chainkv/fuzz/tests/schedules/deletions.rs` aims crashes, wipes, partitions and orders at the deletion. In 2,001 schedules, 1,885 of which reached one, no count was lost or acknowledged twice.
+If the node had to exit, and crashes again before its next process has written a batch, its disk becomes blank and forgets its promise, as after a wipe. With two real wipes, that needs `recover`.

@@ -3,6 +3,7 @@
 
 mod after_unknown;
 mod backlogs;
+mod deletions;
 mod full_disks;
 mod lab;
 mod lease_wait;

@@ -14,7 +14,7 @@ pub fn seeds() -> std::ops::Range<u64> {
 }
 
 #[derive(Default)]
-struct Counter {
+pub struct Counter {
     /// Each with its machine, and with the lineage and highest count from when it was sent.
     waiting: Vec<(ConnId, usize, (usize, u64))>,
     /// In the order in which they first acknowledged a write, with their counts.
@@ -27,7 +27,7 @@ impl Counter {
         (self.lineages.len().saturating_sub(1), highest.copied().unwrap_or(0))
     }
 
-    fn load(&mut self, lab: &mut Lab, machine: usize, span: Span) {
+    pub fn load(&mut self, lab: &mut Lab, machine: usize, span: Span) {
         self.waiting.push((lab.send(machine, "INCR count"), machine, self.latest()));
         let end = lab.now() + span;
         while lab.step(end) {
@@ -51,14 +51,14 @@ impl Counter {
         assert!(self.lineages[at].1.insert(count), "{count} was acknowledged twice");
     }
 
-    fn finish(&mut self, lab: &mut Lab, machine: usize) {
+    pub fn finish(&mut self, lab: &mut Lab, machine: usize) {
         let floor = self.latest();
         let reply = lab.persist(machine, "INCR count").expect("the cluster does not serve");
         self.acknowledged(lab.field(machine, "lineage"), reply[1..].parse().unwrap(), floor);
     }
 }
 
-fn some_time(random: &mut Rng) -> Span {
+pub fn some_time(random: &mut Rng) -> Span {
     let longest = [50, 500, 5_000][random.usize(..3)];
     Span::millis(random.u64(1..longest))
 }
@@ -191,5 +191,58 @@ fn one_intact_replica_is_enough_however_many_recoveries_the_others_missed() {
             lab.wait(Span::secs(3));
         }
         assert_eq!(lab.get(0, "count"), count.to_string());
+    }
+}
+
+/// The head loses its START, or its disk, once others have entered the new lineage. The order may
+/// leave out the only nodes that hold the last counts, which then stay out rather than lose them.
+#[test]
+fn a_recovery_whose_start_is_lost_makes_no_disk_give_up_a_count() {
+    for seed in seeds() {
+        println!("seed {seed}");
+        let (mut lab, mut random) = (Lab::founded(seed), Rng::with_seed(seed));
+        let (mut machines, mut counter) = (ALL.to_vec(), Counter::default());
+        random.shuffle(&mut machines);
+        counter.finish(&mut lab, 0);
+        let old_disks = ALL.map(|machine| lab.disk(machine));
+        lab.slow_down(Span::millis([1, 10, 60][random.usize(..3)]));
+        let (named, absent) = machines.split_at(3);
+        if random.bool() {
+            lab.split(&[&machines[2..]]);
+            lab.await_chain(&machines[2..]);
+            (0..random.u8(1..60)).for_each(|_| counter.finish(&mut lab, absent[0]));
+            lab.put_disk(machines[2], &old_disks[machines[2]]);
+        }
+        lab.split(&[named, absent]);
+        lab.start(named);
+        let (_, floor) = counter.latest();
+        let old = lab.field(absent[0], "lineage");
+        lab.lose(|_, _, kind| ["append", "fetched", "snapshot_offer"].contains(&kind));
+        assert_eq!(lab.force(named), "+OK");
+        let end = lab.now() + Span::secs(20);
+        while named[1..].iter().all(|&it| lab.field(it, "lineage") == old) && lab.step(end) {}
+        lab.wait(Span::millis(random.u64(..200)));
+        lab.put_disk(named[0], &old_disks[named[0]]);
+        lab.lose(|_, _, _| false);
+        lab.start(&named[..random.usize(1..=3)]);
+        for _ in 0..6 {
+            split_at_random(&mut lab, &mut random, ALL.to_vec());
+            lab.start(&machines[random.usize(..5)..][..1]);
+            counter.load(&mut lab, random.usize(..5), some_time(&mut random));
+        }
+        lab.split(&[&ALL]);
+        (0..20).for_each(|turn| counter.load(&mut lab, turn % 5, Span::secs(1)));
+        assert!(lab.exits().is_empty());
+        // An entry beyond the fork keeps its disk out even if it never committed.
+        if lab.field(absent[0], "serving") == "0" {
+            let (kept, entered): (Vec<_>, Vec<_>) =
+                ALL.iter().partition(|&&it| lab.field(it, "lineage") == old);
+            assert!(!kept.is_empty(), "all five have followed, and no chain serves");
+            lab.wipe(&entered);
+            lab.start(&entered);
+            lab.force(&[kept, entered].concat());
+            lab.await_chain(&ALL);
+        }
+        assert!(lab.get(0, "count").parse::<u64>().unwrap() >= floor);
     }
 }

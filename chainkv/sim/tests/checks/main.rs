@@ -3,6 +3,7 @@
 
 mod copies;
 mod firing;
+mod good_histories;
 mod guided;
 mod hints;
 mod injected_bug;
