@@ -6,7 +6,7 @@ use super::Protocol;
 use super::health::Verdict;
 use crate::chain::{MAJORITY, all_nodes};
 use crate::engine::StorageError;
-use crate::io::{Io, info};
+use crate::io::{Io, info, warning};
 use crate::{CheckEvent, Epoch, Lineage, LineageId, NODES, Status};
 use alloc::format;
 use reprise_host::{Instant, NodeId, Span, emit, sometimes};
@@ -96,8 +96,7 @@ impl Protocol {
         } else if self.is_superseded_by(other, now) {
             true
         } else if self.is_rolled_back_from(other, now) {
-            // One disk's word is not enough to give data up.
-            false
+            self.must_yield_to(other, now)
         } else {
             return Ok(());
         };
@@ -112,6 +111,9 @@ impl Protocol {
             self.catch_up.snapshot.discard(io);
         } else if may_give_up {
             sometimes!(io.host, "lineage.data_given_up");
+            if let Err(error) = self.store.mark_successor(&*io.host.disk(), *other) {
+                warning!(io.host, "this disk may become blank, as its mark was not saved: {error}");
+            }
             let (ours, theirs) = (self.lineage().id, other.id);
             return Err(StorageError::Superseded(format!(
                 "this node's data is of lineage {ours}, but the cluster has gone on in {theirs}"
@@ -173,6 +175,18 @@ impl Protocol {
         let is_unopposed = || nodes().any(has_entered) && !nodes().any(has_gone_on);
         nodes().filter(is_no_rival).count() == NODES
             && (self.witnesses(other, now) > 0 || is_unopposed())
+    }
+
+    /// Whether two disks show that `other` has served, and at most two hold data that it dropped. That
+    /// is what is left if its chain loses a disk before the absent nodes hear of it. One disk's word is
+    /// not enough to give data up, and three disks may have served since.
+    fn must_yield_to(&self, other: &Lineage, now: Instant) -> bool {
+        let own = self.status(now);
+        let nodes = self.heard_of_any_lineage(now).map(|(_, peer)| peer).chain([&own]);
+        let holds_more = |node: &&Status| {
+            !node.blank && other.kept_of(&node.lineage).is_some_and(|it| node.last_position > it)
+        };
+        self.witnesses(other, now) >= MAJORITY - 1 && nodes.filter(holds_more).count() < MAJORITY
     }
 
     /// How many peers hold the first START of `other` on a used disk, and show that it committed.

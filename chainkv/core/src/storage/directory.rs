@@ -22,8 +22,8 @@ const DAMAGED: &str = "damaged";
 /// and the directory's, so that a repeated restore can tell that nothing is left to do. It is empty
 /// if the data is what remains of a log that may have been damaged.
 pub(super) const RESTORED: &str = "restored";
-/// While this exists, the data is of a lineage that the node has given up.
-const SUPERSEDED: &str = "superseded";
+/// While this exists, the data is of a lineage that the node has given up; see `superseded.rs`.
+pub(super) const SUPERSEDED: &str = "superseded";
 /// While this exists, the data is being deleted; see `outdated.rs`.
 pub(super) const OUTDATED: &str = "outdated";
 /// The prefix of files that were found damaged. They are kept for an operator to salvage.
@@ -145,7 +145,7 @@ pub(super) fn forget_restore(disk: &dyn Disk) -> Result<(), DiskError> {
     }
 }
 
-/// Tells the next process to set the data aside, and start blank.
+/// Tells the next process to set the data aside.
 pub(crate) fn mark_superseded(disk: &dyn Disk) -> Result<(), DiskError> {
     mark(disk, SUPERSEDED)
 }

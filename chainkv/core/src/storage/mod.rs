@@ -24,6 +24,7 @@ mod sealed;
 mod segment_format;
 mod segments;
 mod summary;
+mod superseded;
 mod table;
 mod trial;
 mod values;
@@ -124,10 +125,10 @@ impl Store {
                 Store { found_damage: true, ..Store::recover(disk, host, config, hash_key)? }
             }
             Err(StorageError::Superseded(why)) => {
-                emit!(host, CheckEvent::Superseded);
-                warning!(host, "keeping the data as `superseded.*` to start blank, because {why}");
-                directory::set_aside(&*disk, host, directory::SUPERSEDED_DATA)?;
-                Store::recover(disk, host, config, hash_key)?
+                let kept = superseded::set_aside(host, &why)?;
+                let mut store = Store::recover(disk, host, config, hash_key)?;
+                kept.into_iter().for_each(|kept| store.resume(kept));
+                store
             }
             Err(StorageError::Outdated) => {
                 let kept = outdated::delete(host)?;

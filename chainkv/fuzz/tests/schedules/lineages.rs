@@ -542,3 +542,74 @@ fn a_late_answer_to_a_fetch_does_not_end_the_recovered_chain() {
     lab.wait(arrival.saturating_sub(lab.now()) + Span::secs(1));
     assert_eq!(lab.field(0, "promised"), before);
 }
+
+/// The first two nodes hold a write that never committed, and are cut off. The other three have recovered.
+fn with_a_recovery_that_missed_an_unacknowledged_write() -> (Lab, [usize; 2], [usize; 3]) {
+    let mut lab = Lab::founded(1);
+    lab.set(0, "key", "early");
+    let [head, second, rest @ ..] = lab.order_of_chain();
+    lab.kill(&rest);
+    lab.send(head, "SET key unacknowledged");
+    lab.wait(Span::millis(100));
+    lab.split(&[&rest, &[head, second]]);
+    lab.start(&rest);
+    lab.recover(&rest);
+    lab.set(rest[0], "key", "late");
+    (lab, [head, second], rest)
+}
+
+#[test]
+fn a_recovered_chain_may_lose_a_disk_before_the_absent_nodes_hear_of_it() {
+    for copies_the_old_history in [false, true] {
+        let (mut lab, absent, named) = with_a_recovery_that_missed_an_unacknowledged_write();
+        lab.wipe(&named[..1]);
+        if copies_the_old_history {
+            lab.split(&[&[named[0], absent[0], absent[1]], &named[1..]]);
+        }
+        lab.start(&named[..1]);
+        lab.until(|lab| lab.field(named[0], "last_index") != "0");
+        lab.split(&[&ALL]);
+        lab.await_chain(&ALL);
+        assert_eq!(ALL.map(|it| lab.get(it, "key")), ["late"; 5]);
+        assert!(absent.iter().all(|&it| has_superseded_files(&lab, it)));
+    }
+}
+
+#[test]
+fn a_recovered_chain_may_lose_a_disk_before_the_absent_nodes_have_rejoined() {
+    for lost in 1..=3 {
+        let (mut lab, absent, named) = with_a_recovery_that_missed_an_unacknowledged_write();
+        lab.lose(|_, _, kind| kind == "fetched");
+        lab.split(&[&ALL]);
+        lab.until(|lab| absent.iter().all(|it| lab.exits().contains(it)));
+        lab.wait(Span::secs(1));
+        lab.wipe(&named[..lost]);
+        lab.start(&ALL);
+        lab.lose(|_, _, _| false);
+        if lost < 3 {
+            lab.await_chain(&ALL);
+            assert_eq!(ALL.map(|it| lab.get(it, "key")), ["late"; 5]);
+        } else {
+            assert_eq!(lab.persist(absent[0], "GET key"), None, "an empty store serves");
+        }
+    }
+}
+
+/// They are the two absent disks and one that was rolled back, or else the two recovered ones are strays.
+#[test]
+fn three_disks_that_hold_more_than_a_recovery_kept_do_not_yield_to_two() {
+    let mut lab = Lab::founded(1);
+    lab.set(0, "key", "early");
+    let early = [0, 1, 2].map(|machine| lab.disk(machine));
+    lab.set(0, "key", "middle");
+    let middle = lab.disk(2);
+    lab.kill(&ALL);
+    (0..3).for_each(|machine| lab.put_disk(machine, &early[machine]));
+    lab.start(&[0, 1, 2]);
+    lab.recover(&[0, 1, 2]);
+    lab.set(0, "key", "late");
+    lab.put_disk(2, &middle);
+    lab.start(&ALL);
+    lab.wait(LONG);
+    assert_eq!((lab.field(0, "other_lineages"), lab.exits()), ("n2,n3,n4".into(), &[][..]));
+}

@@ -86,11 +86,17 @@ fn must_follow(node: &Status, lineage: &Lineage, nodes: &[&Status]) -> bool {
     let has_served = |it: &&&Status| {
         !it.blank && it.lineage.id == lineage.id && it.last_position.index > lineage.fork.index + 1
     };
+    let holds_more = |it: &&&Status| {
+        !it.blank && lineage.kept_of(&it.lineage).is_some_and(|kept| it.last_position > kept)
+    };
     match lineage.kept_of(&node.lineage) {
         _ if node.lineage.id == lineage.id => true,
-        // Data that a recovery dropped is given up only for three disks of the recovered history.
+        // Data that a recovery dropped is given up only for two disks of the recovered history,
+        // and only if at most two hold such data.
         Some(kept) => {
-            node.last_position <= kept || nodes.iter().filter(has_served).count() > NODES / 2
+            let must_yield = nodes.iter().filter(has_served).count() >= 2
+                && nodes.iter().filter(holds_more).count() <= 2;
+            node.last_position <= kept || must_yield
         }
         // A used disk of another recovery stays out. So may a copy for one that did not finish.
         None => node.blank && !(node.has_data && node.lineage.kept_of(lineage).is_some()),
