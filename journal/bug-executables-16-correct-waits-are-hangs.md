@@ -39,6 +39,6 @@ Tests: five more loops in `working_loops.c`; `an_endless_loop_is_a_hang_although
 `a_loop_that_cannot_be_interrupted_is_not_called_a_hang` keeps their old demand. Each counted turn costs a jump and a decrement. An endless loop that has a way out, beside a thread with a timer, now shows only as `liveness`.
 
 At first a part of a jump to a count could pass for a system call that had been left alone, and its page then could not run under an emulator. That stopped RocksDB's example under QEMU.
-Only real calls are looked at now. It depends on where the stubs happen to lie, and has no test of its own.
+Only real calls are looked at now. Test: `under_an_emulator_no_jump_to_a_stub_is_taken_for_a_system_call`.
 
 Still open (`tests/audit/run executables-16`): loops in generated code, in functions that use AVX or have no unwinding table, and with no five bytes for a jump. A loop that waits over a second inside an outer loop with no way out is also left to the watchdog.

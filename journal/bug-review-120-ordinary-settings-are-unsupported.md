@@ -24,4 +24,4 @@ By hand, small Java, Node and Python servers that use TCP and files run to their
 Four comparisons in each system call, and a sum of the mappings while a limit on memory is set. A datagram's type of service arrives as zero.
 
 **Review.** The IPv6 control messages match Linux, and a child that passes an inherited limit is `unsupported`. But so was a program that only forbade itself more processes, as sandboxes do,
-or that limited files to 1 TiB. Both run now (suite `server_settings`). `TCP_CONGESTION` still accepts any name, and always reads as `cubic`.
+or that limited files to 1 TiB. Both run now (suite `server_settings`). `TCP_CONGESTION` accepted any name, and always read as `cubic`. It now takes only Linux's names, and remembers them (same suite).

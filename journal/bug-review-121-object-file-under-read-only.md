@@ -10,7 +10,7 @@ Every ELF file of a build is prepared for loading, and one that could not be was
 Such a file is plain data, as is one for another processor. Running it with `execve` is `unsupported`. A node's program and its libraries are still checked when the build is made.
 
 ## Test
-`a_shared_directory_may_hold_elf_files_that_nothing_loads` in `reprise/cli/tests/executables/verdicts.rs`.
+`a_shared_directory_may_hold_elf_files_that_nothing_loads` in `reprise/cli/tests/executables/verdicts.rs`, and `running_an_elf_file_that_cannot_be_loaded_blames_no_program`.
 
 ## Cost
 None.

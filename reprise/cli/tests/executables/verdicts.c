@@ -1,6 +1,7 @@
 // Small servers and clients, some of which stop working. The first argument names one.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <pthread.h>
 #include <setjmp.h>
@@ -170,6 +171,21 @@ static void run_child(void) {
     wait(NULL);
 }
 
+// A child's `dlclose` leaves the library to its parent, and a library can be opened again.
+static void close_library(void) {
+    for (int round = 0; round < 2; round++) {
+        void *library = dlopen("libm.so.6", RTLD_NOW);
+        double (*volatile cosine)(double) = dlsym(library, "cos");
+        if (fork() == 0) {
+            dlclose(library), usleep(2000);
+            if (IS("closed_library_in_a_child")) cosine(0);
+            _exit(0);
+        }
+        usleep(1000), cosine(1), wait(NULL), cosine(1), dlclose(library);
+        if (IS("closed_library_in_use")) cosine(0);
+    }
+}
+
 // It has no unwinding table or size, and ends in a byte that is no instruction, so the loader
 // leaves it alone. It has a page to itself.
 void make_directory(const char *path);
@@ -204,7 +220,9 @@ int main(int count, char **arguments) {
     if (IS("late_client")) sleep(2), patient_client();
     if (strstr(name, "threads")) pthread_create(&(pthread_t){0}, NULL, work, "reader"), work("writer");
     if (strstr(name, "redis")) redis();
+    if (strstr(name, "closed_library")) close_library(), stay();
     if (strstr(name, "child")) run_child();
+    if (IS("execute")) execl(arguments[2], arguments[2], NULL);
     if (IS("pthread_exit")) pthread_create(&(pthread_t){0}, NULL, (void *)pthread_exit, NULL);
     if (is_restart && strstr(name, "refused") && inotify_init() < 0) {
         if (IS("refused_and_panics")) puts("thread 'main' panicked at src/main.rs:4:7:");

@@ -114,20 +114,50 @@ fn an_assertion_is_never_dropped_for_what_its_details_hold() {
     assert!(refusal(&asserting("oops")).contains("an assertion that cannot be read"));
 }
 
+/// Replays a seed where system calls cannot be trapped.
+fn emulate(workdir: &Workdir) -> Value {
+    let build = run(workdir, 0, "build");
+    let mut replay =
+        workdir.command(&format!("replay 1 --json --build {}", text(&build["build_id"])));
+    replay.env("PATH", std::env::var_os("PATH").unwrap());
+    let replay = replay.env("REPRISE_EMULATOR", "qemu-x86_64 -cpu Westmere").output().unwrap();
+    serde_json::from_slice(&replay.stdout).unwrap()
+}
+
 #[test]
 fn under_an_emulator_code_that_was_not_rewritten_makes_no_real_system_call() {
     let outside = Workdir::new();
     let marker = outside.path("marker");
     for code in ["generated", "skipped"] {
         let workdir = system(&machine("node", &[code, marker.to_str().unwrap()]), NO_FAULTS);
-        let build = run(&workdir, 0, "build");
-        let mut replay =
-            workdir.command(&format!("replay 1 --json --build {}", text(&build["build_id"])));
-        replay.env("PATH", std::env::var_os("PATH").unwrap());
-        let replay = replay.env("REPRISE_EMULATOR", "qemu-x86_64 -cpu Westmere").output().unwrap();
+        let answer = emulate(&workdir);
         assert!(!marker.exists(), "{code} code made a real directory");
-        let answer: Value = serde_json::from_slice(&replay.stdout).unwrap();
         assert_eq!(answer["violation"]["kind"], "unsupported", "{code}: {answer}");
+    }
+}
+
+#[test]
+fn under_an_emulator_no_jump_to_a_stub_is_taken_for_a_system_call() {
+    // Each loop lies further from its stub than the last, so one jump holds the bytes of `syscall`.
+    let source = r#"
+        void loops(int *);
+        __asm__(".text; loops: .cfi_startproc; xor %ecx, %ecx\n"
+                ".rept 10000; 1: add (%rdi), %eax; dec %ecx; jg 1b; .endr; ret; .cfi_endproc");
+        int pause(void);
+        int main(void) { for (loops(&(int){0});;) pause(); }"#;
+    let workdir = system("[[node]]\nprogram = \"./loops\"", NO_FAULTS);
+    compile_source(&workdir, source, &["-o", "loops"]);
+    let (emulated, native) = (emulate(&workdir), run(&workdir, 0, "replay 1"));
+    assert_eq!(text(&emulated["trace_hash"]), text(&native["trace_hash"]), "{emulated}");
+}
+
+#[test]
+fn a_call_into_a_closed_library_is_a_crash_but_only_in_the_process_that_closed_it() {
+    let closing = |way| machine("node", &[way]) + "libraries = [\"libm.so.6\"]";
+    hunt(&system(&closing("closed_library"), CRASHES), 0);
+    for way in ["closed_library_in_use", "closed_library_in_a_child"] {
+        let replay = run(&system(&closing(way), NO_FAULTS), 1, "replay 1");
+        assert!(text(&replay["violation"]["symptom"]).starts_with("SIGSEGV"), "{way}: {replay}");
     }
 }
 
@@ -225,6 +255,15 @@ fn a_shared_directory_may_hold_elf_files_that_nothing_loads() {
     compile_source(&workdir, "int unused;", &["-c", "-o", "assets/unused.o"]);
     workdir.write("assets/for-another-processor", "\x7fELF\x01\x01\x01");
     run(&workdir, 0, "replay 1");
+}
+
+#[test]
+fn running_an_elf_file_that_cannot_be_loaded_blames_no_program() {
+    let shared = "read_only = { \"/bin/other\" = \"other\" }\n".to_string();
+    let workdir = system(&(shared + &machine("node", &["execute", "/bin/other"])), NO_FAULTS);
+    workdir.write("other", "\x7fELF\x01\x01\x01");
+    let error = text(&hunt(&workdir, 2)["error"]).to_string();
+    assert!(error.contains("/bin/other, which the simulator cannot load"), "{error}");
 }
 
 #[test]

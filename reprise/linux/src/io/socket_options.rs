@@ -8,6 +8,27 @@ use crate::kernel::{Answer, Running, Stop, fail, unsupported};
 use libc::*;
 
 const BUFFER_BYTES: i32 = 212_992;
+/// Linux's algorithms of congestion control, with the default first. A socket remembers an index.
+const ALGORITHMS: [&str; 17] = [
+    "cubic",
+    "reno",
+    "bbr",
+    "bic",
+    "cdg",
+    "dctcp",
+    "highspeed",
+    "htcp",
+    "hybla",
+    "illinois",
+    "lp",
+    "nv",
+    "scalable",
+    "vegas",
+    "veno",
+    "westwood",
+    "yeah",
+];
+const ALGORITHM_BYTES: usize = 16;
 
 /// The kinds of option whose value is a number.
 enum Number {
@@ -114,7 +135,19 @@ impl Running<'_> {
             (SOL_SOCKET, SO_MARK | SO_RCVBUFFORCE | SO_SNDBUFFORCE, _) => {
                 return fail(errno::EPERM);
             }
-            (IPPROTO_TCP, TCP_CONGESTION, _) => {}
+            (IPPROTO_TCP, TCP_CONGESTION, 0) => return fail(errno::EINVAL),
+            (IPPROTO_TCP, TCP_CONGESTION, _) => {
+                let mut bytes = Vec::new();
+                self.memory().append(
+                    value,
+                    (length as usize).min(ALGORITHM_BYTES - 1),
+                    &mut bytes,
+                )?;
+                let asked = bytes.split(|&byte| byte == 0).next();
+                let index = ALGORITHMS.iter().position(|it| Some(it.as_bytes()) == asked);
+                let index = index.ok_or(errno::ENOENT)?;
+                self.socket_at(id).options.insert((level, name), index as i32);
+            }
             _ => {
                 let Some(kind) = number(level, name) else { return unknown(level, name) };
                 let value = match (length, level) {
@@ -175,7 +208,10 @@ impl Running<'_> {
                 [int(socket.linger.is_some().into()), int(socket.linger.unwrap_or(0))].concat()
             }
             (IPPROTO_IP, IP_OPTIONS) => Vec::new(),
-            (IPPROTO_TCP, TCP_CONGESTION) => b"cubic\0".into(),
+            (IPPROTO_TCP, TCP_CONGESTION) => {
+                let algorithm = ALGORITHMS[socket.option(level, name) as usize];
+                format!("{algorithm:\0<ALGORITHM_BYTES$}").into()
+            }
             // The state is ESTABLISHED, and every counter is zero.
             (IPPROTO_TCP, TCP_INFO) => [&[1][..], &[0; 231]].concat(),
             _ => match number(level, name) {

@@ -105,9 +105,11 @@ impl Running<'_> {
 
     pub(super) fn munmap(&mut self, start: u64, length: u64) -> Answer {
         let range = pages(start, length)?;
-        // The dynamic linker maps a library afresh whenever it loads it.
-        if self.memory().module_at(start).is_some() && !self.is_called_by_linker() {
-            return unsupported("a program's own pages");
+        if self.memory().module_at(start).is_some() {
+            if !self.is_called_by_linker() {
+                return unsupported("a program's own pages");
+            }
+            self.process_mut().memory.unload(start);
         }
         self.forget_shared_mappings(range.clone());
         let memory = &mut self.process_mut().memory;

@@ -124,6 +124,11 @@ impl Kernel {
             *register = value;
         }
         registers.floats = Floats(self.memory().read(context[FLOATS_POINTER])?).portable();
+        // A handler may have skipped the instruction that faulted.
+        if let Some(module) = self.memory().module_at(registers.rip) {
+            registers.rip =
+                module.base + module.executable.runnable_address(registers.rip - module.base);
+        }
         let thread = self.thread();
         (thread.registers, thread.signals.mask) = (registers, context[MASK] & !UNBLOCKABLE);
         Err(Stop::NoReturn)

@@ -209,6 +209,11 @@ impl Executable {
         Some(self.original_address(count.start))
     }
 
+    /// Where to run the instruction that was at an address. A jump to a count of turns may cover that.
+    pub fn runnable_address(&self, address: u64) -> u64 {
+        self.stubs.covered_instruction(address).unwrap_or(address)
+    }
+
     /// Whether a system call returns to this address.
     pub fn is_after_system_call(&self, address: u64) -> bool {
         self.stubs.call_returns.binary_search(&address).is_ok()

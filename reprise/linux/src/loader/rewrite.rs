@@ -248,6 +248,7 @@ fn rewrite_piece(
     stubs: &mut Stubs,
     memory: &mut Layout,
 ) -> Vec<bool> {
+    remove_jumps_past_locks(code, &is_taken, memory);
     // There is one real thread, so a lock only costs time. This prefix has no effect.
     for (instruction, _) in
         code.iter_mut().zip(&is_taken).filter(|it| it.0.has_lock_prefix() && !it.1)
@@ -282,6 +283,17 @@ fn rewrite_piece(
         is_taken[moved].fill(true);
     }
     is_taken
+}
+
+/// The C library jumps past a `lock` prefix while it has one thread, and so into an instruction that may be moved.
+fn remove_jumps_past_locks(code: &mut [Instruction], is_constant: &[bool], memory: &mut Layout) {
+    for index in (1..code.len()).filter(|&it| !is_constant[it - 1]) {
+        let at = code[index - 1].ip();
+        if matches!(memory.at(at), [0x70..=0x7f, 1, 0xf0, ..]) {
+            memory.get_mut(at..at + 2).copy_from_slice(&[0x66, 0x90]); // nop
+            code[index - 1] = decode(memory, &(at..at + 2)).decode();
+        }
+    }
 }
 
 pub(super) fn jump_to_stub(memory: &mut Layout, window: Range<u64>, stub: u64) {

@@ -53,12 +53,20 @@ pub(super) struct StubMap {
     pub endless_loops: Vec<Range<u64>>,
     /// The code that counts turns of loops, in order.
     counts: Vec<Range<u64>>,
+    /// The addresses that lie inside the jumps to that code, in order, with those of their instructions now.
+    covered: Vec<(u32, u32)>,
 }
 
 impl StubMap {
     pub fn original_address(&self, address: u64) -> u64 {
         let before = &self.origins[..self.origins.partition_point(|it| u64::from(it.0) <= address)];
         before.last().map_or(address, |it| it.1.into())
+    }
+
+    /// Where an instruction is now, if the jump to a count of turns covers it and starts before it.
+    pub fn covered_instruction(&self, address: u64) -> Option<u64> {
+        let index = self.covered.binary_search_by_key(&address, |it| it.0.into()).ok()?;
+        Some(self.covered[index].1.into())
     }
 
     /// The last count of turns that starts at or before an address.
@@ -87,7 +95,8 @@ impl Stubs {
         }
     }
 
-    pub fn finish(self) -> (Vec<u8>, StubMap) {
+    pub fn finish(mut self) -> (Vec<u8>, StubMap) {
+        self.map.covered.sort_unstable();
         (self.code, self.map)
     }
 
@@ -164,6 +173,15 @@ impl Stubs {
         }
         self.map.counts.push(start..self.here());
         start
+    }
+
+    /// Ends such a stub with the instructions that its jump replaces.
+    pub fn add_counted(&mut self, moved: &[Instruction]) -> Option<()> {
+        let first = self.map.origins.len();
+        self.add(moved, &vec![None; moved.len()])?;
+        let covered = &self.map.origins[first + 1..first + moved.len()];
+        self.map.covered.extend(covered.iter().map(|&(now, origin)| (origin, now)));
+        Some(())
     }
 
     pub fn jump(&mut self, target: u64) -> Option<()> {

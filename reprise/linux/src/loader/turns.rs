@@ -25,6 +25,7 @@ pub(super) fn count(
     memory: &mut Layout,
 ) {
     let is_interpreter = code.iter().filter(|it| it.is_jmp_near_indirect()).count() >= HANDLERS_MIN;
+    let may_hide_labels = may_hide_labels(code);
     for (last, branch) in code.iter().enumerate() {
         let first = if is_interpreter && branch.is_jmp_near_indirect() {
             last.saturating_sub(HANDLER_END)
@@ -35,8 +36,9 @@ pub(super) fn count(
         };
         // Each turn passes the branch. If there is no room there, most pass what lies just before.
         let body = (first..=last).rev().take(BODY_MAX);
-        let mut places =
-            body.take_while(|&at| !is_taken[at]).filter_map(|at| room(code, at, targets));
+        let mut places = body
+            .take_while(|&at| !is_taken[at])
+            .filter_map(|at| room(code, at, targets, may_hide_labels));
         let Some(place) =
             places.find(|it| it.start >= first && !is_taken[it.clone()].contains(&true))
         else {
@@ -45,6 +47,18 @@ pub(super) fn count(
         insert_count(&code[place.clone()], stubs, memory);
         is_taken[place].fill(true);
     }
+}
+
+/// Whether a function may jump to a label that it computes from another, as in `goto *(&&base + offset)`.
+fn may_hide_labels(code: &[Instruction]) -> bool {
+    let span = code.first().zip(code.last()).map_or(0..0, |(a, b)| a.ip()..b.next_ip());
+    let names_a_label = |it: &Instruction| {
+        let constant = it.try_immediate(1).ok();
+        let address =
+            it.op_kinds().any(|it| it == OpKind::Memory).then(|| it.memory_displacement64());
+        constant.into_iter().chain(address).any(|it| span.contains(&it))
+    };
+    code.iter().any(Instruction::is_jmp_near_indirect) && code.iter().any(names_a_label)
 }
 
 /// Where the loop that ends some code starts, if there is one and it may wait.
@@ -77,15 +91,26 @@ fn may_wait(body: &[Instruction]) -> bool {
 
 /// The instructions that end with this one and that a count can replace. Only the first may fault,
 /// so that a handler can be given its true address.
-fn room(code: &[Instruction], last: usize, targets: &Targets) -> Option<Range<usize>> {
+fn room(
+    code: &[Instruction],
+    last: usize,
+    targets: &Targets,
+    may_hide_labels: bool,
+) -> Option<Range<usize>> {
     let (instruction, mut first) = (&code[last], last);
     let fits = |first: usize| instruction.next_ip() - code[first].ip() >= JUMP_BYTES;
-    // A label that `targets` lacks is least likely between a branch and what it tests.
+    // A label that `targets` lacks may follow padding, but does not part a branch from what it tests.
+    let may_be_label = |at: usize| {
+        let is_tested = code[at].rflags_read() & code[at - 1].rflags_modified() != 0;
+        targets.contains(code[at].ip())
+            || code[at - 1].mnemonic() == Mnemonic::Nop
+            || may_hide_labels && !is_tested
+    };
     let is_branch = instruction.is_jcc_short_or_near() || instruction.is_jmp_near_indirect();
     while is_branch
         && first > 0
         && (!fits(first) || first == last && sets_all_flags(&code[first - 1]))
-        && !targets.contains(code[first].ip())
+        && !may_be_label(first)
         && code[first - 1].flow_control() == FlowControl::Next
         && cannot_fault(&code[first])
     {
@@ -94,7 +119,8 @@ fn room(code: &[Instruction], last: usize, targets: &Targets) -> Option<Range<us
     let can_move = instruction.flow_control() == FlowControl::Next
         || is_branch
         || matches!(instruction.code(), Code::Jmp_rel32_64 | Code::Call_rel32_64);
-    (can_move && fits(first)).then_some(first..last + 1)
+    let is_entered = targets.has_entry_in(code[first].ip() + 1..instruction.next_ip());
+    (can_move && fits(first) && !is_entered).then_some(first..last + 1)
 }
 
 fn cannot_fault(instruction: &Instruction) -> bool {
@@ -115,12 +141,13 @@ fn insert_count(place: &[Instruction], stubs: &mut Stubs, memory: &mut Layout) -
     let (first, end) = (place.first()?, place.last()?.next_ip());
     if first.is_call_near() {
         // The call stays where it is, so that it returns there, and the stub stands for the callee.
-        let stub = stubs.count_turn(first.near_branch_target(), false);
+        // Go keeps the flags across the calls that clear or copy a structure.
+        let stub = stubs.count_turn(first.near_branch_target(), true);
         stubs.jump(first.near_branch_target())?;
         memory.get_mut(end - 4..end).copy_from_slice(&((stub - end) as u32).to_le_bytes());
     } else {
         let stub = stubs.count_turn(first.ip(), !sets_all_flags(first));
-        stubs.add(place, &vec![None; place.len()])?;
+        stubs.add_counted(place)?;
         jump_to_stub(memory, first.ip()..end, stub);
     }
     Some(())

@@ -5,6 +5,7 @@
 //! addresses as another: a forked child, and a program that is linked at a fixed address. They take
 //! turns. The pages of the one that is not running are moved to its *parking area*.
 
+use super::Module;
 use super::copies::{Copies, Origin};
 use super::fixed_code::FixedCode;
 use crate::loader::Executable;
@@ -49,6 +50,8 @@ struct Space {
     data: Vec<Range<u64>>,
     anonymous_end: u64,
     fixed: Option<Arc<Executable>>,
+    /// The libraries that it has closed. Their code stays mapped for its relatives and for the next boot.
+    unloaded: Vec<Module>,
     /// Where the protection of its static data may change. Most kernels move pages of two kinds
     /// slowly, and an emulator gives them all the protection of the first.
     edges: BTreeSet<u64>,
@@ -127,6 +130,17 @@ fn unpark((range, parked): (Range<u64>, u64)) {
     pages::relocate(parked..parked + (range.end - range.start), range.start);
 }
 
+fn shut(module: &Module) {
+    let Executable { span, writable, .. } = &*module.executable;
+    for part in [span.start..writable.start, writable.end..span.end] {
+        pages::protect(module.base + part.start..module.base + part.end, Access::None);
+    }
+}
+
+fn reopen(module: &Module) {
+    module.executable.let_code_run(module.base);
+}
+
 impl State {
     fn space(&mut self, id: SpaceId) -> &mut Space {
         self.spaces[id].as_mut().expect("the address space exists")
@@ -190,6 +204,7 @@ impl Arena {
             data: Vec::new(),
             anonymous_end: 0,
             fixed: None,
+            unloaded: Vec::new(),
             edges: BTreeSet::new(),
             held_bytes: 0,
         })?;
@@ -214,7 +229,9 @@ impl Arena {
         if earlier != Some(id) {
             if let Some(other) = earlier {
                 state.space(other).ranges(other).for_each(park);
+                state.space(other).unloaded.iter().for_each(reopen);
             }
+            state.space(id).unloaded.iter().for_each(shut);
             state.space(id).ranges(id).for_each(unpark);
             state.slot_of(id).mapped_end = state.space(id).anonymous_end;
         }
@@ -295,6 +312,13 @@ impl Arena {
         Some(base)
     }
 
+    /// Shuts a library's code and constants whenever this address space is in place.
+    pub fn unload(&self, id: SpaceId, module: Module) {
+        self.activate(id);
+        shut(&module);
+        self.state.borrow_mut().space(id).unloaded.push(module);
+    }
+
     /// Copies an address space. `used` are the ranges of anonymous memory that may hold data.
     pub fn fork(&self, id: SpaceId, used: &[Range<u64>]) -> Option<SpaceId> {
         self.activate(id);
@@ -339,6 +363,7 @@ impl Arena {
             None => space.fixed_ranges(id).for_each(discard),
         }
         space.ranges(id).filter(|_| was_parked).for_each(discard);
+        space.unloaded.iter().filter(|_| !was_parked).for_each(reopen);
         state.slot_of(id).occupant.take_if(|it| *it == id);
         state.spaces[id] = None;
         self.active.set(None);

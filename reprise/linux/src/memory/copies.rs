@@ -107,6 +107,12 @@ impl Block {
     fn add(&mut self, instruction: &Instruction, bytes: &[u8]) -> Option<bool> {
         let is_call = matches!(instruction.code(), Code::Call_rel32_64 | Code::Call_rm64);
         if is_call {
+            // The return address is stored first, and may overwrite a target just below the stack.
+            if instruction.memory_base() == Register::RSP
+                && (instruction.memory_displacement64() as i64) < 0
+            {
+                return None;
+            }
             let back = instruction.next_ip();
             self.with_word(&[0xc7, 0x44, 0x24, 0xf8], back); // mov dword [rsp - 8], low half
             self.with_word(&[0xc7, 0x44, 0x24, 0xfc], back >> 32); // mov dword [rsp - 4], high half

@@ -150,6 +150,18 @@ impl AddressSpace {
         Ok(base)
     }
 
+    /// Takes away all access to the library that starts at an address. It is mapped afresh if it is loaded again.
+    pub fn unload(&mut self, start: u64) {
+        let is_it =
+            |it: &Module| !it.executable.is_fixed && it.base + it.executable.span.start == start;
+        let Some(index) = self.modules.iter().position(is_it) else { return };
+        let module = self.modules.remove(index);
+        let (base, Executable { span, writable, .. }) = (module.base, &*module.executable);
+        self.marks.forget(&(base + span.start..base + span.end));
+        self.protect(base + writable.start..base + writable.end, Access::None);
+        self.arena.unload(self.id, module);
+    }
+
     pub fn module_at(&self, address: u64) -> Option<&Module> {
         self.modules
             .iter()

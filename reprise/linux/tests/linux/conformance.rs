@@ -69,6 +69,24 @@ fn conforms(options: &[&str]) {
 }
 
 #[test]
+fn code_that_is_easy_to_break_by_rewriting_computes_what_it_would_on_linux() {
+    let program = Program::compile("delicate_code.c", &[]);
+    for case in [
+        "flags_across_a_call",
+        "label_at_an_offset",
+        "label_after_padding",
+        "jump_past_a_prefix",
+        "exchange_past_a_prefix",
+        "skipped_load",
+        "call_through_the_red_zone",
+    ] {
+        let expected = program.run_for_real(case);
+        assert_eq!(expected.len(), 1, "{case}");
+        assert_eq!(program.simulate(case, 1, json!([])).lines, expected, "{case}");
+    }
+}
+
+#[test]
 fn a_dynamically_linked_program_sees_what_it_would_on_linux() {
     conforms(&["-pie"]);
 }

@@ -1150,6 +1150,8 @@ static void server_settings(void) {
     SHOW(set_option(tcp, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1));
     SHOW(set_option(socket(AF_UNIX, SOCK_STREAM, 0), SOL_SOCKET, SO_PASSCRED, 1));
     set_option(tcp, IPPROTO_TCP, TCP_INQ, 1), set_option(tcp, SOL_SOCKET, SO_ZEROCOPY, 1);
+    SHOW(setsockopt(tcp, IPPROTO_TCP, TCP_CONGESTION, "reno", 4)), SHOW(setsockopt(tcp, IPPROTO_TCP, TCP_CONGESTION, "no such", 7));
+    TEXT(getsockopt(tcp, IPPROTO_TCP, TCP_CONGESTION, buffer, &(socklen_t){16}));
 
     struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
     bind(udp, (void *)&address, sizeof address), getsockname(udp, (void *)&address, &(socklen_t){sizeof address});
