@@ -9,7 +9,7 @@ use super::functions::Function;
 use iced_x86::{Encoder, FlowControl, Instruction, Mnemonic};
 use std::ops::Range;
 
-const ANSWER: &str = "reprise_cpuid";
+pub const ANSWER: &str = "reprise_cpuid";
 const STUBS: &str = "reprise_cpuid_stubs";
 
 const CPUID: [u8; 2] = [0x0f, 0xa2];

@@ -3,6 +3,7 @@
 //! Both runs of a seed share a processor, so comparing them would show nothing. Many libraries hold
 //! such instructions on paths that never run, so the build cannot simply be refused.
 
+use super::cpuid::ANSWER;
 use super::functions::Function;
 use iced_x86::Mnemonic;
 use reprise_plan::protocol::UNPORTABLE_OPCODE;
@@ -12,6 +13,10 @@ const NO_OPERATION: u8 = 0x90;
 
 /// Replaces each by an illegal instruction that says what was there.
 pub fn trap(executable: &mut [u8], functions: &[Function]) {
+    // The C library starts with `xgetbv` if it sees the real processor.
+    if !functions.iter().any(|function| function.name == ANSWER) {
+        return;
+    }
     for function in functions {
         let numbered = function.decode(executable).into_iter().filter_map(|instruction| {
             Some((instruction, UNPORTABLE.iter().position(|it| *it == instruction.mnemonic())?))

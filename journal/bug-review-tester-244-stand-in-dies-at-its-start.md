@@ -1,0 +1,16 @@
+# review-244: a program that only stands in for a simulation died at its start
+
+## How it showed
+The small programs with which the tests of compiling work ended with SIGILL.
+
+## Cause
+Every `xgetbv` had become a trap. The C library starts with one, unless the simulator answers `cpuid` for it.
+
+## Fix
+Instructions are trapped only in a program whose `cpuid` is replaced, which every simulation's is.
+
+## Test
+The existing `supervision::edits` and `supervision::patches`.
+
+## Cost
+None.
