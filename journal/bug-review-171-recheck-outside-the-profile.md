@@ -14,4 +14,6 @@ If it passes, it counts as refused, and not towards `gone`. A failure with the f
 `driver::rechecks::a_failure_that_needs_what_the_profile_no_longer_allows_is_no_new_finding`.
 
 ## Cost
-Such a finding stays `undecided`. `verify` still runs the plan as it is, and says `not_fixed`. A farm's recheck job has one more optional field.
+Such a finding stays `undecided`. `verify` is `inconclusive` ([review-242](bug-review-tester-242-verify-outside-the-profile.md)). A farm's recheck job has one more optional field.
+
+**Review.** The same narrowed build was given to `verify`, which raised the false alarm (review-242). A narrowed build that keeps the bug is still `not_fixed`.

@@ -100,12 +100,19 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let history = stored.as_ref().map_or(Ok(Vec::new()), |it| state.history(&it.finding.id))?;
     let mut recorded = RecordedFailures::read(&state, &history, &after)?;
     let failures = recorded.total();
-    let fresh = fresh_seeds(&after, plan, stored.as_ref().and_then(|it| it.profile.clone()));
+    let profile = stored.as_ref().and_then(|it| it.profile.clone());
+    let fresh = fresh_seeds(&after, plan, profile.clone());
     let fresh = fresh.take(args.seeds.unwrap_or(SEEDS - failures.min(SEEDS / 2)));
     let seeds = Seeds { recorded: &mut recorded, fresh };
     let mut seen = verify(old, &new, plan, former, args.variations, seeds, progress)
         .with_context(|| named.to_string())?;
     recorded.finish()?;
+    if let (Some(found), Some(former), Some(before)) = (&mut seen.counterexample, former, &before)
+        && !FailureType::of(former).covers(&FailureType::of(&found.failure))
+        && fails_only_outside(&profile, &found.plan, before, &after)?
+    {
+        (seen.verdict, found.source) = (Verdict::Inconclusive, Source::OutsideProfile);
+    }
     if seen.verdict != Verdict::NotFixed {
         // A failure may be too rare to show again, but a build that had it still has it.
         let unchanged = history.into_iter().find(|it| it.build_id == *after.id());
@@ -131,7 +138,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let stem = format!("{name}-on-{}", after.id().short());
     if let Some(Counterexample { plan, .. }) = &seen.counterexample {
         answer.json["failing_plan"] = keep(cx, &stem, plan, &after, &mut answer.text)?.into();
-    } else if let Some(path) = args.save {
+    } else if let Some(path) = args.save.filter(|_| seen.verdict == Verdict::Fixed) {
         let (plan, remark) = hardened(plan, old)?;
         let path = match path.extension().is_some_and(|extension| extension == "json") {
             true => write_plan(&path, &plan).map(|()| path)?,
@@ -178,6 +185,22 @@ fn fresh_seeds(build: &Build, plan: &Plan, profile: Option<Profile>) -> impl Ite
     });
     // The campaign may have ignored this very finding, but the finding's own plan does not.
     plans.map(|fresh| Plan { report: plan.report.clone(), ..fresh }).fuse()
+}
+
+/// Whether the edit has narrowed what a profile allows, and a plan passes once it is within that.
+fn fails_only_outside(
+    profile: &Option<Profile>,
+    plan: &Plan,
+    before: &Build,
+    after: &Build,
+) -> Result<bool> {
+    let fit = |build| Runner::new(build).fit(plan, Profile::text(profile));
+    // An older build cannot fit plans.
+    let (Ok(old), Ok(new)) = (fit(before), fit(after)) else { return Ok(false) };
+    let new = Plan { report: plan.report.clone(), calm_for: plan.calm_for, ..new };
+    let is_narrower =
+        (&old.faults, &old.settings, &old.workload) != (&new.faults, &new.settings, &new.workload);
+    Ok(is_narrower && Runner::new(after).check(&Input::Plan(&new))?.failure.is_none())
 }
 
 /// Checks a plan for nondeterminism, which a single run cannot show.
@@ -263,6 +286,14 @@ fn conclusion(seen: &Verification, refused: u64) -> String {
                 (_, Source::Unreported) => {
                     " The plan does not report this failure, but it has become common, and may \
                      hide the bug."
+                }
+                (_, Source::CutShort) => {
+                    " This other bug ends a recorded failure's run before the bug in question is \
+                     due, and may hide it. Fix this one too, and verify again."
+                }
+                (_, Source::OutsideProfile) => {
+                    " This needs more than the profile now allows, so the plan cannot judge this \
+                     build. Verify the fix apart from the edit that narrows the profile."
                 }
                 (Verdict::Inconclusive, Source::NewFailure) => {
                     " The old build was not seen to fail so. Either the edit caused this, or it \

@@ -298,8 +298,10 @@ fn a_failure_that_needs_what_the_profile_no_longer_allows_is_no_new_finding() {
     workdir.json(1, &format!("replay {id} {narrower}"));
     workdir.json(0, &format!("hunt {narrower} --seeds 1..2 -j1"));
     assert_ne!(listed(&workdir, &id)["label"], "gone");
+    workdir.json(3, &format!("verify {id} --build ./narrower -j2"));
 
     let buggy = workdir.plant("buggy", &[NARROWER, ALWAYS]);
+    workdir.json(1, &format!("verify {id} --build ./buggy -j2"));
     let hunt = workdir.json(1, &format!("hunt {buggy} --seeds 1..2 -j1"));
     assert_eq!((list(&hunt["findings"]).len(), first_id(&hunt)), (1, id));
 }

@@ -67,6 +67,8 @@ fn without_the_old_build_a_pass_is_inconclusive() {
     elsewhere.write("plan.json", &plan);
     let passed = elsewhere.json(3, "verify plan.json --build CLEAN --variations 64 --jobs 2");
     assert!(passed["verdict"] == "inconclusive" && passed["fixed"] == false, "{passed:#}");
+    elsewhere.json(3, "verify plan.json --build CLEAN --variations 4 --jobs 2 --save kept.json");
+    assert!(!elsewhere.path("kept.json").exists());
     elsewhere.json(125, "verify plan.json --bisect");
 }
 

@@ -208,3 +208,45 @@ fn a_recorded_failure_is_run_past_another_bug_that_now_ends_it_sooner() {
         assert_eq!((seen.verdict, seen.rerun, seen.others.len()), (verdict, 2, 1));
     }
 }
+
+#[test]
+fn a_recorded_failure_that_an_older_crash_now_ends_is_not_taken_for_a_pass() {
+    let before = Toy::with(&[Bug::Impatient, Bug::Panic]);
+    let mut patient = Toy::with(&[Bug::Impatient, Bug::Panic]);
+    patient.timeout = Span::secs(300);
+    let without = Toy::with(&[Bug::Panic]);
+    let plan = short_plan(vec![fault(5, 1, Action::DiskStall)]);
+    let stall = Fault { lasts: Span::secs(400), ..fault(5, 1, Action::DiskStall) };
+    let with_rot = |at| Plan {
+        calm_at: Span::secs(500),
+        ..short_plan(vec![stall.clone(), fault(at, 0, Action::BitRot)])
+    };
+    // The old build gets past the earlier rot, as if by the luck of its schedule.
+    let before = LuckyUntil(before, Span::secs(9));
+    for (after, rot_at, verdict) in [
+        (&patient, 100, Verdict::NotFixed),
+        (&without, 100, Verdict::Fixed),
+        (&patient, 7, Verdict::Inconclusive),
+    ] {
+        let seeds = Seeds { recorded: [with_rot(rot_at)].into_iter(), fresh: std::iter::empty() };
+        let seen = verify(Some(&before), after, &plan, None, 500, seeds, |_| ()).unwrap();
+        assert_eq!(seen.verdict, verdict, "{rot_at}");
+    }
+}
+
+/// A build in which rot before this time does no harm while a disk is stalled.
+struct LuckyUntil(Toy, Span);
+
+impl Oracle for LuckyUntil {
+    fn catalog(&self) -> &Catalog {
+        self.0.catalog()
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        let mut plan = plan.clone();
+        if plan.faults.iter().any(|it| it.action == Action::DiskStall) {
+            plan.faults.retain(|it| it.action != Action::BitRot || it.at >= self.1);
+        }
+        self.0.run(&plan)
+    }
+}

@@ -116,48 +116,68 @@ impl<'a> ExtendedSearch<'a> {
             for (plan, run) in round.into_iter().zip(batch.runs) {
                 let Some(run) = run else { continue };
                 (tried, events) = (tried + 1, events + run.events);
+                let mut single = run.clone();
                 // A mismatch takes the place of the run's own failure, which may be the bug.
                 if run.failure.as_ref().is_some_and(is_nondeterminism) {
-                    let alone = self.comparison.after.run(&plan)?;
-                    self.seen.cpu += alone.cpu;
-                    if !alone.failure.as_ref().is_some_and(is_nondeterminism) {
-                        self.judge(source, plan.clone(), alone)?;
+                    single = self.comparison.after.run(&plan)?;
+                    self.seen.cpu += single.cpu;
+                    if !single.failure.as_ref().is_some_and(is_nondeterminism) {
+                        self.judge(source, plan.clone(), single.clone())?;
                     }
                 }
-                let sooner = run.failure.clone().filter(|_| are_recorded);
                 self.judge(source, plan.clone(), run)?;
-                self.look_past(plan, sooner)?;
+                if are_recorded {
+                    self.look_past(plan, single)?;
+                }
             }
         }
         Ok(tried)
     }
 
-    /// Another bug may now end a recorded failure's run before the bug in question is due.
-    fn look_past(
-        &mut self,
-        mut plan: Plan,
-        mut sooner: Option<Failure>,
-    ) -> Result<(), TriageError> {
+    /// Another bug may now end a recorded failure's run before the bug in question is due. A
+    /// violation is ignored, and anything else avoided by leaving out the faults that came after
+    /// the bug. A run that still ends sooner than it did on the old build shows nothing.
+    fn look_past(&mut self, mut plan: Plan, mut run: Run) -> Result<(), TriageError> {
         let Comparison { after, original: Some(original), .. } = self.comparison else {
             return Ok(());
         };
-        for _ in 0..OTHERS_IGNORED_MAX {
-            let Some(other) = sooner.filter(|it| it.kind == FailureKind::Violation) else { break };
-            if self.seen.verdict != Verdict::Fixed
-                || FailureType::of(original).covers(&FailureType::of(&other))
-            {
+        let has_symptom = |it: &Failure| FailureType::of(original).covers(&FailureType::of(it));
+        let (recorded, mut due) = (plan.clone(), None);
+        for attempt in 0.. {
+            let Some(other) = obstacle(&run).filter(|it| !has_symptom(it)) else { break };
+            if self.seen.verdict != Verdict::Fixed {
                 break;
             }
-            let Failure { property, symptom, .. } = other;
-            plan.report.ignore.push(IgnoredSymptom { property, symptom });
-            let Some(run) = run_all(*after, std::slice::from_ref(&plan))?.runs.remove(0) else {
-                break;
-            };
+            let Failure { kind, property, symptom, .. } = other.clone();
+            let faults = plan.faults.len();
+            if kind == FailureKind::Violation
+                && run.failure.is_some()
+                && attempt < OTHERS_IGNORED_MAX
+            {
+                plan.report.ignore.push(IgnoredSymptom { property, symptom });
+            } else {
+                if due.is_none() {
+                    let old = self.run_on_old(std::slice::from_ref(&recorded), original)?.remove(0);
+                    let old = old.filter(|it| it.failure.as_ref().is_some_and(has_symptom));
+                    due = old.map(|it| it.simulated);
+                }
+                plan.faults.retain(|fault| due.is_none_or(|due| fault.at <= due));
+                if plan.faults.len() == faults {
+                    if due.is_none_or(|due| run.simulated < due) {
+                        plan.report.stop_ignoring(&property, &symptom);
+                        let run = Run { failure: Some(other), ..run };
+                        self.hold_against(Verdict::Inconclusive, Source::CutShort, plan, run);
+                    }
+                    break;
+                }
+            }
+            let again = run_all(*after, std::slice::from_ref(&plan))?.runs.remove(0);
+            let Some(again) = again else { break };
+            run = again;
             self.seen.cpu += run.cpu;
             if shows(original, &run.failure) {
                 return self.judge(Source::Seed, plan, run);
             }
-            sooner = run.failure;
         }
         Ok(())
     }
@@ -327,6 +347,12 @@ impl<'a> ExtendedSearch<'a> {
     fn observe(&self, run: Run) -> Observed {
         self.comparison.observe(self.comparison.after.catalog(), run)
     }
+}
+
+/// What ended a run. A failed assertion does so even if it is ignored.
+fn obstacle(run: &Run) -> Option<Failure> {
+    let cut_short = run.outcome.as_ref().filter(|outcome| outcome.cut_short);
+    run.failure.clone().or_else(|| Some(cut_short?.ignored.clone()?.into()))
 }
 
 fn is_nondeterminism(failure: &Failure) -> bool {

@@ -107,6 +107,10 @@ pub enum Source {
     Seed,
     /// Either of the last two, if it fails in a way that the old build was not seen to.
     NewFailure,
+    /// A recorded failure, if another bug ends it before the bug in question is due.
+    CutShort,
+    /// Any of these, if it fails only because it has more than the new build's profile allows.
+    OutsideProfile,
 }
 
 /// Failures with one symptom that were not held against the fix.
