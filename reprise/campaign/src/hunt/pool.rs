@@ -13,6 +13,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
+/// The least budget for each thread that searches. Starting its processes costs tens of milliseconds.
+const BUDGET_PER_SEARCHER: Duration = Duration::from_millis(500);
+
 /// What a hunt's threads share. None of them ever waits for the database.
 pub(super) struct ThreadPool {
     pub campaign: Campaign,
@@ -79,7 +82,7 @@ impl PoolState {
 }
 
 impl ThreadPool {
-    /// Starts searching on one core for each of `shared`.
+    /// Starts a thread for each of `shared`. All recheck, and as many search as the budget is worth.
     pub fn start(
         campaign: Campaign,
         build: Build,
@@ -105,7 +108,10 @@ impl ThreadPool {
             stop: AtomicBool::new(false),
             recorder: thread::current(),
         });
-        for shared in shared {
+        let budget = pool.campaign.goal.budget.unwrap_or(Duration::MAX);
+        for (shared, others) in shared.into_iter().zip(0..) {
+            let shared =
+                Some(shared).filter(|_| others == 0 || BUDGET_PER_SEARCHER * others < budget);
             pool.spawn(|pool| {
                 let searched = pool.search(shared);
                 let mut pool_state = pool.pool_state();
@@ -163,7 +169,8 @@ impl ThreadPool {
         self.cores.take_to_search()
     }
 
-    fn search(&self, shared: Arc<Mutex<Shared>>) -> Result<(), Error> {
+    /// Without `shared`, it only rechecks.
+    fn search(&self, shared: Option<Arc<Mutex<Shared>>>) -> Result<(), Error> {
         let Campaign { goal, catalog, .. } = &self.campaign;
         let (mut runner, mut searcher) = (Runner::new(&self.build), None);
         loop {
@@ -176,6 +183,7 @@ impl ThreadPool {
                 self.recheck(&mut runner, &task)?;
                 continue;
             }
+            let Some(shared) = &shared else { return Ok(()) };
             let Some(seed) = self.pool_state().search.next() else {
                 drop(core);
                 return searcher.map_or(Ok(()), |mut it| self.confirm_corpus(&mut runner, &mut it));

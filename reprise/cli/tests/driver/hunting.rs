@@ -137,3 +137,13 @@ fn a_limit_ends_shrinking_too() {
         workdir.json(1, &format!("replay {}", text(&hunt["findings"][0]["id"])));
     }
 }
+
+#[test]
+fn a_small_budget_is_not_spent_on_starting_jobs() {
+    // Each job begins its first seed at once, before any cost is known.
+    let workdir = Workdir::new();
+    workdir.profile("slow.toml", &["die_by_deadlock"]);
+    let hunt =
+        "hunt --build CLEAN --profile slow.toml --blind --no-shrink --budget 0.001 --jobs 16";
+    assert_eq!(workdir.json(1, hunt)["seeds_checked"], 1);
+}
