@@ -14,3 +14,5 @@ The folders of downloaded packages are checked too, and the build is refused.
 
 ## Cost
 None seen.
+
+**Review.** `vendor` named by an absolute path, through an absolute link, and in `[patch]` were each refused. Through a relative link the patch was compiled.

@@ -7,10 +7,12 @@ A build script named a folder with `rerun-if-changed`. A hidden or git-ignored f
 A folder's digest left such files out. That suits a whole package, for which cargo does the same, but cargo counts every file of a named folder.
 
 ## Fix
-They are left out only of a folder that holds a package.
+They are left out only of a folder that holds a package with a build script.
 
 ## Test
 `supervision::edits::a_folder_that_a_build_script_names_counts_with_its_hidden_and_ignored_files`.
 
 ## Cost
 More files are read before and after each compilation. That was not measured.
+
+**Review.** Files in a hidden subfolder, under `target`, behind a link, and in a named `.` were noticed. One in a named folder that held a dependency was not, which is fixed, and is in the test. By reading, one is still missed if that dependency has a build script itself.

@@ -86,6 +86,14 @@ fn a_folder_that_a_build_script_names_counts_with_its_hidden_and_ignored_files()
     assert_eq!(tree.prints().unwrap(), "one two THREE four");
     tree.restore("program/words/.hidden", "FOUR");
     assert_eq!(tree.prints().unwrap(), "one two THREE FOUR");
+
+    // So does one that holds a dependency.
+    tree.edit("program/build.rs", "=words", "=../library");
+    tree.edit("program/build.rs", "words/.hidden", "../library/.hidden");
+    for word in ["five", "FIVE"] {
+        tree.restore("library/.hidden", word);
+        assert_eq!(tree.prints().unwrap(), format!("one two THREE {word}"));
+    }
 }
 
 #[test]

@@ -137,3 +137,36 @@ fn a_workspace_may_have_braces_in_its_path() {
     let patch = tree.patch("src/main.rs", MAIN, PLANTED);
     assert_eq!(tree.run("{a}/program", &[patch]).unwrap(), "planted one");
 }
+
+#[test]
+fn a_build_script_gets_the_patched_file_or_none_although_it_does_not_name_it() {
+    let tree = Tree::empty();
+    project(&tree, "program", "library");
+    tree.restore("program/src/main.rs", "fn main() { print!(env!(\"WORD\")) }");
+    tree.restore("program/word", "one");
+    tree.restore("program/other", "a");
+    let reads = |path: &std::path::Path| {
+        let word = format!("std::fs::read_to_string({path:?}).unwrap()");
+        let script = format!("println!(\"cargo::rustc-env=WORD={{}}\", {word})");
+        let rerun = "println!(\"cargo::rerun-if-changed=build.rs\")";
+        tree.restore("program/build.rs", &format!("fn main() {{ {rerun}; {script} }}"));
+    };
+    reads("word".as_ref());
+    for word in ["two", "three"] {
+        assert_eq!(tree.run("program", &[tree.patch("word", "one", word)]).unwrap(), word);
+    }
+
+    reads(&tree.path("program/word"));
+    assert_eq!(tree.run("program", &[tree.patch("other", "a", "b")]).unwrap(), "one");
+    let result = tree.run("program", &[tree.patch("word", "one", "two")]);
+    if has_landlock() {
+        assert!(result.is_err_and(|it| it.to_string().contains("Permission denied")));
+    }
+    assert_eq!(tree.run("program", &[]).unwrap(), "one");
+}
+
+fn has_landlock() -> bool {
+    use landlock::{AccessFs, CompatLevel, Compatible, Ruleset, RulesetAttr};
+    let rules = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
+    rules.handle_access(AccessFs::Refer).is_ok()
+}

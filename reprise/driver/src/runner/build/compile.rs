@@ -4,6 +4,7 @@ use super::error::At;
 use super::freshness::{Edit, Watch};
 use super::patched::PatchedCopy;
 use super::slot::Slot;
+use super::unreadable::without_reading;
 use super::workspace::{TARGET, Workspace};
 use super::{BuildError, Mode, Source, cpuid, functions, generators, patched, sources, unportable};
 use cargo_config2::Config;
@@ -58,18 +59,28 @@ pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
     let mut cargo = cargo(source, &config, &workspace, &flags(&config, &names)?, &output_directory);
     let Profile(profile, _) = Profile::of(source.mode);
     let path = output_directory.join(TARGET).join(profile).join(&workspace.binary);
+    // A compiler's wrapper may start a daemon, which would stay restricted in later builds.
+    let has_scripts = !workspace.scripted.is_empty() && config.build.rustc_wrapper.is_none();
+    let originals =
+        copy.as_ref().filter(|_| has_scripts).map_or(Vec::new(), PatchedCopy::originals);
+    if !originals.is_empty() {
+        // The usual folder may hold the tree, and new files in it could then not be read.
+        let temporary = slot.directory.join("tmp");
+        fs::create_dir_all(&temporary).at(&temporary)?;
+        cargo.env("TMPDIR", temporary);
+    }
 
     let mut attempt = 0;
     let mut executable = loop {
         attempt += 1;
         let watch = Watch::begin(&workspace, &output_directory)?;
-        let output = slot.run(&mut cargo)?;
+        let output = without_reading(&originals, || slot.run(&mut cargo))?;
         if !output.status.success() {
             // If cargo was killed, its compilers may still be at work.
             if output.status.code().is_some() {
                 watch.end()?;
             }
-            return Err(does_not_compile(workspace.package, &output));
+            return Err(does_not_compile(workspace.package, &output, &originals));
         }
         // Read while the slot is still ours, since the next build overwrites it.
         let (mut executable, inputs) = (fs::read(&path).at(&path)?, sources::inputs(&path)?);
@@ -154,10 +165,16 @@ fn cargo(
     cargo
 }
 
-fn does_not_compile(package: String, cargo: &Output) -> BuildError {
+fn does_not_compile(package: String, cargo: &Output, originals: &[PathBuf]) -> BuildError {
     let messages = String::from_utf8_lossy(&cargo.stderr);
     let is_progress = |line: &&str| line.trim_start().starts_with("Compiling ");
-    let messages: Vec<&str> = messages.lines().filter(|line| !is_progress(line)).collect();
+    let mut messages: Vec<&str> = messages.lines().filter(|line| !is_progress(line)).collect();
+    if !originals.is_empty() {
+        messages.push(
+            "note: the originals of patched files cannot be read in this build; if permission was \
+             denied, name the file by a path relative to its package",
+        );
+    }
     BuildError::Compile { package, messages: messages.join("\n") }
 }
 

@@ -117,8 +117,9 @@ impl<'a> Watch<'a> {
         BTreeSet::from_iter(steps.iter().flat_map(|it| &it.inputs)).into_iter().map(read).collect()
     }
 
-    /// A folder stands for its files, but for those that are compiled. One that holds a whole
-    /// package also leaves out what is hidden or ignored, such as a repository or a state directory.
+    /// A folder stands for its files, but for those that are compiled. One that holds a build
+    /// script's whole package also leaves out what is hidden or ignored, such as a repository or a
+    /// state directory.
     fn files(&self, input: &Path) -> BTreeSet<PathBuf> {
         if !input.is_dir() {
             return [input.into()].into();
@@ -126,7 +127,7 @@ impl<'a> Watch<'a> {
         let compiled = self.workspace.target_directory.clone();
         let mut walk = ignore::WalkBuilder::new(input);
         let folder = input.canonicalize().unwrap_or_default();
-        walk.standard_filters(self.workspace.local.iter().any(|it| it.starts_with(&folder)));
+        walk.standard_filters(self.workspace.scripted.values().any(|it| it.starts_with(&folder)));
         walk.parents(false).require_git(false).git_global(false).follow_links(true);
         walk.filter_entry(move |entry| entry.path() != compiled);
         walk.build().flatten().map(ignore::DirEntry::into_path).collect()

@@ -16,6 +16,7 @@ mod sources;
 mod steps;
 mod symbols;
 pub(super) mod unportable;
+mod unreadable;
 mod workspace;
 
 pub use cache::{BuildCache, DEFAULT_STATE, Provenance};

@@ -15,6 +15,11 @@ use std::process::Command;
 const CONFIGURATION: [&str; 4] =
     [".cargo/config", ".cargo/config.toml", "rust-toolchain", "rust-toolchain.toml"];
 
+/// Cargo reads these in the folders around the copy too, to find its workspace and its files.
+const READ_BY_CARGO: [&str; 2] = ["Cargo.toml", ".gitignore"];
+/// The file in a slot that says what the patches change.
+pub const CHANGES: &str = "changes";
+
 /// A workspace with patches applied.
 pub struct PatchedCopy {
     pub root: PathBuf,
@@ -43,7 +48,9 @@ impl PatchedCopy {
             apply(patch, &scratch, &[])?;
         }
         let patched = digests(&scratch);
-        let changed = unpatched.symmetric_difference(&patched).map(|(file, _)| file.clone());
+        let changes = Vec::from_iter(unpatched.symmetric_difference(&patched));
+        fs::write(slot.join(CHANGES), format!("{changes:?}")).at(slot)?;
+        let changed = changes.into_iter().map(|(file, _)| file.clone());
         let copy = PatchedCopy { root, original, changed: changed.collect() };
         let is_configuration =
             |file: &&PathBuf| CONFIGURATION.iter().any(|it| *file == Path::new(it));
@@ -74,6 +81,14 @@ impl PatchedCopy {
             }
         }
         Ok(())
+    }
+
+    /// The real files that the patches change or delete, and that a compilation need not read.
+    pub fn originals(&self) -> Vec<PathBuf> {
+        let is_needed = |file: &Path| READ_BY_CARGO.iter().any(|name| file.ends_with(name));
+        let files =
+            self.changed.iter().filter(|it| !is_needed(it)).map(|it| self.original.join(it));
+        files.filter(|file| file.symlink_metadata().is_ok_and(|it| it.is_file())).collect()
     }
 
     /// Makes links that lead into the real tree lead into the copy.

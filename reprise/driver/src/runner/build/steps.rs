@@ -3,6 +3,7 @@
 //! The compiler lists its inputs in a `.d` file beside its outputs. A build script lists its own in
 //! what it prints, which cargo keeps in a file named `output`.
 
+use super::patched::CHANGES;
 use super::workspace::Workspace;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -21,9 +22,10 @@ pub fn steps(workspace: &Workspace, output_directory: &Path) -> Vec<Step> {
     let mut walk = ignore::WalkBuilder::new(output_directory);
     // A build script's `out` folder may hold `.d` files that are not the compiler's.
     walk.standard_filters(false).filter_entry(|entry| entry.file_name() != "out");
+    let changes = output_directory.with_file_name(CHANGES);
     let step = |file: &Path| match file.extension() {
         Some(extension) if extension == "d" => compilation(file, &workspace.root),
-        None if file.ends_with("output") => script_run(file, workspace),
+        None if file.ends_with("output") => script_run(file, workspace, &changes),
         _ => None,
     };
     let mut steps: Vec<Step> = walk.build().flatten().filter_map(|it| step(it.path())).collect();
@@ -50,8 +52,9 @@ fn compilation(list: &Path, tree: &Path) -> Option<Step> {
     })
 }
 
-/// A script that names nothing depends on its whole package.
-fn script_run(printed: &Path, workspace: &Workspace) -> Option<Step> {
+/// A script that names nothing depends on its whole package. Any script may read a patched file
+/// that it does not name, and so depends on the patches' `changes`.
+fn script_run(printed: &Path, workspace: &Workspace, changes: &Path) -> Option<Step> {
     let (package, _hash) = printed.parent()?.file_name()?.to_str()?.rsplit_once('-')?;
     let folder = workspace.scripted.get(package)?;
     let text = String::from_utf8_lossy(&fs::read(printed).ok()?).into_owned();
@@ -59,6 +62,7 @@ fn script_run(printed: &Path, workspace: &Workspace) -> Option<Step> {
     let conditions: Vec<&str> =
         directives.filter_map(|it| it.trim_start_matches(':').strip_prefix("rerun-if-")).collect();
     let named = conditions.iter().filter_map(|it| Some(folder.join(it.strip_prefix("changed=")?)));
-    let inputs = if conditions.is_empty() { vec![folder.clone()] } else { named.collect() };
+    let mut inputs = if conditions.is_empty() { vec![folder.clone()] } else { named.collect() };
+    inputs.push(changes.into());
     Some(Step { inputs, outputs: vec![printed.into()] })
 }
