@@ -1,17 +1,21 @@
-# review-175: two loops, or two crashes that are not panics, in one function are one finding (open)
+# review-175: two loops, or two crashes that are not panics, in one function were one finding (fixed in part)
 
 ## How it showed
 Two endless loops in one function gave one finding. So did two bad memory accesses, two calls of `abort`, two of `exit(3)`, and two allocations that were too large.
 
 ## Cause
-Only a panic's symptom has its place within the function.
+Only a panic's symptom had its place within the function.
 
 ## Fix
-None was tried. The compiler merges like calls of `abort` and `exit`, and the line at which a long loop is stopped is a matter of chance, which would bring back tester-31. A site for bad accesses alone would be simple, but would change those findings' IDs.
-Each failure's summary has its line where that is known. Once one of the two is fixed, the next hunt's recheck runs the other's recorded failures, and reports them.
+A bad access, a signal and an exit have the site of their line, as a panic does. The line at which a loop is stopped is a matter of chance, so a loop has the site of the outermost loop statement around it in its function.
+An earlier finding without a site stands for all the sites in its function.
 
 ## Test
-`tests/audit/run review-175`, an expected failure, with two bad memory accesses.
+`supervision::crashes::each_bad_access_and_each_outermost_loop_in_a_function_has_one_symptom_of_its_own`. `tests/audit/run review-175` is an expected failure for the rest.
 
 ## Cost
-The second bug is not listed until the first is fixed.
+One dangling pointer that is used on several lines gives a finding for each. Editing a loop's first line changes its symptom.
+These still share a finding until one is fixed:
+- Loops inside one outer loop, since one bug would be stopped in any of them, and loops of an executable, whose source is not at hand.
+- Allocations, since a leak crosses the limit at any of them.
+- Calls of `abort` or `exit` that the compiler has merged, which have no line.

@@ -1,6 +1,6 @@
 //! What can be read from a failing run: its failure type, its time, and the probes that it hit.
 
-use crate::runner::{PANIC_SITE, Run};
+use crate::runner::{Run, SITE};
 use reprise_plan::{Catalog, Failure, FailureKind, FaultEffect, Plan, Span};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -27,11 +27,13 @@ impl FailureType {
         }
     }
 
-    /// Whether a run's failure type is this one. A panic that an earlier version recorded has no
-    /// site, and stands for all the sites in its function.
+    /// Whether a run's failure type is this one. A crash or a hang that an earlier version
+    /// recorded has no site, and stands for all the sites in its function.
     pub fn covers(&self, other: &FailureType) -> bool {
-        let without_site =
-            other.symptom.rsplit_once(PANIC_SITE).filter(|_| other.kind == FailureKind::Crash);
+        let without_site = other
+            .symptom
+            .rsplit_once(SITE)
+            .filter(|_| matches!(other.kind, FailureKind::Crash | FailureKind::Hang));
         (self.kind, &self.property) == (other.kind, &other.property)
             && (self.symptom == other.symptom
                 || without_site.is_some_and(|(it, _)| it == self.symptom))

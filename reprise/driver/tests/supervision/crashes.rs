@@ -62,6 +62,28 @@ fn each_panic_in_a_function_has_a_symptom_of_its_own() {
 }
 
 #[test]
+fn each_bad_access_and_each_outermost_loop_in_a_function_has_one_symptom_of_its_own() {
+    let limits = Limits { handler_cpu_ms: 100, ..Limits::default() };
+    let mut runner = Runner::new(&UNSAFE).with_limits(limits);
+    for defect in ["die_by_either_access", "die_by_loops_in_a_row"] {
+        let plan = plan_with(&mut runner, 7, defect);
+        let symptom = |luck| {
+            let plan = Plan { luck: Seed(luck), ..plan.clone() };
+            runner.run(&Input::Plan(&plan)).unwrap().failure.unwrap().symptom
+        };
+        let symptoms: std::collections::BTreeSet<_> = (0..10).map(symptom).collect();
+        assert_eq!(symptoms.len(), 2, "{symptoms:#?}");
+    }
+}
+
+#[test]
+fn an_address_in_a_panics_message_leaves_the_failure_the_same_in_every_process() {
+    let plan = plan_with(&mut runner(&TESTBED), 7, "die_by_panic");
+    let failure = || runner(&TESTBED).run(&Input::Plan(&plan)).unwrap().failure.unwrap();
+    assert_eq!(failure(), failure());
+}
+
+#[test]
 fn a_segfault_is_a_crash() {
     let failure = dies(&UNSAFE, "die_by_segfault", Crash, "segfault");
     assert!(failure.symptom.contains("die_by_segfault"), "{failure:#?}");

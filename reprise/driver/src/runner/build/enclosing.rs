@@ -25,6 +25,30 @@ pub fn enclosing_function(source: &str, line: u32) -> Option<String> {
     (!names.is_empty()).then(|| names.join("::"))
 }
 
+/// The first line of the outermost loop around this line, within its function. Which of the loops
+/// inside that one a run is stopped in is a matter of chance.
+pub fn enclosing_loop(source: &str, line: u32) -> Option<u32> {
+    let lines: Vec<&str> = source.lines().take(line as usize).collect();
+    let (mut depth, mut outermost) = (usize::MAX, None);
+    for (index, line) in lines.into_iter().enumerate().rev() {
+        let (indentation, text) = (line.len() - line.trim_start().len(), after_attributes(line));
+        let goes_on = text.is_empty() || text.starts_with([')', '{', '}', '/']);
+        if goes_on || indentation >= depth {
+            continue;
+        }
+        if declared(text).is_some_and(|(keyword, _)| keyword == "fn") {
+            break;
+        }
+        let code = text.split("//").next().unwrap_or_default().split('"').step_by(2);
+        let mut words = code.flat_map(str::split_whitespace);
+        if words.any(|word| ["loop", "while", "for"].contains(&word)) {
+            outermost = Some(index as u32 + 1);
+        }
+        depth = indentation;
+    }
+    outermost
+}
+
 /// A line without the attributes and comments that it starts with.
 fn after_attributes(line: &str) -> &str {
     let line = line.trim();
@@ -111,4 +135,28 @@ fn a_function_is_never_named_after_the_one_above_it() {
             assert_eq!(enclosing_function(&source, line).as_deref(), name, "{source}");
         }
     }
+}
+
+#[test]
+fn a_line_is_in_the_outermost_loop_of_its_own_function() {
+    let source = "impl Scan for Log {
+    fn scan() {
+        log(\"wait for it\");
+        'outer: loop {
+            // A comment.
+
+            for page in pages {
+                read(page);
+            }
+        }
+        done();
+        while a
+            && b
+        {
+            wait();
+        }
+    }
+}";
+    let loops = [3, 4, 8, 11, 13, 15].map(|line| enclosing_loop(source, line));
+    assert_eq!(loops, [None, Some(4), Some(4), None, Some(12), Some(12)]);
 }

@@ -1,4 +1,4 @@
-//! Tells the places that can panic in one function apart, in a way that outlasts edits elsewhere.
+//! Tells the places that can crash or loop in one function apart, in a way that outlasts edits elsewhere.
 
 use super::enclosing::enclosing_function;
 
@@ -21,12 +21,13 @@ pub fn site(source: &str, line: u32, column: usize) -> Option<u32> {
     Some((xxhash_rust::xxh3::xxh3_64(format!("{text} {twins} {in_line}").as_bytes()) >> 40) as u32)
 }
 
-/// The first line and those that close its parentheses, without comments or layout.
+/// The first line and those that close its parentheses, without comments or layout. A bare `loop`
+/// goes by its first statement, so that it keeps its site when another is added or removed.
 fn code(lines: &[&str]) -> String {
     let mut text = String::new();
     for line in lines.iter().take(LINES_MAX) {
         text.extend(line.split("//").next().unwrap_or_default().split_whitespace());
-        if text.matches('(').count() <= text.matches(')').count() {
+        if text.matches('(').count() <= text.matches(')').count() && !text.ends_with("loop{") {
             break;
         }
     }

@@ -1,6 +1,6 @@
 //! From addresses in a build to lines of source, and the names of its static variables.
 
-use super::enclosing::{enclosing_function, outside_angle_brackets};
+use super::enclosing::{enclosing_function, enclosing_loop, outside_angle_brackets};
 use super::sources;
 use addr2line::Context;
 use addr2line::gimli::{DwarfSections, EndianSlice, LittleEndian, SectionId};
@@ -64,6 +64,11 @@ impl Symbols {
     /// The function around a line of the system's own source, with its type.
     pub fn function_at(&self, file: &str, line: u32) -> Option<String> {
         enclosing_function(self.source(file)?, line)
+    }
+
+    /// The first line of the outermost loop around a line, within its function.
+    pub fn loop_at(&self, file: &str, line: u32) -> Option<u32> {
+        enclosing_loop(self.source(file)?, line)
     }
 
     /// What tells a place in that source from the others in its function.

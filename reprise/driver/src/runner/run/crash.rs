@@ -11,11 +11,13 @@ pub const MEMORY: &str = "memory";
 /// The property of a run that used up its CPU time.
 pub const SPIN: &str = "spin";
 
-/// Comes last in a panic's symptom, before the hash that stands for its place in its function.
-pub const PANIC_SITE: &str = ", site ";
+/// Comes last in a symptom, before the hash that stands for the failure's place in its function.
+pub const SITE: &str = ", site ";
 
 /// What the paths of other crates' sources start with, in a build.
 const DEPENDENCIES: &str = "/deps/";
+/// Where Linux puts a process's code, heap and stacks.
+const ADDRESSES: std::ops::Range<u64> = 0x5000_0000_0000..0x8000_0000_0000;
 const BACKTRACE_LINES_MAX: usize = 16;
 const SYMPTOM_CHARS_MAX: usize = 100;
 
@@ -36,10 +38,16 @@ pub fn explained(crash: &CrashReport<'_>, recording: &Recording, symbols: &Symbo
     let own = Some(raised_at).filter(|place| !place.starts_with('/'));
     let column = own.and(column.parse().ok()).unwrap_or(0);
     let source = own.map(String::from).or(site.map(Frame::place));
-    let panic_site = source.as_deref().filter(|_| *cause == Cause::Panic).and_then(|source| {
-        let (file, line) = source.rsplit_once(':')?;
-        symbols.site_at(file.trim_start_matches("./"), line.parse().ok()?, column)
-    });
+    let hash = match cause {
+        Cause::Panic | Cause::Segfault | Cause::Signal | Cause::Exit => {
+            source.as_deref().and_then(|source| {
+                let (file, line) = source.rsplit_once(':')?;
+                symbols.site_at(file.trim_start_matches("./"), line.parse().ok()?, column)
+            })
+        }
+        Cause::Spin | Cause::Slow => site.and_then(|site| loop_site(site, &crash.looping, symbols)),
+        _ => None,
+    };
     // The line at which a stack ran out is a matter of chance.
     let in_source =
         source.as_deref().filter(|_| *cause != Cause::StackOverflow).and_then(|source| {
@@ -49,6 +57,7 @@ pub fn explained(crash: &CrashReport<'_>, recording: &Recording, symbols: &Symbo
     // A symptom leaves out the line, so that it outlasts edits.
     let place = in_source.or(site.map(|site| (site.function.clone(), &*site.file)));
     let place = place.map_or(name(&handler), |(function, file)| format!("{function} ({file})"));
+    let place = place + &hash.map_or(String::new(), |hash| format!("{SITE}{hash:06x}"));
     let line = source.map_or(String::new(), |source| format!(" at {source}"));
     let during = during(&handler);
 
@@ -57,8 +66,7 @@ pub fn explained(crash: &CrashReport<'_>, recording: &Recording, symbols: &Symbo
         Cause::Panic => {
             let first_line = detail.lines().next().unwrap_or_default();
             let message = without_values(first_line);
-            let place =
-                place + &panic_site.map_or(String::new(), |it| format!("{PANIC_SITE}{it:06x}"));
+            let first_line = without_addresses(first_line);
             match place_in_dependency(raised_at, &frames) {
                 Some(inner) => (
                     format!("{message} at {inner}, called from {place}"),
@@ -105,11 +113,11 @@ pub fn explained(crash: &CrashReport<'_>, recording: &Recording, symbols: &Symbo
         }
     };
 
-    let mut evidence: Vec<String> = detail.lines().skip(1).map(String::from).collect();
+    let mut evidence: Vec<String> = detail.lines().skip(1).map(without_addresses).collect();
     if !matches!(cause, Cause::Standstill | Cause::Storm) {
         evidence.extend(listed(&frames));
     }
-    let output = String::from_utf8_lossy(&crash.output);
+    let output = without_addresses(&String::from_utf8_lossy(&crash.output));
     let printed: Vec<String> = output.lines().map(|line| format!("printed: {line}")).collect();
     evidence.extend_from_slice(&printed[printed.len().saturating_sub(5)..]);
     Failure { evidence, ..failure(kind, property, symptom, summary, handler) }
@@ -133,6 +141,26 @@ fn around(instructions: &[u64], symbols: &Symbols) -> Vec<Frame> {
         calls.split_off(calls.len() - same_function.min(same_line + 1))
     };
     stacks.into_iter().reduce(shared).unwrap_or_default()
+}
+
+/// The site of the loop statement in `holder`'s function that most of these instructions are in. The
+/// compiler may have moved a few there from other lines.
+fn loop_site(holder: &Frame, instructions: &[u64], symbols: &Symbols) -> Option<u32> {
+    let is_holder = |it: &&Frame| (&it.function, &it.file) == (&holder.function, &holder.file);
+    let mut lines = BTreeMap::new();
+    for calls in symbols.frames_at_each(instructions) {
+        let line = calls.iter().find(is_holder).map(|frame| frame.line);
+        line.into_iter().for_each(|line| *lines.entry(line).or_insert(0) += 1);
+    }
+    // If the loop is in a dependency's function, this is the line that called that.
+    lines.entry(holder.line).or_insert(1);
+    let mut loops = BTreeMap::new();
+    for (line, count) in lines {
+        let start = symbols.loop_at(&holder.file, line);
+        start.into_iter().for_each(|start| *loops.entry(start).or_insert(0) += count);
+    }
+    let (start, _) = loops.into_iter().max_by_key(|&(_, count)| count)?;
+    symbols.site_at(&holder.file, start, 0)
 }
 
 /// The file and line of a panic, if a dependency raised it. One call into a dependency can reach
@@ -248,6 +276,18 @@ fn commonest(frames: &[Frame]) -> Option<&Frame> {
     leaders.map(|(_, frame)| frame).min_by_key(|frame| !is_in_workspace(frame))
 }
 
+/// Blanks out what `{:p}` prints of an address, since those differ from process to process.
+fn without_addresses(message: &str) -> String {
+    let mut parts = message.split("0x");
+    let mut text = parts.next().unwrap_or_default().to_owned();
+    for part in parts {
+        let rest = part.trim_start_matches(|letter: char| letter.is_ascii_hexdigit());
+        let number = u64::from_str_radix(&part[..part.len() - rest.len()], 16).unwrap_or(0);
+        text.extend(if ADDRESSES.contains(&number) { ["0x…", rest] } else { ["0x", part] });
+    }
+    text
+}
+
 /// Blanks out numbers, addresses, quoted text and lists, which differ from seed to seed.
 fn without_values(message: &str) -> String {
     let mut general = String::new();
@@ -284,6 +324,12 @@ fn panics_that_differ_only_in_particulars_look_alike() {
     ] {
         assert_eq!(without_values(message), general);
     }
+}
+
+#[test]
+fn a_message_keeps_all_its_numbers_but_addresses() {
+    let message = "0x7ffe1c2b3a40 holds 0xdeadbeef, not 0x, at 0x000055d0c0ffee10.";
+    assert_eq!(without_addresses(message), "0x… holds 0xdeadbeef, not 0x, at 0x….");
 }
 
 #[test]

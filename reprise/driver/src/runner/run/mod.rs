@@ -26,7 +26,7 @@ mod trace_filter;
 mod trace_text;
 mod two_machines;
 
-pub(crate) use crash::PANIC_SITE;
+pub(crate) use crash::SITE;
 pub use crash::SPIN;
 pub(crate) use crash::backtrace;
 pub use mismatch::MISMATCH;
