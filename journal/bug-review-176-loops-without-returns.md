@@ -13,4 +13,6 @@ The instructions on the loop's direct jumps are followed, and it goes by the fir
 `a_loop_of_tail_calls_or_of_long_jumps_has_one_name_wherever_it_is_stopped` in `reprise/cli/tests/executables/verdicts.rs`.
 
 ## Cost
-Such findings can get new IDs. Tail calls through pointers, and loops that throw C++ exceptions, were not tried, and by reading may still vary.
+Such findings can get new IDs.
+
+**Review.** A ring of three conditional tail calls, and a loop that throws a C++ exception, each kept one name over three replays. The latter is named after the function that throws. Tail calls through pointers did not keep one: [review-245](bug-review-tester-245-indirect-tail-calls.md).
