@@ -1,6 +1,7 @@
 //! How many cores a command uses, and how it is stopped.
 
 use anyhow::Result;
+use nix::sys::signal::{SigSet, Signal};
 use reprise_driver::runner::Build;
 use reprise_driver::triage::BuildOracle;
 use signal_hook::consts::{SIGINT, SIGTERM, SIGTSTP};
@@ -47,14 +48,25 @@ pub fn interrupted() -> Result<Arc<AtomicBool>> {
 pub fn pause_only_between_saves() -> Result<()> {
     static IS_ARRANGED: AtomicBool = AtomicBool::new(false);
     if !IS_ARRANGED.swap(true, Ordering::Relaxed) {
+        SigSet::from(Signal::SIGCONT).thread_block()?;
         let mut signals = Signals::new([SIGTSTP])?;
         std::thread::spawn(move || {
             for signal in signals.forever() {
-                let _ = reprise_campaign::between_saves(|| emulate_default_handler(signal));
+                let pause = || (!was_continued()).then(|| emulate_default_handler(signal));
+                reprise_campaign::between_saves(pause);
             }
         });
     }
     Ok(())
+}
+
+/// Whether SIGCONT has come since the last signal to stop. It is blocked, so it stays pending until
+/// the kernel drops it for such a signal. Handlers could not tell, since they run in any order.
+fn was_continued() -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
+    let pending = pending.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+    pending.is_some_and(|mask| mask >> (Signal::SIGCONT as i32 - 1) & 1 == 1)
 }
 
 /// Waits until such a flag is set.

@@ -29,11 +29,31 @@ fn writer_of(line: &str, file: &Path) -> Option<Pid> {
     Some(Pid::from_raw(process.parse().ok()?))
 }
 
-/// Another program would not wait for the end of its save.
+/// Another program would not wait for the end of its save. Nor would a version of this one that does
+/// not catch the signal, and with no terminal it would not stop again at all.
 fn is_frozen_twin(process: &Pid) -> bool {
     let read = |process: &str, name| fs::read(Path::new("/proc").join(process).join(name)).ok();
     let process = process.to_string();
     read(&process, "comm") == read("self", "comm")
-        && read(&process, "status")
-            .is_some_and(|it| String::from_utf8_lossy(&it).contains("(stopped)"))
+        && read(&process, "status").is_some_and(|it| will_stop_again(&String::from_utf8_lossy(&it)))
+}
+
+fn will_stop_again(status: &str) -> bool {
+    let has_ctrl_z = |field| {
+        let mask = status.lines().find_map(|line| line.strip_prefix(field));
+        let mask = mask.and_then(|it| u64::from_str_radix(it.trim(), 16).ok());
+        mask.is_some_and(|mask| mask >> (Signal::SIGTSTP as i32 - 1) & 1 == 1)
+    };
+    status.contains("(stopped)") && has_ctrl_z("SigCgt:") && !has_ctrl_z("SigBlk:")
+}
+
+#[test]
+fn only_a_process_that_will_stop_again_is_continued() {
+    let status = |blocked: u64, caught: u64| {
+        format!("State:\tT (stopped)\nSigBlk:\t{blocked:016x}\nSigCgt:\t{caught:016x}\n")
+    };
+    let (ctrl_z, others) = (0x8_0000, 0x4442);
+    assert!(will_stop_again(&status(0, others | ctrl_z)));
+    assert!(!will_stop_again(&status(0, others)));
+    assert!(!will_stop_again(&status(ctrl_z, others | ctrl_z)));
 }

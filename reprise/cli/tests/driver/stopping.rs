@@ -173,6 +173,26 @@ fn ctrl_z_never_falls_inside_a_save() {
 }
 
 #[test]
+fn a_hunt_that_is_continued_before_its_pause_begins_goes_on() {
+    let workdir = with_slow_saves();
+    let hunt = workdir.start("hunt --build CLEAN --seeds 0..1000000000 --jobs 1");
+    wait_for_progress(&workdir, 0);
+    let continue_and_see_a_save = || {
+        hunt.signal(SIGCONT);
+        try_lock(&workdir).is_none()
+    };
+    wait_until(|| {
+        wait_until(continue_and_see_a_save);
+        hunt.signal(SIGTSTP);
+        // Or else the kernel would drop that signal unseen.
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        continue_and_see_a_save()
+    });
+    let after_that_save = wait_for_progress(&workdir, on_record(&workdir));
+    wait_for_progress(&workdir, after_that_save);
+}
+
+#[test]
 fn ctrl_c_ends_a_hunt_that_waits_for_another_processs_lock() {
     let workdir = Workdir::new();
     let mut hunt = workdir.start("hunt --build CLEAN --seeds 0..1000000000 --jobs 1 --json");
