@@ -41,10 +41,11 @@ const ALL: &[(&str, Defect)] = by_name! {
     die_by_either_loop die_by_late_deadlock leak_order_of_large_blocks leak_order_among_leftovers
 };
 
-/// Handlers that test the limit on work. Under the default limit, those that return are harmless.
-const LONG_HANDLERS: &[(&str, Defect)] = by_name! {
-    compute_for_a_while compute_under_the_limit compute_over_the_limit
-    spin_empty spin_politely spin_copying spin_unwinding
+/// Handlers that test the simulator's limits. Under the default ones, those that return pass a hunt.
+const AT_THE_LIMITS: &[(&str, Defect)] = by_name! {
+    compute_for_a_while compute_under_the_limit compute_over_the_limit compute_by_calls
+    spin_empty spin_politely spin_copying spin_unwinding spin_on_page_faults
+    leak_order_of_huge_blocks
 };
 
 #[derive(Clone, Copy)]
@@ -55,11 +56,11 @@ pub struct Defects {
 
 impl Defects {
     pub fn settings() -> impl Iterator<Item = &'static str> {
-        ALL.iter().chain(LONG_HANDLERS).map(|&(name, _)| name).chain([NEEDS_RESTART])
+        ALL.iter().chain(AT_THE_LIMITS).map(|&(name, _)| name).chain([NEEDS_RESTART])
     }
 
     pub fn new(settings: &BTreeMap<String, u64>) -> Defects {
-        let mut known = ALL.iter().chain(LONG_HANDLERS);
+        let mut known = ALL.iter().chain(AT_THE_LIMITS);
         let chosen = known.find(|(name, _)| settings[*name] != 0).map(|&(_, defect)| defect);
         Defects { chosen, needs_restart: settings[NEEDS_RESTART] != 0 }
     }
@@ -176,6 +177,16 @@ fn compute_over_the_limit(_: &mut dyn Host, ticket: u32) -> u64 {
     multiply(ticket, 600_000_000)
 }
 
+/// Makes as many calls as a processor does in well under a second.
+fn compute_by_calls(_: &mut dyn Host, ticket: u32) -> u64 {
+    #[inline(never)]
+    fn turn(number: u64) -> u64 {
+        black_box(number)
+    }
+    let turns = black_box(if ticket == FIRST_TICKET { 450_000_000 } else { 0 });
+    (0..turns).fold(0, |number, _: u64| turn(number))
+}
+
 #[expect(clippy::empty_loop, reason = "that is the defect")]
 fn spin_empty(_: &mut dyn Host, _: u32) -> u64 {
     loop {}
@@ -192,6 +203,17 @@ fn spin_copying(_: &mut dyn Host, _: u32) -> u64 {
     let (from, mut to) = (vec![1u8; 100_000], vec![0; 100_000]);
     loop {
         black_box(&mut to).copy_from_slice(black_box(&from));
+    }
+}
+
+/// Nearly all of its time goes to the kernel, where nothing is counted.
+fn spin_on_page_faults(_: &mut dyn Host, _: u32) -> u64 {
+    loop {
+        let mut block = Vec::<u8>::with_capacity(300 << 20);
+        for page in block.spare_capacity_mut().chunks_mut(4096).take(1_000) {
+            page[0].write(1);
+        }
+        black_box(block);
     }
 }
 
@@ -320,6 +342,12 @@ fn leak_order_of_large_blocks(host: &mut dyn Host, ticket: u32) -> u64 {
     let size = 20_000 << (host.random() % 7);
     let [one, other] = [(); 2].map(|()| black_box(vec![1u8; size]));
     (one.as_ptr() < other.as_ptr()).into()
+}
+
+fn leak_order_of_huge_blocks(_: &mut dyn Host, ticket: u32) -> u64 {
+    let block = |()| black_box(Vec::<u8>::with_capacity(300 << 20));
+    let pair = (ticket == FIRST_TICKET).then(|| [(); 2].map(block));
+    pair.is_some_and(|[one, other]| one.as_ptr() < other.as_ptr()).into()
 }
 
 /// Some runs leave a gap behind that only the lesser block would fit, and others fill it.

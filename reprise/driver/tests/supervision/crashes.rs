@@ -163,6 +163,43 @@ fn an_endless_loop_is_a_spin_whatever_it_does() {
 }
 
 #[test]
+fn an_endless_loop_that_executes_few_instructions_is_stopped_in_time() {
+    let limits = Limits { handler_cpu_ms: 1_200, ..Limits::default() };
+    let mut runner = Runner::new(&TESTBED).with_limits(limits);
+    let plan = plan_with(&mut runner, 7, "spin_on_page_faults");
+    let run = runner.run(&Input::Plan(&plan)).unwrap();
+    assert_eq!(run.failure.unwrap().property, "spin");
+    assert!(run.cpu < Duration::from_secs(150), "{:?}", run.cpu);
+}
+
+#[test]
+fn a_handler_of_many_short_calls_is_not_overcharged() {
+    let limits = Limits { handler_cpu_ms: 1_000, ..Limits::default() };
+    let mut runner = Runner::new(&TESTBED).with_limits(limits);
+    let plan = plan_with(&mut runner, 7, "compute_by_calls");
+    assert_eq!(runner.run(&Input::Plan(&plan)).unwrap().failure, None);
+}
+
+#[test]
+fn an_estimate_of_work_leans_towards_a_recorded_verdict() {
+    let limited = |handler_cpu_ms| {
+        let limits = Limits { handler_cpu_ms, ..Limits::default() };
+        Runner::new(&TESTBED).without_counting().with_limits(limits)
+    };
+    let mut plan = plan_with(&mut limited(1_000), 7, "die_by_spin");
+    let spun = limited(200).run(&Input::Plan(&plan)).unwrap();
+    limited(200).record(&mut plan, &spun);
+    let replay = limited(8_000).run(&Input::Plan(&plan)).unwrap();
+    assert!(replay.cpu < Duration::from_secs(8), "{:?}", replay.cpu);
+    assert!(limited(200).compare_with_recorded(&plan, &replay).unwrap().is_some());
+
+    limited(200).record(&mut plan, &Run { failure: None, ..spun });
+    let replay = limited(200).run(&Input::Plan(&plan)).unwrap();
+    assert!(replay.cpu >= Duration::from_secs(2), "{:?}", replay.cpu);
+    assert!(limited(200).compare_with_recorded(&plan, &replay).is_err());
+}
+
+#[test]
 fn a_recorded_verdict_changes_no_count_and_is_compared_with_it() {
     let limits = Limits { handler_cpu_ms: 200, ..Limits::default() };
     let limited = || Runner::new(&TESTBED).with_limits(limits);

@@ -127,6 +127,15 @@ fn an_order_of_addresses_is_caught_whatever_earlier_runs_left_behind() {
     }
 }
 
+/// The known issue tester-22.
+#[test]
+#[should_panic(expected = "went unnoticed")]
+fn an_order_of_addresses_is_caught_in_a_heap_of_any_size() {
+    let mut runner = runner(&TESTBED);
+    let plan = plan_with(&mut runner, 7, "leak_order_of_huge_blocks");
+    runner.check(&Input::Plan(&plan)).unwrap().failure.expect("it went unnoticed");
+}
+
 #[test]
 fn uninitialised_memory_is_traced_to_its_allocation() {
     for defect in ["leak_fresh_memory", "leak_padding"] {

@@ -23,6 +23,10 @@ const SAMPLED_MICROS_MIN: u64 = 5_000;
 const MARGIN_IN_TIME: u64 = 10;
 /// One that has spun before gets its limit divided by this.
 const MARGIN_SPUN: u64 = 4;
+/// A loop that waits for memory or the kernel could take hours to reach the count. So a counted
+/// handler is also stopped after so many times its limit, but never within this time.
+const MARGIN_COUNTED: u64 = 12;
+const COUNTED_MICROS_MIN: u64 = 15_000_000;
 /// The search for the loop takes the limit divided by this, besides at most so long for each of its steps.
 const SEARCH_SHARE: u64 = 5;
 const STEP_MICROS_MAX: u64 = 100;
@@ -119,7 +123,9 @@ pub fn set_watching(watching: bool) {
 /// What the watchdog has measured since the simulation thread last made progress.
 #[derive(Default)]
 struct Silence {
+    /// The CPU time since work was last counted, and before that.
     used: CpuTime,
+    counted: CpuTime,
     pace: Option<Pace>,
     /// The CPU time that is left to the search for the loop, once it has begun.
     search_left: Option<u64>,
@@ -129,6 +135,10 @@ struct Silence {
 
 impl Silence {
     fn is_over_limit(&mut self, limit_micros: u64) -> bool {
+        let allowed = limit_micros.saturating_mul(MARGIN_COUNTED).max(COUNTED_MICROS_MIN);
+        if self.is_more_on_reference(self.counted, allowed) {
+            return true;
+        }
         if self.used.total() == 0 {
             return false;
         }
@@ -141,8 +151,12 @@ impl Silence {
         let margin = if HAS_PRECEDENT.load(Relaxed) { MARGIN_IN_TIME } else { 1 };
         let counted_micros = COUNTED_CPU_MS.load(Relaxed).saturating_mul(1_000);
         let allowed = limit_micros.max(counted_micros).saturating_mul(margin);
-        self.used.total() >= allowed
-            && self.pace.get_or_insert_with(Pace::measure).on_reference(self.used) >= allowed
+        self.is_more_on_reference(self.used, allowed)
+    }
+
+    fn is_more_on_reference(&mut self, time: CpuTime, allowed_micros: u64) -> bool {
+        time.total() >= allowed_micros
+            && self.pace.get_or_insert_with(Pace::measure).on_reference(time) >= allowed_micros
     }
 }
 
@@ -169,9 +183,11 @@ pub fn watch(thread: &Thread, socket: &File) -> ! {
         *(if sys::sampled_floating_point() { floating } else { ordinary }) += used;
         silence.blocked_ticks = if used == 0 { silence.blocked_ticks + 1 } else { 0 };
 
-        // Time is no limit while work is being counted.
+        // The usual limit on time does not hold while work is being counted.
         if std::mem::replace(&mut counter, sys::counter()) != counter {
-            silence.used = CpuTime::default();
+            let CpuTime { ordinary, floating } = std::mem::take(&mut silence.used);
+            silence.counted.ordinary += ordinary;
+            silence.counted.floating += floating;
         }
 
         let limit_micros = HANDLER_CPU_MS.load(Relaxed).saturating_mul(1_000);

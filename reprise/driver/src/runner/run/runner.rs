@@ -94,6 +94,11 @@ impl Runner {
         Runner { limits, ..self }
     }
 
+    /// Estimates a slow handler's work from its CPU time, as it must for executables.
+    pub fn without_counting(self) -> Runner {
+        Runner { can_count: false, ..self }
+    }
+
     /// From now on, a supervised build's run is [ended](RunError::Ended) after this long, even if its
     /// supervisor would allow more.
     pub fn limit_waits(&mut self, limit: Option<Duration>) {

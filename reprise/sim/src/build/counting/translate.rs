@@ -30,6 +30,9 @@ const HEADER_BYTES: usize = 35;
 /// taking much longer to stop than any other.
 const SLOW: u32 = 16;
 const SYSTEM_CALL: u32 = 500;
+/// That of a return or an indirect branch. They are slow only in the copies, and more would
+/// overcharge an honest handler that makes many calls.
+const INDIRECT: u32 = 4;
 
 const JUMP: u8 = 0xe9;
 const JRCXZ: u8 = 0xe3;
@@ -285,8 +288,9 @@ fn work_of(instruction: &Instruction) -> u32 {
     let is_exchange_in_memory = |at: usize| instruction.bytes[at] < 0xc0;
     match (instruction.opcode, instruction.extension()) {
         (0x0f05, _) => SYSTEM_CALL,
-        // Returns, indirect branches, divisions and square roots.
-        (0xc3 | 0x0f51 | 0x0f5e, _) | (0xff, 2 | 4) | (0xf6 | 0xf7, 6 | 7) => SLOW,
+        (0xc3, _) | (0xff, 2 | 4) => INDIRECT,
+        // Divisions and square roots.
+        (0x0f51 | 0x0f5e, _) | (0xf6 | 0xf7, 6 | 7) => SLOW,
         (0x86 | 0x87, _) if instruction.modrm.is_some_and(is_exchange_in_memory) => SLOW,
         _ if is_pause(instruction) || instruction.prefixes().contains(&0xf0) => SLOW,
         _ => 1,

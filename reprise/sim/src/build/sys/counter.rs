@@ -77,6 +77,17 @@ fn map_near_executable() -> Option<&'static mut [u8]> {
     })
 }
 
+/// Takes the limit as reached, if a signal has interrupted a copy at this address. The thread then
+/// leaves the copies at their next exit, unless it was just adding to the counter.
+pub(super) fn use_up_limit(at: u64) -> bool {
+    let is_in_copy =
+        TRANSLATOR.with_borrow(|it| it.as_ref().and_then(|it| it.offset(at)).is_some());
+    if is_in_copy {
+        COUNTER.store(0, Relaxed);
+    }
+    is_in_copy
+}
+
 /// Handles a SIGILL that interrupted these registers.
 pub(super) fn on_trap(registers: &mut [greg_t]) -> Trap {
     TRANSLATOR.with_borrow_mut(|translator| {

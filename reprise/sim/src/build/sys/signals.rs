@@ -109,6 +109,8 @@ extern "C" fn on_signal(signal: c_int, info: &siginfo_t, context: &mut libc::uco
         SPINNING | BLOCKED | MEMORY_EXCEEDED if !armed() => {}
         SPINNING => match watchdog::cause_if_slow() {
             Some(cause) => die(cause, format_args!("ran on without returning")),
+            // The search needs the thread's own code.
+            None if counter::use_up_limit(register(libc::REG_RIP) as u64) => {}
             None => on_spinning(&mut context.uc_mcontext.gregs),
         },
         SIGTRAP => {
