@@ -19,3 +19,5 @@ Going back to a forked copy would need `fork`, which a farm's sandbox forbids. T
 
 ## Cost
 A wrong guess costs one more start.
+
+**Review.** The test fails if no other kill is guessed: the run then starts again three times, and not once.

@@ -27,3 +27,4 @@ Paths for SSE4 and AVX no longer run in a build of handlers. The driver needs `i
 A system that executes such an instruction now fails even if the result does not matter, and one that does so before `main` does not start.
 
 **Review.** A system that links `ring`, `blake3`, `sha2`, `zstd` and `crc32fast` builds, and passes 20 seeds.
+With instructions trapped, those libraries still run, and so do 32 mathematical functions of `f32` and `f64`, and some of the C library's and of `libm`. A `HashMap` is still `entropy`.

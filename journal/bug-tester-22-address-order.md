@@ -27,3 +27,6 @@ longest gap, and never reuses a block or chunk that is older than itself, even o
 their alignment now come from the reservation too. A seed that is traced also gets an untraced second run, since tracing allocates.
 The tests are `an_order_of_addresses_is_caught_whatever_earlier_runs_left_behind`, and one of the same kind in `arena.rs`. Each `free` costs one more test of a bit, and a violation one more run.
 No order is chosen for the C library's own blocks, or for those that are aligned to more than a page.
+
+**Second review.** Two hunts of 4,000 seeds, whose runs allocated megabytes and in one of them leaked small blocks, had no finding, and no process was seen to hold over 180 MB.
+Two blocks of 300 MiB still have one order, which `an_order_of_addresses_is_caught_in_a_heap_of_any_size` shows as an expected failure.

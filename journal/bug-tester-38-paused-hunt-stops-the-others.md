@@ -17,6 +17,8 @@ those still give the error. A database for each campaign would cover them too, a
 `driver::stopping::ctrl_z_never_falls_inside_a_save` and `ctrl_c_ends_a_hunt_that_waits_for_another_processs_lock`. `a_hunt_that_is_frozen_inside_a_save_lets_another_go_on_and_stays_frozen` is for SIGSTOP.
 
 ## Cost
-One more thread. A shell reports the pause as one by SIGSTOP. A frozen hunt may run for the length of one save, and if its owner continues it in just that moment, must be continued again.
+One more thread. A shell reports the pause as one by SIGSTOP. A frozen hunt may run for the length of one save.
 
 **Review.** The test of Ctrl-C fails on the driver from before the fix.
+So does that of SIGSTOP, if the waiter sends no signal. A pause that was put off ignored a later SIGCONT, which is review-212.
+`tests/audit/run tester-38` shows what is open, with a hunt in another PID namespace.
