@@ -36,3 +36,6 @@ costs a fault. On a busy machine, a checked seed of a small Java program that co
 
 **Review.** `logl` is `unsupported`. The functions of `double`, `sqrtl`, `fmodl`, `strtold` and an unoptimised C++ `uniform_real_distribution` still
 run.
+
+**Review.** A copied call could overwrite its own target ([review-220](bug-review-machine-220-rewriting-breaks-correct-code.md)). A Node script that sorts, hashes and throws gave the right result,
+but its replay took 165 s at 4a9db68b, and 31 s at ed49ed1e, with optimised runtimes on a busy machine. A profile showed mostly the handling of faults.

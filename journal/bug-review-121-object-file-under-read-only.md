@@ -14,3 +14,5 @@ Such a file is plain data, as is one for another processor. Running it with `exe
 
 ## Cost
 None.
+
+**Review.** The first test fails without the fix. A file of debug information, a truncated program and a library of 3 GiB can be shared. A file whose headers were edited to make a segment too long still fails the build, with its name.

@@ -16,3 +16,5 @@ The conformance suite `main_stack`, the case `foreign_address` in `reprise/linux
 
 ## Cost
 A program that is refused a call, only writes new files, and exits with an error within a second for a reason of its own, is `unsupported` and no longer a `failed_start`.
+
+**Review.** A guard page on the main stack behaves as on Linux in a forked child that maps over it again, and in its parent.

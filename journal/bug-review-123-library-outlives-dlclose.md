@@ -10,7 +10,7 @@ The dynamic linker's `munmap` of a library did nothing. A node's forked processe
 The process loses all access to the library. Its code stays mapped, and is shut only while that process's address space is in place.
 
 ## Test
-`a_call_into_a_closed_library_is_a_crash_but_only_in_the_process_that_closed_it` in `reprise/cli/tests/executables/verdicts.rs`.
+`a_call_into_a_closed_library_is_a_crash_but_only_in_the_process_that_closed_it` in `reprise/cli/tests/executables/verdicts.rs`. It fails without the fix.
 
 ## Cost
 A few calls of `mprotect` for each closed library, whenever forked processes take turns. A library that is opened again gets a new address, where Linux may give the old one.

@@ -22,3 +22,5 @@ A review of executables-16 and 18 wrote small functions in assembly, after patte
 
 ## Cost
 Three more instructions in a count before a call, and fewer places for a count. Stubs change size, so libraries may lie at other addresses.
+
+All six plans in `examples/chainkv/bugs` still fail with their patches and pass without, and the ten in `examples/published` still fail.
