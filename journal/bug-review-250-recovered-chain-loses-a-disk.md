@@ -27,3 +27,5 @@ A crash between a superseded node's boot and its first batch still leaves it bla
 ## Cost
 The mark `superseded` may now hold a lineage; an empty one means what it did. While such a node copies the log, `recover` takes it for an old disk, where it refused a blank one with a copy.
 That matters only if every disk of the recovered chain is lost meanwhile.
+
+**Review.** Both tests, as they now stand, fail without the fix, and also if only the mark's lineage is taken out. Three disks that had given their data up could serve an empty store: see review-260.

@@ -226,3 +226,32 @@ fn members_whose_disks_fill_together_delete_nothing() {
     assert!(ALL.iter().all(|&it| lab.field(it, "checkpoint_index") != "0"));
     assert_nothing_is_lost(&mut lab);
 }
+
+/// Three disks are rolled back, and delete their data for a chain that waits for their copies.
+#[test]
+fn three_disks_that_deleted_their_data_do_not_serve_an_empty_store() {
+    let mut lab = Lab::founded(1);
+    write(&mut lab, KEYS, "a");
+    let old_disks = [2, 3, 4].map(|machine| (machine, lab.disk(machine)));
+    write(&mut lab, 20, "b");
+    lab.kill(&ALL);
+    for (machine, disk) in &old_disks {
+        lab.put_disk(*machine, disk);
+        lab.leave_room(*machine, 25);
+    }
+    lab.lose(|_, _, kind| kind == "seal");
+    lab.start(&ALL);
+    assert_eq!(lab.force(&ALL), "+OK");
+    lab.lose(|_, _, _| false);
+    lab.until(|lab| (2..5).all(|it| lab.field(it, "last_index") == "0"));
+    let intact = lab.disk(0);
+    lab.wipe(&[0, 1]);
+    lab.wait(Span::secs(1));
+    lab.start(&ALL);
+    assert_eq!(ALL.map(|it| lab.field(it, "blank")), ["1", "1", "0", "0", "0"]);
+    assert_eq!(lab.persist(2, "DBSIZE"), None, "an empty store serves");
+
+    lab.put_disk(0, &intact);
+    lab.start(&[0]);
+    assert_nothing_is_lost(&mut lab);
+}

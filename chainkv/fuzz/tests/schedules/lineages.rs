@@ -613,3 +613,36 @@ fn three_disks_that_hold_more_than_a_recovery_kept_do_not_yield_to_two() {
     lab.wait(LONG);
     assert_eq!((lab.field(0, "other_lineages"), lab.exits()), ("n2,n3,n4".into(), &[][..]));
 }
+
+/// Two are the absent nodes, and the third is rolled back after they have given their data up.
+#[test]
+fn three_disks_that_gave_their_data_up_do_not_serve_an_empty_store() {
+    let mut lab = Lab::founded(1);
+    lab.set(0, "key", "early");
+    let early = [0, 1, 2].map(|machine| lab.disk(machine));
+    lab.set(0, "key", "middle");
+    let middle = lab.disk(2);
+    lab.kill(&ALL);
+    (0..3).for_each(|machine| lab.put_disk(machine, &early[machine]));
+    lab.start(&[0, 1, 2]);
+    lab.recover(&[0, 1, 2]);
+    lab.set(0, "key", "late");
+    lab.lose(|_, _, kind| kind == "fetched");
+    lab.start(&[3, 4]);
+    lab.until(|lab| lab.exits().len() == 2);
+    lab.put_disk(2, &middle);
+    lab.start(&[2]);
+    lab.until(|lab| lab.exits().len() == 3);
+    lab.wait(Span::secs(1));
+    let intact = lab.disk(0);
+    lab.wipe(&[0, 1]);
+    lab.start(&ALL);
+    lab.lose(|_, _, _| false);
+    assert_eq!(ALL.map(|it| lab.field(it, "blank")), ["1", "1", "0", "0", "0"]);
+    assert_eq!(lab.persist(2, "GET key"), None, "an empty store serves");
+
+    lab.put_disk(0, &intact);
+    lab.start(&[0]);
+    lab.await_chain(&ALL);
+    assert_eq!(lab.get(2, "key"), "late");
+}

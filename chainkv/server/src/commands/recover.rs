@@ -90,14 +90,14 @@ fn check(present: &[Status]) -> Result<()> {
     report::doubt(present.iter()).map_or(Ok(()), |doubt| bail!(doubt))
 }
 
-/// A disk stays blank until its node has been in a chain, whatever it has copied.
+/// A blank disk may hold a copy, and a used one may have given its data up.
 fn is_empty(node: &Status) -> bool {
-    node.is("blank") && node.field("last_index") == "0" && node.number("rebuild_bytes") == 0
+    node.field("last_index") == "0" && node.number("rebuild_bytes") == 0
 }
 
 fn warning(present: &[Status]) -> String {
     let mut text = String::from(if present.iter().all(is_empty) {
-        "All of these disks are blank, so the cluster will start with NO DATA. That is right for a\n\
+        "All of these disks are empty, so the cluster will start with NO DATA. That is right for a\n\
          new cluster. Otherwise, check the nodes' directories first."
     } else {
         "The cluster will go on from the furthest log above. Nothing is lost if one of these disks\n\
@@ -149,6 +149,9 @@ mod tests {
             Status { address: admin::Address::local(6379).remove(0), fields }
         };
         assert!(warning(&["0", "0", "0"].map(blank)).contains("NO DATA"));
+        let mut emptied = blank("0");
+        emptied.fields.insert("blank".into(), "0".into());
+        assert!(warning(&[emptied, blank("0"), blank("0")]).contains("NO DATA"));
         assert!(warning(&["0", "942", "0"].map(blank)).contains("the furthest log"));
     }
 }

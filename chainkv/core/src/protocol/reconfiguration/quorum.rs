@@ -15,14 +15,17 @@ pub(super) fn is_quorum<'a>(
         let process = Member { node, boot: status.boot };
         status.voted_in.is_some_and(|epoch| processes.is_replaced(process, epoch))
     };
-    let (mut present, mut voters, mut used) = (0, 0, 0);
+    let (mut present, mut voters, mut used, mut has_log) = (0, 0, 0, false);
     for (_, node) in nodes.filter(|node| !is_replaced(node)) {
         present += 1;
         voters += usize::from(node.voted_in.is_some());
-        used += usize::from(!node.blank && !node.restored);
+        let is_used = !node.blank && !node.restored;
+        used += usize::from(is_used);
+        has_log |= is_used && node.last_position.index > 0;
     }
     // With three blank or restored disks, a whole newer chain could have lived on them.
-    voters >= MAJORITY || (present == NODES && used >= MAJORITY)
+    // If every used disk has given its data up, the chain that they yielded to is lost.
+    voters >= MAJORITY || (present == NODES && used >= MAJORITY && has_log)
 }
 
 /// An operator may waive that rule, but blank disks alone can only found a cluster with no data.
