@@ -20,4 +20,6 @@ An answer is encoded while it has its place. In the same two cases the hunt now 
 
 ## Cost
 
-Hunts that share a token's name upload and copy one at a time at each coordinator. Several users who each ask for such results can still take more than 1 GiB together.
+Hunts that share a token's name upload and copy one at a time at each coordinator.
+
+**Review.** Several users together still took more than 1 GiB: see [review-232](bug-review-232-large-answers-together.md).

@@ -374,3 +374,35 @@ fn one_users_slow_requests_take_one_place_in_a_queue_and_others_are_served_meanw
         until(|| send(&coordinator, &ann, &format!("GET /v1/campaigns/{id}/failing"), "").0 == 200);
     }
 }
+
+#[test]
+fn large_answers_are_made_one_at_a_time_and_small_ones_do_not_wait_for_them() {
+    let database = TestDatabase::postgres();
+    let coordinator = Coordinator::start(config(&database)).unwrap();
+    let users = ["ann", "bob", "cy", "eve"].map(|name| token(&database, name, Role::User));
+    let ann = Client::new(coordinator.url(), &users[0], None).unwrap();
+    let [large, small] = ["0..1", "1..2"].map(|seeds| submit(&ann, seeds));
+    // Whoever reads the large campaign's results is stuck there.
+    database.execute(
+        "INSERT INTO findings VALUES (1, 'F-1', 0, '', '', '', 0, repeat('x', 5000000), '');
+         CREATE FUNCTION stall(id BIGINT, catalog TEXT) RETURNS TEXT STABLE LANGUAGE plpgsql
+             AS 'BEGIN IF id = 1 THEN PERFORM pg_sleep(1000); END IF; RETURN catalog; END';
+         ALTER TABLE campaigns RENAME TO kept;
+         CREATE VIEW campaigns AS
+             SELECT id, owner, build, system, goal, stall(id, catalog) AS catalog FROM kept",
+    );
+    let ask = |(user, part)| {
+        let mut stream = TcpStream::connect(&coordinator.url()["http://".len()..]).unwrap();
+        let head = format!("host: farm\r\nauthorization: Bearer {user}");
+        write!(stream, "GET /v1/campaigns/{large}/{part} HTTP/1.1\r\n{head}\r\n\r\n").unwrap();
+        stream
+    };
+    let requests = users.iter().flat_map(|user| [(user, "results"), (user, "export")]);
+    let _waiting = Vec::from_iter(requests.map(ask));
+    let query = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    until(|| database.text(query) != "0");
+    for _ in 0..5 {
+        ann.results(small).unwrap();
+        assert!(database.text(query).parse::<u32>().unwrap() <= 1);
+    }
+}

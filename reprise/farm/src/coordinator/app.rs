@@ -1,12 +1,13 @@
 //! What a coordinator's requests share.
 
-use crate::api::Overview;
+use crate::api::{FarmId, Overview};
 use crate::coordinator::api_error::ApiError;
 use crate::coordinator::batcher::Batcher;
 use crate::coordinator::body::BodyRoom;
 use crate::coordinator::build_cache::BuildCache;
 use crate::coordinator::cached::Cached;
 use crate::coordinator::metrics::Requests;
+use crate::coordinator::own_thread::OwnThread;
 use crate::database::{Corpora, Database, Error, Tokens};
 use axum::response::{IntoResponse, Response};
 use std::collections::HashMap;
@@ -17,6 +18,8 @@ use tokio::sync::{Semaphore, watch};
 /// Shorter than a client's timeout, so that the client gets an error that says why.
 const TIMEOUT: Duration = Duration::from_secs(5);
 const BULK_TIMEOUT: Duration = Duration::from_secs(120);
+/// An answer is [large](Queue::Large) if it is made from more than this.
+const LARGE_BYTES: u64 = 4 << 20;
 const OVERVIEW_AGE_MAX: Duration = Duration::from_millis(500);
 
 pub(crate) struct App {
@@ -32,17 +35,19 @@ pub(crate) struct App {
     /// When the latest sweep that has ended began, and how it ended.
     pub last_sweep: watch::Sender<(Instant, Result<(), Error>)>,
     overview: Cached<Overview>,
+    /// The allocator keeps what a thread has freed for that thread, so these all use the same.
+    large_answers: OwnThread,
     queues: Places,
     /// The places in those that each user may hold or wait for.
     shares: Mutex<HashMap<String, Places>>,
 }
 
 /// For each [`Queue`].
-type Places = [Arc<Semaphore>; 4];
-const PLACES: [usize; 4] = [12, 3, 3, 3];
-const PLACES_OF_A_USER: [usize; 4] = [6, 1, 1, 1];
+type Places = [Arc<Semaphore>; 5];
+const PLACES: [usize; 5] = [12, 3, 3, 3, 1];
+const PLACES_OF_A_USER: [usize; 5] = [6, 1, 1, 1, 1];
 
-fn places(counts: [usize; 4]) -> Places {
+fn places(counts: [usize; 5]) -> Places {
     counts.map(|count| Arc::new(Semaphore::new(count)))
 }
 
@@ -52,14 +57,16 @@ fn places(counts: [usize; 4]) -> Places {
 pub(crate) enum Queue {
     Read,
     Write,
-    /// A campaign's findings, which somebody is watching. They are mostly small, but need not be.
+    /// A campaign's findings, which somebody is watching.
     Findings,
     Bulk,
+    /// An answer that takes so much memory to make that there is room for only one.
+    Large,
 }
 
 impl Queue {
     fn timeout(self) -> Duration {
-        if matches!(self, Queue::Bulk) { BULK_TIMEOUT } else { TIMEOUT }
+        if matches!(self, Queue::Bulk | Queue::Large) { BULK_TIMEOUT } else { TIMEOUT }
     }
 }
 
@@ -77,20 +84,31 @@ impl App {
             swept: Mutex::new(Instant::now()),
             last_sweep: watch::Sender::new((Instant::now(), Ok(()))),
             overview: Cached::default(),
+            large_answers: OwnThread::start(),
             queues: places(PLACES),
             shares: Mutex::default(),
         })
     }
 
-    /// Answers a user's request from the database. Most of a user's calls wait outside the queue,
-    /// so that no number of them keeps another user waiting. The answer is put together in its turn
-    /// too, since that takes time and memory.
+    /// Answers a user's request from the database. The answer is put together in its turn too, since
+    /// that takes time and memory.
     pub async fn answer<T: IntoResponse>(
         &self,
         user: &str,
         queue: Queue,
         call: impl FnOnce(&Database) -> Result<T, Error> + Send + 'static,
     ) -> Result<Response, ApiError> {
+        self.ask_in_turn(user, queue, move |db| call(db).map(T::into_response)).await
+    }
+
+    /// Most of a user's calls wait outside the queue, so that no number of them keeps another user
+    /// waiting.
+    async fn ask_in_turn<T: Send + 'static>(
+        &self,
+        user: &str,
+        queue: Queue,
+        call: impl FnOnce(&Database) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, ApiError> {
         let share = {
             let mut shares = self.shares.lock().expect("nothing panics over it");
             let own = shares.entry(user.into()).or_insert_with(|| places(PLACES_OF_A_USER));
@@ -98,9 +116,31 @@ impl App {
         };
         let asked = async {
             let place = share.acquire_owned().await;
-            self.ask(queue, move |db| (call(db).map(T::into_response), place).0).await
+            self.ask(queue, move |db| (call(db), place).0).await
         };
         within(queue.timeout(), asked).await
+    }
+
+    /// The queue for an answer that may be large, given a call that says how much it would read.
+    pub async fn queue_by_size(
+        &self,
+        user: &str,
+        usual: Queue,
+        bytes: impl FnOnce(&Database) -> Result<u64, Error> + Send + 'static,
+    ) -> Result<Queue, ApiError> {
+        let bytes = self.ask_in_turn(user, usual, bytes).await?;
+        Ok(if bytes > LARGE_BYTES { Queue::Large } else { usual })
+    }
+
+    /// Answers with something that is made from all of a campaign's findings.
+    pub async fn answer_from_findings<T: IntoResponse>(
+        &self,
+        user: &str,
+        (campaign, usual): (FarmId, Queue),
+        call: impl FnOnce(&Database) -> Result<T, Error> + Send + 'static,
+    ) -> Result<Response, ApiError> {
+        let queue = self.queue_by_size(user, usual, move |db| db.results_bytes(campaign)).await?;
+        self.answer(user, queue, call).await
     }
 
     /// Calls the database, on a thread that may block, for something that callers share.
@@ -112,8 +152,12 @@ impl App {
         let (db, places) = (self.db.clone(), Arc::clone(&self.queues[queue as usize]));
         let asked = async {
             let place = places.acquire_owned().await;
-            let answer = tokio::task::spawn_blocking(move || (call(&db), place).0).await;
-            Ok(answer.map_err(|panic| Error::Inconsistent(panic.to_string()))??)
+            let call = move || (call(&db), place).0;
+            let answer = match queue {
+                Queue::Large => self.large_answers.run(call).await,
+                _ => tokio::task::spawn_blocking(call).await.map_err(|panic| panic.to_string()),
+            };
+            Ok(answer.map_err(Error::Inconsistent)??)
         };
         within(queue.timeout(), asked).await
     }

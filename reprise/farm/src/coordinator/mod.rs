@@ -16,6 +16,7 @@ mod connections;
 mod listener;
 mod maintenance;
 mod metrics;
+mod own_thread;
 mod routes;
 
 pub use crate::database::{Database, Error as DatabaseError, Settings, Tokens};

@@ -39,7 +39,7 @@ async fn campaign(
     name: Result<Named<FarmId>, ApiError>,
 ) -> Page {
     let Named(id) = name?;
-    let draw = app.answer(&reader, Queue::Findings, {
+    let draw = app.answer_from_findings(&reader, (id, Queue::Findings), {
         let reader = reader.clone();
         move |db| Ok(page(StatusCode::OK, dashboard::campaign(&reader, &db.results(id)?)))
     });
@@ -50,7 +50,7 @@ type FindingName = Result<Named<(FarmId, String)>, ApiError>;
 
 async fn finding(State(app): Shared, Reader(reader): Reader, name: FindingName) -> Page {
     let Named(name) = name?;
-    let draw = app.answer(&reader, Queue::Findings, {
+    let draw = app.answer_from_findings(&reader, (name.0, Queue::Findings), {
         let reader = reader.clone();
         move |db| Ok(page(StatusCode::OK, dashboard::finding(&reader, &find(db, name)?)))
     });
@@ -59,7 +59,7 @@ async fn finding(State(app): Shared, Reader(reader): Reader, name: FindingName) 
 
 async fn diagram(State(app): Shared, Reader(reader): Reader, name: FindingName) -> Page {
     let Named(name) = name?;
-    let fetch = app.answer(&reader, Queue::Findings, move |db| {
+    let fetch = app.answer_from_findings(&reader, (name.0, Queue::Findings), move |db| {
         let FindingView { campaign, finding, .. } = find(db, name)?;
         let drawn = db.diagram(campaign, &finding.id)?;
         let drawn = drawn.ok_or(Error::Unknown("diagram of it yet".into()))?;

@@ -86,7 +86,8 @@ pub(super) async fn results(
     User(user): User,
     Named(id): Named<FarmId>,
 ) -> Answer {
-    app.answer(&user.name, Queue::Findings, move |db| db.results(id).map(Json)).await
+    app.answer_from_findings(&user.name, (id, Queue::Findings), move |db| db.results(id).map(Json))
+        .await
 }
 
 pub(super) async fn export(
@@ -94,7 +95,7 @@ pub(super) async fn export(
     User(user): User,
     Named(id): Named<FarmId>,
 ) -> Answer {
-    app.answer(&user.name, Queue::Bulk, move |db| db.export(id).map(Json)).await
+    app.answer_from_findings(&user.name, (id, Queue::Bulk), move |db| db.export(id).map(Json)).await
 }
 
 pub(super) async fn plans(
@@ -102,7 +103,9 @@ pub(super) async fn plans(
     User(user): User,
     Named((id, from)): Named<(FarmId, u64)>,
 ) -> Answer {
-    app.answer(&user.name, Queue::Bulk, move |db| db.plans(id, Seed(from)).map(Json)).await
+    let bytes = move |db: &Database| db.plans_bytes(id, Seed(from));
+    let queue = app.queue_by_size(&user.name, Queue::Bulk, bytes).await?;
+    app.answer(&user.name, queue, move |db| db.plans(id, Seed(from)).map(Json)).await
 }
 
 pub(super) async fn failing(

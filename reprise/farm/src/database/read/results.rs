@@ -54,6 +54,17 @@ impl Database {
         })
     }
 
+    /// About how much [`Database::results`] or [`Database::export`] would read.
+    pub fn results_bytes(&self, id: FarmId) -> Result<u64, Error> {
+        let query = "SELECT CAST(coalesce(sum(bytes), 0) AS BIGINT) FROM (
+                 SELECT octet_length(finding) AS bytes FROM findings WHERE campaign = $1
+                 UNION ALL SELECT octet_length(example) FROM failure_types WHERE campaign = $1
+                 UNION ALL SELECT octet_length(recheck) + octet_length(findings.finding) FROM rechecks
+                     JOIN findings ON findings.campaign = seen_in AND id = rechecks.finding
+                     WHERE rechecks.campaign = $1) AS parts";
+        self.pool.ask(|sql| sql.one(query, values![id]))
+    }
+
     /// A campaign, as a state directory takes it. Until it finishes, its findings may lag a little.
     /// It has the plans of its findings' examples, and [`Database::plans`] gives the rest.
     pub fn export(&self, id: FarmId) -> Result<Import, Error> {
@@ -83,6 +94,15 @@ impl Database {
         let from = Seed(from.0.max(1 << 63));
         let rows = self.pool.read(|sql| sql.rows(query, values![id, from, PLANS_PER_PAGE]))?;
         Ok(rows.into_iter().map(|(id, Json(plan))| (id, plan)).collect())
+    }
+
+    /// The size of that page.
+    pub fn plans_bytes(&self, id: FarmId, from: Seed) -> Result<u64, Error> {
+        let query = "SELECT CAST(coalesce(sum(bytes), 0) AS BIGINT) FROM (
+                 SELECT octet_length(plan) AS bytes FROM plans WHERE campaign = $1 AND seed >= $2
+                 ORDER BY seed LIMIT $3) AS page";
+        let from = Seed(from.0.max(1 << 63));
+        self.pool.ask(|sql| sql.one(query, values![id, from, PLANS_PER_PAGE]))
     }
 
     /// The page that a worker drew for a finding, if there is one yet. Its text comes from a build.
