@@ -13,6 +13,7 @@ on_both_databases! {
     a_hunt_on_a_farm_ends_like_a_local_one,
     a_campaign_can_be_left_looked_at_followed_and_cancelled,
     ctrl_c_stops_a_hunt_as_it_does_a_local_one,
+    a_recheck_raises_no_alarm_over_what_the_profile_no_longer_allows,
     crashes_and_nondeterminism_are_findings_on_a_farm_too,
     a_guided_failure_on_a_farm_is_a_plan_that_replays_here,
     a_farm_shares_its_corpus_between_users_unless_a_hunt_is_isolated,
@@ -58,6 +59,22 @@ fn a_hunt_on_a_farm_ends_like_a_local_one(cluster: Cluster) {
         list(&fixed["earlier_findings"]).iter().any(|it| it["id"] == id && it["label"] == "gone"),
         "{fixed}"
     );
+}
+
+fn a_recheck_raises_no_alarm_over_what_the_profile_no_longer_allows(cluster: Cluster) {
+    const BUG: &str = "0..10000/1/fresh_reads/stale/An old answer.";
+    const NARROWER: &str = "# needs a spare setting of 10";
+    let (_worker, workdir) = (cluster.work("east"), &cluster.workdir);
+    let old = workdir.plant("old", &["# draws a spare setting", BUG]);
+    let id = cluster.json(1, &format!("hunt {old} --seeds 0..1"))["findings"][0]["id"].clone();
+    let narrower = workdir.plant("narrower", &[NARROWER]);
+    workdir.json(1, &format!("replay {} {narrower}", text(&id)));
+    let hunt = cluster.json(0, &format!("hunt {narrower} --seeds 1..2"));
+    assert!(list(&hunt["earlier_findings"]).iter().all(|it| it["label"] != "gone"), "{hunt}");
+
+    let buggy = workdir.plant("buggy", &[NARROWER, BUG]);
+    let hunt = cluster.json(1, &format!("hunt {buggy} --seeds 1..2"));
+    assert_eq!(Vec::from_iter(list(&hunt["findings"]).iter().map(|it| &it["id"])), [&id]);
 }
 
 fn a_campaign_can_be_left_looked_at_followed_and_cancelled(cluster: Cluster) {
