@@ -19,3 +19,5 @@ That update says so. The campaign does not finish until the failure has come. If
 ## Cost
 
 Updates have a new field, `owes_failure`. Such a hunt takes up to 45 s longer.
+
+**Review.** A second refusal made the worker forget the failure that it owed: see [review-230](bug-review-230-owed-failure-forgotten.md). By reading, a false claim can only end that lease's own campaign with an error.

@@ -135,9 +135,12 @@ impl Lease {
             return Vec::new();
         };
         let unsent = self.sealed.iter().map(|sized| sized.update.batch.tally.totals.seeds_done());
-        let stopped_at = self.seed(self.seeds_checked - unsent.sum::<u64>());
+        self.seeds_checked -= unsent.sum::<u64>();
+        let stopped_at = self.seed(self.seeds_checked);
         let end = Some(End::Failed(why.chars().take(1000).collect()));
-        let owes_failure = self.sealed.iter().any(|sized| sized.update.has_failure());
+        // The refused update may itself stand in for one that had a failure.
+        let owes_failure =
+            refused.owes_failure || self.sealed.iter().any(|sized| sized.update.has_failure());
         let update = LeaseUpdate {
             end,
             stopped_at,
