@@ -21,3 +21,5 @@ and no more of a colleague's variations are begun after 10 s of CPU time. Either
 ## Cost
 
 A colleague's finding whose plan takes over 10 s is not decided. A plan that is given up has not passed, so it still keeps a shared finding from being `gone`, and costs each hunt 10 s of one core.
+
+**Review.** Passing over a plan that is given up was considered, and rejected. A finding is `gone` only once every recorded failure has passed, and on a busy worker a plan that still fails could then be called fixed.

@@ -19,3 +19,5 @@ It waits for a sweep that begins after the request, and says how that ended.
 ## Cost
 
 An answer takes about a second. It adds no work to the database.
+
+**Review.** The audit's case for F45 held on 38e112be.

@@ -19,3 +19,5 @@ It keeps 1 GiB of them. Each counts for 256 KiB more than its size, which bounds
 ## Cost
 
 The database may hold more corpora. There is still a limit, since any user can make up profiles.
+
+**Review.** The audit's case for F44 held on 38e112be.

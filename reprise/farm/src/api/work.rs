@@ -57,9 +57,6 @@ pub struct ExchangeReply {
     pub assignments: Vec<Assignment>,
     /// Leases to end as [`End::Done`] as soon as the run under way, if any, has its result.
     pub drain: Vec<LeaseId>,
-    /// Leases to end as [`End::Done`] at once, since another user needs their cores.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub preempted: Vec<LeaseId>,
     /// Leases that are not open: ended, cancelled or reissued. Kill their runs, and send only
     /// those of their updates that [still matter](LeaseUpdate::matters_if_late).
     pub withdrawn: Vec<LeaseId>,

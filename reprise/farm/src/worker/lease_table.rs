@@ -110,9 +110,6 @@ impl LeaseTable {
         for id in reply.drain {
             leases.entry(id).and_modify(Lease::drain);
         }
-        for id in reply.preempted {
-            leases.entry(id).and_modify(|lease| lease.end(End::Done));
-        }
         for id in reply.withdrawn {
             leases.entry(id).and_modify(Lease::withdraw);
         }
@@ -179,20 +176,17 @@ mod tests {
     }
 
     #[test]
-    fn a_lease_that_is_preempted_ends_at_once() {
-        let table = with_one_lease();
-        table.apply(&[], ExchangeReply { preempted: vec![ID], ..Default::default() });
-        assert_eq!(table.with(ID, |lease| lease.has_ended()), Some(true));
-    }
-
-    #[test]
     fn a_lease_that_is_given_up_says_whether_it_owes_a_failure() {
         for symptom in [None, Some("stale read")] {
             let (table, mut update) = (with_one_lease(), LeaseUpdate::new(ID, 0));
             fake::check(&mut update.batch, Seed(0), Duration::ZERO, symptom);
             table.with(ID, |lease| lease.add(SizedUpdate { update, bytes: 100 }));
-            table.with(ID, |lease| lease.give_up("HTTP status 413"));
-            assert_eq!(table.load(9)[0].owes_failure, symptom.is_some());
+            // What it sends in place of the refused update may be refused too.
+            for _ in 0..2 {
+                table.with(ID, |lease| lease.give_up("HTTP status 413"));
+                let LeaseUpdate { owes_failure, stopped_at, .. } = table.load(9)[0];
+                assert_eq!((owes_failure, stopped_at), (symptom.is_some(), Some(Seed(0))));
+            }
         }
     }
 

@@ -1,7 +1,7 @@
 //! Many users on one farm.
 
 use crate::farm::*;
-use reprise_farm::api::{Exchange, ExchangeReply, FarmId, Priority, Task};
+use reprise_farm::api::{End, Exchange, ExchangeReply, FarmId, Priority, Task};
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 use std::time::Duration;
 
@@ -9,7 +9,10 @@ on_both_databases!(
     users_get_equal_time_however_many_campaigns_they_have_and_however_slow,
     a_build_whose_seeds_take_minutes_does_not_take_every_core,
     slow_campaigns_of_one_user_get_one_share_between_them,
-    cores_are_taken_back_from_a_build_whose_later_seeds_take_minutes,
+    a_build_whose_later_seeds_take_minutes_leaves_a_core_to_others,
+    a_slow_build_that_comes_first_leaves_a_core_for_a_newcomer,
+    long_runs_are_not_preempted_and_a_newcomer_gets_the_first_core_that_is_free,
+    a_core_that_two_users_may_not_have_yet_does_not_go_to_the_background,
     a_newcomer_gets_the_next_core_but_no_credit_for_time_away,
     workers_keep_to_the_build_that_they_run_and_leases_stay_long_in_a_busy_farm,
     a_background_background_campaign_gets_only_idle_time,
@@ -73,39 +76,86 @@ fn beside_slow_campaigns(database: TestDatabase, count: usize) {
     assert_eq!(workers.iter().filter(|it| is_quick(it)).count(), 2);
 }
 
-fn cores_are_taken_back_from_a_build_whose_later_seeds_take_minutes(database: TestDatabase) {
+/// Time passes in which no run ends, so that no lease can be drained.
+fn wait_in_long_runs(farm: &Farm, workers: &mut [FakeWorker]) {
+    for _ in 0..16 {
+        farm.pass(LEASE_LIFE / 4);
+        for worker in &mut *workers {
+            worker.apply(ExchangeReply { drain: Vec::new(), ..farm.hear(worker) });
+        }
+    }
+}
+
+fn a_build_whose_later_seeds_take_minutes_leaves_a_core_to_others(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    let quick = farm.submit("ann", ENDLESS);
+    let mut workers = fake_workers(4, never);
+    (0..10).for_each(|_| farm.round(&mut workers));
+    // Its first seeds are so quick that its leases are expected to cost next to nothing.
+    let slow = farm.submit("bob", ENDLESS);
+    for _ in 0..20 {
+        for worker in &mut workers {
+            let is_slow = campaign_of(worker) == slow;
+            worker.seed_time = Duration::from_millis(if is_slow { 1 } else { 1000 });
+            if !is_slow || farm.status(slow).seeds_checked == 0 {
+                worker.work(u64::MAX);
+            }
+            farm.talk(worker);
+        }
+    }
+    assert_eq!([slow, quick].map(|id| farm.status(id).leases), [3, 1]);
+
+    // A worker gives back a lease that has waited behind those runs.
+    let worker = workers.iter_mut().find(|it| campaign_of(it) == quick).unwrap();
+    worker.end(End::Done);
+    farm.talk(worker);
+    assert_eq!(farm.status(slow).leases, 3);
+}
+
+fn a_slow_build_that_comes_first_leaves_a_core_for_a_newcomer(database: TestDatabase) {
+    let (farm, mut workers) = (Farm::on(database), fake_workers(4, never));
+    let slow = farm.submit("bob", ENDLESS);
+    farm.talk_to_all(&mut workers);
+    let quick = farm.submit("ann", ENDLESS);
+    farm.talk_to_all(&mut workers);
+    assert_eq!([slow, quick].map(|id| farm.status(id).leases), [3, 1]);
+}
+
+fn long_runs_are_not_preempted_and_a_newcomer_gets_the_first_core_that_is_free(
+    database: TestDatabase,
+) {
     let (mut farm, mut workers) = (Farm::on(database), fake_workers(4, sevenths));
     let slow = farm.submit_with("bob", "0..300", |it| it.goal.shrink = false);
     let has_seeds = |it: &FakeWorker| matches!(it.task(), Some(Task::Seeds { .. }));
     while farm.status(slow).seeds_checked == 0 || !workers.iter().all(has_seeds) {
         farm.round(&mut workers);
     }
-    // From here on its runs do not end, so its leases cannot be drained.
-    let wait = |farm: &Farm, workers: &mut [FakeWorker]| {
-        for _ in 0..16 {
-            farm.pass(LEASE_LIFE / 4);
-            for worker in &mut *workers {
-                worker.apply(ExchangeReply { drain: Vec::new(), ..farm.hear(worker) });
-            }
-        }
+    let leases = |workers: &[FakeWorker]| {
+        Vec::from_iter(workers.iter().flat_map(|it| &it.leases).map(|it| it.0.lease))
     };
-    let leases =
-        |workers: &[FakeWorker]| Vec::from_iter(workers.iter().map(|it| it.leases[0].0.lease));
     let before = leases(&workers);
-    wait(&farm, &mut workers);
-    assert_eq!(leases(&workers), before, "nobody else was waiting");
-
     let quick = farm.submit("ann", ENDLESS);
-    for _ in 0..20 {
-        if farm.status(quick).leases == 0 {
-            wait(&farm, &mut workers);
-        }
-    }
-    assert_eq!([slow, quick].map(|id| farm.status(id).leases), [2, 2]);
+    (0..3).for_each(|_| wait_in_long_runs(&farm, &mut workers));
+    assert_eq!(leases(&workers), before);
+
+    workers[0].work(u64::MAX);
+    farm.talk(&mut workers[0]);
+    assert_eq!(campaign_of(&workers[0]), quick);
     farm.db.cancel(&user("ann"), quick).unwrap();
     farm.talk_to_all(&mut workers);
     assert_eq!(farm.finish(slow, &mut workers).seeds_checked, 300);
     assert_eq!(farm.failing(slow), Vec::from_iter((0..300).step_by(7)));
+}
+
+fn a_core_that_two_users_may_not_have_yet_does_not_go_to_the_background(database: TestDatabase) {
+    let (mut farm, mut workers) = (Farm::on(database), fake_workers(2, never));
+    let hunts = ["ann", "bob"].map(|owner| farm.submit(owner, ENDLESS));
+    let soak = farm.submit_with("cy", ENDLESS, |it| it.priority = Priority::Background);
+    (0..5).for_each(|_| farm.round(&mut workers));
+    assert_eq!(hunts.map(|id| farm.status(id).leases), [1, 1]);
+    // A worker asks for its next lease a little before it needs it.
+    farm.db.exchange(&[&Exchange { want: 1, ..workers[0].exchange() }]).unwrap();
+    assert_eq!(farm.status(soak).leases, 0);
 }
 
 fn a_newcomer_gets_the_next_core_but_no_credit_for_time_away(database: TestDatabase) {

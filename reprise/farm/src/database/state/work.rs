@@ -38,9 +38,6 @@ pub struct Lease {
     /// Whether any of its updates had a failure, which its worker may send again.
     #[serde(default)]
     pub has_failures: bool,
-    /// Whether its worker is to end it at once, for another user's sake.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_preempted: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

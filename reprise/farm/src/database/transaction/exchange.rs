@@ -9,7 +9,7 @@ use reprise_campaign::Mode;
 use std::collections::BTreeSet;
 
 /// Seeds that have been held this long were misjudged, or are stuck behind other work.
-pub(super) const OVERDUE: i64 = 15_000;
+const OVERDUE: i64 = 15_000;
 /// If only its time of renewal has changed, a lease or worker is written at most this often in each
 /// lease timeout.
 const RENEWALS: i64 = 5;
@@ -125,9 +125,6 @@ impl Transaction<'_> {
                 continue;
             };
             let (campaign, since) = (lease.campaign, self.now - lease.renewed);
-            if lease.is_preempted {
-                reply.preempted.push(id);
-            }
             if self.should_drain(lease) {
                 reply.drain.push(id);
             }

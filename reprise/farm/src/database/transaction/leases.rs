@@ -33,7 +33,6 @@ impl Transaction<'_> {
             prepaid: time,
             work,
             has_failures: false,
-            is_preempted: false,
         };
         self.leases.insert(id, lease);
         let progress = self.campaigns.row(campaign);
@@ -61,10 +60,7 @@ impl Transaction<'_> {
             }
             Work::Job(job) => self.jobs.row(job).leased = false,
         }
-        // After a refund, the owner of a pre-empted lease would be the next to get its core.
-        if !lease.is_preempted {
-            self.charge(lease.campaign, -lease.prepaid);
-        }
+        self.charge(lease.campaign, -lease.prepaid);
         lease
     }
 }

@@ -17,7 +17,6 @@ mod jobs;
 mod late;
 mod leases;
 mod mismatch;
-mod preemption;
 mod rechecks;
 mod results;
 mod schedule;

@@ -55,11 +55,7 @@ impl Transaction<'_> {
         let lease = self.close(update.lease);
         let (campaign, work) = (lease.campaign, lease.work);
         let stopped_at = update.stopped_at.filter(|seed| work.seeds().contains(&seed.0));
-        if lease.has_failures
-            || lease.is_preempted
-            || stopped_at.is_some()
-            || matches!(end, End::Failed(_))
-        {
+        if lease.has_failures || stopped_at.is_some() || matches!(end, End::Failed(_)) {
             self.remember(update.lease, &lease, Some(end));
         }
         if update.owes_failure {
@@ -74,9 +70,6 @@ impl Transaction<'_> {
             (End::Failed(why), _) => {
                 self.note_worker_error(campaign, work, worker, stopped_at, why)?
             }
-            // It was told to stop, so its job has not been handed back.
-            (End::Done, Work::Job(_)) if lease.is_preempted && update.batch.rechecks.is_empty() => {
-            }
             (_, Work::Job(job)) => self.take_answer(job, worker, update)?,
             (_, Work::Seeds { start, next, .. }) if start == next => {
                 self.campaigns.row(campaign).declined.insert(worker.id, self.now);
@@ -87,9 +80,7 @@ impl Transaction<'_> {
             }
         }
         match (end, stopped_at) {
-            (End::Done, Some(seed))
-                if work.seeds_left().contains(&seed.0) && !lease.is_preempted =>
-            {
+            (End::Done, Some(seed)) if work.seeds_left().contains(&seed.0) => {
                 self.blame_seed(campaign, work, seed, None, "its runs kept being killed")?
             }
             _ => {}

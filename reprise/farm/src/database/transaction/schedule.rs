@@ -8,12 +8,15 @@
 //! 4. Shrinking, on cores that would idle, with a quarter kept free for newcomers.
 //!
 //! All of it is charged to the owner, so whoever goes first waits longer afterwards.
+//!
+//! Nothing is pre-empted, and any lease may turn out to take minutes. So a user cannot take every
+//! core while another has work, or on the strength of a guess.
 
 use super::Transaction;
 use crate::api::{FarmId, LeaseId, SHRINKING_MAX};
 use crate::database::state::{Job, Progress, Work, Worker, millis};
 use reprise_driver::runner::BuildId;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -31,6 +34,8 @@ const ADVANCE_MAX: i64 = 120_000;
 enum Choice {
     Seeds(FarmId),
     Job(u64),
+    /// There is work, but its owners hold as many leases as they may.
+    Wait,
 }
 
 impl Transaction<'_> {
@@ -53,6 +58,7 @@ impl Transaction<'_> {
                     (job.campaign, if job.is_long() { LONG_JOB } else { SHORT_JOB });
                 self.open(worker.id, campaign, Work::Job(id), time)
             }
+            Choice::Wait => return None,
         })
     }
 
@@ -92,11 +98,13 @@ impl Transaction<'_> {
         }
 
         jobs.retain(|(_, job)| !job.is_long());
-        let candidates: Vec<_> =
+        let mut candidates: Vec<_> =
             searching().chain(jobs.iter().map(|(_, job)| job.campaign)).collect();
         let Some(least) = candidates.iter().map(used).min() else {
             return first_job.filter(|_| tier == 0 && running < cores * 3 / 4);
         };
+        let full = self.users_who_must_leave_room(tier, worker);
+        candidates.retain(|id| !full.contains(&self.campaigns[id].owner));
         // A worker keeps to the builds that it runs, or at least has, while that is nearly fair.
         // Otherwise every worker would fetch every build, and start each lease cold.
         let slack = millis(self.lease_time()) * (cores / self.users / 2) as i64;
@@ -110,7 +118,9 @@ impl Transaction<'_> {
             };
             (used(id) - bonus, self.campaigns[id].used - bonus)
         };
-        let campaign = candidates.into_iter().min_by_key(claim)?;
+        let Some(campaign) = candidates.into_iter().min_by_key(claim) else {
+            return Some(Choice::Wait);
+        };
         let job = jobs.iter().find(|(_, job)| job.campaign == campaign);
         let choice = job.map_or(Choice::Seeds(campaign), |&(&id, _)| Choice::Job(id));
         self.farm.shares[tier].rise_to(least);
@@ -131,17 +141,39 @@ impl Transaction<'_> {
         share.into_iter().chain(progress.time_left(self.now)).chain([SHRINKING_MAX]).min()
     }
 
-    /// A user's campaigns with no result yet, whose seeds may take minutes, get only one share of the
-    /// cores between them. More might have to be pre-empted.
+    /// Those who hold three quarters of the cores while another user has seeds for this worker, even
+    /// if it has just given some back. A farm of one or two cores may have too few for that rule.
+    fn users_who_must_leave_room(&self, tier: usize, worker: &Worker) -> BTreeSet<&String> {
+        let (mut held, mut waiting) = (BTreeMap::<_, u64>::new(), BTreeSet::new());
+        for progress in self.campaigns.values().filter(|it| it.tier() == tier) {
+            *held.entry(&progress.owner).or_default() += progress.leases as u64;
+            if progress.available() > 0 && !progress.worker_errors.contains_key(&worker.id) {
+                waiting.insert(&progress.owner);
+            }
+        }
+        held.retain(|owner, leases| {
+            self.cores() >= self.users.clamp(2, 3)
+                && *leases >= self.cores() * 3 / 4
+                && waiting.iter().any(|other| other != owner)
+        });
+        held.into_keys().collect()
+    }
+
+    /// A user's campaigns with no result yet get only one share of the cores between them. A user
+    /// who has the farm alone leaves a quarter for newcomers.
     fn holds_enough_untried(&self, progress: &Progress) -> bool {
         progress.seeds_checked == 0 && {
-            let is_rival = |it: &&Progress| it.tier() == progress.tier() && it.ending.is_none();
-            let rivals = self.campaigns.values().filter(is_rival);
+            let searching = self.campaigns.values().filter(|it| it.ending.is_none());
+            let rivals = searching.clone().filter(|it| it.tier() == progress.tier());
             let untried =
                 rivals.clone().filter(|it| it.owner == progress.owner && it.seeds_checked == 0);
             let held: u64 = untried.map(|it| it.seeds_leased).sum();
-            let users = BTreeSet::from_iter(rivals.map(|it| &it.owner)).len() as u64;
-            users > 1 && held >= self.cores().div_ceil(users)
+            match BTreeSet::from_iter(rivals.map(|it| &it.owner)).len() as u64 {
+                // A background campaign would take what was left.
+                0 | 1 if searching.clone().any(|it| it.tier() > progress.tier()) => false,
+                0 | 1 => held >= self.cores() - self.cores() / 4,
+                users => held >= self.cores().div_ceil(users),
+            }
         }
     }
 

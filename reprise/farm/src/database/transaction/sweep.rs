@@ -1,4 +1,4 @@
-//! The checks that run each second: expired and overdue leases, builds that cannot run, and the canary.
+//! The checks that run each second: expired leases, builds that cannot run, and the canary.
 //!
 //! The canary is a campaign that must fail. It shows that a failure still becomes a finding.
 
@@ -29,7 +29,6 @@ impl Database {
             // After an outage, workers get a whole lease timeout to come back.
             if tx.now - tx.farm.resumed >= life {
                 tx.expire(tx.now - life)?;
-                tx.preempt()?;
             }
             tx.sql.flush()?;
             let (workers, machines, cores) = worker_counts.one()?;
