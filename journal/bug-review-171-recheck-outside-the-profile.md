@@ -18,6 +18,4 @@ Such a finding stays `undecided`. `verify` is `inconclusive` ([review-242](bug-r
 
 **Review.** The same narrowed build was given to `verify`, which raised the false alarm (review-242). A narrowed build that keeps the bug is still `not_fixed`.
 
-Such a finding stays `undecided`. `verify` still runs the plan as it is, and says `not_fixed`. A farm's recheck job has one more optional field.
-
 **Review.** The same case holds on a farm, with either database: `a_recheck_raises_no_alarm_over_what_the_profile_no_longer_allows` in `reprise/cli/tests/farm/hunting.rs`.

@@ -11,7 +11,7 @@ Six such answers could be made at once. And the allocator keeps what a thread ha
 ## Fix
 
 A coordinator first asks the database how much an answer would read. Results, copies, dashboard pages and pages of plans of over 4 MiB are made one at a time, on one thread.
-The same case peaks at 563 MiB.
+The same case peaks at 473 MiB.
 
 ## Test
 
@@ -19,4 +19,4 @@ The same case peaks at 563 MiB.
 
 ## Cost
 
-One more query for each such request, and users take turns at large answers. As before, a connection is closed if unread answers pass 256 MiB, which befell 7 of those 24 requests.
+One more query for each such request, and users take turns at large answers. As before, a connection is closed if unread answers pass 256 MiB, which befell 2 of those 24 requests.
