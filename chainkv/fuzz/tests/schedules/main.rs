@@ -4,6 +4,7 @@
 mod after_unknown;
 mod backlogs;
 mod deletions;
+mod emptied_disks;
 mod full_disks;
 mod lab;
 mod lease_wait;
