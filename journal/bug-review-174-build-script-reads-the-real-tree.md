@@ -16,4 +16,7 @@ Watching the real file would mistake an editor, or another build, for the script
 
 ## Cost
 A package with a build script is compiled again for each patch. During such a build `TMPDIR` is in the slot, and new files directly in the folders around a patched file cannot be read. The driver depends on the `landlock` crate.
-Still open: kernels without Landlock or before 5.19; a `rustc-wrapper`, whose daemon would stay restricted; procedural macros; and a script that carries on when the file cannot be read.
+Still open: kernels without Landlock or before 5.19; a wrapper of rustc, or sccache around a C compiler, whose daemon would stay restricted; procedural macros; and a script that carries on when the file cannot be read.
+
+**Review.** Patched builds worked, and did not run their script a second time, with a script that runs `cc`, `ar`, `mktemp`, `git describe --dirty` or `git status`, with the target directory inside or outside the tree, with `RUSTC_WRAPPER`, as a user other than root, and with Landlock refused by seccomp. The audit's scripts for tester-1, 2, 3, 8, 9 and 10 hold.
+It led to [review-265](bug-review-tester-265-restricted-daemon.md) and [review-266](bug-review-tester-266-harmless-script-refused.md).

@@ -19,3 +19,6 @@ These still share a finding until one is fixed:
 - Loops inside one outer loop, since one bug would be stopped in any of them, and loops of an executable, whose source is not at hand.
 - Allocations, since a leak crosses the limit at any of them.
 - Calls of `abort` or `exit` that the compiler has merged, which have no line.
+
+**Review.** A bad access and a loop kept their IDs when a comment, a statement and another loop were put above them. Those that ed49ed1e recorded stayed `known` on the old build and on an edited one, as did 3b9bb35's bad access, and `verify` said `not_fixed` of each. A fix of the access was `fixed`.
+A loop that 3b9bb35 recorded became a new finding, which is [review-267](bug-review-tester-267-earlier-spin-is-new.md).

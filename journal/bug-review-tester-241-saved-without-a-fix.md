@@ -14,3 +14,5 @@ It saves only with `fixed`.
 
 ## Cost
 None. `shrink --harden` keeps a plan whatever the verdict.
+
+**Review.** For a panic, `--save` wrote its file with `fixed`, and none with `not_fixed` or `inconclusive`.

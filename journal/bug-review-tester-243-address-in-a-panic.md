@@ -14,3 +14,5 @@ In a crash's summary and evidence, a number after `0x` that lies where Linux put
 
 ## Cost
 Another number of twelve hex digits can be blanked too. An address that is printed in decimal still varies.
+
+**Review.** A message with addresses of the heap, a large block, a static, a function and the stack, in both cases of hex and on two lines, gave one violation in three replays. `0xdeadbeef` was kept.

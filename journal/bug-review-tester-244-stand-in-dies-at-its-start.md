@@ -14,3 +14,5 @@ The existing `supervision::edits` and `supervision::patches`.
 
 ## Cost
 None.
+
+**Review.** Stand-ins with build scripts ran, with and without patches, and a real simulation's `rcpss` was still a finding.

@@ -1,6 +1,6 @@
 //! What can be read from a failing run: its failure type, its time, and the probes that it hit.
 
-use crate::runner::{Run, SITE};
+use crate::runner::{Run, SITE, SPIN};
 use reprise_plan::{Catalog, Failure, FailureKind, FaultEffect, Plan, Span};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -28,15 +28,18 @@ impl FailureType {
     }
 
     /// Whether a run's failure type is this one. A crash or a hang that an earlier version
-    /// recorded has no site, and stands for all the sites in its function.
+    /// recorded has no site, and stands for all the sites in its function. A spin may have no
+    /// function either, and then stands for all those in its handler.
     pub fn covers(&self, other: &FailureType) -> bool {
         let without_site = other
             .symptom
             .rsplit_once(SITE)
             .filter(|_| matches!(other.kind, FailureKind::Crash | FailureKind::Hang));
+        let rest = other.symptom.strip_prefix(&self.symptom).filter(|_| other.property == SPIN);
         (self.kind, &self.property) == (other.kind, &other.property)
             && (self.symptom == other.symptom
-                || without_site.is_some_and(|(it, _)| it == self.symptom))
+                || without_site.is_some_and(|(it, _)| it == self.symptom)
+                || rest.is_some_and(|it| it.starts_with(" in ")))
     }
 }
 

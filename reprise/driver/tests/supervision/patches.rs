@@ -165,6 +165,37 @@ fn a_build_script_gets_the_patched_file_or_none_although_it_does_not_name_it() {
     assert_eq!(tree.run("program", &[]).unwrap(), "one");
 }
 
+/// What the patched program prints, if its build script runs this shell command.
+fn run_with_script(tree: &Tree, command: &str) -> Result<String, BuildError> {
+    let run = format!("std::process::Command::new(\"sh\").args([\"-ec\", {command:?}]).status()");
+    tree.restore("program/build.rs", &format!("fn main() {{ assert!({run}.unwrap().success()) }}"));
+    tree.run("program", &[tree.patch("src/main.rs", MAIN, PLANTED)])
+}
+
+#[test]
+fn a_compilers_daemon_is_not_left_unable_to_read_the_real_tree() {
+    for setting in ["build.rustc-workspace-wrapper = 'env'", "env.HOST_CC = '/bin/sccache cc'"] {
+        let tree = Tree::empty();
+        project(&tree, "program", "library");
+        tree.restore("program/.cargo/config.toml", setting);
+        // What a daemon that was started here would do for a later build.
+        let read = format!("cat {:?} >&2", tree.path("program/src/main.rs"));
+        assert_eq!(run_with_script(&tree, &read).expect(setting), "planted one");
+    }
+}
+
+/// The known issue review-266.
+#[test]
+#[should_panic(expected = "is refused")]
+fn a_build_script_can_read_a_file_that_it_has_made_in_a_folder_around_the_project() {
+    let tree = Tree::empty();
+    project(&tree, "program", "library");
+    let command = format!("echo >{0:?}; cat {0:?}", tree.path("made"));
+    let is_built = run_with_script(&tree, &command).is_ok();
+    // Without Landlock there is nothing to show.
+    assert!(is_built && has_landlock(), "a harmless script is refused");
+}
+
 fn has_landlock() -> bool {
     use landlock::{AccessFs, CompatLevel, Compatible, Ruleset, RulesetAttr};
     let rules = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);

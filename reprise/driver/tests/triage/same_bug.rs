@@ -147,6 +147,21 @@ fn a_panic_that_was_recorded_without_its_site_is_any_in_its_function() {
 }
 
 #[test]
+fn a_spin_that_was_recorded_without_its_function_is_any_in_its_handler() {
+    let places = ["", " in scan (src/log.rs)", " in scan (src/log.rs), site 00000a"];
+    let spin = |handler: &str, place: &str| Failure {
+        kind: FailureKind::Hang,
+        ..crash("spin", &format!("node handler of {handler} ran on without returning{place}"))
+    };
+    for (older, newer) in [(0, 1), (0, 2), (1, 2)].map(|(a, b)| (places[a], places[b])) {
+        let between = |one, other| Difference::between(&one, &other);
+        assert_eq!(between(spin("boot", older), spin("boot", newer)), None);
+        assert_eq!(between(spin("boot", newer), spin("boot", older)), Some(Difference::Symptom));
+        assert_eq!(between(spin("boot", older), spin("tick", newer)), Some(Difference::Symptom));
+    }
+}
+
+#[test]
 fn no_fault_that_the_profile_forbids_is_put_in() {
     let is_fatal = |plan: &Plan| has(plan, Action::Crash) || has(plan, Action::Pause);
     let old = failing(|plan| (is_fatal(plan) || has(plan, Action::DiskStall)).then(stale));

@@ -250,3 +250,38 @@ impl Oracle for LuckyUntil {
         self.0.run(&plan)
     }
 }
+
+/// The known issue review-170. The crash comes after the bug was due, and before it now is.
+#[test]
+#[should_panic(expected = "passed for a fix")]
+fn a_bug_that_is_only_delayed_until_after_an_unavoidable_crash_is_not_fixed() {
+    let before = RotsInLongRuns(Toy::with(&[Bug::Impatient, Bug::Panic]));
+    let mut after = RotsInLongRuns(Toy::with(&[Bug::Impatient, Bug::Panic]));
+    after.0.timeout = Span::secs(300);
+    let plan = short_plan(vec![fault(5, 1, Action::DiskStall)]);
+    let stall = Fault { lasts: Span::secs(400), ..fault(5, 1, Action::DiskStall) };
+    let long = Plan { calm_at: Span::secs(500), ..short_plan(vec![stall]) };
+    let verdict = |after: &dyn Oracle| {
+        let seeds = Seeds { recorded: [long.clone()].into_iter(), fresh: std::iter::empty() };
+        verify(Some(&before), after, &plan, None, 500, seeds, |_| ()).unwrap().verdict
+    };
+    assert_eq!(verdict(&after.0), Verdict::NotFixed, "without the crash the bug shows");
+    assert_ne!(verdict(&after), Verdict::Fixed, "a longer timeout passed for a fix");
+}
+
+/// A build whose disk rots after 100 seconds of a long run, although no fault says so.
+struct RotsInLongRuns(Toy);
+
+impl Oracle for RotsInLongRuns {
+    fn catalog(&self) -> &Catalog {
+        self.0.catalog()
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        let mut plan = plan.clone();
+        if plan.calm_at >= Span::secs(500) {
+            plan.faults.push(fault(100, 0, Action::BitRot));
+        }
+        self.0.run(&plan)
+    }
+}

@@ -4,7 +4,7 @@ use super::error::At;
 use super::freshness::{Edit, Watch};
 use super::patched::PatchedCopy;
 use super::slot::Slot;
-use super::unreadable::without_reading;
+use super::unreadable::{may_start_a_daemon, without_reading};
 use super::workspace::{TARGET, Workspace};
 use super::{BuildError, Mode, Source, cpuid, functions, generators, patched, sources, unportable};
 use cargo_config2::Config;
@@ -59,10 +59,9 @@ pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
     let mut cargo = cargo(source, &config, &workspace, &flags(&config, &names)?, &output_directory);
     let Profile(profile, _) = Profile::of(source.mode);
     let path = output_directory.join(TARGET).join(profile).join(&workspace.binary);
-    // A compiler's wrapper may start a daemon, which would stay restricted in later builds.
-    let has_scripts = !workspace.scripted.is_empty() && config.build.rustc_wrapper.is_none();
+    let is_restricted = !workspace.scripted.is_empty() && !may_start_a_daemon(&config);
     let originals =
-        copy.as_ref().filter(|_| has_scripts).map_or(Vec::new(), PatchedCopy::originals);
+        copy.as_ref().filter(|_| is_restricted).map_or(Vec::new(), PatchedCopy::originals);
     if !originals.is_empty() {
         // The usual folder may hold the tree, and new files in it could then not be read.
         let temporary = slot.directory.join("tmp");
@@ -171,8 +170,9 @@ fn does_not_compile(package: String, cargo: &Output, originals: &[PathBuf]) -> B
     let mut messages: Vec<&str> = messages.lines().filter(|line| !is_progress(line)).collect();
     if !originals.is_empty() {
         messages.push(
-            "note: the originals of patched files cannot be read in this build; if permission was \
-             denied, name the file by a path relative to its package",
+            "note: this build cannot read the originals of patched files, or new files in the \
+             folders around them; if permission was denied, name the file by a path relative to \
+             its package, or set RUSTC_WRAPPER=env to lift that restriction",
         );
     }
     BuildError::Compile { package, messages: messages.join("\n") }

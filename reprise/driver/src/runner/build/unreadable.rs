@@ -3,6 +3,7 @@
 //! Nothing reports what a script reads, and watching the files would take an editor or another build
 //! for the script. Landlock binds only cargo and its children, and needs no privileges.
 
+use cargo_config2::Config;
 use landlock::{
     AccessFs, CompatLevel, Compatible, PathBeneath, PathFd, Ruleset, RulesetAttr,
     RulesetCreatedAttr,
@@ -23,6 +24,21 @@ pub fn without_reading<T: Send>(files: &[PathBuf], work: impl FnOnce() -> T + Se
     };
     std::thread::scope(|scope| scope.spawn(restricted).join())
         .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// Whether a compiler has a wrapper whose daemon would stay restricted in later builds. Those of C
+/// compilers are named in variables, as in `CC="sccache cc"`.
+pub fn may_start_a_daemon(config: &Config) -> bool {
+    let configured = config.env.values().map(|it| it.value.clone());
+    let mut values = std::env::vars_os().map(|(_, value)| value).chain(configured);
+    let runs_sccache = |command: &str| {
+        let program = Path::new(command.split_whitespace().next().unwrap_or_default());
+        // `SCCACHE_DIR` is often named so too.
+        program.ends_with("sccache") && !program.is_dir()
+    };
+    config.build.rustc_wrapper.is_some()
+        || config.build.rustc_workspace_wrapper.is_some()
+        || values.any(|value| runs_sccache(&value.to_string_lossy()))
 }
 
 /// Landlock's rules can only allow, so there is one for everything else in the folders around the
