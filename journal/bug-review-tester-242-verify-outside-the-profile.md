@@ -14,3 +14,5 @@ The verdict is `inconclusive` if the failure has another symptom than the findin
 
 ## Cost
 One more run. A plan file that is no finding's is still judged as it is.
+
+**Review.** A second reader read the change and ran its test, and tried no other case.
