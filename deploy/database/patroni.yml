@@ -16,6 +16,9 @@ bootstrap:
     maximum_lag_on_failover: 1099511627776
     postgresql:
       # A copy that has diverged is replaced whole, by `member`.
+      # Rewinding would copy less, by an amount that was not measured. With it, standbys were stuck
+      # on an old log for all of a 240 s trial. Turn it on only if `member` no longer replaces
+      # copies. See journal/database-failover.md.
       use_pg_rewind: false
       use_slots: true
       parameters:
@@ -39,5 +42,8 @@ postgresql:
     - local all all scram-sha-256
     - host replication replicator all scram-sha-256
     - host all all all scram-sha-256
+# A watchdog resets a primary whose Patroni hangs. Off because it needs a device that containers
+# lack, and a deposed primary cannot commit without a standby anyway. Turn it on where a member has
+# a machine to itself. The gain was not measured. No journal entry covers it.
 watchdog:
   mode: "off"

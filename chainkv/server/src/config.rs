@@ -90,6 +90,12 @@ pub struct NodeFile {
     pub password_file: Option<PathBuf>,
     pub operator_password_file: Option<PathBuf>,
     pub metrics_token_file: Option<PathBuf>,
+    // Lets the tail answer reads by its lease alone, which saves each one or two round trips. That
+    // gain was not measured by itself: a lone read's median was 0.02 to 0.19 ms when all reads were
+    // local (3b9bb35), and 0.22 to 0.64 ms with rounds and other fixes (3363982). Off because a
+    // machine that is frozen with its clocks then serves stale reads for up to a second. Turn it on
+    // only for a machine that is never snapshotted or migrated while it runs. See
+    // journal/bug-protocol-2-frozen-tail-reads-stale.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub never_frozen: bool,
     pub tls: Option<TlsFiles>,

@@ -41,6 +41,9 @@ pub trait Engine: Sized + Sync {
 /// Opens the store, checks every key, works for some seconds and closes it. reprise then starts
 /// the program again, so clean shutdowns are tested as well as crashes.
 pub fn run<E: Engine>() {
+    // `NO_SYNC` is the control, which shows that the check can fail; the README has its counts. Off
+    // because it loses writes on purpose. Set it after changing the check. See
+    // journal/published-engines.md.
     let engine = or_exit("open", E::open(std::env::var_os("NO_SYNC").is_none()));
     // Whatever a crash has lost shows here, before a new write can cover it up.
     read_then_write(&engine, 0, &(0..KEYS).map(key).collect::<Vec<_>>());

@@ -21,6 +21,10 @@ pub struct BuildChoice {
     #[arg(long, value_name = "NAME")]
     pub package: Option<String>,
     /// Compile for longer, to make runs cheaper [default: for a farm, and for a long hunt]
+    // Link-time optimisation made seeds cost 7% more than a profile-guided build's, where an
+    // incremental build's cost 13% more. Off because it takes minutes to compile, and an
+    // incremental rebuild took 2.5 s. Use it for benchmarks, or for a build ID that another machine
+    // can reproduce. See journal/incremental-builds.md.
     #[arg(long, alias = "optimized", conflicts_with = "build")]
     pub optimised: bool,
 }

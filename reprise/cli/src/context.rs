@@ -16,12 +16,20 @@ pub struct Context {
     #[arg(long, global = true, value_name = "DIR", default_value = DEFAULT_STATE)]
     state: PathBuf,
     /// Answer with one JSON object, as the last line of standard output
+    // Gives stable fields; use it in scripts. Off because people read text more easily. The gain
+    // was not measured. No journal entry covers it.
     #[arg(long, global = true)]
     pub json: bool,
     /// Exit with 125 instead of 2 or 3, so that `git bisect run` skips what cannot be judged
+    // Off because other scripts need to tell 2 from 3. Use it under `git bisect run`, which would
+    // blame such a commit. The gain was not measured. See
+    // journal/bug-tester-34-bisect-blames-what-it-cannot-judge.md.
     #[arg(long, global = true)]
     pub bisect: bool,
     /// Run a build that came from a farm outside the sandbox, as gdb and emulators need
+    // Off because a colleague's build would run with the user's own rights. Use it only for a build
+    // that you trust, to debug it or where seccomp is not allowed. The gain was not measured. See
+    // journal/bug-security-3-unconfined-builds.md.
     #[arg(long, global = true)]
     unconfined: bool,
 }

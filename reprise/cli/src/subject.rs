@@ -22,9 +22,14 @@ pub struct SubjectChoice {
     #[command(flatten)]
     pub build: BuildChoice,
     /// Run a finding on the working tree, instead of on the build that showed it
+    // Shows what an edit changed. Off because only the finding's own build is sure to repeat it.
+    // Use it while fixing; `verify` gives the verdict. The gain was not measured. See
+    // journal/verifying-a-fix.md.
     #[arg(long, conflicts_with = "build")]
     pub tree: bool,
     /// Treat the seed as the ID of a short run that failed in a guided search
+    // Off because a bare number is a reference seed. Use it to replay a short run by the ID that a
+    // hunt gave. The gain was not measured. See journal/guided-search.md.
     #[arg(long)]
     pub guided: bool,
 }

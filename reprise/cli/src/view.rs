@@ -21,6 +21,8 @@ use std::sync::Arc;
 #[command(next_help_heading = "Looking inside the run")]
 pub struct View {
     /// List the events, each with all that it did. Implied by a filter, unless --trace is given
+    // Off because a whole run has too many events to read. Use it on a shrunk plan. The gain was
+    // not measured. No journal entry covers it.
     #[arg(long)]
     show: bool,
     /// Only these nodes' events and states, such as n2 or 0,3
@@ -33,6 +35,8 @@ pub struct View {
     #[arg(long, value_name = "TIME")]
     until: Option<Span>,
     /// Give a node's state with each event that changes it
+    // Off because states bury the events. Use it to see when a node went wrong. The gain was not
+    // measured. No journal entry covers it.
     #[arg(long)]
     states: bool,
     /// Print the nodes' states just after this event, or at this time

@@ -26,6 +26,7 @@ pub struct Workload {
     /// How uneven the keys are: 1 is uniform, and `n` picks the `n`th power of a uniform fraction.
     pub key_skew: u32,
     /// In place of `key_skew`, the `n`th hottest key gets `1 / n` of the hottest one's operations.
+    // Why this is off, and when to turn it on: `zipf_percent` in the simulator's `defaults.toml`.
     #[serde(default, skip_serializing_if = "crate::fault::is_default")]
     pub zipf: bool,
     /// Other keys become the hot ones this often. Zero is never.
@@ -68,6 +69,10 @@ pub struct ReadAfterWrite {
     #[serde(default)]
     pub poll_every: Span,
     /// Whether to read every key back after a node has gained a role, or has restarted.
+    // Shows a lost write to any key before a later write covers it. Off so that a plan has only the
+    // load that it names; the guided search turns it on in most of its own. Turn it on in a plan
+    // that looks for lost writes. Its gain was not measured apart from the other reads after
+    // writes, without which a find cost 2.3 times as much. See journal/held-out-bugs.md.
     #[serde(default)]
     pub read_all: bool,
 }

@@ -11,16 +11,29 @@ use std::collections::BTreeMap;
 const SETTINGS: [(&str, u64, u64, u64); 16] = [
     ("network_latency_us", 250, 1, 10_000_000),
     ("network_tail_us", 50_000, 0, 60_000_000),
+    // Finds code that relies on the order of messages. Off so that a plan has it only if it says
+    // so; `defaults.toml` gives it to 20% of seeds. Raise that for a network with many paths. The
+    // gain was not measured. No journal entry covers it.
     ("network_reorders", 0, 0, 1),
     ("stream_split_percent", 2, 0, 100),
     ("sync_latency_us", 1_000, 1, 10_000_000),
     ("sync_tail_us", 100_000, 0, 60_000_000),
+    // Finds handlers that wait for the disk. Off likewise, and on in 30% of seeds. Raise that if
+    // data outgrows memory. The gain was not measured. See journal/sorted-runs.md.
     ("read_latency_us", 0, 0, 10_000_000),
     ("page_cache_bytes", 4 << 20, 1, 1 << 32),
+    // Finds handlers that count on a write never waiting. Off likewise, and on in 50% of seeds.
+    // Raise that for a disk with little cache. The gain was not measured. No journal entry covers
+    // it.
     ("stalls_block_writes", 0, 0, 1),
+    // Finds files that grow without bound. Off because no size suits every system. Set it to what
+    // yours promises to fit in. The gain was not measured. See
+    // journal/bug-store-6-outdated-data-fills-the-disk.md.
     ("disk_bytes", 0, 0, 1 << 40),
     ("tear_bytes", 1, 1, 1 << 30),
     ("tears_leave_garbage", 1, 0, 1),
+    // Drops findings that need a torn append. Off because it hides bugs on other file systems. Turn
+    // it on only if yours guarantees it. The gain was not measured. No journal entry covers it.
     ("length_is_atomic", 0, 0, 1),
     ("job_latency_us", 10_000, 1, 10_000_000),
     ("skew_bound_ms", 500, 0, 3_600_000),

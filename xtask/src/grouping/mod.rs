@@ -21,6 +21,9 @@ pub struct Args {
     #[command(flatten)]
     driver: driver::Choice,
     /// Measure the driver of commit 355af21 instead
+    // Gives the figure to compare with: that driver hid 14 of 39 symptoms. Off because it says
+    // nothing of the present one. Use it after changing the mixes. See
+    // journal/one-finding-for-each-symptom.md.
     #[arg(long, conflicts_with = "driver")]
     baseline: bool,
     /// The mixes to run. Any number names one

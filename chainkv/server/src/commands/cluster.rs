@@ -37,6 +37,8 @@ pub struct Arguments {
     #[arg(long = "set", value_name = "NAME=VALUE", value_parser = config::parse_setting)]
     settings: Vec<(String, u64)>,
     /// Print the addresses and process IDs as one JSON object
+    // Gives stable fields; use it in scripts. Off because people read text more easily. The gain
+    // was not measured. No journal entry covers it.
     #[arg(long)]
     json: bool,
 }

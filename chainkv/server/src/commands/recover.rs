@@ -22,6 +22,9 @@ pub struct Arguments {
     #[command(flatten)]
     nodes: Nodes,
     /// Do not ask
+    // Lets a script recover. Off because a recovery drops what only the absent disks hold, so a
+    // person should see the disks first. Use it to start a new cluster, or once that is checked.
+    // The gain was not measured. No journal entry covers it.
     #[arg(long)]
     yes: bool,
     /// How long to wait for the chain, which may have to copy all the data

@@ -17,6 +17,8 @@ pub struct Arguments {
     #[command(flatten)]
     nodes: Nodes,
     /// Print one JSON object, with every field of each node
+    // Gives stable fields; use it in scripts. Off because people read text more easily. The gain
+    // was not measured. No journal entry covers it.
     #[arg(long)]
     json: bool,
 }

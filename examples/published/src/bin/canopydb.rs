@@ -14,6 +14,9 @@ impl Engine for Canopy {
         let mut environment = EnvOptions::new(PATH);
         environment.use_checksums = true;
         // The log is then one file, which avoids the defect in the README.
+        // `AVOID_DEFECT` lets a hunt see past the known defect, which hides all others. Off so that
+        // the defect shows. Set it to look for more. The gain was not measured. See
+        // journal/published-engines.md.
         environment.wal_new_file_on_checkpoint = std::env::var_os("AVOID_DEFECT").is_none();
         let mut options = DbOptions::default();
         options.checkpoint_interval = Duration::from_secs(1);

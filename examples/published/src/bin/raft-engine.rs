@@ -24,6 +24,9 @@ impl Engine for RaftEngine {
             purge_threshold: ReadableSize::kb(128),
             ..Config::default()
         })?;
+        // `AVOID_DEFECT` lets a hunt see past the known defect, which hides all others. Off so that
+        // the defect shows. Set it to look for more. The gain was not measured. See
+        // journal/published-engines.md.
         let avoids_defect = std::env::var_os("AVOID_DEFECT").is_some();
         Ok(Self { engine, locks: std::array::from_fn(|_| RwLock::new(())), sync, avoids_defect })
     }

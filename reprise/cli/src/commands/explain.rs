@@ -24,9 +24,14 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
     /// Explain the run as it is. Otherwise a seed, or a plan of over 10 faults, is shrunk first
+    // Saves the time of shrinking. Off because needless faults hide the cause. Use it when this
+    // very run matters. The gain was not measured. See journal/shrinking.md.
     #[arg(long)]
     no_shrink: bool,
     /// Go on past one screen: more events, every unsynced change, and the source lines
+    // From this form alone, a reader named the faulty step for 16 of 20 unseen bugs; the short form
+    // was not measured. Off so that the story fits one screen. Use it when that is not enough. See
+    // journal/following-the-data.md.
     #[arg(long)]
     full: bool,
     /// Also give the history of this key, value or file; may be repeated
@@ -34,6 +39,8 @@ pub struct Args {
     follow: Vec<String>,
     /// With --full or --html, do not plot when the failure became inevitable, which takes some
     /// hundreds of short runs
+    // Saves those runs. Off because the plot shows where to look. Use it if runs are slow. The gain
+    // was not measured. No journal entry covers it.
     #[arg(long, alias = "no-odds")]
     no_probability: bool,
     /// Show up to this many events besides the evidence; implies --full [default: 40]

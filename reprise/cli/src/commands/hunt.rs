@@ -36,6 +36,9 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = seconds, allow_hyphen_values = true)]
     seconds: Option<Duration>,
     /// Stop at the first bug, after shrinking it
+    // Answers as soon as one bug is shrunk. Off because it leaves other bugs unfound. Use it while
+    // fixing, or to time a search. The gain was not measured. See
+    // journal/waiting-for-the-first-finding.md.
     #[arg(long)]
     first: bool,
     /// Ignore this finding: its failures are counted and listed, but end no run and no search, and
@@ -43,9 +46,13 @@ pub struct Args {
     #[arg(long, value_name = "FINDING", value_delimiter = ',')]
     ignore: Vec<String>,
     /// After the summary, explain the first finding
+    // Saves a second command. Off because it lengthens the summary. Use it with --first. The gain
+    // was not measured. See journal/telling-a-story.md.
     #[arg(long, conflicts_with_all = ["detach", "background"])]
     explain: bool,
     /// Shrink nothing, as when measuring how often seeds fail
+    // Leaves every core to the search. Off because a plan that is not shrunk is hard to read. The
+    // gain was not measured. See journal/hunt-scheduling.md.
     #[arg(long)]
     no_shrink: bool,
     #[command(flatten)]
@@ -74,9 +81,14 @@ pub struct Args {
     #[command(flatten)]
     farm: FarmChoice,
     /// Submit to the farm, print the campaign's name, and leave it running
+    // Frees the terminal. Off because the exit status is then no verdict. Use it for a long
+    // campaign, and follow that with --resume. The gain was not measured. See
+    // journal/farm-worker.md.
     #[arg(long, requires = "farm")]
     detach: bool,
     /// Detach, and use only the farm's idle time; with no other limit, until it is cancelled
+    // Searches at no cost to colleagues. Off because a busy farm may give it no time. Use it for a
+    // soak test. The gain was not measured. See journal/farm-record.md.
     #[arg(long, requires = "farm")]
     background: bool,
 }

@@ -21,6 +21,9 @@ pub struct Args {
     #[arg(long, short, value_name = "FILE")]
     out: Option<PathBuf>,
     /// Then widen the faults, so that the plan fails under most luck and keeps failing after edits
+    // Off because it takes more runs, and the plan is no longer minimal. Use it for a plan that is
+    // kept as a regression test: after other fixes, only 5 of 18 saved plans still failed. The gain
+    // was not measured. See journal/proving-old-bugs.md.
     #[arg(long)]
     harden: bool,
     #[command(flatten)]

@@ -20,6 +20,8 @@ use std::time::Duration;
 #[derive(Clone, Debug, clap::Args)]
 pub struct Detail {
     /// Also show costs, the work done, and how often each fault kind, buggify site and probe fired
+    // Shows what a hunt never reached. Off so that the findings stand out. Use it when writing a
+    // profile or a probe. The gain was not measured. No journal entry covers it.
     #[arg(long)]
     full: bool,
     /// Also write the report to this file as JUnit XML, for a CI system to show

@@ -21,8 +21,14 @@ pub struct SystemFile {
     /// Files and directories that every machine sees and none can change, by where they appear.
     #[serde(default)]
     pub read_only: BTreeMap<String, String>,
+    // Lets faults destroy synced data, which tests repair from other replicas. Zero because a
+    // program with no such repair would fail falsely. Set it to the number of lost disks that yours
+    // promises to survive. The gain was not measured. No journal entry covers it.
     #[serde(default)]
     pub damaged_disks: usize,
+    // Lets liveness be judged for versions that cannot talk to each other. Off because it would
+    // hide a mixed cluster that hangs. Turn it on if yours need not serve while mixed. The gain was
+    // not measured. See journal/executables-in-one-world.md.
     #[serde(default)]
     pub finish_upgrades: bool,
     #[serde(default)]

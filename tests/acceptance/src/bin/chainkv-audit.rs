@@ -27,6 +27,8 @@ struct Arguments {
     #[arg(long, value_name = "FILE")]
     chainkv: Option<PathBuf>,
     /// Keep the record, logs and disks even if all is well
+    // Off to save disk space. Use it to judge a record again. The gain was not measured. See
+    // journal/outside-audit.md.
     #[arg(long)]
     keep: bool,
     /// Only judge a record that an earlier audit kept

@@ -46,6 +46,8 @@ struct Run {
     #[arg(long, value_name = "RATE", value_parser = clap::value_parser!(u32).range(1..))]
     transfers: Option<u32>,
     /// Read back every key, and not only those that were written
+    // Shows the loss of a preloaded key. Off because it is slow with many keys. Use it after faults
+    // that damage disks. The gain was not measured. See journal/checking-the-whole-load.md.
     #[arg(long)]
     read_all: bool,
     /// Save the record here

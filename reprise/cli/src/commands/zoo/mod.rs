@@ -41,9 +41,14 @@ pub struct Args {
     profile: ProfileChoice,
     /// Do not hunt; check that every patch applies, and that each bug's plan fails only with its
     /// patch
+    // Proves the bugs with no search. Off because it does not show that a hunt finds them. Use it
+    // in CI, and after a change to the system or the simulator. The gain was not measured. See
+    // journal/proving-old-bugs.md.
     #[arg(long, conflicts_with_all = ["seeds", "from", "budget", "guided", "blind", "profile"])]
     check: bool,
     /// Check only that every patch applies, without compiling
+    // Saves a compilation for each patch. Off because it proves no bug. Use it after moving code.
+    // The gain was not measured. No journal entry covers it.
     #[arg(long, conflicts_with_all = ["seeds", "from", "budget", "guided", "blind", "profile", "rotate", "only"])]
     apply_only: bool,
     /// Where the patches are
