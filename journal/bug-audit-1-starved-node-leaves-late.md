@@ -1,5 +1,7 @@
 # audit-1: a node that was short of CPU could stay in the chain for over 5 s
 
+Found by the repeated audit.
+
 ## How it showed
 
 On ed49ed1e, a head that got 4 ms of CPU in every 400 was dropped after 5.5 s. That broke S33 in one episode of six, on a machine with a load average of about 100.

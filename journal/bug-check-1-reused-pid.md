@@ -1,5 +1,7 @@
 # check-1: The database's check took a live process for a dead one
 
+Found by a failure of the database's own check.
+
 ## How it showed
 
 On 9698340, `strangers_hold_silent_connections` failed with "a member gave up on a healthy Patroni". A member that does so logs it, and none had.

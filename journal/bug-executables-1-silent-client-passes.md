@@ -1,5 +1,7 @@
 # executables-1: a system that serves nobody passed
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 With the server on the wrong port, a client that prints nothing until it has connected passed every seed, and `verify` said `fixed`.

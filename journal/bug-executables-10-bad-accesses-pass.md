@@ -1,5 +1,7 @@
 # executables-10: accesses that kill a program on Linux passed
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 An access past a mapped file's end, after `munmap` or against `mprotect` passed. A store after `munmap` spoilt later seeds.

@@ -1,5 +1,7 @@
 # executables-11: a server that forgot SIGPIPE survived
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 The second write to a peer that had closed gave `ECONNRESET` and no signal. `sendfile` never raised it.

@@ -1,5 +1,7 @@
 # executables-12: `close` woke a blocked call, or gave it another file
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 Closing a descriptor ended another thread's `read`, which on Linux goes on. If the number was used again, the `read` returned the new file's bytes.

@@ -1,5 +1,7 @@
 # executables-13: directories were always listed in sorted order
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 A program that trusts the order of `readdir` passed every seed, and fails on ext4.

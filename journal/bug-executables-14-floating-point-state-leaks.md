@@ -1,5 +1,7 @@
 # executables-14: x87 state leaked between threads, nodes and runs
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 After one node called `fesetround`, another printed 0.21 as 0.3, and so did the next seed.

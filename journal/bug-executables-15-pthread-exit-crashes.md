@@ -1,5 +1,7 @@
 # executables-15: `pthread_exit` was reported as a crash
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 A C program that called `pthread_exit` or `pthread_cancel` got `program_crash: SIGABRT`.

@@ -1,5 +1,7 @@
 # executables-17: the clocks broke guarantees that leases rely on
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 `CLOCK_BOOTTIME` stopped during a suspension, a wall-clock deadline ended early after a step, and `CLOCK_MONOTONIC` went back at a restart.

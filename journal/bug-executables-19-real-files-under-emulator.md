@@ -1,5 +1,7 @@
 # executables-19: under an emulator, a tested program changed real files
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 With `REPRISE_EMULATOR`, `mkdir` from generated code made a real directory, and the replay passed.

@@ -1,5 +1,7 @@
 # executables-2: a stuck writer, reader or server was called live
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 A program whose writing or reading thread stopped after a second passed while the other went on. So did a Redis server that answered nobody for most of the calm.

@@ -1,5 +1,7 @@
 # executables-20: a refused call blamed a correct program, or hid a crash
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 A panic over a refused `inotify_init` was a `program_panic`, an exit 5 ms after a refusal was a `failed_start`, and a SIGSEGV after a refusal was not shown.

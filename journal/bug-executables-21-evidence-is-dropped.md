@@ -1,5 +1,7 @@
 # executables-21: Go panics, broken assertions and corrupt replies passed
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 `http: panic serving`, a false `always` with `NaN` in its details, and a Redis server that answered with garbage or a wrong length all passed.

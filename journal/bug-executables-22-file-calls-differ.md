@@ -1,5 +1,7 @@
 # executables-22: calls on files silently did something else
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 `RWF_APPEND` overwrote a log, names that are not UTF-8 became one file, a waiter for a lock was not woken, and several flags and calls were ignored.

@@ -1,5 +1,7 @@
 # executables-23: calls on sockets silently did something else
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 A connection went to the wrong one of two listeners, `shutdown` did not wake a UDP reader, and several options did nothing.

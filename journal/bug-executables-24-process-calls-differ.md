@@ -1,5 +1,7 @@
 # executables-24: signals and children silently did something else
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 `kill(-child, SIGTERM)` killed the caller, a robust mutex blocked for ever, SIGCHLD had no details, and orphans went to the main process.

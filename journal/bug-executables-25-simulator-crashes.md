@@ -1,5 +1,7 @@
 # executables-25: calls that Linux answers crashed the simulator
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 A large hole, a shrunk mapping, two epoll instances that watch each other, and bad addresses in `mremap`, `sendmsg` and `clock_gettime` were blamed on the program.

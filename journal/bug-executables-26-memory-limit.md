@@ -1,5 +1,7 @@
 # executables-26: a program that used a third of its machine's memory failed, and not the same way each time
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 Using 3,000 MiB for a moment was a `memory` finding on a machine that claims 8 GiB. At 2,600 MiB, replays of one plan differed.

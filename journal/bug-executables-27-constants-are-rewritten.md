@@ -1,5 +1,7 @@
 # executables-27: the loader rewrote constants that lie among the code
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 A 16-byte table in `.text` started with a jump instruction in the simulator.

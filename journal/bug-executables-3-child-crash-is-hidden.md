@@ -1,5 +1,7 @@
 # executables-3: a child's crash was never reported
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 A program whose forked worker died of SIGSEGV every second passed.

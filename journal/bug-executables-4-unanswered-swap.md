@@ -1,5 +1,7 @@
 # executables-4: a linearizable history was called impossible
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 `write k a` and `swap k a b` both timed out, a read gave `b`, and the verdict was `impossible reply`.

@@ -1,5 +1,7 @@
 # executables-5: a power loss took data that Linux had saved
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 Correct stores got `stale read` after a sync through a hard link, a copy into an `O_DSYNC` file, an `msync` over two mappings, or an `fsync` that

@@ -1,5 +1,7 @@
 # executables-6: `msync` and `O_DSYNC` saved the whole file
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 A store that synced another page than the one with its data passed every seed.

@@ -1,5 +1,7 @@
 # executables-7: on a full disk, `write` changed the file and returned -1
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 Redis with `appendfsync everysec` corrupted its log under `disk_full`: it rightly wrote again what it had been told was not written.

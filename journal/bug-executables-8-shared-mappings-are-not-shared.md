@@ -1,5 +1,7 @@
 # executables-8: shared mappings were not shared
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 A child's stores never reached the file. Two mappings of a file disagreed, a semaphore in a file woke no other process, and `getrandom` into a mapping gave `EFAULT`.

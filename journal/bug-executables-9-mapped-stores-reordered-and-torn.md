@@ -1,5 +1,7 @@
 # executables-9: a kill reordered stores to a mapping, and a tear harmed synced bytes
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 After a kill, a commit mark was in the file without its data. After a power loss, a synced record between two changed bytes held garbage.

@@ -1,5 +1,7 @@
 # FARM-1, security-1: Stored results killed every coordinator
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 
 A seed or a short run failed with one symptom, and with another when it was run again. The coordinator panicked and exited, and so did each

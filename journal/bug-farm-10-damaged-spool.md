@@ -1,5 +1,7 @@
 # FARM-10, upgrade-5: A damaged spool was believed, or deleted
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 
 One flipped bit made a failing seed a pass. A spool that could not be parsed or opened was deleted without a word.

@@ -1,5 +1,7 @@
 # FARM-12 and security-4: a colleague's hunt made a live bug `gone`
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 A colleague hunted a build that never had a user's bug. The farm listed it as `gone`, and did not run it on the user's next build, which still had it.
 

@@ -1,5 +1,7 @@
 # FARM-13: A late spot check that failed was dropped
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 
 A worker that had seen a spot check fail was cut off for longer than a lease. Its report was acknowledged, and the campaign stayed clean.

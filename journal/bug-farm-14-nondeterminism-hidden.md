@@ -1,5 +1,7 @@
 # FARM-14: A seed that both failed and passed was an ordinary finding
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 
 A late failure with a known symptom joined that symptom's finding, although its seed had passed. So did one that came before the pass.

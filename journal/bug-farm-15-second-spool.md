@@ -1,5 +1,7 @@
 # FARM-15: A restarted worker delivered only one folder's spool
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 
 Two workers shared a state directory, both were killed, and one was restarted. The other's failure was never sent.

@@ -1,5 +1,7 @@
 # FARM-16: A worker exited if its log could not be written
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 
 With its log on a full disk, a worker exited with "reprise itself has a bug".

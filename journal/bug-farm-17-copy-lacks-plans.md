@@ -1,5 +1,7 @@
 # FARM-17: Failing short runs beyond 2,000 replayed as passes
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 
 A copy of a farm's campaign listed 2,670 failures. `replay` took the IDs of the last 670 for reference seeds, and exited with 0.

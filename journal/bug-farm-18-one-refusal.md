@@ -1,5 +1,7 @@
 # FARM-18, security-5: One refusal made a worker delete its unsent failures
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 
 A request was cut short, or one user's build claimed days of CPU time. The coordinator answered 400, and the worker forgot every user's

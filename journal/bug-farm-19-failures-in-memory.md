@@ -1,5 +1,7 @@
 # FARM-19: Failures waited in memory for up to a second
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 
 A worker was killed with its disk intact, and its latest failures were never recorded.

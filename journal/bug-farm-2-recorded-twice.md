@@ -1,5 +1,7 @@
 # FARM-2: A seed was recorded twice
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 
 A late failure came while its seed's pass was being spot-checked. The seed had two rows, and its campaign could not be copied.

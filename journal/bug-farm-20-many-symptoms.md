@@ -1,5 +1,7 @@
 # FARM-20: A bug that came after 250 other symptoms was not listed
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 
 A local hunt listed 341 symptoms. On a farm 91 of them shared one finding, and a rare bug was among those. A first fix raised the limit to 2,000,

@@ -1,5 +1,7 @@
 # FARM-22: The build of a long campaign was deleted as soon as it ended
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 
 A campaign was cancelled after eight days. Its build went within seconds, and a late failure could not be replayed.

@@ -1,5 +1,7 @@
 # FARM-23: A worker with a full disk and a slow link ran nothing
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 
 It fetched the build again for every lease.

@@ -1,5 +1,7 @@
 # FARM-24: a campaign that stopped at a million failures said `finished`
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 `--seeds 0..1200000` gave `"status": "finished"` with 1,015,625 seeds checked. By reading, ten million ignored failures gave exit status 0.
 

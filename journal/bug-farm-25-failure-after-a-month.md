@@ -1,5 +1,7 @@
 # FARM-25: A failure that was 30 days late was dropped
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 
 The coordinator acknowledged it, and the worker deleted its spool.

@@ -1,5 +1,7 @@
 # FARM-26: A hunt that began during a failover gave up
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 
 It exited with 2 after 30 s, although a coordinator answered that its database was away.

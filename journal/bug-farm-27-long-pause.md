@@ -1,5 +1,7 @@
 # FARM-27: A pause of half an hour ended every running campaign
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 
 After a whole farm had been frozen for 31 minutes, each worker said that its build had hung.

@@ -1,5 +1,7 @@
 # FARM-4: rechecks spent a farm campaign's budget
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 With six earlier findings, `hunt --farm --seeds 0..100 --budget 1` checked one seed and passed. A local hunt checked all 100 and found the bug.
 

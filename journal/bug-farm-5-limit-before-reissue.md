@@ -1,5 +1,7 @@
 # FARM-5: A limit kept a dead worker's seeds from being issued again
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 
 A worker found a failure and was destroyed. The hunt spent its budget on later seeds, and passed.

@@ -1,5 +1,7 @@
 # FARM-6, and the farm's half of FARM-3: A seed that workers could not finish or report
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 
 A seed over `--run-limit` went from worker to worker for ever, or ended its campaign. In a hunt with a limit it gave a pass, and so did a

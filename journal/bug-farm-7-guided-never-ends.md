@@ -1,5 +1,7 @@
 # FARM-7: A guided hunt of slow runs never ended
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 
 Its one seed was begun again and again.

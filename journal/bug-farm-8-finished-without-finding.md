@@ -1,5 +1,7 @@
 # FARM-8: A campaign finished with failures that were in no finding
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 
 A late failure came while the final findings were being made. It was never listed, and `farm audit` was content.

@@ -1,5 +1,7 @@
 # operator-1, operator-2, protocol-1: an old disk erased a recovered, restored or refounded cluster
 
+Found by the audit of 3b9bb35, in its review of the operator's tools.
+
 ## How it showed
 
 A node that was absent from `recover` came back with its data. In the audit's runs the cluster stopped serving, or lost 20 of 20 writes that it had acknowledged since.

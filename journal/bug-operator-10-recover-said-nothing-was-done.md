@@ -1,5 +1,7 @@
 # operator-10: `recover` said "nothing was done", and the recovery was forced
 
+Found by the audit of 3b9bb35, in its review of the operator's tools.
+
 ## How it showed
 
 The node was paused for 2 s as the order was sent. The command exited with 2, and the node obeyed afterwards.

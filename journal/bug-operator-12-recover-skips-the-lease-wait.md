@@ -1,5 +1,7 @@
 # operator-12: `recover` did not wait for the old tail's lease
 
+Found by the audit of 3b9bb35, in its review of the operator's tools.
+
 ## How it showed
 
 A recovered chain acknowledged `new`. The tail of the last chain, cut off but running, then answered `old`.

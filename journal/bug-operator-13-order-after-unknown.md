@@ -1,5 +1,7 @@
 # operator-13: a write that got `UNKNOWN` overwrote the connection's next one
 
+Found by the audit of 3b9bb35, in its review of the operator's tools.
+
 ## How it showed
 
 The pipeline `SET key 1`, `PING`, `SET key 2` got `UNKNOWN`, `PONG`, `OK`, and the key ended as 1.

@@ -1,5 +1,7 @@
 # operator-14: `status` called it safe to stop a node while another was stopping
 
+Found by the audit of 3b9bb35, in its review of the operator's tools.
+
 ## How it showed
 
 A script that restarted each node and waited for `chainkv status` to exit with 0 stopped all five together.

@@ -1,5 +1,7 @@
 # operator-15: chosen transfer IDs stalled all five nodes
 
+Found by the audit of 3b9bb35, in its review of the operator's tools.
+
 ## How it showed
 24,000 IDs with the same hash made another client wait over 4 s, and changed the chain.
 

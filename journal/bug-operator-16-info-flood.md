@@ -1,5 +1,7 @@
 # operator-16: pipelined `INFO` froze a node
 
+Found by the audit of 3b9bb35, in its review of the operator's tools.
+
 ## How it showed
 
 With 24 clients that each pipelined a megabyte of `INFO`, another client's `PING` waited 6 to 15 s, and the chain changed.

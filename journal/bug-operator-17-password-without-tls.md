@@ -1,5 +1,7 @@
 # operator-17: a password without TLS kept no local process out
 
+Found by the audit of 3b9bb35, in its review of the operator's tools.
+
 ## How it showed
 
 On loopback, with passwords and no TLS, a process that knew no password took a stopped node's peer address, and read and overwrote a key.

@@ -1,5 +1,7 @@
 # operator-18: strangers got clients evicted
 
+Found by the audit of 3b9bb35, in its review of the operator's tools.
+
 ## How it showed
 
 3,900 connections that never logged in sent 38 KB of blank lines each. Large requests from clients with the password were then refused as overload.

@@ -1,5 +1,7 @@
 # operator-19 and STORE-13: a planned stop with no chain took 10.5 s
 
+Found by the audit of 3b9bb35, in its review of the operator's tools.
+
 ## How it showed
 
 With three nodes down and a client waiting, a stop took over 10 s, where 5 s was promised.

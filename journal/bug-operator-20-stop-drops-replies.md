@@ -1,5 +1,7 @@
 # operator-20 and STORE-12: a planned stop dropped replies
 
+Found by the audit of 3b9bb35, in its review of the operator's tools.
+
 ## How it showed
 
 A client that read 13 MB of replies at 4 MB/s got 104 of 201, although every command was executed, and the node exited with 0.

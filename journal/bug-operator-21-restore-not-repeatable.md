@@ -1,5 +1,7 @@
 # operator-21: an interrupted `restore` could not always be run again
 
+Found by the audit of 3b9bb35, in its review of the operator's tools.
+
 ## How it showed
 
 Killed while it read every key, `restore` refused to run again: "the destination is not empty".

@@ -1,5 +1,7 @@
 # operator-23: a spare with the tail's number ended the lease wait
 
+Found by the audit of 3b9bb35, in its review of the operator's tools.
+
 ## How it showed
 
 The tail was cut off, and a spare with its number and an empty directory started. A write was acknowledged in half a second, and the old tail then answered with the old value.

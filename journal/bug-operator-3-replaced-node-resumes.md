@@ -1,5 +1,7 @@
 # operator-3: a replaced node that resumed gave two chains
 
+Found by the audit of 3b9bb35, in its review of the operator's tools.
+
 ## How it showed
 
 Node 4 hung and was replaced. It resumed during a partition, and both {0, 1, old 4} and {2, 3, new 4} served. An account of 100 paid 100 twice.

@@ -1,5 +1,7 @@
 # operator-4: a stranger's TLS handshake froze a node
 
+Found by the audit of 3b9bb35, in its review of the operator's tools.
+
 ## How it showed
 
 A stranger offered the peer port ten certificates that named each other as issuer. Refusing them held the event loop for over 4 s.

@@ -1,5 +1,7 @@
 # operator-5: silent connections locked clients out and ended the process
 
+Found by the audit of 3b9bb35, in its review of the operator's tools.
+
 ## How it showed
 
 Under a limit of 4,096 open files, 4,000 silent connections left a client with the password unanswered. With 300 more on the peer port,

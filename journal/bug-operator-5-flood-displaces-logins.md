@@ -1,5 +1,7 @@
 # operator-5, the rest: a flood displaced clients before they had logged in
 
+Found by the audit of 3b9bb35, in its review of the operator's tools.
+
 ## How it showed
 
 Under a limit of 300 open files, 300 silent connections that were reopened as soon as they were closed made 8 of 40 logins fail.

@@ -1,5 +1,7 @@
 # operator-6, operator-7 and operator-8: `backup` exited with 0 for a copy that lacked writes
 
+Found by the audit of 3b9bb35, in its review of the operator's tools.
+
 ## How it showed
 
 After a restore, 42 of 100 acknowledged writes were gone for a killed node whose newest log file was missing (operator-6). All 100 were gone for an older

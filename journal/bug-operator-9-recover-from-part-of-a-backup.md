@@ -1,5 +1,7 @@
 # operator-9: `recover` started a cluster from part of a backup
 
+Found by the audit of 3b9bb35, in its review of the operator's tools.
+
 ## How it showed
 
 The restored node fell silent while blank ones copied its log. `recover` exited with 0, and in the audit's runs as few as 106 of 4,000 keys were left.

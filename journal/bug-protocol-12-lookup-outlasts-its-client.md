@@ -1,5 +1,7 @@
 # protocol-12: on a slow disk, a read's lookup outlasted its client again and again
 
+Found by the audit of 3b9bb35, in its review of the protocol.
+
 ## How it showed
 With no fault, disk reads of 20 ms and some long values, keys could not be read back by the deadline.
 

@@ -1,5 +1,7 @@
 # protocol-13: `liveness` demanded commands that the plan's own delays could not serve
 
+Found by the audit of 3b9bb35, in its review of the protocol.
+
 ## How it showed
 With disk reads of 20 ms and a timeout of 500 ms, the clean store failed with "keys cannot be read back". With jobs of seconds and a timeout of 60 s, it was
 judged while it steadily applied a burst, before the timeout of the writes that the verdict cited.

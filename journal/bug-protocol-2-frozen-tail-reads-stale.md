@@ -1,5 +1,7 @@
 # protocol-2 and STORE-1: a tail that was frozen with its clocks served stale reads
 
+Found by the audit of 3b9bb35, in its review of the protocol.
+
 ## How it showed
 
 The tail was stopped, and its clocks hid the pause, as in a frozen virtual machine. The others formed a chain and acknowledged a new value.

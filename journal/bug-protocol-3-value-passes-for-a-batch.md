@@ -1,5 +1,7 @@
 # protocol-3: a stored value could pass for a log batch
 
+Found by the audit of 3b9bb35, in its review of the protocol.
+
 ## How it showed
 A client stored a value that held small batches with correct checksums, and a full disk tore that write. At the next boot all five
 nodes reported damage, set their data aside, and started blank.

@@ -1,5 +1,7 @@
 # protocol-4 and operator-11: the last chunk of a snapshot crashed its senders
 
+Found by the audit of 3b9bb35, in its review of the protocol.
+
 ## How it showed
 With `lanes = 16` and transactions that read 1 MiB, a node lost its disk. Its peers panicked in turn with "a message of 83205967 bytes is too large", and nobody was served.
 

@@ -1,5 +1,7 @@
 # protocol-5: log files used up all file descriptors
 
+Found by the audit of 3b9bb35, in its review of the protocol.
+
 ## How it showed
 With `segment_bytes = 32768` and a limit of 4,096 descriptors, all five nodes exited after 134 MB of writes, and again at every restart.
 

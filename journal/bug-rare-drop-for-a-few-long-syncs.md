@@ -1,5 +1,7 @@
 # A sound member was dropped for a few long syncs
 
+Found by a hunt of the clean store.
+
 ## How it showed
 
 With no fault, 1 of 6,000 seeds dropped a member for a slow disk ([proving old bugs](proving-old-bugs.md)). Neither the seed nor its profile was kept.

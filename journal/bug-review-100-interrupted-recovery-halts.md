@@ -1,5 +1,7 @@
 # review-100: an interrupted recovery halted the store, though nothing was in doubt
 
+Found by a hunt of the clean store.
+
 ## How it showed
 A hunt with forced recovery ended with four nodes in a new lineage, whose START had not committed when they restarted. The fifth had nothing that they lacked, but never followed.
 All five were up, and none served until a second `recover`. `liveness` had been made to excuse that.

@@ -1,5 +1,7 @@
 # review-110: Answers that were never read took a coordinator past 2 GiB
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 A user uploaded a corpus of 41 MB, asked for it on 50 connections, and read nothing. The coordinator kept 2,377 MiB. Its limit in the Kubernetes recipe is 1 GiB.

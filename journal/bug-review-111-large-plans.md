@@ -1,5 +1,7 @@
 # review-111: One user's large plans stalled colleagues' hunts
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 A build had 336 failing short runs, each with a plan of 1 MB. A colleague's hunt of five seeds had not ended after 100 s. Workers' exchanges timed out,

@@ -1,5 +1,7 @@
 # review-120: settings that ordinary servers make were `unsupported`
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 A Java 17 program got no verdict once it opened a socket, since the JDK asks for `SO_INCOMING_NAPI_ID`. Nor did a program that set a generous limit on memory, CPU time or processes, asked for `IP_PKTINFO`, or only tried an option such as `TCP_INQ`.

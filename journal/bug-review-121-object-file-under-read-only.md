@@ -1,5 +1,7 @@
 # review-121: an object file in a `read_only` directory failed the build
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 A review shared Python's library, which has a `.o` file. With any such file, even one that nothing opens, the build ended with "cannot load …: it is not a usable ELF file: it has nothing to load".
 

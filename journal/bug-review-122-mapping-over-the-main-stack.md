@@ -1,5 +1,7 @@
 # review-122: a program that was refused a mapping over its main stack was blamed for a failed start
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 A review embedded a JVM on a program's main thread. It was refused `MAP_FIXED` over its stack, and was reported as a failed start.
 

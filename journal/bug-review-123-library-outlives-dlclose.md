@@ -1,5 +1,7 @@
 # review-123: a library stayed in memory after `dlclose`
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 A review of executables-10 called a function of a library that it had closed. That is a segfault on Linux, and passed in the simulator.
 

@@ -1,5 +1,7 @@
 # review-130: the replacement of a machine that hung never joined
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 A review stopped a node with SIGSTOP, and replaced it at another address as `operating.md` says. The others logged the new address, but the replacement heard none of them.
 It was still out after a minute, in all four runs.

@@ -1,5 +1,7 @@
 # review-131: a returning node that was slow to apply entries never caught up
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 On real processes under load, a node with smaller checkpoints than the others' returned after some seconds. It was not reported as slow, and was 32,000 entries behind after 90 s.
 

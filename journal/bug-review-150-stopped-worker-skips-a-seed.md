@@ -1,5 +1,7 @@
 # review-150: A hunt with a limit passed when a worker was stopped during a failing seed
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 A seed that takes four seconds and fails was under way when a hunt's `--seconds 2` ran out. SIGTERM then went to all of the worker's processes, as a scheduler sends it.

@@ -1,5 +1,7 @@
 # review-151: A slow build still took every core
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 Two variations of security-10 left a colleague's hunt with no seed checked in 20 s: a build whose first three seeds are quick and whose others take 200 s, and six campaigns of one slow build.

@@ -1,5 +1,7 @@
 # review-152: One user's requests filled a coordinator's queues and memory
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 One user kept 1,500 requests open for the copy of a campaign with 200 large findings. A colleague's hunt of 20 seeds had not ended after 60 s.

@@ -1,5 +1,7 @@
 # review-153: One user's history held the farm's lock at every submission
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 A user's 64 findings recurred in 30 campaigns, each with a catalog of 1 MB. A colleague's submission then held the write lock for 31 s, and the whole farm waited.

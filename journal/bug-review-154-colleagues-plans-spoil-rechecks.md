@@ -1,5 +1,7 @@
 # review-154: A colleague's plans could spoil a user's rechecks
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 By reading, and then in the tests below. A colleague's plan that the profile refuses kept a user's own finding from ever being `gone`. One that takes minutes held a core for that long in each hunt,

@@ -1,5 +1,7 @@
 # review-155: A hunt passed while a living worker held a failure that had been refused
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 A proxy refused eleven reports of a failure that does not repeat. The worker gave the lease up and kept the failure, the seed passed elsewhere, and the hunt exited with 0. The failure arrived later.

@@ -1,5 +1,7 @@
 # review-156: `farm audit` missed three kinds of loss
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 The programs of 3b9bb35 were made to show FARM-3 (the only worker dies with its first lease) and FARM-21 (failing short runs thrown away). `farm audit` found both records sound.

@@ -1,5 +1,7 @@
 # review-157: `/readyz` said yes for five seconds after the database had died
 
+Found by the repeated audit.
+
 ## How it showed
 
 The audit killed PostgreSQL, and the answer stayed 200 for 5.0 s (promise F45).

@@ -1,5 +1,7 @@
 # review-158: Hunts with 64 other profiles deleted a profile's corpus
 
+Found by the repeated audit.
+
 ## How it showed
 
 After hunts with 70 other profiles, the audit found the first one's 96 plans gone (promise F44). That costs only time.

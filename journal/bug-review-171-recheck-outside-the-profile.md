@@ -1,5 +1,7 @@
 # review-171: an old finding's plan raised a false alarm after the profile was narrowed
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 A profile went from 16 clients to 4, and the new build asserted that. A recheck ran an old finding's plan with more clients, and the hunt failed with the new finding "too many clients".
 

@@ -1,5 +1,7 @@
 # review-172: a patch of a vendored package could have no effect
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 `build --patch` exited with 0 and gave the unpatched program, if cargo's configuration named `vendor` by an absolute path, or was ignored by git and so not copied.
 

@@ -1,5 +1,7 @@
 # review-176: an executable's loop of tail calls, or of `longjmp`, had another symptom on each replay
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 Five replays of one seed named both of two functions that call each other in tail position. With a loop made by `longjmp`, they named `main` and a function that it calls.
 

@@ -1,5 +1,7 @@
 # review-20: colliding transfer IDs from before the upgrade stalled the nodes, and later ones never expired
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 This is the rest of operator-15. After 16,000 colliding IDs under 3b9bb35 and an upgrade, 8,000 more made another client wait 5.5 s. And by reading, an ID that found its bucket full was kept for good.
 

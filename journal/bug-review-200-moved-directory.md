@@ -1,5 +1,7 @@
 # review-200: a process whose directory was moved away wrote into the new one
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 A review found it by reading. A real node was then paused, its directory was moved away, and a new one with 29 log files was put at that path. Once resumed, the node replaced or removed six of them.
 That is what an operator does who [replaces a hung node](bug-operator-3-replaced-node-resumes.md) on the same machine, or who prepares a restore.

@@ -1,5 +1,7 @@
 # review-201: `backup` and `status` gave misleading advice during an upgrade
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 The new program's `backup`, run against a healthy cluster of 3b9bb35, said to see `chainkv status`, which found nothing wrong, or to salvage a lost cluster.
 And while an upgrade waited for an operator, `status` began by saying that a chain "should form soon", or by pointing to `recover`, which refuses then.

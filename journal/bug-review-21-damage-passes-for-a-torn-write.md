@@ -1,5 +1,7 @@
 # review-21: damage in a log of format 1 passed for a torn write
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 Two flipped bits in one batch, in its length and in the length of a request, made the upgrade cut off every later batch without a word.
 

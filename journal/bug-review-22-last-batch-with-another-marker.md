@@ -1,5 +1,7 @@
 # review-22: a last batch with another marker was cut off as torn
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 A review changed the marker of a log's last batch, and the boot dropped that batch without a word. This is the rest of upgrade-6.
 The batch may have been acknowledged, so if it happened on every member, that write was lost.

@@ -1,5 +1,7 @@
 # review-23: an upgrade preferred a disk from before an earlier recovery
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 3b9bb35 had run `recover`, and the upgrade found only one or two disks of the recovered cluster, beside disks from before it with higher epochs.
 The abandoned history then served, and the writes that the recovered cluster had acknowledged were gone.

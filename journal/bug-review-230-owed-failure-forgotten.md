@@ -1,5 +1,7 @@
 # review-230: A worker that was refused twice forgot that it owed a failure
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 By reading, and then in the test below. If a proxy also refused the update that [says that a failure is owed](bug-review-155-refused-failure.md), its replacement did not say so, and named the wrong seed.

@@ -1,5 +1,7 @@
 # review-231: A farm pre-empted long runs
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 The first fix of [review-151](bug-review-151-slow-build-still-takes-every-core.md) ended leases that were over 15 s old when another user was short of cores. That broke the promise F49,

@@ -1,5 +1,7 @@
 # review-232: Several users' large answers took a coordinator over its memory
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 Six users fetched the results (174 MiB) and the copy of one campaign at once. The coordinator peaked at 1,489 MiB; its limit in the Kubernetes recipe is 1 GiB.

@@ -1,5 +1,7 @@
 # review-24: `status` did not explain a blank node in a lost lineage
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 By reading. A blank node joins a recovery, and the only disk with that lineage's START is lost. The old lineage goes on, the node stays out until it is emptied, and `status` gave no reason.
 

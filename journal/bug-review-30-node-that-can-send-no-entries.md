@@ -1,5 +1,7 @@
 # review-30: writes stopped for as long as one node's entries were lost
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 With one member's `append` and `fetched` messages lost, and its heartbeats arriving, no write succeeded until the fault ended.

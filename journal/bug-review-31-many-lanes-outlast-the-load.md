@@ -1,5 +1,7 @@
 # review-31: with many lanes, writes timed out for over 40 s after an overload
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 With 32 lanes, long values and disk reads of 100 ms, the log held some 70 unapplied entries that nobody waited for, and each took about a second.
 

@@ -1,5 +1,7 @@
 # review-40: `verify` accepted a fix that made some seeds nondeterministic
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 A fix made 3% of seeds depend on an address. A hunt found them, but `verify` said `fixed`.
 

@@ -1,5 +1,7 @@
 # review-41: `verify` said `fixed` before it had run a recorded failure that still failed
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 A common bug and a rare one shared a finding of 1,000 long seeds. After the common one was fixed, `verify` said `fixed`, though seed 900 still failed.
 

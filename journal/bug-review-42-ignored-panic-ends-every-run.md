@@ -1,5 +1,7 @@
 # review-42: a hunt passed although every run ended at an ignored panic
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 A node panicked at each boot. With `--ignore` for that, a hunt of 50 seeds exited with 0.
 

@@ -1,5 +1,7 @@
 # review-43: `verify --build` accepted another package's build
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 Two packages gave their systems one name. A build of the second, which never had the bug, proved the first one's finding `fixed`.
 

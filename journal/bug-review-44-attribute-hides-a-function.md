@@ -1,5 +1,7 @@
 # review-44: memory bugs in two functions were one finding, under a third function's name
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 Both headers began with `#[inline(never)]`. The finding named the function above them.
 

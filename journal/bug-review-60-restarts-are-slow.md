@@ -1,5 +1,7 @@
 # review-60: a run that starts again many times takes over two seconds (partly fixed)
 
+Found by timing reference seeds.
+
 ## How it showed
 Reference seed 880792 took 2.5 to 3.3 s at 228acfd. On the store of ed49ed1e, the slowest of 1,000 seeds took 2.5 s of CPU, on a machine with six times as much work as cores.
 

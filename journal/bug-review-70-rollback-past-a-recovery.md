@@ -1,5 +1,7 @@
 # review-70: no chain formed after disks were rolled back to before a recovery
 
+Found by CI's random schedule of real processes.
+
 ## How it showed
 A random schedule of real processes failed in CI (`chainkv-audit --seed 2450469099 --seconds 120`, on a87a8bb). It wiped four disks, ran `recover`, and
 later rolled four disks back to a copy from before that. The fifth was intact and all five ran, but no chain formed in 180 s. Nothing was lost.

@@ -1,5 +1,7 @@
 # review-80: a disk rolled back to the middle of a snapshot gave its data up
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 A review ran the faults of `chainkv-audit` in one process, under load. In 7 of 400 schedules, a node that was rolled back to before a recovery exited and set its data aside,
 although the recovery had kept all of it. Nothing was lost, but the audit counts such an exit as a failure, so CI could fail at random.

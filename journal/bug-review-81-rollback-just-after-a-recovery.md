@@ -1,5 +1,7 @@
 # review-81: no chain formed after a rollback just after a recovery
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 In the schedules that found [review-80](bug-review-80-rollback-during-a-snapshot.md). All five nodes were killed a moment after a recovery had begun to serve, and four disks were rolled back to before it. No chain ever formed. Nothing was lost.
 

@@ -1,5 +1,7 @@
 # review-82: a large, busy store was never counted
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 After STORE-14's fix, `DBSIZE` got `UNAVAILABLE` whenever a count took longer than the time limit and a checkpoint had been made since the last try. Before that fix it was answered late, but always.
 

@@ -1,5 +1,7 @@
 # review-farm-1: A late recheck or confirmation that failed was dropped
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 A worker saw an earlier finding fail on a new build, and was cut off for longer than a lease. Another worker made the recheck again, and it

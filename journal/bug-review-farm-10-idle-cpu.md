@@ -1,5 +1,7 @@
 # review-farm-10: A build could use a worker's processor while it had no work
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 A build answered a request and then spun. It was never ended, and nobody was charged.

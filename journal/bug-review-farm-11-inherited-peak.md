@@ -1,5 +1,7 @@
 # review-farm-11: A confined build was blamed for its driver's memory
 
+Found by the project's tests.
+
 ## How it showed
 
 In one run of the sandbox's tests, three hangs were `crash (memory)` inside the sandbox, and hangs outside it.

@@ -1,5 +1,7 @@
 # review-farm-2: A late pass hid a seed's nondeterminism
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 A seed passed on a worker that was then cut off, and failed on the next. It stayed an ordinary violation after the first worker had reported.

@@ -1,5 +1,7 @@
 # review-farm-3: A deeply nested profile killed a coordinator again
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 The profile of security-2 overflowed a coordinator's stack when it was submitted with rechecks on, as they are by default.

@@ -1,5 +1,7 @@
 # review-farm-4: A farm's recheck reported a property that the hunt left out
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 A recheck failed in a new way, under a property that `--properties` left out. A farm made a finding of that, and failed the hunt.

@@ -1,5 +1,7 @@
 # review-farm-5: A new database could not be set up on a busy machine
 
+Found by the project's tests on a busy machine.
+
 ## How it showed
 
 At a load of 300, three tests on PostgreSQL failed as they opened an empty database, with "no answer in 5s".

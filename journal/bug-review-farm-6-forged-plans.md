@@ -1,5 +1,7 @@
 # review-farm-6: One user could fail, or empty, colleagues' rechecks
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 A user submitted a profile that makes the testbed panic, with the digest of the reference profile. A colleague's hunt of the correct build then failed.

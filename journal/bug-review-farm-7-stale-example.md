@@ -1,5 +1,7 @@
 # review-farm-7: A seed that turned out to be nondeterministic stayed another finding's example
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 Seeds 0 and 7 failed alike, and then a late pass of seed 0 came. The finding had only seed 7, but still showed seed 0 and its plan, which may pass.

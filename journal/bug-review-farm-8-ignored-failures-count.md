@@ -1,5 +1,7 @@
 # review-farm-8: Failures that a profile ignores counted towards the limit of a million
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 A farm counted none of them as ignored, so a campaign would have stopped at a million of them, and not at ten million.

@@ -1,5 +1,7 @@
 # review-190: a sound node was dropped as narrow when its own clients filled its link
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 With no fault, every node could send 100 Mbit/s, and 150 clients read long values through one of them. With the head as that node, it declared a slow link and was dropped, which breaks S38.

@@ -1,5 +1,7 @@
 # review-191: on a full thin network, a cut link stopped writes for over 4 s (fixed, but for the thinnest)
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 Load filled links of 8 Mbit/s, and one member's messages to the member before it were lost. In a schedule test writes stopped for 4.5 s, where one failure may stop them for 4.

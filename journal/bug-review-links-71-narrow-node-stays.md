@@ -1,5 +1,7 @@
 # review-71: a node with narrow links set the pace (fixed, but for one kind of slow link)
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 One node could receive only 10 Mbit/s, and writes fell from 29 to 1.2 MB/s for as long as that lasted. Before [the fix of STORE-5](bug-store-5-load-changes-the-chain.md), it was dropped after 2.4 s.

@@ -1,5 +1,7 @@
 # review-72: load changed the chain on the narrowest networks
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 With no fault, twenty clients wrote 65 kB at a time over 5 Mbit/s. In three runs of 20 s the chain changed 3 to 5 times. A first fix made slices shorter, but at 1 Mbit/s 7 to 9 chains were still proposed in 12 s.

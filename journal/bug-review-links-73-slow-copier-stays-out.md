@@ -1,5 +1,7 @@
 # review-73: under load, a node that copied slowly stayed out
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 A returning node never caught up if it copied under 1 MiB a second, or if its link carried under a fifth of the writes. That was the rest of [STORE-10](bug-store-10-returning-node-stays-out.md).

@@ -1,5 +1,7 @@
 # review-74: under load, a slow link kept the chain changing
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 Clients wrote 40 MB/s, and one link took 400 ms each way. The chain changed eight times in 15 s. Two nodes with slow links were dropped only after 10 s.

@@ -1,5 +1,7 @@
 # The `liveness` check excused any split into lineages
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 A review found it by reading. A store whose nodes never followed a recovery passed, and so did any outage in a run in which the operator had once sent an order.
 

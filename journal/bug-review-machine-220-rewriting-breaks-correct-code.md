@@ -1,5 +1,7 @@
 # review-220: counting the turns of loops broke correct code
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 A review of executables-16 and 18 wrote small functions in assembly, after patterns that compilers and libraries use. Four gave a wrong result in silence, and others crashed.
 

@@ -1,5 +1,7 @@
 # Two planted bugs were "history too hard" under some lucks
 
+Found by the zoo's check.
+
 ## How it showed
 With their patches, `abandoned-write-lands-late` ended as `unsupported` under 2 of 16 lucks, and `outdated-lookup-is-kept` under 5 of about 60. The histories were not linearizable, but that was not proved.
 

@@ -1,5 +1,7 @@
 # review-protocol-1: a disk from before an old recovery replaced the upgraded cluster
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 This is operator-1 for directories that 3b9bb35 wrote. That program ran `recover`, and the cluster was upgraded and acknowledged writes. Two disks from before the recovery then returned, with higher epochs.

@@ -1,5 +1,7 @@
 # review-protocol-2: copies of a START that never committed superseded a live lineage
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 The head of a forced recovery synced its START and died. A spare took its place, so all five went on in the old lineage, and acknowledged a write that two nodes missed.

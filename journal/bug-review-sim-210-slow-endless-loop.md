@@ -1,5 +1,7 @@
 # review-210: an endless loop that waits for memory or the kernel ran on for minutes
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 A handler that followed a cycle through 64 MiB, and one that kept allocating 300 MiB, had no verdict after 150 s. Before work was counted, the limit was 5 s.
 A farm's worker allows a run only 300 s.

@@ -1,5 +1,7 @@
 # review-211: an honest handler of two seconds was a `spin`
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 A handler that computes the 43rd Fibonacci number by recursion takes 2.1 s of CPU. It was a `spin`, although the limit stands for about 5 s.
 

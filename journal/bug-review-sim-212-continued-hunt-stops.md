@@ -1,5 +1,7 @@
 # review-212: a hunt could stay stopped after SIGCONT, or go on after SIGSTOP
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 A hunt was sent SIGTSTP during a save, and SIGCONT 10 ms later. It stopped at the end of the save, and stayed so.
 The opposite was found by reading: a waiting hunt would continue a frozen one that does not catch SIGTSTP, as older versions do not. With no terminal, that one would not stop again.

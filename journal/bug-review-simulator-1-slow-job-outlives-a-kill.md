@@ -1,5 +1,7 @@
 # review-1: a job's slow sync could still finish after a power loss
 
+Found by a review of the fixes that followed the audit.
+
 **How it showed.** A review of [SIM-1](bug-sim-1-kill-waits-for-a-stalled-sync.md) and [SIM-4](bug-sim-4-node-stops-before-its-crash.md) cut the power one second into a job's sync of two seconds.
 The record survived in three cases: the disk recovered soon after the kill; the kill fell inside a handler; or the job's own probe had set it off.
 A timed kill could also still be moved into a handler while the job was under way.

@@ -1,5 +1,7 @@
 # review-storage-1: a backup of very many log files could not be restored
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 A backup of a directory with 170,000 log files succeeded, and `restore` called its manifest unreadable. A small `segment_bytes` allows that many, now that they are not all kept open (protocol-5).
 

@@ -1,5 +1,7 @@
 # review-tester-1: panics that an earlier version had merged stopped every hunt
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 3b9bb35 recorded two `unwrap`s in one function as one finding. After an upgrade, each hunt in that state directory that met both
 exited with 2: "UNIQUE constraint failed". With only one of them, `--ignore` of the finding still gave exit status 1.

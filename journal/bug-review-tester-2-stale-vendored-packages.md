@@ -1,5 +1,7 @@
 # review-tester-2: edits and patches of vendored packages were not compiled
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 In a workspace with a `vendor/` directory, an edit there left the build unchanged, and a second patch of one file gave the first patch's
 program. Both exited with 0.

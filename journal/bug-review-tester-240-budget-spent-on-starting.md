@@ -1,5 +1,7 @@
 # review-240: a small budget was spent on starting jobs
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 On a busy machine, 100 short seeds cost about 0.26 core-seconds with one job, and 1.3 to 1.7 with 32. So `--budget 1` ended the search early.
 

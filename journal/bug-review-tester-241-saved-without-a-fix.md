@@ -1,5 +1,7 @@
 # review-241: `verify --save` saved a plan that was not shown to be fixed
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 With the verdict `inconclusive` it printed "saved", although its help says "If it is fixed".
 

@@ -1,5 +1,7 @@
 # review-242: `verify` said `not_fixed` for a plan that the profile no longer allows
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 An edit fixed the bug, narrowed a setting in the profile, and asserted the narrower range. The old plan broke that assertion, which `verify` held against the fix.
 

@@ -1,5 +1,7 @@
 # review-243: an address in a panic's message changed the violation from replay to replay
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 A message with `{:p}` gave another summary each time, with the same symptom and trace.
 

@@ -1,5 +1,7 @@
 # review-244: a program that only stands in for a simulation died at its start
 
+Found by the project's tests.
+
 ## How it showed
 The small programs with which the tests of compiling work ended with SIGILL.
 

@@ -1,5 +1,7 @@
 # review-265: a patched build could start a compiler's daemon that cannot read the real tree
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 With `rustc-workspace-wrapper`, or `CC="sccache cc"`, cargo's children were restricted. A daemon that one of them starts would stay so, and fail later builds of the real tree. That was shown with a shell command, and not with sccache itself.
 

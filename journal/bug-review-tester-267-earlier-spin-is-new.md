@@ -1,5 +1,7 @@
 # review-267: an endless loop that 3b9bb35 had recorded came back as a new finding
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 3b9bb35 recorded a loop in a handler. Once the same source was compiled by this version, a hunt listed that loop as `new`, under another ID.
 

@@ -1,5 +1,7 @@
 # security-10: One slow build took every core
 
+Found by the audit of 3b9bb35, in its check of security.
+
 ## How it showed
 
 A campaign whose runs took 200 s held all four cores within 30 s, and another user's hunt checked nothing.

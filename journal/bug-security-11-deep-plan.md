@@ -1,5 +1,7 @@
 # security-11: One deeply nested plan added minutes to every later hunt
 
+Found by the audit of 3b9bb35, in its check of security.
+
 ## How it showed
 
 A finding had a target with 120 levels of `all_but`. Workers could not read the replies that carried its recheck, so each later hunt waited for leases to expire.

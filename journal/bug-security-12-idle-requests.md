@@ -1,5 +1,7 @@
 # security-12: One user's idle requests held up every worker
 
+Found by the audit of 3b9bb35, in its check of security.
+
 ## How it showed
 
 Twelve requests declared 8 MiB and sent nothing. Another user's hunt nearly stopped, and its leases expired.

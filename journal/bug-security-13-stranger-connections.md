@@ -1,5 +1,7 @@
 # security-13: A stranger could hold all of a coordinator's connections
 
+Found by the audit of 3b9bb35, in its check of security.
+
 ## How it showed
 
 17,000 connections with no token each asked for `/healthz` every 10 s. No user's request was answered.

@@ -1,5 +1,7 @@
 # security-14: `verify PLAN` ran any file that the plan named
 
+Found by the audit of 3b9bb35, in its check of security.
+
 ## How it showed
 
 A plan's note ended in `on build ./server.log`, and `verify` copied that file, made it executable and ran it.

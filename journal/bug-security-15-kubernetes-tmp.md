@@ -1,5 +1,7 @@
 # security-15: A coordinator from the Kubernetes recipe could take no build
 
+Found by the audit of 3b9bb35, in its check of security.
+
 ## How it showed
 
 With no writable folder for temporary files, every upload got 503.

@@ -1,5 +1,7 @@
 # security-16: a farm's answer could overwrite the user's files
 
+Found by the audit of 3b9bb35, in its check of security.
+
 ## How it showed
 
 A coordinator named a finding by an absolute path, and `report` replaced that file with a plan.

@@ -1,5 +1,7 @@
 # security-17: A build could make its worker open any path
 
+Found by the audit of 3b9bb35, in its check of security.
+
 ## How it showed
 
 A build's debugging information named a split file, which was a named pipe. At the build's first crash the worker opened it, and waited.

@@ -1,5 +1,7 @@
 # security-18: Corpus uploads took a coordinator past 1 GiB
 
+Found by the audit of 3b9bb35, in its check of security.
+
 ## How it showed
 
 After 40 uploads, each of one entry with four million features, a coordinator kept over 1,260 MiB.

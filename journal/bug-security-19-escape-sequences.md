@@ -1,5 +1,7 @@
 # security-19: A build's escape sequences reached terminals
 
+Found by the audit of 3b9bb35, in its check of security.
+
 ## How it showed
 
 `findings`, `report`, `hunt --resume` and `replay` printed a symptom's escape sequences as they were.

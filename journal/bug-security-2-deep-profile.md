@@ -1,5 +1,7 @@
 # security-2: A deeply nested profile killed every coordinator
 
+Found by the audit of 3b9bb35, in its check of security.
+
 ## How it showed
 
 A profile of 12 KB was stored, and each coordinator overflowed its stack when a worker asked for that campaign's seeds.

@@ -1,5 +1,7 @@
 # security-3: a colleague's build ran unconfined
 
+Found by the audit of 3b9bb35, in its check of security.
+
 ## How it showed
 
 After `report --farm`, a user's `explain`, `verify`, `shrink` and `replay` ran a colleague's build with the user's own rights, even for the

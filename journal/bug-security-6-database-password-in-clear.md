@@ -1,5 +1,7 @@
 # security-6: the database's superuser password crossed the network in the clear
 
+Found by the audit of 3b9bb35, in its check of security.
+
 **How it showed.** At each change of primary, members sent each other `FARM_ADMIN_PASSWORD` in an HTTP header.
 
 **Cause.** Patroni's API had that password, and Patroni sends its API's password with every request to a peer. The same mistake was in PostgreSQL's own connections:

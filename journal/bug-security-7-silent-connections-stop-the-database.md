@@ -1,5 +1,7 @@
 # security-7: a few silent connections stopped the database
 
+Found by the audit of 3b9bb35, in its check of security.
+
 **How it showed.** With 30 silent connections to each member's Patroni port, all three members stopped a healthy PostgreSQL.
 
 **Cause.** Patroni serves five requests at a time, and waits seconds for each. Members judged Patroni, and each other, through that port.

@@ -1,5 +1,7 @@
 # security-9: a build escaped its limits on memory and threads
 
+Found by the audit of 3b9bb35, in its check of security.
+
 ## How it showed
 
 A build kept 4.5 GiB once its first thread had ended, or once it had answered. After answering, it also kept 200 threads.

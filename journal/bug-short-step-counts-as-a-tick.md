@@ -1,5 +1,7 @@
 # A short step of a checkpoint could count as 250 ms
 
+Found by the project's tests.
+
 ## How it showed
 Once log files had headers, which shifts every run, one of the eight seeds of `writes_go_on_without_a_member_whose_checkpoints_have_stopped`
 failed: writes waited 2.95 s behind a stuck head, where 2 s is usual. Two of 48 seeds did that.

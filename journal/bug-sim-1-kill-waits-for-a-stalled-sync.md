@@ -1,5 +1,7 @@
 # SIM-1: a power loss aimed by role let a stalled sync finish first, or never happened
 
+Found by the audit of 3b9bb35, in its review of the simulator.
+
 **How it showed.** A node confirmed a record and then synced it on a stalled disk. A power loss aimed at the node by number found the bug. Aimed by role
 or by a trigger, it waited for the sync, and the run passed. If the stall lasted until the calm the node was never killed, yet the fault counted as struck.
 

@@ -1,5 +1,7 @@
 # SIM-10: the ready-made register clients swamped a healthy store, and then reported `liveness`
 
+Found by the audit of 3b9bb35, in its review of the simulator.
+
 **How it showed.** The unmodified omnipaxos example failed with "writes stuck", with 500 keys and no fault.
 
 **Cause.** In the calm the clients sent a read of every unread key at once, and again each 250 ms while the earlier ones still waited.

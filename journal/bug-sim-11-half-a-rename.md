@@ -1,5 +1,7 @@
 # SIM-11: a power loss could leave a rename half done
 
+Found by the audit of 3b9bb35, in its review of the simulator.
+
 **How it showed.** A node renamed its synced `log` to `log.old`, created a new `log`, and lost power. Afterwards the old file had neither name.
 
 **Cause.** Each change of name had its own fate. With the rename dropped and the creation kept, the new file took the old one's only name.

@@ -1,5 +1,7 @@
 # SIM-12: `sync_failure` never failed a sync of the directory
 
+Found by the audit of 3b9bb35, in its review of the simulator.
+
 **How it showed.** A system that ignored that error, and then confirmed a rename, always passed.
 
 **Cause.** `Disk::sync` did not look at the waiting fault.

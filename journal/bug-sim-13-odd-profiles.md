@@ -1,5 +1,7 @@
 # SIM-13: profiles that no system could pass were accepted
 
+Found by the audit of 3b9bb35, in its review of the simulator.
+
 ## How it showed
 With `calm = "0s"`, the template and omnipaxos failed `liveness`. With 100 million keys, omnipaxos ran out of memory before its first event.
 

@@ -1,5 +1,7 @@
 # SIM-14: the backlog of a long clog or pause was reported as a hang
 
+Found by the audit of 3b9bb35, in its review of the simulator.
+
 **How it showed.** After one clog of four hours, or a pause of a day, the clean store failed with `standstill`.
 
 **Cause.** Held messages all arrive in one instant, and every event of an instant counted towards the limit of 500,000.

@@ -1,5 +1,7 @@
 # SIM-2: the linearizability check ignored a connection's order between different keys
 
+Found by the audit of 3b9bb35, in its review of the simulator.
+
 **How it showed.** One client pipelined `SET a` and `SET b`. Another saw `b`, and afterwards found `a` missing. The verdict was `Linearizable`.
 
 **Cause.** When the hinted order failed, each group of keys was checked alone. That is sound for real time, but a connection's order links the groups.

@@ -1,5 +1,7 @@
 # SIM-3: with `--properties linearizability`, a store that returned garbage passed
 
+Found by the audit of 3b9bb35, in its review of the simulator.
+
 **How it showed.** Reads returned bytes that nobody wrote. All 12 seeds failed as `replies`, and all passed when only `linearizability` was reported.
 
 **Cause.** The model cannot express such a value, so the read entered the history as unanswered.

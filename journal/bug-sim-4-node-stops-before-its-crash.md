@@ -1,5 +1,7 @@
 # SIM-4: a node stopped seconds before its planned crash
 
+Found by the audit of 3b9bb35, in its review of the simulator.
+
 **How it showed.** A job ran from 1 s to 6 s, and the plan had a crash at 5 s. The node's timers stopped at 1 s. On chainkv the others dropped the silent node, and the clean store was blamed.
 
 **Cause.** A job runs as one event. When one of its disk waits would outlast a planned kill, the whole process was cut off at once.

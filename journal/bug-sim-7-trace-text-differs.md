@@ -1,5 +1,7 @@
 # SIM-7: a finding's trace file could differ between replays
 
+Found by the audit of 3b9bb35, in its review of the simulator.
+
 ## How it showed
 A node logged an address. Twenty failing seeds gave an ordinary finding, and two replays of it wrote different trace files.
 

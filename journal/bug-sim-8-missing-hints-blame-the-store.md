@@ -1,5 +1,7 @@
 # SIM-8: without a hint, a correct store was accused of dirty and stale reads
 
+Found by the audit of 3b9bb35, in its review of the simulator.
+
 **How it showed.** With one `emit!` removed, 10 of 12 reference seeds failed as `linearizability`, under the symptoms of proved violations.
 
 **Cause.** A search that ran out of budget was reported like one that had ruled out every order.

@@ -1,5 +1,7 @@
 # SIM-9: what a killed handler would have done next was reported as a panic or a hang
 
+Found by the audit of 3b9bb35, in its review of the simulator.
+
 **How it showed.** After a crash inside it, a handler that asserted that two connections differ panicked, and one that synced until 20 ms had passed never ended.
 
 **Cause.** The rest of a killed handler still runs, and got answers that no host gives: one ID for every connection, and syncs that took no time.

@@ -1,5 +1,7 @@
 # Three planted bugs that chainkv's simulated checks passed
 
+Found by the audit of 3b9bb35, in its review of the simulator.
+
 ## How it showed
 The audit of the simulator planted three bugs, and hunts passed each: a gateway that never answers a command during faults, a forced recovery that keeps the
 wrong log, and a failure to recover once three different nodes have ever been wiped.

@@ -1,5 +1,7 @@
 # STORE-10: under heavy writes, a returning node stayed out
 
+Found by the audit of 3b9bb35, in its check of the store.
+
 ## How it showed
 
 With clients writing about 30 MB/s, a node that copied 40 MB/s needed 10 to 31 s to rejoin, and once was still out after 60 s.

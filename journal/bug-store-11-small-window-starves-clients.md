@@ -1,5 +1,7 @@
 # STORE-11 and protocol-11: behind a small window, some clients got no write through
 
+Found by the audit of 3b9bb35, in its check of the store.
+
 ## How it showed
 With `window_entries = 1`, links of 55 ms and a timeout of 500 ms, clients that paused between tries failed for 40 s while others succeeded.
 

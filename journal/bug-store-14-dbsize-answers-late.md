@@ -1,5 +1,7 @@
 # STORE-14: `DBSIZE` had no time limit
 
+Found by the audit of 3b9bb35, in its check of the store.
+
 ## How it showed
 With `request_timeout_ms = 500`, counting three million keys took 2.1 to 2.7 s.
 

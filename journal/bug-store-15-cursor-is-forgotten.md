@@ -1,5 +1,7 @@
 # STORE-15: other clients' scans made a live cursor invalid
 
+Found by the audit of 3b9bb35, in its check of the store.
+
 ## How it showed
 Another client began 1,100 scans. The first client's next page then got "invalid cursor" from the very process that had given it.
 

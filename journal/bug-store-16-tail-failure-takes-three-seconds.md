@@ -1,5 +1,7 @@
 # STORE-16: losing the tail stopped writes for up to 3 s
 
+Found by the audit of 3b9bb35, in its check of the store.
+
 ## How it showed
 
 Killing or cutting off the tail stopped writes for 2.5 to 3.1 s, where "a second or two" was promised.

@@ -1,5 +1,7 @@
 # STORE-2 and operator-22: handlers waited for the disk
 
+Found by the audit of 3b9bb35, in its check of the store.
+
 ## How it showed
 A transaction that deleted 4,096 long values kept all five nodes silent for 16 to 59 s, and one `EXISTS` silenced a tail for 8.5 s (STORE-2).
 A scrape of the metrics called `fstatvfs` in the event loop (operator-22, found by reading).

@@ -1,5 +1,7 @@
 # STORE-3: one node that could not copy the log stopped all writes
 
+Found by the audit of 3b9bb35, in its check of the store.
+
 ## How it showed
 
 One member received no long packets, or only 1 Mbit/s. It found its predecessor silent, sealed the others, could not fetch the log, gave up after 2 s, and proposed again.

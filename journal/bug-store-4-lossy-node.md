@@ -1,5 +1,7 @@
 # STORE-4 and protocol-8: a node that lost packets stopped writes for over 4 s
 
+Found by the audit of 3b9bb35, in its check of the store.
+
 ## How it showed
 
 With 30 to 60% of one node's packets lost, writes stopped for up to 6.6 s. In simulation the chain changed 131 times in 300 s.

@@ -1,5 +1,7 @@
 # STORE-5, protocol-9: load that filled a link changed the chain, and nearly stopped writes
 
+Found by the audit of 3b9bb35, in its check of the store.
+
 ## How it showed
 
 With no fault, twenty clients that wrote 1 MB at a time over 100 Mbit/s changed the chain 3 to 6 times in 20 s, and about 30 writes succeeded of a possible 240.

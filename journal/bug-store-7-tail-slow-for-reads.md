@@ -1,5 +1,7 @@
 # STORE-7 and protocol-6: a tail whose disk was slow only for reads was never dropped
 
+Found by the audit of 3b9bb35, in its check of the store.
+
 ## How it showed
 
 With the tail's reads taking 1 s, or hanging, every read of a cold key failed through every node. The tail reported `slow:no`.

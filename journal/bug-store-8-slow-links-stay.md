@@ -1,5 +1,7 @@
 # STORE-8: one slow link, or two nodes with slow links, set the pace for good
 
+Found by the audit of 3b9bb35, in its check of the store.
+
 ## How it showed
 
 With 400 ms each way between two neighbours, or 200 ms on all links of two nodes, writes took 0.65 or 1.3 s, and the chain never changed.

@@ -1,5 +1,7 @@
 # STORE-9, protocol-7: a rebuild flooded a narrow link with duplicates
 
+Found by the audit of 3b9bb35, in its check of the store.
+
 ## How it showed
 
 At 10 Mbit/s an empty node had copied 18 of 60 MB after 103 s, and had been sent 120 MB.

@@ -1,5 +1,7 @@
 # tester-1: `--patch` could patch the real tree, and delete its `.git`
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 
 After a project was moved, with its `target/`, into the folder of a path dependency, `build --patch` deleted `.git` and every ignored file,

@@ -1,5 +1,7 @@
 # tester-10: `--patch` could silently give the unpatched program
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 
 Exit 0 and an unpatched build, if the file was in a dependency named by an absolute path, or behind an absolute link, or if the patch

@@ -1,5 +1,7 @@
 # tester-11: a hunt that reproduced a known bug passed
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 A recheck said "its bug is still there", and none of the hunt's own seeds met the bug. The hunt exited with 0, and its JUnit report listed the property as held.
 

@@ -1,5 +1,7 @@
 # tester-12: a hunt that checked nothing passed
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 Rechecks used up `--seconds`. The hunt said "No failure in 0 checked seeds" and exited with 0, on a build that fails nearly every seed.
 A farm's hunt did the same when its only worker died with its first lease, which is case (c) of FARM-3.

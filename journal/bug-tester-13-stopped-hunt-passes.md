@@ -1,5 +1,7 @@
 # tester-13: a hunt that was stopped early passed
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 After SIGTERM, `hunt --seeds 0..3000` exited with 0, having checked one or two seeds.
 

@@ -1,5 +1,7 @@
 # tester-14: a finding was called `gone` while its variations still failed
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 Half a fix made a bug four times rarer. The hunt said "its plan and its variations no longer show it", and exited with 0.
 

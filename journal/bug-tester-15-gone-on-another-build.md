@@ -1,5 +1,7 @@
 # tester-15: one hunt of another build made a finding `gone` for all builds
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 After a hunt of another branch, the finding was never run again. Hunts of builds that still had its bug passed, and `findings` said `gone`.
 

@@ -1,5 +1,7 @@
 # tester-16: a later hunt made an earlier hunt's failures be forgotten
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 A long hunt recorded a common and a rare bug under one finding, and a short one then met only the common one. After its fix, the finding was `gone`, though the rare bug's seed still failed.
 

@@ -1,5 +1,7 @@
 # tester-17: after a fix, only some of a finding's failures were ever run again
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 A second bug's seed was the 2,901st of 3,000. The hunt passed, and the finding was `gone` for good.
 

@@ -1,5 +1,7 @@
 # tester-18 and FARM-11: `--ignore` of a fixed finding hid a new bug with its symptom
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 Locally, a hunt called the ignored finding gone, and still ignored about 150 short runs that failed through a new bug (tester-18).
 On a farm, the same happened to reference seeds if the finding was a local one (FARM-11). Both hunts exited with 0.

@@ -1,5 +1,7 @@
 # tester-19: a new bug was `known` under a fixed bug's ID
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 An edit fixed one bug and brought in another with its symptom, but other wording. It was listed as the old finding, and `--ignore` of the old ID gave exit status 0.
 

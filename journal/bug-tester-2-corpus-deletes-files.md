@@ -1,5 +1,7 @@
 # tester-2: a hunt deleted the user's files in `--corpus DIR`
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 
 Of 20 files named `*.corpus` that reprise never wrote, five were deleted. A file named `corpus.draft` was overwritten.

@@ -1,5 +1,7 @@
 # tester-20: different panics in one function were one finding
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 
 Twelve panics gave six findings. Any two `unwrap`s in a function merged, and so did messages that differed only in what is blanked out.

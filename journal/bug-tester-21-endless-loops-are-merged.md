@@ -1,5 +1,7 @@
 # tester-21: different endless loops were one finding
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 Loops in `scan_log` and in `wait_for_lease` were both "node handler of boot ran on without returning".
 

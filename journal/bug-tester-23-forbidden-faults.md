@@ -1,5 +1,7 @@
 # tester-23: the shrinker put in kinds of fault that the profile forbids
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 
 An in-memory system had only pauses in its profile. Its bug's pause was shrunk to a crash, which fails on any build, so `verify` said

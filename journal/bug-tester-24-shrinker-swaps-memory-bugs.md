@@ -1,5 +1,7 @@
 # tester-24: one memory bug was shrunk into another
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 
 The plan of "allocated more than 1024 MiB in `load_index`" showed `grow_cache`.

@@ -1,5 +1,7 @@
 # tester-25: hardening drifted to another bug
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 
 `shrink --harden` reported one symptom, but its plan showed another, and passed on a build that had the first bug.

@@ -1,5 +1,7 @@
 # tester-26: a shortened calm made a correct system panic in its final check
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 A system that checks recovery with `assert!` passed 5,000 seeds, and failed a guided hunt with a plan that had 500 ms of its 4 s of calm.
 

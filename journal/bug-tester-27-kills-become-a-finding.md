@@ -1,5 +1,7 @@
 # tester-27: kills from outside became a finding
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 Three `kill -9`s of a correct system's busy process gave "nondeterminism: an unidentified source".
 

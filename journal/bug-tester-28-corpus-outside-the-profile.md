@@ -1,5 +1,7 @@
 # tester-28, security-8: a corpus brought in load that the profile does not allow
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 A profile went from 16 clients to 4, and the old corpus failed the correct build. On a farm, one user's plan with huge values failed everyone's hunts.
 

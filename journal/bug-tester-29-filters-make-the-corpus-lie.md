@@ -1,5 +1,7 @@
 # tester-29: a hunt with `--properties` made the next one report nondeterminism
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 A system skipped an audit when its property was not reported. After an edit, a hunt with `--properties` and then a plain one gave "a run went differently within the guided search".
 

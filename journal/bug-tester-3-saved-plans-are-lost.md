@@ -1,5 +1,7 @@
 # tester-3: saved plans were not synced, and a save could destroy another plan
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 
 A power cut after `verify --save` left no file. `shrink plan --out plan` on a full disk left neither plan. `verify plan.json --save

@@ -1,5 +1,7 @@
 # tester-30: `[report] ignore` in a profile failed the hunt
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 The hunt exited with 1 where `--ignore` gave 0, and `replay` of its finding blamed the processor.
 

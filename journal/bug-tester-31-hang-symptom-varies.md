@@ -1,5 +1,7 @@
 # tester-31: an executable's endless loop had another symptom on each replay
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 
 A loop in `main` that spends nine tenths of its time in `scan_log` was a hang in either function, by chance.

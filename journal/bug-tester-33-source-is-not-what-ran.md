@@ -1,5 +1,7 @@
 # tester-33: a file that was saved during a compilation became the build's source
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 
 `explain --full` showed lines that never ran, and a panic's symptom named a function that was not in the program.

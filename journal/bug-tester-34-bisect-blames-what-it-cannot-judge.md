@@ -1,5 +1,7 @@
 # tester-34: `--bisect` left some exit statuses at 2
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 An `unsupported` run and a bad argument exited with 2, which `git bisect run` takes for a bad commit.
 

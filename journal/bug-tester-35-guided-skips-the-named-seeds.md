@@ -1,5 +1,7 @@
 # tester-35: `--seeds` with `--guided` checked none of those seeds
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 Seed 3 failed, and `hunt --seeds 3..4 --guided` exited with 0.
 

@@ -1,5 +1,7 @@
 # tester-36: an ignored bug turned "unsupported" into "found"
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 With its only bug ignored and some runs `unsupported`, a hunt exited with 1, not 2.
 

@@ -1,5 +1,7 @@
 # tester-37: `explain` refused a run whose fault was aimed at `prober`
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 Exit 2, with "`prober` needs a trigger".
 

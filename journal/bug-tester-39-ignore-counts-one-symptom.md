@@ -1,5 +1,7 @@
 # tester-39: `--ignore` counted a run only under its first ignored symptom
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 Fifty seeds showed two ignored symptoms, and the list had only one.
 

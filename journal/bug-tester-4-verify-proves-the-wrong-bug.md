@@ -1,5 +1,7 @@
 # tester-4: `verify` took another bug's failures as proof
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 
 The old build had a rare bug and a common one of the same property. Only the common one was fixed, and `verify` called the rare one `fixed`.

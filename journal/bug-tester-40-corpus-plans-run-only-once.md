@@ -1,5 +1,7 @@
 # tester-40: most plans entered the corpus without a second run
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 About 150 plans were saved after about 60 second runs.
 

@@ -1,5 +1,7 @@
 # tester-41 and FARM-21: most failing short runs were thrown away
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 Locally, about 1,900 of 2,800 were not stored (tester-41). A farm kept 62 of 234 (FARM-21). A rare bug that shared the symptom could go with them, and no seed can give it again.
 

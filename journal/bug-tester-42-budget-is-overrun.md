@@ -1,5 +1,7 @@
 # tester-42: `--budget` and `--seconds` were overrun
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 `--budget 3` and `--seconds 1` each took over four times that.
 

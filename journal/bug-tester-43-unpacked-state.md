@@ -1,5 +1,7 @@
 # tester-43: the state that CI uploads did not replay
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 
 After a round trip through a zip file, `replay` exited with 2: "Permission denied".

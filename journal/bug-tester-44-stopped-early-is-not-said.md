@@ -1,5 +1,7 @@
 # tester-44: `explain` and JUnit did not say that shrinking stopped early
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 Both presented such a plan as shrunk.
 

@@ -1,5 +1,7 @@
 # tester-45: "not reached" named faults that the profile turns off
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 With two kinds on, and both fired, 24 were listed.
 

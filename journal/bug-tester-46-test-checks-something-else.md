@@ -1,5 +1,7 @@
 # tester-46: a `#[test]` could pass without testing what it names
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 
 By reading. With `REPRISE_PACKAGE` set, every package's tests checked that one package. `cargo test --features X` checked a build without

@@ -1,5 +1,7 @@
 # tester-5: `verify FINDING` ran the plan on a different system
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 
 A finding of `--package ledger` was verified on the workspace's default package, and was `fixed` with no edit at all.

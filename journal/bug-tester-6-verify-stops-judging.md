@@ -1,5 +1,7 @@
 # tester-6: after three shrinks, `verify` set every further failure aside
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 
 Half a fix was `inconclusive`. Beside a commoner bug with the same symptom, wording and probes it was `fixed`, although 2,017 of `verify`'s

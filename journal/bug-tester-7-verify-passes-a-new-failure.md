@@ -1,5 +1,7 @@
 # tester-7: `verify` said `fixed` of a build that it saw fail in a new way
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 
 The fix added a panic. `verify` met it among its seeds, printed "Another failure remains", and exited with 0.

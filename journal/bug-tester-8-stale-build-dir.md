@@ -1,5 +1,7 @@
 # tester-8: with cargo's `build.build-dir`, builds went by dates again
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 
 A buggy file was put back with its old date. `hunt` passed and `verify` said `fixed`, on the stale build.

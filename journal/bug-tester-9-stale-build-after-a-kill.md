@@ -1,5 +1,7 @@
 # tester-9: a killed driver left a stale build behind
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 
 The driver was killed while a fix compiled, and the buggy file was put back with its old date. The next `hunt` passed, and `verify` said

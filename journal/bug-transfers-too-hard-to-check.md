@@ -1,5 +1,7 @@
 # Wrong transfers were "history too hard", and not a violation
 
+Found by the zoo's check.
+
 ## How it showed
 With a planted bug in transfer IDs and 20 busy clients, 13 of 16 lucks of two plans ended as `unsupported`. That was never a pass, but it named no bug.
 

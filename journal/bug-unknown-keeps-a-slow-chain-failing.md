@@ -1,5 +1,7 @@
 # After `UNKNOWN`, a slow chain never served writes again
 
+Found by the zoo's check.
+
 ## How it showed
 
 The plan of `zoo/head-logs-requests-too-late` failed on the clean store, under 16 lucks of 16. Forty seconds after an overload had

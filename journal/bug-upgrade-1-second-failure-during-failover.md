@@ -1,5 +1,7 @@
 # upgrade-1: a second failure during a failover lost commits, or stopped the database
 
+Found by the audit of 3b9bb35, in its check of upgrades and outages.
+
 **How it showed.** The primary died and a standby was promoted. While the other standby was fetching the new timeline's first log file,
 the new primary lost its disk. The cold start that followed lost over 2,000 acknowledged commits, or never committed again.
 

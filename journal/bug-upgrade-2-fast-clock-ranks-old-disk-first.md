@@ -1,5 +1,7 @@
 # upgrade-2: a fast clock let one old disk replace two current ones
 
+Found by the audit of 3b9bb35, in its check of upgrades and outages.
+
 **How it showed.** A member whose clock was an hour fast began to lead a cold start, which was cut short. It ran on an empty disk for a while, and then got
 its old disk back. That disk won the next cold start, and every commit since the first was lost.
 

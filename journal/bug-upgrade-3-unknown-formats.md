@@ -1,5 +1,7 @@
 # upgrade-3 and upgrade-6: data of another version was dropped in silence
 
+Found by the audit of 3b9bb35, in its check of upgrades and outages.
+
 ## How it showed
 An older program accepted a newer directory, skipped the logged commands that it did not know, and undid 101 acknowledged
 transfers (upgrade-3). Batches with another marker were cut off as a torn write, and 200 of 200 keys went missing (upgrade-6).

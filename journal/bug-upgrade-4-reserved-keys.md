@@ -1,5 +1,7 @@
 # upgrade-4: an old key that is now reserved crashed all five nodes
 
+Found by the audit of 3b9bb35, in its check of upgrades and outages.
+
 ## How it showed
 An early version accepted the key `\xffchainkv:`. After an upgrade it could not be read, and the first transfer with an ID ended every node, again at each restart.
 
