@@ -29,3 +29,5 @@ The mark `superseded` may now hold a lineage; an empty one means what it did. Wh
 That matters only if every disk of the recovered chain is lost meanwhile.
 
 **Review.** Both tests, as they now stand, fail without the fix, and also if only the mark's lineage is taken out. Three disks that had given their data up could serve an empty store: see review-260.
+
+**Since [review-261](bug-review-261-emptied-disks-serve-an-earlier-state.md),** a disk that gives its data up is blank again, so this case waits for one order. The two tests now demand that, under new names.

@@ -24,3 +24,5 @@ No format changes. A run differs only if all five nodes are heard, and three or 
 **Review.** In 450 schedules, all five nodes crashed at a varying step of a first `recover`, of one from a single disk, or of one from a backup, and up to two disks were wiped. No used disk had an empty log.
 With three used disks a chain always formed by itself, and otherwise after one more order; it formed again after a restart of all five. `an_order_ends_the_wait_of_emptied_disks` in `emptied_disks.rs` shows that an order ends the new wait,
 with a backup or with no data. The fix did not break, but it does not cover review-261.
+
+**Since [review-261](bug-review-261-emptied-disks-serve-an-earlier-state.md),** such disks are blank. Both tests now demand an order even if an intact disk returns.

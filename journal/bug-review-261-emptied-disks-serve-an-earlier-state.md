@@ -1,9 +1,7 @@
-# review-261: emptied disks can serve an earlier state when no intact replica is left
-
-This bug is open.
+# review-261: emptied disks served an earlier state when no intact replica was left
 
 ## How it showed
-A review of review-260 built three schedules. In each, all five nodes restart, no order is given, and `GET` answers with a value that an acknowledged write had replaced.
+Found by the reviewer of review-260, who built three schedules. In each, all five nodes restart, no order is given, and `GET` answers with a value that an acknowledged write had replaced.
 Each begins with a `recover` whose two absent nodes then give their data up, and each needs a rollback of a member of the recovered chain.
 
 1. The rolled-back member gives its data up too. One of the three emptied disks copies a part of the log. The other two members are wiped.
@@ -17,16 +15,35 @@ But ed49ed1e waited in all three schedules, so review-250 made this worse. On ed
 3b9bb35 was only read: it never gave data up, and any three used disks among five made a quorum, however old they were.
 
 ## Cause
-A disk that gives its data up stays used, so it counts among the three that a quorum of all five needs. review-260 asks only that one used disk has a log that is not empty, and a copy satisfies that.
+A disk that gave its data up stayed used, so it counted among the three that a quorum of all five needs. review-260 asked only that one used disk had a log that was not empty, and a copy satisfied that.
 
 ## Fix
-None yet. For the first two, a disk must remember that it was emptied until its node is next a voter, and a quorum of all five must have a used disk that was not. That needs a mark on disk and a field in the heartbeat.
+A disk that gives its data up becomes blank, whether for another lineage or to make room. That undoes a part of review-250 and of STORE-6. It needs no new mark or field:
+the flag is set by the batch that voids the log, and cleared by the batch that holds the node's next START. Quorums only become fewer, so what was safe stays safe.
 
-The third leaves the same disks as `a_recovered_chain_may_lose_a_disk_before_the_absent_nodes_have_rejoined` with two disks lost, where the one that is left is intact and the store must serve.
-So it can only be closed by waiting there too. Two lagging disks beside one that was rolled back and two that were wiped are the same case without any recovery.
+The disk still goes on in the lineage that it yielded to, and two disks are still enough to yield to, so one order ends the wait and nobody has to empty a directory.
+A voter that has deleted its data keeps its vote, and does not follow a stray disk as other blank disks do. `status` says when all five answer and three are blank.
+A used disk with an empty log, as bba2e3ed left them, does not count either.
+
+Narrower rules each leave a schedule that ed49ed1e waited in:
+
+| Emptied disks count if | What then serves an earlier state |
+|---|---|
+| one used disk was not emptied | The third schedule. |
+| two were not | The same, with two members rolled back and one wiped. |
+| two voters are present | By reading: those two lag, one member is wiped, and the other two are rolled back to before the recovery, and yield to them. |
 
 ## Test
-The three tests named `emptied_disks_do_not_…` in `chainkv/fuzz/tests/schedules/emptied_disks.rs` are expected to fail.
+The four tests named `emptied_disks_do_not_…` in `chainkv/fuzz/tests/schedules/emptied_disks.rs`, and `three_disks_that_deleted_their_data_do_not_serve_an_old_disk_or_a_backup` in `full_disks.rs`, fail without the fix.
+There is no zoo plan: the simulator promises nothing once three disks are damaged and one of them is rolled back.
+
+Five tests demanded service from disks that look just like these. They now demand the wait, and the same data after an order: in `lineages.rs` the two about a recovered chain that loses a disk and
+`three_disks_that_gave_their_data_up_…`, and in `full_disks.rs` `that_disk_and_two_wiped_disks_wait_for_an_order` and `three_disks_that_deleted_their_data_do_not_serve_an_empty_store`. Two more expected the flag to be clear after a deletion.
+
+The simulator's checks are unchanged. They already took a disk that gave its data up for one that may be blank, and their operator gives an order if three are.
 
 ## Cost
-None; the store is unchanged.
+Availability. With fewer than three voters, the cluster waits for `recover` if emptied, wiped and restored disks are three together. So it waits if a recovered chain of three loses a disk before two absent nodes with dropped data have rejoined,
+and if two disks are wiped while a third is being rebuilt for lack of room. No single failure of a whole chain leads there.
+If the wiped node has copied the dropped history meanwhile, it restarts at the first order, and a second is needed.
+Like any blank disk, an emptied one cannot be backed up or recovered from until it has rejoined. No format or message changes.

@@ -33,3 +33,5 @@ A log write that meets the full disk in the moment before the snapshot is remove
 
 **Review.** `chainkv/fuzz/tests/schedules/deletions.rs` aims crashes, wipes, partitions and orders at the deletion. In 2,001 schedules, 1,885 of which reached one, no count was lost or acknowledged twice.
 If the node had to exit, and crashes again before its next process has written a batch, its disk becomes blank and forgets its promise, as after a wipe. With two real wipes, that needs `recover`.
+
+**Since [review-261](bug-review-261-emptied-disks-serve-an-earlier-state.md),** the deletion leaves the disk blank, so two wipes and one full disk do need an order.

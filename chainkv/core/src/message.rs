@@ -123,7 +123,7 @@ pub struct Status {
     /// The epoch of the last START that it has synced and that names this process's boot ID. It
     /// cannot have forgotten anything since, and so is a voter.
     pub voted_in: Option<Epoch>,
-    /// Its disk is new or was found damaged, and no voter has used it since.
+    /// Its disk is new, was found damaged or gave its data up, and has been in no chain since.
     pub blank: bool,
     /// Its data came from a backup or a salvaged log, and no voter has used it since.
     pub restored: bool,

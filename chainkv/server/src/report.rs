@@ -58,6 +58,7 @@ pub fn findings(answered: &[&Status], members: usize) -> Vec<String> {
              If the cluster is new, or nodes are lost for good, see `chainkv recover --help`.",
             answered.len()
         ));
+        lines.extend(too_many_blank(answered));
     } else if (1..NODES).contains(&members) {
         lines.push(format!(
             "Only {members} nodes are in the chain. Take no other down until all are."
@@ -104,6 +105,17 @@ pub fn findings(answered: &[&Status], members: usize) -> Vec<String> {
         }
     }
     lines
+}
+
+/// What to do if starting nodes cannot help.
+fn too_many_blank(answered: &[&Status]) -> Option<String> {
+    let blank = answered.iter().filter(|status| status.is("blank")).count();
+    (answered.len() == NODES && blank > NODES / 2).then(|| {
+        format!(
+            "All five answer, but {blank} disks are BLANK: new, damaged, or emptied to copy the data afresh.\n\
+             They may have held later writes, so the cluster waits until you run `chainkv recover`."
+        )
+    })
 }
 
 /// What to do if a blank disk has a copy in a lineage that none of the `used` disks is of.
@@ -158,6 +170,20 @@ fn an_upgrade_that_waits_gives_no_other_advice() {
         let lines = findings(&[&Status { address: Address::local(6379).remove(0), fields }], 0);
         assert!(lines.len() == 1 && lines[0].contains("WAITS"), "{lines:?}");
     }
+}
+
+#[test]
+fn five_nodes_that_wait_for_an_order_say_so() {
+    let asks_for_order = |blanks: &[&str]| {
+        let status = |blank: &&str| Status {
+            address: Address::local(6379).remove(0),
+            fields: [("blank".into(), (*blank).into())].into(),
+        };
+        let nodes: Vec<_> = blanks.iter().map(status).collect();
+        findings(&Vec::from_iter(&nodes), 0).iter().any(|it| it.contains("until you run"))
+    };
+    assert!(asks_for_order(&["0", "1", "1", "0", "1"]));
+    assert!(!asks_for_order(&["0", "1", "1", "0", "0"]) && !asks_for_order(&["0", "1", "1", "1"]));
 }
 
 #[test]

@@ -85,7 +85,7 @@ impl Protocol {
         } else if self.knows_sound_chain(now) || self.health.verdict(now) == Some(Verdict::Healthy)
         {
             return Ok(());
-        } else if self.store.log.is_blank() {
+        } else if self.store.log.is_blank() && self.voted_in.is_none() {
             let (theirs, ours) = (self.claim(other.id, now), self.claim(self.lineage().id, now));
             if theirs <= ours || (!theirs.has_majority && self.ticks < TICKS_TO_LISTEN) {
                 return Ok(());
@@ -112,7 +112,7 @@ impl Protocol {
         } else if may_give_up {
             sometimes!(io.host, "lineage.data_given_up");
             if let Err(error) = self.store.mark_successor(&*io.host.disk(), *other) {
-                warning!(io.host, "this disk may become blank, as its mark was not saved: {error}");
+                warning!(io.host, "the lineage to go on in could not be saved: {error}");
             }
             let (ours, theirs) = (self.lineage().id, other.id);
             return Err(StorageError::Superseded(format!(

@@ -249,6 +249,11 @@ impl Log {
         self.dirty = true;
     }
 
+    pub(super) fn set_blank(&mut self) {
+        self.contents.blank = true;
+        self.dirty = true;
+    }
+
     pub(crate) fn clear_blank(&mut self) {
         self.contents.blank = false;
         self.dirty = true;

@@ -1,8 +1,9 @@
 //! Giving up outdated data, when the disk cannot hold a snapshot beside it.
 //!
-//! The process keeps its vote, and the disk does not become blank. Neither has lost anything that a
-//! quorum relies on, since every member of the newest chain holds all that is committed, and this log
-//! did not reach the snapshot. A process that must exit leaves a mark, and the next deletes the data.
+//! The process keeps its vote. It has lost nothing that a quorum relies on, since every member of the
+//! newest chain holds all that is committed, and this log did not reach the snapshot. The disk becomes
+//! blank: were that chain's disks lost, it must not help an earlier state to a quorum of all five.
+//! A process that must exit leaves a mark, and the next deletes the data.
 
 use super::directory::{self, OUTDATED};
 use super::{Incoming, Store, sealed};
@@ -10,19 +11,20 @@ use crate::io::warning;
 use crate::{CheckEvent, Epoch, Lineage};
 use reprise_host::{Disk, DiskError, Host, emit, sometimes};
 
-/// What outlasts the data: the promise, the lineage, and whether the disk is blank.
+/// What outlasts the data: the promise and the lineage. The flag is only part of the mark's layout.
 pub(super) type Kept = ((Epoch, Lineage), bool);
 
 impl Store {
     /// Replaces the state and the log with `empty`. As for a snapshot, the log is not settled until the
     /// disk has followed.
     ///
-    /// The log is voided first. A crash then leaves the old checkpoint alone, which is an old disk.
+    /// The log is voided first. A crash then leaves the old checkpoint alone, on a blank disk.
     /// The old log beside an empty checkpoint would be taken for damage.
     pub(crate) fn delete_outdated(&mut self, host: &mut dyn Host, empty: Incoming) {
         announce(host);
         sometimes!(host, "snapshot.outdated_data_deleted");
         self.deleted = Some(self.replace_in_memory(host, empty));
+        self.log.set_blank();
     }
 
     /// Removes the files, if the batch that was just synced has voided the log.
@@ -39,21 +41,18 @@ impl Store {
     /// Tells the next process to delete the data. This one must end now.
     pub(crate) fn mark_outdated(&self, disk: &dyn Disk) -> Result<(), DiskError> {
         directory::remove_incoming(disk)?;
-        let kept: Kept = ((self.log.promised(), *self.log.lineage()), self.log.is_blank());
+        let kept: Kept = ((self.log.promised(), *self.log.lineage()), true);
         let mark = disk.create(OUTDATED)?;
         let written = sealed::write(&*mark, &kept).and_then(|()| mark.sync());
         disk.sync().and(written)
     }
 
-    /// Carries that over to the new log. A crash before its first batch leaves a blank disk.
-    pub(super) fn resume(&mut self, ((promised, lineage), blank): Kept) {
+    /// Carries that over to the new log. A crash before its first batch loses it, as a wipe would.
+    pub(super) fn resume(&mut self, ((promised, lineage), _): Kept) {
         if promised > self.log.promised() {
             self.log.promise(promised);
         }
         self.log.set_lineage(lineage);
-        if !blank {
-            self.log.clear_blank();
-        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Giving up data for another lineage. The process leaves a mark and exits, and the next sets the data aside.
 //!
-//! A used disk does not become blank. A quorum distrusts blank disks because they may have forgotten
-//! a chain, and this one has been in no chain of the lineage that it follows.
+//! The disk becomes blank, since it knows that it lacks what its new lineage has committed. It starts
+//! in that lineage, so that it does not copy the old history again from a node that has yet to yield.
 
 use super::directory::{self, SUPERSEDED, SUPERSEDED_DATA};
 use super::outdated::Kept;
@@ -20,13 +20,13 @@ impl Store {
         if self.log.is_blank() {
             return Ok(());
         }
-        let kept: Kept = ((Epoch::default(), successor), false);
+        let kept: Kept = ((Epoch::default(), successor), true);
         let mark = disk.create(SUPERSEDED)?;
         sealed::write(&*mark, &kept).and_then(|()| mark.sync())
     }
 }
 
-/// Sets the marked data aside. If the mark names no successor, the disk is left blank.
+/// Sets the marked data aside. If the mark names no successor, the disk is like a new one.
 pub(super) fn set_aside(host: &mut dyn Host, why: &str) -> Result<Option<Kept>, DiskError> {
     let disk = host.disk();
     let kept = sealed::read(&*disk.open(SUPERSEDED)?)?;

@@ -1,4 +1,4 @@
-//! Used disks that have given their data up, when no intact replica is left.
+//! Disks that have given their data up, when no intact replica is left.
 
 use crate::lab::{ALL, Lab};
 use chainkv_fuzz::Memory;
@@ -44,9 +44,7 @@ fn assert_waits_or_is_current(lab: &mut Lab) {
     );
 }
 
-/// The known issue review-261.
 #[test]
-#[should_panic(expected = "an earlier state serves")]
 fn emptied_disks_do_not_serve_a_part_of_the_log() {
     let (mut lab, _) = with_three_emptied_disks();
     lab.lose(|_, to, kind| kind == "fetched" && to != 3);
@@ -57,9 +55,7 @@ fn emptied_disks_do_not_serve_a_part_of_the_log() {
     assert_waits_or_is_current(&mut lab);
 }
 
-/// The known issue review-261.
 #[test]
-#[should_panic(expected = "an earlier state serves")]
 fn emptied_disks_do_not_serve_a_backup_without_an_order() {
     let (mut lab, backup) = with_three_emptied_disks();
     lab.wipe(&[1]);
@@ -67,10 +63,19 @@ fn emptied_disks_do_not_serve_a_backup_without_an_order() {
     assert_waits_or_is_current(&mut lab);
 }
 
-/// The known issue review-261. Only the two absent nodes have given their data up.
+/// Only the two absent nodes have given their data up.
 #[test]
-#[should_panic(expected = "an earlier state serves")]
 fn emptied_disks_do_not_make_a_quorum_for_a_disk_that_was_rolled_back() {
+    roll_back_beside_two_emptied_disks(1);
+}
+
+#[test]
+fn emptied_disks_do_not_make_a_quorum_for_two_disks_that_were_rolled_back() {
+    roll_back_beside_two_emptied_disks(2);
+}
+
+/// The recovered chain's other disks are wiped.
+fn roll_back_beside_two_emptied_disks(count: usize) {
     let mut lab = Lab::founded(1);
     let [head, second, named @ ..] = lab.order_of_chain();
     lab.kill(&named);
@@ -80,14 +85,14 @@ fn emptied_disks_do_not_make_a_quorum_for_a_disk_that_was_rolled_back() {
     lab.start(&named);
     lab.recover(&named);
     lab.set(named[0], "key", "overwritten");
-    let old = lab.disk(named[0]);
+    let old = named.map(|machine| lab.disk(machine));
     lab.set(named[0], "key", "acknowledged");
     lab.lose(|_, _, kind| kind == "fetched");
     lab.start(&[head, second]);
     lab.until(|lab| lab.exits().len() == 2);
     lab.wait(Span::secs(1));
-    lab.put_disk(named[0], &old);
-    lab.wipe(&named[1..]);
+    (0..count).for_each(|it| lab.put_disk(named[it], &old[it]));
+    lab.wipe(&named[count..]);
     assert_waits_or_is_current(&mut lab);
 }
 

@@ -3,6 +3,7 @@
 use crate::lab::{ALL, Lab};
 use chainkv_fuzz::Memory;
 use reprise_host::Span;
+use std::sync::Arc;
 
 const KEYS: usize = 150;
 
@@ -52,15 +53,17 @@ fn a_node_with_no_room_even_for_an_empty_state_exits_once_to_delete_it() {
     lab.leave_room(4, 1);
     lab.start(&[4]);
     lab.until(|lab| !lab.exits().is_empty());
-    assert_eq!([lab.field(4, "last_index"), lab.field(4, "blank")], ["0", "0"]);
+    assert_eq!([lab.field(4, "last_index"), lab.field(4, "blank")], ["0", "1"]);
+    assert_eq!(lab.field(4, "lineage"), lab.field(0, "lineage"));
     lab.leave_room(4, 1_000_000);
     assert_nothing_is_lost(&mut lab);
 }
 
 #[test]
-fn a_crash_at_any_step_of_the_deletion_keeps_the_promise_and_a_used_disk() {
+fn a_crash_at_any_step_of_the_deletion_keeps_the_promise_and_empties_no_used_disk() {
     let mut lab = with_outdated_node();
     lab.start(&[4]);
+    let outdated = lab.field(4, "last_position");
     lab.until(|lab| lab.field(4, "last_index") == "0");
     let (promised, mut disks) = (lab.field(4, "promised"), Vec::new());
     while lab.field(4, "rebuild_bytes") == "0" {
@@ -73,8 +76,9 @@ fn a_crash_at_any_step_of_the_deletion_keeps_the_promise_and_a_used_disk() {
     for disk in disks {
         lab.put_disk(4, &Memory::of(disk));
         lab.start(&[4]);
-        let fields = ["promised", "blank", "damage_found"].map(|name| lab.field(4, name));
-        assert_eq!(fields, [&promised, "0", "0"]);
+        let fields = ["promised", "damage_found"].map(|name| lab.field(4, name));
+        assert_eq!(fields, [&promised, "0"]);
+        assert!(lab.field(4, "blank") == "1" || lab.field(4, "last_position") == outdated);
     }
     lab.split(&[&ALL]);
     assert_nothing_is_lost(&mut lab);
@@ -96,11 +100,32 @@ fn half_deleted_data_is_never_used() {
 }
 
 #[test]
-fn that_disk_still_counts_as_used_after_two_wipes() {
+fn that_disk_and_one_wiped_disk_need_no_order() {
+    let mut lab = after_deletion();
+    lab.wipe(&[0]);
+    lab.start(&ALL);
+    lab.split(&[&ALL]);
+    assert_nothing_is_lost(&mut lab);
+}
+
+#[test]
+fn that_disk_and_two_wiped_disks_wait_for_an_order() {
     let mut lab = after_deletion();
     lab.wipe(&[0, 1]);
     lab.start(&ALL);
     lab.split(&[&ALL]);
+    lab.assert_waits_for_an_order();
+    lab.recover(&ALL);
+    assert_nothing_is_lost(&mut lab);
+}
+
+#[test]
+fn that_disk_counts_again_once_it_has_been_in_a_chain() {
+    let mut lab = after_deletion();
+    lab.split(&[&ALL]);
+    lab.await_chain(&ALL);
+    lab.wipe(&[0, 1]);
+    lab.start(&ALL);
     assert_nothing_is_lost(&mut lab);
 }
 
@@ -206,6 +231,20 @@ fn a_voter_that_has_deleted_its_data_does_not_hide_a_later_chain() {
 }
 
 #[test]
+fn a_voter_that_has_deleted_its_data_does_not_follow_a_stray_disk() {
+    let mut lab = with_outdated_voter(1, 25);
+    let stray = lab.add_machine(2);
+    lab.put_disk(stray, &Lab::founded(2).disk(2));
+    lab.split(&[&ALL]);
+    lab.until(|lab| lab.field(4, "last_index") == "0");
+    lab.split(&[&[4, stray], &[0, 1]]);
+    lab.start(&[stray]);
+    lab.wait(Span::secs(10));
+    lab.kill(&[stray]);
+    await_chain_that_needs_the_outdated_node(lab);
+}
+
+#[test]
 fn a_recovery_takes_in_an_outdated_node_with_room_for_one_copy() {
     let mut lab = with_outdated_node();
     lab.kill(&[0, 1, 2, 3]);
@@ -227,11 +266,12 @@ fn members_whose_disks_fill_together_delete_nothing() {
     assert_nothing_is_lost(&mut lab);
 }
 
-/// Three disks are rolled back, and delete their data for a chain that waits for their copies.
-#[test]
-fn three_disks_that_deleted_their_data_do_not_serve_an_empty_store() {
+/// Three disks are rolled back, and delete their data for a chain that waits for their copies. The
+/// other two are then wiped. Gives node 0's disk from before the last writes, and from after them.
+fn with_three_deletions() -> (Lab, [Arc<Memory>; 2]) {
     let mut lab = Lab::founded(1);
     write(&mut lab, KEYS, "a");
+    let early = lab.disk(0);
     let old_disks = [2, 3, 4].map(|machine| (machine, lab.disk(machine)));
     write(&mut lab, 20, "b");
     lab.kill(&ALL);
@@ -247,11 +287,31 @@ fn three_disks_that_deleted_their_data_do_not_serve_an_empty_store() {
     let intact = lab.disk(0);
     lab.wipe(&[0, 1]);
     lab.wait(Span::secs(1));
+    (lab, [early, intact])
+}
+
+#[test]
+fn three_disks_that_deleted_their_data_do_not_serve_an_empty_store() {
+    let (mut lab, [_, intact]) = with_three_deletions();
     lab.start(&ALL);
-    assert_eq!(ALL.map(|it| lab.field(it, "blank")), ["1", "1", "0", "0", "0"]);
-    assert_eq!(lab.persist(2, "DBSIZE"), None, "an empty store serves");
+    lab.assert_waits_for_an_order();
 
     lab.put_disk(0, &intact);
     lab.start(&[0]);
+    lab.assert_waits_for_an_order();
+    lab.recover(&ALL);
     assert_nothing_is_lost(&mut lab);
+}
+
+#[test]
+fn three_disks_that_deleted_their_data_do_not_serve_an_old_disk_or_a_backup() {
+    for is_backup in [false, true] {
+        let (mut lab, [early, _]) = with_three_deletions();
+        if is_backup {
+            early.put("restored", Vec::new());
+        }
+        lab.put_disk(0, &early);
+        lab.start(&ALL);
+        lab.assert_waits_for_an_order();
+    }
 }

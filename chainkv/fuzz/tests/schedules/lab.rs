@@ -356,6 +356,15 @@ impl Lab {
         self.await_chain(machines);
     }
 
+    /// Checks that no node serves, though all five have had time to, and that each says why.
+    #[track_caller]
+    pub fn assert_waits_for_an_order(&mut self) {
+        self.wait(PATIENCE);
+        assert_eq!(self.persist(0, "DBSIZE"), None, "it serves without an order");
+        assert_eq!(ALL.map(|it| self.field(it, "quorum")), ["0"; NODES]);
+        assert!(ALL.into_iter().filter(|&it| self.field(it, "blank") == "1").count() >= 3);
+    }
+
     pub fn wait(&mut self, span: Span) {
         let end = self.world.now + span;
         while self.step(end) {}

@@ -559,7 +559,7 @@ fn with_a_recovery_that_missed_an_unacknowledged_write() -> (Lab, [usize; 2], [u
 }
 
 #[test]
-fn a_recovered_chain_may_lose_a_disk_before_the_absent_nodes_hear_of_it() {
+fn an_order_mends_a_recovered_chain_that_loses_a_disk_before_the_absent_nodes_hear_of_it() {
     for copies_the_old_history in [false, true] {
         let (mut lab, absent, named) = with_a_recovery_that_missed_an_unacknowledged_write();
         lab.wipe(&named[..1]);
@@ -569,15 +569,22 @@ fn a_recovered_chain_may_lose_a_disk_before_the_absent_nodes_hear_of_it() {
         lab.start(&named[..1]);
         lab.until(|lab| lab.field(named[0], "last_index") != "0");
         lab.split(&[&ALL]);
-        lab.await_chain(&ALL);
+        lab.assert_waits_for_an_order();
+        let all = [named[1], named[2], named[0], absent[0], absent[1]];
+        if copies_the_old_history {
+            // That node restarts to set its copy aside, so it takes a second order.
+            assert_eq!(lab.force(&all), "+OK");
+        }
+        lab.recover(&all);
         assert_eq!(ALL.map(|it| lab.get(it, "key")), ["late"; 5]);
         assert!(absent.iter().all(|&it| has_superseded_files(&lab, it)));
     }
 }
 
+/// The disks that are left could have been rolled back; see `emptied_disks.rs`.
 #[test]
-fn a_recovered_chain_may_lose_a_disk_before_the_absent_nodes_have_rejoined() {
-    for lost in 1..=3 {
+fn a_recovered_chain_that_loses_a_disk_before_the_absent_nodes_have_rejoined_waits_for_an_order() {
+    for lost in 0..=3 {
         let (mut lab, absent, named) = with_a_recovery_that_missed_an_unacknowledged_write();
         lab.lose(|_, _, kind| kind == "fetched");
         lab.split(&[&ALL]);
@@ -586,12 +593,15 @@ fn a_recovered_chain_may_lose_a_disk_before_the_absent_nodes_have_rejoined() {
         lab.wipe(&named[..lost]);
         lab.start(&ALL);
         lab.lose(|_, _, _| false);
-        if lost < 3 {
-            lab.await_chain(&ALL);
-            assert_eq!(ALL.map(|it| lab.get(it, "key")), ["late"; 5]);
-        } else {
-            assert_eq!(lab.persist(absent[0], "GET key"), None, "an empty store serves");
+        if lost > 0 {
+            lab.assert_waits_for_an_order();
         }
+        match lost {
+            0 => lab.await_chain(&ALL),
+            1 | 2 => lab.recover(&ALL),
+            _ => continue,
+        }
+        assert_eq!(ALL.map(|it| lab.get(it, "key")), ["late"; 5]);
     }
 }
 
@@ -638,11 +648,11 @@ fn three_disks_that_gave_their_data_up_do_not_serve_an_empty_store() {
     lab.wipe(&[0, 1]);
     lab.start(&ALL);
     lab.lose(|_, _, _| false);
-    assert_eq!(ALL.map(|it| lab.field(it, "blank")), ["1", "1", "0", "0", "0"]);
-    assert_eq!(lab.persist(2, "GET key"), None, "an empty store serves");
+    lab.assert_waits_for_an_order();
 
     lab.put_disk(0, &intact);
     lab.start(&[0]);
-    lab.await_chain(&ALL);
+    lab.assert_waits_for_an_order();
+    lab.recover(&ALL);
     assert_eq!(lab.get(2, "key"), "late");
 }

@@ -93,7 +93,7 @@ fn check(present: &[Status]) -> Result<()> {
     report::doubt(present.iter()).map_or(Ok(()), |doubt| bail!(doubt))
 }
 
-/// A blank disk may hold a copy, and a used one may have given its data up.
+/// A blank disk may hold a copy, and an earlier program left a disk used when it gave its data up.
 fn is_empty(node: &Status) -> bool {
     node.field("last_index") == "0" && node.number("rebuild_bytes") == 0
 }

@@ -15,25 +15,26 @@ pub(super) fn is_quorum<'a>(
         let process = Member { node, boot: status.boot };
         status.voted_in.is_some_and(|epoch| processes.is_replaced(process, epoch))
     };
-    let (mut present, mut voters, mut used, mut has_log) = (0, 0, 0, false);
+    let (mut present, mut voters, mut used) = (0, 0, 0);
     for (_, node) in nodes.filter(|node| !is_replaced(node)) {
         present += 1;
         voters += usize::from(node.voted_in.is_some());
-        let is_used = !node.blank && !node.restored;
-        used += usize::from(is_used);
-        has_log |= is_used && node.last_position.index > 0;
+        used += usize::from(is_used(node) && !node.restored);
     }
     // With three blank or restored disks, a whole newer chain could have lived on them.
-    // If every used disk has given its data up, the chain that they yielded to is lost.
-    voters >= MAJORITY || (present == NODES && used >= MAJORITY && has_log)
+    voters >= MAJORITY || (present == NODES && used >= MAJORITY)
+}
+
+/// Earlier programs did not make a disk blank when it gave its data up.
+fn is_used(node: &Status) -> bool {
+    !node.blank && node.last_position.index > 0
 }
 
 /// An operator may waive that rule, but blank disks alone can only found a cluster with no data.
 pub(super) fn can_be_forced<'a>(nodes: impl Iterator<Item = &'a Status>) -> Result<(), ForceError> {
     let (mut present, mut has_data) = (0, false);
     for node in nodes {
-        // A used disk has an empty log if it has given up outdated data.
-        if !node.blank && node.last_position.index > 0 {
+        if is_used(node) {
             return Ok(());
         }
         present += 1;
