@@ -1,16 +1,37 @@
-# review-270: a hunt passed while a proxy refused a failure and every notice of it (open)
+# review-270: A hunt passed while a proxy refused a failure and every notice of it
 
 ## How it showed
-A proxy refused a failure that does not repeat, and also every request with `owes_failure`. Another worker passed the seed, and the hunt exited with 0. Once the proxy let requests through, the failure was recorded once.
+
+A proxy refused a failure that does not repeat, and also every request with `owes_failure`. Another worker passed the seed, and the hunt exited with 0. Once the proxy let
+requests through, the failure was recorded once. Found by the reviewer of review-155's fix.
+
+The fix's author found three more ways to the same pass:
+
+- The proxy answered with any status but 400, 413 or 422, or hung up. The worker only tried again, and after a 403 it exited.
+- The lease had expired before the notice came, so the notice was ignored.
+- The failure was in a dead worker's spool. The worker that delivered it sent no notice, and could even end the lease in the refused update's place.
 
 ## Cause
-[The fix of review-155](bug-review-155-refused-failure.md) needs one notice to arrive. Without one the lease expires, as in [review-farm-9](bug-review-farm-9-failure-after-the-exit.md).
+
+A worker's heartbeat travels with its results. While those were blocked, nothing renewed the lease, so a living worker looked like a dead one.
+[The fix of review-155](bug-review-155-refused-failure.md) covered three statuses, with a notice that was itself an update of an open lease.
 
 ## Fix
-None has been tried.
+
+Each failed request of a worker that holds a failure is followed by a plain heartbeat for that lease (`worker/reminder.rs`). A proxy cannot tell it from any other, and no campaign finishes
+with a lease open. That alone prevents the pass. So that the hunt also ends, the sixth such heartbeat in a row names the lease in a new field, `owing`.
+The farm closes the lease, and the campaign waits for the failure as in review-155. If that request is refused too, plain heartbeats go on, and the hunt waits.
+
+Either notice now counts for a closed lease. A dead worker's spool is treated in the same way.
+
+What is left is [review-farm-9](bug-review-farm-9-failure-after-the-exit.md): nothing at all arrives until the lease has expired, and the campaign finishes before a notice does.
 
 ## Test
-`tests/audit/run review-270`, which is expected to fail.
+
+`reprise/cli/tests/farm/blocked.rs`, `a_failure_can_be_owed_under_a_lease_that_has_expired` in `reprise/farm/tests/database/late_answers.rs`, and a unit test in `worker/lease_table.rs`.
+The fix's author, who had not written the reproduction, read it and saw it fail on bba2e3ed. It holds with the fix, and is deleted.
 
 ## Cost
-None.
+
+Exchanges have a new field, `owing`, which an older coordinator ignores. In an outage, a worker that holds a failure makes twice as many requests.
+If a copy of a notice is delayed until after its failure has arrived, the campaign waits 45 s and ends with an error, though it has the failure.

@@ -17,6 +17,11 @@ corpus, and the next worker may make others.
 Partial. A campaign's status says whether a late result has reopened it. Each hunt on a farm copies again the campaigns of its state directory that had
 passed and were reopened, and warns of those that no longer pass. It looks at the 100 that closed last.
 
+The hunt itself says how many leases expired with no word from their workers, in its summary if it passes, and as `silent_leases` in JSON. A job that would
+rather fail whenever a machine is lost can test that. It is a warning and no fix: the exit status is still 0.
+
+Running the lost seeds on several workers would not help either, since a failure may show on one machine only. Nor would a longer wait, since a cut can outlast any.
+
 ## Test
 
 `the_next_hunt_tells_of_a_failure_that_came_after_an_earlier_one_had_passed` in `reprise/cli/tests/farm/troubles.rs`. Beside it,
@@ -30,3 +35,4 @@ One more request at the end of a hunt. A job that starts from an empty state dir
 the same status. The review added the test that is expected to fail, and the remark on short runs.
 
 A second review agrees for a worker that is silent. It found one case where the worker is not, and that could be fixed: [review-155](bug-review-155-refused-failure.md).
+[review-270](bug-review-270-every-notice-is-refused.md) has the rest of that case.

@@ -34,6 +34,9 @@ pub struct Import {
     /// The plans of failing short runs: those of the findings' examples, and many others.
     #[serde(default)]
     pub plans: BTreeMap<Seed, Plan>,
+    /// As in [`Origin::silent_leases`].
+    #[serde(default)]
+    pub silent_leases: u64,
 }
 
 /// Where an imported campaign came from.
@@ -50,6 +53,10 @@ pub struct Origin {
     /// Why it stopped short of its goal, if it did, in words that follow its name.
     #[serde(default)]
     pub why_stopped: Option<String>,
+    /// How many of its leases had closed with no word from their workers, which may have failures
+    /// that they could not report.
+    #[serde(default)]
+    pub silent_leases: u64,
     /// Whether another farm's campaign of that name has been copied since, and so has taken it.
     #[serde(default)]
     pub displaced: bool,
@@ -58,7 +65,8 @@ pub struct Origin {
 impl State {
     /// Records a copy of a campaign, over any earlier copy. It gets a name of this directory's own.
     pub fn import(&self, import: Import, origin: &Origin) -> Result<Campaign, Error> {
-        let Import { build_id, catalog, goal, checked, tally, findings, rechecks, plans } = import;
+        let Import { build_id, catalog, goal, checked, tally, findings, rechecks, plans, .. } =
+            import;
         let checked = checked.iter().map(SeedRange::numbers).collect();
         let mut batch = Batch { checked, tally, rechecks, plans, ..Batch::default() };
         for (finding, seeds) in findings.iter().filter(|(_, seeds)| !seeds.is_empty()) {

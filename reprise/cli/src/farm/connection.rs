@@ -116,6 +116,7 @@ impl Farm {
             url: self.url.clone(),
             status: campaign_status(status),
             why_stopped: status.ending.as_ref().and_then(why_stopped),
+            silent_leases: import.silent_leases,
             displaced: false,
         };
         Ok(state.import(import, &origin)?)

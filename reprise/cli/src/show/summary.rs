@@ -69,6 +69,14 @@ pub fn summary(cx: &Context, state: &State, report: &Report, detail: &Detail) ->
     if detail.full {
         text += &(costs(&report.totals) + &work(report) + &coverage_text(&report.coverage));
     }
+    if verdict == Verdict::Passed && silent_leases(report) > 0 {
+        let leases = counted(silent_leases(report), "lease");
+        let warning =
+            format!("{leases} expired with no word from the worker, and the work was redone");
+        text += &line("warning", &style(warning).yellow().to_string());
+        text +=
+            &line("", "if that worker saw a failure which does not repeat, it may yet report it");
+    }
     text += &earlier_text(cx, report);
     for stored in &report.listed {
         text += "\n";
@@ -81,6 +89,10 @@ pub fn summary(cx: &Context, state: &State, report: &Report, detail: &Detail) ->
     }
     text += &last_words(cx, state, report, &verdict);
     Ok(Answer { exit: Exit::for_verdict(&verdict), text, json: to_json(state, report, &verdict) })
+}
+
+fn silent_leases(report: &Report) -> u64 {
+    report.origin.as_ref().map_or(0, |origin| origin.silent_leases)
 }
 
 /// What one checked reference seed costs.
@@ -254,6 +266,7 @@ fn to_json(state: &State, report: &Report, verdict: &Verdict) -> Value {
         "status": status,
         "verdict": verdict.name(),
         "shortfall": report.shortfall(),
+        "silent_leases": silent_leases(report),
         "build_id": campaign.build_id,
         "profile": profile_name(&campaign.goal),
         "mode": campaign.goal.mode,

@@ -187,7 +187,7 @@ fn hunt_with_a_lying_worker(cluster: &Cluster) -> (String, String) {
 
     let worker = Client::new(&cluster.url, &cluster.workdir.read("worker-token"), None).unwrap();
     let (key, name, machine) = (Key::random(), MARKUP.to_owned(), MARKUP.to_owned());
-    let (holding, builds, updates) = Default::default();
+    let (holding, owing, builds, updates) = Default::default();
     let mut exchange = Exchange {
         key,
         name,
@@ -196,6 +196,7 @@ fn hunt_with_a_lying_worker(cluster: &Cluster) -> (String, String) {
         want: 1,
         leaving: false,
         holding,
+        owing,
         builds,
         updates,
     };

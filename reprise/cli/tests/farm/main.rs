@@ -12,6 +12,7 @@ macro_rules! on_both_databases {
     };
 }
 
+mod blocked;
 mod borrowed;
 mod cluster;
 mod dashboard;

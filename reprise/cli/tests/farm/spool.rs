@@ -26,7 +26,7 @@ fn files(cluster: &Cluster, folder: &str) -> Vec<PathBuf> {
 }
 
 /// The failing seeds in a request, or in a spool's file.
-fn failures(json: &[u8]) -> BTreeSet<String> {
+pub fn failures(json: &[u8]) -> BTreeSet<String> {
     let report: Value = serde_json::from_slice(json).unwrap_or_default();
     let updates = report["pieces"].as_array().into_iter().flatten();
     let failures = updates.flat_map(|update| list(&update["batch"]["failures"]));

@@ -143,7 +143,7 @@ fn known_issue_a_hunt_passes_though_a_worker_that_is_cut_off_has_a_failure() {
 fn the_next_hunt_tells_of_a_failure_that_came_after_an_earlier_one_had_passed() {
     let cluster = Cluster::on_sqlite();
     let (hunt, _worker) = hunt_with_a_late_failure(&cluster);
-    hunt.json(0);
+    assert_eq!(hunt.json(0)["silent_leases"], 1);
     assert_eq!(cluster.workdir.json(0, "report farm-1")["verdict"], "passed");
     let errors = || cluster.run("hunt --build CLEAN --seeds 1..2").errors();
     assert!(errors().contains("farm-1 had passed"));

@@ -40,6 +40,10 @@ pub struct Exchange {
     pub leaving: bool,
     /// Every lease that it has: waiting, running, or with updates not yet acknowledged.
     pub holding: Vec<LeaseId>,
+    /// Leases with a failure that it has yet to deliver, besides any in `updates`. Their campaigns
+    /// do not pass without those. If it has no updates, such a lease is closed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub owing: Vec<LeaseId>,
     /// The builds that it need not fetch, the latest used first, and at most 256.
     pub builds: Vec<BuildId>,
     /// Results, each lease's in order. Once sent, an update is resent unchanged until a reply

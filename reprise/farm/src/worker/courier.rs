@@ -4,12 +4,13 @@
 //! A file is removed only once the farm has recorded every failure in it. One that cannot be read,
 //! or that the farm will not take, stays as it is, and is tried again less and less often.
 
-use crate::api::{Client, End, Error, Exchange, Key, LeaseUpdate};
+use crate::api::{Client, End, Error, Exchange, Key, LeaseId, LeaseUpdate};
+use crate::worker::reminder::{REMINDERS_MAX, remind};
 use crate::worker::spool::Spool;
 use reprise_campaign::Lock;
 use reprise_plan::Seed;
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -26,18 +27,23 @@ pub struct Courier {
     workers: PathBuf,
     /// When each file that had to be kept was last tried, and how long it is to wait.
     kept: BTreeMap<PathBuf, (Instant, Duration)>,
+    /// For each dead worker's key, how many reminders in a row have been answered.
+    reminders: BTreeMap<String, u32>,
 }
 
 impl Courier {
     pub fn new(client: Client, identity: Exchange, spool: Arc<Spool>, workers: PathBuf) -> Courier {
-        Courier { client, identity, spool, workers, kept: BTreeMap::new() }
+        let (kept, reminders) = Default::default();
+        Courier { client, identity, spool, workers, kept, reminders }
     }
 
     pub fn work(&mut self) -> ! {
         loop {
             self.deliver_files();
             let unwritten = self.spool.take_unwritten();
-            if !self.deliver(&self.spool.key, unwritten.clone()).is_ok_and(|it| it.is_none()) {
+            let mut owing = failing_leases(&unwritten);
+            let delivered = self.deliver(&self.spool.key, unwritten.clone(), &mut owing);
+            if !delivered.is_ok_and(|it| it.is_none()) {
                 self.spool.set_aside(unwritten);
             }
             std::thread::sleep(LOOK_EVERY);
@@ -64,12 +70,16 @@ impl Courier {
         }
         for (key, (files, updates)) in by_key {
             let failures: usize = updates.iter().map(|update| update.batch.failures.len()).sum();
-            match self.deliver(&Key(key), updates) {
+            let (key, mut owing) = (Key(key), failing_leases(&updates));
+            let delivered = self.deliver(&key, updates, &mut owing);
+            let is_answered = self.remind(key, owing, delivered.is_ok());
+            match delivered {
                 Ok(None) => {
                     files.iter().for_each(|file| self.remove(file));
                     tracing::info!(failures, "delivered the spool of an earlier worker process");
                 }
                 Ok(Some(why)) => files.into_iter().for_each(|file| self.keep(file, &why)),
+                Err(_) if is_answered => {}
                 // The uploader tells of an outage, and of a bad token.
                 Err(_) => return,
             }
@@ -92,22 +102,59 @@ impl Courier {
         files
     }
 
+    fn identity_of(&self, key: &Key) -> Exchange {
+        Exchange { key: key.clone(), leaving: *key != self.identity.key, ..self.identity.clone() }
+    }
+
+    /// Reminds the farm of a dead worker's failures, and says whether it answered. The uploader
+    /// does that for this worker's own.
+    fn remind(&mut self, key: Key, owing: BTreeSet<LeaseId>, is_refused: bool) -> bool {
+        let reminders = self.reminders.remove(&key.0).unwrap_or(0);
+        let (owing, is_blocked) = (Vec::from_iter(owing), is_refused || reminders >= REMINDERS_MAX);
+        let is_answered = key != self.identity.key
+            && remind(&self.client, &self.identity_of(&key), owing, is_blocked).is_some();
+        if is_answered {
+            self.reminders.insert(key.0, reminders + 1);
+        }
+        is_answered
+    }
+
     /// Sends one update at a time, so that none is refused for another's sake. If a failure was not
-    /// recorded, it says why.
-    fn deliver(&self, key: &Key, updates: Vec<LeaseUpdate>) -> Result<Option<String>, Error> {
-        let mut trouble = None;
-        for update in in_order(updates) {
-            let (has_failure, holding) = (update.has_failure(), vec![update.lease]);
-            let (key, leaving) = (key.clone(), *key != self.identity.key);
-            let updates = vec![update];
-            let exchange = Exchange { key, leaving, holding, updates, ..self.identity.clone() };
+    /// recorded, it says why. A lease leaves `owing` once all its failures are on record.
+    fn deliver(
+        &self,
+        key: &Key,
+        updates: Vec<LeaseUpdate>,
+        owing: &mut BTreeSet<LeaseId>,
+    ) -> Result<Option<String>, Error> {
+        let (mut trouble, mut refused, updates) = (None, BTreeSet::new(), in_order(updates));
+        for (place, update) in updates.iter().enumerate() {
+            let (lease, has_failure) = (update.lease, update.has_failure());
+            // It might take the refused update's place, and end the lease as if that had no failure.
+            if !has_failure && refused.contains(&lease) {
+                continue;
+            }
+            let mut rest = updates[place + 1..].iter().take_while(|it| it.lease == lease);
+            let owes_more = refused.contains(&lease) || rest.any(LeaseUpdate::has_failure);
+            let exchange = Exchange {
+                holding: vec![lease],
+                owing: Vec::from_iter(owes_more.then_some(lease)),
+                updates: vec![update.clone()],
+                ..self.identity_of(key)
+            };
             let why = match self.client.exchange(&exchange) {
-                Ok(reply) if reply.unrecorded.is_empty() => continue,
+                Ok(reply) if reply.unrecorded.is_empty() => {
+                    owing.retain(|&it| it != lease || owes_more);
+                    continue;
+                }
                 Ok(_) => "the farm knows of no such lease; was its database replaced?".into(),
                 Err(error) if error.blames_request() => error.to_string(),
                 Err(error) => return Err(error),
             };
-            trouble = trouble.or(has_failure.then_some(why));
+            if has_failure {
+                refused.insert(lease);
+                trouble.get_or_insert(why);
+            }
         }
         Ok(trouble)
     }
@@ -127,6 +174,10 @@ impl Courier {
             _ => drop(self.kept.remove(file)),
         }
     }
+}
+
+fn failing_leases(updates: &[LeaseUpdate]) -> BTreeSet<LeaseId> {
+    updates.iter().filter(|it| it.has_failure()).map(|it| it.lease).collect()
 }
 
 fn list(folder: &Path) -> Vec<PathBuf> {

@@ -138,13 +138,10 @@ impl Lease {
         self.seeds_checked -= unsent.sum::<u64>();
         let stopped_at = self.seed(self.seeds_checked);
         let end = Some(End::Failed(why.chars().take(1000).collect()));
-        // The refused update may itself stand in for one that had a failure.
-        let owes_failure =
-            refused.owes_failure || self.sealed.iter().any(|sized| sized.update.has_failure());
         let update = LeaseUpdate {
             end,
             stopped_at,
-            owes_failure,
+            owes_failure: self.owes_failure(),
             ..LeaseUpdate::new(refused.lease, refused.number)
         };
         let unsent =
@@ -152,6 +149,11 @@ impl Lease {
         // Their numbers are no longer theirs.
         let late = |sized: SizedUpdate| LeaseUpdate { number: u32::MAX, ..sized.update };
         unsent.into_iter().map(late).filter(LeaseUpdate::has_failure).collect()
+    }
+
+    /// Whether a sealed update has a failure, or stands in for one that had.
+    pub fn owes_failure(&self) -> bool {
+        self.sealed.iter().any(|it| it.update.owes_failure || it.update.has_failure())
     }
 
     /// The seed at this place in it, if there is one.
@@ -172,7 +174,7 @@ impl Lease {
     pub fn withdraw(&mut self) {
         self.end(End::Done);
         self.seal();
-        self.sealed.retain(|sized| sized.update.matters_if_late());
+        self.sealed.retain(|sized| sized.update.matters_if_late() || sized.update.owes_failure);
     }
 
     /// Whether it has results that are not yet sealed, and should not wait for a heartbeat.

@@ -83,6 +83,21 @@ impl LeaseTable {
         }
     }
 
+    /// The leases with failures that the farm has not acknowledged.
+    pub fn owing(&self) -> Vec<LeaseId> {
+        self.leases().iter().filter(|(_, lease)| lease.owes_failure()).map(|(&id, _)| id).collect()
+    }
+
+    /// Withdraws leases whose failures the farm knows to be owed, so that no update need say so.
+    pub fn close_as_owing(&self, ids: &[LeaseId]) {
+        let mut leases = self.leases();
+        for (_, lease) in leases.iter_mut().filter(|(id, _)| ids.contains(id)) {
+            lease.withdraw();
+            lease.sealed.retain(|sized| !sized.update.owes_failure);
+        }
+        leases.retain(|_, lease| !lease.is_settled());
+    }
+
     /// As many sealed updates as one request can carry, up to `count`, each lease's in order.
     pub fn load(&self, count: usize) -> Vec<LeaseUpdate> {
         let (leases, mut bytes) = (self.leases(), 0);
@@ -188,6 +203,18 @@ mod tests {
                 assert_eq!((owes_failure, stopped_at), (symptom.is_some(), Some(Seed(0))));
             }
         }
+    }
+
+    #[test]
+    fn a_lease_that_is_withdrawn_still_says_that_it_owes_a_failure() {
+        let (table, mut update) = (with_one_lease(), LeaseUpdate::new(ID, 0));
+        fake::check(&mut update.batch, Seed(0), Duration::ZERO, Some("stale read"));
+        table.with(ID, |lease| lease.add(SizedUpdate { update, bytes: 100 }));
+        table.with(ID, |lease| lease.give_up("HTTP status 413"));
+        table.apply(&[], ExchangeReply { withdrawn: vec![ID], ..Default::default() });
+        assert_eq!(table.owing(), [ID]);
+        table.close_as_owing(&[ID]);
+        assert!(table.leases().is_empty());
     }
 
     #[test]

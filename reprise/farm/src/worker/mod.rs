@@ -18,6 +18,7 @@ mod executor;
 mod lease;
 mod lease_table;
 mod main_loop;
+mod reminder;
 mod spool;
 mod uploader;
 

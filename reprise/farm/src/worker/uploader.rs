@@ -4,6 +4,7 @@ use crate::api::{Client, End, Error, Exchange, ExchangeReply, LeaseUpdate, UPDAT
 use crate::worker::builds::Builds;
 use crate::worker::lease::Lease;
 use crate::worker::lease_table::LeaseTable;
+use crate::worker::reminder::{REMINDERS_MAX, Reminder, remind};
 use crate::worker::spool::Spool;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,7 +28,14 @@ const GRACE: Duration = Duration::from_secs(4);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// An exchange under way. It has a thread, so that failures are spooled while a coordinator hangs.
-type PendingExchange = JoinHandle<(Exchange, Result<ExchangeReply, Error>)>;
+type PendingExchange = JoinHandle<Attempt>;
+
+struct Attempt {
+    sent: Exchange,
+    answer: Result<ExchangeReply, Error>,
+    /// If it failed, what got through instead.
+    reminded: Option<Reminder>,
+}
 
 pub struct Uploader {
     client: Client,
@@ -49,6 +57,8 @@ pub struct Uploader {
     /// Set while updates go one at a time, to find which the farm refuses. It counts how often the
     /// first has been.
     refusals: Option<u32>,
+    /// How many reminders in a row have been answered.
+    reminders: u32,
 }
 
 impl Uploader {
@@ -60,7 +70,7 @@ impl Uploader {
         spool: Arc<Spool>,
     ) -> Uploader {
         let (sent, next, round_trip) = (Instant::now(), Instant::now(), Duration::ZERO);
-        let (unmet, backoff, failures_sent, refusals) = Default::default();
+        let (unmet, backoff, failures_sent, refusals, reminders) = Default::default();
         Uploader {
             client,
             identity,
@@ -74,6 +84,7 @@ impl Uploader {
             backoff,
             failures_sent,
             refusals,
+            reminders,
         }
     }
 
@@ -93,9 +104,9 @@ impl Uploader {
             (None::<PendingExchange>, None, false);
         loop {
             if let Some(finished) = pending.take_if(|pending| pending.is_finished()) {
-                let (sent, answer) = finished.join().expect("an exchange does not panic");
-                self.receive(&sent, answer)?;
-                has_said_leaving = sent.leaving;
+                let attempt = finished.join().expect("an exchange does not panic");
+                has_said_leaving = attempt.sent.leaving;
+                self.receive(attempt)?;
             }
             self.lease_table.end_stalled(TICK);
             if stop.load(Relaxed) {
@@ -164,20 +175,18 @@ impl Uploader {
             self.lease_table.load(count),
             if want > 0 { self.builds.cached() } else { Vec::new() },
         );
-        let exchange = Exchange { want, holding, builds, updates, ..self.identity.clone() };
-        let client = self.client.clone();
+        let sent = Exchange { want, holding, builds, updates, ..self.identity.clone() };
+        let (client, identity) = (self.client.clone(), self.identity.clone());
+        let (owing, is_blocked) = (self.lease_table.owing(), self.reminders >= REMINDERS_MAX);
         self.sent = Instant::now();
         thread::spawn(move || {
-            let answer = client.exchange(&exchange);
-            (exchange, answer)
+            let answer = client.exchange(&sent);
+            let reminded = answer.is_err().then(|| remind(&client, &identity, owing, is_blocked));
+            Attempt { sent, answer, reminded: reminded.flatten() }
         })
     }
 
-    fn receive(
-        &mut self,
-        sent: &Exchange,
-        answer: Result<ExchangeReply, Error>,
-    ) -> Result<(), Error> {
+    fn receive(&mut self, Attempt { sent, answer, reminded }: Attempt) -> Result<(), Error> {
         match answer {
             Ok(reply) => {
                 if self.backoff.take().is_some() {
@@ -195,12 +204,24 @@ impl Uploader {
                 self.refusals = self.refusals.and(has_more.then_some(0));
                 self.update_spool();
             }
-            Err(error @ Error::Refused { status: 401 | 403, .. }) => return Err(error),
+            // If the reminder was answered, the token is good, and it was a proxy that refused.
+            Err(error @ Error::Refused { status: 401 | 403, .. }) if reminded.is_none() => {
+                return Err(error);
+            }
             Err(error) if error.blames_request() => {
                 self.take_refusal(&sent.updates, &error);
                 self.back_off(&error);
             }
             Err(error) => self.back_off(&error),
+        }
+        self.reminders = if reminded.is_some() { self.reminders + 1 } else { 0 };
+        if let Some(earlier) = self.reminders.checked_sub(1) {
+            // The farm is there, so this is no outage to be sat out.
+            self.next = Instant::now() + FAILURE_SEND_INTERVAL.min(BACKOFF_MIN * earlier);
+        }
+        if let Some(Reminder::Notice(leases)) = reminded {
+            self.lease_table.close_as_owing(&leases);
+            self.update_spool();
         }
         Ok(())
     }

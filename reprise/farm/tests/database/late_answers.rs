@@ -12,6 +12,7 @@ on_both_databases!(
     a_pass_of_a_seed_that_fails_before_or_after_is_nondeterminism,
     a_seed_that_ends_in_two_ways_is_no_longer_its_findings_example,
     a_campaign_waits_for_a_failure_that_a_worker_owes_and_does_not_pass_without_it,
+    a_failure_can_be_owed_under_a_lease_that_has_expired,
     a_pass_that_agrees_with_the_record_changes_nothing,
     a_pass_does_not_contradict_a_seed_that_was_given_up,
     a_recheck_that_fails_outweighs_one_that_passes_before_or_after,
@@ -215,4 +216,18 @@ fn a_campaign_waits_for_a_failure_that_a_worker_owes_and_does_not_pass_without_i
         assert_eq!((status.seeds_failed, status.reopened), (is_delivered.into(), false));
         (0..3).for_each(|_| farm.round(&mut others));
     }
+}
+
+fn a_failure_can_be_owed_under_a_lease_that_has_expired(database: TestDatabase) {
+    let (mut farm, mut others) = (Farm::on(database), fake_workers(1, never));
+    let (id, mut refused) = (farm.submit("ann", "0..1"), FakeWorker::new("refused", sevenths));
+    farm.talk(&mut refused);
+    farm.pass(2 * LEASE_LIFE);
+    refused.end(End::Failed("the farm refused: HTTP status 413".into()));
+    refused.outbox[0].owes_failure = true;
+    tell(&farm, &refused);
+    (0..4).for_each(|_| farm.round(&mut others));
+    farm.pass(Duration::from_secs(60));
+    let status = farm.finish(id, &mut others);
+    assert!(matches!(status.ending, Some(Ending::Broken(_))), "{status:?}");
 }

@@ -81,8 +81,20 @@ impl Database {
             let checked = listed(&accounted(sql, id)?.0.into_iter().collect());
             let examples = findings.iter().map(|(it, _)| it.example_seed.0.cast_signed()).collect();
             let plans = guided_plans(sql, id, examples)?;
+            let query = "SELECT count(*) FROM closed_leases WHERE campaign = $1 AND awaited > 0";
+            let silent_leases = sql.one(query, values![id])?;
             let Status { build_id, goal, .. } = status;
-            Ok(Import { build_id, catalog, goal, checked, tally, findings, rechecks, plans })
+            Ok(Import {
+                build_id,
+                catalog,
+                goal,
+                checked,
+                tally,
+                findings,
+                rechecks,
+                plans,
+                silent_leases,
+            })
         })
     }
 

@@ -31,6 +31,9 @@ impl Database {
             let recorded = recorded.collect::<Result<Vec<_>, _>>()?;
             let late = recorded.iter().flat_map(|(by, late)| late.iter().map(move |&it| (by, it)));
             let unrecorded = tx.take_late_results(&Vec::from_iter(late))?;
+            for ((worker, _), exchange) in recorded.iter().zip(exchanges) {
+                tx.note_owed_failures(worker, exchange)?;
+            }
             tx.record_reports()?;
             let held = exchanges.iter().flat_map(|exchange| exchange.holding.iter().copied());
             tx.stop_awaiting(held.filter(|lease| !were_open.contains(lease)));

@@ -17,6 +17,7 @@ mod jobs;
 mod late;
 mod leases;
 mod mismatch;
+mod owed_failures;
 mod rechecks;
 mod results;
 mod schedule;

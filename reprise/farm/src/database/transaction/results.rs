@@ -58,9 +58,6 @@ impl Transaction<'_> {
         if lease.has_failures || stopped_at.is_some() || matches!(end, End::Failed(_)) {
             self.remember(update.lease, &lease, Some(end));
         }
-        if update.owes_failure {
-            self.campaigns.row(campaign).failures_owed.push((update.lease, self.now));
-        }
         // It was cut short, and its worker does not hear of each pass at once. So the seed that was
         // under way, and might have failed, can be any of those left.
         if stopped_at.is_some() {

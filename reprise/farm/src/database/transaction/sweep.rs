@@ -3,7 +3,7 @@
 //! The canary is a campaign that must fail. It shows that a failure still becomes a finding.
 
 use super::Transaction;
-use crate::api::{Canary, Ending, Key, Priority, Submission};
+use crate::api::{Canary, Ending, Key, LeaseId, Priority, Submission};
 use crate::database::sql::{Json, Later, values};
 use crate::database::state::{Lease, Work, WorkerCounts, millis};
 use crate::database::{Database, Error};
@@ -15,8 +15,6 @@ use std::time::Duration;
 const BROKEN_FOR_ALL: i64 = 3_000;
 /// The same, when there are others, or when a lone worker may be the one at fault.
 const BROKEN_FOR_SOME: i64 = 30_000;
-/// How long a campaign with nothing else to do waits for a failure that a worker owes it.
-const OWED_FAILURE_TIMEOUT: i64 = 45_000;
 const CANARY_TIMEOUT: i64 = 300_000;
 
 impl Database {
@@ -55,22 +53,25 @@ impl Transaction<'_> {
         let query = "SELECT id, state FROM leases WHERE renewed < $1";
         for id in self.load_leases(query, values![before])? {
             // An earlier one may have ended its whole campaign.
-            if !self.leases.contains_key(&id) {
-                continue;
-            }
-            let Lease { campaign, work, .. } = self.expire_lease(id);
-            tracing::warn!(lease = id.0, %campaign, "lease expired");
-            self.farm.leases_expired += 1;
-            let why = "the workers that took it fell silent";
-            match work {
-                Work::Job(job) => self.requeue(job, 1, why)?,
-                Work::Seeds { next, until, .. } if next < until => {
-                    self.blame_seed(campaign, work, Seed(next), None, why)?;
-                }
-                Work::Seeds { .. } => {}
+            if self.leases.contains_key(&id) {
+                self.lose_lease(id, "the workers that took it fell silent")?;
             }
         }
         Ok(())
+    }
+
+    /// Closes a lease whose worker cannot be heard, and counts that as an attempt at its work.
+    pub(super) fn lose_lease(&mut self, id: LeaseId, why: &str) -> Result<(), Error> {
+        let Lease { campaign, work, .. } = self.expire_lease(id);
+        tracing::warn!(lease = id.0, %campaign, "lease expired");
+        self.farm.leases_expired += 1;
+        match work {
+            Work::Job(job) => self.requeue(job, 1, why),
+            Work::Seeds { next, until, .. } if next < until => {
+                self.blame_seed(campaign, work, Seed(next), None, why)
+            }
+            Work::Seeds { .. } => Ok(()),
+        }
     }
 
     fn count_workers(&mut self, since: i64) -> Later<(u64, u64, u64)> {
@@ -101,24 +102,6 @@ impl Transaction<'_> {
             {
                 self.abandon(id, Ending::Broken(why))?;
             }
-        }
-        Ok(())
-    }
-
-    /// A campaign that is known to lack a failure must not pass.
-    fn give_up_owed_failures(&mut self) -> Result<(), Error> {
-        let is_late =
-            |(_, since): &(_, i64)| self.now - since.max(&self.farm.resumed) > OWED_FAILURE_TIMEOUT;
-        let stuck = self.campaigns.iter().filter(|&(&id, it)| {
-            it.failures_owed.last().is_some_and(is_late)
-                && it.has_issued_all()
-                && it.leases == 0
-                && self.jobs.values().all(|job| job.campaign != id)
-        });
-        for id in Vec::from_iter(stuck.map(|(&id, _)| id)) {
-            let why =
-                "a worker has a failure that is refused on its way here; see the workers' logs";
-            self.abandon(id, Ending::Broken(why.into()))?;
         }
         Ok(())
     }

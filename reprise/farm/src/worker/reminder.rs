@@ -1,0 +1,37 @@
+//! What a worker sends after a request with a failure has come to nothing.
+//!
+//! A proxy may refuse or drop requests for their size or contents, with any status. If the worker
+//! only tried again, its lease would expire, and the seed might pass elsewhere. So it sends a
+//! heartbeat, which no proxy can tell from any other, and the campaign cannot finish while that
+//! keeps the lease open. If only heartbeats get through, it tells the farm that it owes a failure.
+
+use crate::api::{Client, Exchange, LeaseId};
+
+/// After so many answered heartbeats in a row, each of which followed a failed request, the
+/// failure is taken to be blocked. A network that merely loses requests seldom does that.
+pub const REMINDERS_MAX: u32 = 5;
+
+/// What has reached the farm.
+pub enum Reminder {
+    Heartbeat,
+    /// The farm has closed these leases, and their campaigns wait for their failures.
+    Notice(Vec<LeaseId>),
+}
+
+/// Keeps the campaigns of these leases from passing, if the farm can be reached at all.
+pub fn remind(
+    client: &Client,
+    identity: &Exchange,
+    leases: Vec<LeaseId>,
+    is_blocked: bool,
+) -> Option<Reminder> {
+    if leases.is_empty() {
+        return None;
+    }
+    let heartbeat = Exchange { holding: leases.clone(), ..identity.clone() };
+    let notice = Exchange { owing: leases, ..heartbeat.clone() };
+    if is_blocked && client.exchange(&notice).is_ok() {
+        return Some(Reminder::Notice(notice.owing));
+    }
+    client.exchange(&heartbeat).ok().map(|_| Reminder::Heartbeat)
+}
