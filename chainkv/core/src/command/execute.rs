@@ -142,8 +142,8 @@ pub(crate) fn write(
             Command::TransferOnce { from, to, amount, id }
             | Command::OldTransferOnce { from, to, amount, id } => {
                 let transfer = |keys: &mut _| transfer(keys, from, to, amount);
-                let is_bounded = matches!(command, Command::TransferOnce { .. });
-                transfer_ids::once(keys, id, is_bounded, ((from, to), amount), transfer, replies)?;
+                let is_format_1 = matches!(command, Command::OldTransferOnce { .. });
+                transfer_ids::once(keys, id, is_format_1, ((from, to), amount), transfer, replies)?;
                 continue;
             }
             Command::Get(_) | Command::GetMany(_) | Command::Exists(_) if may_read => {

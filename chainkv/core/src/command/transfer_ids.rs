@@ -9,7 +9,7 @@
 //! each replica may delete it whenever it likes, which its checkpoints do.
 
 use super::{Keyspace, RESERVED_PREFIX, Reply, WHOLE};
-use crate::codec::{self, layout};
+use crate::codec::{self, Decode, Encode, layout};
 use crate::engine::{Change, StorageError, View};
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
@@ -36,12 +36,63 @@ struct Record<'a> {
     id: &'a [u8],
     /// How many IDs were recorded before this one.
     number: u64,
-    /// A hash of the accounts and the amount.
-    arguments: u64,
+    arguments: Hash,
     reply: Reply<'a>,
 }
 
-layout!(struct Record<'a> { id, number, arguments, reply });
+/// A hash of the accounts and the amount.
+#[derive(PartialEq)]
+enum Hash {
+    /// Format 1's, for which a client can find a collision in seconds.
+    Xxh3(u64),
+    Blake2([u8; BLAKE2_BYTES]),
+}
+
+/// A collision takes 2^80 trials.
+const BLAKE2_BYTES: usize = 20;
+
+impl Hash {
+    fn of(arguments: &[u8], is_format_1: bool) -> Hash {
+        if is_format_1 {
+            return Hash::Xxh3(xxh3_64(arguments));
+        }
+        let hash = blake2b_simd::Params::new().hash_length(BLAKE2_BYTES).hash(arguments);
+        Hash::Blake2(hash.as_bytes().try_into().expect("the length that was asked for"))
+    }
+
+    fn matches(&self, arguments: &[u8]) -> bool {
+        *self == Hash::of(arguments, matches!(self, Hash::Xxh3(_)))
+    }
+}
+
+/// Marks a record that has a BLAKE2 hash. One of format 1 begins with its ID's length, never zero.
+const BLAKE2_MARK: &[u8] = &[0];
+
+impl Encode for Record<'_> {
+    fn put(&self, buffer: &mut Vec<u8>) {
+        let front = (self.id, self.number);
+        match self.arguments {
+            Hash::Xxh3(hash) => (front, hash).put(buffer),
+            Hash::Blake2(hash) => {
+                buffer.extend(BLAKE2_MARK);
+                (front, hash).put(buffer);
+            }
+        }
+        self.reply.put(buffer);
+    }
+}
+
+impl<'a> Decode<'a> for Record<'a> {
+    fn take(bytes: &mut &'a [u8]) -> Option<Record<'a>> {
+        let is_marked = bytes.strip_prefix(BLAKE2_MARK).map(|rest| *bytes = rest).is_some();
+        let (id, number) = codec::take(bytes)?;
+        let arguments = match is_marked {
+            true => Hash::Blake2(bytes.split_off(..BLAKE2_BYTES)?.try_into().ok()?),
+            false => Hash::Xxh3(codec::take(bytes)?),
+        };
+        Some(Record { id, number, arguments, reply: codec::take(bytes)? })
+    }
+}
 
 /// A bucket that format 1 overfilled. Its records cannot move to keys of their own, since a command
 /// may write only keys that it names. So they are sorted once, to be searched where they lie.
@@ -104,19 +155,19 @@ pub(super) fn any_key(id: &[u8], test: impl FnMut(&[u8]) -> bool) -> bool {
     [&bucket_key(id)[..], COUNT_KEY, &own_key(id)].into_iter().any(test)
 }
 
-/// Runs `transfer` unless `id` is known, and appends the reply that the ID first got.
+/// Runs `transfer` unless `id` is known, and appends the reply that the ID first got. A command that
+/// format 1 logged keeps its meaning, since other replicas have already executed it.
 pub(super) fn once<K: Keyspace>(
     keys: &mut K,
     id: &[u8],
-    is_bounded: bool,
+    is_format_1: bool,
     arguments: ((&[u8], &[u8]), i64),
     transfer: impl FnOnce(&mut K) -> Result<Reply<'static>, StorageError>,
     replies: &mut Vec<u8>,
 ) -> Result<(), StorageError> {
     let mut buffer = Vec::new();
     codec::encode(&arguments, &mut buffer);
-    let (key, arguments) = (bucket_key(id), xxh3_64(&buffer));
-    let own_key = own_key(id);
+    let (key, own_key) = (bucket_key(id), own_key(id));
     let read = |key: &[u8]| keys.get(key, WHOLE, |value| value.map(Vec::from));
     let (own, count) = (read(&own_key)?, decode::<u64>(&read(COUNT_KEY)?));
     let is_kept = |number| !is_expired(number, count.unwrap_or(0));
@@ -132,16 +183,18 @@ pub(super) fn once<K: Keyspace>(
         codec::encode(&Reply::NotAnInteger, replies);
         return Ok(());
     };
+    let is_bounded = !is_format_1;
     let is_overfilled = is_bounded && records.len() > BUCKET_RECORDS_MAX;
     if is_overfilled {
         SortedBucket::store(keys, &key, &mut records);
     }
     let own = own.iter().filter(|record| is_kept(record.number));
     if let Some(first) = records.iter().chain(own).find(|record| record.id == id) {
-        let reply = if first.arguments == arguments { first.reply } else { Reply::IdReused };
+        let reply = if first.arguments.matches(&buffer) { first.reply } else { Reply::IdReused };
         codec::encode(&reply, replies);
         return Ok(());
     }
+    let arguments = Hash::of(&buffer, is_format_1);
     let reply = transfer(keys)?;
     codec::encode(&reply, replies);
 
@@ -213,11 +266,11 @@ pub(crate) fn other_reserved_keys(view: &dyn View) -> Result<BTreeSet<Vec<u8>>, 
 }
 
 /// A missing value counts as none, or as zero.
-fn decode<'a, T: codec::Decode<'a> + Default>(value: &'a Option<Vec<u8>>) -> Option<T> {
+fn decode<'a, T: Decode<'a> + Default>(value: &'a Option<Vec<u8>>) -> Option<T> {
     value.as_deref().map_or(Some(T::default()), codec::decode)
 }
 
-fn store(keys: &mut impl Keyspace, key: &[u8], value: &impl codec::Encode, buffer: &mut Vec<u8>) {
+fn store(keys: &mut impl Keyspace, key: &[u8], value: &impl Encode, buffer: &mut Vec<u8>) {
     buffer.clear();
     codec::encode(value, buffer);
     keys.put(key, Some(buffer));
@@ -251,7 +304,7 @@ mod tests {
             executed = true;
             Ok(Reply::Integer(1))
         };
-        once(keys, &id.to_le_bytes(), true, ((b"a", b"b"), 5), transfer, &mut Vec::new()).unwrap();
+        once(keys, &id.to_le_bytes(), false, ((b"a", b"b"), 5), transfer, &mut Vec::new()).unwrap();
         executed
     }
 

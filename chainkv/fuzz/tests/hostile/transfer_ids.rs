@@ -1,4 +1,4 @@
-//! Transfer IDs that were chosen to share a bucket.
+//! Transfer IDs that were chosen to share a bucket, and arguments that were chosen to share a hash.
 
 use chainkv_core::Settings;
 use chainkv_fuzz::{Memory, Rig, config};
@@ -174,4 +174,53 @@ fn colliding_ids_last_as_long_as_promised_and_then_give_their_room_back() {
         assert!(bank.reserved_bytes() < 165 * 2 * 150, "{} bytes", bank.reserved_bytes());
         assert_eq!(bank.known((0..200).map(colliding)), 0);
     }
+}
+
+/// Payees and amounts that have the same XXH3 when alice pays.
+const TWINS: [&str; 2] = ["ecndpemhmccobafl 133436", "cgagcekdpoogmknh 300543"];
+
+#[test]
+fn an_id_is_refused_for_other_arguments_that_were_chosen_to_collide() {
+    let mut bank = Bank::new();
+    let [first, second] = TWINS.map(|twin| format!("TRANSFER alice {twin} ID x\n"));
+    assert_eq!(bank.0.ask(bank.1, &first), ":1\r\n");
+    for _ in 0..2 {
+        let reply = bank.0.ask(bank.1, &second);
+        assert!(reply.starts_with("-ERR"), "{reply}");
+        assert_eq!(bank.0.ask(bank.1, &first), ":1\r\n");
+        assert_eq!(bank.0.ask(bank.1, "GET alice\n"), "$6\r\n866564\r\n");
+        bank.restart_with(&[]);
+    }
+}
+
+/// A bank in which format 1 recorded the ID `x` for the first of the twins.
+fn with_a_record_of_format_1() -> Bank {
+    let hash = xxh3_64(&[&b"\x05alice\x10ecndpemhmccobafl"[..], &varint(2 * 133_436)].concat());
+    let bucket = [&b"\x01\x01x\x00"[..], &varint(hash), &[2, 2]].concat();
+    let mut bank = Bank::new();
+    bank.restart_with(&[(b"", varint(1)), (&xxh3_64(b"x").to_le_bytes()[..3], bucket)]);
+    bank
+}
+
+#[test]
+fn a_record_of_format_1_still_answers_beside_a_new_one() {
+    let mut bank = with_a_record_of_format_1();
+    let bucket = |id: &[u8]| xxh3_64(id) & 0xff_ffff;
+    let mut ids = (0u32..).map(|number| number.to_le_bytes().to_vec());
+    let neighbour = ids.find(|id| bucket(id) == bucket(b"x")).unwrap();
+    assert_eq!(bank.pay([neighbour.clone()], 1), ":1\r\n");
+    bank.restart_with(&[]);
+
+    assert_eq!(bank.0.ask(bank.1, &format!("TRANSFER alice {} ID x\n", TWINS[0])), ":1\r\n");
+    assert_eq!(bank.known([b"x".to_vec(), neighbour]), 2);
+    assert_eq!(bank.0.ask(bank.1, "GET alice\n"), "$6\r\n999999\r\n");
+}
+
+/// The rest of review-310: that record holds nothing else by which to tell the twins apart.
+#[test]
+#[should_panic(expected = "the twin was answered")]
+fn an_id_of_format_1_is_refused_for_other_arguments_that_were_chosen_to_collide() {
+    let mut bank = with_a_record_of_format_1();
+    let reply = bank.0.ask(bank.1, &format!("TRANSFER alice {} ID x\n", TWINS[1]));
+    assert!(reply.starts_with("-ERR"), "the twin was answered {reply}");
 }
