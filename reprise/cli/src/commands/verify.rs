@@ -288,8 +288,8 @@ fn conclusion(seen: &Verification, refused: u64) -> String {
                      hide the bug."
                 }
                 (_, Source::CutShort) => {
-                    " This other bug ends a recorded failure's run before the bug in question is \
-                     due, and may hide it. Fix this one too, and verify again."
+                    " This other bug keeps a recorded failure from running to its end, and may \
+                     hide the bug in question. Fix this one too, and verify again."
                 }
                 (_, Source::OutsideProfile) => {
                     " This needs more than the profile now allows, so the plan cannot judge this \

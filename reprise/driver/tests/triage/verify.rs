@@ -251,9 +251,31 @@ impl Oracle for LuckyUntil {
     }
 }
 
-/// The known issue review-170. The crash comes after the bug was due, and before it now is.
 #[test]
-#[should_panic(expected = "passed for a fix")]
+fn a_crash_is_avoided_without_losing_the_later_fault_that_the_bug_now_needs() {
+    let before = Toy::with(&[Bug::Impatient, Bug::Panic]);
+    let mut patient = Toy::with(&[Bug::Impatient, Bug::Panic]);
+    patient.timeout = Span::secs(300);
+    let without = Toy::with(&[Bug::Panic]);
+    let plan = short_plan(vec![fault(5, 1, Action::DiskStall)]);
+    let stall = Fault { lasts: Span::secs(400), ..fault(60, 1, Action::DiskStall) };
+    for rot_at in [50, 100] {
+        let mut faults = vec![plan.faults[0].clone(), stall.clone()];
+        faults.push(fault(rot_at, 0, Action::BitRot));
+        faults.sort_by_key(|fault| fault.at);
+        let recorded = Plan { calm_at: Span::secs(500), ..short_plan(faults) };
+        for (after, verdict) in [(&patient, Verdict::NotFixed), (&without, Verdict::Fixed)] {
+            assert_eq!(after.culprit(&recorded), Some(Bug::Panic));
+            let seeds =
+                Seeds { recorded: [recorded.clone()].into_iter(), fresh: std::iter::empty() };
+            let seen = verify(Some(&before), after, &plan, None, 500, seeds, |_| ()).unwrap();
+            assert_eq!(seen.verdict, verdict, "{rot_at}");
+        }
+    }
+}
+
+/// The crash comes after the bug was due, and before it now is.
+#[test]
 fn a_bug_that_is_only_delayed_until_after_an_unavoidable_crash_is_not_fixed() {
     let before = RotsInLongRuns(Toy::with(&[Bug::Impatient, Bug::Panic]));
     let mut after = RotsInLongRuns(Toy::with(&[Bug::Impatient, Bug::Panic]));
@@ -262,11 +284,14 @@ fn a_bug_that_is_only_delayed_until_after_an_unavoidable_crash_is_not_fixed() {
     let stall = Fault { lasts: Span::secs(400), ..fault(5, 1, Action::DiskStall) };
     let long = Plan { calm_at: Span::secs(500), ..short_plan(vec![stall]) };
     let verdict = |after: &dyn Oracle| {
-        let seeds = Seeds { recorded: [long.clone()].into_iter(), fresh: std::iter::empty() };
-        verify(Some(&before), after, &plan, None, 500, seeds, |_| ()).unwrap().verdict
+        // That another recorded failure runs to its end says nothing of this one.
+        let recorded = [plan.clone(), long.clone()].into_iter();
+        let seeds = Seeds { recorded, fresh: std::iter::empty() };
+        let seen = verify(Some(&before), after, &plan, None, 500, seeds, |_| ()).unwrap();
+        (seen.verdict, seen.counterexample.map(|it| it.failure.property))
     };
-    assert_eq!(verdict(&after.0), Verdict::NotFixed, "without the crash the bug shows");
-    assert_ne!(verdict(&after), Verdict::Fixed, "a longer timeout passed for a fix");
+    assert_eq!(verdict(&after.0).0, Verdict::NotFixed, "without the crash the bug shows");
+    assert_eq!(verdict(&after), (Verdict::Inconclusive, Some("panic".into())));
 }
 
 /// A build whose disk rots after 100 seconds of a long run, although no fault says so.

@@ -21,6 +21,7 @@ use reprise_plan::{
     Action, Catalog, Failure, FailureKind, Fault, FaultKind, IgnoredSymptom, NodeId, Plan, Seed,
     Span, Target,
 };
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 const ROUND: usize = 32;
@@ -134,47 +135,51 @@ impl<'a> ExtendedSearch<'a> {
         Ok(tried)
     }
 
-    /// Another bug may now end a recorded failure's run before the bug in question is due. A
-    /// violation is ignored, and anything else avoided by leaving out the faults that came after
-    /// the bug. A run that still ends sooner than it did on the old build shows nothing.
+    /// Another bug may now end a recorded failure's run, and so hide a bug that was only delayed. A
+    /// violation is ignored, and anything else avoided by leaving out faults. A run that cannot be
+    /// taken to its end proves nothing.
     fn look_past(&mut self, mut plan: Plan, mut run: Run) -> Result<(), TriageError> {
         let Comparison { after, original: Some(original), .. } = self.comparison else {
             return Ok(());
         };
         let has_symptom = |it: &Failure| FailureType::of(original).covers(&FailureType::of(it));
-        let (recorded, mut due) = (plan.clone(), None);
-        for attempt in 0.. {
-            let Some(other) = obstacle(&run).filter(|it| !has_symptom(it)) else { break };
-            if self.seen.verdict != Verdict::Fixed {
-                break;
-            }
+        let (recorded, mut due, mut ignored) = (plan.clone(), None, 0);
+        while self.seen.verdict == Verdict::Fixed
+            && let Some(other) = obstacle(&run).filter(|it| !has_symptom(it))
+        {
             let Failure { kind, property, symptom, .. } = other.clone();
-            let faults = plan.faults.len();
-            if kind == FailureKind::Violation
+            let is_ignorable = kind == FailureKind::Violation
                 && run.failure.is_some()
-                && attempt < OTHERS_IGNORED_MAX
-            {
+                && ignored < OTHERS_IGNORED_MAX;
+            let plans = if is_ignorable {
+                ignored += 1;
+                let (mut plan, property, symptom) =
+                    (plan.clone(), property.clone(), symptom.clone());
                 plan.report.ignore.push(IgnoredSymptom { property, symptom });
+                vec![plan]
             } else {
                 if due.is_none() {
                     let old = self.run_on_old(std::slice::from_ref(&recorded), original)?.remove(0);
                     let old = old.filter(|it| it.failure.as_ref().is_some_and(has_symptom));
                     due = old.map(|it| it.simulated);
                 }
-                plan.faults.retain(|fault| due.is_none_or(|due| fault.at <= due));
-                if plan.faults.len() == faults {
-                    if due.is_none_or(|due| run.simulated < due) {
-                        plan.report.stop_ignoring(&property, &symptom);
-                        let run = Run { failure: Some(other), ..run };
-                        self.hold_against(Verdict::Inconclusive, Source::CutShort, plan, run);
-                    }
-                    break;
-                }
-            }
-            let again = run_all(*after, std::slice::from_ref(&plan))?.runs.remove(0);
-            let Some(again) = again else { break };
-            run = again;
-            self.seen.cpu += run.cpu;
+                due.map_or(Vec::new(), |due| without_faults_between(&plan, due, run.simulated))
+            };
+            let batch = run_all(*after, &plans)?;
+            self.seen.cpu += batch.cpu;
+            let runs = plans.into_iter().zip(batch.runs).filter_map(|(it, run)| Some((it, run?)));
+            // Of those that are equally good, the first has the most faults.
+            let best = runs.min_by_key(|(_, run)| {
+                let end = obstacle(run).map(|_| Reverse(run.simulated));
+                (!shows(original, &run.failure), end)
+            });
+            let Some(best) = best else {
+                plan.report.stop_ignoring(&property, &symptom);
+                let run = Run { failure: Some(other), ..run };
+                self.hold_against(Verdict::Inconclusive, Source::CutShort, plan, run);
+                break;
+            };
+            (plan, run) = best;
             if shows(original, &run.failure) {
                 return self.judge(Source::Seed, plan, run);
             }
@@ -353,6 +358,24 @@ impl<'a> ExtendedSearch<'a> {
 fn obstacle(run: &Run) -> Option<Failure> {
     let cut_short = run.outcome.as_ref().filter(|outcome| outcome.cut_short);
     run.failure.clone().or_else(|| Some(cut_short?.ignored.clone()?.into()))
+}
+
+/// The plan without each fault that began after the bug was `due` and by the run's `end`, and
+/// lastly without all of them. A delayed bug may need any of them, so few should be left out.
+fn without_faults_between(plan: &Plan, due: Span, end: Span) -> Vec<Plan> {
+    let is_between = |fault: &Fault| due < fault.at && fault.at <= end;
+    let mut plans = Vec::new();
+    for (index, _) in plan.faults.iter().enumerate().filter(|(_, fault)| is_between(fault)) {
+        let mut plan = plan.clone();
+        plan.faults.remove(index);
+        plans.push(plan);
+    }
+    if plans.len() > 1 {
+        let mut plan = plan.clone();
+        plan.faults.retain(|fault| !is_between(fault));
+        plans.push(plan);
+    }
+    plans
 }
 
 fn is_nondeterminism(failure: &Failure) -> bool {

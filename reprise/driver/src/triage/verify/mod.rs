@@ -107,7 +107,7 @@ pub enum Source {
     Seed,
     /// Either of the last two, if it fails in a way that the old build was not seen to.
     NewFailure,
-    /// A recorded failure, if another bug ends it before the bug in question is due.
+    /// A recorded failure, if another bug keeps it from running to its end.
     CutShort,
     /// Any of these, if it fails only because it has more than the new build's profile allows.
     OutsideProfile,
