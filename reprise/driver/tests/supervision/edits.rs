@@ -94,6 +94,13 @@ fn a_folder_that_a_build_script_names_counts_with_its_hidden_and_ignored_files()
         tree.restore("library/.hidden", word);
         assert_eq!(tree.prints().unwrap(), format!("one two THREE {word}"));
     }
+
+    // Even if that has a build script of its own.
+    tree.restore("library/build.rs", "fn main() {}");
+    for word in ["six", "SIX"] {
+        tree.restore("library/.hidden", word);
+        assert_eq!(tree.prints().unwrap(), format!("one two THREE {word}"));
+    }
 }
 
 #[test]

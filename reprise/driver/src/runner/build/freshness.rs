@@ -3,13 +3,12 @@
 //! Cargo goes by dates, and so misses a file that is put back with an older one. A slot therefore
 //! keeps a digest of each input, and whatever was made from other contents is deleted.
 
-use super::BuildError;
 use super::error::At;
-use super::steps::{Step, steps};
+use super::steps::{Kind, Step, steps};
 use super::workspace::Workspace;
+use super::{BuildError, DEFAULT_STATE};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -60,13 +59,9 @@ impl<'a> Watch<'a> {
             }
             watch.at_start.insert(name(input), digest);
         }
-        let stale = steps.iter().filter(|step| step.inputs.iter().any(|it| changed.contains(it)));
-        for output in stale.flat_map(|step| &step.outputs) {
-            match fs::remove_file(output) {
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
-                result => result.at(output)?,
-            }
-        }
+        let mut stale =
+            steps.iter().filter(|step| step.inputs.iter().any(|it| changed.contains(it)));
+        stale.try_for_each(Step::delete_outputs)?;
         // Now, since a compilation that is killed leaves some of its outputs behind.
         watch.save(&watch.at_start)?;
         fs::write(&marker, "cargo may be running").at(&marker)?;
@@ -105,9 +100,11 @@ impl<'a> Watch<'a> {
 
     /// Each input, with a digest of its contents and the last time that it was touched.
     fn inputs<'s>(&self, steps: &'s [Step]) -> Vec<(&'s PathBuf, String, ChangeTime)> {
+        let scripts = steps.iter().filter(|step| step.kind == Kind::Script);
+        let named = BTreeSet::from_iter(scripts.flat_map(|step| &step.inputs));
         let read = |input: &'s PathBuf| {
             let (mut hasher, mut touched) = (blake3::Hasher::new(), (i64::MIN, 0));
-            for file in self.files(input) {
+            for file in self.files(input, named.contains(input)) {
                 let Ok(contents) = fs::read(&file) else { continue };
                 touched = touched.max(fs::metadata(&file).map_or(NEVER, |it| change_time(&it)));
                 hasher.update(blake3::hash(&contents).as_bytes()).update(name(&file).as_bytes());
@@ -117,20 +114,22 @@ impl<'a> Watch<'a> {
         BTreeSet::from_iter(steps.iter().flat_map(|it| &it.inputs)).into_iter().map(read).collect()
     }
 
-    /// A folder stands for its files, but for those that are compiled. One that holds a build
-    /// script's whole package also leaves out what is hidden or ignored, such as a repository or a
-    /// state directory.
-    fn files(&self, input: &Path) -> BTreeSet<PathBuf> {
+    /// A folder stands for its files, but for those that cargo and the driver make. As for cargo,
+    /// what is hidden or ignored counts only if a build script has named the folder.
+    fn files(&self, input: &Path, is_named: bool) -> BTreeSet<PathBuf> {
         if !input.is_dir() {
             return [input.into()].into();
         }
-        let compiled = self.workspace.target_directory.clone();
+        let compiled = self.workspace.target_directory.canonicalize().ok();
+        let is_made = move |folder: &Path| {
+            folder.ends_with(DEFAULT_STATE) || folder.canonicalize().ok() == compiled
+        };
         let mut walk = ignore::WalkBuilder::new(input);
-        let folder = input.canonicalize().unwrap_or_default();
-        walk.standard_filters(self.workspace.scripted.values().any(|it| it.starts_with(&folder)));
+        walk.standard_filters(!is_named);
         walk.parents(false).require_git(false).git_global(false).follow_links(true);
-        walk.filter_entry(move |entry| entry.path() != compiled);
-        walk.build().flatten().map(ignore::DirEntry::into_path).collect()
+        walk.filter_entry(move |entry| !(entry.path().is_dir() && is_made(entry.path())));
+        // Reading a pipe would wait for ever.
+        walk.build().flatten().map(ignore::DirEntry::into_path).filter(|it| it.is_file()).collect()
     }
 }
 

@@ -3,16 +3,39 @@
 //! The compiler lists its inputs in a `.d` file beside its outputs. A build script lists its own in
 //! what it prints, which cargo keeps in a file named `output`.
 
+use super::BuildError;
+use super::error::At;
 use super::patched::CHANGES;
 use super::workspace::Workspace;
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 /// One run of the compiler or of a build script. Cargo repeats it if an output is missing.
 pub struct Step {
+    pub kind: Kind,
     /// Files, and folders that count as a whole.
     pub inputs: Vec<PathBuf>,
     pub outputs: Vec<PathBuf>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Compilation,
+    /// A build script that names its inputs.
+    Script,
+    /// One that names none, and so depends on its whole package.
+    PackageScript,
+}
+
+impl Step {
+    /// Makes cargo repeat it.
+    pub fn delete_outputs(&self) -> Result<(), BuildError> {
+        self.outputs.iter().try_for_each(|output| match fs::remove_file(output) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result.at(output),
+        })
+    }
 }
 
 /// Every step that has left its outputs in `output_directory`.
@@ -47,13 +70,14 @@ fn compilation(list: &Path, tree: &Path) -> Option<Step> {
     let beside = |output: &&str| Some(list.with_file_name(Path::new(output).file_name()?));
     let inputs = inputs.first()?.replace("\\ ", "\0");
     Some(Step {
+        kind: Kind::Compilation,
         inputs: inputs.split(' ').map(|input| tree.join(input.replace('\0', " "))).collect(),
         outputs: outputs.iter().filter_map(beside).collect(),
     })
 }
 
-/// A script that names nothing depends on its whole package. Any script may read a patched file
-/// that it does not name, and so depends on the patches' `changes`.
+/// Any script may read a patched file that it does not name, and so depends on the patches'
+/// `changes`.
 fn script_run(printed: &Path, workspace: &Workspace, changes: &Path) -> Option<Step> {
     let (package, _hash) = printed.parent()?.file_name()?.to_str()?.rsplit_once('-')?;
     let folder = workspace.scripted.get(package)?;
@@ -64,5 +88,6 @@ fn script_run(printed: &Path, workspace: &Workspace, changes: &Path) -> Option<S
     let named = conditions.iter().filter_map(|it| Some(folder.join(it.strip_prefix("changed=")?)));
     let mut inputs = if conditions.is_empty() { vec![folder.clone()] } else { named.collect() };
     inputs.push(changes.into());
-    Some(Step { inputs, outputs: vec![printed.into()] })
+    let kind = if conditions.is_empty() { Kind::PackageScript } else { Kind::Script };
+    Some(Step { kind, inputs, outputs: vec![printed.into()] })
 }
