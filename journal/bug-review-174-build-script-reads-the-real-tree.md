@@ -1,22 +1,32 @@
-# review-174: a build script could read the unpatched file (fixed in part)
+# review-174: a build script or a macro could read the unpatched file (fixed in part)
 
 ## How it showed
 A build script copied a source file that it found by an absolute path, or under `git rev-parse --show-toplevel`. `build --patch` exited with 0, and gave the unpatched program.
-A script that read the copy's file without naming it kept what an earlier patch had put there.
+A script that read the copy's file without naming it kept what an earlier patch had put there. Found by a reviewer of the driver.
 
 ## Cause
-Nothing tells the driver what a script reads, unless the script prints `rerun-if-changed` for it.
+Nothing tells the driver what a script or a procedural macro reads, unless the script prints `rerun-if-changed` for it.
 
 ## Fix
-In a workspace with a build script, Landlock keeps cargo and its children from reading the originals of the patched files, so such a script fails, and the error says why. The workspace's scripts run again whenever the patches differ.
-Watching the real file would mistake an editor, or another build, for the script. Mounting the copy over it needs namespaces, and would leave patched code in cargo's cache under the real path.
+The workspace's scripts run again whenever the patches differ. Each patched file and its original are watched with inotify while cargo runs (`patch_check.rs`), which sees macros and daemons too.
+- If no original is opened, the build has the patch.
+- If an original is opened and its copy is not, the workspace is compiled from scratch while no other slot is in use. The third time, the build is refused.
+- If both are opened, the build scripts run again under Landlock, unable to read the original. One that needs it fails, and the error says why.
+
+The first fix used only Landlock, on every build. It missed macros, wrappers of the compiler, kernels without Landlock, and a script that carries on without the file. It led to
+[review-265](bug-review-tester-265-restricted-daemon.md) and [review-266](bug-review-tester-266-harmless-script-refused.md).
 
 ## Test
-`supervision::patches::a_build_script_gets_the_patched_file_or_none_although_it_does_not_name_it`. `tests/audit/run review-174` is an expected failure for the rest.
+In `supervision::patches`: `a_build_script_gets_the_patched_file_or_none_although_it_does_not_name_it`, `a_patch_of_a_file_that_a_macro_reads_from_the_real_tree_is_refused_every_time`,
+`a_build_script_cannot_use_the_original_of_a_file_that_is_also_compiled` and `other_builds_that_read_the_real_tree_are_not_taken_for_this_one`.
+`a_macro_cannot_use_the_original_of_a_file_that_is_also_compiled` is an expected failure for the rest.
 
 ## Cost
-A package with a build script is compiled again for each patch. During such a build `TMPDIR` is in the slot, and new files directly in the folders around a patched file cannot be read. The driver depends on the `landlock` crate.
-Still open: kernels without Landlock or before 5.19; a wrapper of rustc, or sccache around a C compiler, whose daemon would stay restricted; procedural macros; and a script that carries on when the file cannot be read.
+A package with a build script is compiled again for each patch, and twice if anything opens an original meanwhile. A patch of a file that the build never reads
+is refused if some other program opens that file during three compilations in a row. The driver depends on the `landlock` crate.
 
-**Review.** Patched builds worked, and did not run their script a second time, with a script that runs `cc`, `ar`, `mktemp`, `git describe --dirty` or `git status`, with the target directory inside or outside the tree, with `RUSTC_WRAPPER`, as a user other than root, and with Landlock refused by seccomp. The audit's scripts for tester-1, 2, 3, 8, 9 and 10 hold.
-It led to [review-265](bug-review-tester-265-restricted-daemon.md) and [review-266](bug-review-tester-266-harmless-script-refused.md).
+## What is open
+A file that is read both in the copy and in the real tree, by a macro, or by a script that Landlock cannot bind. If the user has no inotify watches left, every file counts as read in both places.
+- A watch does not name the reader, and every other build opens the originals. Refusing each such build, or compiling it again from scratch, would stop or slow every `reprise zoo`.
+- A private mount namespace could show the copies at the real paths. It was not built: a daemon such as sccache that started inside it would compile the planted bug into later builds of the
+  real tree, one that started outside would not see the patch, and containers and several distributions refuse user namespaces.

@@ -15,4 +15,4 @@ The exception covers both of cargo's wrappers, and any variable, in the environm
 `supervision::patches::a_compilers_daemon_is_not_left_unable_to_read_the_real_tree`.
 
 ## Cost
-Such projects have review-174 again. A daemon that is started in another way is still restricted.
+Such projects can have half a patch, which is the rest of review-174. A daemon that is started in another way is still restricted.

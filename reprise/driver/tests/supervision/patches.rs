@@ -3,6 +3,8 @@
 use super::tree::Tree;
 use reprise_driver::runner::BuildError;
 use std::fs;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 const MAIN: &str = "fn main() { print!(\"clean {}\", reprise::WORD) }";
 const PLANTED: &str = "fn main() { print!(\"planted {}\", reprise::WORD) }";
@@ -159,10 +161,79 @@ fn a_build_script_gets_the_patched_file_or_none_although_it_does_not_name_it() {
     reads(&tree.path("program/word"));
     assert_eq!(tree.run("program", &[tree.patch("other", "a", "b")]).unwrap(), "one");
     let result = tree.run("program", &[tree.patch("word", "one", "two")]);
-    if has_landlock() {
-        assert!(result.is_err_and(|it| it.to_string().contains("Permission denied")));
-    }
+    assert!(matches!(result, Err(BuildError::Unpatched { .. })), "{result:?}");
     assert_eq!(tree.run("program", &[]).unwrap(), "one");
+
+    // Nor does it help to have a wrapper, to name the copy, or to carry on without the file.
+    let word = format!("std::fs::read_to_string({:?})", tree.path("program/word"));
+    let print = "println!(\"cargo::rerun-if-changed=word\\ncargo::rustc-env=WORD={word}\")";
+    let script = format!("fn main() {{ let word = {word}.unwrap_or_default(); {print} }}");
+    tree.restore("program/build.rs", &script);
+    for setting in ["", "build.rustc-wrapper = 'env'"] {
+        tree.restore("program/.cargo/config.toml", setting);
+        let result = tree.run("program", &[tree.patch("word", "one", "two")]);
+        assert!(matches!(result, Err(BuildError::Unpatched { .. })), "{setting}: {result:?}");
+    }
+}
+
+/// A program that prints the file at this path, as a procedural macro has read it.
+fn project_with_a_macro(tree: &Tree, path: &std::path::Path) {
+    project(tree, "program", "library");
+    tree.edit("program/Cargo.toml", "[dependencies]", "[dependencies]\nread.path = 'read'");
+    tree.restore("program/read/Cargo.toml", "[package]\nname = 'read'\n[lib]\nproc-macro = true");
+    let read = r#"extern crate proc_macro;
+        use proc_macro::{Literal, TokenStream, TokenTree};
+        #[proc_macro]
+        pub fn file(path: TokenStream) -> TokenStream {
+            let text = std::fs::read_to_string(path.to_string().trim_matches('"')).unwrap();
+            TokenTree::from(Literal::string(&text)).into()
+        }"#;
+    tree.restore("program/read/src/lib.rs", read);
+    let main = format!("fn main() {{ print!(\"{{}}\", read::file!({path:?})) }}");
+    tree.restore("program/src/main.rs", &main);
+    tree.restore("program/word", "one");
+    tree.restore("program/other.rs", "a");
+}
+
+#[test]
+fn a_macro_gets_each_patch_of_a_file_that_it_reads() {
+    let tree = Tree::empty();
+    project_with_a_macro(&tree, "word".as_ref());
+    for word in ["two", "three"] {
+        assert_eq!(tree.run("program", &[tree.patch("word", "one", word)]).unwrap(), word);
+    }
+    assert_eq!(tree.run("program", &[tree.patch("other.rs", "a", "b")]).unwrap(), "one");
+}
+
+#[test]
+fn a_patch_of_a_file_that_a_macro_reads_from_the_real_tree_is_refused_every_time() {
+    let tree = Tree::empty();
+    project_with_a_macro(&tree, &tree.path("program/word"));
+    assert_eq!(tree.run("program", &[tree.patch("other.rs", "a", "b")]).unwrap(), "one");
+    for _ in 0..2 {
+        let result = tree.run("program", &[tree.patch("word", "one", "two")]);
+        assert!(matches!(result, Err(BuildError::Unpatched { .. })), "{result:?}");
+    }
+}
+
+#[test]
+fn other_builds_that_read_the_real_tree_are_not_taken_for_this_one() {
+    let tree = Tree::empty();
+    project(&tree, "program", "library");
+    tree.restore("program/notes", "one");
+    // Each build reads the notes, to copy them or to see whether this script must run.
+    tree.restore("program/build.rs", "fn main() {}");
+    let (patch, is_done) = ([tree.patch("notes", "one", "two")], AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(Relaxed) {
+                tree.build("program", &[]).unwrap();
+            }
+        });
+        let result = tree.run("program", &patch);
+        is_done.store(true, Relaxed);
+        assert_eq!(result.unwrap(), "clean one");
+    });
 }
 
 /// What the patched program prints, if its build script runs this shell command.
@@ -184,16 +255,52 @@ fn a_compilers_daemon_is_not_left_unable_to_read_the_real_tree() {
     }
 }
 
-/// The known issue review-266.
 #[test]
-#[should_panic(expected = "is refused")]
 fn a_build_script_can_read_a_file_that_it_has_made_in_a_folder_around_the_project() {
     let tree = Tree::empty();
     project(&tree, "program", "library");
     let command = format!("echo >{0:?}; cat {0:?}", tree.path("made"));
-    let is_built = run_with_script(&tree, &command).is_ok();
+    assert_eq!(run_with_script(&tree, &command).unwrap(), "planted one");
+}
+
+#[test]
+fn a_build_script_cannot_use_the_original_of_a_file_that_is_also_compiled() {
+    let tree = Tree::empty();
+    project(&tree, "program", "library");
+    let read = format!("cat {:?} >&2", tree.path("program/src/main.rs"));
+    for _ in 0..2 {
+        let error = run_with_script(&tree, &read).err().map(|it| it.to_string());
+        assert!(!has_landlock() || error.is_some_and(|it| it.contains("Permission denied")));
+    }
+}
+
+/// The known issue review-266.
+#[test]
+#[should_panic(expected = "is refused")]
+fn a_build_script_can_run_git_diff_while_a_patched_file_has_uncommitted_edits() {
+    let tree = Tree::empty();
+    project(&tree, "program", "library");
+    tree.restore("program/src/main.rs", "an earlier version");
+    for words in [["init", "-q"], ["add", "src"]] {
+        let mut git = std::process::Command::new("git");
+        git.env_remove("GIT_DIR").env_remove("GIT_INDEX_FILE").env_remove("GIT_WORK_TREE");
+        assert!(git.args(words).current_dir(tree.path("program")).status().unwrap().success());
+    }
+    tree.restore("program/src/main.rs", MAIN);
+    let is_built = run_with_script(&tree, "git diff >/dev/null").is_ok();
     // Without Landlock there is nothing to show.
     assert!(is_built && has_landlock(), "a harmless script is refused");
+}
+
+/// The known issue review-174.
+#[test]
+#[should_panic(expected = "has half the patch")]
+fn a_macro_cannot_use_the_original_of_a_file_that_is_also_compiled() {
+    let tree = Tree::empty();
+    project_with_a_macro(&tree, &tree.path("program/word"));
+    tree.edit("program/src/main.rs", "\"{}\",", "\"{} {}\", include_str!(\"../word\"),");
+    let printed = tree.run("program", &[tree.patch("word", "one", "two")]);
+    assert_ne!(printed.unwrap_or_default(), "two one", "the build has half the patch");
 }
 
 fn has_landlock() -> bool {

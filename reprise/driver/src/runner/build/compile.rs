@@ -2,9 +2,9 @@
 
 use super::error::At;
 use super::freshness::{Edit, Watch};
+use super::patch_check::PatchCheck;
 use super::patched::PatchedCopy;
 use super::slot::Slot;
-use super::unreadable::{may_start_a_daemon, without_reading};
 use super::workspace::{TARGET, Workspace};
 use super::{BuildError, Mode, Source, cpuid, functions, generators, patched, sources, unportable};
 use cargo_config2::Config;
@@ -59,27 +59,24 @@ pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
     let mut cargo = cargo(source, &config, &workspace, &flags(&config, &names)?, &output_directory);
     let Profile(profile, _) = Profile::of(source.mode);
     let path = output_directory.join(TARGET).join(profile).join(&workspace.binary);
-    let is_restricted = !workspace.scripted.is_empty() && !may_start_a_daemon(&config);
-    let originals =
-        copy.as_ref().filter(|_| is_restricted).map_or(Vec::new(), PatchedCopy::originals);
-    if !originals.is_empty() {
-        // The usual folder may hold the tree, and new files in it could then not be read.
-        let temporary = slot.directory.join("tmp");
-        fs::create_dir_all(&temporary).at(&temporary)?;
-        cargo.env("TMPDIR", temporary);
-    }
+    let begin_check = |copy| PatchCheck::begin(copy, &workspace, &config, &output_directory);
+    let mut check = copy.as_ref().map(begin_check).transpose()?;
 
     let mut attempt = 0;
     let mut executable = loop {
         attempt += 1;
         let watch = Watch::begin(&workspace, &output_directory)?;
-        let output = without_reading(&originals, || slot.run(&mut cargo))?;
+        let output = match &mut check {
+            Some(check) => check.run(&mut slot, &mut cargo)?,
+            None => slot.run(&mut cargo)?,
+        };
         if !output.status.success() {
             // If cargo was killed, its compilers may still be at work.
             if output.status.code().is_some() {
                 watch.end()?;
             }
-            return Err(does_not_compile(workspace.package, &output, &originals));
+            let is_restricted = check.as_ref().is_some_and(PatchCheck::is_restricted);
+            return Err(does_not_compile(workspace.package.clone(), &output, is_restricted));
         }
         // Read while the slot is still ours, since the next build overwrites it.
         let (mut executable, inputs) = (fs::read(&path).at(&path)?, sources::inputs(&path)?);
@@ -95,7 +92,12 @@ pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
             copy.check_inputs(folders.chain(&inputs))?;
         }
         match unsettled {
-            None => break executable,
+            None => {
+                if check.as_mut().map_or(Ok(true), |it| it.accepts(&slot, &path, &inputs))? {
+                    break executable;
+                }
+                attempt = 0;
+            }
             Some((input, _)) if attempt == ATTEMPTS_MAX => {
                 return Err(BuildError::Unsettled(input));
             }
@@ -164,14 +166,14 @@ fn cargo(
     cargo
 }
 
-fn does_not_compile(package: String, cargo: &Output, originals: &[PathBuf]) -> BuildError {
+fn does_not_compile(package: String, cargo: &Output, is_restricted: bool) -> BuildError {
     let messages = String::from_utf8_lossy(&cargo.stderr);
     let is_progress = |line: &&str| line.trim_start().starts_with("Compiling ");
     let mut messages: Vec<&str> = messages.lines().filter(|line| !is_progress(line)).collect();
-    if !originals.is_empty() {
+    if is_restricted {
         messages.push(
-            "note: this build cannot read the originals of patched files, or new files in the \
-             folders around them; if permission was denied, name the file by a path relative to \
+            "note: the original of a patched file was read, so build scripts ran again unable to \
+             read it, or new files in the folders around it; name the file by a path relative to \
              its package, or set RUSTC_WRAPPER=env to lift that restriction",
         );
     }

@@ -9,6 +9,8 @@ mod freshness;
 mod functions;
 mod generators;
 mod id;
+mod opened;
+mod patch_check;
 mod patched;
 mod site;
 mod slot;

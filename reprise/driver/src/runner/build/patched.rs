@@ -23,7 +23,7 @@ pub const CHANGES: &str = "changes";
 /// A workspace with patches applied.
 pub struct PatchedCopy {
     pub root: PathBuf,
-    original: PathBuf,
+    pub original: PathBuf,
     /// The files that the patches add, change or delete, from either root.
     changed: Vec<PathBuf>,
 }
@@ -83,11 +83,15 @@ impl PatchedCopy {
         Ok(())
     }
 
-    /// The real files that the patches change or delete, and that a compilation need not read.
+    /// The files that the patches add, change or delete, but for those that cargo itself reads.
+    pub fn changed(&self) -> impl Iterator<Item = &Path> {
+        let is_for_cargo = |file: &Path| READ_BY_CARGO.iter().any(|name| file.ends_with(name));
+        self.changed.iter().map(PathBuf::as_path).filter(move |file| !is_for_cargo(file))
+    }
+
+    /// Those of them that the real tree has, and that a compilation need not read there.
     pub fn originals(&self) -> Vec<PathBuf> {
-        let is_needed = |file: &Path| READ_BY_CARGO.iter().any(|name| file.ends_with(name));
-        let files =
-            self.changed.iter().filter(|it| !is_needed(it)).map(|it| self.original.join(it));
+        let files = self.changed().map(|file| self.original.join(file));
         files.filter(|file| file.symlink_metadata().is_ok_and(|it| it.is_file())).collect()
     }
 

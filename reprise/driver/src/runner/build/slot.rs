@@ -20,6 +20,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub struct Slot {
     pub directory: PathBuf,
     lock: File,
+    /// A lock that all the slots in use share.
+    common: File,
     may_have_orphans: bool,
 }
 
@@ -43,7 +45,11 @@ impl Slot {
                 fs::create_dir_all(&directory).at(&directory)?;
                 let lock = File::create(directory.join("lock")).at(&directory)?;
                 match lock.try_lock() {
-                    Ok(()) => return Ok(Slot { directory, lock, may_have_orphans: false }),
+                    Ok(()) => {
+                        let common = File::create(slots.join("lock")).at(&slots)?;
+                        common.lock_shared().at(&slots)?;
+                        return Ok(Slot { directory, lock, common, may_have_orphans: false });
+                    }
                     Err(fs::TryLockError::WouldBlock) => {}
                     Err(fs::TryLockError::Error(error)) => return Err(error).at(&directory),
                 }
@@ -54,6 +60,12 @@ impl Slot {
             }
             std::thread::sleep(Duration::from_millis(50));
         }
+    }
+
+    /// Waits until no other slot is in use, and keeps it so.
+    pub fn exclude_others(&self) -> Result<(), BuildError> {
+        // Two slots that kept their shares would wait for each other.
+        self.common.unlock().and_then(|()| self.common.lock()).at(&self.directory)
     }
 
     /// A command for [`Slot::run`]. It moves its standard input to a descriptor that all of its
@@ -75,6 +87,7 @@ impl Slot {
 impl Drop for Slot {
     /// Cargo may have started a daemon, such as a compiler's cache, which must not keep the lock.
     fn drop(&mut self) {
+        let _ = self.common.unlock();
         if !self.may_have_orphans {
             let _ = self.lock.unlock();
         }

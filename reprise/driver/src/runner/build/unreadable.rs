@@ -1,7 +1,6 @@
 //! Keeps a patched copy's build scripts from reading the originals of the patched files.
 //!
-//! Nothing reports what a script reads, and watching the files would take an editor or another build
-//! for the script. Landlock binds only cargo and its children, and needs no privileges.
+//! Landlock binds only cargo and its children, and needs no privileges.
 
 use cargo_config2::Config;
 use landlock::{
