@@ -29,7 +29,7 @@ pub use campaign::{Campaign, CampaignId, CampaignStatus, Goal, Mode, ParseCampai
 pub use error::Error;
 pub use finding::{EarlierFinding, Finding, IgnoredFinding, Label, StoredFinding};
 pub use grouping::{Grouping, Notice};
-pub use hunt::{Progress, Resources, hunt};
+pub use hunt::{Progress, Resources, hunt, list_failures};
 pub use lock::Lock;
 pub use range::{RangeError, SeedRange};
 pub use recheck::{Presence, Recheck, RecheckTask, Remaining};

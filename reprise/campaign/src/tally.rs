@@ -23,6 +23,9 @@ pub struct Tally {
 pub struct Totals {
     /// Reference seeds with a result.
     pub seeds_checked: u64,
+    /// A local hunt has begun every reference seed below this one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub begun_until: Option<Seed>,
     /// The failures on record, of reference seeds and of short runs.
     pub seeds_failed: u64,
     /// The reference seeds that did not crash, and so reported their stats, faults and probes.
@@ -268,6 +271,7 @@ impl Totals {
     /// Adds the totals of other seeds.
     pub fn add(&mut self, other: &Totals) {
         self.seeds_checked += other.seeds_checked;
+        self.begun_until = self.begun_until.max(other.begun_until);
         self.seeds_failed += other.seeds_failed;
         self.seeds_measured += other.seeds_measured;
         self.seeds_cut_short = self.seeds_cut_short.saturating_add(other.seeds_cut_short);

@@ -56,6 +56,21 @@ impl Context {
         self.confined(self.builds().find(prefix)?)
     }
 
+    /// Completes the findings of hunts that were killed, so that all their failures are run again.
+    pub fn list_failures_of_killed_hunts(&self) -> anyhow::Result<()> {
+        let state = self.state()?;
+        for campaign in state.campaigns_with_unlisted_failures()? {
+            let list = |build| Ok(reprise_campaign::list_failures(&state, &campaign, &build)?);
+            if let Err(error) = self.find_build(campaign.build_id.as_str()).and_then(list) {
+                let id = campaign.id;
+                crate::show::note(format_args!(
+                    "note: some failures of {id} are in no finding: {error}"
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// The same build, in the sandbox if it came from a farm.
     pub fn confined(&self, build: Build) -> anyhow::Result<Build> {
         let is_of_a_farm = match build.provenance() {

@@ -2,7 +2,6 @@
 
 use crate::show::note;
 use anyhow::{Context as _, Result};
-use reprise_campaign::guided::may_be_failure_id;
 use reprise_campaign::{Profile, State, StoredFinding};
 use reprise_driver::runner::{Build, Input, RunError, Runner};
 use reprise_driver::triage::FailureType;
@@ -55,9 +54,7 @@ impl<'a> RecordedFailures<'a> {
     /// `None` if the build refuses the profile.
     fn plan(&mut self, seed: Seed, occurrence: usize) -> Result<Option<Plan>> {
         let StoredFinding { finding, campaign, profile, .. } = &self.history[occurrence];
-        let is_short_run = may_be_failure_id(seed)
-            && !self.state.campaign(*campaign)?.goal.seeds.numbers().contains(&seed.0);
-        let mut plan = if is_short_run {
+        let mut plan = if self.state.is_short_run(*campaign, seed)? {
             let (_, plan) = self.state.guided_plan(seed)?.with_context(|| {
                 format!(
                     "this copy of {campaign} lacks the plan of its failing short run {seed}; copy \

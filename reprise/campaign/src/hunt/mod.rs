@@ -86,9 +86,7 @@ pub fn hunt(
     let meter = CpuMeter::start();
     let totals = state.totals(campaign.id)?;
     let mut search = Search::new(&campaign.goal, &state.checked(campaign.id)?, &totals);
-    let mut grouping =
-        Grouping::new(build.id().clone(), &campaign.goal, state.earlier_findings(&campaign)?);
-    grouping.add(state.failures(campaign.id)?);
+    let grouping = grouping_of(state, &campaign)?;
     search.has_found = grouping.has_found_any();
     let to_recheck = state.recheck_tasks(&campaign)?;
     let corpus = HuntCorpus::load(&campaign, resources, &state.failing_seeds(campaign.id)?);
@@ -112,6 +110,23 @@ pub fn hunt(
     let hunted = hunt.run(interrupted, watch);
     hunt.pool.stop();
     hunted
+}
+
+/// Puts every failure of a campaign that was killed in a finding, as its hunt would have done next.
+pub fn list_failures(state: &State, campaign: &Campaign, build: &Build) -> Result<(), Error> {
+    let _claim = state.claim(campaign.id)?;
+    let (mut grouping, mut runner) = (grouping_of(state, campaign)?, Runner::new(build));
+    grouping.end_search();
+    let findings = grouping.findings(|seed| plan_of(state, campaign, &mut runner, seed))?;
+    state.replace_findings(campaign.id, &findings)
+}
+
+/// The grouping of all that is on record.
+fn grouping_of(state: &State, campaign: &Campaign) -> Result<Grouping, Error> {
+    let earlier = state.earlier_findings(campaign)?;
+    let mut grouping = Grouping::new(campaign.build_id.clone(), &campaign.goal, earlier);
+    grouping.add(state.failures(campaign.id)?);
+    Ok(grouping)
 }
 
 /// The plan of a failure that is on record, whether of a reference seed or of a short run.

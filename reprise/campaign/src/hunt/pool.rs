@@ -62,6 +62,7 @@ impl PoolState {
             Duration::ZERO
         };
         self.rechecking -= self.batch.rechecks.len();
+        self.batch.tally.totals.begun_until = self.search.totals.begun_until;
         for totals in [&mut self.search.totals, &mut self.batch.tally.totals] {
             totals.elapsed += elapsed;
             totals.recheck_elapsed += rechecking;

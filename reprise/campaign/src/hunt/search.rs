@@ -24,11 +24,14 @@ impl Search {
     pub fn new(goal: &Goal, checked: &RangeSet<u64>, totals: &Totals) -> Search {
         let mut unchecked: Vec<_> = checked.gaps(&goal.seeds.numbers()).collect();
         unchecked.reverse();
+        // An earlier version kept no record of what it had begun.
+        let checked_until = checked.last().filter(|_| goal.checks_seeds()).map(|it| Seed(it.end));
+        let begun_until = totals.begun_until.max(checked_until);
         Search {
             goal: goal.clone(),
             unchecked,
             in_flight: 0,
-            totals: totals.clone(),
+            totals: Totals { begun_until, ..totals.clone() },
             has_found: false,
         }
     }
@@ -41,11 +44,14 @@ impl Search {
 
     /// The next seed. A reference seed is in flight until [`Search::finish_seed`] is called.
     pub fn next(&mut self) -> Option<Seed> {
-        if self.at_limit() {
+        // No limit excuses a seed that was running when the hunt was stopped. It may be a hang.
+        let was_begun = Some(Seed(self.unchecked.last()?.start)) < self.totals.begun_until;
+        if self.has_found_enough() || (self.at_limit() && !was_begun) {
             return None;
         }
-        let range = self.unchecked.last_mut()?;
-        let seed = range.next().expect("empty ranges are dropped");
+        let seed = self.unchecked.last_mut()?.next().expect("empty ranges are dropped");
+        let begun_until = self.goal.checks_seeds().then_some(Seed(seed + 1));
+        self.totals.begun_until = self.totals.begun_until.max(begun_until);
         self.unchecked.pop_if(|range| range.is_empty());
         self.in_flight += u32::from(self.goal.checks_seeds());
         Some(Seed(seed))
@@ -65,8 +71,11 @@ impl Search {
         // However small its limit, a hunt makes a run.
         let has_begun = seeds_checked + guided.runs + u64::from(self.in_flight) > 0;
         (has_begun && self.goal.is_spent(cpu + each * self.in_flight, elapsed))
-            || (self.goal.first && self.has_found)
-            || guided.has_too_many_failures()
+            || self.has_found_enough()
+    }
+
+    fn has_found_enough(&self) -> bool {
+        (self.goal.first && self.has_found) || self.totals.guided.has_too_many_failures()
     }
 
     /// Whether the goal allows no more shrinking.
@@ -117,6 +126,16 @@ mod tests {
         let checked = [10..12, 13..16].into();
         let mut search = Search::new(&goal("10..18"), &checked, &Totals::default());
         assert_eq!(drain(&mut search), [12, 16, 17]);
+    }
+
+    #[test]
+    fn a_search_that_is_resumed_past_its_limit_finishes_what_it_had_begun() {
+        let goal = Goal { time_limit: Some(Duration::from_secs(1)), ..goal("10..99") };
+        let (checked, elapsed) = ([10..12, 13..16].into(), Duration::from_secs(9));
+        let spent = Totals { seeds_checked: 5, elapsed, ..Totals::default() };
+        assert_eq!(drain(&mut Search::new(&goal, &checked, &spent)), [12]);
+        let spent = Totals { begun_until: Some(Seed(18)), ..spent };
+        assert_eq!(drain(&mut Search::new(&goal, &checked, &spent)), [12, 16, 17]);
     }
 
     #[test]

@@ -1,9 +1,9 @@
 //! Findings within a campaign, and from one campaign to the next.
 
-use super::column::{Json, json};
+use super::column::{Json, json, wide};
 use super::{State, replace_file};
 use crate::{Campaign, CampaignId, EarlierFinding, Error, Finding, Goal, StoredFinding};
-use reprise_driver::triage::FindingId;
+use reprise_driver::triage::{FailureType, FindingId};
 use reprise_plan::Seed;
 use rusqlite::Params;
 use std::fs;
@@ -80,13 +80,35 @@ impl State {
 
     /// The seeds that failed for one finding, in order. None, if the campaign did not see it.
     pub fn seeds_of(&self, campaign: CampaignId, id: &FindingId) -> Result<Vec<Seed>, Error> {
-        let query = "SELECT seeds FROM findings WHERE campaign = ?1 AND (finding ->> 'id' = ?2
+        let query = "SELECT seeds, finding -> 'class' FROM findings
+                     WHERE campaign = ?1 AND (finding ->> 'id' = ?2
                      OR ?2 IN (SELECT value FROM json_each(finding, '$.aliases')))";
-        let blobs: Vec<Vec<u8>> = self.rows(query, (campaign, &id.0), |row| row.get(0))?;
-        let numbers = blobs.iter().flat_map(|blob| blob.as_chunks().0);
-        let mut seeds: Vec<_> = numbers.map(|&bytes| Seed(u64::from_le_bytes(bytes))).collect();
+        let listed: Vec<(Vec<u8>, FailureType)> =
+            self.rows(query, (campaign, &id.0), |row| Ok((row.get(0)?, json(row, 1)?)))?;
+        let mut seeds = Vec::new();
+        for (blob, failure_type) in listed {
+            seeds.extend(blob.as_chunks().0.iter().map(|&bytes| Seed(u64::from_le_bytes(bytes))));
+            // Findings lag behind failures in a campaign that is running or was killed.
+            let query = "SELECT seed FROM failures WHERE campaign = ?1
+                         AND class = (SELECT id FROM classes WHERE campaign = ?1 AND class = ?2)
+                         AND NOT (SELECT finished FROM campaigns WHERE id = ?1)";
+            let recorded: Vec<_> =
+                self.rows(query, (campaign, Json(failure_type)), |row| wide(row, 0).map(Seed))?;
+            seeds.extend(recorded);
+        }
         seeds.sort_unstable();
+        seeds.dedup();
         Ok(seeds)
+    }
+
+    /// The campaigns that were killed before all their failures were in findings, the oldest first.
+    pub fn campaigns_with_unlisted_failures(&self) -> Result<Vec<Campaign>, Error> {
+        let query = "SELECT id FROM campaigns JOIN totals ON campaign = id
+                     WHERE NOT finished AND totals.totals ->> 'seeds_failed' >
+                         (SELECT total(length(seeds)) / 8 FROM findings WHERE campaign = campaigns.id)
+                     ORDER BY id";
+        let lagging: Vec<CampaignId> = self.rows(query, [], |row| row.get(0))?;
+        lagging.into_iter().filter(|&id| !self.is_running(id)).map(|id| self.campaign(id)).collect()
     }
 
     fn select(&self, clauses: &str, parameters: impl Params) -> Result<Vec<StoredFinding>, Error> {

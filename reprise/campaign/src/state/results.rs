@@ -2,6 +2,7 @@
 
 use super::State;
 use super::column::{Json, Wide, json, wide};
+use crate::guided::may_be_failure_id;
 use crate::{Batch, CampaignId, Error, Example, Tally, Totals};
 use rangemap::RangeSet;
 use reprise_driver::triage::{FailureType, Signature};
@@ -110,11 +111,16 @@ impl State {
                      WHERE campaign IN (SELECT id FROM campaigns) AND seed = ? ORDER BY campaign DESC";
         let campaigns: Vec<CampaignId> = self.rows(query, [Wide(id.0)], |row| row.get(0))?;
         for campaign in campaigns {
-            if !self.campaign(campaign)?.goal.seeds.numbers().contains(&id.0) {
+            if self.is_short_run(campaign, id)? {
                 return Ok(Some(campaign));
             }
         }
         Ok(None)
+    }
+
+    /// Whether one of a campaign's failures is a short run, and not a seed that it checked.
+    pub fn is_short_run(&self, campaign: CampaignId, failure: Seed) -> Result<bool, Error> {
+        Ok(may_be_failure_id(failure) && !self.checked(campaign)?.contains(&failure.0))
     }
 
     /// The campaign's sums so far.

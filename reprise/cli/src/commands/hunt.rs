@@ -119,6 +119,7 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
     let (campaign, build) = match &args.resume {
         Some(name) => resume(cx, &state, name.as_deref())?,
         None => {
+            cx.list_failures_of_killed_hunts()?;
             let (goal, build, catalog) = prepare(cx, args)?;
             (state.create_campaign(build.id(), &catalog, &goal)?, build)
         }

@@ -47,6 +47,7 @@ pub struct Args {
 }
 
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
+    cx.list_failures_of_killed_hunts()?;
     let named = SubjectChoice::plain(&args.subject).name(cx)?;
     let (name, plan, stored) = match &named {
         Named::Seed(seed, _) | Named::Guided(seed, _) => bail!(

@@ -305,3 +305,54 @@ fn a_failure_that_needs_what_the_profile_no_longer_allows_is_no_new_finding() {
     let hunt = workdir.json(1, &format!("hunt {buggy} --seeds 1..2 -j1"));
     assert_eq!((list(&hunt["findings"]).len(), first_id(&hunt)), (1, id));
 }
+
+#[test]
+fn verify_runs_the_failing_short_runs_of_a_hunt_that_was_given_no_seeds() {
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &[ALWAYS]);
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --guided --first -j1")));
+    let run = text(&workdir.json(0, "seeds")["failing"][0]).to_owned();
+    workdir.plant("clean", &[]);
+    let verify = format!("verify {id} --build ./clean -j2 --seeds 0");
+    workdir.json(0, &verify);
+
+    // Its ID, taken for a seed, would still give a plan.
+    edit_results(&workdir, "DELETE FROM plans");
+    for words in [verify, format!("replay {run} --build ./clean")] {
+        assert!(text(&workdir.json(2, &words)["error"]).contains("lacks"), "{words}");
+    }
+}
+
+fn edit_results(workdir: &Workdir, statements: &str) {
+    let results = rusqlite::Connection::open(workdir.path(".reprise/results.sqlite")).unwrap();
+    results.execute_batch(statements).unwrap();
+}
+
+#[test]
+fn failures_that_a_killed_hunt_had_yet_to_list_are_run_again() {
+    // It had listed only its first failure, or none at all.
+    let one = "UPDATE findings SET seeds = substr(seeds, 1, 8),
+               finding = json_set(finding, '$.seeds', 1) WHERE campaign = 2";
+    for listed_so_far in [one, "DELETE FROM findings WHERE campaign = 2"] {
+        for is_verified in [true, false] {
+            let workdir = Workdir::new();
+            let (old, rest) =
+                (workdir.plant("old", &[ALWAYS]), workdir.plant("rest", &[&only(&workdir, 15)]));
+            let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1")));
+            workdir.json(1, &format!("hunt {old} --seeds 10..20 -j2"));
+            edit_results(&workdir, listed_so_far);
+            edit_results(&workdir, "UPDATE campaigns SET finished = FALSE WHERE id = 2");
+            if listed_so_far == one {
+                // So it is while the hunt still runs.
+                let seeds = workdir.json(0, &format!("seeds hunt-2 --finding {id}"));
+                assert_eq!(list(&seeds["failing"]).len(), 10);
+            }
+            if is_verified {
+                let verify = format!("verify {id} --build ./rest -j2 --seeds 0 --json");
+                assert!(!workdir.run(&verify).succeeded());
+            } else {
+                workdir.json(1, &format!("hunt {rest} --seeds 0..1 -j1"));
+            }
+        }
+    }
+}

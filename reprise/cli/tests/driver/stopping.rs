@@ -206,3 +206,18 @@ fn ctrl_c_ends_a_hunt_that_waits_for_another_processs_lock() {
     wait_until(|| hunt.0.as_mut().unwrap().try_wait().unwrap().is_some());
     assert!(text(&hunt.finish().json(2)["error"]).contains("if it is paused"));
 }
+
+#[test]
+fn a_hunt_that_is_resumed_past_its_limit_checks_the_seeds_that_it_had_begun() {
+    let workdir = Workdir::new();
+    workdir.json(0, "hunt --build CLEAN --seeds 0..1000000000 --seconds 0.2 --jobs 2");
+    let state = State::open(&workdir.path(".reprise")).unwrap();
+    let campaign = state.campaigns().unwrap()[0].id;
+    let begun = state.checked(campaign).unwrap();
+    // As if it had been stopped while it waited for them.
+    let forget = "DELETE FROM checked; UPDATE campaigns SET finished = FALSE; COMMIT";
+    try_lock(&workdir).unwrap().execute_batch(forget).unwrap();
+    workdir.json(0, "hunt --resume --jobs 1");
+    let checked = state.checked(campaign).unwrap();
+    assert!(begun.iter().all(|seeds| checked.gaps(seeds).next().is_none()), "{checked:?}");
+}
