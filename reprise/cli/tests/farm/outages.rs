@@ -1,7 +1,7 @@
 //! Workers and coordinators that stop, and disks that fail.
 
 use crate::cluster::{Cluster, ENDLESS, descendants, is_alive, process_id};
-use crate::workdir::{Running, text, wait_until};
+use crate::workdir::{Running, number, text, wait_until};
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
 use nix::sys::signal::kill;
 use nix::unistd::Pid;
@@ -152,6 +152,21 @@ fn a_worker_that_is_told_to_stop_gives_its_leases_back(cluster: Cluster) {
     assert_eq!(files(&cluster, "east/workers/0/spool"), Vec::<PathBuf>::new());
     let _worker = cluster.work("east");
     finish(&cluster, &name);
+}
+
+#[test]
+fn a_guided_seed_that_a_stop_cuts_short_is_begun_again() {
+    let cluster = Cluster::on_sqlite();
+    let worker = cluster.work("east");
+    cluster.workdir.write("busy.toml", "[workload]\nclients = 20\nrate = 1000\n");
+    let name = cluster.detach("--build CLEAN --profile busy.toml --guided --isolated --seeds 0..1");
+    wait_until(|| number(&cluster.json(0, &format!("report {name}"))["guided_runs"]) > 0);
+    worker.signal(SIGTERM);
+    worker.finish().json(0);
+    let _worker = cluster.work("west");
+    let summary = cluster.json(0, &format!("hunt --resume {name}"));
+    // A few of a seed's 200 steps confirm an earlier run.
+    assert!(number(&summary["guided_runs"]) >= 190, "{}", summary["guided_runs"]);
 }
 
 fn killing_a_workers_children_is_not_held_against_the_build(cluster: Cluster) {

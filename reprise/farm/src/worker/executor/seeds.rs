@@ -62,7 +62,7 @@ pub fn check(
             report.send_if_due()?;
         }
         // A guided seed gets its result last, so that the result stands for its short runs too.
-        if goal.mode == Mode::Guided && goal.checks_seeds() {
+        if goal.mode == Mode::Guided && goal.checks_seeds() && !searcher.has_credit() {
             check_reference(runner, goal, &catalog, seed, known, report).map_err(blame)?;
         }
     }
