@@ -133,7 +133,9 @@ fn stray_copy(status: &Status, used: &[&Status]) -> Option<String> {
 
 /// What to do if an upgrade waits because the disks may hold two histories.
 pub fn doubt<'a>(nodes: impl Iterator<Item = &'a Status>) -> Option<String> {
-    let doubtful = nodes.map(|it| it.field("doubtful_nodes")).find(|it| !it.is_empty())?;
+    // A node that lags far also names those that lag a little less.
+    let lists = nodes.map(|it| it.field("doubtful_nodes")).filter(|it| !it.is_empty());
+    let doubtful = lists.min_by_key(|it| it.len())?;
     Some(format!(
         "The upgrade WAITS: the log of node {} is the furthest, but another disk may hold a different history.\n\
          Start any node that is down. If the wait goes on, choose which data to keep.\n\
@@ -170,6 +172,15 @@ fn an_upgrade_that_waits_gives_no_other_advice() {
         let lines = findings(&[&Status { address: Address::local(6379).remove(0), fields }], 0);
         assert!(lines.len() == 1 && lines[0].contains("WAITS"), "{lines:?}");
     }
+}
+
+#[test]
+fn an_upgrade_that_waits_names_no_log_that_is_itself_too_short() {
+    let nodes = ["n1,n2,n3,n4", "n2,n3,n4", ""].map(|doubtful| Status {
+        address: Address::local(6379).remove(0),
+        fields: [("doubtful_nodes".into(), doubtful.into())].into(),
+    });
+    assert!(doubt(nodes.iter()).unwrap().contains("log of node 2 and 3 and 4 is"));
 }
 
 #[test]

@@ -33,8 +33,9 @@ impl Protocol {
             let epoch = node.last_position.epoch;
             let knows = |it: &&Status| it.last_position.epoch >= epoch || it.promised == epoch;
             let witnesses = used().filter(knows).count();
+            let is_further = node.last_position > own.last_position;
             self.contradicted_by == Some(epoch)
-                || (self.incomparable_with == Some(epoch) && !self.others_agree(now))
+                || (is_further && self.incomparable_with == Some(epoch) && !self.others_agree(now))
                 || witnesses < used().count().min(MAJORITY)
         };
         nodes().filter(|(_, status)| is_doubtful(status)).map(|(node, _)| node).collect()

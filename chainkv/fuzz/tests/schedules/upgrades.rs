@@ -344,6 +344,26 @@ fn two_nodes_that_were_away_for_longer_than_the_log_reaches_join_once_they_are_e
 }
 
 #[test]
+fn a_node_that_lags_in_the_last_chain_does_not_call_its_own_log_the_furthest() {
+    let disks = unpack("format-1-lagging.tar.gz", "lagging").map(Memory::of);
+    for (emptied, value) in [(&[0, 1][..], "late"), (&[0, 2, 3, 4], "early")] {
+        let mut lab = Lab::new(1);
+        ALL.iter().for_each(|&machine| lab.put_disk(machine, &disks[machine]));
+        lab.start(&ALL);
+        assert_upgrade_waits(&mut lab);
+        assert_eq!(lab.field(1, "doubtful_nodes"), "n2,n3,n4");
+
+        lab.wipe(emptied);
+        lab.start(emptied);
+        if emptied.len() > 2 {
+            lab.recover(&ALL);
+        }
+        lab.await_chain(&ALL);
+        assert_eq!(lab.get(0, "key"), value);
+    }
+}
+
+#[test]
 fn one_node_that_was_away_for_longer_than_the_log_reaches_does_not_make_an_upgrade_wait() {
     for (seed, history) in (0..8).zip(["absent", "left"].into_iter().cycle()) {
         let mut lab = with_trimmed_logs(seed, 1, history, history);
