@@ -86,7 +86,7 @@ impl Gateway {
     /// timed out.
     pub(super) fn check_clients(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, now: Instant) {
         let clogged =
-            self.connections.iter().filter(|(_, connection)| connection.has_unread_replies);
+            self.connections.iter().filter(|(_, connection)| connection.has_unread_replies());
         for conn in clogged.map(|(&conn, _)| conn).collect::<Vec<_>>() {
             self.serve(io, protocol, conn, |_, _| {});
         }

@@ -189,6 +189,7 @@ impl Gateway {
         let held_before = connection.held_bytes();
         output.clear();
         update(connection, output);
+        connection.drop_excess(is_low_on_memory);
         let context = &mut Context { protocol, settings, secrets, metrics, cursors, stop };
         let was_deferred = connection.is_deferred;
         if connection.waiting.is_none()

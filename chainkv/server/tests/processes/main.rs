@@ -6,6 +6,7 @@ mod harness;
 mod killing;
 mod open_files;
 mod operating;
+mod pipelines;
 mod recovery;
 mod secured;
 mod serving;

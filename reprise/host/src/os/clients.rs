@@ -13,8 +13,8 @@ use socket2::{SockRef, TcpKeepalive};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// A client with this much unsent output is not read from. The limit is generous because some
-/// clients send a whole pipeline before they read any of it.
+/// A peer's stream with this much unsent output is not read from. For a client the node decides,
+/// because some send a whole pipeline before they read any of it.
 const PAUSE_BYTES: usize = 16 << 20;
 /// Beyond this much unsent output in all, the client with the most is cut off.
 const TOTAL_BYTES: usize = 128 << 20;
@@ -52,7 +52,8 @@ struct Client {
 
 impl Client {
     fn can_read(&self) -> bool {
-        let wanted = self.closed || (self.reading && self.output.len() < PAUSE_BYTES);
+        let is_paused = self.peer.is_some() && self.output.len() >= PAUSE_BYTES;
+        let wanted = self.closed || (self.reading && !is_paused);
         let must_shake_hands = self.peer.is_some() && self.stream.is_handshaking();
         let has_input = self.stream.readable || !self.early_input.is_empty();
         (wanted || must_shake_hands) && has_input && !self.input_ended

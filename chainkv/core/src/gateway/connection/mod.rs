@@ -1,6 +1,7 @@
 //! One client. Its commands take effect in order, so it has one batch of them in flight at a time.
 
 mod local;
+mod unread;
 
 use super::access::{Denied, Rights, Secrets};
 use super::admission::Eviction;
@@ -17,6 +18,7 @@ use crate::protocol::Protocol;
 use crate::{Command, ReadMode, Reply, Settings};
 use alloc::vec::Vec;
 use reprise_host::{ConnId, Instant, Span, buggify, sometimes};
+use unread::{UNREAD_BYTES_MAX, Unread};
 
 /// Before it has logged in, a client may send this many commands, and this many bytes.
 const ANONYMOUS_COMMANDS_MAX: u64 = 16;
@@ -26,9 +28,8 @@ const ANONYMOUS_BYTES_MAX: usize = 4 << 10;
 /// much. Otherwise a long pipeline of them would hold up the event loop.
 const TURN_BYTES: usize = 32 << 10;
 
-/// A few bytes can ask for a long value, so commands wait while this much output does. The limit
-/// is generous because some clients send a whole pipeline before they read any of it.
-const UNREAD_BYTES_MAX: usize = 16 << 20;
+/// About as many refusals fill a turn.
+const TURN_REFUSALS: u64 = 400;
 
 /// This many of the longest values come to half a megabyte, which keeps an entry's replies under
 /// one.
@@ -60,8 +61,7 @@ pub(super) struct Connection {
     /// The batch in flight.
     pub(super) waiting: Option<Waiting>,
     reading: bool,
-    /// Its next commands wait until it has read more of its replies.
-    pub(super) has_unread_replies: bool,
+    unread: Unread,
     /// Its next commands wait for another turn.
     pub(super) is_deferred: bool,
     /// Whether its last reply was long.
@@ -97,7 +97,7 @@ impl Connection {
             dialect: Dialect::Resp2,
             waiting: None,
             reading: true,
-            has_unread_replies: false,
+            unread: Unread::default(),
             is_deferred: false,
             heard_long_answer: false,
             transaction: None,
@@ -115,6 +115,7 @@ impl Connection {
         self.bytes_received = self.bytes_received.saturating_add(bytes.len());
         if self.eviction.is_none() {
             self.input.extend_from_slice(bytes);
+            self.unread.received(bytes.len());
         }
     }
 
@@ -139,19 +140,29 @@ impl Connection {
     }
 
     fn is_held_up(&self) -> bool {
-        self.waiting.is_some() || self.has_unread_replies || self.is_deferred
+        self.waiting.is_some() || self.has_unread_replies() || self.is_deferred
     }
 
-    /// Whether all that the client has sent is answered. Behind much unread output, more may wait
-    /// that the host has not read. A stranger is owed nothing.
+    /// Whether all that the client has sent is answered. Behind much unread output, it may still
+    /// be sending. A stranger is owed nothing.
     pub(super) fn is_settled(&self, io: &mut Io<'_>) -> bool {
         let has_more = self.backlog() > 0 || io.host.unsent(self.id) >= UNREAD_BYTES_MAX;
         self.is_anonymous() || !(self.is_held_up() || has_more)
     }
 
+    /// Whether its next commands wait until it has read more of its replies.
+    pub(super) fn has_unread_replies(&self) -> bool {
+        self.unread.is_clogged()
+    }
+
     pub(super) fn check_clogged(&mut self, io: &mut Io<'_>) -> bool {
-        self.has_unread_replies = self.backlog() > 0 && io.host.unsent(self.id) >= UNREAD_BYTES_MAX;
-        self.has_unread_replies
+        let has_commands = self.backlog() > 0 || self.unread.has_dropped();
+        self.unread.check(io, self.id, has_commands)
+    }
+
+    /// Drops the commands that a stuck client has just sent, if there is no room for them.
+    pub(super) fn drop_excess(&mut self, is_low_on_memory: bool) {
+        self.unread.split(&mut self.input, self.consumed, is_low_on_memory);
     }
 
     /// To be asked at each tick.
@@ -163,7 +174,7 @@ impl Connection {
 
     pub(super) fn evict(&mut self, why: Eviction) {
         (self.input, self.consumed, self.transaction) = (Vec::new(), 0, None);
-        self.eviction = Some(why);
+        (self.unread, self.eviction) = (Unread::default(), Some(why));
     }
 
     /// Stops reading from a client that is a whole request's worth ahead of its replies, or, while
@@ -172,7 +183,7 @@ impl Connection {
         let backlog = self.backlog();
         let is_far_ahead = backlog >= REQUEST_BYTES_MAX
             || (backlog > 0 && (is_low_on_memory || buggify!(io.host, "client.push_back")));
-        let reading = !(self.is_held_up() && is_far_ahead);
+        let reading = !(self.is_held_up() && is_far_ahead) || self.unread.must_read_on();
         if reading != self.reading {
             self.reading = reading;
             io.host.set_reading(self.id, reading);
@@ -189,6 +200,13 @@ impl Connection {
         if let Some(why) = self.eviction {
             Writer { output, dialect: self.dialect }.error(why);
             self.finished = true;
+        }
+        if let count @ 1.. = self.unread.take_dropped(self.backlog(), TURN_REFUSALS) {
+            let mut writer = Writer { output, dialect: self.dialect };
+            (0..count).for_each(|_| writer.error(Eviction::Overload));
+            self.is_deferred = self.unread.has_dropped();
+            self.finished = !self.is_deferred;
+            return None;
         }
         let (input, settings) = (core::mem::take(&mut self.input), context.settings);
         let (mut batch, mut words): (Option<Batch>, _) = (None, resp::Words::new());
@@ -276,6 +294,8 @@ impl Connection {
             self.idle_since.take_if(|_| self.rights != Rights::None);
         }
         drop(words);
+        // No further event may come to start the refusals.
+        self.is_deferred |= batch.is_none() && self.unread.has_dropped();
         if self.is_anonymous() && !self.finished && self.bytes_received > ANONYMOUS_BYTES_MAX {
             Writer { output, dialect: self.dialect }.error(Denied::Anonymous);
             self.finished = true;

@@ -1,0 +1,88 @@
+//! A client that leaves many replies unread.
+//!
+//! Its commands wait, and soon the node stops reading from it. But a client that sends a whole
+//! pipeline before it reads would then wait for ever, or time out and send it all again. So the node
+//! reads on from one that is stuck. Once memory is short, it only counts the commands, to refuse
+//! each in its turn. To close the connection instead would have the whole pipeline retried too.
+
+use crate::gateway::resp;
+use crate::io::Io;
+use alloc::vec::Vec;
+use reprise_host::{ConnId, Instant, Span};
+
+/// A few bytes can ask for a long value, so commands wait while this much output does.
+pub(super) const UNREAD_BYTES_MAX: usize = 16 << 20;
+
+/// A client that takes none of that output for this long may be waiting to send.
+const STUCK_AFTER: Span = Span::secs(1);
+
+#[derive(Default)]
+pub(super) struct Unread {
+    /// While commands wait: how much output is unsent, and since when.
+    clog: Option<(usize, Instant)>,
+    is_stuck: bool,
+    /// How much of the input's end has yet to be split into commands.
+    unsplit: usize,
+    /// Commands that were dropped, and have yet to be refused. They follow all that were kept.
+    dropped: u64,
+}
+
+impl Unread {
+    pub(super) fn is_clogged(&self) -> bool {
+        self.clog.is_some()
+    }
+
+    pub(super) fn has_dropped(&self) -> bool {
+        self.dropped > 0
+    }
+
+    /// Whether to read from the client, however far ahead it is. A request that never ends is
+    /// malformed, and nothing behind it can be answered.
+    pub(super) fn must_read_on(&self) -> bool {
+        (self.is_stuck || self.has_dropped()) && self.unsplit < resp::REQUEST_BYTES_MAX
+    }
+
+    /// Whether commands must wait, if there are any.
+    pub(super) fn check(&mut self, io: &mut Io<'_>, conn: ConnId, has_commands: bool) -> bool {
+        let unsent = if has_commands { io.host.unsent(conn) } else { 0 };
+        if unsent < UNREAD_BYTES_MAX {
+            (self.clog, self.is_stuck) = (None, false);
+            return false;
+        }
+        let now = io.host.now();
+        self.clog.take_if(|&mut (before, _)| before != unsent);
+        self.is_stuck = now.since(self.clog.get_or_insert((unsent, now)).1) >= STUCK_AFTER;
+        true
+    }
+
+    pub(super) fn received(&mut self, bytes: usize) {
+        self.unsplit = self.unsplit.saturating_add(bytes);
+    }
+
+    /// Looks at the commands that have arrived behind `input[..consumed]`, and drops them if need be.
+    pub(super) fn split(&mut self, input: &mut Vec<u8>, consumed: usize, is_low_on_memory: bool) {
+        self.unsplit = self.unsplit.min(input.len() - consumed);
+        if !self.is_stuck && !self.has_dropped() {
+            return;
+        }
+        let first = input.len() - self.unsplit;
+        let (mut end, mut count, mut words) = (first, 0, resp::Words::new());
+        while let Ok(Some(size)) = resp::parse(&input[end..], &mut words) {
+            end += size;
+            count += u64::from(!words.is_empty());
+        }
+        drop(words);
+        self.unsplit = input.len() - end;
+        if is_low_on_memory || self.has_dropped() {
+            self.dropped += count;
+            input.drain(first..end);
+        }
+    }
+
+    /// Takes up to `limit` dropped commands to refuse, if none that was kept is in the `backlog`.
+    pub(super) fn take_dropped(&mut self, backlog: usize, limit: u64) -> u64 {
+        let count = if backlog <= self.unsplit { self.dropped.min(limit) } else { 0 };
+        self.dropped -= count;
+        count
+    }
+}
