@@ -163,6 +163,9 @@ impl Running<'_> {
         if new.end <= old.end && !is_fixed {
             return self.munmap(new.end, old.end - new.end).map(|_| start);
         }
+        if new.end > old.end && self.memory().before_hole(&old) != old {
+            return fail(EFAULT);
+        }
         let shared = self.shared_mapping_at(start);
         let purpose = shared.as_ref().map_or(Purpose::Data, |it| it.purpose());
         let memory = &mut self.process_mut().memory;

@@ -9,6 +9,7 @@ use crate::io::MappingFault;
 use crate::sys::switch::{Floats, Registers};
 
 const RED_ZONE: u64 = 128;
+const SEGV_MAPERR: i32 = 1;
 /// Places in a `ucontext_t`, in words.
 const REGISTERS: usize = 5;
 const FLOATS_POINTER: usize = 28;
@@ -205,6 +206,12 @@ impl Running<'_> {
             }
             None if self.memory().marks.dropped.contains(address) => {
                 return self.cannot_run(OVER_CAPACITY);
+            }
+            // Whether such a page is really mapped, with no access, depends on earlier runs.
+            None if signal == libc::SIGSEGV
+                && self.memory().is_free(&(address..address.saturating_add(1))) =>
+            {
+                (signal, SEGV_MAPERR)
             }
             None => (signal, code),
         };

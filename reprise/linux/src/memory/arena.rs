@@ -37,6 +37,7 @@ struct Slot {
     /// Whose pages are in place.
     occupant: Option<SpaceId>,
     /// The end of the anonymous memory that is mapped and that no parked address space holds.
+    /// What the occupant does not have of it is all zeros, and has no access.
     mapped_end: u64,
     /// The executables whose code is mapped, by base. The next boot can use them as they are.
     placed: Vec<(u64, Arc<Executable>)>,
@@ -262,17 +263,20 @@ impl Arena {
         self.state.borrow().spaces.iter().flatten().map(|space| space.held_bytes).sum()
     }
 
-    /// Makes sure that anonymous memory is mapped up to `end`.
-    pub fn extend(&self, id: SpaceId, end: u64) {
+    /// Makes sure that anonymous memory is mapped up to `end`. Returns the pages that this adds,
+    /// which have no access yet.
+    pub fn extend(&self, id: SpaceId, end: u64) -> Range<u64> {
         self.activate(id);
         let (mut state, end) = (self.state.borrow_mut(), end.next_multiple_of(CHUNK));
         let space = state.space(id);
-        space.anonymous_end = space.anonymous_end.max(end);
+        let added = space.anonymous_end..space.anonymous_end.max(end);
+        space.anonymous_end = added.end;
         let slot = state.slot_of(id);
         if slot.mapped_end < end {
-            pages::map(slot.mapped_end..end, Access::All, None);
+            pages::map(slot.mapped_end..end, Access::None, None);
             slot.mapped_end = end;
         }
+        added
     }
 
     /// Maps an executable with fresh data, and returns its base, unless there is no room.
@@ -347,14 +351,19 @@ impl Arena {
         let slot = state.space(id).slot;
         let (is_last, was_parked) =
             (state.users(slot) == 1, state.slot_of(id).occupant != Some(id));
+        let space = state.space(id).clone();
+        let anonymous = slot_start(slot) + ANONYMOUS..space.anonymous_end;
         if is_last && was_parked {
-            // A forked relative left its own pages here.
-            state.slot_of(id).mapped_end = 0;
+            // A forked relative left its own static data here.
             state.slot_of(id).placed.clear();
         } else if is_last {
             clear();
+            pages::protect(anonymous, Access::None);
+        } else if !was_parked {
+            // Its relatives' pages may not cover all of these.
+            state.slot_of(id).mapped_end = anonymous.start;
+            pages::unmap(anonymous);
         }
-        let space = state.space(id).clone();
         let discard = |(range, parked): (Range<u64>, u64)| {
             pages::unmap(parked..parked + (range.end - range.start));
         };

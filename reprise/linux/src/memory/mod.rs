@@ -88,10 +88,10 @@ pub(crate) struct AddressSpace {
     pub marks: Marks,
     /// The pages of generated code that must not run freely, until they next change.
     doubtful: Ranges,
-    /// The end of the highest mapping that there has been.
-    high_water: u64,
+    /// The end of the anonymous memory that the arena has given it.
+    anonymous_end: u64,
     /// The pages that are really protected: stacks' guard pages, those of shared mappings, those
-    /// that have been unmapped or lie past the heap, and those that the program has not asked to write.
+    /// that neither `mmap` nor `brk` has handed out, and those that the program has not asked to write.
     /// Each is a start and an end, and they are in order.
     protected: Vec<(u64, u64, Access)>,
     /// Where system calls have written to tracked pages, which raised no fault.
@@ -102,7 +102,6 @@ impl AddressSpace {
     pub fn new(node: usize) -> Result<AddressSpace> {
         let arena = Arena::acquire();
         let (id, slot) = arena.create(node).ok_or(ENOMEM)?;
-        arena.extend(id, slot + MAPPINGS);
         let stack_top = slot + HEAP + stagger(node);
         let mut space = AddressSpace {
             arena,
@@ -114,14 +113,21 @@ impl AddressSpace {
             stack_top,
             heap_end: stack_top,
             mappings: Mappings::new(slot + MAPPINGS + stagger(node)..slot + SLOT_BYTES),
-            high_water: slot + MAPPINGS,
+            anonymous_end: slot + ANONYMOUS,
             marks: Marks::default(),
             doubtful: Ranges::default(),
             protected: Vec::new(),
             tracked_writes: RefCell::default(),
         };
-        space.protect(stack_top..slot + MAPPINGS, Access::None);
+        space.extend(slot + MAPPINGS);
+        space.unprotect(slot + ANONYMOUS..stack_top);
         Ok(space)
+    }
+
+    fn extend(&mut self, end: u64) {
+        let added = self.arena.extend(self.id, end);
+        self.anonymous_end = added.end;
+        self.record_protection(added, Access::None);
     }
 
     /// Puts the pages in place, so that the process can run.
@@ -235,13 +241,10 @@ impl AddressSpace {
         if !self.mappings.may_hold(&range) {
             return Err(ENOMEM);
         }
+        self.extend(range.end);
         self.unprotect(range.clone());
         self.mappings.remove(range.clone()).into_iter().for_each(pages::clear);
         self.marks.forget(&range);
-        if range.end > self.high_water {
-            self.high_water = range.end;
-            self.arena.extend(self.id, range.end);
-        }
         self.mappings.insert(range, purpose);
         Ok(())
     }
@@ -340,10 +343,12 @@ impl AddressSpace {
         })
     }
 
-    /// Copies whole pages onto a new mapping.
+    /// Copies whole pages that are about to be unmapped onto a new mapping.
     pub fn copy_pages(&mut self, from: Range<u64>, to: u64) {
         self.unprotect(from.clone());
-        pages::copy_touched(from, to);
+        pages::copy_touched(from.clone(), to);
+        // Unmapping leaves reserved pages as they are.
+        self.protect(from, Access::None);
     }
 
     /// Makes an overflow of the thread stack that holds this address fault.
@@ -493,7 +498,7 @@ impl AddressSpace {
     fn check(&self, address: u64, length: usize, writes: bool) -> Result<()> {
         self.activate();
         let range = address..address.checked_add(length as u64).ok_or(EFAULT)?;
-        let is_mapped = self.slot + ANONYMOUS <= range.start && range.end <= self.high_water
+        let is_mapped = self.slot + ANONYMOUS <= range.start && range.end <= self.anonymous_end
             || self.modules.iter().any(|it| {
                 it.covers(
                     if writes { &it.executable.writable } else { &it.executable.span },
@@ -573,9 +578,10 @@ impl Drop for AddressSpace {
     fn drop(&mut self) {
         self.arena.destroy(self.id, || {
             // Static data is made ready by the next program that has it.
-            let anonymous = self.protected.iter().filter(|it| it.0 >= self.slot + ANONYMOUS);
-            anonymous.for_each(|&(start, end, _)| pages::protect(start..end, Access::All));
-            self.used().into_iter().for_each(|range| self.clear(range));
+            for range in self.used() {
+                pages::protect(range.clone(), Access::All);
+                self.clear(range);
+            }
         });
     }
 }

@@ -5,7 +5,7 @@ use crate::lab::Program;
 use reprise_linux::Report;
 use serde_json::json;
 
-const SUITES: [&str; 28] = [
+const SUITES: [&str; 29] = [
     "files",
     "directories",
     "locks",
@@ -34,6 +34,7 @@ const SUITES: [&str; 28] = [
     "generated_code",
     "doubtful_code",
     "main_stack",
+    "wild_pointers",
 ];
 
 fn conforms(options: &[&str]) {

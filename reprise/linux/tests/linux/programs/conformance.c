@@ -1017,6 +1017,39 @@ static void main_stack(void) {
     SHOW(munmap(pages, 2 * PAGE)), SHOW(touch(pages + PAGE, 1));
 }
 
+// The first page that is not mapped, from some way past a mapping on.
+static char *unmapped_after(char *page, long distance) {
+    do page += distance;
+    while (mincore(page, PAGE, &(unsigned char){0}) == 0);
+    return page;
+}
+
+static void exit_with_code(int signal, siginfo_t *info, void *context) { _exit(info->si_code); }
+
+static void wild_pointers(void) {
+    char *page = anonymous(NULL, PAGE, PROT_READ | PROT_WRITE, 0), *wild;
+    // A child maps much, and a later run may find that memory in the simulator.
+    if (fork() == 0) _exit(touch(anonymous(NULL, 3L << 30, PROT_READ | PROT_WRITE, MAP_NORESERVE), 1));
+    SHOW(wait(NULL) > 0);
+    for (long distance = PAGE; distance <= 1L << 30; distance *= 64) {
+        wild = unmapped_after(page, distance);
+        SHOW(touch(wild, 0)), SHOW(touch(wild, 1)), SHOW(getrandom(wild, 1, 0));
+    }
+    pid_t child = fork();
+    if (child == 0) {
+        sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = exit_with_code, .sa_flags = SA_SIGINFO}, NULL);
+        _exit(*(volatile char *)unmapped_after(page, 1 << 20));
+    }
+    SHOW(outcome(child));
+    // These lie between mappings, and where one was before it moved.
+    char *far = anonymous(page + (8L << 30), PAGE, PROT_READ | PROT_WRITE, 0);
+    SHOW(touch(far, 1)), SHOW(touch(unmapped_after(page, 1 << 20), 1));
+    char *reserved = anonymous(NULL, 3 * PAGE, PROT_NONE, 0);
+    SHOW(mremap(reserved, PAGE, 2 * PAGE, MREMAP_MAYMOVE) != reserved), SHOW(touch(reserved, 1));
+    SHOW(munmap(reserved + 2 * PAGE, PAGE));
+    SHOW(failed(mremap(reserved + PAGE, 2 * PAGE, 4 * PAGE, MREMAP_MAYMOVE))), SHOW(touch(reserved + 2 * PAGE, 1));
+}
+
 // Root may do anything, and simulated processes are not root.
 static void give_up_privileges(void) {
     if (geteuid() == 0) chown(".", 65534, 65534), setgid(65534), setuid(65534);
@@ -1178,6 +1211,6 @@ int main(int count, char **arguments) {
     SUITE(shared_mappings) SUITE(protection) SUITE(file_details) SUITE(closing) SUITE(thread_state)
     SUITE(families) SUITE(private_mappings) SUITE(ports) SUITE(child)
     SUITE(permissions) SUITE(bad_arguments) SUITE(socket_options) SUITE(static_data) SUITE(generated_code)
-    SUITE(server_settings) SUITE(doubtful_code) SUITE(main_stack)
+    SUITE(server_settings) SUITE(doubtful_code) SUITE(main_stack) SUITE(wild_pointers)
     return 0;
 }
