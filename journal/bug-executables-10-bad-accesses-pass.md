@@ -31,4 +31,4 @@ static data moves between processes in pieces that each have one protection. Tes
 
 **Review.** Thirty-odd accesses were compared with Linux. Running a file's constants or the main stack, and using memory past the heap's end, still passed, and
 `mprotect` across a hole succeeded. All four are fixed, at the cost of an `mprotect` for each `brk`; tests: the suites `doubtful_code` and `static_data`.
-A call into a closed library passed too ([review-123](bug-review-123-library-outlives-dlclose.md)). A wild pointer to an address that `mmap` has yet to hand out still does ([review-221](bug-review-machine-221-wild-pointer.md)).
+A call into a closed library passed too ([review-123](bug-review-123-library-outlives-dlclose.md)). So did a wild pointer to an address that `mmap` had yet to hand out ([review-221](bug-review-machine-221-wild-pointer.md)).

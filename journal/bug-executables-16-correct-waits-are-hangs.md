@@ -42,6 +42,8 @@ At first a part of a jump to a count could pass for a system call that had been 
 Only real calls are looked at now. Test: `under_an_emulator_no_jump_to_a_stub_is_taken_for_a_system_call`.
 
 Still open (`tests/audit/run executables-16`): loops in generated code, in functions that use AVX or have no unwinding table, and with no five bytes for a jump. A loop that waits over a second inside an outer loop with no way out is also left to the watchdog.
+No fix was built for those. A thread must be stopped at the same instruction in every run, so a timer will not do, and emulators have no hardware counters. That leaves running such code from copies,
+which made Node five times as slow ([executables-18](bug-executables-18-real-processor-shows.md)), and a switch of threads would have to save AVX's registers too.
 
 **Review.** C++ from GCC and Clang, Rust and Go, in 13 builds, and other programs, among them Python, Perl, LuaJIT, Node and OpenSSL, printed what they do on Linux.
 Small functions in assembly did not: see [review-220](bug-review-machine-220-rewriting-breaks-correct-code.md).

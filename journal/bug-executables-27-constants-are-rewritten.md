@@ -27,4 +27,4 @@ its page cannot run under an emulator.
 **Review.** A table of the bytes of `syscall`, `cpuid` and `rdtsc` is now left alone (suite `protection`).
 
 **Review.** A table was still rewritten if it lay inside a function's own size, or if code named only its middle. Now bytes in a function that it names itself and no jump or pointer leads to
-are left alone, and so is the whole of a gap that nothing leads into. Test: the suite `static_data`. A table in a function that only a pointer or another function names is still taken for code ([review-222](bug-review-machine-222-table-inside-a-function.md)).
+are left alone, and so is the whole of a gap that nothing leads into. Test: the suite `static_data`. A table in a function that only a pointer or another function names was still taken for code ([review-222](bug-review-machine-222-table-inside-a-function.md)).

@@ -17,4 +17,4 @@ The instructions on the loop's direct jumps are followed, and it goes by the fir
 ## Cost
 Such findings can get new IDs.
 
-**Review.** A ring of three conditional tail calls, and a loop that throws a C++ exception, each kept one name over three replays. The latter is named after the function that throws. Tail calls through pointers did not keep one: [review-245](bug-review-tester-245-indirect-tail-calls.md).
+**Review.** A ring of three conditional tail calls, and a loop that throws a C++ exception, each kept one name over three replays. The latter is named after the function that throws. Tail calls through pointers did not keep one until [review-245](bug-review-tester-245-indirect-tail-calls.md).

@@ -1,16 +1,25 @@
-# review-223: the jump to a preemption point's stub can cover a computed label
+# review-223: the jump to a stub could cover a computed label (partly fixed)
 
 ## How it showed
-The review that found review-220 entered a spin loop, in assembly, at a label that it computed from another. The program crashed, as it does on ed49ed1e.
+The review that found review-220 entered a spin loop, in assembly, at a label that it computed from another. The program crashed, as it does on ed49ed1e. Found by the reviewer of executables-16.
 
 ## Cause
 The jump to a stub takes five bytes, and may cover several instructions. The loader avoids the labels that the file names, but cannot know those that are computed.
 
 ## Fix
-Open, and none was tried. Counts of turns now cover less in functions that may have such labels. Doing the same here would make traps of some preemption points and drop others, also in the C library.
+A function may hide labels if it has a computed jump, and its code, a call or a pointer gives an address inside it. There the five bytes of a jump now lie within one instruction.
+Where no instruction is long enough, the site traps, so no preemption point is lost. A count of turns no longer joins a branch to its test there either.
+
+In every function, a covered instruction that starts after those five bytes is now a trap that leads to its place in the stub. That is the usual shape of a system call.
+
+**Still open:** an address that is computed with no such sign, as by adding to a pointer to the function. No compiler does that. Treating the sites of every function in this way was tried:
+two checked seeds then took 17 s of CPU and not 3 for chainkv, 14 and not 1.3 for gRPC, and 39 and not 18 for etcd. It was not kept, since it does not close the gap.
+Counts of turns would have to go too, wherever a loop has no long instruction, and those loops would be `unsupported` again ([executables-16](bug-executables-16-correct-waits-are-hangs.md)).
 
 ## Test
-`tests/audit/run review-223`, an expected failure. What the program does depends on where the stub lies, so it only reports.
+`a_function_can_jump_to_any_label_that_it_computes` in `reprise/linux/tests/linux/conformance.rs`. Each of its seven cases fails without the fix.
+`tests/audit/run review-223` shows what is open.
 
 ## Cost
-None yet.
+One more trap in glibc, one in libgcc and 40 in Node, and none in chainkv, etcd, Redis or RocksDB. [review-221](bug-review-machine-221-wild-pointer.md) has the measurement.
+With these three fixes, the trace hashes of Redis and RocksDB change. The six plans in `examples/chainkv/bugs` and the ten in `examples/published` keep their verdicts and hashes.

@@ -15,6 +15,8 @@ Instructions such as `rcpps`, `fsin` and `rdrand` have no fixed answer. The driv
 nondeterminism, with the property `instruction`. One that is only linked does no harm. The list is the one for executables. Both rewrites now cover assembly code whose symbol has no size.
 
 Still open: disassembly cannot see code that a handler generates, or one instruction inside another. Only a replay elsewhere shows those.
+No fix was built. No processor can be made to trap `rcpps`, so each page that holds its opcode anywhere would have to run from checked copies, and about a sixth of glibc's pages
+hold such an opcode ([executables-18](bug-executables-18-real-processor-shows.md)).
 
 ## Test
 `a_build_and_its_c_library_see_the_same_processor_everywhere` and `a_replay_with_the_recorded_hash_and_another_verdict_differs`, in the driver's `supervision` tests.

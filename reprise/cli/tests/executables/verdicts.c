@@ -146,6 +146,20 @@ TAIL_CALLS static void wait_for_votes(void) {
     call_election();
 }
 
+// The same through pointers, in memory and in a register.
+TAIL_CALLS static void await_answer(void), read_answer(void), announce(void);
+static void (*after_waiting)(void), (*volatile after_reading)(void) = announce, (*volatile after_announcing)(void) = await_answer;
+TAIL_CALLS static void announce(void) { turns++, after_announcing(); }
+TAIL_CALLS static void read_answer(void) {
+    void (*next)(void) = after_reading;
+    __asm__("" : "+r"(next));
+    next();
+}
+TAIL_CALLS static void await_answer(void) {
+    for (int turn = 0; turn < 999000; turn++) turns++;
+    after_waiting();
+}
+
 static jmp_buf retry;
 static void give_up(void) { scan_log(), longjmp(retry, 1); }
 static void attempt(void) { give_up(); }
@@ -213,6 +227,7 @@ int main(int count, char **arguments) {
     if (IS("loop_beside_a_timer")) loop_beside_a_timer();
     if (IS("loop_over_functions")) loop_over_functions();
     if (IS("call_election")) call_election();
+    if (IS("announce")) after_waiting = read_answer, announce();
     if (IS("loop_by_jumps")) loop_by_jumps();
     if (IS("use_memory")) use_memory(atol(arguments[2]));
     if (IS("write_once")) write_once();

@@ -275,7 +275,7 @@ fn an_endless_loop_is_named_by_its_own_function_and_not_by_the_one_that_takes_th
 
 #[test]
 fn a_loop_of_tail_calls_or_of_long_jumps_has_one_name_wherever_it_is_stopped() {
-    for name in ["call_election", "loop_by_jumps"] {
+    for name in ["call_election", "announce", "loop_by_jumps"] {
         let replay = run(&system(&machine("node", &[name]), NO_FAULTS), 1, "replay 1");
         assert_eq!(replay["violation"]["symptom"], format!("in {name}"));
     }

@@ -3,8 +3,9 @@
 
 use super::{Kernel, NEVER, Running};
 use crate::sys::switch::Exit;
+use crate::sys::traps::LoopSearch;
 use crate::{Report, Stack};
-use iced_x86::FlowControl;
+use iced_x86::{FlowControl, Instruction, OpKind, Register};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A function that has not returned after so many more of the watchdog's signals holds the loop.
@@ -15,33 +16,41 @@ const SIGNALS_MAX: u32 = 32;
 const TRAP: u64 = 8;
 /// So many time slices take about one simulated second.
 const SLICES_ON_TRUST: u32 = 512;
+/// No more instructions of a loop are examined.
+const INSTRUCTIONS_MAX: usize = 100_000;
+/// `int3`.
+const BREAKPOINT: u8 = 0xcc;
+
+/// Indirect jumps, each as its address and a target.
+type Jumps = BTreeSet<(u64, u64)>;
+
+/// What runs after an instruction, if the instruction says so and any call returns.
+fn successors(instruction: &Instruction) -> Option<Vec<u64>> {
+    let (next, target) = (instruction.next_ip(), instruction.near_branch_target());
+    match instruction.flow_control() {
+        FlowControl::Next | FlowControl::Call | FlowControl::IndirectCall => Some(vec![next]),
+        FlowControl::ConditionalBranch => Some(vec![next, target]),
+        FlowControl::UnconditionalBranch => Some(vec![target]),
+        _ => None,
+    }
+}
 
 impl Kernel {
     /// Whether every path from an address comes back to it, if the functions that it calls return.
     fn has_no_way_out(&self, start: u64) -> bool {
-        self.cycle_through(start, false).is_some()
+        self.cycle_through(start, None).is_some()
     }
 
     /// The instructions on the paths that lead from an address back to it. If some path does not,
-    /// there is no answer unless `may_be_left`.
-    fn cycle_through(&self, start: u64, may_be_left: bool) -> Option<BTreeSet<u64>> {
-        const INSTRUCTIONS_MAX: usize = 100_000;
-        let skip_count = |address: u64| {
-            let module = self.memory().module_at(address);
-            module.map_or(address, |it| it.base + it.executable.skip_count(address - it.base))
-        };
-        let start = skip_count(start);
+    /// there is no answer, unless it is known which indirect jumps the thread takes.
+    fn cycle_through(&self, start: u64, taken: Option<&Jumps>) -> Option<BTreeSet<u64>> {
+        let (start, skip_count) = (self.skip_count(start), |it| self.skip_count(it));
         let (mut sources, mut unvisited) = (BTreeMap::from([(start, Vec::new())]), vec![start]);
         while let Some(address) = unvisited.pop() {
-            let instruction = self.instruction_at(address);
-            let (next, target) = (instruction.next_ip(), instruction.near_branch_target());
-            let successors = match instruction.flow_control() {
+            let successors = match successors(&self.instruction_at(address)) {
                 _ if sources.len() > INSTRUCTIONS_MAX => return None,
-                FlowControl::Next | FlowControl::Call | FlowControl::IndirectCall => vec![next],
-                FlowControl::ConditionalBranch => vec![next, target],
-                FlowControl::UnconditionalBranch => vec![target],
-                _ if may_be_left => Vec::new(),
-                _ => return None,
+                Some(direct) => direct,
+                None => taken?.range((address, 0)..=(address, u64::MAX)).map(|it| it.1).collect(),
             };
             for successor in successors.into_iter().map(skip_count) {
                 unvisited.extend((!sources.contains_key(&successor)).then_some(successor));
@@ -52,7 +61,78 @@ impl Kernel {
         while let Some(address) = unvisited.pop() {
             unvisited.extend(sources[&address].iter().filter(|&&it| returning.insert(it)));
         }
-        (may_be_left || returning.len() == sources.len()).then_some(returning)
+        (taken.is_some() || returning.len() == sources.len()).then_some(returning)
+    }
+
+    fn skip_count(&self, address: u64) -> u64 {
+        let module = self.memory().module_at(address);
+        module.map_or(address, |it| it.base + it.executable.skip_count(address - it.base))
+    }
+
+    /// Only running an indirect jump shows where it leads. So this runs the thread on, with a
+    /// breakpoint on each that can be reached from an address.
+    fn watch_indirect_jumps(&mut self, start: u64, search: &LoopSearch) -> Jumps {
+        let (mut taken, mut breakpoints) = (Jumps::new(), BTreeMap::new());
+        let (mut visited, mut unvisited) = (BTreeSet::new(), vec![start]);
+        let limit = search.signals() + SIGNALS_PER_FUNCTION;
+        while search.signals() < limit {
+            while let Some(address) = unvisited.pop().map(|it| self.skip_count(it)) {
+                if visited.len() < INSTRUCTIONS_MAX && visited.insert(address) {
+                    let instruction = self.instruction_at(address);
+                    unvisited.extend(successors(&instruction).unwrap_or_default());
+                    if instruction.is_jmp_near_indirect()
+                        && let Some(byte) = self.memory().replace_code(address, BREAKPOINT)
+                    {
+                        breakpoints.insert(address, (instruction, byte));
+                    }
+                }
+            }
+            if breakpoints.is_empty() {
+                break;
+            }
+            let exit = self.run_unscheduled();
+            let address = self.thread().registers.rip.wrapping_sub(1);
+            match exit {
+                Exit::Spinning => {}
+                Exit::Fault { signal: libc::SIGILL, .. } if self.enter_stub() => {}
+                Exit::Fault { signal: libc::SIGTRAP, .. }
+                    if let Some((jump, _)) = breakpoints.get(&address)
+                        && let Some(target) = self.target_of(jump) =>
+                {
+                    self.thread().registers.rip = target;
+                    taken.insert((address, target));
+                    unvisited.push(target);
+                }
+                _ => break,
+            }
+        }
+        // Later runs use the same pages.
+        for (address, (_, byte)) in breakpoints {
+            self.memory().replace_code(address, byte);
+        }
+        taken
+    }
+
+    /// Where an indirect jump would take the current thread.
+    fn target_of(&self, jump: &Instruction) -> Option<u64> {
+        let registers = &self.threads[self.current].registers;
+        let value = |register: Register| match register {
+            Register::FS => Some(registers.fs),
+            _ if register.is_segment_register() => Some(0),
+            _ => {
+                register.is_gpr().then(|| registers.by_number()[register.full_register().number()])
+            }
+        };
+        match jump.op0_kind() {
+            OpKind::Register => value(jump.op0_register()),
+            _ => self.memory().read(jump.virtual_address(0, 0, |it, _, _| value(it))?).ok(),
+        }
+    }
+
+    /// Runs the current thread with no regard to its time slice.
+    fn run_unscheduled(&mut self) -> Exit {
+        let mut countdown = u64::MAX;
+        self.arena.processor.run(&mut self.threads[self.current].registers, &mut countdown)
     }
 
     /// Whether time alone would make some other code of the node run.
@@ -90,8 +170,7 @@ impl Kernel {
             let limit =
                 SIGNALS_MAX.min(signals + if call.is_some() { SIGNALS_PER_FUNCTION } else { 1 });
             while signals < limit {
-                let (Kernel { threads, arena, .. }, mut countdown) = (&mut *self, u64::MAX);
-                match (arena.processor.run(&mut threads[current].registers, &mut countdown), call) {
+                match (self.run_unscheduled(), call) {
                     // After a `longjmp`, later calls overwrite the trap.
                     (Exit::Spinning, Some(call)) if self.memory().read(call.slot) != Ok(TRAP) => {
                         (signals, left_by_a_jump) = (signals + 1, call.slot);
@@ -116,8 +195,13 @@ impl Kernel {
 impl Running<'_> {
     /// On Linux other threads would have had their turns by now, and might have ended the loop.
     pub(super) fn report_spinning(&mut self, another_is_runnable: bool) {
+        let search = LoopSearch::begin();
         let (mut stack, address) = self.find_loop();
-        let cycle = address.and_then(|it| self.cycle_through(it, true)).unwrap_or_default();
+        let cycle = address.and_then(|it| {
+            let taken = self.watch_indirect_jumps(it, &search);
+            self.cycle_through(it, Some(&taken))
+        });
+        let cycle = cycle.unwrap_or_default();
         // Tail calls can spread a loop over several functions, so it goes by the first of their names.
         let first = cycle.iter().filter_map(|&it| self.function_at(self.current, it)).min();
         if let Some((frame, function)) = stack.frames.first_mut().zip(first) {

@@ -107,7 +107,7 @@ impl Kernel {
         Ok(())
     }
 
-    /// Sends the thread to the stub of a site that had no room for a jump, if it is at one.
+    /// Sends the thread to its stub, if it is at a trap that stands for a moved instruction.
     pub(super) fn enter_stub(&mut self) -> bool {
         let rip = self.thread().registers.rip;
         let stub = self

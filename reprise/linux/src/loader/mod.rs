@@ -3,6 +3,7 @@
 //! Addresses here are those in the file. A position-independent file is later placed at some
 //! *base*, which is added to all of them. The base of a file with a fixed address is zero.
 
+mod constants;
 mod elf;
 mod functions;
 mod lines;
@@ -188,9 +189,9 @@ impl Executable {
         })
     }
 
-    /// The stub to run in place of the instruction here, if that had no room for a jump.
+    /// Where to run the instruction that was here, if it had no room for a jump or lies behind one.
     pub fn stub_for_trap(&self, address: u64) -> Option<u64> {
-        self.stubs.traps.get(&address).copied()
+        self.stubs.traps.get(&address).copied().or_else(|| self.stubs.covered_instruction(address))
     }
 
     /// The address that an instruction had before it was moved to a stub.
@@ -209,7 +210,7 @@ impl Executable {
         Some(self.original_address(count.start))
     }
 
-    /// Where to run the instruction that was at an address. A jump to a count of turns may cover that.
+    /// Where to run the instruction that was at an address. A jump to a stub may cover that.
     pub fn runnable_address(&self, address: u64) -> u64 {
         self.stubs.covered_instruction(address).unwrap_or(address)
     }

@@ -1,6 +1,7 @@
 //! Finds the instructions that reach the world or that another thread could wait for, and replaces
 //! each with a jump to a stub.
 
+use super::constants::{self, TABLE_BYTES_MAX};
 use super::elf::{Elf, Layout};
 use super::functions::Functions;
 use super::loops::{
@@ -17,8 +18,10 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 pub(super) const JUMP_BYTES: u64 = 5;
+/// No instruction starts with this byte, so it raises SIGILL.
+const TRAP: u8 = 0x06;
 /// A signal's return stub.
-const SIGRETURN: [u8; 9] = [0x48, 0xc7, 0xc0, 15, 0, 0, 0, 0x0f, 0x05];
+pub(super) const SIGRETURN: [u8; 9] = [0x48, 0xc7, 0xc0, 15, 0, 0, 0, 0x0f, 0x05];
 
 pub(super) struct Rewritten {
     /// The stubs' code, which belongs just after the file's last page.
@@ -48,15 +51,19 @@ pub(super) fn rewrite(
     pieces.retain(|piece| {
         code.clear();
         code.extend(decode(memory, piece));
+        // A long gap holds many functions, which are not judged as one.
+        let known_end = functions.at(piece.start).map_or(piece.start, |it| it.range.end);
+        let known = &code[..code.partition_point(|it| it.ip() < known_end)];
+        let is_gap_short = piece.end.saturating_sub(known_end) <= TABLE_BYTES_MAX;
         stubs.surroundings = Surroundings {
+            may_hide_labels: targets.may_hide_labels(if is_gap_short { &code } else { known }),
             may_preempt: !code.iter().any(uses_wide_registers),
             takes_locks_by_exchange: functions.at(piece.start).is_some_and(owners::is_slow_path),
         };
         (0..code.len())
             .filter_map(|index| endless_loop(&code, index))
             .for_each(|range| stubs.add_endless_loop(range));
-        let constants = constants_from(&code, piece, functions, &targets, memory);
-        let is_constant = find_constants(&code, constants, &targets);
+        let is_constant = constants::find(&code, piece, functions, &targets, memory);
         doubtful_pages.extend(doubtful(&code, &is_constant).map(|it| it.ip() / PAGE * PAGE));
         let site = |index: usize| site(&code, index, &getters).filter(|_| !is_constant[index]);
         let mut sites = Vec::from_iter((0..code.len()).map(site));
@@ -126,10 +133,7 @@ fn decode<'a>(memory: &'a Layout, range: &Range<u64>) -> Decoder<'a> {
 /// `syscall` in such a gap, and a stripped program without unwinding tables is one large gap.
 fn pieces_of_code(elf: &Elf, functions: &Functions, memory: &Layout) -> Vec<Range<u64>> {
     let is_plausible = |range: &Range<u64>| {
-        let is_odd = |it: Instruction| {
-            it.is_invalid() || it.is_privileged() && it.mnemonic() != Mnemonic::Hlt
-        };
-        !range.is_empty() && !decode(memory, range).into_iter().any(is_odd)
+        !range.is_empty() && !decode(memory, range).into_iter().any(|it| constants::is_odd(&it))
     };
     let mut pieces: Vec<Range<u64>> = Vec::new();
     for section in elf.code() {
@@ -155,60 +159,9 @@ fn pieces_of_code(elf: &Elf, functions: &Functions, memory: &Layout) -> Vec<Rang
     pieces
 }
 
-/// Where the part of a piece begins that may be a table of constants: in a short gap after a
-/// function, if an instruction or a pointer names an address there. Nothing there is changed. If it is
-/// code after all, the backstop catches its system calls.
-fn constants_from(
-    code: &[Instruction],
-    piece: &Range<u64>,
-    functions: &Functions,
-    targets: &Targets,
-    memory: &Layout,
-) -> u64 {
-    const TABLE_BYTES_MAX: u64 = 16 << 10;
-    let gap =
-        functions.at(piece.start).map_or(piece.start, |it| it.range.end).min(piece.end)..piece.end;
-    let is_short = gap.end - gap.start <= TABLE_BYTES_MAX && !functions.0.is_empty();
-    let mut named = targets.operands.range(gap.clone()).copied().filter(|_| is_short);
-    let Some(first) = named.find(|&it| !memory.at(it).starts_with(&SIGRETURN)) else {
-        return piece.end;
-    };
-    // Code may name the middle of a table. What lies before is code only if something leads there.
-    let last = code[..code.partition_point(|it| it.ip() < gap.start)].last();
-    let is_reached = last.is_some_and(falls_through) || targets.has_entry_in(gap.start..first);
-    if is_reached { first } else { gap.start }
-}
-
-fn falls_through(instruction: &Instruction) -> bool {
+pub(super) fn falls_through(instruction: &Instruction) -> bool {
     use FlowControl::{Exception, IndirectBranch, Return, UnconditionalBranch};
     !matches!(instruction.flow_control(), Exception | IndirectBranch | Return | UnconditionalBranch)
-}
-
-/// Says for each instruction whether it may really be constants. Besides all from `after_function`
-/// on, that is a table inside a function: from an address that the function names and no jump leads
-/// to, up to the next that a jump or a pointer does lead to.
-fn find_constants(code: &[Instruction], after_function: u64, targets: &Targets) -> Vec<bool> {
-    let span =
-        code.get(1).zip(code.last()).map_or(0..0, |(second, last)| second.ip()..last.next_ip());
-    let named = code.iter().filter(|it| it.op_kinds().any(|it| it == OpKind::Memory));
-    let named = named.map(Instruction::memory_displacement64).filter(|it| span.contains(it));
-    let named = BTreeSet::from_iter(named.filter(|it| targets.operands.contains(it)));
-    if named.is_empty() {
-        return code.iter().map(|it| it.ip() >= after_function).collect();
-    }
-    let (mut jumped_to, mut is_reached, mut is_table) = (BTreeSet::new(), true, false);
-    let is_constant = |it: &Instruction| {
-        let is_named = named.range(it.ip()..it.next_ip()).next().is_some();
-        is_reached |=
-            jumped_to.contains(&it.ip()) || !is_named && targets.pointers.contains(&it.ip());
-        is_table = !is_reached && (is_table || is_named);
-        if !is_table {
-            jumped_to.insert(it.near_branch_target());
-            is_reached &= falls_through(it);
-        }
-        is_table || it.ip() >= after_function
-    };
-    code.iter().map(is_constant).collect()
 }
 
 /// The instructions among the constants that ask the processor, if those could be a function.
@@ -268,15 +221,17 @@ fn rewrite_piece(
         if window.is_none() && is_optional {
             continue;
         }
+        // A label behind the jump finds a trap, but one inside it would run a part of its distance.
+        let window = window.filter(|it| {
+            !stubs.surroundings.may_hide_labels || code[it.start].len() as u64 >= JUMP_BYTES
+        });
         let moved = window.clone().unwrap_or(index..index + 1);
         let (start, end) = (code[moved.start].ip(), code[moved.end - 1].next_ip());
         let Some(stub) = stubs.add(&code[moved.clone()], &sites[moved.clone()]) else { continue };
         if window.is_some() {
             jump_to_stub(memory, start..end, stub);
         } else {
-            let bytes = memory.get_mut(start..end);
-            bytes.fill(0xcc);
-            bytes[..2].copy_from_slice(&[0x0f, 0x0b]); // ud2
+            memory.get_mut(start..end).fill(TRAP);
             stubs.add_trap(start, stub);
         }
         done = moved.end;
@@ -298,7 +253,7 @@ fn remove_jumps_past_locks(code: &mut [Instruction], is_constant: &[bool], memor
 
 pub(super) fn jump_to_stub(memory: &mut Layout, window: Range<u64>, stub: u64) {
     let (distance, bytes) = ((stub - window.start - JUMP_BYTES) as u32, memory.get_mut(window));
-    bytes.fill(0xcc);
+    bytes.fill(TRAP);
     bytes[0] = 0xe9;
     bytes[1..5].copy_from_slice(&distance.to_le_bytes());
 }

@@ -36,6 +36,8 @@ pub(super) enum Site {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Surroundings {
     pub may_preempt: bool,
+    /// Any of its instructions may be the target of a computed jump.
+    pub may_hide_labels: bool,
     /// Elsewhere `xchg` gives a Rust mutex up, and only `cmpxchg` takes one.
     pub takes_locks_by_exchange: bool,
 }
@@ -53,7 +55,7 @@ pub(super) struct StubMap {
     pub endless_loops: Vec<Range<u64>>,
     /// The code that counts turns of loops, in order.
     counts: Vec<Range<u64>>,
-    /// The addresses that lie inside the jumps to that code, in order, with those of their instructions now.
+    /// The addresses that lie inside the jumps to stubs, in order, with those of their instructions now.
     covered: Vec<(u32, u32)>,
 }
 
@@ -63,7 +65,7 @@ impl StubMap {
         before.last().map_or(address, |it| it.1.into())
     }
 
-    /// Where an instruction is now, if the jump to a count of turns covers it and starts before it.
+    /// Where an instruction is now, if the jump to a stub covers it and starts before it.
     pub fn covered_instruction(&self, address: u64) -> Option<u64> {
         let index = self.covered.binary_search_by_key(&address, |it| it.0.into()).ok()?;
         Some(self.covered[index].1.into())
@@ -110,7 +112,7 @@ impl Stubs {
 
     /// Returns the stub's address, unless one of the instructions cannot be encoded there.
     pub fn add(&mut self, moved: &[Instruction], sites: &[Option<Site>]) -> Option<u64> {
-        let (stub, mut countdowns) = (self.here(), Vec::new());
+        let (stub, first, mut countdowns) = (self.here(), self.map.origins.len(), Vec::new());
         for (instruction, site) in moved.iter().zip(sites) {
             self.stands_for(instruction.ip());
             match site {
@@ -149,6 +151,8 @@ impl Stubs {
         let next = moved.last()?.next_ip();
         self.stands_for(next);
         self.jump(next)?;
+        let covered = &self.map.origins[first + 1..first + moved.len()];
+        self.map.covered.extend(covered.iter().map(|&(now, origin)| (origin, now)));
 
         for (resume, origin) in countdowns {
             let (distance, end) = ((self.here() - resume) as u32, (resume - self.start) as usize);
@@ -173,15 +177,6 @@ impl Stubs {
         }
         self.map.counts.push(start..self.here());
         start
-    }
-
-    /// Ends such a stub with the instructions that its jump replaces.
-    pub fn add_counted(&mut self, moved: &[Instruction]) -> Option<()> {
-        let first = self.map.origins.len();
-        self.add(moved, &vec![None; moved.len()])?;
-        let covered = &self.map.origins[first + 1..first + moved.len()];
-        self.map.covered.extend(covered.iter().map(|&(now, origin)| (origin, now)));
-        Some(())
     }
 
     pub fn jump(&mut self, target: u64) -> Option<()> {

@@ -5,22 +5,32 @@
 //! that looks like a target counts as one.
 
 use super::elf::{Elf, Layout};
-use iced_x86::{Code, Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic};
+use iced_x86::{Code, Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic, OpKind};
 use object::{Object, ObjectSymbol, SymbolKind};
 use std::collections::BTreeSet;
 use std::ops::Range;
+
+/// Whether a function has as many computed jumps as an interpreter, with one for each of its handlers.
+pub(super) fn is_interpreter(code: &[Instruction]) -> bool {
+    const HANDLERS_MIN: usize = 8;
+    code.iter().filter(|it| it.is_jmp_near_indirect()).count() >= HANDLERS_MIN
+}
 
 pub(super) struct Targets {
     code: Range<u64>,
     bits: Vec<u64>,
     /// Likewise a bit for each address, which says whether an instruction starts there.
     starts: Vec<u64>,
+    /// Likewise, whether another piece of code jumps there or calls it.
+    entered: Vec<u64>,
     /// The addresses that an instruction jumps to or computes, or that a relocation gives, in order.
     pub entries: Vec<u64>,
     /// The addresses within the code that some instruction loads from or computes.
     pub operands: BTreeSet<u64>,
     /// Those of them that the file's data gives.
     pub pointers: BTreeSet<u64>,
+    /// Those that are surely data: an instruction loads from there, or a symbol says so.
+    pub data: BTreeSet<u64>,
 }
 
 impl Targets {
@@ -30,11 +40,13 @@ impl Targets {
         let bits = vec![0; (code.end - code.start) as usize / 64 + 1];
         let mut targets = Targets {
             starts: bits.clone(),
+            entered: bits.clone(),
             bits,
             code,
             entries: Vec::new(),
             operands: BTreeSet::new(),
             pointers: BTreeSet::new(),
+            data: BTreeSet::new(),
         };
         let (mut tables, mut instruction) = (BTreeSet::new(), Instruction::default());
         for piece in pieces {
@@ -45,8 +57,12 @@ impl Targets {
                 decoder.decode_out(&mut instruction);
                 let offset = instruction.ip() - targets.code.start;
                 targets.starts[offset as usize / 64] |= 1 << (offset % 64);
-                if targets.insert(instruction.near_branch_target()) {
-                    targets.entries.push(instruction.near_branch_target());
+                let target = instruction.near_branch_target();
+                if targets.insert(target) {
+                    targets.entries.push(target);
+                    let offset = target - targets.code.start;
+                    targets.entered[offset as usize / 64] |=
+                        u64::from(!piece.contains(&target)) << (offset % 64);
                 }
                 // Calls return to the next instruction, and exceptions land after calls and jumps.
                 let falls_through = instruction.mnemonic() == Mnemonic::Syscall
@@ -61,6 +77,11 @@ impl Targets {
                     && (is_fixed || instruction.is_ip_rel_memory_operand())
                 {
                     targets.operands.insert(instruction.memory_displacement64());
+                    if instruction.is_ip_rel_memory_operand()
+                        && instruction.mnemonic() != Mnemonic::Lea
+                    {
+                        targets.data.insert(instruction.memory_displacement64());
+                    }
                 }
                 if is_fixed
                     && instruction.code() == Code::Mov_r32_imm32
@@ -114,8 +135,8 @@ impl Targets {
         let words = data.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word));
         self.pointers =
             relocated.into_iter().chain(words).filter(|it| self.code.contains(it)).collect();
-        self.operands
-            .extend(named.filter(|it| self.code.contains(it)).chain(self.pointers.iter().copied()));
+        self.data.extend(named.filter(|it| self.code.contains(it)));
+        self.operands.extend(self.data.iter().chain(&self.pointers));
     }
 
     /// Says whether the address is within the code.
@@ -128,6 +149,27 @@ impl Targets {
         is_code
     }
 
+    /// Whether a function may jump to a label that it computes from another, as in
+    /// `goto *(&&base + offset)`. Any of its instructions may then be a target.
+    pub fn may_hide_labels(&self, code: &[Instruction]) -> bool {
+        let mut jumps = code.iter().filter(|it| it.is_jmp_near_indirect()).peekable();
+        let (Some(_), [first, .., last]) = (jumps.peek(), code) else { return false };
+        let span = first.ip()..last.next_ip();
+        let names_a_label = |it: &Instruction| {
+            let constant = it.try_immediate(1).ok();
+            let address =
+                it.op_kinds().any(|it| it == OpKind::Memory).then(|| it.memory_displacement64());
+            let pushes_its_address = it.is_call_near() && it.near_branch_target() == it.next_ip();
+            pushes_its_address || constant.into_iter().chain(address).any(|it| span.contains(&it))
+        };
+        // The base may also come from a pointer, but an interpreter's pointers are its labels.
+        let is_pointed_into = self.operands.range(first.next_ip()..span.end).next().is_some();
+        code.iter().any(names_a_label)
+            || is_pointed_into
+                && jumps.any(|it| it.op0_kind() == OpKind::Register)
+                && !is_interpreter(code)
+    }
+
     pub fn has_entry_in(&self, range: Range<u64>) -> bool {
         self.entries
             .get(self.entries.partition_point(|&it| it < range.start))
@@ -138,6 +180,12 @@ impl Targets {
     pub fn is_between_instructions(&self, address: u64) -> bool {
         let offset = address.wrapping_sub(self.code.start);
         self.code.contains(&address) && self.starts[offset as usize / 64] & 1 << (offset % 64) == 0
+    }
+
+    /// Whether another piece of code jumps to an address, or calls it.
+    pub fn is_entered_from_outside(&self, address: u64) -> bool {
+        let offset = address - self.code.start;
+        self.entered[offset as usize / 64] & 1 << (offset % 64) != 0
     }
 
     pub fn contains(&self, address: u64) -> bool {

@@ -4,7 +4,7 @@
 use super::elf::Layout;
 use super::rewrite::{JUMP_BYTES, jump_to_stub};
 use super::stubs::Stubs;
-use super::targets::Targets;
+use super::targets::{Targets, is_interpreter};
 use iced_x86::{
     Code, FlowControl, Instruction, InstructionInfoFactory, Mnemonic, OpAccess, OpKind, Register,
 };
@@ -12,8 +12,7 @@ use std::ops::Range;
 
 /// So much of a loop, in instructions, is examined.
 const BODY_MAX: usize = 256;
-/// An interpreter may loop by computed jumps alone, with one at the end of each of its handlers.
-const HANDLERS_MIN: usize = 8;
+/// An interpreter may loop by computed jumps alone, so a count goes within so many instructions of each.
 const HANDLER_END: usize = 4;
 
 /// `is_taken` says which instructions are in stubs already, or may be constants.
@@ -24,8 +23,8 @@ pub(super) fn count(
     stubs: &mut Stubs,
     memory: &mut Layout,
 ) {
-    let is_interpreter = code.iter().filter(|it| it.is_jmp_near_indirect()).count() >= HANDLERS_MIN;
-    let may_hide_labels = may_hide_labels(code);
+    let is_interpreter = is_interpreter(code);
+    let may_hide_labels = targets.may_hide_labels(code);
     for (last, branch) in code.iter().enumerate() {
         let first = if is_interpreter && branch.is_jmp_near_indirect() {
             last.saturating_sub(HANDLER_END)
@@ -47,18 +46,6 @@ pub(super) fn count(
         insert_count(&code[place.clone()], stubs, memory);
         is_taken[place].fill(true);
     }
-}
-
-/// Whether a function may jump to a label that it computes from another, as in `goto *(&&base + offset)`.
-fn may_hide_labels(code: &[Instruction]) -> bool {
-    let span = code.first().zip(code.last()).map_or(0..0, |(a, b)| a.ip()..b.next_ip());
-    let names_a_label = |it: &Instruction| {
-        let constant = it.try_immediate(1).ok();
-        let address =
-            it.op_kinds().any(|it| it == OpKind::Memory).then(|| it.memory_displacement64());
-        constant.into_iter().chain(address).any(|it| span.contains(&it))
-    };
-    code.iter().any(Instruction::is_jmp_near_indirect) && code.iter().any(names_a_label)
 }
 
 /// Where the loop that ends some code starts, if there is one and it may wait.
@@ -99,12 +86,11 @@ fn room(
 ) -> Option<Range<usize>> {
     let (instruction, mut first) = (&code[last], last);
     let fits = |first: usize| instruction.next_ip() - code[first].ip() >= JUMP_BYTES;
-    // A label that `targets` lacks may follow padding, but does not part a branch from what it tests.
+    // A label that `targets` lacks may follow padding.
     let may_be_label = |at: usize| {
-        let is_tested = code[at].rflags_read() & code[at - 1].rflags_modified() != 0;
-        targets.contains(code[at].ip())
+        may_hide_labels
+            || targets.contains(code[at].ip())
             || code[at - 1].mnemonic() == Mnemonic::Nop
-            || may_hide_labels && !is_tested
     };
     let is_branch = instruction.is_jcc_short_or_near() || instruction.is_jmp_near_indirect();
     while is_branch
@@ -147,7 +133,7 @@ fn insert_count(place: &[Instruction], stubs: &mut Stubs, memory: &mut Layout) -
         memory.get_mut(end - 4..end).copy_from_slice(&((stub - end) as u32).to_le_bytes());
     } else {
         let stub = stubs.count_turn(first.ip(), !sets_all_flags(first));
-        stubs.add_counted(place)?;
+        stubs.add(place, &vec![None; place.len()])?;
         jump_to_stub(memory, first.ip()..end, stub);
     }
     Some(())

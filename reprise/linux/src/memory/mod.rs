@@ -392,6 +392,17 @@ impl AddressSpace {
         self.has_constants_in(&(page..page + PAGE)) && !self.is_doubtful(page)
     }
 
+    /// Changes a byte of a file's code, and returns what it was. Other code is left alone.
+    pub fn replace_code(&self, address: u64, byte: u8) -> Option<u8> {
+        let page = address / PAGE * PAGE;
+        let module = self.module_at(address).filter(|_| self.is_rewritten(page))?;
+        let old = self.read(address).ok()?;
+        pages::protect(page..page + PAGE, Access::All);
+        pages::write(address, &[byte]);
+        module.executable.let_code_run(module.base);
+        Some(old)
+    }
+
     /// Whether a page is known to hold code that must not run freely.
     pub fn is_doubtful(&self, page: u64) -> bool {
         let by_loader = |it: &Module| {

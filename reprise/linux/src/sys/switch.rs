@@ -151,6 +151,13 @@ impl Registers {
         Registers { rip, rsp, ..Registers::default() }
     }
 
+    /// The general registers, in the order in which instructions number them.
+    pub fn by_number(&self) -> [u64; 16] {
+        let Registers { rax, rcx, rdx, rbx, rsp, rbp, rsi, rdi, .. } = *self;
+        let Registers { r8, r9, r10, r11, r12, r13, r14, r15, .. } = *self;
+        [rax, rcx, rdx, rbx, rsp, rbp, rsi, rdi, r8, r9, r10, r11, r12, r13, r14, r15]
+    }
+
     /// The first 18 words of a signal's `mcontext_t`, in its order.
     pub fn in_signal_order(&mut self) -> [&mut u64; 18] {
         let Registers { r8, r9, r10, r11, r12, r13, r14, r15, .. } = self;

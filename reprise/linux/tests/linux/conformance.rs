@@ -69,10 +69,22 @@ fn conforms(options: &[&str]) {
     }
 }
 
+fn compute_as_on_linux(cases: &[&str]) {
+    for options in [["-pie", "-fpie"], ["-no-pie", "-fno-pie"]] {
+        let program = Program::compile("delicate_code.c", &options);
+        let differs = |case: &&&str| {
+            let expected = program.run_for_real(case);
+            assert_eq!(expected.len(), 1, "{case}");
+            program.simulate(case, 1, json!([])).lines != expected
+        };
+        let wrong = Vec::from_iter(cases.iter().filter(differs));
+        assert!(wrong.is_empty(), "with {options:?}: {wrong:?}");
+    }
+}
+
 #[test]
 fn code_that_is_easy_to_break_by_rewriting_computes_what_it_would_on_linux() {
-    let program = Program::compile("delicate_code.c", &[]);
-    for case in [
+    compute_as_on_linux(&[
         "flags_across_a_call",
         "label_at_an_offset",
         "label_after_padding",
@@ -80,11 +92,31 @@ fn code_that_is_easy_to_break_by_rewriting_computes_what_it_would_on_linux() {
         "exchange_past_a_prefix",
         "skipped_load",
         "call_through_the_red_zone",
-    ] {
-        let expected = program.run_for_real(case);
-        assert_eq!(expected.len(), 1, "{case}");
-        assert_eq!(program.simulate(case, 1, json!([])).lines, expected, "{case}");
-    }
+    ]);
+}
+
+#[test]
+fn a_function_can_jump_to_any_label_that_it_computes() {
+    compute_as_on_linux(&[
+        "label_in_a_waiting_loop",
+        "label_before_a_call",
+        "label_at_a_call",
+        "label_at_an_exchange",
+        "label_at_a_branch",
+        "label_after_a_pointer",
+        "label_after_a_call",
+    ]);
+}
+
+#[test]
+fn a_table_inside_a_function_keeps_its_bytes_whoever_names_it() {
+    compute_as_on_linux(&[
+        "table_behind_a_pointer",
+        "table_beside_a_computed_jump",
+        "table_before_code",
+        "table_of_another_function",
+        "table_at_an_offset",
+    ]);
 }
 
 #[test]

@@ -20,6 +20,36 @@ FUNCTION(flags_across_a_call, "xor %eax, %eax; 1: inc %eax; cmp $5, %eax; call 3
 FUNCTION(label_at_an_offset, "mov $9, %eax; lea 1f(%rip), %rcx; add $2f - 1f, %rcx; test %rdi, %rdi; je 1f; jmp *%rcx\n"
                              "1: sub (%rdi), %eax; 2: test %eax, %eax; jg 1b; ret")
 
+// Such a label lies in a loop that waits, before a system call or an exchange, or just at a loop's branch.
+#define JUMP_TO_2 "lea 1f(%rip), %rcx; add $2f - 1f, %rcx; test %rdi, %rdi; je 1f; jmp *%rcx\n"
+FUNCTION(label_in_a_waiting_loop, "mov $1, %eax;" JUMP_TO_2 "1: mov (%rdi), %eax; 2: test %eax, %eax; je 1b; ret")
+FUNCTION(label_before_a_call, "mov $24, %edx;" JUMP_TO_2 "1: inc %edx; 2: mov %edx, %eax; syscall; ret")
+FUNCTION(label_at_a_call, "mov $24, %eax;" JUMP_TO_2 "1: mov $999, %eax; 2: syscall; ret")
+FUNCTION(label_at_an_exchange, "mov $5, %eax;" JUMP_TO_2 "1: add $1, %eax; 2: xchg %eax, (%rdi); add (%rdi), %eax; ret")
+FUNCTION(label_at_a_branch, "mov $9, %eax;" JUMP_TO_2 "1: sub (%rdi), %eax; cmp $0, %eax; 2: jg 1b; ret")
+
+// The first label comes from a pointer, or from a call.
+FUNCTION(label_after_a_pointer, "mov $1, %eax; mov 3f(%rip), %rcx; add $2f - 1f, %rcx; jmp *%rcx\n"
+                                "1: mov (%rdi), %eax; 2: test %eax, %eax; je 1b; ret; .pushsection .data; .balign 8; 3: .quad 1b; .popsection")
+FUNCTION(label_after_a_call, "mov $1, %eax; call 3f; 3: pop %rcx; add $2f - 3b, %rcx; jmp *%rcx\n"
+                             "1: mov (%rdi), %eax; 2: test %eax, %eax; je 1b; ret")
+
+// These tables read as a locked addition and a system call. The functions that hold them do not name them.
+#define TABLE(name, before, after)                                                                              \
+    extern const long name##_table;                                                                             \
+    FUNCTION(name##_holder, before "; " #name "_table: .byte 0xf0, 1, 7, 0x89, 0xd0, 0x0f, 0x05, " after)
+TABLE(pointed_to, "ret", "0xc3")
+TABLE(loaded, "jmp *%rdi", "0xc3")
+TABLE(no_code, "jmp *%rdi", "0x06, 0xc3")
+TABLE(unnamed, "ret", "0x90")
+TABLE(before_code, "jmp 1f", "0xc3; 1: mov $24, %eax; syscall; ret")
+static const long *volatile pointers[] = {&pointed_to_table, &no_code_table, &before_code_table};
+static long table_behind_a_pointer(void *unused) { return *pointers[0]; }
+static long table_beside_a_computed_jump(void *unused) { return *pointers[1]; }
+static long table_before_code(void *unused) { return *pointers[2] + before_code_holder(NULL); }
+static long table_of_another_function(void *unused) { return loaded_table; }
+__attribute__((noipa)) static long table_at_an_offset(void *function) { return *(long *)((char *)function + 1); }
+
 // The unwinder leads to such a label, and a compiler puts padding before it.
 FUNCTION(label_after_padding, "mov $9, %eax; call 4f; 1: sub (%rdi), %eax; jmp 2f; nop; 3: test %eax, %eax; jg 1b; ret\n"
                               "2: test %eax, %eax; jg 1b; ret; 4: addq $3b - 1b, (%rsp); ret")
@@ -51,4 +81,9 @@ int main(int count, char **arguments) {
     CASE(flags_across_a_call, NULL) CASE(label_at_an_offset, &word) CASE(label_after_padding, &word)
     CASE(jump_past_a_prefix, &word) CASE(exchange_past_a_prefix, &word) CASE(skipped_load, NULL)
     CASE(call_through_the_red_zone, NULL)
+    CASE(label_in_a_waiting_loop, &word) CASE(label_before_a_call, &word) CASE(label_at_a_call, &word)
+    CASE(label_at_an_exchange, &word) CASE(label_at_a_branch, &word) CASE(label_after_a_pointer, &word)
+    CASE(label_after_a_call, &word)
+    CASE(table_behind_a_pointer, NULL) CASE(table_beside_a_computed_jump, NULL) CASE(table_before_code, NULL)
+    CASE(table_of_another_function, NULL) CASE(table_at_an_offset, unnamed_holder)
 }
