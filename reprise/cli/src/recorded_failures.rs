@@ -26,6 +26,9 @@ impl<'a> RecordedFailures<'a> {
         let (mut failures, mut seen) = (Vec::new(), BTreeSet::new());
         for (occurrence, stored) in history.iter().enumerate() {
             let mut seeds = state.seeds_of(stored.campaign, &stored.finding.id)?;
+            seeds.extend(
+                state.totals(stored.campaign)?.also_showing(&stored.finding.failure_type).1,
+            );
             seeds.retain(|&seed| seen.insert((Profile::text(&stored.profile), seed)));
             seeds.sort_by_cached_key(|seed| !stored.finding.sample.contains(seed));
             failures.extend(seeds.into_iter().map(|seed| (seed, occurrence)));
@@ -74,8 +77,10 @@ impl<'a> RecordedFailures<'a> {
             }
         };
         // The run must get past all else that its campaign ignored, as it did then.
-        let FailureType { property, symptom, .. } = &finding.failure_type;
-        plan.report.stop_ignoring(property, symptom);
+        for finding in [finding, &self.history[0].finding] {
+            let FailureType { property, symptom, .. } = &finding.failure_type;
+            plan.report.stop_ignoring(property, symptom);
+        }
         Ok(Some(plan))
     }
 }

@@ -8,8 +8,9 @@ use reprise_driver::runner::BuildId;
 use reprise_plan::{Plan, Seed};
 use std::collections::BTreeMap;
 
-/// The most rechecks that one campaign makes, so that a long history cannot hold up a short hunt.
-const RECHECKS_MAX: usize = 64;
+/// Gone findings are rechecked only up to so many rechecks in all, so that a long history cannot hold
+/// up a short hunt.
+pub const RECHECKS_MAX: usize = 64;
 /// Once this many of a finding's failures have been read, those of older campaigns are not. Such a
 /// finding is never called gone.
 const FAILURES_READ_MAX: usize = 2_000_000;
@@ -25,11 +26,12 @@ pub struct Candidate<Name, Campaign> {
 }
 
 impl<Name, Campaign: Ord + Copy> Candidate<Name, Campaign> {
-    /// Those to recheck, and among how many gone findings the time for such is shared. Open findings
-    /// come first. If there are too many, they take turns from hunt to hunt.
+    /// Those to recheck, and among how many gone findings the time for such is shared. Every open
+    /// finding comes first. If there are too many gone ones, they take turns from hunt to hunt.
     pub fn choose(mut candidates: Vec<Self>) -> (Vec<Name>, usize) {
         candidates.sort_by_key(|it| (it.was_gone, it.rechecked_in));
-        candidates.truncate(RECHECKS_MAX);
+        let open = candidates.iter().filter(|it| !it.was_gone).count();
+        candidates.truncate(RECHECKS_MAX.max(open));
         let gone = candidates.iter().filter(|it| it.was_gone).count();
         (candidates.into_iter().map(|it| it.name).collect(), gone)
     }

@@ -12,7 +12,7 @@
 mod history;
 mod task;
 
-pub use history::{Candidate, History, Records, TaskSize};
+pub use history::{Candidate, History, RECHECKS_MAX, Records, TaskSize};
 pub use task::{Borrowed, RecheckTask, RecordedFailures};
 
 use crate::numbers::{counted, grouped};

@@ -136,6 +136,8 @@ struct Runs<'a, Charge> {
 /// How one run ended.
 enum End {
     Passed,
+    /// A failure that the plan ignores ended it early, so the bug may not have been due yet.
+    CutShort,
     /// It also says whether the run missed a probe that the finding's bug reaches.
     Failed {
         failure: Box<Failure>,
@@ -412,10 +414,12 @@ impl<'a, Charge: FnMut(Duration) -> bool> Runs<'a, Charge> {
         self.cpu += run.cpu;
         self.stopped |= !(self.charge)(run.cpu);
         let lacks_a_probe = self.task.finding.variations.lacks_a_probe(&self.catalog, &run);
+        let is_cut_short = run.outcome.as_ref().is_some_and(|outcome| outcome.cut_short);
         // A finding that its own campaign ignored is still failing if its plans note it.
         let ignored = run.outcome.and_then(|outcome| outcome.ignored).map(Failure::from);
         let own = ignored.filter(|failure| self.task.has_its_symptom(failure));
         let failure = run.failure.or(own).map(Box::new);
-        Ok(failure.map_or(End::Passed, |failure| End::Failed { failure, lacks_a_probe }))
+        let otherwise = if is_cut_short { End::CutShort } else { End::Passed };
+        Ok(failure.map_or(otherwise, |failure| End::Failed { failure, lacks_a_probe }))
     }
 }

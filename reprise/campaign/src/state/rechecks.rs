@@ -2,16 +2,71 @@
 
 use super::State;
 use super::column::{Json, json};
-use crate::recheck::{Candidate, History, Records, TaskSize};
-use crate::{Campaign, CampaignId, Error, Finding, Recheck, RecheckTask, StoredFinding};
+use crate::recheck::{Candidate, History, Records, Remaining, Reruns, TaskSize};
+use crate::{Campaign, CampaignId, Error, Finding, Profile, Recheck, RecheckTask, StoredFinding};
 use reprise_driver::runner::BuildId;
+use reprise_driver::triage::{FailureType, FindingId};
 use reprise_plan::{Plan, Seed};
 
 impl State {
     /// What a campaign learnt of other builds' findings by running their plans.
     pub fn rechecks(&self, campaign: CampaignId) -> Result<Vec<Recheck>, Error> {
         let query = "SELECT recheck FROM rechecks WHERE campaign = ?";
-        self.rows(query, [campaign], |row| json(row, 0))
+        let rechecks: Vec<Recheck> = self.rows(query, [campaign], |row| json(row, 0))?;
+        rechecks.into_iter().map(|recheck| self.as_it_counts(campaign, recheck)).collect()
+    }
+
+    /// A recheck cannot call a finding gone if it did not know of all its failures. A farm knows only
+    /// of its own, and an earlier hunt may have gone on since.
+    fn as_it_counts(&self, campaign: CampaignId, recheck: Recheck) -> Result<Recheck, Error> {
+        let Some(reruns) = recheck.reruns else { return Ok(recheck) };
+        if !recheck.is_gone() && recheck.gone_before.is_none() {
+            return Ok(recheck);
+        }
+        let mut history = self.history(&recheck.id)?;
+        history.retain(|it| it.campaign < campaign);
+        let mut failures = Vec::new();
+        for it in &history {
+            let first = history
+                .iter()
+                .position(|other| Profile::text(&other.profile) == Profile::text(&it.profile));
+            let seeds = self.seeds_of(it.campaign, &it.finding.id)?;
+            failures.extend(seeds.into_iter().map(|seed| (first, seed)));
+        }
+        failures.sort();
+        failures.dedup();
+        let is_copy = |campaign| self.origin(campaign).is_some();
+        let is_whole = failures.len() as u64 <= reruns.recorded
+            && (!is_copy(campaign) || history.iter().all(|it| is_copy(it.campaign)));
+        if is_whole {
+            return Ok(recheck);
+        }
+        let reruns = Reruns { symptom_seen: reruns.symptom_seen, ..Reruns::new(u64::MAX) };
+        Ok(Recheck { reruns: Some(reruns), gone_before: None, ..recheck })
+    }
+
+    /// A finding's history, and that of each earlier finding whose failures it has taken over: by
+    /// taking its name as an alias, or because they remained with this one's symptom after a fix.
+    pub fn history_with_forerunners(&self, id: &FindingId) -> Result<Vec<StoredFinding>, Error> {
+        let (mut all, mut next) = (self.history(id)?, 0);
+        while let Some(StoredFinding { campaign, finding, .. }) = all.get(next).cloned() {
+            next += 1;
+            let is_its = |it: &Remaining| {
+                it.count > 0 && FailureType::of(&it.failure) == finding.failure_type
+            };
+            let query = "SELECT recheck FROM rechecks WHERE campaign = ?";
+            let mut rechecks: Vec<Recheck> = self.rows(query, [campaign], |row| json(row, 0))?;
+            rechecks.retain(|recheck| recheck.remaining.iter().any(is_its));
+            for id in rechecks.iter().map(|it| &it.id).chain(&finding.aliases) {
+                for earlier in self.history(id)?.into_iter().filter(|it| it.campaign < campaign) {
+                    let key = |it: &StoredFinding| (it.campaign, it.finding.id.clone());
+                    if all.iter().all(|it| key(it) != key(&earlier)) {
+                        all.push(earlier);
+                    }
+                }
+            }
+        }
+        Ok(all)
     }
 
     /// The build on which a finding is gone, if no run has shown its symptom since, and no hunt has
@@ -102,7 +157,8 @@ impl State {
         let parameters = (Json(&seen.finding.id), seen.campaign, on.map(Json));
         let mut found: Vec<_> =
             self.rows(query, parameters, |row| Ok((row.get(0)?, json(row, 1)?, json(row, 2)?)))?;
-        Ok(found.pop())
+        let Some((campaign, recheck, build)) = found.pop() else { return Ok(None) };
+        Ok(Some((campaign, self.as_it_counts(campaign, recheck)?, build)))
     }
 }
 

@@ -99,7 +99,9 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let progress = |done| spinner.set_message(format!("{named}: {done} runs"));
     let state = cx.state()?;
     let history = stored.as_ref().map_or(Ok(Vec::new()), |it| state.history(&it.finding.id))?;
-    let mut recorded = RecordedFailures::read(&state, &history, &after)?;
+    let forerunners = |it: &StoredFinding| state.history_with_forerunners(&it.finding.id);
+    let all = stored.as_ref().map_or(Ok(Vec::new()), forerunners)?;
+    let mut recorded = RecordedFailures::read(&state, &all, &after)?;
     let failures = recorded.total();
     let profile = stored.as_ref().and_then(|it| it.profile.clone());
     let fresh = fresh_seeds(&after, plan, profile.clone());

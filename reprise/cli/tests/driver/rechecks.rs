@@ -356,3 +356,69 @@ fn failures_that_a_killed_hunt_had_yet_to_list_are_run_again() {
         }
     }
 }
+
+#[test]
+fn verify_runs_the_failures_that_remained_as_its_finding() {
+    let workdir = Workdir::new();
+    workdir.json(1, &format!("hunt {} --seeds 0..20 -j2", workdir.plant("old", &[ALWAYS])));
+    let other = |seed| only(&workdir, seed).replace("stale", "lost");
+    let second = workdir.plant("second", &[&other(3), &other(15)]);
+    let hunt = workdir.json(1, &format!("hunt {second} --seeds 100..101 -j1"));
+    let shown = text(&hunt["findings"][0]["example_seed"]);
+    workdir.plant("half", &[&other(if shown == "3" { 15 } else { 3 })]);
+    workdir.plant("clean", &[]);
+    let verify = |build| format!("verify {} --build ./{build} -j2 --seeds 0", first_id(&hunt));
+    assert!(!workdir.run(&verify("half")).succeeded());
+    assert!(workdir.run(&verify("clean")).succeeded());
+}
+
+#[test]
+fn a_finding_is_not_gone_if_a_failed_assertion_ends_a_recorded_failure() {
+    let workdir = Workdir::new();
+    let odd = (0..).find(|&seed| workdir.lot(seed) % 2 == 1).unwrap();
+    let old = workdir.plant("old", &[ALWAYS]);
+    workdir.json(1, &format!("hunt {old} --seeds 0..20 -j2"));
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds {odd}..{} -j1", odd + 1)));
+    let new = workdir.plant("new", &["# even lots fail an assertion at boot"]);
+    let hunt = workdir.json(1, &format!("hunt {new} --seeds {odd}..{} -j1", odd + 1));
+    assert_eq!(hunt["rechecks"][0]["bug"], "absent", "{hunt:#}");
+    assert_ne!(listed(&workdir, &id)["label"], "gone");
+}
+
+#[test]
+fn every_open_finding_is_rechecked_however_many_there_are() {
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &[ALWAYS]);
+    workdir.json(1, &format!("hunt {old} --seeds 0..1 --no-shrink -j1"));
+    let copies =
+        "WITH RECURSIVE numbers (n) AS (SELECT 1 UNION SELECT n + 1 FROM numbers WHERE n < 69)
+        INSERT INTO findings SELECT campaign, json_quote('F-' || n),
+            json_set(finding, '$.id', 'F-' || n), seeds FROM findings, numbers";
+    edit_results(&workdir, copies);
+    let hunt = workdir.json(0, &format!("hunt {} --seeds 0..1 -j2", workdir.plant("new", &[])));
+    assert_eq!(list(&hunt["rechecks"]).len(), 70);
+}
+
+#[test]
+fn a_finding_is_not_gone_if_its_recheck_did_not_know_of_all_its_failures() {
+    let workdir = Workdir::new();
+    let (old, new) = (workdir.plant("old", &[ALWAYS]), workdir.plant("new", &[]));
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1")));
+    workdir.json(0, &format!("hunt {new} --seeds 0..1 -j1"));
+    assert_eq!(listed(&workdir, &id)["label"], "gone");
+
+    // A farm made it, and has only its own hunts' failures.
+    std::fs::create_dir_all(workdir.path(".reprise/campaigns/hunt-2")).unwrap();
+    let origin = r#"{ "name": "farm-1", "submitted": 0, "url": "", "status": "finished" }"#;
+    workdir.write(".reprise/campaigns/hunt-2/origin", origin);
+    assert_ne!(listed(&workdir, &id)["label"], "gone");
+    std::fs::remove_file(workdir.path(".reprise/campaigns/hunt-2/origin")).unwrap();
+
+    // The first hunt has gone on since.
+    let longer = "UPDATE campaigns SET finished = FALSE, goal = json_set(goal, '$.seeds', '0..2')";
+    edit_results(&workdir, &format!("{longer} WHERE id = 1"));
+    workdir.json(1, "hunt --resume hunt-1 -j1");
+    assert_ne!(listed(&workdir, &id)["label"], "gone");
+    workdir.json(0, &format!("hunt {new} --seeds 0..1 -j1"));
+    assert_eq!(listed(&workdir, &id)["label"], "gone");
+}

@@ -310,3 +310,19 @@ impl Oracle for RotsInLongRuns {
         self.0.run(&plan)
     }
 }
+
+#[test]
+fn a_new_bug_with_the_same_symptom_and_wording_is_not_taken_for_an_old_one() {
+    let plan = short_plan(vec![fault(5, 1, Action::DiskStall)]);
+    let seeds = vec![snapshot_plan()];
+    let after = Toy::with(&[Bug::BadSnapshot]);
+    for (before, verdict) in [
+        (Toy::with(&[Bug::Impatient]), Verdict::NotFixed),
+        (Toy::with(&[Bug::Impatient, Bug::BadSnapshot]), Verdict::Fixed),
+    ] {
+        assert_eq!(
+            compare_with_seeds(Some(&before), &after, &plan, seeds.clone()).verdict,
+            verdict
+        );
+    }
+}

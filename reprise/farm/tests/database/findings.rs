@@ -18,6 +18,7 @@ on_both_databases!(
     a_hunt_of_another_package_does_not_make_a_finding_gone,
     the_failures_of_every_campaign_are_rechecked_over_as_many_hunts_as_that_takes,
     rechecks_spend_neither_the_budget_nor_the_time,
+    a_hunt_that_cannot_recheck_every_open_finding_says_so_and_the_next_goes_on,
     an_ignored_finding_is_counted_and_does_not_end_a_search_for_the_first_failure,
     an_unsupported_run_does_not_end_a_search_for_the_first_bug,
     machines_that_disagree_make_a_finding,
@@ -131,6 +132,25 @@ fn hunt_for(
     farm.finish(id, &mut fake_workers(2, symptom));
     let labels = farm.db.results(id).unwrap().findings.into_iter().map(|it| it.label).collect();
     (labels, farm.db.overview().unwrap().findings[0].label)
+}
+
+fn a_hunt_that_cannot_recheck_every_open_finding_says_so_and_the_next_goes_on(
+    database: TestDatabase,
+) {
+    let mut farm = Farm::on(database);
+    let old = farm.submit_with("ann", "0..70", |it| it.goal.shrink = false);
+    farm.finish(old, &mut fake_workers(4, |seed| Some(format!("bug {seed}"))));
+    let mut gone = std::collections::BTreeSet::new();
+    for is_short in [true, false] {
+        let id = farm.submit_with("ann", "0..1", |it| {
+            (it.build_id, it.goal.recheck) = (fake::build("new").0, true);
+        });
+        farm.finish(id, &mut fake_workers(8, never));
+        let rechecks = farm.db.export(id).unwrap().rechecks;
+        assert_eq!(rechecks.iter().any(|it| it.error.is_some()), is_short);
+        gone.extend(rechecks.into_iter().filter(|it| it.is_gone()).map(|it| it.id));
+    }
+    assert_eq!(gone.len(), 70);
 }
 
 fn a_hunt_of_another_package_does_not_make_a_finding_gone(database: TestDatabase) {

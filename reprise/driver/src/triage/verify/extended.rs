@@ -47,8 +47,9 @@ pub(super) struct ExtendedSearch<'a> {
     required: Vec<Difference>,
     /// Whether those failures were enough for `required` to tell bugs apart.
     is_proven: bool,
-    /// One of each failure that the old build has been seen to have.
-    old_failures: Vec<Failure>,
+    /// One of each failure that the old build has been seen to have, with the features of the
+    /// original that it lacked.
+    old_failures: Vec<(Failure, Vec<Difference>)>,
     shrinks_left: usize,
 }
 
@@ -240,15 +241,14 @@ impl<'a> ExtendedSearch<'a> {
         new: Observed,
     ) -> Result<(), TriageError> {
         let failure = new.run.failure.as_ref().expect("only failures are judged");
-        let mut is_new = false;
-        if !self.is_old(failure) {
+        let (difference, mut is_new) = (self.lacked_feature(&new), false);
+        if !self.is_old(failure, &difference) {
             self.run_on_old(std::slice::from_ref(&plan), failure)?;
         }
-        if !self.is_old(failure) && self.take_shrink() {
+        if !self.is_old(failure, &difference) && self.take_shrink() {
             is_new = self.passes_only_on_old(&plan, failure)? >= NEW_FAILURES_MIN;
         }
-        if self.is_old(failure) {
-            let difference = self.lacked_feature(&new);
+        if self.is_old(failure, &difference) {
             let first = OtherBug { runs: 0, plan, difference };
             self.seen.others.entry(FailureType::of(failure)).or_insert(first).runs += 1;
         } else if is_new && failure.kind != FailureKind::Unsupported {
@@ -308,12 +308,25 @@ impl<'a> ExtendedSearch<'a> {
     }
 
     fn note_old(&mut self, run: &Run) {
-        let unseen = run.failure.clone().filter(|failure| !self.is_old(failure));
-        self.old_failures.extend(unseen);
+        let (Some(before), Some(failure)) = (self.comparison.before, &run.failure) else { return };
+        let seen =
+            (failure.clone(), self.comparison.observe(before.catalog(), run.clone()).missing);
+        let is_alike = |(old, missing): &(Failure, Vec<Difference>)| {
+            Difference::between(old, failure).is_none() && *missing == seen.1
+        };
+        if !self.old_failures.iter().any(is_alike) {
+            self.old_failures.push(seen);
+        }
     }
 
-    fn is_old(&self, failure: &Failure) -> bool {
-        self.old_failures.iter().any(|old| Difference::between(old, failure).is_none())
+    /// If only a probe tells a failure from the bug in question, the old build's must lack that
+    /// probe too. Otherwise the bug itself would pass for it.
+    fn is_old(&self, failure: &Failure, difference: &Option<Difference>) -> bool {
+        let probe = difference.as_ref().filter(|it| matches!(it, Difference::Probe(_)));
+        self.old_failures.iter().any(|(old, missing)| {
+            Difference::between(old, failure).is_none()
+                && probe.is_none_or(|it| missing.contains(it))
+        })
     }
 
     fn take_shrink(&mut self) -> bool {

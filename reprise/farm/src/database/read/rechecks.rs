@@ -7,7 +7,7 @@ use crate::database::Error;
 use crate::database::grouper::from_gaps;
 use crate::database::sql::{Json, Packed, Sql, values};
 use crate::database::state::is_unfinished_run;
-use reprise_campaign::recheck::{Borrowed, Candidate, History, Records, TaskSize};
+use reprise_campaign::recheck::{Borrowed, Candidate, History, RECHECKS_MAX, Records, TaskSize};
 use reprise_campaign::{Finding, Goal, Recheck, RecheckTask};
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FindingId;
@@ -25,8 +25,8 @@ const BORROWED_BYTES_MAX: usize = 32 << 20;
 pub(crate) struct DueRecheck {
     pub seen_in: FarmId,
     pub finding: FindingId,
-    /// There is none if the finding's record cannot be read, or cannot be sent.
-    pub task: Option<RecheckTask>,
+    /// Or why there is none.
+    pub task: Result<RecheckTask, &'static str>,
 }
 
 /// Of the findings that were last seen on other builds of this system. One that the owner has never
@@ -67,7 +67,16 @@ pub(crate) fn due_rechecks(
             was_gone: !still_fails,
         });
         let (chosen, gone) = Candidate::choose(candidates.collect());
-        for (seen_in, name) in chosen {
+        for (seen_in, name) in
+            chosen.into_iter().take(if is_own { usize::MAX } else { RECHECKS_MAX })
+        {
+            // Tasks are written under the lock. One that is left out keeps the hunt from passing.
+            if is_own && due.len() == RECHECKS_MAX {
+                let task =
+                    Err("too many findings are open for one hunt; the next goes on with them");
+                due.push(DueRecheck { seen_in, finding: FindingId(name.into()), task });
+                break;
+            }
             let task = match reader.task((seen_in, name), is_own, gone) {
                 Ok(None) => continue,
                 // Its seed is no bug, and would only hold up more workers until their limit.
@@ -79,6 +88,7 @@ pub(crate) fn due_rechecks(
             if !is_own {
                 borrowed_bytes += serde_json::to_vec(&task).expect("plain data").len();
             }
+            let task = task.ok_or("its record cannot be read, or is nested too deeply");
             due.push(DueRecheck { seen_in, finding: FindingId(name.into()), task });
             if borrowed_bytes > BORROWED_BYTES_MAX {
                 break;

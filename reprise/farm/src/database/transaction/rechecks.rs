@@ -16,11 +16,8 @@ impl Transaction<'_> {
         for DueRecheck { seen_in, finding, task } in due {
             self.campaigns.row(id).rechecking += 1;
             match task {
-                Some(task) => self.add_job(id, JobKind::Recheck(seen_in, finding), None, &task),
-                None => {
-                    let why = "its record cannot be read, or is nested too deeply";
-                    self.give_up_recheck(id, seen_in, finding, why)?;
-                }
+                Ok(task) => self.add_job(id, JobKind::Recheck(seen_in, finding), None, &task),
+                Err(why) => self.give_up_recheck(id, seen_in, finding, why)?,
             }
         }
         Ok(())
