@@ -30,3 +30,10 @@ No order is chosen for the C library's own blocks, or for those that are aligned
 
 **Second review.** Two hunts of 4,000 seeds, whose runs allocated megabytes and in one of them leaked small blocks, had no finding, and no process was seen to hold over 180 MB.
 Two blocks of 300 MiB still have one order, which `an_order_of_addresses_is_caught_in_a_heap_of_any_size` shows as an expected failure.
+
+**A lazy static variable.** Filling one allocates, so if only one of the two processes had yet to do so, two blocks could have one order in both, and the seed passed. Found by the fix's author.
+A run of handlers that changes a static variable for the first time is now repeated in its process, so the last run of each allocates alike. The test is
+`an_order_of_addresses_is_caught_although_only_one_process_has_yet_to_fill_a_lazy_static`. That costs one more run for about the first eight seeds of each job, and for a plan that new processes check. Traces are unchanged.
+
+**A larger reservation was tried,** of 2.25 GiB. It caught the two blocks of 300 MiB. But a correct handler that grew one block from 600 to 700 MiB then ran out of memory, since such a block is now copied,
+where the C library remaps it. It would also take most of the 3 GiB of addresses that a farm's worker allows. So it was not kept. Replacing C's `malloc` was not tried.

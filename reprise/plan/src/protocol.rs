@@ -144,6 +144,8 @@ pub enum Tracing {
 pub const RAISED_AT: &str = "\nraised at ";
 /// Comes just before [`RAISED_AT`], with the column. Earlier builds leave it out.
 pub const IN_COLUMN: &str = "\nin column ";
+/// Ends the [`CrashReport::detail`] of an allocation that is too large whatever else is live.
+pub const AT_ONCE: &str = "\nat once";
 
 /// What one run may use before it is stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

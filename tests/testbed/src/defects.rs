@@ -45,7 +45,8 @@ const ALL: &[(&str, Defect)] = by_name! {
 const AT_THE_LIMITS: &[(&str, Defect)] = by_name! {
     compute_for_a_while compute_under_the_limit compute_over_the_limit compute_by_calls
     spin_empty spin_politely spin_copying spin_unwinding spin_on_page_faults
-    leak_order_of_huge_blocks
+    leak_order_of_huge_blocks leak_order_after_a_lazy_static
+    die_by_either_allocation spin_in_either_inner_loop
 };
 
 #[derive(Clone, Copy)]
@@ -119,6 +120,26 @@ fn die_by_memory(_: &mut dyn Host, _: u32) -> u64 {
     loop {
         black_box(Vec::<u8>::with_capacity(1 << 20)).leak();
     }
+}
+
+fn die_by_either_allocation(host: &mut dyn Host, _: u32) -> u64 {
+    if host.random().is_multiple_of(2) {
+        black_box(vec![1u8; 1 << 36]);
+    }
+    black_box(vec![2u8; 1 << 37]).len() as u64
+}
+
+fn spin_in_either_inner_loop(host: &mut dyn Host, _: u32) -> u64 {
+    let (way, mut sum) = (host.random(), 0u64);
+    while black_box(true) {
+        while black_box(way).is_multiple_of(2) {
+            sum = black_box(sum ^ 1);
+        }
+        while black_box(way) % 2 == 1 {
+            sum = black_box(sum.rotate_left(1));
+        }
+    }
+    sum
 }
 
 fn die_by_spin(_: &mut dyn Host, _: u32) -> u64 {
@@ -347,6 +368,17 @@ fn leak_order_of_large_blocks(host: &mut dyn Host, ticket: u32) -> u64 {
 fn leak_order_of_huge_blocks(_: &mut dyn Host, ticket: u32) -> u64 {
     let block = |()| black_box(Vec::<u8>::with_capacity(300 << 20));
     let pair = (ticket == FIRST_TICKET).then(|| [(); 2].map(block));
+    pair.is_some_and(|[one, other]| one.as_ptr() < other.as_ptr()).into()
+}
+
+/// Filling the variable swaps two free blocks, so a process that has yet to do so has the order of
+/// addresses of its mirror image.
+fn leak_order_after_a_lazy_static(_: &mut dyn Host, ticket: u32) -> u64 {
+    fn pair() -> [Vec<u8>; 2] {
+        [(); 2].map(|()| black_box(vec![1u8; 7_000]))
+    }
+    static SIZE: LazyLock<usize> = LazyLock::new(|| pair().into_iter().map(|it| it.len()).sum());
+    let pair = (ticket == FIRST_TICKET && *SIZE > 0).then(pair);
     pair.is_some_and(|[one, other]| one.as_ptr() < other.as_ptr()).into()
 }
 

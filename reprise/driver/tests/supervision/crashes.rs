@@ -76,6 +76,30 @@ fn each_bad_access_and_each_outermost_loop_in_a_function_has_one_symptom_of_its_
     }
 }
 
+/// How many symptoms a defect has, under ten lucks.
+fn symptoms_of(defect: &str) -> usize {
+    let limits = Limits { handler_cpu_ms: 100, ..Limits::default() };
+    let mut runner = Runner::new(&TESTBED).with_limits(limits);
+    let plan = plan_with(&mut runner, 7, defect);
+    let symptom = |luck| {
+        let plan = Plan { luck: Seed(luck), ..plan.clone() };
+        runner.run(&Input::Plan(&plan)).unwrap().failure.unwrap().symptom
+    };
+    std::collections::BTreeSet::from_iter((0..10).map(symptom)).len()
+}
+
+#[test]
+fn each_allocation_that_is_too_large_by_itself_has_a_symptom_of_its_own() {
+    assert_eq!(symptoms_of("die_by_either_allocation"), 2);
+}
+
+/// The known issue review-175.
+#[test]
+#[should_panic(expected = "share a symptom")]
+fn each_endless_loop_inside_an_outer_loop_has_a_symptom_of_its_own() {
+    assert_eq!(symptoms_of("spin_in_either_inner_loop"), 2, "two loops share a symptom");
+}
+
 #[test]
 fn an_address_in_a_panics_message_leaves_the_failure_the_same_in_every_process() {
     let plan = plan_with(&mut runner(&TESTBED), 7, "die_by_panic");

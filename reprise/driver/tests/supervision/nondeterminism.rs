@@ -127,6 +127,21 @@ fn an_order_of_addresses_is_caught_whatever_earlier_runs_left_behind() {
     }
 }
 
+#[test]
+fn an_order_of_addresses_is_caught_although_only_one_process_has_yet_to_fill_a_lazy_static() {
+    let profile = Some("settings.leak_order_after_a_lazy_static = 1");
+    // Either of the two processes may be that one.
+    for earlier_seeds in [0, 1, 2] {
+        let mut runner = runner(&TESTBED);
+        if earlier_seeds > 0 {
+            (0..earlier_seeds).for_each(|seed| drop(check_seed(&mut runner, seed)));
+            runner.run(&Input::seed(Seed(7), profile)).unwrap();
+        }
+        let failure = runner.check(&Input::seed(Seed(7), profile)).unwrap().failure;
+        assert_eq!(failure.map(|it| it.kind), Some(FailureKind::Nondeterminism), "{earlier_seeds}");
+    }
+}
+
 /// The known issue tester-22.
 #[test]
 #[should_panic(expected = "went unnoticed")]

@@ -81,8 +81,12 @@ impl Check<'_> {
             reruns.push_back((FRESH, Tracing::Discard));
         }
 
-        // Otherwise the first run has met what other runs left in the same variables.
-        let mut may_repeat = first.leaked_statics;
+        // A run that changes a static variable for the first time is repeated in its process. It may
+        // find what it left there. And filling a lazy variable allocates, so the order of heap
+        // addresses is opposite only in two runs that both do without. That is of no use to
+        // executables, for which it is enough that one run has met what other runs left.
+        let mut may_repeat = first.leaked_statics || self.runner.has_handlers;
+        let mut must_repeat_first = first.leaked_statics && self.runner.has_handlers;
         let mut texts = BTreeSet::new();
         while let Some((slot, tracing)) = reruns.pop_front() {
             let is_traced = !matches!(tracing, Tracing::Off);
@@ -91,9 +95,13 @@ impl Check<'_> {
                 return self.disagreement(first, rerun);
             }
             texts.extend(is_traced.then(|| self.runner.recording(slot).text_hash()));
-            // If the run left something behind, see whether it finds that the next time.
             if slot == there && rerun.leaked_statics && std::mem::take(&mut may_repeat) {
                 reruns.push_front((there, Tracing::Off));
+            } else if slot == there && std::mem::take(&mut must_repeat_first) {
+                let repeated = self.attempt(here, Tracing::Off, &mut |_| Ok(()))?;
+                if !agree(&repeated.run, &rerun.run) {
+                    return self.disagreement(repeated, rerun);
+                }
             }
         }
         if texts.len() > 1 {

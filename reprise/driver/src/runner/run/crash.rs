@@ -2,7 +2,7 @@
 
 use super::recording::Recording;
 use crate::runner::build::{Frame, Symbols, is_of_tester, unportable};
-use reprise_plan::protocol::{Cause, CrashReport, IN_COLUMN, Leak, RAISED_AT};
+use reprise_plan::protocol::{AT_ONCE, Cause, CrashReport, IN_COLUMN, Leak, RAISED_AT};
 use reprise_plan::{Actor, Failure, FailureKind, HandlerInfo};
 use std::collections::BTreeMap;
 
@@ -25,6 +25,7 @@ pub fn explained(crash: &CrashReport<'_>, recording: &Recording, symbols: &Symbo
     let CrashReport { cause, detail, .. } = crash;
     let (detail, raised_at) = detail.rsplit_once(RAISED_AT).unwrap_or((detail, "/"));
     let (detail, column) = detail.rsplit_once(IN_COLUMN).unwrap_or((detail, ""));
+    let (detail, at_once) = detail.strip_suffix(AT_ONCE).map_or((detail, false), |it| (it, true));
     let handler = recording.last();
     let frames =
         backtrace([around(&crash.looping, symbols), symbols.frames(&crash.frames)].concat());
@@ -39,7 +40,9 @@ pub fn explained(crash: &CrashReport<'_>, recording: &Recording, symbols: &Symbo
     let column = own.and(column.parse().ok()).unwrap_or(0);
     let source = own.map(String::from).or(site.map(Frame::place));
     let hash = match cause {
-        Cause::Panic | Cause::Segfault | Cause::Signal | Cause::Exit => {
+        // A leak crosses the limit at any of a function's allocations.
+        Cause::Memory if !at_once => None,
+        Cause::Panic | Cause::Segfault | Cause::Signal | Cause::Exit | Cause::Memory => {
             source.as_deref().and_then(|source| {
                 let (file, line) = source.rsplit_once(':')?;
                 symbols.site_at(file.trim_start_matches("./"), line.parse().ok()?, column)

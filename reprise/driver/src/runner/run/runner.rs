@@ -51,6 +51,7 @@ pub struct Runner {
     pub(super) processes: [Option<Process>; PERSISTENT + 1],
     /// Counts checked runs, to rotate the processes.
     pub(super) checks: usize,
+    pub(super) has_handlers: bool,
     /// Executables are known by the addresses of their code, so they cannot run from copies of it.
     pub(super) can_count: bool,
     pub(super) counted: CountedRuns,
@@ -79,9 +80,18 @@ impl Runner {
         // journal/bug-executables-18-real-processor-shows.md.
         let emulator = std::env::var("REPRISE_EMULATOR").unwrap_or_default();
         let (program, limits, wait_max, processes, checks, counted) = Default::default();
-        let (build, can_count) = (build.clone(), !build.holds_executables());
-        let runner =
-            Runner { build, program, limits, wait_max, processes, checks, can_count, counted };
+        let (build, has_handlers) = (build.clone(), !build.holds_executables());
+        let runner = Runner {
+            build,
+            program,
+            limits,
+            wait_max,
+            processes,
+            checks,
+            has_handlers,
+            can_count: has_handlers,
+            counted,
+        };
         runner.under(&emulator)
     }
 

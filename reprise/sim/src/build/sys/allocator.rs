@@ -12,7 +12,7 @@
 
 use super::arena::{Arena, CHUNK_ALIGN, CHUNK_BYTES, is_in_arena, lone_chunk};
 use crate::build::crash_report::{die, end_trial};
-use reprise_plan::protocol::{Cause, Trial};
+use reprise_plan::protocol::{AT_ONCE, Cause, Limits, Trial};
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::cell::Cell;
@@ -207,13 +207,17 @@ impl Heap {
     fn charge(&self, bytes: isize) {
         self.room.set(self.room.get().wrapping_sub(bytes));
         if self.room.get() < 0 {
-            self.exhausted();
+            self.exhausted(bytes);
         }
     }
 
     #[cold]
-    fn exhausted(&self) -> ! {
-        die(Cause::Memory, format_args!("allocated more than {} MiB", self.limit.get() >> 20))
+    fn exhausted(&self, bytes: isize) -> ! {
+        // The shrinker's lower limit must not change that answer.
+        let limit = self.limit.get();
+        let is_too_large = bytes > limit.max(Limits::default().memory_bytes as isize);
+        let how = if is_too_large { AT_ONCE } else { "" };
+        die(Cause::Memory, format_args!("allocated more than {} MiB{how}", limit >> 20))
     }
 
     /// # Safety
