@@ -165,6 +165,8 @@ pub struct Status {
     pub rates: Rates,
     /// The bytes a second at which it copies, if it is behind or has only just caught up.
     pub copy_rate: u64,
+    /// How many bytes of its snapshot each byte of log costs, since a short command may name a long value.
+    pub amplification: u32,
     /// Its log begins after this index.
     pub log_base: u64,
     /// For timing round trips, in wrapping milliseconds. The sender's own entry is its clock. Each
@@ -175,7 +177,7 @@ pub struct Status {
 layout!(struct Status {
     boot, lineage, promised, last_position, voted_in, blank, restored, has_data, forcing, route,
     hears, hears_on_time, missed_from, healthy, proposing, caught_up, congested, slow, synced, committed,
-    lacks_from, doubts_reads, delays, busy_links, rates, copy_rate, log_base, clocks,
+    lacks_from, doubts_reads, delays, busy_links, rates, copy_rate, amplification, log_base, clocks,
 });
 
 /// How long things take on one node.

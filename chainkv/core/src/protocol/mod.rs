@@ -406,6 +406,7 @@ impl Protocol {
             busy_links: health.peers.busy_links,
             rates: health.capacity.rates(),
             copy_rate: self.membership.as_ref().map_or(self.catch_up.rate(now), |_| 0),
+            amplification: self.catch_up.amplification(),
             log_base: log.base().index,
             clocks: health.peers.clocks(now),
         }

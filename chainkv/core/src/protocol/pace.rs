@@ -14,6 +14,8 @@ const DEBT_MAX: u64 = 2;
 /// A node that is catching up.
 pub(super) struct Copier {
     pub(super) bytes_a_second: u64,
+    /// How much log that keeps up with. A short command may have a long value sent again.
+    pub(super) log_bytes_a_second: u64,
     /// Whether it is slow only because it asks for one chunk at a time.
     pub(super) is_sound: bool,
 }
@@ -62,7 +64,7 @@ impl Pace {
         }
         let least = self.free_rate / u64::from(TIMES_WIDER);
         let helped = copiers.filter(|it| it.is_sound || it.bytes_a_second > least);
-        let Some(rate) = helped.map(|it| it.bytes_a_second / 2).min() else {
+        let Some(rate) = helped.map(|it| it.log_bytes_a_second / 2).min() else {
             (self.free_rate, self.fast_ticks, self.credit) = (written, 0, None);
             return;
         };

@@ -95,6 +95,10 @@ pub(super) const CAUGHT_UP_FOR: Span = Span::secs(1);
 /// A node that has been behind for this long tells the head how fast it copies.
 pub(super) const COPY_RATE_PERIOD: Span = Span::secs(2);
 
+/// That rate stands while the node applies a chunk, up to this long. One that is stuck must not slow
+/// writes for ever.
+pub(super) const COPY_RATE_HELD_MAX: Span = Span::secs(60);
+
 /// The longest that a node waits before it asks for a chunk again.
 pub(super) const REPEAT_WAIT_MAX: Span = Span::secs(2);
 

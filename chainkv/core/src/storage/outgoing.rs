@@ -74,9 +74,13 @@ pub struct Chunk {
     pub summary: Option<Bytes>,
     /// The size of the sender's file, for showing progress.
     pub total_bytes: u64,
+    /// The size of the changes that repeat keys.
+    pub repeated_bytes: u64,
+    /// The weight of the log that was searched for those keys.
+    pub log_bytes: u64,
 }
 
-layout!(struct Chunk { is_first, changes, next, summary, total_bytes });
+layout!(struct Chunk { is_first, changes, next, summary, total_bytes, repeated_bytes, log_bytes });
 
 impl Chunk {
     /// Whether it holds as much as one checkpoint should.
@@ -106,6 +110,7 @@ pub(crate) struct Outgoing {
     /// The entries after the cursor's, if the view is newer than that.
     log: Option<LogRange>,
     limit: u64,
+    log_bytes: u64,
 }
 
 impl Store {
@@ -128,7 +133,7 @@ impl Store {
         sometimes!(host, reads_log, "snapshot.moves_on");
         let log = reads_log.then(|| self.log.range(cursor.log_index, LOG_BYTES_PER_BYTE * limit));
         let (view, owner) = (self.acquire_view(), Owner::of(&self.config));
-        Outgoing { view, owner, cursor: Cursor { newest, ..cursor }, log, limit }
+        Outgoing { view, owner, cursor: Cursor { newest, ..cursor }, log, limit, log_bytes: 0 }
     }
 }
 
@@ -148,7 +153,8 @@ impl Outgoing {
             }
             None => true,
         };
-        let Outgoing { view, mut cursor, limit, .. } = self;
+        let Outgoing { view, mut cursor, limit, log_bytes, .. } = self;
+        let repeated_bytes = size;
         if let Some(first) = cursor.next_key.take_if(|_| is_up_to_date && size < limit) {
             view.scan(&first, &mut |key, value| {
                 assert!(key >= &first[..], "a scan goes forwards");
@@ -166,7 +172,16 @@ impl Outgoing {
             codec::encode(&summary, &mut bytes);
             bytes.into()
         });
-        Ok(Chunk { is_first, changes, next: cursor, summary, total_bytes: view.file_bytes() })
+        let total_bytes = view.file_bytes();
+        Ok(Chunk {
+            is_first,
+            changes,
+            next: cursor,
+            summary,
+            total_bytes,
+            repeated_bytes,
+            log_bytes,
+        })
     }
 
     /// Adds the present values of the keys that the peer holds and that these entries may have
@@ -190,11 +205,13 @@ impl Outgoing {
                 summary.used_lane(*request).is_none_or(|lane| lane.sequence <= request.sequence)
             };
             keys.extend(entry.request().filter(is_last).map(|it| replies::key(it).into()));
+            let share = entry.weight().div_ceil(keys.len().max(1) as u64);
             for key in keys.drain(..).skip(cursor.keys_done) {
                 if *size >= self.limit {
                     return Ok(false);
                 }
                 cursor.keys_done += 1;
+                self.log_bytes += share;
                 let is_held = cursor.next_key.as_ref().is_none_or(|next| key < *next);
                 if is_held && repeated.insert(key.clone()) {
                     let value = self.view.get(&key)?;

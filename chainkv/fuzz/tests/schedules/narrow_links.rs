@@ -220,6 +220,54 @@ fn a_node_that_is_slower_to_apply_than_to_fetch_comes_back() {
     assert!(is_back, "it is still out");
 }
 
+/// It asks for nothing in the many seconds that it takes to apply each one. With the shorter values,
+/// each chunk reaches the end of the log.
+#[test]
+fn a_node_that_is_slow_to_apply_long_chunks_comes_back() {
+    [12_000, 5_000].into_iter().for_each(return_slow_to_apply);
+}
+
+fn return_slow_to_apply(value_bytes: usize) {
+    let settings =
+        Settings { request_keys: 1, lanes: 16, chunk_bytes: 8 << 20, ..Settings::default() };
+    let mut lab = cluster(settings);
+    lab.slow_down(Span::millis(40));
+    lab.kill(&[4]);
+    lab.await_chain(&ALL[..4]);
+    let mut clients = Clients::new(&ALL[..4], 16, |_| format!("SET k {}", "v".repeat(value_bytes)));
+    clients.run(&mut lab, Span::secs(3));
+    lab.settings = Settings { checkpoint_bytes: 4 << 10, ..settings };
+    lab.start(&[4]);
+    let is_back = (0..60).any(|_| {
+        assert!(clients.run(&mut lab, Span::secs(2)) > 0, "writes stopped");
+        lab.field(4, "voter") == "1"
+    });
+    assert!(is_back, "it is still out");
+}
+
+/// The commands change nothing, but each has a value sent again.
+#[test]
+fn a_rebuild_ends_though_short_commands_name_long_values() {
+    let mut lab = cluster(Settings {
+        checkpoint_bytes: 4 << 10,
+        segment_bytes: 16 << 10,
+        log_retain_bytes: 0,
+        chunk_bytes: 4 << 10,
+        ..Settings::default()
+    });
+    lab.wipe(&[4]);
+    lab.await_chain(&ALL[..4]);
+    (0..64).for_each(|key| lab.set(0, &format!("{key:02}"), &"v".repeat(8_000)));
+    lab.delay(|_, _| Span::millis(10));
+    let mut clients = Clients::new(&ALL[..4], 16, |key| format!("SET {key:02} new NX"));
+    lab.start(&[4]);
+    let is_back = (0..30).any(|_| {
+        assert!(clients.run(&mut lab, Span::secs(2)) > 0, "writes stopped");
+        lab.field(4, "voter") == "1"
+    });
+    assert!(is_back, "it is still out");
+}
+
 #[test]
 fn a_sound_node_gains_however_slowly_it_copies() {
     assert!(gains_with_chunks_of(1 << 10), "it falls further behind");

@@ -76,6 +76,11 @@ impl CatchUp {
         self.rate.bytes_a_second(now)
     }
 
+    /// For [`Status::amplification`].
+    pub(super) fn amplification(&self) -> u32 {
+        self.rate.amplification()
+    }
+
     pub(super) fn wake(&mut self) {
         self.wants_more = true;
     }
@@ -131,6 +136,12 @@ impl CatchUp {
                 sometimes!(io.host, source.sends_snapshot, "snapshot.abandoned");
                 self.stop();
             }
+        }
+        if self.source.is_some() && store.is_congested() {
+            self.rate.congested(now);
+        }
+        if self.snapshot.position().is_none() {
+            self.rate.end_snapshot();
         }
         self.snapshot.tick(io, store, is_member);
         self.wake();
@@ -257,7 +268,7 @@ impl CatchUp {
             self.wants_more |= is_news && !buggify!(io.host, "copy.slowly");
         } else {
             let now = io.host.now();
-            self.rate.end_period();
+            self.rate.reached_end();
             if self.caught_up_at.replace(now).is_none_or(|at| now.since(at) >= CAUGHT_UP_FOR) {
                 sometimes!(io.host, "copy.finished");
                 emit!(io.host, CheckEvent::CaughtUp);
@@ -306,10 +317,12 @@ impl CatchUp {
         // A chunk that follows our cursor is right whoever read it, and however long ago.
         let is_wanted = self.is_copying_snapshot() || after.has_begun();
         let new = chunk.next.bytes.saturating_sub(after.bytes);
+        let (repeated_bytes, log_bytes) = (chunk.repeated_bytes, chunk.log_bytes);
         if !is_wanted || !self.snapshot.add(io, store, after, chunk) {
             sometimes!(io.host, "snapshot.stray_chunk");
             return false;
         }
+        self.rate.repeated(repeated_bytes, log_bytes);
         self.source_answered(io, from, new);
         self.wants_more |= !buggify!(io.host, "snapshot.slowly");
         true

@@ -1,7 +1,7 @@
 //! How fast a node that is behind copies. The head keeps writes slower than that (`pace.rs`).
 
-use crate::protocol::timeouts::{CAUGHT_UP_FOR, COPY_RATE_PERIOD};
-use reprise_host::Instant;
+use crate::protocol::timeouts::{CAUGHT_UP_FOR, COPY_RATE_HELD_MAX, COPY_RATE_PERIOD};
+use reprise_host::{Instant, Span};
 
 #[derive(Default)]
 pub(super) struct CopyRate {
@@ -9,6 +9,19 @@ pub(super) struct CopyRate {
     period: Option<(Instant, u64)>,
     /// Bytes a second in the last whole period, and when that ended.
     measured: Option<(u64, Instant)>,
+    /// When the node last had no room for more, while it had a rate.
+    congested_at: Option<Instant>,
+    /// Whether it has lacked room since it last reached the end of its source's log.
+    was_congested: bool,
+    /// In the present period, and in the last one that had any.
+    repeats: [Repeats; 2],
+}
+
+/// What a snapshot has sent again, and the log that made it do so.
+#[derive(Clone, Copy, Default)]
+struct Repeats {
+    bytes: u64,
+    log_bytes: u64,
 }
 
 impl CopyRate {
@@ -19,6 +32,34 @@ impl CopyRate {
         if took >= COPY_RATE_PERIOD {
             self.measured = Some((sum.saturating_mul(1_000_000) / took.as_micros(), now));
             self.period = Some((now, 0));
+            if self.repeats[0].log_bytes > 0 {
+                self.repeats = [Repeats::default(), self.repeats[0]];
+            }
+        }
+    }
+
+    pub(super) fn repeated(&mut self, bytes: u64, log_bytes: u64) {
+        let sum = &mut self.repeats[0];
+        sum.bytes = sum.bytes.saturating_add(bytes);
+        sum.log_bytes = sum.log_bytes.saturating_add(log_bytes);
+    }
+
+    pub(super) fn end_snapshot(&mut self) {
+        self.repeats = Default::default();
+    }
+
+    /// The node asks for nothing until it has applied more. That is part of the time that copying takes.
+    pub(super) fn congested(&mut self, now: Instant) {
+        if self.bytes_a_second(now) > 0 {
+            self.congested_at = Some(now);
+        }
+        self.was_congested = true;
+    }
+
+    /// The node has logged all that its source had. It may still be too slow to apply it.
+    pub(super) fn reached_end(&mut self) {
+        if !core::mem::take(&mut self.was_congested) {
+            self.end_period();
         }
     }
 
@@ -29,7 +70,16 @@ impl CopyRate {
 
     /// The rate outlasts the copy, or writes would leave the node behind again before it had joined.
     pub(super) fn bytes_a_second(&self, now: Instant) -> u64 {
-        let lasts = COPY_RATE_PERIOD + CAUGHT_UP_FOR * 2;
-        self.measured.filter(|&(_, at)| now.since(at) < lasts).map_or(0, |(rate, _)| rate)
+        let Some((rate, at)) = self.measured else { return 0 };
+        let held = self.congested_at.map_or(Span::ZERO, |it| it.since(at));
+        let lasts = COPY_RATE_PERIOD + CAUGHT_UP_FOR * 2 + held.min(COPY_RATE_HELD_MAX);
+        if now.since(at) < lasts { rate } else { 0 }
+    }
+
+    /// How many times its own size of snapshot the log has lately had sent again, and at least one.
+    pub(super) fn amplification(&self) -> u32 {
+        let Repeats { bytes, log_bytes } = self.repeats[1];
+        let rounded = bytes.saturating_add(log_bytes / 2).checked_div(log_bytes);
+        rounded.unwrap_or(1).clamp(1, u32::MAX.into()) as u32
     }
 }
