@@ -35,7 +35,7 @@ Narrower rules each leave a schedule that ed49ed1e waited in:
 
 ## Test
 The four tests named `emptied_disks_do_not_…` in `chainkv/fuzz/tests/schedules/emptied_disks.rs`, and `three_disks_that_deleted_their_data_do_not_serve_an_old_disk_or_a_backup` in `full_disks.rs`, fail without the fix.
-There is no zoo plan: the simulator promises nothing once three disks are damaged and one of them is rolled back.
+A tester of the store's core showed the third schedule on real processes (review-302), and the cluster now waits there too. There is no zoo plan: the simulator promises nothing once three disks are damaged and one of them is rolled back.
 
 Five tests demanded service from disks that look just like these. They now demand the wait, and the same data after an order: in `lineages.rs` the two about a recovered chain that loses a disk and
 `three_disks_that_gave_their_data_up_…`, and in `full_disks.rs` `that_disk_and_two_wiped_disks_wait_for_an_order` and `three_disks_that_deleted_their_data_do_not_serve_an_empty_store`. Two more expected the flag to be clear after a deletion.

@@ -200,6 +200,19 @@ fn an_outdated_node_with_room_for_one_copy_completes_a_majority() {
     (1..4).for_each(|seed| await_chain_that_needs_the_outdated_node(with_outdated_voter(seed, 25)));
 }
 
+/// The known issue review-340. The disk is full at the moment of a promise, and has room afterwards.
+#[test]
+#[should_panic(expected = "no chain of")]
+fn a_voter_whose_log_finds_the_disk_full_completes_a_majority_once_there_is_room() {
+    let mut lab = with_outdated_voter(1, 0);
+    lab.lose(|_, _, kind| kind == "snapshot_offer");
+    lab.split(&[&ALL]);
+    lab.wait(Span::secs(3));
+    lab.leave_room(4, 200);
+    lab.lose(|_, _, _| false);
+    lab.await_chain(&[0, 1, 4]);
+}
+
 #[test]
 fn an_outdated_node_keeps_its_data_and_its_vote_until_there_is_a_quorum() {
     let mut lab = with_outdated_voter(1, 25);
