@@ -68,16 +68,17 @@ fn read(
     let reply_with_value = |key: &[u8], replies: &mut Vec<u8>| {
         keys.get(key, WHOLE, |value| {
             codec::encode(&value.map_or(Reply::Nil, Reply::Value), replies);
+            value.map_or(0, <[u8]>::len)
         })
     };
     match command {
-        Command::Get(key) => reply_with_value(key, replies)?,
+        Command::Get(key) => _ = reply_with_value(key, replies)?,
         Command::GetMany(wanted) => {
-            let before = replies.len();
+            let (before, mut values_bytes) = (replies.len(), 0);
             codec::encode(&Reply::Array(wanted.len() as u32), replies);
             for key in wanted {
-                reply_with_value(key, replies)?;
-                if replies.len() - before > VALUES_BYTES_MAX {
+                values_bytes += reply_with_value(key, replies)?;
+                if values_bytes >= VALUES_BYTES_MAX {
                     replies.truncate(before);
                     codec::encode(&Reply::TooMuchRead, replies);
                     return Ok(false);
@@ -164,6 +165,13 @@ pub(crate) fn write(
         codec::encode(&reply, replies);
     }
     Ok(executed)
+}
+
+/// At most about how much a logged request has read to give these replies. It reads no more after a
+/// refusal.
+pub(crate) fn bytes_read(replies: &[u8]) -> usize {
+    let was_refused = Reply::decode_all(replies).any(|reply| matches!(reply, Reply::TooMuchRead));
+    replies.len() + if was_refused { VALUES_BYTES_MAX } else { 0 }
 }
 
 /// Marks `replies` as those of only the first `executed` commands of a request.

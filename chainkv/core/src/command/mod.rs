@@ -17,8 +17,8 @@ mod execute;
 pub(crate) mod transfer_ids;
 
 pub(crate) use execute::{
-    Keyspace, LONG_BYTES, REPLIES_BYTES, VALUES_BYTES_MAX, WHOLE, integer, partial, read_some,
-    write,
+    Keyspace, LONG_BYTES, REPLIES_BYTES, VALUES_BYTES_MAX, WHOLE, bytes_read, integer, partial,
+    read_some, write,
 };
 
 use crate::codec::{self, layout};

@@ -119,7 +119,7 @@ impl Writer<'_> {
             Reply::Overflow => self.error(OVERFLOW),
             Reply::IdReused => self.error("ERR the ID was already used for a different transfer"),
             Reply::TooMuchRead => self.error(format_args!(
-                "ERR a command may read {VALUES_BYTES_MAX} bytes, and a transaction \
+                "ERR a command may read less than {VALUES_BYTES_MAX} bytes, and a transaction \
                  {REPLIES_BYTES}; only this read failed"
             )),
             Reply::Partial(_) | Reply::Cursor(_) => {

@@ -68,6 +68,10 @@ use xxhash_rust::xxh3::xxh3_64;
 /// With more entries than this waiting for a lookup, a node takes no more.
 const BACKLOG_MAX: u64 = 256;
 
+/// A restart executes all entries since the checkpoint again, and a short one can read megabytes. So
+/// an entry counts towards the next checkpoint as no less than this fraction of what it has read.
+const READ_BYTES_DIVISOR: u64 = 32;
+
 pub(crate) struct Store {
     pub(crate) log: Log,
     pub(crate) config: Config,
@@ -298,7 +302,8 @@ impl Store {
     ) -> Result<Applied<'_>, StorageError> {
         let entry = self.log.take_unapplied();
         self.summary.applied = entry.position_after(self.summary.applied);
-        self.unsaved_bytes += entry.weight();
+        let weight = entry.weight();
+        self.unsaved_bytes += weight;
         let index = self.summary.applied.index;
         let (request, commands) = match entry {
             Entry::Start(chain) => {
@@ -337,6 +342,8 @@ impl Store {
             }
         }
         let replies = lane.replies(request, &self.table, &mut self.long_replies)?;
+        let bytes_read = replies.map_or(0, command::bytes_read) as u64;
+        self.unsaved_bytes += (bytes_read / READ_BYTES_DIVISOR).saturating_sub(weight);
         Ok(replies.map_or(Applied::Nothing, |it| Applied::Written { request, replies: Some(it) }))
     }
 

@@ -140,7 +140,7 @@ fn match_byte(pattern: &[u8], byte: u8) -> Option<&[u8]> {
         let (low, high, rest) = match class {
             [b']', rest @ ..] | rest @ [] => return (is_listed != is_negated).then_some(rest),
             [b'\\', only, rest @ ..] => (only, only, rest),
-            [low, b'-', high, rest @ ..] if *high != b']' => (low, high, rest),
+            [low, b'-', high, rest @ ..] if *high != b']' => (low.min(high), low.max(high), rest),
             [only, rest @ ..] => (only, only, rest),
         };
         (is_listed, class) = (is_listed || (*low..=*high).contains(&byte), rest);
@@ -150,6 +150,6 @@ fn match_byte(pattern: &[u8], byte: u8) -> Option<&[u8]> {
 #[test]
 fn patterns_mean_what_they_do_in_redis() {
     let is_match = |pattern: &&str| matches(pattern.as_bytes(), b"user:42*");
-    assert!(["*", "user:*", "*:?2*", "u*r*2\\*", "user:[0-5][^3]?"].iter().all(is_match));
+    assert!(["*", "user:*", "*:?2*", "u*r*2\\*", "user:[0-5][^3]?", "[z-a]*"].iter().all(is_match));
     assert!(!["", "user", "*2", "user:[^4]*", "user:42\\*?", "[a-t]*"].iter().any(is_match));
 }

@@ -107,3 +107,60 @@ fn long_replies_on_every_lane_do_not_lengthen_a_snapshots_messages() {
     });
     assert!(lender == rebuilt);
 }
+
+/// A restarted node executes all that follows its checkpoint again.
+#[test]
+fn transactions_that_read_much_bring_a_checkpoint_although_they_are_short() {
+    // The second is refused, but only once it has read 4 MiB.
+    for (keys, transactions) in [(15, 40), (70, 10)] {
+        let mut rig = Rig::serving(settings());
+        let conn = rig.log_in();
+        write(&mut rig, conn, 0..1);
+        let before = checkpoint(&rig);
+        for _ in 0..transactions {
+            transact(&mut rig, conn, [format!("MGET{}\n", " 0".repeat(keys))].into_iter());
+        }
+        assert_ne!(checkpoint(&rig), before, "reads of {keys} values pile up in the log");
+    }
+}
+
+fn checkpoint(rig: &Rig) -> String {
+    rig.status(2).lines().find(|line| line.starts_with("checkpoint")).unwrap().into()
+}
+
+#[test]
+fn a_command_may_read_anything_less_than_4_mib_of_values() {
+    let mut rig = Rig::serving(settings());
+    let conn = rig.log_in();
+    let full = "v".repeat(64 << 10);
+    for key in 0..=64 {
+        let value = &full[usize::from(key == 0)..];
+        assert_eq!(
+            rig.ask(
+                conn,
+                &format!("*3\r\n$3\r\nSET\r\n$2\r\n{key:02}\r\n${}\r\n{value}\r\n", value.len())
+            ),
+            "+OK\r\n"
+        );
+    }
+    // These push the others out of memory.
+    write(&mut rig, conn, 100..140);
+    let mut read = |keys: std::ops::Range<usize>| {
+        let names: String = keys.map(|key| format!(" {key:02}")).collect();
+        rig.ask(conn, &format!("MGET{names} none\n"))
+    };
+    assert!(read(0..64).starts_with("*65\r\n"));
+    assert!(read(1..65).starts_with("-ERR"));
+}
+
+/// review-313, a known issue.
+#[test]
+#[should_panic(expected = "the read was refused")]
+fn a_transaction_may_read_1_mib_of_values() {
+    let mut rig = Rig::serving(settings());
+    let conn = rig.log_in();
+    let set = format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$65535\r\n{}\r\n", "v".repeat(65_535));
+    assert_eq!(rig.ask(conn, &set), "+OK\r\n");
+    let reply = transact(&mut rig, conn, [format!("MGET{}\n", " k".repeat(16))].into_iter());
+    assert!(reply.starts_with("*16\r\n"), "the read was refused");
+}
