@@ -17,4 +17,4 @@ Both tests in `chainkv/server/tests/processes/pipelines.rs` failed without the f
 
 ## Cost
 A client that never reads can hold up to half of `client_bytes` for 30 s, where it held 1 MiB, and other clients' pipelines are slowed meanwhile.
-Over eight such clients at once pass the limit on unread replies, and one is disconnected, which a library may retry.
+Over eight such clients at once passed the limit on unread replies, which is [review-360](bug-review-360-unread-replies-cut-clients-off.md).

@@ -66,6 +66,20 @@ pub trait Host: Instruments {
         0
     }
 
+    /// Lets all connections together have this many [unsent](Host::unsent) bytes, if that is over
+    /// 128 MiB. Beyond the limit, the one that has most is cut off.
+    fn raise_unsent_max(&mut self, _bytes: usize) {}
+
+    /// Whether over half of that limit is used, so that the node should write less to clients that
+    /// are behind. Never in simulation.
+    fn is_short_of_unsent_room(&mut self) -> bool {
+        false
+    }
+
+    /// Says whether a client is owed replies. If it half-closes straight after sending, it is not
+    /// reported as [closed](crate::Event::Closed) while it is. Simulated clients never half-close.
+    fn set_answering(&mut self, _conn: ConnId, _answering: bool) {}
+
     /// Stops or resumes the flow of [`Event::Received`](crate::Event::Received), to push back on
     /// a client that sends faster than it can be served.
     fn set_reading(&mut self, conn: ConnId, reading: bool);

@@ -85,9 +85,8 @@ impl Gateway {
     /// Resumes clients that have caught up on reading their replies, and disconnects those that
     /// timed out.
     pub(super) fn check_clients(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, now: Instant) {
-        let clogged =
-            self.connections.iter().filter(|(_, connection)| connection.has_unread_replies());
-        for conn in clogged.map(|(&conn, _)| conn).collect::<Vec<_>>() {
+        let due = self.connections.iter().filter(|(_, connection)| connection.needs_ticks());
+        for conn in due.map(|(&conn, _)| conn).collect::<Vec<_>>() {
             self.serve(io, protocol, conn, |_, _| {});
         }
         let is_slow = |(&conn, connection): (&ConnId, &mut Connection)| {

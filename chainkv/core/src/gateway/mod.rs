@@ -218,6 +218,7 @@ impl Gateway {
         }
         metrics.held_bytes = metrics.held_bytes - held_before + connection.held_bytes();
         connection.push_back(io, is_low_on_memory);
+        io.host.set_answering(conn, connection.is_held_up());
         if connection.finished || (is_draining && connection.is_settled(io)) {
             self.forget(conn);
             io.host.close(conn);

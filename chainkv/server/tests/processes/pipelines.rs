@@ -1,8 +1,9 @@
 //! Clients that send a whole pipeline before they read any of it, as redis-py does.
 
-use crate::harness::{Cluster, free_ports, read};
+use crate::harness::{Cluster, free_ports, read, signal};
+use rustix::process::Signal;
 use std::io::{BufRead, BufReader, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 use std::time::Duration;
 
 const ECHO_BYTES: usize = 60_000;
@@ -40,4 +41,48 @@ fn a_pipeline_that_fits_in_memory_is_executed_although_its_replies_do_not_fit() 
 #[test]
 fn the_rest_of_a_longer_pipeline_is_refused_command_by_command() {
     assert!((250..1_500).contains(&executed(8 << 20, 1_500)));
+}
+
+#[test]
+fn many_clients_that_have_yet_to_read_are_held_up_and_not_cut_off() {
+    const CLIENTS: usize = 12;
+    const ECHOES: usize = 450;
+    let options = ["--set=client_bytes=134217728", "--set=request_timeout_ms=60000"];
+    let cluster = Cluster::serving_with(free_ports(5), &options);
+    let echo = format!("*2\r\n$4\r\nECHO\r\n${ECHO_BYTES}\r\n{}\r\n", "v".repeat(ECHO_BYTES));
+    let send = || {
+        let mut client = TcpStream::connect(("127.0.0.1", cluster.port + 2)).unwrap();
+        client.set_write_timeout(Some(Duration::from_secs(25))).unwrap();
+        (0..ECHOES).for_each(|_| client.write_all(echo.as_bytes()).expect("it is not cut off"));
+        client
+    };
+    let clients: Vec<TcpStream> = std::thread::scope(|scope| {
+        let senders: Vec<_> = (0..CLIENTS).map(|_| scope.spawn(send)).collect();
+        senders.into_iter().map(|sender| sender.join().unwrap()).collect()
+    });
+    std::thread::scope(|scope| {
+        for client in clients {
+            scope.spawn(|| {
+                let lines = BufReader::new(client).lines().map_while(Result::ok);
+                let replies = lines.filter(|line| !line.starts_with('$')).take(ECHOES);
+                assert_eq!(replies.count(), ECHOES, "every command has a reply");
+            });
+        }
+    });
+}
+
+#[test]
+fn a_client_that_half_closes_behind_its_commands_gets_their_replies() {
+    let cluster = Cluster::serving_with(free_ports(5), &["--set=request_timeout_ms=60000"]);
+    cluster.await_full_chain();
+    let node = cluster.pids()[2];
+    let mut client = TcpStream::connect(("127.0.0.1", cluster.port + 2)).unwrap();
+    client.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    // So the end arrives with the commands, however this thread is scheduled.
+    signal(node, Signal::STOP);
+    client.write_all(b"INCR count\nPING\nINCR count\nPING\nGET count\nINCR cou").unwrap();
+    client.shutdown(Shutdown::Write).unwrap();
+    signal(node, Signal::CONT);
+    let replies = std::io::read_to_string(client).unwrap();
+    assert_eq!(replies, ":1\r\n+PONG\r\n:2\r\n+PONG\r\n$1\r\n2\r\n");
 }

@@ -139,3 +139,30 @@ fn a_client_that_is_slow_to_log_in_outlasts_a_flood_of_silent_connections() {
     client.read_exact(&mut reply).unwrap();
     assert_eq!(&reply, b"+OK\r\n");
 }
+
+#[test]
+#[allow(deprecated, reason = "ring is the only provider that is compiled in")]
+fn a_full_node_tells_a_client_why_it_is_refused_and_lets_no_silent_one_stay() {
+    let cluster = lone_node(128);
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(cluster.path("node0/authority.crt")).unwrap()).unwrap();
+    let config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    let (config, password) = (std::sync::Arc::new(config), cluster.file("client/password"));
+    let connect = || TcpStream::connect(("127.0.0.1", cluster.ports[0])).unwrap();
+    let log_in = || {
+        let tls = ClientConnection::new(config.clone(), "127.0.0.1".try_into().unwrap()).unwrap();
+        let (mut client, mut reply) = (rustls::StreamOwned::new(tls, connect()), [0; 5]);
+        let sent = client.write_all(format!("AUTH {password}\r\n").as_bytes());
+        sent.and_then(|()| client.read_exact(&mut reply)).ok().map(|()| (client, reply))
+    };
+    let clients: Vec<_> = std::iter::from_fn(log_in).take_while(|it| &it.1 == b"+OK\r\n").collect();
+    assert!(!clients.is_empty());
+
+    // These are more than there are descriptors for.
+    let silent: Vec<TcpStream> = std::iter::repeat_with(connect).take(100).collect();
+    eventually("a client is told", || log_in().is_some_and(|(_, reply)| &reply == b"-ERR "));
+    for mut socket in silent {
+        socket.set_read_timeout(Some(std::time::Duration::from_secs(25))).unwrap();
+        assert_eq!(socket.read(&mut [0]).unwrap(), 0);
+    }
+}

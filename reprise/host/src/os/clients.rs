@@ -16,13 +16,16 @@ use std::time::Duration;
 /// A peer's stream with this much unsent output is not read from. For a client the node decides,
 /// because some send a whole pipeline before they read any of it.
 const PAUSE_BYTES: usize = 16 << 20;
-/// Beyond this much unsent output in all, the client with the most is cut off.
+/// Beyond this much unsent output in all, the client with the most is cut off. The node may raise it.
 const TOTAL_BYTES: usize = 128 << 20;
 /// A client that takes none of its output for this long is cut off.
 const STALL: Span = Span::secs(30);
 /// How long the input of a closed connection is drained. Closing a socket that has unread input
 /// resets it, and the client could lose the last reply.
 const LINGER: Span = Span::secs(2);
+/// A half-close looks like a close. A client whose input ends this soon after it has sent something
+/// may be waiting for replies. One that ends later has given up, and its commands had better not run.
+const HALF_CLOSE_WITHIN: Span = Span::millis(250);
 /// Beyond this many connections that are being drained, each newcomer displaces one.
 const LINGERING_MAX: usize = 4096;
 /// The silence after which the kernel checks that a client's machine is still there.
@@ -37,8 +40,14 @@ struct Client {
     output: BytesMut,
     /// When output last began to wait, or moved.
     progress_at: Instant,
+    /// When input last arrived, or was let in again.
+    received_at: Instant,
+    /// The end of input was already waiting behind the last of it.
+    came_with_end: bool,
     /// The node wants input.
     reading: bool,
+    /// The node owes it replies.
+    answering: bool,
     /// The node has closed it, but its remaining output must still be sent.
     closed: bool,
     /// Since then it has been slow to read, or has sent more. So the kernel may still hold replies,
@@ -51,6 +60,11 @@ struct Client {
 }
 
 impl Client {
+    /// Whether it is a client that was closed in its handshake, and may yet finish that to hear why.
+    fn is_turned_away(&self) -> bool {
+        self.closed && self.peer.is_none() && self.stream.is_handshaking()
+    }
+
     fn can_read(&self) -> bool {
         let is_paused = self.peer.is_some() && self.output.len() >= PAUSE_BYTES;
         let wanted = self.closed || (self.reading && !is_paused);
@@ -76,9 +90,10 @@ pub struct Clients {
     to_flush: BTreeSet<ConnId>,
     /// Connections that broke, of which the node has yet to hear.
     broken: BTreeSet<ConnId>,
-    /// Closed connections with nothing left to send.
+    /// Closed connections that have nothing left to send, or were turned away in their handshake.
     lingering: BTreeSet<ConnId>,
     output_bytes: usize,
+    pub output_bytes_max: usize,
 }
 
 impl Clients {
@@ -97,6 +112,7 @@ impl Clients {
             broken: BTreeSet::new(),
             lingering: BTreeSet::new(),
             output_bytes: 0,
+            output_bytes_max: TOTAL_BYTES,
         }
     }
 
@@ -176,7 +192,10 @@ impl Clients {
             early_input,
             output: BytesMut::new(),
             progress_at: clock::now(),
+            received_at: clock::now(),
+            came_with_end: false,
             reading: true,
+            answering: false,
             closed: false,
             is_behind: false,
             was_answered: false,
@@ -210,8 +229,15 @@ impl Clients {
         let Some(length) = length else {
             client.input_ended = true;
             self.to_flush.insert(conn);
+            let is_prompt = clock::now().since(client.received_at) < HALF_CLOSE_WITHIN;
+            if client.answering && (is_prompt || client.came_with_end) {
+                return None;
+            }
             return (!std::mem::replace(&mut client.closed, true)).then_some(Event::Closed(conn));
         };
+        if length > 0 {
+            (client.received_at, client.came_with_end) = (clock::now(), client.stream.ending);
+        }
         client.is_behind |= client.closed && client.was_answered && length > 0;
         if client.stream.readable || !client.early_input.is_empty() {
             self.to_read.insert(conn);
@@ -231,7 +257,7 @@ impl Clients {
         }
         client.output.extend_from_slice(bytes);
         self.output_bytes += bytes.len();
-        while self.output_bytes > TOTAL_BYTES {
+        while self.output_bytes > self.output_bytes_max {
             let worst = self.open.iter().max_by_key(|(_, client)| client.output.len());
             self.cut_off(*worst.expect("the output is someone's").0);
         }
@@ -242,8 +268,24 @@ impl Clients {
         self.open.get(&conn).map_or(usize::MAX, |client| client.output.len())
     }
 
+    pub fn is_short_of_room(&self) -> bool {
+        self.output_bytes > self.output_bytes_max / 2
+    }
+
+    pub fn set_answering(&mut self, conn: ConnId, answering: bool) {
+        let Some(client) = self.open.get_mut(&conn) else { return };
+        client.answering = answering;
+        if !answering && client.input_ended && !client.closed {
+            self.close(conn);
+            self.broken.insert(conn);
+        }
+    }
+
     pub fn set_reading(&mut self, conn: ConnId, reading: bool) {
         let Some(client) = self.open.get_mut(&conn) else { return };
+        if reading && !client.reading {
+            client.received_at = clock::now();
+        }
         client.reading = reading;
         if client.can_read() {
             self.to_read.insert(conn);
@@ -254,17 +296,17 @@ impl Clients {
         self.broken.remove(&conn);
         let Some(client) = self.open.get_mut(&conn).filter(|client| !client.closed) else { return };
         client.closed = true;
-        // An unauthenticated client must not keep a connection slot by never finishing its
-        // handshake.
-        if client.stream.is_handshaking() && client.peer.is_none() {
-            self.output_bytes -= std::mem::take(&mut client.output).len();
+        // A stranger must not keep a socket from newcomers by never finishing its handshake.
+        if client.is_turned_away() {
+            self.lingering.insert(conn);
         }
         client.progress_at = clock::now();
         self.to_flush.insert(conn);
     }
 
     pub fn is_delivering(&self) -> bool {
-        self.open.values().any(|it| it.closed && (it.is_behind || !it.output.is_empty()))
+        let mut closed = self.open.values().filter(|it| it.closed && !it.is_turned_away());
+        closed.any(|it| it.is_behind || !it.output.is_empty())
     }
 
     pub fn flush(&mut self) {
@@ -274,7 +316,8 @@ impl Clients {
             let sent = client.stream.send(&mut client.output);
             self.output_bytes -= queued - client.output.len();
             client.was_answered |= client.output.len() < queued;
-            client.is_behind |= client.closed && !client.output.is_empty();
+            client.is_behind |=
+                client.closed && !client.output.is_empty() && !client.is_turned_away();
             let finished = client.closed && client.output.is_empty();
             let is_hopeless = client.input_ended && client.stream.is_handshaking();
             if finished {
@@ -301,7 +344,7 @@ impl Clients {
 
     /// Drops the connections whose time is up.
     pub fn sweep(&mut self, now: Instant) {
-        let overdue = |client: &Client| match client.output.is_empty() {
+        let overdue = |client: &Client| match client.output.is_empty() || client.is_turned_away() {
             true => client.closed && now.since(client.progress_at) > LINGER,
             // A peer may stop reading for as long as it needs to.
             false if client.peer.is_some() && !client.closed && !client.stream.is_handshaking() => {
@@ -317,7 +360,7 @@ impl Clients {
 
     fn cut_off(&mut self, conn: ConnId) {
         let unread = self.open[&conn].output.len();
-        if unread > 0 {
+        if unread > 0 && !self.open[&conn].is_turned_away() {
             self.log.warn(format_args!("cut off a client that left {unread} bytes unread"));
         }
         self.remove(conn);

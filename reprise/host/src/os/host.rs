@@ -103,6 +103,18 @@ impl Host for RealHost {
         self.clients.unsent(conn)
     }
 
+    fn raise_unsent_max(&mut self, bytes: usize) {
+        self.clients.output_bytes_max = self.clients.output_bytes_max.max(bytes);
+    }
+
+    fn is_short_of_unsent_room(&mut self) -> bool {
+        self.clients.is_short_of_room()
+    }
+
+    fn set_answering(&mut self, conn: ConnId, answering: bool) {
+        self.clients.set_answering(conn, answering);
+    }
+
     fn set_reading(&mut self, conn: ConnId, reading: bool) {
         self.clients.set_reading(conn, reading);
     }

@@ -139,7 +139,8 @@ impl Connection {
         (self.input_bytes() + self.waiting.map_or(0, |batch| batch.bytes)) as u64
     }
 
-    fn is_held_up(&self) -> bool {
+    /// Whether it has whole commands that have yet to be answered.
+    pub(super) fn is_held_up(&self) -> bool {
         self.waiting.is_some() || self.has_unread_replies() || self.is_deferred
     }
 
@@ -151,8 +152,13 @@ impl Connection {
     }
 
     /// Whether its next commands wait until it has read more of its replies.
-    pub(super) fn has_unread_replies(&self) -> bool {
+    fn has_unread_replies(&self) -> bool {
         self.unread.is_clogged()
+    }
+
+    /// Whether it has to be served at each tick, since no event may come for it.
+    pub(super) fn needs_ticks(&self) -> bool {
+        self.has_unread_replies() || self.unread.is_refusing()
     }
 
     pub(super) fn check_clogged(&mut self, io: &mut Io<'_>) -> bool {
@@ -201,13 +207,13 @@ impl Connection {
             Writer { output, dialect: self.dialect }.error(why);
             self.finished = true;
         }
-        if let count @ 1.. = self.unread.take_dropped(self.backlog(), TURN_REFUSALS) {
+        if let count @ 1.. = self.unread.take_dropped(io, self.backlog(), TURN_REFUSALS) {
             let mut writer = Writer { output, dialect: self.dialect };
             (0..count).for_each(|_| writer.error(Eviction::Overload));
             self.is_deferred = self.unread.has_dropped();
-            self.finished = !self.is_deferred;
             return None;
         }
+        self.finished |= self.unread.has_refused_all(io);
         let (input, settings) = (core::mem::take(&mut self.input), context.settings);
         let (mut batch, mut words): (Option<Batch>, _) = (None, resp::Words::new());
         let mut is_transaction = false;

@@ -12,9 +12,15 @@ use reprise_host::{ConnId, Instant, Span};
 
 /// A few bytes can ask for a long value, so commands wait while this much output does.
 pub(super) const UNREAD_BYTES_MAX: usize = 16 << 20;
+/// The same while the host is short of room for output, which it would make by cutting a client off.
+const UNREAD_BYTES_MAX_WHEN_SHORT: usize = 64 << 10;
 
 /// A client that takes none of that output for this long may be waiting to send.
 const STUCK_AFTER: Span = Span::secs(1);
+
+/// When the refusals have caught up, the end of the pipeline may still be in the network. So whatever
+/// comes is refused too, for this long, before the connection is closed.
+const REFUSING_FOR: Span = Span::secs(2);
 
 #[derive(Default)]
 pub(super) struct Unread {
@@ -25,6 +31,8 @@ pub(super) struct Unread {
     unsplit: usize,
     /// Commands that were dropped, and have yet to be refused. They follow all that were kept.
     dropped: u64,
+    /// When the refusals first caught up with those.
+    caught_up_at: Option<Instant>,
 }
 
 impl Unread {
@@ -36,16 +44,28 @@ impl Unread {
         self.dropped > 0
     }
 
+    /// Whether no command that arrives from now on will be executed.
+    pub(super) fn is_refusing(&self) -> bool {
+        self.has_dropped() || self.caught_up_at.is_some()
+    }
+
+    /// Whether it is time to close a connection whose commands are being refused.
+    pub(super) fn has_refused_all(&self, io: &mut Io<'_>) -> bool {
+        let is_due = |caught_up_at| io.host.now().since(caught_up_at) >= REFUSING_FOR;
+        !self.has_dropped() && self.caught_up_at.is_some_and(is_due)
+    }
+
     /// Whether to read from the client, however far ahead it is. A request that never ends is
     /// malformed, and nothing behind it can be answered.
     pub(super) fn must_read_on(&self) -> bool {
-        (self.is_stuck || self.has_dropped()) && self.unsplit < resp::REQUEST_BYTES_MAX
+        (self.is_stuck || self.is_refusing()) && self.unsplit < resp::REQUEST_BYTES_MAX
     }
 
     /// Whether commands must wait, if there are any.
     pub(super) fn check(&mut self, io: &mut Io<'_>, conn: ConnId, has_commands: bool) -> bool {
         let unsent = if has_commands { io.host.unsent(conn) } else { 0 };
-        if unsent < UNREAD_BYTES_MAX {
+        let is_short = io.host.is_short_of_unsent_room();
+        if unsent < if is_short { UNREAD_BYTES_MAX_WHEN_SHORT } else { UNREAD_BYTES_MAX } {
             (self.clog, self.is_stuck) = (None, false);
             return false;
         }
@@ -62,7 +82,7 @@ impl Unread {
     /// Looks at the commands that have arrived behind `input[..consumed]`, and drops them if need be.
     pub(super) fn split(&mut self, input: &mut Vec<u8>, consumed: usize, is_low_on_memory: bool) {
         self.unsplit = self.unsplit.min(input.len() - consumed);
-        if !self.is_stuck && !self.has_dropped() {
+        if !self.is_stuck && !self.is_refusing() {
             return;
         }
         let first = input.len() - self.unsplit;
@@ -73,16 +93,19 @@ impl Unread {
         }
         drop(words);
         self.unsplit = input.len() - end;
-        if is_low_on_memory || self.has_dropped() {
+        if is_low_on_memory || self.is_refusing() {
             self.dropped += count;
             input.drain(first..end);
         }
     }
 
     /// Takes up to `limit` dropped commands to refuse, if none that was kept is in the `backlog`.
-    pub(super) fn take_dropped(&mut self, backlog: usize, limit: u64) -> u64 {
+    pub(super) fn take_dropped(&mut self, io: &mut Io<'_>, backlog: usize, limit: u64) -> u64 {
         let count = if backlog <= self.unsplit { self.dropped.min(limit) } else { 0 };
         self.dropped -= count;
+        if count > 0 && !self.has_dropped() {
+            self.caught_up_at.get_or_insert(io.host.now());
+        }
         count
     }
 }

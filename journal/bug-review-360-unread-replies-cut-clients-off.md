@@ -1,0 +1,23 @@
+# review-360 and review-361: long pipelines were still cut off, for a library to send again
+
+A tester of the store's clients suspected review-360 from the source. The fix's author confirmed it, and found review-361 with the same test.
+
+## How it showed
+Twelve clients each sent 27 MB of `ECHO` before they read. Several were reset, and lost the replies to commands that had been executed (review-360).
+Once that was fixed, most lacked the last 15 to 40 of their 450 replies (review-361). In both cases redis-py would send the whole pipeline again.
+
+## Cause
+review-360: each client could leave 16 MiB unread, but all together only 128 MiB, whatever `client_bytes` was. Beyond that the host cut one off.
+
+review-361: the connection was closed as soon as every dropped command had been refused, though the end of the pipeline was still in the kernel's buffers.
+
+## Fix
+Once half of the room for output is used, a client's commands wait at 64 KiB of unread replies. The room rises with `client_bytes`.
+A connection goes on refusing for two seconds after its refusals have caught up.
+
+## Test
+`many_clients_that_have_yet_to_read_are_held_up_and_not_cut_off` in `chainkv/server/tests/processes/pipelines.rs` failed without either fix. Simulated clients read at once, so the zoo has no patch.
+
+## Cost
+While output is short of room, pipelines with long replies may wait for a tick. A connection that is reused within those two seconds gets `UNAVAILABLE`.
+Replies that are already under way cannot wait, so very many clients that each ask for a megabyte and do not read can still get one cut off.
