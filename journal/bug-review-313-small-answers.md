@@ -22,7 +22,7 @@ Found by a tester of the store's clients. One part is still open.
 4. A command's limit counts only values. That changes no logged request, in which the lower limit of a transaction, or of eight keys, comes first.
 
 **The transaction's limit is unchanged.** Its replies are replicated state. With another count, a node that replays a log of 3b9bb35 would differ from one whose checkpoint covers it.
-A marker in new entries would tell them apart, but bba2e3ed could not decode it, and speaks the same protocol. It needs a new version of the protocol.
+A marker in new entries would tell them apart, but it is a new logged command, which no earlier program can read. That should wait for the next change of format, since the refusal is truthful and the gap is a few bytes a value.
 
 ## Test
 Each failed without its fix: `patterns_mean_what_they_do_in_redis`, `a_full_node_tells_a_client_why_it_is_refused_and_lets_no_silent_one_stay`,

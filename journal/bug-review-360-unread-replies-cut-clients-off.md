@@ -1,6 +1,7 @@
 # review-360 and review-361: long pipelines were still cut off, for a library to send again
 
 A tester of the store's clients suspected review-360 from the source. The fix's author confirmed it, and found review-361 with the same test.
+The reviewer of review-312 found review-360 too, with redis-py, as review-372.
 
 ## How it showed
 Twelve clients each sent 27 MB of `ECHO` before they read. Several were reset, and lost the replies to commands that had been executed (review-360).

@@ -86,3 +86,22 @@ fn a_client_that_half_closes_behind_its_commands_gets_their_replies() {
     let replies = std::io::read_to_string(client).unwrap();
     assert_eq!(replies, ":1\r\n+PONG\r\n:2\r\n+PONG\r\n$1\r\n2\r\n");
 }
+
+#[test]
+fn a_client_that_reads_slowly_is_slowed_and_not_refused() {
+    const ECHOES: usize = 700;
+    let cluster = Cluster::serving_with(free_ports(5), &["--set=client_bytes=8388608"]);
+    let echo = format!("*2\r\n$4\r\nECHO\r\n${ECHO_BYTES}\r\n{}\r\n", "v".repeat(ECHO_BYTES));
+    let client = TcpStream::connect(("127.0.0.1", cluster.port + 2)).unwrap();
+    let (mut writer, began) = (client.try_clone().unwrap(), std::time::Instant::now());
+    std::thread::spawn(move || (0..ECHOES).try_for_each(|_| writer.write_all(echo.as_bytes())));
+    let lines = BufReader::new(client).lines().map(Result::unwrap);
+    let mut replies = lines.filter(|line| !line.starts_with('$'));
+    for number in 0..ECHOES {
+        let reply = replies.next().unwrap();
+        assert!(reply.len() == ECHO_BYTES, "{reply}");
+        // 600 KB a second, for five seconds.
+        let due = Duration::from_millis(100) * number.min(50) as u32;
+        std::thread::sleep(due.saturating_sub(began.elapsed()));
+    }
+}

@@ -20,6 +20,8 @@ const PAUSE_BYTES: usize = 16 << 20;
 const TOTAL_BYTES: usize = 128 << 20;
 /// A client that takes none of its output for this long is cut off.
 const STALL: Span = Span::secs(30);
+/// Output that has not moved for this long is tried again when the node asks about it.
+const RETRY_AFTER: Span = Span::millis(100);
 /// How long the input of a closed connection is drained. Closing a socket that has unread input
 /// resets it, and the client could lose the last reply.
 const LINGER: Span = Span::secs(2);
@@ -264,8 +266,16 @@ impl Clients {
     }
 
     /// A client that has been cut off must not look like one that is keeping up.
-    pub fn unsent(&self, conn: ConnId) -> usize {
-        self.open.get(&conn).map_or(usize::MAX, |client| client.output.len())
+    pub fn unsent(&mut self, conn: ConnId) -> usize {
+        let Some(client) = self.open.get_mut(&conn) else { return usize::MAX };
+        // The kernel reports room only once a third of its buffer is free, which may be a megabyte.
+        // Until then a slow reader would look like one that is stuck, so try without waiting.
+        let is_blocked = client.peer.is_none() && !client.output.is_empty();
+        if is_blocked && clock::now().since(client.progress_at) >= RETRY_AFTER {
+            client.stream.writable = true;
+            self.to_flush.insert(conn);
+        }
+        client.output.len()
     }
 
     pub fn is_short_of_room(&self) -> bool {

@@ -189,7 +189,8 @@ impl Connection {
         let backlog = self.backlog();
         let is_far_ahead = backlog >= REQUEST_BYTES_MAX
             || (backlog > 0 && (is_low_on_memory || buggify!(io.host, "client.push_back")));
-        let reading = !(self.is_held_up() && is_far_ahead) || self.unread.must_read_on();
+        let reading =
+            !(self.is_held_up() && is_far_ahead) || self.unread.must_read_on(is_low_on_memory);
         if reading != self.reading {
             self.reading = reading;
             io.host.set_reading(self.id, reading);

@@ -17,6 +17,9 @@ const UNREAD_BYTES_MAX_WHEN_SHORT: usize = 64 << 10;
 
 /// A client that takes none of that output for this long may be waiting to send.
 const STUCK_AFTER: Span = Span::secs(1);
+/// Dropping cannot be undone, and TCP shows a slow reader's progress only in steps. So it waits for
+/// longer, but well within the five seconds after which redis-py sends all again.
+const DROP_AFTER: Span = Span::secs(3);
 
 /// When the refusals have caught up, the end of the pipeline may still be in the network. So whatever
 /// comes is refused too, for this long, before the connection is closed.
@@ -26,7 +29,8 @@ const REFUSING_FOR: Span = Span::secs(2);
 pub(super) struct Unread {
     /// While commands wait: how much output is unsent, and since when.
     clog: Option<(usize, Instant)>,
-    is_stuck: bool,
+    /// For how long that had not changed, at the last check.
+    stuck_for: Span,
     /// How much of the input's end has yet to be split into commands.
     unsplit: usize,
     /// Commands that were dropped, and have yet to be refused. They follow all that were kept.
@@ -57,8 +61,9 @@ impl Unread {
 
     /// Whether to read from the client, however far ahead it is. A request that never ends is
     /// malformed, and nothing behind it can be answered.
-    pub(super) fn must_read_on(&self) -> bool {
-        (self.is_stuck || self.is_refusing()) && self.unsplit < resp::REQUEST_BYTES_MAX
+    pub(super) fn must_read_on(&self, is_low_on_memory: bool) -> bool {
+        let patience = if is_low_on_memory { DROP_AFTER } else { STUCK_AFTER };
+        (self.stuck_for >= patience || self.is_refusing()) && self.unsplit < resp::REQUEST_BYTES_MAX
     }
 
     /// Whether commands must wait, if there are any.
@@ -66,12 +71,12 @@ impl Unread {
         let unsent = if has_commands { io.host.unsent(conn) } else { 0 };
         let is_short = io.host.is_short_of_unsent_room();
         if unsent < if is_short { UNREAD_BYTES_MAX_WHEN_SHORT } else { UNREAD_BYTES_MAX } {
-            (self.clog, self.is_stuck) = (None, false);
+            (self.clog, self.stuck_for) = (None, Span::ZERO);
             return false;
         }
         let now = io.host.now();
         self.clog.take_if(|&mut (before, _)| before != unsent);
-        self.is_stuck = now.since(self.clog.get_or_insert((unsent, now)).1) >= STUCK_AFTER;
+        self.stuck_for = now.since(self.clog.get_or_insert((unsent, now)).1);
         true
     }
 
@@ -82,7 +87,7 @@ impl Unread {
     /// Looks at the commands that have arrived behind `input[..consumed]`, and drops them if need be.
     pub(super) fn split(&mut self, input: &mut Vec<u8>, consumed: usize, is_low_on_memory: bool) {
         self.unsplit = self.unsplit.min(input.len() - consumed);
-        if !self.is_stuck && !self.is_refusing() {
+        if self.stuck_for < STUCK_AFTER && !self.is_refusing() {
             return;
         }
         let first = input.len() - self.unsplit;
@@ -93,7 +98,7 @@ impl Unread {
         }
         drop(words);
         self.unsplit = input.len() - end;
-        if is_low_on_memory || self.is_refusing() {
+        if (is_low_on_memory && self.stuck_for >= DROP_AFTER) || self.is_refusing() {
             self.dropped += count;
             input.drain(first..end);
         }
