@@ -147,7 +147,7 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
 
 fn on_farm(cx: &Context, state: &State, farm: &Farm, args: &Args) -> Result<Answer> {
     if let Some(name) = &args.resume {
-        let status = farm.campaign(name.as_deref())?;
+        let status = farm.campaign(cx, name.as_deref())?;
         return Follower::new(cx, farm, FollowerRole::Watcher)?.follow(state, status, &args.detail);
     }
     // A wrong address or token should not cost a compilation.
@@ -170,6 +170,12 @@ fn on_farm(cx: &Context, state: &State, farm: &Farm, args: &Args) -> Result<Answ
     let follower = Follower::new(cx, farm, FollowerRole::Submitter)?;
     let status = farm.ask(|client| client.submit(&submission))?;
     farm::check_build(build.id(), &status.build_id)?;
+    if let Err(error) = farm.note_submission(cx, &status) {
+        note(format_args!(
+            "warning: cannot note in the state directory what {} is: {error}",
+            status.id
+        ));
+    }
     if args.detach || args.background {
         return Ok(show::farm::detached(cx, &farm.url, &status));
     }

@@ -86,9 +86,9 @@ impl Farm {
     }
 
     /// The campaign with this name, or else the farm's latest.
-    pub fn campaign(&self, name: Option<&str>) -> Result<Status> {
+    pub fn campaign(&self, cx: &Context, name: Option<&str>) -> Result<Status> {
         match name.map(str::parse).transpose()? {
-            Some(id) => Ok(self.ask(|client| client.status(id))?),
+            Some(id) => self.named_campaign(cx, id),
             None => {
                 self.ask(Client::campaigns)?.into_iter().next().context("the farm has no campaign")
             }

@@ -3,7 +3,7 @@
 use super::Farm;
 use crate::show::{self, Detail, ProgressView, note};
 use crate::{Answer, Context};
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use reprise_campaign::{Notice, Origin, Progress, Report, State, Verdict};
 use reprise_farm::api::{Client, Error, Status};
 use std::time::{Duration, Instant};
@@ -44,10 +44,16 @@ impl<'a> Follower<'a> {
             super::check_build(&build, &status.build_id)?;
             farm.copy(cx, state, &status)
         });
-        let campaign = copied.with_context(|| {
+        let campaign = copied.map_err(|error| {
+            // Its name is now another's, which those commands must not be aimed at.
+            if matches!(error.downcast_ref(), Some(Error::Refused { status: 410, .. })) {
+                return error;
+            }
             let follow = cx.command(format_args!("hunt --resume {id} --farm {}", farm.url));
             let cancel = cx.command(format_args!("farm cancel {id} --farm {}", farm.url));
-            format!("lost sight of {id} (`{follow}` follows it again, and `{cancel}` stops it)")
+            error.context(format!(
+                "lost sight of {id} (`{follow}` follows it again, and `{cancel}` stops it)"
+            ))
         })?;
         if let Err(error) = self.revise_earlier_passes(state) {
             note(format_args!("note: cannot look for late failures of earlier hunts: {error:#}"));

@@ -4,6 +4,7 @@ mod choice;
 mod connection;
 pub mod corpus;
 mod follower;
+mod submissions;
 
 pub use choice::FarmChoice;
 pub use connection::{Farm, campaign_status, check_build};

@@ -62,13 +62,11 @@ fn await_note(running: &mut Running, words: &str) -> String {
     BufReader::new(errors).lines().map(Result::unwrap).find(|it| it.contains(words)).unwrap()
 }
 
-#[test]
-fn a_hunt_does_not_take_the_results_of_another_campaign_that_gets_its_name() {
-    let (mut cluster, backup) = (Cluster::on_sqlite(), "backup.sqlite");
-    execute(&cluster, &format!("VACUUM INTO '{}'", cluster.workdir.path(backup).display()));
-    let mut hunt = cluster.start("hunt --build BUGGY --seeds 0..100");
-    await_note(&mut hunt, "farm-1");
-    hunt.signal(SIGSTOP);
+/// Goes back to the database as it was before `submit`. A colleague's clean hunt then gets its name.
+fn restore_after<T>(cluster: &mut Cluster, submit: impl FnOnce(&Cluster) -> T) -> (T, Running) {
+    let backup = "backup.sqlite";
+    execute(cluster, &format!("VACUUM INTO '{}'", cluster.workdir.path(backup).display()));
+    let submitted = submit(cluster);
 
     cluster.coordinator = None;
     for suffix in ["-wal", "-shm"] {
@@ -76,10 +74,44 @@ fn a_hunt_does_not_take_the_results_of_another_campaign_that_gets_its_name() {
     }
     std::fs::rename(cluster.workdir.path(backup), cluster.workdir.path("record.sqlite")).unwrap();
     cluster.serve_again();
-    let _worker = cluster.work("east");
+    let worker = cluster.work("east");
     cluster.json(0, "hunt --build CLEAN --seeds 0..3 --state colleague");
+    (submitted, worker)
+}
+
+#[test]
+fn a_hunt_does_not_take_the_results_of_another_campaign_that_gets_its_name() {
+    let mut cluster = Cluster::on_sqlite();
+    let (hunt, _worker) = restore_after(&mut cluster, |cluster| {
+        let mut hunt = cluster.start("hunt --build BUGGY --seeds 0..100");
+        await_note(&mut hunt, "farm-1");
+        hunt.signal(SIGSTOP);
+        hunt
+    });
     hunt.signal(SIGCONT);
     assert!(text(&hunt.finish().json(2)["error"]).contains("is now another campaign"));
+}
+
+#[test]
+fn nor_does_a_user_who_comes_back_to_it() {
+    let mut cluster = Cluster::on_sqlite();
+    let (name, _worker) =
+        restore_after(&mut cluster, |it| it.detach("--build BUGGY --seeds 0..100"));
+    for command in ["hunt --resume", "report", "farm cancel"] {
+        let refusal = cluster.json(2, &format!("{command} {name}"));
+        assert!(text(&refusal["error"]).contains("is now another campaign"), "{refusal}");
+    }
+    cluster.json(0, &format!("hunt --resume {name} --state colleague"));
+}
+
+#[test]
+#[should_panic(expected = "the hunt passed")]
+fn known_issue_another_state_directory_takes_the_campaign_that_has_the_name_now() {
+    let mut cluster = Cluster::on_sqlite();
+    let (name, _worker) =
+        restore_after(&mut cluster, |it| it.detach("--build BUGGY --seeds 0..100"));
+    let resumed = cluster.json(0, &format!("hunt --resume {name} --state elsewhere"));
+    assert_ne!(resumed["verdict"], "passed", "the hunt passed");
 }
 
 #[test]

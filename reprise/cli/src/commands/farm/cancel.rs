@@ -3,7 +3,7 @@
 use crate::farm::FarmChoice;
 use crate::show::counted;
 use crate::show::farm::campaign_json;
-use crate::{Answer, Exit};
+use crate::{Answer, Context, Exit};
 use reprise_farm::api::{Ending, FarmId};
 
 #[derive(clap::Args)]
@@ -14,8 +14,10 @@ pub struct Args {
     farm: FarmChoice,
 }
 
-pub fn run(args: Args) -> anyhow::Result<Answer> {
-    let status = args.farm.require()?.ask(|client| client.cancel(args.campaign))?;
+pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
+    let farm = args.farm.require()?;
+    farm.named_campaign(cx, args.campaign)?;
+    let status = farm.ask(|client| client.cancel(args.campaign))?;
     let what = match status.ending {
         Some(Ending::Cancelled) => "is cancelled",
         _ => "had ended already",
