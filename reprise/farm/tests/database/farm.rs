@@ -1,6 +1,6 @@
 //! A farm with no network and no threads, which does only what a test tells it to.
 
-use reprise_farm::api::{ExchangeReply, FarmId, Role, Status, Submission, TokenInfo};
+use reprise_farm::api::{Exchange, ExchangeReply, FarmId, Role, Status, Submission, TokenInfo};
 use reprise_farm::database::{Database, Grouper, Settings};
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake};
 use reprise_plan::Seed;
@@ -65,6 +65,13 @@ impl Farm {
         let exchange = worker.exchange();
         exchange.check().unwrap();
         self.db.exchange(&[&exchange]).unwrap().remove(0)
+    }
+
+    /// Adds a core that asks for nothing. It is the one that is left for newcomers, so that a
+    /// campaign with no result yet may have two others.
+    pub fn add_spare_core(&self) {
+        let spare = Exchange { want: 0, ..FakeWorker::new("spare", never).exchange() };
+        self.db.exchange(&[&spare]).unwrap();
     }
 
     pub fn talk(&self, worker: &mut FakeWorker) {

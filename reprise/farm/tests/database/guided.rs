@@ -85,6 +85,7 @@ fn a_failure_is_recorded_before_its_lease_has_finished_a_seed_and_is_shrunk_from
 
 fn a_failure_that_two_workers_find_and_repeat_is_recorded_once(database: TestDatabase) {
     let (mut farm, id) = mixed(database, false);
+    farm.add_spare_core();
     let mut workers = [finder(&farm, "east"), finder(&farm, "west")];
     workers.iter().for_each(|worker| tell_twice(&farm, worker));
     assert_recorded_once(&mut farm, id, &mut workers);
@@ -148,6 +149,7 @@ fn forty_corpora_that_are_in_use_at_once_are_all_saved(database: TestDatabase) {
 
 fn a_corpus_reaches_another_coordinator_and_each_lease_gets_other_plans(database: TestDatabase) {
     let (farm, _) = mixed(database, false);
+    farm.add_spare_core();
     let part =
         CorpusPart { entries: (0..40).map(entry).collect(), ..CorpusPart::new("pretend".into()) };
     Corpora::new(farm.db.clone()).upload(part).unwrap();

@@ -26,6 +26,7 @@ on_both_databases!(
 fn the_seeds_of_a_dead_worker_are_checked_although_the_budget_is_spent(database: TestDatabase) {
     let mut farm = Farm::on(database);
     let id = farm.submit_with("ann", "0..1000", |it| it.goal.budget = Some(Duration::from_secs(5)));
+    farm.add_spare_core();
     farm.talk(&mut FakeWorker::new("dead", never));
     let mut others = fake_workers(1, |seed| (seed.0 == 0).then(|| "stale read".into()));
     others[0].seed_time = Duration::from_secs(6);

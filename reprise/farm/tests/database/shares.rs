@@ -11,6 +11,9 @@ on_both_databases!(
     slow_campaigns_of_one_user_get_one_share_between_them,
     a_build_whose_later_seeds_take_minutes_leaves_a_core_to_others,
     a_slow_build_that_comes_first_leaves_a_core_for_a_newcomer,
+    so_does_one_on_a_farm_of_two_or_three_cores,
+    a_second_campaign_does_not_take_the_last_core,
+    nor_does_a_task_of_a_user_whose_runs_are_slow,
     long_runs_are_not_preempted_and_a_newcomer_gets_the_first_core_that_is_free,
     a_core_that_two_users_may_not_have_yet_does_not_go_to_the_background,
     a_newcomer_gets_the_next_core_but_no_credit_for_time_away,
@@ -119,6 +122,64 @@ fn a_slow_build_that_comes_first_leaves_a_core_for_a_newcomer(database: TestData
     let quick = farm.submit("ann", ENDLESS);
     farm.talk_to_all(&mut workers);
     assert_eq!([slow, quick].map(|id| farm.status(id).leases), [3, 1]);
+}
+
+fn so_does_one_on_a_farm_of_two_or_three_cores(database: TestDatabase) {
+    let (farm, mut workers) = (Farm::on(database), fake_workers(3, never));
+    for cores in [2, 3] {
+        let workers = &mut workers[..cores];
+        let slow = farm.submit("bob", ENDLESS);
+        (0..2).for_each(|_| farm.talk_to_all(workers));
+        let quick = farm.submit("ann", ENDLESS);
+        farm.talk_to_all(workers);
+        assert_eq!([slow, quick].map(|id| farm.status(id).leases), [cores - 1, 1]);
+        farm.db.cancel(&user("bob"), slow).unwrap();
+        farm.db.cancel(&user("ann"), quick).unwrap();
+    }
+}
+
+/// Two users' campaigns on two cores. Bob's has had results, and the first worker is at its seeds.
+fn two_cores_shared(farm: &mut Farm) -> Vec<FakeWorker> {
+    let mut workers = fake_workers(2, never);
+    farm.submit("ann", ENDLESS);
+    let bobs = farm.submit("bob", ENDLESS);
+    (0..5).for_each(|_| farm.round(&mut workers));
+    workers.sort_by_key(|worker| campaign_of(worker) != bobs);
+    assert!(matches!(workers[0].task(), Some(Task::Seeds { .. })));
+    assert_eq!(Vec::from_iter(workers.iter().map(campaign_of)), [bobs, FarmId(1)]);
+    workers
+}
+
+fn a_second_campaign_does_not_take_the_last_core(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    let mut workers = two_cores_shared(&mut farm);
+    let second = farm.submit("bob", ENDLESS);
+    // A third user changes nothing.
+    farm.submit_with("cy", ENDLESS, |it| it.priority = Priority::Background);
+    for _ in 0..10 {
+        farm.round(&mut workers[1..]);
+        assert_eq!(campaign_of(&workers[1]), FarmId(1));
+    }
+    farm.round(&mut workers[..1]);
+    assert_eq!(campaign_of(&workers[0]), second);
+}
+
+fn nor_does_a_task_of_a_user_whose_runs_are_slow(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    let mut workers = two_cores_shared(&mut farm);
+    // Its lease has a failure, and then a run that takes minutes.
+    farm.pass(LEASE_LIFE / 4);
+    workers[0].symptom = |_| Some("stale read".into());
+    workers[0].work(1);
+    let reply = farm.hear(&workers[0]);
+    workers[0].apply(ExchangeReply { drain: Vec::new(), ..reply });
+    for _ in 0..10 {
+        farm.round(&mut workers[1..]);
+        assert_eq!(campaign_of(&workers[1]), FarmId(1));
+    }
+    workers[0].end(End::Done);
+    farm.talk(&mut workers[0]);
+    assert!(matches!(workers[0].task(), Some(Task::Shrink(_))));
 }
 
 fn long_runs_are_not_preempted_and_a_newcomer_gets_the_first_core_that_is_free(

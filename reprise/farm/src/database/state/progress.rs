@@ -86,6 +86,9 @@ pub struct Progress {
     #[serde(default)]
     pub seeds_given_up: u64,
     pub leases: usize,
+    /// Those of its open leases that have been held far longer than a lease of seeds should take.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub overdue: BTreeSet<LeaseId>,
     pub cpu: Duration,
     pub shrink_cpu: Duration,
     /// The part of `cpu` that went on rechecks.
@@ -178,6 +181,7 @@ impl Progress {
             suspects: BTreeMap::new(),
             seeds_given_up: 0,
             leases: 0,
+            overdue: BTreeSet::new(),
             cpu: Duration::ZERO,
             shrink_cpu: Duration::ZERO,
             recheck_cpu: Duration::ZERO,

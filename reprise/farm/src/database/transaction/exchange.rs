@@ -131,7 +131,12 @@ impl Transaction<'_> {
             if self.should_drain(lease) {
                 reply.drain.push(id);
             }
-            if self.is_due(lease.renewed) {
+            let (is_overdue, is_due) =
+                (self.now - lease.granted > OVERDUE, self.is_due(lease.renewed));
+            if is_overdue {
+                self.campaigns.row(campaign).overdue.insert(id);
+            }
+            if is_due {
                 // It has reported nothing for a while, so its owner pays by the clock until it does.
                 let running = since.min(millis(self.settings.lease_life));
                 let lease = self.leases.row(id);

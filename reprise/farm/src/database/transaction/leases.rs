@@ -48,6 +48,7 @@ impl Transaction<'_> {
         let lease = self.leases.remove(&id).expect("it is open");
         let progress = self.campaigns.row(lease.campaign);
         progress.leases -= 1;
+        progress.overdue.remove(&id);
         match lease.work {
             Work::Seeds { start, next, until } => {
                 if start < next {

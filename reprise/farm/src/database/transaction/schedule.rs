@@ -75,9 +75,12 @@ impl Transaction<'_> {
         let searching =
             || self.campaigns.iter().filter(|&(&id, it)| has_seeds(id, it)).map(|(&id, _)| id);
 
+        let full = self.users_who_must_leave_room(tier, worker);
+        let has_room = |id: &FarmId| !full.contains(&self.campaigns[id].owner);
+
         let fresh =
             searching().filter(|id| self.campaigns[id].is_fresh() && used(id) < ADVANCE_MAX);
-        if let Some(campaign) = fresh.min_by_key(used) {
+        if let Some(campaign) = fresh.filter(has_room).min_by_key(used) {
             return Some(Choice::Seeds(campaign));
         }
 
@@ -89,7 +92,12 @@ impl Transaction<'_> {
         };
         let mut jobs: Vec<_> = self.jobs.iter().filter(|(_, job)| can_do(job)).collect();
         jobs.sort_by_cached_key(|(_, job)| (!job.is_long(), used(&job.campaign)));
-        let first_job = jobs.first().map(|&(&id, _)| Choice::Job(id));
+        // Where seeds are quick, their cores soon come free and make up for the one that a job takes.
+        let stuck =
+            BTreeSet::from_iter(full.iter().filter(|owner| self.has_slow_runs(owner, tier)));
+        let first_job =
+            jobs.iter().find(|(_, job)| !stuck.contains(&&self.campaigns[&job.campaign].owner));
+        let first_job = first_job.map(|&(&id, _)| Choice::Job(id));
         let running = self.jobs.values().filter(|job| job.leased);
         let running =
             running.filter(|job| self.campaigns[&job.campaign].tier() <= tier).count() as u64;
@@ -103,8 +111,7 @@ impl Transaction<'_> {
         let Some(least) = candidates.iter().map(used).min() else {
             return first_job.filter(|_| tier == 0 && running < cores * 3 / 4);
         };
-        let full = self.users_who_must_leave_room(tier, worker);
-        candidates.retain(|id| !full.contains(&self.campaigns[id].owner));
+        candidates.retain(has_room);
         // A worker keeps to the builds that it runs, or at least has, while that is nearly fair.
         // Otherwise every worker would fetch every build, and start each lease cold.
         let slack = millis(self.lease_time()) * (cores / self.users / 2) as i64;
@@ -142,7 +149,7 @@ impl Transaction<'_> {
     }
 
     /// Those who hold three quarters of the cores while another user has seeds for this worker, even
-    /// if it has just given some back. A farm of one or two cores may have too few for that rule.
+    /// if it has just given some back. A farm of one core has no room to leave.
     fn users_who_must_leave_room(&self, tier: usize, worker: &Worker) -> BTreeSet<&String> {
         let (mut held, mut waiting) = (BTreeMap::<_, u64>::new(), BTreeSet::new());
         for progress in self.campaigns.values().filter(|it| it.tier() == tier) {
@@ -152,11 +159,23 @@ impl Transaction<'_> {
             }
         }
         held.retain(|owner, leases| {
-            self.cores() >= self.users.clamp(2, 3)
-                && *leases >= self.cores() * 3 / 4
+            self.cores() >= 2
+                && *leases >= self.three_quarters()
                 && waiting.iter().any(|other| other != owner)
         });
         held.into_keys().collect()
+    }
+
+    /// Whether some of a user's leases may be far from their ends.
+    fn has_slow_runs(&self, owner: &str, tier: usize) -> bool {
+        let own = self.campaigns.values().filter(|it| it.owner == owner && it.tier() == tier);
+        own.filter(|it| it.leases > 0)
+            .any(|it| it.seeds_checked == 0 || it.time_for(1) > LEASE_MAX || !it.overdue.is_empty())
+    }
+
+    /// Of the cores. It leaves at least one, if there are two.
+    fn three_quarters(&self) -> u64 {
+        (self.cores() * 3 / 4).max(1)
     }
 
     /// A user's campaigns with no result yet get only one share of the cores between them. A user
@@ -171,7 +190,7 @@ impl Transaction<'_> {
             match BTreeSet::from_iter(rivals.map(|it| &it.owner)).len() as u64 {
                 // A background campaign would take what was left.
                 0 | 1 if searching.clone().any(|it| it.tier() > progress.tier()) => false,
-                0 | 1 => held >= self.cores() - self.cores() / 4,
+                0 | 1 => held >= self.three_quarters(),
                 users => held >= self.cores().div_ceil(users),
             }
         }
