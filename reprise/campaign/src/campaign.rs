@@ -183,7 +183,7 @@ impl Goal {
 
     /// Whether failures with this symptom are to be ignored.
     pub fn ignores(&self, failure_type: &FailureType) -> bool {
-        self.ignore.iter().any(|finding| finding.failure_type == *failure_type)
+        self.ignore.iter().any(|finding| finding.matches(failure_type))
             || self.profile_ignores(failure_type)
     }
 

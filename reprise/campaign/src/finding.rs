@@ -123,4 +123,15 @@ pub struct IgnoredFinding {
     /// Its symptom.
     #[serde(rename = "class")]
     pub failure_type: FailureType,
+    /// False if an earlier version began the campaign, since its symptoms said less.
+    #[serde(default)]
+    pub is_exact: bool,
+}
+
+impl IgnoredFinding {
+    /// Whether failures of this type are the ones to ignore.
+    pub(crate) fn matches(&self, failure_type: &FailureType) -> bool {
+        self.failure_type == *failure_type
+            || (!self.is_exact && self.failure_type.covers(failure_type))
+    }
 }

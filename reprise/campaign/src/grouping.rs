@@ -206,7 +206,7 @@ impl Grouping {
     /// A symptom is no longer ignored once the bug that was known to cause it has gone.
     fn is_ignored(&self, failure_type: &FailureType) -> bool {
         let stands = |it: &IgnoredFinding| self.presence(&it.id) != Presence::Absent;
-        self.goal.ignore.iter().any(|it| it.failure_type == *failure_type && stands(it))
+        self.goal.ignore.iter().any(|it| it.matches(failure_type) && stands(it))
             || self.goal.profile_ignores(failure_type)
     }
 

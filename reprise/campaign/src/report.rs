@@ -105,7 +105,7 @@ fn listed(
 ) -> Result<Vec<StoredFinding>, Error> {
     let seeds = |it: &FailureType| totals.also_showing(it).0;
     let mut listed = findings.to_vec();
-    for IgnoredFinding { id, failure_type } in &campaign.goal.ignore {
+    for IgnoredFinding { id, failure_type, .. } in &campaign.goal.ignore {
         let is_listed = listed.iter().any(|it| it.finding.failure_type == *failure_type);
         if is_listed || seeds(failure_type) == 0 {
             continue;

@@ -242,7 +242,7 @@ fn still_there(
         let was_seen_here = state.history(&id)?.iter().any(|it| it.build_id == *build.id());
         let recorded = was_seen_here.then(|| stored.finding.failure_type.clone());
         match reproduced.as_ref().map(FailureType::of).or(recorded) {
-            Some(failure_type) => present.push(IgnoredFinding { id, failure_type }),
+            Some(failure_type) => present.push(IgnoredFinding { id, failure_type, is_exact: true }),
             None => note(format_args!(
                 "note: this build does not show {id}, so its symptom would be another bug, and is not ignored"
             )),

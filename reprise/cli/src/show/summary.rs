@@ -130,7 +130,7 @@ fn overview(state: &State, Report { campaign, totals, coverage, .. }: &Report) -
         let warning = format!("the guided search crashed {times} while making a plan. The first:");
         text += &(line("warning", &style(warning).yellow().to_string()) + &line("", first));
     }
-    for IgnoredFinding { id, failure_type } in &campaign.goal.ignore {
+    for IgnoredFinding { id, failure_type, .. } in &campaign.goal.ignore {
         text += &line("ignoring", &format!("{id}, {failure_type}"));
     }
     for (symptom, &seeds) in &totals.also_ignored {

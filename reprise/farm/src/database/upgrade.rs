@@ -43,7 +43,8 @@ fn index_failure_types(sql: &mut Sql) -> Result<(), Error> {
         let types: Vec<(usize, Json<_>)> = sql.rows(query, values![campaign])?;
         let query = "SELECT state FROM progress WHERE campaign = $1";
         let Json(progress) = sql.one(query, values![campaign])?;
-        let progress = Json(Progress { symptoms: types.len(), ..progress });
+        let progress =
+            Json(Progress { symptoms: types.len(), old_symptoms: types.len(), ..progress });
         sql.change(
             "UPDATE progress SET state = $2 WHERE campaign = $1",
             values![campaign, progress],

@@ -3,9 +3,10 @@
 //! The files in `layout-7` were written by the database code of 3b9bb35, as their README says.
 
 use crate::farm::*;
+use reprise_driver::triage::FailureType;
 use reprise_farm::api::{Exchange, FarmId, Task};
 use reprise_farm::database::{Database, Error};
-use reprise_farm::fixtures::{TestDatabase, layout_7, on_both_databases};
+use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, layout_7, on_both_databases};
 use reprise_plan::FailureKind::{Nondeterminism, Violation};
 use reprise_plan::Seed;
 
@@ -13,6 +14,8 @@ on_both_databases!(
     every_result_is_kept_and_what_the_old_bugs_left_is_mended,
     an_upgrade_that_is_cut_short_changes_nothing_and_is_made_again,
     a_database_of_an_unknown_layout_is_refused_unharmed,
+    a_running_campaign_keeps_one_finding_for_a_crash_whose_symptom_gains_a_site,
+    a_crash_that_old_and_new_workers_report_is_ignored_still_and_is_no_nondeterminism,
 );
 
 /// Fills a database, and gives the report that one of its workers has yet to make.
@@ -94,4 +97,48 @@ fn a_database_of_an_unknown_layout_is_refused_unharmed(database: TestDatabase) {
         assert!(matches!(Database::open(&database.location()), Err(Error::Setup(_))));
         assert_eq!(contents(&database), before);
     }
+}
+
+const OLD_CRASH: &str = "panic in f";
+const NEW_CRASH: &str = "panic in f, site 7cd948";
+
+fn a_running_campaign_keeps_one_finding_for_a_crash_whose_symptom_gains_a_site(
+    database: TestDatabase,
+) {
+    restore(&database);
+    for column in ["failure_type", "example"] {
+        database.execute(&format!(
+            "UPDATE failure_types SET {column} =
+                 replace(replace({column}, 'stale read', '{OLD_CRASH}'), 'violation', 'crash')
+             WHERE campaign = 6"
+        ));
+    }
+    let mut farm = Farm::on(database);
+    farm.db.cancel(&user("ann"), FarmId(5)).unwrap();
+    farm.pass(2 * LEASE_LIFE);
+    farm.finish(FarmId(6), &mut fake_workers(2, |it| sevenths(it).and(Some(NEW_CRASH.into()))));
+    let findings = farm.db.export(FarmId(6)).unwrap().findings;
+    let symptoms = Vec::from_iter(findings.iter().map(|(it, _)| &it.failure_type.symptom));
+    assert_eq!(symptoms, [OLD_CRASH]);
+    assert_eq!(findings[0].1, [Seed(0), Seed(7)]);
+}
+
+fn a_crash_that_old_and_new_workers_report_is_ignored_still_and_is_no_nondeterminism(
+    database: TestDatabase,
+) {
+    let mut farm = Farm::on(database);
+    let as_of_old =
+        serde_json::json!([{ "id": "F-1", "class": FailureType::of(&fake::failure(OLD_CRASH)) }]);
+    let id = farm.submit_with("ann", "0..3", |it| {
+        (it.goal.ignore, it.goal.shrink) =
+            (serde_json::from_value(as_of_old.clone()).unwrap(), false);
+    });
+    let mut old = FakeWorker::new("old", |_| Some(OLD_CRASH.into()));
+    farm.talk(&mut old);
+    old.work(1);
+    farm.pass(2 * LEASE_LIFE);
+    farm.db.exchange(&[&Exchange { want: 0, leaving: true, ..old.exchange() }]).unwrap();
+    assert_eq!(farm.finish(id, &mut fake_workers(1, |_| Some(NEW_CRASH.into()))).seeds_failed, 3);
+    let findings = farm.db.export(id).unwrap().findings;
+    assert!(findings.iter().all(|(it, _)| it.ignored), "{findings:?}");
 }

@@ -54,6 +54,12 @@ impl Sample {
         FailureType::of(&self.example.failure)
     }
 
+    /// Workers of two versions may describe one failure in more or less detail.
+    fn agrees_with(&self, other: &Sample) -> bool {
+        let (one, other) = (self.failure_type(), other.failure_type());
+        one.covers(&other) || other.covers(&one)
+    }
+
     fn kind(&self) -> FailureKind {
         self.example.failure.kind
     }
@@ -234,6 +240,7 @@ impl Transaction<'_> {
             {
                 Rc::clone(sample)
             }
+            Some(sample) if sample.agrees_with(&earlier) => return Ok(None),
             Some(sample) => unrepeated(report, sample, Some(&earlier)),
             // A seed that was given up has not failed, so a pass does not contradict that.
             None if is_unfinished_run(&earlier.example.failure) => return Ok(None),
