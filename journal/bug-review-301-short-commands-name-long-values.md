@@ -16,4 +16,4 @@ A first attempt subtracted the excess from the rate. The rate then leapt wheneve
 `a_rebuild_ends_though_short_commands_name_long_values` in `chainkv/fuzz/tests/schedules/narrow_links.rs` fails without the fix. The tester's case on real processes rejoined in 9 s.
 
 ## Cost
-Such a load is slowed during a rebuild: elevenfold in that test. Chunks have two more fields and heartbeats one, in protocol 7.
+Such a load is slowed during a rebuild: elevenfold in that test. Chunks have two more fields and heartbeats one, in protocol 8.

@@ -15,7 +15,7 @@ use reprise_host::{NodeId, WallTime};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Nodes ignore messages of any other version.
-pub const WIRE_VERSION: u8 = 7;
+pub const WIRE_VERSION: u8 = 8;
 
 /// One message. Any may be lost, late or repeated, so each is either resent or safe to forget.
 ///
@@ -388,4 +388,15 @@ fn frame(message: &impl Encode, lineage: LineageId, buffer: &mut Vec<u8>) {
 /// Whether a peer's number can index a table of nodes.
 pub(crate) fn is_node(node: NodeId) -> bool {
     node.index() < NODES
+}
+
+/// Such a node cannot read the present records of transfer IDs, and would skip those transfers.
+#[test]
+fn a_node_of_protocol_7_is_ignored() {
+    let mut bytes = Vec::new();
+    Message::Seal { epoch: Epoch::default() }.encode(LineageId::default(), &mut bytes);
+    bytes.truncate(bytes.len() - size_of::<u64>());
+    bytes[0] = 7;
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    assert!(Message::decode(&bytes).is_none());
 }
