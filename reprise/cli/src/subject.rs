@@ -126,17 +126,19 @@ impl SubjectChoice {
     /// Reads what was named, without a build.
     pub fn name(&self, cx: &Context) -> Result<Named> {
         let (text, path) = (&self.subject, Path::new(&self.subject));
-        let not_a_seed = match text.parse() {
-            Ok(seed) => return self.name_seed(cx, seed),
-            Err(error) => error,
+        let named = match text.parse() {
+            Ok(seed) => self.name_seed(cx, seed)?,
+            Err(_) if path.is_file() || text.contains('/') || text.ends_with(".json") => {
+                Named::Plan(path.into(), Box::new(read_plan(path)?))
+            }
+            Err(_) if text.starts_with(char::is_alphabetic) => {
+                Named::Finding(Box::new(find(cx, text, self.build.build.as_deref())?))
+            }
+            Err(not_a_seed) => bail!(not_a_seed),
         };
-        let named = if path.is_file() || text.contains('/') || text.ends_with(".json") {
-            Named::Plan(path.into(), Box::new(read_plan(path)?))
-        } else if text.starts_with(char::is_alphabetic) {
-            Named::Finding(Box::new(find(cx, text, self.build.build.as_deref())?))
-        } else {
-            bail!(not_a_seed);
-        };
+        if let Named::Seed(..) = named {
+            return Ok(named);
+        }
         if self.profile.profile.is_some() {
             note("note: --profile is ignored, since only a seed is expanded by one");
         }
@@ -175,6 +177,11 @@ impl SubjectChoice {
 
     fn build_for(&self, cx: &Context, named: &Named, stored: &StoredFinding) -> Result<Build> {
         if !self.tree && !self.build.is_explicit() {
+            if self.build.package.is_some() || self.build.optimised {
+                note(
+                    "note: a finding runs on its own build; --package and --optimised need --tree",
+                );
+            }
             return own_build(cx, stored);
         }
         let own = own_build(cx, stored).ok();

@@ -10,7 +10,7 @@ use crate::show::{self, Detail, ProgressView, note};
 use crate::{Answer, Context, subject};
 use anyhow::{Context as _, Result, bail};
 use reprise_campaign::{
-    Campaign, Goal, IgnoredFinding, Origin, Profile, Report, Resources, SeedRange, State,
+    Campaign, Goal, IgnoredFinding, Mode, Origin, Profile, Report, Resources, SeedRange, State,
     StoredFinding,
 };
 use reprise_driver::runner::{Build, Runner};
@@ -66,7 +66,8 @@ pub struct Args {
         value_parser = campaign_name,
         conflicts_with_all = [
             "seeds", "budget", "seconds", "first", "no_shrink", "profile", "patches", "build", "package",
-            "detach", "background", "guided", "blind", "isolated", "properties", "ignore",
+            "detach", "background", "guided", "blind", "isolated", "properties", "ignore", "system",
+            "optimised",
         ]
     )]
     resume: Option<Option<String>>,
@@ -84,12 +85,12 @@ pub struct Args {
     // Frees the terminal. Off because the exit status is then no verdict. Use it for a long
     // campaign, and follow that with --resume. The gain was not measured. See
     // journal/farm-worker.md.
-    #[arg(long, requires = "farm")]
+    #[arg(long, requires = "farm", conflicts_with_all = ["junit", "full"])]
     detach: bool,
     /// Detach, and use only the farm's idle time; with no other limit, until it is cancelled
     // Searches at no cost to colleagues. Off because a busy farm may give it no time. Use it for a
     // soak test. The gain was not measured. See journal/farm-record.md.
-    #[arg(long, requires = "farm")]
+    #[arg(long, requires = "farm", conflicts_with_all = ["junit", "full"])]
     background: bool,
 }
 
@@ -147,6 +148,9 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
 
 fn on_farm(cx: &Context, state: &State, farm: &Farm, args: &Args) -> Result<Answer> {
     if let Some(name) = &args.resume {
+        if args.search.corpus.is_some() {
+            note("note: --corpus is ignored, since only the hunt that submits a campaign uses it");
+        }
         let status = farm.campaign(cx, name.as_deref())?;
         return Follower::new(cx, farm, FollowerRole::Watcher)?.follow(state, status, &args.detail);
     }
@@ -216,6 +220,9 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
         shrink: !args.no_shrink,
         recheck: true,
     };
+    if goal.mode == Mode::Blind && args.search.corpus.is_some() {
+        note("note: --corpus is ignored, since --seeds makes no short runs without --guided");
+    }
     if goal.profile.is_some() {
         // A profile that the build refuses should leave no campaign behind.
         profile::expand(&build, Seed(goal.seeds.numbers().start), &goal.profile)?;

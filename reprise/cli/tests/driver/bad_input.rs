@@ -41,6 +41,25 @@ fn bad_arguments_are_named() {
 }
 
 #[test]
+fn an_option_that_would_have_no_effect_is_refused() {
+    let workdir = Workdir::new();
+    workdir.json(0, "hunt --build CLEAN --seeds 0..1 -j1");
+    for (words, naming) in [
+        ("hunt --resume hunt-1 --system other.toml", "--system"),
+        ("hunt --resume hunt-1 --optimised", "--optimised"),
+        ("hunt --farm http://127.0.0.1:1 --detach --junit report.xml", "--junit"),
+        ("hunt --farm http://127.0.0.1:1 --background --junit report.xml", "--junit"),
+        ("zoo --check --apply-only", "--apply-only"),
+        ("zoo --check --properties safety", "--properties"),
+        ("zoo --apply-only --corpus kept", "--corpus"),
+    ] {
+        assert_refused(&workdir, words, naming);
+    }
+    let reply = workdir.run("hunt --build CLEAN --seeds 0..1 -j1 --corpus kept");
+    assert!(reply.errors().contains("--corpus is ignored"), "{}", reply.errors());
+}
+
+#[test]
 fn a_bad_profile_is_refused_and_leaves_no_campaign() {
     let workdir = Workdir::new();
     workdir.write("syntax.toml", "[workload]\nclients = four\n");

@@ -15,6 +15,10 @@ use reprise_driver::runner::Build;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+/// The options that only a hunt for the bugs uses.
+const FOR_HUNTS: [&str; 9] =
+    ["seeds", "from", "budget", "guided", "blind", "corpus", "isolated", "profile", "properties"];
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Only this bug; may be repeated
@@ -44,12 +48,12 @@ pub struct Args {
     // Proves the bugs with no search. Off because it does not show that a hunt finds them. Use it
     // in CI, and after a change to the system or the simulator. The gain was not measured. See
     // journal/proving-old-bugs.md.
-    #[arg(long, conflicts_with_all = ["seeds", "from", "budget", "guided", "blind", "profile"])]
+    #[arg(long, conflicts_with_all = FOR_HUNTS)]
     check: bool,
     /// Check only that every patch applies, without compiling
     // Saves a compilation for each patch. Off because it proves no bug. Use it after moving code.
     // The gain was not measured. No journal entry covers it.
-    #[arg(long, conflicts_with_all = ["seeds", "from", "budget", "guided", "blind", "profile", "rotate", "only"])]
+    #[arg(long, conflicts_with_all = FOR_HUNTS, conflicts_with_all = ["check", "rotate", "only"])]
     apply_only: bool,
     /// Where the patches are
     #[arg(long, value_name = "DIR", default_value = "zoo")]
