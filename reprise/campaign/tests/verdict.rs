@@ -15,6 +15,17 @@ fn verdict(goal: Goal, passes: u64, rechecks: Vec<Recheck>) -> Verdict {
 
 /// The report of a campaign that a farm calls finished, with so many seeds checked.
 fn report(goal: Goal, passes: u64, rechecks: Vec<Recheck>, findings: Vec<Value>) -> Report {
+    let directory = tempfile::tempdir().unwrap();
+    copy(&State::open(directory.path()).unwrap(), goal, passes, rechecks, findings)
+}
+
+fn copy(
+    state: &State,
+    goal: Goal,
+    passes: u64,
+    rechecks: Vec<Recheck>,
+    findings: Vec<Value>,
+) -> Report {
     let catalog = json!({
         "system": "toy", "nodes": 1, "roles": [], "message_kinds": [], "operations": [],
         "properties": [], "settings": [], "probes": [], "buggify_sites": [],
@@ -31,9 +42,7 @@ fn report(goal: Goal, passes: u64, rechecks: Vec<Recheck>, findings: Vec<Value>)
     });
     let import: Import = serde_json::from_value(import).unwrap();
     let origin: Origin = serde_json::from_value(origin).unwrap();
-    let directory = tempfile::tempdir().unwrap();
-    let state = State::open(directory.path()).unwrap();
-    Report::read(&state, state.import(import, &origin).unwrap().id).unwrap()
+    Report::read(state, state.import(import, &origin).unwrap().id).unwrap()
 }
 
 #[test]
@@ -79,4 +88,20 @@ fn a_list_that_reached_a_farms_limit_is_not_complete_even_if_all_of_it_is_ignore
     let cut = with(Finding::MANY_SYMPTOMS);
     assert_eq!(cut.verdict().name(), "incomplete");
     assert!(cut.shortfall().unwrap().contains("not complete"));
+}
+
+#[test]
+fn a_farm_that_has_lost_a_failure_neither_takes_it_from_the_copy_nor_passes() {
+    let directory = tempfile::tempdir().unwrap();
+    let state = State::open(directory.path()).unwrap();
+    let copy = |findings| copy(&state, Goal::new("0..10".parse().unwrap()), 10, vec![], findings);
+    assert_eq!(copy(vec![]).verdict(), Verdict::Passed);
+    copy(vec![finding("lost write")]);
+    copy(vec![finding("lost write")]);
+    assert_eq!(state.campaigns().unwrap().len(), 1);
+    for _ in 0..2 {
+        assert_eq!(copy(vec![]).verdict().name(), "incomplete");
+        assert_eq!(state.latest_findings().unwrap().len(), 1);
+        assert_eq!(state.campaigns().unwrap().len(), 2);
+    }
 }

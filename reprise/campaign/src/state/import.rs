@@ -10,7 +10,7 @@ use reprise_driver::runner::BuildId;
 use reprise_driver::triage::{FailureFeatures, Signature};
 use reprise_plan::{Catalog, Plan, Seed};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::PathBuf;
 
@@ -57,13 +57,16 @@ pub struct Origin {
     /// that they could not report.
     #[serde(default)]
     pub silent_leases: u64,
-    /// Whether another farm's campaign of that name has been copied since, and so has taken it.
+    /// Whether a later copy, as of another farm's campaign of that name, has taken the name.
     #[serde(default)]
     pub displaced: bool,
 }
 
 impl State {
     /// Records a copy of a campaign, over any earlier copy. It gets a name of this directory's own.
+    ///
+    /// A farm that was restored from a backup may lack failures that an earlier copy has. That copy
+    /// is then kept beside the new one, which does not count as finished.
     pub fn import(&self, import: Import, origin: &Origin) -> Result<Campaign, Error> {
         let Import { build_id, catalog, goal, checked, tally, findings, rechecks, plans, .. } =
             import;
@@ -94,10 +97,27 @@ impl State {
             let same = |it: Origin| it.name == origin.name && it.submitted == origin.submitted;
             campaign.build_id == build_id && self.origin(campaign.id).is_some_and(same)
         };
-        let id = match self.campaigns()?.into_iter().find(is_copy) {
-            Some(copy) => copy.id,
+        let failing: BTreeSet<_> = findings.iter().flat_map(|(_, seeds)| seeds).collect();
+        let (mut replaced, mut fuller) = (None, None);
+        for copy in self.campaigns()?.into_iter().filter(is_copy) {
+            if self.failing_seeds(copy.id)?.iter().all(|seed| failing.contains(seed)) {
+                replaced = replaced.or(Some(copy.id));
+            } else {
+                fuller = Some(copy.id);
+            }
+        }
+        let id = match replaced {
+            Some(id) => id,
             None => self.create_campaign(&build_id, &catalog, &goal)?.id,
         };
+        let mut origin = origin.clone();
+        if let Some(fuller) = fuller.filter(|_| origin.status == CampaignStatus::Finished) {
+            origin.status = CampaignStatus::Stopped;
+            origin.why_stopped = Some(format!(
+                "has lost failures, as when its farm is restored from a backup; the earlier copy \
+                 that has them is now {fuller}"
+            ));
+        }
         for other in self.campaigns()?.iter().filter(|other| other.id != id) {
             let namesake =
                 self.origin(other.id).filter(|it| it.name == origin.name && !it.displaced);
@@ -111,7 +131,7 @@ impl State {
         self.forget_results(id)?;
         self.record(id, &batch)?;
         self.replace_findings(id, &findings)?;
-        self.set_origin(id, origin)?;
+        self.set_origin(id, &origin)?;
         self.campaign(id)
     }
 
