@@ -11,6 +11,8 @@ ALTER TABLE failure_types ADD COLUMN digest BIGINT NOT NULL DEFAULT 0;
 CREATE INDEX failure_types_by_digest ON failure_types (campaign, digest);
 /* not in SQLite */ ALTER TABLE failures ALTER COLUMN failure_type TYPE INTEGER;
 
+-- A backup that is restored over an upgraded database leaves this behind.
+DROP TABLE IF EXISTS closed_leases;
 CREATE TABLE closed_leases (
     id       BIGINT PRIMARY KEY,
     worker   BIGINT NOT NULL,

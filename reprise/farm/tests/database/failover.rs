@@ -134,3 +134,39 @@ fn a_report_that_cannot_all_be_written_leaves_no_trace(database: TestDatabase) {
     let audit = db.audit(db.campaigns().unwrap()[0].id).unwrap();
     assert_eq!((audit.failed, audit.problems), (1, vec![]));
 }
+
+#[test]
+fn a_coordinator_that_runs_through_a_restore_groups_what_the_database_now_holds() {
+    let mut farm = Farm::on(TestDatabase::sqlite());
+    let id = farm.submit("ann", "0..400");
+    let mut workers = fake_workers(1, sevenths);
+    while farm.status(id).seeds_failed == 0 {
+        farm.round(&mut workers);
+    }
+    let tables =
+        farm.database.text("SELECT group_concat(name) FROM sqlite_schema WHERE type = 'table'");
+    for table in tables.split(',') {
+        farm.database.execute(&format!("CREATE TABLE saved_{table} AS SELECT * FROM {table}"));
+    }
+    farm.pass(Duration::from_secs(60));
+    workers[0].symptom = |seed| Some(format!("does not repeat {}", seed.0 % 2));
+    while farm.status(id).seeds_failed < 4 {
+        farm.round(&mut workers);
+    }
+    let lost = farm.status(id).seeds_failed;
+    for table in tables.split(',') {
+        farm.database.execute(&format!("DELETE FROM {table}"));
+        farm.database.execute(&format!("INSERT INTO {table} SELECT * FROM saved_{table}"));
+    }
+    // As many failures come again before the grouper next looks.
+    let mut workers = fake_workers(2, sevenths).split_off(1);
+    farm.pass(2 * LEASE_LIFE);
+    while farm.status(id).seeds_failed < lost.min(58) {
+        workers[0].work(u64::MAX);
+        farm.talk(&mut workers[0]);
+    }
+    farm.finish(id, &mut workers);
+    let findings = farm.db.export(id).unwrap().findings;
+    let seeds = findings.iter().map(|(_, seeds)| Vec::from_iter(seeds.iter().map(|it| it.0)));
+    assert_eq!(Vec::from_iter(seeds), [Vec::from_iter((0..400).step_by(7))]);
+}

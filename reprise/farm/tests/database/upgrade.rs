@@ -16,6 +16,7 @@ on_both_databases!(
     a_database_of_an_unknown_layout_is_refused_unharmed,
     a_running_campaign_keeps_one_finding_for_a_crash_whose_symptom_gains_a_site,
     a_crash_that_old_and_new_workers_report_is_ignored_still_and_is_no_nondeterminism,
+    a_backup_that_was_restored_over_an_upgraded_database_is_upgraded_again,
 );
 
 /// Fills a database, and gives the report that one of its workers has yet to make.
@@ -141,4 +142,11 @@ fn a_crash_that_old_and_new_workers_report_is_ignored_still_and_is_no_nondetermi
     assert_eq!(farm.finish(id, &mut fake_workers(1, |_| Some(NEW_CRASH.into()))).seeds_failed, 3);
     let findings = farm.db.export(id).unwrap().findings;
     assert!(findings.iter().all(|(it, _)| it.ignored), "{findings:?}");
+}
+
+/// `pg_dump --clean` drops only the tables that it holds.
+fn a_backup_that_was_restored_over_an_upgraded_database_is_upgraded_again(database: TestDatabase) {
+    let late = restore(&database);
+    database.execute("CREATE TABLE closed_leases (id BIGINT PRIMARY KEY)");
+    assert_taken_over(database, &late);
 }

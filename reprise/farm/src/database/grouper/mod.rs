@@ -44,6 +44,8 @@ pub struct Grouper {
     waiting: Vec<FarmId>,
     /// How often grouping has failed for each campaign, since it last got to the end.
     failed: BTreeMap<FarmId, u32>,
+    /// When each claim was to end, as last seen. One that ends sooner is from a restored backup.
+    claims: BTreeMap<FarmId, i64>,
 }
 
 /// A campaign as a transaction saw it. That transaction has committed, so no failover can take any
@@ -62,13 +64,15 @@ struct Snapshot {
 impl Grouper {
     /// A grouper that has claimed nothing yet.
     pub fn new(db: Database) -> Grouper {
-        let (groupers, waiting, failed) = Default::default();
-        Grouper { db, id: fastrand::u64(..), groupers, waiting, failed }
+        let (groupers, waiting, failed, claims) = Default::default();
+        Grouper { db, id: fastrand::u64(..), groupers, waiting, failed, claims }
     }
 
     /// Does what there is to do. Call it a few times a second.
     pub fn step(&mut self) -> Result<(), Error> {
         let mut snapshots = if self.has_work()? { self.claim()? } else { Vec::new() };
+        let ends = snapshots.iter().filter_map(|it| Some((it.id, it.progress.claim?.until)));
+        self.claims = ends.collect();
         let mut groupers = std::mem::take(&mut self.groupers);
         groupers.retain(|&id, _| snapshots.iter().any(|it| it.id == id && it.is_kept));
         self.admit(&mut snapshots, &mut groupers);
@@ -195,7 +199,7 @@ impl Grouper {
             shrinking: shrinking.collect(),
             is_quiet: is_quiet(tx, id),
             cores: tx.cores(),
-            is_kept: kept.is_some(),
+            is_kept: kept.zip(self.claims.get(&id)).is_some_and(|(it, &seen)| it.until >= seen),
         }
     }
 }
