@@ -200,5 +200,6 @@ pub(super) fn segment_name(number: u64) -> String {
 
 /// The number of the log segment that has this file name, if it is one.
 pub fn segment_number(name: &str) -> Option<u64> {
-    name.strip_prefix("log.")?.parse().ok()
+    // An operator's file, such as `log.2027`, is none.
+    name.strip_prefix("log.")?.parse().ok().filter(|&number| segment_name(number) == name)
 }

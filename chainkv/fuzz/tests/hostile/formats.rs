@@ -355,3 +355,15 @@ fn a_changed_byte_anywhere_before_the_last_batch_is_damage() {
         assert!(matches!(recover(&files), Err(StorageError::Damaged(_))), "byte {at}");
     }
 }
+
+#[test]
+fn files_that_are_only_named_like_the_logs_are_left_alone() {
+    let mut files = written_by(b"SET a 1\n");
+    let strays = ["log.0", "log.1", "log.2", "log.2027", "log.+00000000002", "log.0000000000002"];
+    files.extend(strays.map(|name| (name.into(), b"an operator's notes".to_vec())));
+    let disk = Memory::of(files.clone());
+    boot(&disk).unwrap();
+    let after = disk.files();
+    assert!(after[FIRST_LOG].starts_with(&files[FIRST_LOG]), "{:?}", after.keys());
+    assert!(strays.iter().all(|name| after.get(*name) == files.get(*name)), "{:?}", after.keys());
+}
