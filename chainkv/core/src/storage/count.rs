@@ -48,6 +48,34 @@ impl Counts {
         }
         Some(keys)
     }
+
+    /// Keeps the count up for longer. Says whether this checkpoint can be counted now.
+    fn ask(&mut self, index: u64) -> bool {
+        let must_wait = self.at(index).is_none() && (self.counting.is_some() || self.jobs > 0);
+        // More jobs would not mend a count that was given up, and would hold a new one off.
+        if !must_wait || self.checkpoints_left > 0 {
+            self.checkpoints_left = CHECKPOINTS_KEPT;
+        }
+        !must_wait
+    }
+
+    /// Says whether a job is to find how many keys the checkpoint at `to` adds.
+    fn begin_growth(&mut self, to: u64) -> bool {
+        if self.growths.contains_key(&to) {
+            return false;
+        }
+        if self.counting.is_none() {
+            self.checkpoints_left = self.checkpoints_left.saturating_sub(1);
+        }
+        if self.checkpoints_left == 0 || self.jobs == JOBS_MAX {
+            self.checkpoints_left = 0;
+            self.growths.clear();
+            return false;
+        }
+        self.growths.insert(to, None);
+        self.jobs += 1;
+        true
+    }
 }
 
 /// A count that is waiting to be made.
@@ -67,8 +95,7 @@ impl Store {
         let index = self.checkpoint.index;
         let (saved, mut to_keep) = (self.counts.at(index), None);
         if self.table.view().keys_estimate() >= MANY_KEYS {
-            self.counts.checkpoints_left = CHECKPOINTS_KEPT;
-            if saved.is_none() && (self.counts.counting.is_some() || self.counts.jobs > 0) {
+            if !self.counts.ask(index) {
                 return None;
             } else if saved.is_none() {
                 to_keep = Some(index);
@@ -85,19 +112,9 @@ impl Store {
     /// Starts to find how many keys the checkpoint under way adds, if a count is being kept up.
     pub(super) fn count_growth(&mut self, host: &mut dyn Host) {
         let (from, to) = (self.checkpoint.index, self.next_checkpoint.index);
-        let counts = &mut self.counts;
-        if !self.table.is_checkpointing() || counts.growths.contains_key(&to) {
+        if !self.table.is_checkpointing() || !self.counts.begin_growth(to) {
             return;
         }
-        if counts.counting.is_none() {
-            counts.checkpoints_left = counts.checkpoints_left.saturating_sub(1);
-        }
-        if counts.checkpoints_left == 0 || counts.jobs == JOBS_MAX {
-            counts.checkpoints_left = 0;
-            return counts.growths.clear();
-        }
-        counts.growths.insert(to, None);
-        counts.jobs += 1;
         let (changes, view) = (self.table.frozen().clone(), self.acquire_view());
         job::spawn(host, move |_| {
             let keys = growth(&*view, existence(&changes));
@@ -149,4 +166,20 @@ fn growth<'a>(
     changes.sort_by_key(|&(key, _)| key);
     let latest = changes.chunk_by(|a, b| a.0 == b.0).filter_map(<[_]>::last);
     latest.map(|&(key, exists)| Ok(i64::from(exists) - i64::from(view.get(key)?.is_some()))).sum()
+}
+
+#[test]
+fn a_count_that_was_given_up_begins_again_though_each_job_outlasts_a_checkpoint() {
+    let mut counts = Counts::default();
+    assert!(counts.ask(0));
+    let mut jobs = Vec::from_iter((1..=JOBS_MAX as u64 + 1).filter(|&to| counts.begin_growth(to)));
+    let begins_again = (JOBS_MAX as u64 + 1..100).any(|index| {
+        let to = jobs.remove(0);
+        counts.jobs -= 1;
+        counts.growths.insert(to, Some(Growth { from: to - 1, to, keys: 1 }));
+        let can_count = counts.ask(index);
+        jobs.extend(counts.begin_growth(index + 1).then_some(index + 1));
+        can_count
+    });
+    assert!(begins_again);
 }
