@@ -19,3 +19,7 @@ The conformance suite `wild_pointers`, which fails without the fix.
 
 ## Cost
 One more real `mprotect` for each `mmap`. With review-222 and 223, eight checked seeds of each of the five examples took 1% to 8% more CPU than at bba2e3ed, in two trials on a busy machine.
+
+**Review.** A program that checks random `mmap`, `munmap`, `mprotect`, `mremap` and `fork` calls against a model passed 24 seeds with faults. Programs in Rust, Go, Python, Node, Ruby, Perl, PHP and Lua still ran.
+At ce98b6ef, 35,000 scattered mappings over five nodes made the simulator panic, which bba2e3ed did not (review-394). On both, a store to an unmapped page of the heap passed (review-395).
+The deleted script still holds, and `wild_pointers` is at least as strict.

@@ -27,3 +27,7 @@ Leaving all such runs alone is much what 4f210fdd did, and a loop there then can
 
 ## Cost
 One more pass over each function when a file is loaded; [review-221](bug-review-machine-221-wild-pointer.md) has the measurement. Code that is taken for a table has no preemption points, and its turns are not counted.
+
+**Review.** At ce98b6ef, compiled code at a fixed address was taken for tables: the cold cases of a `switch` (review-390), and C++ `catch` blocks (review-392).
+Races there that bba2e3ed finds in 27 and 12 of 30 seeds passed all 30, correct waits were `unsupported`, and an `rdrand` ran for real. Position-independent builds of the same programs were right.
+The original script holds. Its case is now in the conformance test, which is as strict, and the changed script shows a harder one.

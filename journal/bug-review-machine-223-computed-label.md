@@ -23,3 +23,7 @@ Counts of turns would have to go too, wherever a loop has no long instruction, a
 ## Cost
 One more trap in glibc, one in libgcc and 40 in Node, and none in chainkv, etcd, Redis or RocksDB. [review-221](bug-review-machine-221-wild-pointer.md) has the measurement.
 With these three fixes, the trace hashes of Redis and RocksDB change. The six plans in `examples/chainkv/bugs` and the ten in `examples/published` keep their verdicts and hashes.
+
+**Review.** At ce98b6ef, a compiled function at a fixed address that ends by calling through a pointer was thought to hide labels. A loop of short instructions there lost its count of turns,
+so a correct program that bba2e3ed runs was `unsupported` (review-391). The interpreters of Python, Ruby, Perl, PHP and Lua still ran.
+The original script holds. Its case is now `label_in_a_waiting_loop`, which is as strict, and the changed script shows a harder one.

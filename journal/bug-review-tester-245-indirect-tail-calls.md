@@ -17,3 +17,6 @@ The simulator's own code now runs for much of that time, so during the search th
 
 ## Cost
 A hang that can reach an indirect jump takes 0.8 s longer to report. Such findings can get new IDs.
+
+**Review.** A loop over three functions and an interpreter each had one name in three replays, and a hunt in which six of ten seeds hang in that interpreter gave one finding.
+At ce98b6ef, as at bba2e3ed, a loop that changes function only after a million jumps still had two symptoms (review-393). The deleted script holds, and the case `announce` is stricter, since it requires one given name.
