@@ -47,3 +47,7 @@ Availability. With fewer than three voters, the cluster waits for `recover` if e
 and if two disks are wiped while a third is being rebuilt for lack of room. No single failure of a whole chain leads there.
 If the wiped node has copied the dropped history meanwhile, it restarts at the first order, and a second is needed.
 Like any blank disk, an emptied one cannot be backed up or recovered from until it has rejoined. No format or message changes.
+
+**Review.** Five processes went through 51 recoveries whose absent nodes held dropped data, mostly with members then wiped or rolled back. None served an earlier state. The 12 with no intact replica waited, where bba2e3ed served an old value in 5 of 6 such runs.
+Of the rest, 32 served the last write, 23 of them after orders, and 7 reported different histories, as documented when only one disk holds the recovered one. Deletion for lack of room was only read.
+The changed tests are as strict about data, and stricter about serving without an order. They no longer demand unattended service, which is the cost above.

@@ -20,3 +20,6 @@ In `chainkv/fuzz/tests/hostile/transfer_ids.rs`, `an_id_is_refused_for_other_arg
 ## Cost
 About 12 bytes for each ID, which is 1.2 GB at full retention, and a dependency on `blake2b_simd`. The hash's time was not measured.
 The records changed within disk format 2, which has not been released: no earlier commit of that format may open a directory or share a cluster with this one.
+
+**Review.** The original case passes. Fifteen upgrades from 3b9bb35 under load, with 665,000 transfers, 79 kills and 46 restored backups, answered every sampled retry as before, and refused its ID for another amount.
+But a rolling upgrade from bba2e3ed left replicas with different balances: see [review-371](bug-review-371-rolling-upgrade-splits-balances.md). With that fixed, four upgrades from bba2e3ed that stopped all five passed the same checks. No existing test was weakened.

@@ -18,3 +18,7 @@ Both tests in `chainkv/server/tests/processes/pipelines.rs` failed without the f
 ## Cost
 A client that never reads can hold up to half of `client_bytes` for 30 s, where it held 1 MiB, and other clients' pipelines are slowed meanwhile.
 Over eight such clients at once passed the limit on unread replies, which is [review-360](bug-review-360-unread-replies-cut-clients-off.md).
+
+**Review.** The original case passes. In 324 random pipelines, with transactions and pauses, no reply was out of order and no refused command took effect. But a slow reader was refused ([review-370](bug-review-370-slow-reader-is-refused.md)), which bba2e3ed did not do.
+And redis-py still repeated an `INCR`, sometimes with no error: with eight clients at once (review-372, the same as review-360), and when the connection closed before the pipeline's end had arrived (review-373, which the fix of review-360 also ended).
+On cff2cb07 none of the three shows: 238 pipelines from up to 30 clients at once each counted once, and a reader of 100 KB/s got every answer. A slow network was not tried. No existing test changed.

@@ -18,3 +18,6 @@ Both failed without the fix.
 
 ## Cost
 None.
+
+**Review.** The original case passes. In 39 upgrades from 3b9bb35, two nodes were stopped or killed early and lagged by various amounts, and some were wiped. Eighteen waited. `status` never named a lagging log, and following it once always ended the wait with the last write intact.
+Disks from both sides of an old `recover` were not tried. No existing test changed.
