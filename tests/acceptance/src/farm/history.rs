@@ -28,8 +28,8 @@ pub struct Campaign {
     pub announcements: Vec<(f64, Grant)>,
     /// Each sending of each piece.
     pub reports: Vec<Report>,
-    /// Each failing short run that was sent, and when its worker was first answered from then on.
-    /// A worker that died first was never answered.
+    /// Each failing short run that was sent, and when its worker first had an answer that covers
+    /// it. A worker that died first had none.
     pub short_runs: BTreeMap<u64, Option<f64>>,
     /// When its list of failures was last asked for. A failure that arrives later need not be on it.
     pub listed_at: f64,
@@ -98,8 +98,8 @@ struct Reader {
     /// Each failure that was ever sent, as its campaign, seed and lease.
     failures: BTreeSet<(String, u64, u64)>,
     acknowledged: HashSet<(u64, u64)>,
-    /// For each worker's key, the short runs that it has sent since it was last answered.
-    unanswered: HashMap<u64, Vec<(String, u64)>>,
+    /// For each worker's key, the short runs that no answer covers yet, with their leases.
+    unanswered: HashMap<u64, Vec<(u64, u64)>>,
     /// When a campaign's cancellation was first asked for.
     cancelling: HashMap<String, f64>,
 }
@@ -136,7 +136,7 @@ impl Reader {
                     let orders = orders.as_ref().filter(|_| holding.contains(lease));
                     orders.is_some_and(|orders| !orders.withdrawn.contains(lease))
                 };
-                self.short_runs(key, &pieces, orders.is_some().then_some(answered));
+                self.short_runs(key, &holding, &pieces, orders.is_some().then_some(answered));
                 for piece in pieces {
                     let open = orders.is_some().then(|| is_open(&piece.lease));
                     self.report(&worker, sent..answered, piece, open);
@@ -173,20 +173,21 @@ impl Reader {
         self.campaign(&status.campaign).statuses.push((sent..answered, status));
     }
 
-    /// A worker sends a failure until it is answered, so any later answer covers it too.
-    fn short_runs(&mut self, key: u64, pieces: &[Piece], answered: Option<f64>) {
+    /// A worker sends a failure until it is answered, so a later answer covers it too. The exception
+    /// is the bare heartbeat with which it keeps that lease open between two tries.
+    fn short_runs(&mut self, key: u64, holding: &[u64], pieces: &[Piece], answered: Option<f64>) {
         let mut sent = self.unanswered.remove(&key).unwrap_or_default();
-        for piece in pieces {
-            let Some(Grant { campaign, .. }) = self.grants.get(&piece.lease) else { continue };
-            sent.extend(piece.short_runs.iter().map(|&id| (campaign.clone(), id)));
+        for piece in pieces.iter().filter(|it| self.grants.contains_key(&it.lease)) {
+            sent.extend(piece.short_runs.iter().map(|&id| (id, piece.lease)));
         }
-        for (campaign, id) in &sent {
-            let first = self.campaign(campaign).short_runs.entry(*id).or_default();
-            *first = first.or(answered);
-        }
-        if answered.is_none() {
-            self.unanswered.insert(key, sent);
-        }
+        sent.retain(|(id, lease)| {
+            let covered = answered.filter(|_| !pieces.is_empty() || !holding.contains(lease));
+            let campaign = self.grants[lease].campaign.clone();
+            let first = self.campaign(&campaign).short_runs.entry(*id).or_default();
+            *first = first.or(covered);
+            covered.is_none()
+        });
+        self.unanswered.insert(key, sent);
     }
 
     fn grant(&mut self, key: u64, during: Range<f64>, grant: Grant) {
@@ -215,4 +216,25 @@ impl Reader {
         let report = Report { worker: worker.into(), during, piece, acknowledged };
         self.campaign(&name).reports.push(report);
     }
+}
+
+#[test]
+fn every_later_answer_covers_a_short_run_except_a_heartbeat_for_its_lease() {
+    let piece = |short_runs| {
+        let (seeds, failing) = Default::default();
+        Piece { lease: 1, number: 0, seeds, failing, short_runs, cpu: 0.0 }
+    };
+    let covered_at = |holding: &[u64], pieces: &[Piece]| {
+        let mut reader = Reader::default();
+        reader.grants.insert(1, Grant { lease: 1, campaign: "farm-1".into(), seeds: 0..1 });
+        reader.short_runs(0, &[1], &[piece(vec![7])], None);
+        reader.short_runs(0, &[1], &[], Some(1.0));
+        reader.short_runs(0, holding, pieces, Some(2.0));
+        reader.campaign("farm-1").short_runs[&7]
+    };
+    assert_eq!(covered_at(&[1], &[]), None);
+    assert_eq!(covered_at(&[1], &[piece(vec![7])]), Some(2.0));
+    // A worker that has dropped the failure, or its whole lease, does not get away with that.
+    assert_eq!(covered_at(&[1], &[piece(Vec::new())]), Some(2.0));
+    assert_eq!(covered_at(&[], &[]), Some(2.0));
 }
