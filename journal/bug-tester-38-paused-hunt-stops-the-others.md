@@ -22,3 +22,6 @@ One more thread. A shell reports the pause as one by SIGSTOP. A frozen hunt may 
 **Review.** The test of Ctrl-C fails on the driver from before the fix.
 So does that of SIGSTOP, if the waiter sends no signal. A pause that was put off ignored a later SIGCONT, which is review-212.
 `tests/audit/run tester-38` shows what is open, with a hunt in another PID namespace.
+
+**Why the rest stays.** SQLite has one write lock for each database, and the kernel frees a lock only when its holder does so or dies. A holder that cannot be signalled cannot be made to do either,
+so no fix is possible while campaigns share a database. One for each campaign was not tried: every query across campaigns would change, and so would the layout. The waiting hunt loses nothing that it has saved, and exits with 2.

@@ -162,7 +162,7 @@ impl Hunt<'_> {
         interrupted: &AtomicBool,
         mut watch: impl FnMut(&Progress<'_>),
     ) -> Result<(), Error> {
-        let mut stopped_at = None;
+        let (mut stopped_at, mut has_rechecked) = (None, false);
         loop {
             if interrupted.load(Ordering::Relaxed) || self.pool.pool_state().error.is_some() {
                 self.pool.stop();
@@ -172,6 +172,11 @@ impl Hunt<'_> {
             let was_idle = self.is_idle();
             let mut notices = self.record()?;
             if was_idle && !self.pool.is_stopped() {
+                if !self.grouping.has_found_any() && !std::mem::replace(&mut has_rechecked, true) {
+                    watch(&self.progress(&notices));
+                    self.recheck_own_build(interrupted)?;
+                    continue;
+                }
                 self.grouping.end_search();
                 if self.pool.campaign.goal.is_repeatable() {
                     self.grouping.use_lowest_seeds();
@@ -191,6 +196,23 @@ impl Hunt<'_> {
             watch(&self.progress(&notices));
             std::thread::park_timeout(TICK);
         }
+    }
+
+    /// A search that finds nothing must not pass a build that an earlier hunt has seen fail.
+    fn recheck_own_build(&self, interrupted: &AtomicBool) -> Result<(), Error> {
+        let mut runner = Runner::new(&self.pool.build);
+        let may_go_on = || !interrupted.load(Ordering::Relaxed);
+        for task in self.state.recheck_tasks_of_own_build(&self.pool.campaign)? {
+            let recheck = task.run(&mut runner, |_| may_go_on())?;
+            if !may_go_on() {
+                break;
+            }
+            // A failure that does not repeat is not gone from the build that had it.
+            if !recheck.remaining.is_empty() {
+                self.pool.pool_state().add_recheck(recheck);
+            }
+        }
+        Ok(())
     }
 
     fn is_idle(&self) -> bool {

@@ -4,7 +4,7 @@ use super::TICK;
 use super::cores::{Core, Cores};
 use super::search::Search;
 use crate::guided::{Searcher, Shared};
-use crate::{Analysis, Batch, Campaign, Error, Mode, RecheckTask};
+use crate::{Analysis, Batch, Campaign, Error, Mode, Recheck, RecheckTask};
 use reprise_driver::runner::{Build, Input, Run, Runner};
 use reprise_driver::triage::{BuildOracle, Oracle, TriageError, analyse};
 use reprise_plan::{Catalog, Plan, Seed};
@@ -44,6 +44,12 @@ impl PoolState {
     pub fn add(&mut self, results: Batch) {
         self.search.add(&results);
         self.batch.append(results);
+    }
+
+    /// Adds one that the pool did not make.
+    pub fn add_recheck(&mut self, recheck: Recheck) {
+        self.rechecking += 1;
+        self.batch.rechecks.push(recheck);
     }
 
     /// Counts CPU time that belongs to no seed's check.

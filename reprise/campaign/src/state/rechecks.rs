@@ -86,10 +86,32 @@ impl State {
     /// The rechecks that a campaign has yet to make, of the findings that were last seen on other
     /// builds of its system. The last is to be made first.
     pub(crate) fn recheck_tasks(&self, campaign: &Campaign) -> Result<Vec<RecheckTask>, Error> {
+        self.tasks_for(campaign, |seen| seen.build_id != campaign.build_id)
+    }
+
+    /// The same, of those that it would report and that were last seen on its own build and profile.
+    pub(crate) fn recheck_tasks_of_own_build(
+        &self,
+        campaign: &Campaign,
+    ) -> Result<Vec<RecheckTask>, Error> {
+        let Campaign { build_id, goal, .. } = campaign;
+        self.tasks_for(campaign, |StoredFinding { finding, profile, build_id: seen_on, .. }| {
+            seen_on == build_id
+                && Profile::digest(profile) == Profile::digest(&goal.profile)
+                && goal.looks_for(&finding.failure_type)
+                && goal.selects(&finding.failure)
+        })
+    }
+
+    fn tasks_for(
+        &self,
+        campaign: &Campaign,
+        is_wanted: impl Fn(&StoredFinding) -> bool,
+    ) -> Result<Vec<RecheckTask>, Error> {
         let (done, mut candidates) = (self.rechecks(campaign.id)?, Vec::new());
         for seen in if campaign.goal.recheck { self.latest_findings()? } else { Vec::new() } {
             if seen.campaign < campaign.id
-                && seen.build_id != campaign.build_id
+                && is_wanted(&seen)
                 && done.iter().all(|recheck| recheck.id != seen.finding.id)
                 && self.was_seen_in_system_of(&seen, campaign)?
             {

@@ -57,7 +57,8 @@ fn gone_is_a_fact_about_one_build() {
     // It is run again, but is no news.
     let quiet = hunt(0, &later);
     assert_eq!((list(&quiet["rechecks"]).len(), list(&quiet["earlier_findings"]).len()), (1, 0));
-    hunt(0, &buggy);
+    // Its own seeds miss the bug, but this build has been seen to have it.
+    assert_eq!(hunt(1, &buggy)["earlier_findings"][0]["label"], "known");
     assert_ne!(listed(&workdir, &id)["label"], "gone");
     assert_eq!(hunt(1, &edited)["earlier_findings"][0]["label"], "known");
     assert_ne!(listed(&workdir, &id)["label"], "gone");

@@ -122,6 +122,19 @@ fn a_hunt_that_begins_while_the_database_is_away_waits_as_long_as_any() {
     assert!(note.contains("30 minutes"), "{note}");
 }
 
+/// The known issue review-334.
+#[test]
+#[should_panic(expected = "passed although")]
+fn a_farms_hunt_fails_while_a_finding_of_a_local_hunt_still_does() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("west"));
+    let lot = workdir.lot(0);
+    let bug = format!("{lot}..{}/1/fresh_reads/stale/Stale.", lot + 1);
+    workdir.json(1, &format!("hunt {} --seeds 0..1 -j1", workdir.plant("old", &[&bug])));
+    let hunt = cluster.run(&format!("hunt {} --seeds 1..2", workdir.plant("edited", &[&bug])));
+    assert!(!hunt.succeeded(), "it passed although the finding still fails");
+}
+
 #[test]
 fn a_listed_short_run_whose_plan_was_not_copied_is_not_replayed_as_a_seed() {
     let workdir = Workdir::new();
