@@ -326,3 +326,24 @@ fn a_new_bug_with_the_same_symptom_and_wording_is_not_taken_for_an_old_one() {
         );
     }
 }
+
+#[test]
+fn a_bug_with_the_same_symptom_in_other_words_does_not_hide_a_delayed_one() {
+    let before = Toy::with(&[Bug::Impatient, Bug::Twin]);
+    let mut patient = Toy::with(&[Bug::Impatient, Bug::Twin]);
+    patient.timeout = Span::secs(300);
+    let plan = short_plan(vec![fault(5, 1, Action::DiskStall)]);
+    let rollback = Action::Rollback { by: Span::secs(1) };
+    let faults = vec![fault(98, 2, rollback), fault(100, 0, Action::Crash)];
+    let twin = Plan { calm_at: Span::secs(500), ..short_plan(faults) };
+    let mut both = twin.clone();
+    both.faults.insert(0, Fault { lasts: Span::secs(400), ..fault(5, 1, Action::DiskStall) });
+    for (after, verdict) in
+        [(patient, Verdict::NotFixed), (Toy::with(&[Bug::Twin]), Verdict::Fixed)]
+    {
+        let recorded = [twin.clone(), both.clone()].into_iter();
+        let seeds = Seeds { recorded, fresh: std::iter::empty() };
+        let seen = verify(Some(&before), &after, &plan, None, 500, seeds, |_| ()).unwrap();
+        assert_eq!(seen.verdict, verdict);
+    }
+}

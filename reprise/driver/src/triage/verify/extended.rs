@@ -146,11 +146,22 @@ impl<'a> ExtendedSearch<'a> {
         let has_symptom = |it: &Failure| FailureType::of(original).covers(&FailureType::of(it));
         let (recorded, mut due, mut ignored) = (plan.clone(), None, 0);
         while self.seen.verdict == Verdict::Fixed
-            && let Some(other) = obstacle(&run).filter(|it| !has_symptom(it))
+            && let Some(other) = obstacle(&run)
         {
+            // It has been set aside. It hides nothing if it is what ended the run on the old build.
+            if has_symptom(&other) {
+                let old = self.run_on_old(std::slice::from_ref(&recorded), original)?.remove(0);
+                if old
+                    .and_then(|it| it.failure)
+                    .is_none_or(|it| Difference::between(&it, &other).is_none())
+                {
+                    break;
+                }
+            }
             let Failure { kind, property, symptom, .. } = other.clone();
             let is_ignorable = kind == FailureKind::Violation
                 && run.failure.is_some()
+                && !has_symptom(&other)
                 && ignored < OTHERS_IGNORED_MAX;
             let plans = if is_ignorable {
                 ignored += 1;
@@ -172,7 +183,12 @@ impl<'a> ExtendedSearch<'a> {
             // Of those that are equally good, the first has the most faults.
             let best = runs.min_by_key(|(_, run)| {
                 let end = obstacle(run).map(|_| Reverse(run.simulated));
-                (!shows(original, &run.failure), end)
+                (
+                    run.failure
+                        .as_ref()
+                        .is_none_or(|it| Difference::between(original, it).is_some()),
+                    end,
+                )
             });
             let Some(best) = best else {
                 plan.report.stop_ignoring(&property, &symptom);
@@ -182,7 +198,7 @@ impl<'a> ExtendedSearch<'a> {
             };
             (plan, run) = best;
             if shows(original, &run.failure) {
-                return self.judge(Source::Seed, plan, run);
+                self.judge(Source::Seed, plan.clone(), run.clone())?;
             }
         }
         Ok(())
