@@ -25,3 +25,5 @@ Up to three more runs for a recorded failure that meets other violations, and on
 A real fix is `inconclusive` while another crash is left in one of its recorded failures, unless a fault after the bug causes it. Once that crash is fixed too, both can be verified.
 If the other bug later causes this bug's symptom too, a real fix can be `inconclusive` or `not_fixed`.
 A build whose recorded failures all pass takes none of these steps. That is every real fix of `cargo xtask bench-verify`, whose builds have one bug each, so it was not run again.
+
+**Review.** A real fix of the template system was still `fixed`, and a delayed bug behind another violation was not. An older bug with the same symptom in other words still hid one, which is review-381. The changed test is stricter: it names the verdict and the crash.

@@ -16,3 +16,5 @@ They are left out only of the package of a script that names nothing. A named fo
 More files are read before and after each compilation. That was not measured.
 
 **Review.** Files in a hidden subfolder, under `target`, behind a link, and in a named `.` were noticed. One in a named folder that held a dependency was not, which is fixed, and is in the test. The reviewer saw that one was still missed if that dependency had a build script itself, since the driver guessed from a folder's contents whether it had been named. Each step now says so, and that is in the test too.
+
+**Review.** With the last fix, a hidden and an ignored file that were put back with old dates were noticed, in a named folder that also held a pipe and a loop of links.

@@ -30,3 +30,5 @@ A file that is read both in the copy and in the real tree, by a macro, or by a s
 - A watch does not name the reader, and every other build opens the originals. Refusing each such build, or compiling it again from scratch, would stop or slow every `reprise zoo`.
 - A private mount namespace could show the copies at the real paths. It was not built: a daemon such as sccache that started inside it would compile the planted bug into later builds of the
   real tree, one that started outside would not see the patch, and containers and several distributions refuse user namespaces.
+
+**Review.** Three patched builds beside one of the tree each got their own patch, and no file of the tree changed. A changed file that a script read under the repository's root was refused. A file that a patch adds to a folder which a script lists there is missed with no error, as it was before, which is review-383. The changed test is stricter, since it no longer depends on Landlock. Of 23 builds that were killed part of the way, one left its slot with link errors until another patch was built; that did not repeat.

@@ -15,3 +15,5 @@ Both ask `State::is_short_run`, which goes by the seeds that the campaign has ch
 
 ## Cost
 One small query for each short run.
+
+**Review.** The case now holds. A real fix was `fixed`, with every failure run again, after plain and guided hunts and after seeds from 2^63 on, both locally and on a farm, and in state directories of 3b9bb35.

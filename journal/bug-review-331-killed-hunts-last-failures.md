@@ -15,3 +15,5 @@ A symptom may have had no finding yet. So a new hunt and `verify` first write th
 
 ## Cost
 The first hunt or `verify` after a kill starts the killed hunt's build once. A copy of a farm's campaign that still runs has only the failures that the farm had listed when it was copied.
+
+**Review.** The case now holds. After a killed hunt, also one of 3b9bb35, a real fix was `fixed` and then `gone`, and the unchanged build was `not_fixed`.

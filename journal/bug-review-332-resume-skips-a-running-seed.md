@@ -15,3 +15,5 @@ Each save records how far the seeds have been begun. A resumed hunt checks all b
 ## Cost
 A resumed hunt can pass its limit by those runs. The saved totals have one more field, which earlier versions ignore. For a campaign of an earlier version, only the seeds below the highest checked one are known.
 A short run that was in progress is not made again: it is a random draw, which the hunt was never asked for and does not count.
+
+**Review.** The case now holds. Clean hunts with `--seconds`, `--budget`, `--seeds` and `--guided` were stopped by SIGINT and by SIGKILL, and passed when resumed. So did hunts of 3b9bb35 with `--seconds` or `--seeds`.

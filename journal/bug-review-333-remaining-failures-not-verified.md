@@ -14,3 +14,5 @@ A recheck keeps only a count of what remains, so those seeds stayed under the ea
 
 ## Cost
 `verify` runs all of the earlier finding's failures, and not only those that remained. A hunt runs them under the earlier finding's ID, and fails if one does.
+
+**Review.** The case now holds for `verify`. A hunt reruns no failure for the new finding, and calls it `gone` while one that remained still fails. If the earlier finding has another symptom, and more failures than one recheck has time for, that hunt also exits with 0. That is review-380.

@@ -21,3 +21,5 @@ About a second for each such finding, on one core. To pass on a build with a kno
 No fix was tried for these, for lack of time.
 - A farm's hunt. Its own build's findings need a change to the query in `due_rechecks`. Local findings would have to be sent with the submission, or be rechecked by the client and kept when the campaign is copied again.
 - A finding of the same build under another profile, and a resumed hunt's findings that a later hunt has seen meanwhile.
+
+**Review.** Three more hunts of a build with two rare bugs each failed, as did one that ignored only one of them, and one that went back to it after both were `gone`. Hunts that ignored both, or had the fix, passed. The two changed tests are stricter, and one of them still checks that a hunt passes if it ignores every finding.

@@ -14,3 +14,5 @@ A local hunt rechecks every open finding, and the limit holds only for gone ones
 
 ## Cost
 Up to about 8 core-seconds for each open finding beyond 64. On a farm, no hunt passes while its owner has over 64 open findings of that system.
+
+**Review.** The local case now holds. The farm's limit was only read.

@@ -14,3 +14,5 @@ A recheck is read as undecided if earlier campaigns now have more failures than 
 
 ## Cost
 A finding that a local hunt has seen becomes `gone` only by a local hunt. Listing a gone finding reads its seeds.
+
+**Review.** The case now holds, and a real fix still became `gone` locally, on a farm, and in state directories of 3b9bb35. The farm's own list still believes a recheck that was made while an earlier campaign was recording failures, which is review-382.

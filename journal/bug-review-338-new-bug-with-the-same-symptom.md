@@ -14,3 +14,5 @@ The old build must have been seen to fail so without that probe. Otherwise the f
 
 ## Cost
 A real fix is `inconclusive` if an older bug with the same symptom cannot be shown on the old build apart from the bug in question.
+
+**Review.** The case now holds, and real fixes of the template system were still `fixed`. A real fix beside an older bug that only a probe tells apart was not tried.

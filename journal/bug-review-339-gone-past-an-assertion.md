@@ -14,3 +14,5 @@ A run that an ignored failure has cut short is no pass.
 
 ## Cost
 The finding stays undecided until the assertion is fixed.
+
+**Review.** The case now holds, and real fixes of the template system still became `gone`.

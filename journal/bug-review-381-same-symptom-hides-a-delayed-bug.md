@@ -15,3 +15,5 @@ Two bugs that only a probe tells apart are still not run past each other. No fix
 
 ## Cost
 One run of the old build for each recorded failure that is set aside. A real fix is `inconclusive` if such a bug cannot be avoided.
+
+**Review.** The case is now `inconclusive`, as its control is.

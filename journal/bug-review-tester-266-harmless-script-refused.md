@@ -19,3 +19,5 @@ would let a build have half its patch, which is worse than a refusal. The error 
 
 ## Cost
 A project whose script runs `git diff` must set that variable. So must one whose script makes files around the project, if an editor or another build opens a patched file while it compiles.
+
+**Review.** Patched builds with a harmless script succeeded, also side by side. The test that was an expected failure now asks for the patched program, which is stricter. The case of `git diff` was not run again.
