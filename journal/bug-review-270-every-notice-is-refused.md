@@ -35,3 +35,10 @@ The fix's author, who had not written the reproduction, read it and saw it fail 
 
 Exchanges have a new field, `owing`, which an older coordinator ignores. In an outage, a worker that holds a failure makes twice as many requests.
 If a copy of a notice is delayed until after its failure has arrived, the campaign waits 45 s and ends with an error, though it has the failure.
+
+**Review.** Clean, failing and guided hunts ran side by side, on SQLite and PostgreSQL, while workers and coordinators were killed, stopped and paused, and requests were lost, held and repeated.
+In 157 hunts with 171 faults, each clean one passed and each failing one listed just what a local hunt does. A proxy that hangs up on a failure gave an error and no pass. Three faults were found.
+If the request gets no answer at all, the heartbeat comes only after 6 s for each coordinator, so with four of them, or a short life of a lease, the hunt still passed (review-410).
+A heartbeat for an expired lease took away the warning and `silent_leases` (review-411). A notice that was sent again after its failure had arrived ended the campaign as broken, which is new (review-412).
+The changed test of review-farm-9 only gained an assertion. The acceptance tests' judge took a heartbeat's answer for that of a short run, and wrongly reported one as lost when the worker died just after it.
+Now a request with no results that still holds that lease covers nothing, and every other answer covers as before. The reviewer made that change, with a unit test in `history.rs`.

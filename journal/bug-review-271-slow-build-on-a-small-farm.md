@@ -30,3 +30,6 @@ A spot check that has waited 30 s for that may run on the machine that made the 
 
 As before, others wait for one run to end if a user got every core while nobody else wanted one, or if a task began in the first 15 s of a quick build's first slow run.
 Only pre-emption, or a core that is always idle, could prevent that.
+
+**Review.** On real farms of two and three cores, beside two campaigns of one user whose runs take a minute, a colleague's 500 seeds took 2 s. On two cores with bba2e3ed they had not ended in 40 s.
+The three tests that gained a core are as strict: the spare core takes no lease, and their steps and assertions are the same. An older test in `shares.rs` passed only if its rounds took 4 s of real time (review-413).

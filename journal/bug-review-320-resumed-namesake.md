@@ -25,3 +25,6 @@ Random names, or a jump in the counter after every gap, would do, but would chan
 ## Cost
 
 One small file for each submission, and one more request in `farm cancel`.
+
+**Review.** The original case, with a real `pg_dump` restore, now exits with 2.
+FARM-9's test only had its setup moved into a helper, and is as strict.

@@ -23,3 +23,7 @@ in a local campaign that is resumed too. The failure types that a farm's campaig
 
 Two new fields, `is_exact` and `old_symptoms`. Such a campaign does not tell two sites in one function apart, as before its upgrade. A crash that both versions report, but neither before
 the database's upgrade, is still listed under both its symptoms in that one campaign. So is one in a resumed local campaign. That changes no verdict.
+
+**Review.** The original case now exits with 0, with one finding. A new hunt that ignores a finding of 3b9bb35 passes once all workers are new. While a worker of 3b9bb35 remains, it exits with 1, as on bba2e3ed,
+since that worker's symptom lacks the site. Such a worker also cannot read a recheck, and gives a guided seed no result, so that hunt exits with 2. None of that gave a false pass or a false `nondeterminism`.
+In 79 hunts under faults with one old worker of three, every hunt that was not guided had the right result.

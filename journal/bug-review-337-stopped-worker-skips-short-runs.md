@@ -16,3 +16,5 @@ The seed gets no result then, so another worker begins it again, as in a local h
 
 ## Cost
 Up to 200 short runs are made again for each core of a worker that stops.
+
+**Review.** Guided hunts of six seeds ran again and again while workers and coordinators were stopped, killed, paused and cut off. Each passed, with a result for every seed and at least 170 short runs a seed.
