@@ -18,3 +18,5 @@ The tester's case on real processes rejoined in 41 to 81 s, three times of three
 ## Cost
 Writes are slowed for such a node, as the documents promise: in those runs from about 130 a second to as few as 15.
 A node whose disk hangs while it catches up keeps them at half of its last rate until it is found slow, and for about a minute at most.
+
+**Review.** The original case rejoined in 89 s on a very busy machine. All 13,731 writes succeeded, and the slowest took 1.6 s. A disk that hangs during the copy was not tried. No existing test changed.

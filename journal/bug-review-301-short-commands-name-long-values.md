@@ -17,3 +17,6 @@ A first attempt subtracted the excess from the rate. The rate then leapt wheneve
 
 ## Cost
 Such a load is slowed during a rebuild: elevenfold in that test. Chunks have two more fields and heartbeats one, in protocol 8.
+
+**Review.** The original case rejoined in 19 s. But the ratio of old log is applied to every new write (review-440). During a rebuild over 100 Mbit/s, one past pipeline of 5,000 `SET NX` on long values
+left sixteen other clients under one write a second for 20 s, and `UNKNOWN` for the rest, twice of twice. bba2e3ed had no error, and rejoined as soon. No existing test changed.

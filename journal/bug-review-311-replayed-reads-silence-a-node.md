@@ -17,3 +17,6 @@ applying at twice a checkpoint's worth, so that is bounded too, even for a log t
 
 ## Cost
 One checkpoint for each GiB that transactions and logged reads return, and one more pass over each entry's replies.
+
+**Review.** Logs of 3b9bb35 and of bba2e3ed, with 500 transactions and pipelines that read around both limits, were replayed from checkpoints that differed between the nodes.
+In six upgrades, each of the two to five replicas that could be made the tail had the old values, and gave retried transfers their first answers. The length of a restart was not measured. No existing test changed.

@@ -31,3 +31,6 @@ Each failed without its fix: `patterns_mean_what_they_do_in_redis`, `a_full_node
 
 ## Cost
 A refused client costs a handshake. A client that closes straight after sending has its commands executed until a reply finds it gone, and keeps its slot until then.
+
+**Review.** 603 half-closed pipelines of 1 to 30,000 commands, with and without TLS, got all 3.7 million replies. A full node gave `ERR` to 200 of 200 clients under TLS, and the sockets of clients that closed or never read were freed.
+Replicas agreed after replaying a log of 3b9bb35 (see [review-311](bug-review-311-replayed-reads-silence-a-node.md)). The reversed range was only read. No existing test changed.

@@ -1,7 +1,7 @@
 # review-360 and review-361: long pipelines were still cut off, for a library to send again
 
 A tester of the store's clients suspected review-360 from the source. The fix's author confirmed it, and found review-361 with the same test.
-The reviewer of review-312 found review-360 too, with redis-py, as review-372.
+The reviewer of review-312 found both independently, with redis-py: review-360 as review-372, and review-361 as review-373.
 
 ## How it showed
 Twelve clients each sent 27 MB of `ECHO` before they read. Several were reset, and lost the replies to commands that had been executed (review-360).
@@ -22,3 +22,6 @@ A connection goes on refusing for two seconds after its refusals have caught up.
 ## Cost
 While output is short of room, pipelines with long replies may wait for a tick. A connection that is reused within those two seconds gets `UNAVAILABLE`.
 Replies that are already under way cannot wait, so very many clients that each ask for a megabyte and do not read can still get one cut off.
+
+**Review.** The case of review-372 passes, but both bugs remained on other paths. The rest of a batch of reads did not wait for a client with unread replies, so ten clients that each read 500 long values over a shared 200 Mbit/s were cut off (review-441, also in bba2e3ed).
+And when other clients made room, a pipeline's refusals caught up while it was still being sent, and it was closed two seconds later (review-442). In both, redis-py repeated an `INCR`. No existing test changed.

@@ -17,3 +17,5 @@ since the client's TCP also opens its window in steps.
 
 ## Cost
 A pipeline that does not fit in memory waits two seconds longer for its refusals. A client whose window stays shut for three seconds still looks like one that does not read.
+
+**Review.** The original case gets all 4,500 answers. No half-closed pipeline whose client paused for 1.5 s was refused, and clients that never read lost their sockets after 30 s. No existing test changed.

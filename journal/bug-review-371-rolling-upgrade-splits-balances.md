@@ -16,3 +16,5 @@ The protocol is now 8, so old and new nodes ignore each other, and the steps say
 
 ## Cost
 An upgrade from such a build stops service for a restart.
+
+**Review.** A new node among four of bba2e3ed, or of 3b9bb35, stayed out and answered `UNAVAILABLE`. With all five restarted, the chain was whole within 3 s, and 500 transfers with IDs got their first answers from every replica that was asked. No existing test changed.

@@ -16,3 +16,6 @@ A name counts only if it is exactly the one that the node would give that number
 
 ## Cost
 None.
+
+**Review.** With `log.2027`, `log.0`, `log.1` and `log.+00000000002` in every directory, nodes upgraded, restarted and kept those files. `backup` left them out, and a node whose directory held nothing else rejoined.
+`restore` refuses such a directory as not empty, and changes nothing. No existing test changed.

@@ -17,3 +17,5 @@ As after review-82, counts still get `UNAVAILABLE` for as long as the disk keeps
 
 ## Cost
 None.
+
+**Review.** On real processes with checkpoints of 16 KiB, 252 counts of a store that grew from 200,000 to 867,200 keys were all answered, each within the bounds of the writes around it. The disk was fast, so that run may never have given a count up. No existing test changed.
