@@ -11,19 +11,18 @@ Taking every named address for a table was tried in 4f210fdd. That left real cod
 
 Now the loader follows each function's direct jumps, from its start and from wherever other functions enter it (`loader/constants.rs`). A run of bytes that those never reach is left alone if:
 
-- an instruction loads from it, or a symbol calls it data;
-- anything names it, and the function has no computed jump that could lead there; or
-- it does not read as code: it has an invalid or privileged instruction, or runs off the function's end.
+- an instruction loads from it, or a symbol calls it data; or
+- it cannot be code: it has an invalid or privileged instruction, or runs off the function's end with no jump, call or return. This is judged apart for each stretch between jumps.
 
-In 17 real files, among them the examples' and Node, that found a table in OpenSSL's `RC4_options` and one in Go's `sig.StandardCrypto`. It also leaves alone 131 runs of code in Python, 29 in Node
-and one in a static C program, all at a fixed address. None of those has a system call or a locked instruction.
+ce98b6ef also left a run alone if anything named it and the function had no computed jump. That took compiled code for tables, and was undone
+([review-390](bug-review-390-cold-cases-taken-for-tables.md), [review-392](bug-review-392-catch-blocks-taken-for-tables.md)).
 
-**Still open:** a table that follows a call, which may return there, and one that passes all three tests. The latter looks just like a case of a `switch` or a label of an interpreter.
-Leaving all such runs alone is much what 4f210fdd did, and a loop there then cannot be interrupted (`with_a_named_arm` in `working_loops.c`). Calling them `unsupported` would refuse every `switch` in a program at a fixed address.
+**Still open:** a table that follows a call, which may return there, and one that reads as code and is used only through a pointer. The latter looks just like a case of a `switch`, a `catch` block or a label of an interpreter.
+Both attempts to leave such runs alone hid races in ordinary programs, which is worse. Calling them `unsupported` would refuse every `switch` in a program at a fixed address.
 
 ## Test
-`a_table_inside_a_function_keeps_its_bytes_whoever_names_it` in `reprise/linux/tests/linux/conformance.rs`. Each of its five cases fails without the fix.
-`tests/audit/run review-222` shows what is open.
+`a_table_inside_a_function_keeps_its_bytes_if_it_is_loaded_from_or_is_no_code` in `reprise/linux/tests/linux/conformance.rs`. Its case `table_at_the_end` is the one that first showed the bug.
+`a_table_inside_a_function_keeps_its_bytes_though_it_reads_as_code` and `tests/audit/run review-222` show what is open, and are expected to fail.
 
 ## Cost
 One more pass over each function when a file is loaded; [review-221](bug-review-machine-221-wild-pointer.md) has the measurement. Code that is taken for a table has no preemption points, and its turns are not counted.

@@ -8,17 +8,20 @@ The jump to a stub takes five bytes, and may cover several instructions. The loa
 
 ## Fix
 A function may hide labels if it has a computed jump, and its code, a call or a pointer gives an address inside it. There the five bytes of a jump now lie within one instruction.
-Where no instruction is long enough, the site traps, so no preemption point is lost. A count of turns no longer joins a branch to its test there either.
+Where no instruction is long enough, the site traps, so no preemption point is lost.
+ce98b6ef held counts of turns to the same rule. They cannot trap, so compiled loops lost them, and that part was undone ([review-391](bug-review-391-loop-before-a-tail-call.md)).
 
 In every function, a covered instruction that starts after those five bytes is now a trap that leads to its place in the stub. That is the usual shape of a system call.
 
-**Still open:** an address that is computed with no such sign, as by adding to a pointer to the function. No compiler does that. Treating the sites of every function in this way was tried:
+**Still open:** a label that the jump to a count of turns covers. It is safe only if the function's code names one of its own labels, and it does not lie between a test and its branch.
+
+So is an address that is computed with no such sign, as by adding to a pointer to the function. No compiler does that. Treating the sites of every function in this way was tried:
 two checked seeds then took 17 s of CPU and not 3 for chainkv, 14 and not 1.3 for gRPC, and 39 and not 18 for etcd. It was not kept, since it does not close the gap.
 Counts of turns would have to go too, wherever a loop has no long instruction, and those loops would be `unsupported` again ([executables-16](bug-executables-16-correct-waits-are-hangs.md)).
 
 ## Test
-`a_function_can_jump_to_any_label_that_it_computes` in `reprise/linux/tests/linux/conformance.rs`. Each of its seven cases fails without the fix.
-`tests/audit/run review-223` shows what is open.
+`a_function_can_jump_to_a_label_that_it_computes` in `reprise/linux/tests/linux/conformance.rs`. Each of its six cases fails without the fix.
+`a_function_can_jump_to_a_computed_label_between_a_loops_test_and_its_branch` and `tests/audit/run review-223` show what is open, and are expected to fail.
 
 ## Cost
 One more trap in glibc, one in libgcc and 40 in Node, and none in chainkv, etcd, Redis or RocksDB. [review-221](bug-review-machine-221-wild-pointer.md) has the measurement.

@@ -1,13 +1,13 @@
 //! Finds the tables of constants that hand-written assembly keeps among its instructions.
 //!
-//! A table that is rewritten gives wrong results in silence. Code that is left alone only lacks
-//! its preemption points, and the backstop catches its system calls.
+//! A table that is rewritten gives wrong results in silence. Code that is left alone has no
+//! preemption points, so its races are missed. No rule here may hold for what a compiler emits.
 
 use super::elf::Layout;
 use super::functions::Functions;
 use super::rewrite::{SIGRETURN, falls_through};
 use super::targets::Targets;
-use iced_x86::{Instruction, Mnemonic, OpKind};
+use iced_x86::{FlowControl, Instruction, Mnemonic, OpKind};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -83,27 +83,28 @@ fn named_by_itself(code: &[Instruction], after_function: u64, targets: &Targets)
     code.iter().map(is_constant).collect()
 }
 
-/// The tables in a function, which is the first `length` instructions of its piece, whoever names
-/// them. They are among the runs of instructions to which no direct jump leads. So are the cases
-/// of a `switch`, and the places where exceptions land.
+/// The tables in a function, which is the first `length` instructions of its piece. They are among
+/// the runs of instructions to which no direct jump leads. So are the cases of a `switch` and the
+/// places where exceptions land, and pointers lead to those too, so a pointer is no sign of a table.
 fn unreached_tables(code: &[Instruction], length: usize, targets: &Targets) -> Vec<Range<usize>> {
-    let is_reached = reached(code, targets);
-    let has_computed_jump = code
-        .iter()
-        .zip(&is_reached)
-        .any(|(it, &is_reached)| is_reached && it.is_jmp_near_indirect());
-    // An address that something names may be a label only if a jump can use it.
-    let named = if has_computed_jump { &targets.data } else { &targets.operands };
     let (mut tables, mut end) = (Vec::new(), 0);
-    for run in is_reached[..length].chunk_by(|a, b| a == b) {
-        let start = end;
+    for run in reached(code, targets)[..length].chunk_by(|a, b| a == b) {
+        let mut start = end;
         end += run.len();
-        if run[0] || code[start..end].iter().all(is_padding) {
+        if run[0] {
             continue;
         }
-        let is_named = named.range(code[start].ip()..code[end - 1].next_ip()).next().is_some();
-        if is_named || !reads_as_code(&code[start..end], end == length) {
+        if targets.data.range(code[start].ip()..code[end - 1].next_ip()).next().is_some() {
             tables.push(start..end);
+            continue;
+        }
+        // An odd instruction in one case of a `switch` says nothing about the others.
+        for part in code[start..end].split_inclusive(|it| !falls_through(it)) {
+            let range = start..start + part.len();
+            start = range.end;
+            if part.iter().any(is_odd) || range.end == length && has_no_way_out(part) {
+                tables.push(range);
+            }
         }
     }
     tables
@@ -127,17 +128,13 @@ fn reached(code: &[Instruction], targets: &Targets) -> Vec<bool> {
     is_reached
 }
 
-fn is_padding(instruction: &Instruction) -> bool {
-    matches!(instruction.mnemonic(), Mnemonic::Nop | Mnemonic::Int3)
-}
-
-/// Whether a program could run all of these instructions, and stay inside its function.
-fn reads_as_code(run: &[Instruction], ends_function: bool) -> bool {
-    let last = run.iter().rfind(|it| !is_padding(it));
-    let may_be_last = |it: &Instruction| {
-        !falls_through(it) || matches!(it.mnemonic(), Mnemonic::Call | Mnemonic::Hlt)
-    };
-    !run.iter().any(is_odd) && (!ends_function || last.is_none_or(may_be_last))
+/// Whether these instructions are more than padding, and none of them leads anywhere but to the next.
+fn has_no_way_out(code: &[Instruction]) -> bool {
+    let mut rest = code
+        .iter()
+        .filter(|it| !matches!(it.mnemonic(), Mnemonic::Nop | Mnemonic::Int3))
+        .peekable();
+    rest.peek().is_some() && rest.all(|it| it.flow_control() == FlowControl::Next)
 }
 
 /// Whether no program would have this instruction.

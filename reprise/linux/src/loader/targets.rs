@@ -16,6 +16,19 @@ pub(super) fn is_interpreter(code: &[Instruction]) -> bool {
     code.iter().filter(|it| it.is_jmp_near_indirect()).count() >= HANDLERS_MIN
 }
 
+/// Whether a function has a computed jump, and names an address inside itself, as it does for
+/// `goto *(&&base + offset)`.
+pub(super) fn names_a_label(code: &[Instruction]) -> bool {
+    let span = code.first().zip(code.last()).map_or(0..0, |(a, b)| a.ip()..b.next_ip());
+    let names_one = |it: &Instruction| {
+        let constant = it.try_immediate(1).ok();
+        let address =
+            it.op_kinds().any(|it| it == OpKind::Memory).then(|| it.memory_displacement64());
+        constant.into_iter().chain(address).any(|it| span.contains(&it))
+    };
+    code.iter().any(Instruction::is_jmp_near_indirect) && code.iter().any(names_one)
+}
+
 pub(super) struct Targets {
     code: Range<u64>,
     bits: Vec<u64>,
@@ -149,22 +162,17 @@ impl Targets {
         is_code
     }
 
-    /// Whether a function may jump to a label that it computes from another, as in
-    /// `goto *(&&base + offset)`. Any of its instructions may then be a target.
+    /// Whether a function may jump to a label that it computes from another. Any of its instructions
+    /// may then be a target. This also holds for some ordinary functions, so it must only cost time.
     pub fn may_hide_labels(&self, code: &[Instruction]) -> bool {
         let mut jumps = code.iter().filter(|it| it.is_jmp_near_indirect()).peekable();
         let (Some(_), [first, .., last]) = (jumps.peek(), code) else { return false };
-        let span = first.ip()..last.next_ip();
-        let names_a_label = |it: &Instruction| {
-            let constant = it.try_immediate(1).ok();
-            let address =
-                it.op_kinds().any(|it| it == OpKind::Memory).then(|| it.memory_displacement64());
-            let pushes_its_address = it.is_call_near() && it.near_branch_target() == it.next_ip();
-            pushes_its_address || constant.into_iter().chain(address).any(|it| span.contains(&it))
-        };
+        let pushes_its_address =
+            |it: &Instruction| it.is_call_near() && it.near_branch_target() == it.next_ip();
         // The base may also come from a pointer, but an interpreter's pointers are its labels.
-        let is_pointed_into = self.operands.range(first.next_ip()..span.end).next().is_some();
-        code.iter().any(names_a_label)
+        let is_pointed_into = self.operands.range(first.next_ip()..last.next_ip()).next().is_some();
+        names_a_label(code)
+            || code.iter().any(pushes_its_address)
             || is_pointed_into
                 && jumps.any(|it| it.op0_kind() == OpKind::Register)
                 && !is_interpreter(code)

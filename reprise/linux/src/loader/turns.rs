@@ -4,7 +4,7 @@
 use super::elf::Layout;
 use super::rewrite::{JUMP_BYTES, jump_to_stub};
 use super::stubs::Stubs;
-use super::targets::{Targets, is_interpreter};
+use super::targets::{Targets, is_interpreter, names_a_label};
 use iced_x86::{
     Code, FlowControl, Instruction, InstructionInfoFactory, Mnemonic, OpAccess, OpKind, Register,
 };
@@ -24,7 +24,8 @@ pub(super) fn count(
     memory: &mut Layout,
 ) {
     let is_interpreter = is_interpreter(code);
-    let may_hide_labels = targets.may_hide_labels(code);
+    // A count cannot fall back on a trap, so only the surest sign of hidden labels may cost it its room.
+    let may_hide_labels = names_a_label(code);
     for (last, branch) in code.iter().enumerate() {
         let first = if is_interpreter && branch.is_jmp_near_indirect() {
             last.saturating_sub(HANDLER_END)
@@ -86,11 +87,12 @@ fn room(
 ) -> Option<Range<usize>> {
     let (instruction, mut first) = (&code[last], last);
     let fits = |first: usize| instruction.next_ip() - code[first].ip() >= JUMP_BYTES;
-    // A label that `targets` lacks may follow padding.
+    // A label that `targets` lacks may follow padding, but does not part a branch from what it tests.
     let may_be_label = |at: usize| {
-        may_hide_labels
-            || targets.contains(code[at].ip())
+        let is_tested = code[at].rflags_read() & code[at - 1].rflags_modified() != 0;
+        targets.contains(code[at].ip())
             || code[at - 1].mnemonic() == Mnemonic::Nop
+            || may_hide_labels && !is_tested
     };
     let is_branch = instruction.is_jcc_short_or_near() || instruction.is_jmp_near_indirect();
     while is_branch

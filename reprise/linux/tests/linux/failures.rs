@@ -79,8 +79,10 @@ fn a_loop_that_waits_seconds_for_an_alarm_or_another_thread_is_not_a_hang() {
 #[test]
 fn a_loop_that_works_until_a_flag_is_set_ends_however_it_is_laid_out() {
     for level in ["-O0", "-O1", "-O2", "-Os"] {
-        let program = Program::compile("working_loops.c", &[level]);
-        assert_eq!(plainly(&program, "").reports, [SUCCESS], "{level}");
+        for options in [&[level][..], &[level, "-no-pie", "-fno-pie"]] {
+            let program = Program::compile("working_loops.c", options);
+            assert_eq!(plainly(&program, "").reports, [SUCCESS], "{options:?}");
+        }
     }
 }
 

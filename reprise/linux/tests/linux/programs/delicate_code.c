@@ -43,7 +43,10 @@ TABLE(loaded, "jmp *%rdi", "0xc3")
 TABLE(no_code, "jmp *%rdi", "0x06, 0xc3")
 TABLE(unnamed, "ret", "0x90")
 TABLE(before_code, "jmp 1f", "0xc3; 1: mov $24, %eax; syscall; ret")
-static const long *volatile pointers[] = {&pointed_to_table, &no_code_table, &before_code_table};
+extern const long last_table;
+FUNCTION(last_holder, "ret; last_table: .byte 0xf0, 1, 7, 0x90, 0x90, 0x90, 0x90, 0x90")
+static const long *volatile pointers[] = {&pointed_to_table, &no_code_table, &before_code_table, &last_table};
+static long table_at_the_end(void *unused) { return *pointers[3]; }
 static long table_behind_a_pointer(void *unused) { return *pointers[0]; }
 static long table_beside_a_computed_jump(void *unused) { return *pointers[1]; }
 static long table_before_code(void *unused) { return *pointers[2] + before_code_holder(NULL); }
@@ -85,5 +88,5 @@ int main(int count, char **arguments) {
     CASE(label_at_an_exchange, &word) CASE(label_at_a_branch, &word) CASE(label_after_a_pointer, &word)
     CASE(label_after_a_call, &word)
     CASE(table_behind_a_pointer, NULL) CASE(table_beside_a_computed_jump, NULL) CASE(table_before_code, NULL)
-    CASE(table_of_another_function, NULL) CASE(table_at_an_offset, unnamed_holder)
+    CASE(table_of_another_function, NULL) CASE(table_at_an_offset, unnamed_holder) CASE(table_at_the_end, NULL)
 }

@@ -63,18 +63,50 @@ __asm__(".pushsection .text; with_a_named_arm: .cfi_startproc; mov .Larm(%rip), 
         ".cfi_startproc; lea named_arm(%rip), %rax; ret; .cfi_endproc\n"
         ".section .data.rel.ro; .Larm: .quad 4b; .popsection");
 
+// These three give up after so many turns, so that the test fails and does not hang.
+static volatile int patience;
+
+// With -O2 such cases go to a cold part of the function, which only the table of the `switch` leads to.
+static volatile int command = 4;
+__attribute__((cold, noipa)) static void warn(int code) { total += code; }
+static void in_a_cold_case(void) {
+    switch (command) {
+    case 0: total += 3; break;
+    case 1: total *= 5; break;
+    case 2: total ^= 9; break;
+    case 3: warn(1), total = 7; break;
+    case 4: warn(2); while (!is_told && --patience) __builtin_ia32_pause(); break;
+    case 5: warn(3), total = 8; break;
+    }
+}
+
+// No jump leads to this loop, as none does to a `catch` block.
+void where_an_exception_lands(void);
+__asm__(".pushsection .text; where_an_exception_lands: .cfi_startproc; call 2f; ret\n"
+        "1: pause; decl patience(%rip); je 3f; cmpl $0, is_told(%rip); je 1b; 3: ret; 2: incq (%rsp); ret; .cfi_endproc; .popsection");
+
+// No instruction of this loop has room for a jump, and its function ends in a computed one.
+__attribute__((noipa)) static void work_and_call(volatile int *stop, unsigned *saved, void (*done)(int)) {
+    unsigned x = *saved, left = patience;
+    do x ^= x << 13, x ^= x >> 17, x ^= x << 5, *saved = x;
+    while ((x | 1) * *stop == 0 && --left);
+    done(x);
+}
+static void before_a_tail_call(void) { work_and_call(&is_told, &state, warn); }
+
 static void (*volatile loops[])(void) = {
     straight, with_two_arms, with_a_rare_arm, with_an_inner_loop,
     with_the_test_in_a_callee, with_the_test_behind_a_pointer, with_a_test_of_two_variables, with_computed_jumps,
-    with_a_named_arm,
+    with_a_named_arm, in_a_cold_case, where_an_exception_lands, before_a_tail_call,
 };
 
 int main(void) {
     for (int index = 0; index < sizeof loops / sizeof *loops; index++) {
         pthread_t thread;
-        is_told = 0;
+        is_told = 0, patience = 1 << 26;
         pthread_create(&thread, NULL, tell, NULL);
         loops[index]();
+        if (!is_told) return 1 + index;
         pthread_join(thread, NULL);
     }
 }
