@@ -24,3 +24,5 @@ These still share a finding until one is fixed:
 
 **Review.** A bad access and a loop kept their IDs when a comment, a statement and another loop were put above them. Those that ed49ed1e recorded stayed `known` on the old build and on an edited one, as did 3b9bb35's bad access, and `verify` said `not_fixed` of each. A fix of the access was `fixed`.
 A loop that 3b9bb35 recorded became a new finding, which is [review-267](bug-review-tester-267-earlier-spin-is-new.md).
+
+**Review.** Of the allocations: two oversized ones were two findings. The one finding that 3b9bb35 had recorded for both stayed `known` at the site that its plan shows, and could be ignored; the other site was `new`. `verify` said `fixed` only when both were removed, and `not_fixed` when that allocation was split into smaller ones that together pass the limit.

@@ -42,3 +42,5 @@ If the request gets no answer at all, the heartbeat comes only after 6 s for eac
 A heartbeat for an expired lease took away the warning and `silent_leases` (review-411). A notice that was sent again after its failure had arrived ended the campaign as broken, which is new (review-412).
 The changed test of review-farm-9 only gained an assertion. The acceptance tests' judge took a heartbeat's answer for that of a short run, and wrongly reported one as lost when the worker died just after it.
 Now a request with no results that still holds that lease covers nothing, and every other answer covers as before. The reviewer made that change, with a unit test in `history.rs`.
+
+**Review.** The acceptance judge's change was read by someone who did not write it. It no longer takes the answer to a request with no results, which still holds the lease, for an answer to a failing short run. Such a request carries no failure, so the old judge was wrong. A worker that drops the failure is still caught at its next report, or when it lets the lease go.

@@ -17,3 +17,5 @@ A note says so if `--corpus` has no use, if a short run is given a profile, or i
 
 ## Cost
 A script that passes such options now gets status 2.
+
+**Review.** A search of the project's documents and scripts, the brief and the earlier audits found no command that is now refused. `zoo --check` still takes `--jobs`, `--package`, `--only` and `--rotate`, and `--resume` still takes `--junit`, `--full` and `--jobs`.

@@ -16,3 +16,5 @@ It drops that table first. Its rows are of the history that the restore gave up.
 
 ## Cost
 None.
+
+**Review.** The steps in `operating.md` were run on PostgreSQL, and with a copy of the file on SQLite, in mid-campaign, with workers left running, and with backups of this version and of 3b9bb35. Each time the failing seeds were those of a local hunt, and `farm audit` was sound. So too when a `pg_dump --clean` of layout 7 was loaded over an upgraded database, after which bba2e3ed's coordinator failed as described. Such a load must go on past errors; with `ON_ERROR_STOP` it needs an empty database, as the steps say.

@@ -16,3 +16,5 @@ A claim's end only moves forwards. If it has moved back, the grouper reads the c
 
 ## Cost
 None.
+
+**Review.** With whole programs, the coordinator that had the claim was paused, a backup was restored, and a second coordinator took in as many failures before the first went on. On bba2e3ed a failing seed was then in no finding, in both of two tries on SQLite. With the fix, two tries on SQLite and one on PostgreSQL passed `farm audit`.

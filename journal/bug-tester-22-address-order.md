@@ -37,3 +37,5 @@ A run of handlers that changes a static variable for the first time is now repea
 
 **A larger reservation was tried,** of 2.25 GiB. It caught the two blocks of 300 MiB. But a correct handler that grew one block from 600 to 700 MiB then ran out of memory, since such a block is now copied,
 where the C library remaps it. It would also take most of the 3 GiB of addresses that a farm's worker allows. So it was not kept. Replacing C's `malloc` was not tried.
+
+**Review.** Of the lazy static variable: a system with a `LazyLock`, 4,096 `OnceLock`s that fill over many seeds, a cache in a static and a buffer in a thread-local had no false `nondeterminism` in 1,891 seeds and 16,815 short runs. Its planted panic had the same finding and count as with bba2e3ed's driver, and a static counter that changes a run was still named.
