@@ -17,4 +17,4 @@ A copy is replaced only by one that has all its failing seeds. Otherwise it is k
 ## Cost
 One more query for each copy. A campaign may be listed twice after a restore.
 
-**Review.** With whole programs, a campaign with a time limit was restored to before its first failure. `hunt --resume` was `incomplete` on SQLite and PostgreSQL, and both findings still replayed. On bba2e3ed it passed, and they were deleted. Campaigns that found their failing seeds again finished as usual. A hunt that waits through the restore has no copy yet, and passed although it had announced a failing seed, as on bba2e3ed. That is review-450.
+**Review.** With whole programs, a campaign with a time limit was restored to before its first failure. `hunt --resume` was `incomplete` on SQLite and PostgreSQL, and both findings still replayed. On bba2e3ed it passed, and they were deleted. Campaigns that found their failing seeds again finished as usual. A hunt that waits through the restore has no copy yet, and passed although it had announced a failing seed, as on bba2e3ed. That is [review-450](bug-review-450-announced-failure-is-lost.md), since fixed.

@@ -8,6 +8,7 @@ use indicatif::HumanDuration;
 use reprise_campaign::{Campaign, CampaignStatus, Origin, State};
 use reprise_driver::runner::{Build, BuildId, Provenance};
 use reprise_farm::api::{Client, Ending, Error, Status};
+use reprise_plan::Seed;
 use std::cell::OnceCell;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -95,8 +96,15 @@ impl Farm {
         }
     }
 
-    /// Copies a campaign into the state directory, with the build that its findings need.
-    pub fn copy(&self, cx: &Context, state: &State, status: &Status) -> Result<Campaign> {
+    /// Copies a campaign into the state directory, with the build that its findings need. The copy
+    /// does not count as finished if it lacks one of the seeds that were `seen_failing`.
+    pub fn copy(
+        &self,
+        cx: &Context,
+        state: &State,
+        status: &Status,
+        seen_failing: &[Seed],
+    ) -> Result<Campaign> {
         let import = self.ask(|client| client.export(status.id))?;
         self.ask(|client| client.status_again(status))?;
         let build = &import.build_id;
@@ -110,7 +118,7 @@ impl Farm {
                 executable => drop(cx.builds().keep_from(&executable?, Provenance::Farm)?),
             }
         }
-        let origin = Origin {
+        let mut origin = Origin {
             name: status.id.to_string(),
             submitted: status.submitted,
             url: self.url.clone(),
@@ -119,6 +127,15 @@ impl Farm {
             silent_leases: import.silent_leases,
             displaced: false,
         };
+        let is_lost = |seed: &&Seed| import.findings.iter().all(|(_, seeds)| !seeds.contains(seed));
+        if origin.status == CampaignStatus::Finished
+            && let Some(seed) = seen_failing.iter().find(is_lost)
+        {
+            origin.status = CampaignStatus::Stopped;
+            origin.why_stopped = Some(format!(
+                "has lost the failure of seed {seed}, as when its farm is restored from a backup"
+            ));
+        }
         Ok(state.import(import, &origin)?)
     }
 }

@@ -6,6 +6,7 @@ use crate::{Answer, Context};
 use anyhow::Result;
 use reprise_campaign::{Notice, Origin, Progress, Report, State, Verdict};
 use reprise_farm::api::{Client, Error, Status};
+use reprise_plan::Seed;
 use std::time::{Duration, Instant};
 
 const POLL: Duration = Duration::from_millis(400);
@@ -25,15 +26,15 @@ pub struct Follower<'a> {
     cx: &'a Context,
     farm: &'a Farm,
     role: FollowerRole,
-    /// How many ways of failing have been announced.
-    announced: usize,
+    /// The seed that was announced for each way of failing.
+    announced: Vec<Seed>,
 }
 
 impl<'a> Follower<'a> {
     /// From now on, Ctrl-C does not end the process.
     pub fn new(cx: &'a Context, farm: &'a Farm, role: FollowerRole) -> Result<Follower<'a>> {
         farm.catch_ctrl_c()?;
-        Ok(Follower { cx, farm, role, announced: 0 })
+        Ok(Follower { cx, farm, role, announced: Vec::new() })
     }
 
     /// Shows progress until the campaign is over, and then its report.
@@ -42,7 +43,7 @@ impl<'a> Follower<'a> {
         let build = status.build_id.clone();
         let copied = self.watch(status).and_then(|status| {
             super::check_build(&build, &status.build_id)?;
-            farm.copy(cx, state, &status)
+            farm.copy(cx, state, &status, &self.announced)
         });
         let campaign = copied.map_err(|error| {
             // Its name is now another's, which those commands must not be aimed at.
@@ -79,7 +80,7 @@ impl<'a> Follower<'a> {
             };
             if let Some(status) = reopened.iter().find(is_it)
                 && has_passed(copy.id)?
-                && !has_passed(farm.copy(cx, state, status)?.id)?
+                && !has_passed(farm.copy(cx, state, status, &[])?.id)?
             {
                 let report = cx.command(format_args!("report {name}"));
                 note(format_args!(
@@ -125,13 +126,12 @@ impl<'a> Follower<'a> {
 
     /// Whatever cannot be fetched now is announced later.
     fn notices(&mut self, status: &Status) -> Vec<Notice> {
-        let results =
-            (status.failure_types > self.announced).then(|| self.farm.client.results(status.id));
+        let results = (status.failure_types > self.announced.len())
+            .then(|| self.farm.client.results(status.id));
         let examples = results.and_then(Result::ok).map_or(Vec::new(), |results| results.examples);
-        let fresh = examples.into_iter().skip(self.announced);
-        let notices: Vec<_> = fresh.map(|example| Notice::Failing(Box::new(example))).collect();
-        self.announced += notices.len();
-        notices
+        let fresh = Vec::from_iter(examples.into_iter().skip(self.announced.len()));
+        self.announced.extend(fresh.iter().map(|example| example.seed));
+        fresh.into_iter().map(|example| Notice::Failing(Box::new(example))).collect()
     }
 }
 

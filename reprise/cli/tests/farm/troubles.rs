@@ -115,6 +115,29 @@ fn known_issue_another_state_directory_takes_the_campaign_that_has_the_name_now(
 }
 
 #[test]
+fn a_hunt_does_not_pass_once_a_restore_has_lost_the_failure_that_it_announced() {
+    use reprise_farm::{api::Client, fixtures::FakeWorker};
+    let mut cluster = Cluster::on_sqlite();
+    let client = Client::new(&cluster.url, &cluster.workdir.read("worker-token"), None).unwrap();
+    let mut hunt = cluster.start("hunt --build CLEAN --seeds 0..5");
+    wait_until(|| !cluster.latest().is_null());
+    let (hunt, _worker) = restore_after(&mut cluster, |_| {
+        let mut unlucky = FakeWorker::new("unlucky", |_| Some("stale read".into()));
+        wait_until(|| {
+            unlucky.apply(client.exchange(&unlucky.exchange()).unwrap());
+            unlucky.task().is_some()
+        });
+        unlucky.work(1);
+        client.exchange(&unlucky.exchange()).unwrap();
+        await_note(&mut hunt, "Failing seed");
+        hunt.signal(SIGSTOP);
+        hunt
+    });
+    hunt.signal(SIGCONT);
+    assert!(hunt.finish().json(2).to_string().contains("has lost the failure of seed 0"));
+}
+
+#[test]
 fn a_hunt_that_begins_while_the_database_is_away_waits_as_long_as_any() {
     let mut cluster = Cluster::on_sqlite();
     cluster.url = proxy(&cluster.url, |_| Some(503));
