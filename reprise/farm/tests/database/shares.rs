@@ -204,6 +204,9 @@ fn long_runs_are_not_preempted_and_a_newcomer_gets_the_first_core_that_is_free(
     assert_eq!(campaign_of(&workers[0]), quick);
     farm.db.cancel(&user("ann"), quick).unwrap();
     farm.talk_to_all(&mut workers);
+    // Those that were drained before any result are not offered this campaign for a few seconds.
+    farm.round(&mut workers);
+    farm.pass(Duration::from_secs(5));
     assert_eq!(farm.finish(slow, &mut workers).seeds_checked, 300);
     assert_eq!(farm.failing(slow), Vec::from_iter((0..300).step_by(7)));
 }
