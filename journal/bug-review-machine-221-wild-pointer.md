@@ -18,6 +18,7 @@ A pointer that is wild enough to reach another node, or the simulator, is still 
 The conformance suite `wild_pointers`, which fails without the fix.
 
 ## Cost
+Each gap between mappings is now a real mapping, so a run can have only about 30,000 scattered ones ([review-394](bug-review-394-scattered-mappings.md)).
 One more real `mprotect` for each `mmap`. With review-222 and 223, eight checked seeds of each of the five examples took 1% to 8% more CPU than at bba2e3ed, in two trials on a busy machine.
 
 **Review.** A program that checks random `mmap`, `munmap`, `mprotect`, `mremap` and `fork` calls against a model passed 24 seeds with faults. Programs in Rust, Go, Python, Node, Ruby, Perl, PHP and Lua still ran.

@@ -320,10 +320,10 @@ impl Running<'_> {
 
             // Memory.
             brk => self.brk(a),
-            mmap => self.mmap(arguments),
-            munmap => self.munmap(a, b),
-            mremap => self.mremap(arguments),
-            mprotect => self.mprotect(a, b, c),
+            mmap => self.check_mappings(0).and_then(|()| self.mmap(arguments)),
+            munmap => self.check_mappings(0).and_then(|()| self.munmap(a, b)),
+            mremap => self.check_mappings(0).and_then(|()| self.mremap(arguments)),
+            mprotect => self.check_mappings(0).and_then(|()| self.mprotect(a, b, c)),
             madvise => self.madvise(a, b, k),
             msync => self.msync(super::mmap::pages(a, b)?, k),
             mincore => self.mincore(a, b, c),

@@ -4,13 +4,18 @@
 //! machine claims. When it is full it drops pages that look leaked, and goes on counting them. So a
 //! leak reaches the machine's limit, and a program that needs those pages again is unsupported.
 
-use super::{Kernel, MEMORY_BYTES, Running};
+use super::{Kernel, MEMORY_BYTES, Running, Stop, unsupported};
 
 /// The most that all nodes may really hold. A farm allows a whole build 4 GiB.
 const CAPACITY_BYTES: u64 = 3 << 30;
 pub(super) const OVER_CAPACITY: &str = "more than 3 GiB of memory in use";
 /// The watchdog ends a run that takes so much between two counts.
 pub(super) const RESIDENT_BYTES_MAX: u64 = CAPACITY_BYTES + (640 << 20);
+
+/// Linux allows a process 65,530 mappings by default, and the simulator needs some for itself and for
+/// programs' files. A machine may allow more, but a run must end in the same way on all.
+const REAL_MAPPINGS_MAX: usize = 60_000;
+const TOO_MANY_MAPPINGS: &str = "more than 60,000 mappings and gaps between them on all machines";
 
 /// A process is counted whenever it has mapped so much more, and after so many nanoseconds.
 const BYTES_PER_COUNT: u64 = 128 << 20;
@@ -25,6 +30,12 @@ pub(super) struct Usage {
 }
 
 impl Kernel {
+    /// Fails unless there is room for the current process to change its mappings, and for so many copies of it.
+    pub(super) fn check_mappings(&self, copies: usize) -> Result<(), Stop> {
+        let has_room = self.memory().count_real_mappings(copies) <= REAL_MAPPINGS_MAX;
+        if has_room { Ok(()) } else { unsupported(TOO_MANY_MAPPINGS) }
+    }
+
     /// Notes that the current process may write to so many more bytes.
     pub(super) fn note_mapping(&mut self, bytes: u64) {
         let usage = &mut self.process_mut().usage;

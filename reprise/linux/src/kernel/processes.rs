@@ -167,6 +167,7 @@ impl Kernel {
     }
 
     fn copy_process(&mut self, keeps_all_memory: bool) -> std::result::Result<ProcessId, Stop> {
+        self.check_mappings(1)?;
         let (memory, parent) = (self.process_mut().memory.fork()?, self.process());
         let mut child = GuestProcess {
             pid: self.next_tid,

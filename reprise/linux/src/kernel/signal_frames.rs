@@ -208,9 +208,7 @@ impl Running<'_> {
                 return self.cannot_run(OVER_CAPACITY);
             }
             // Whether such a page is really mapped, with no access, depends on earlier runs.
-            None if signal == libc::SIGSEGV
-                && self.memory().is_free(&(address..address.saturating_add(1))) =>
-            {
+            None if signal == libc::SIGSEGV && self.memory().is_unmapped(address) => {
                 (signal, SEGV_MAPERR)
             }
             None => (signal, code),

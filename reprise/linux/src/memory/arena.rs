@@ -57,6 +57,7 @@ struct Space {
     /// slowly, and an emulator gives them all the protection of the first.
     edges: BTreeSet<u64>,
     held_bytes: u64,
+    real_mappings: usize,
 }
 
 struct State {
@@ -208,6 +209,7 @@ impl Arena {
             unloaded: Vec::new(),
             edges: BTreeSet::new(),
             held_bytes: 0,
+            real_mappings: 0,
         })?;
         let slot = state.slot_of(id);
         (slot.occupant, slot.next_base) = (Some(id), start + stagger(node));
@@ -263,6 +265,13 @@ impl Arena {
         self.state.borrow().spaces.iter().flatten().map(|space| space.held_bytes).sum()
     }
 
+    /// Records how many real mappings an address space takes, and returns how many all of them do.
+    pub fn note_real_mappings(&self, id: SpaceId, count: usize) -> usize {
+        let mut state = self.state.borrow_mut();
+        state.space(id).real_mappings = count;
+        state.spaces.iter().flatten().map(|space| space.real_mappings).sum()
+    }
+
     /// Makes sure that anonymous memory is mapped up to `end`. Returns the pages that this adds,
     /// which have no access yet.
     pub fn extend(&self, id: SpaceId, end: u64) -> Range<u64> {
@@ -273,7 +282,10 @@ impl Arena {
         space.anonymous_end = added.end;
         let slot = state.slot_of(id);
         if slot.mapped_end < end {
-            pages::map(slot.mapped_end..end, Access::None, None);
+            // Linux joins the parts of a mapping again only if it was written before it was split.
+            pages::map(slot.mapped_end..end, Access::All, None);
+            pages::write(slot.mapped_end, &[0]);
+            pages::protect(slot.mapped_end..end, Access::None);
             slot.mapped_end = end;
         }
         added

@@ -55,11 +55,19 @@ pub(crate) struct Marks {
     pub shared: Ranges,
     /// The simulator had no room for them, and has thrown their contents away.
     pub dropped: Ranges,
+    /// The program has unmapped them from the heap, which lasts until that shrinks past them.
+    holes: Ranges,
 }
 
 impl Marks {
-    fn all(&mut self) -> [&mut Ranges; 4] {
-        [&mut self.runnable, &mut self.not_inherited, &mut self.shared, &mut self.dropped]
+    fn all(&mut self) -> [&mut Ranges; 5] {
+        [
+            &mut self.runnable,
+            &mut self.not_inherited,
+            &mut self.shared,
+            &mut self.dropped,
+            &mut self.holes,
+        ]
     }
 
     fn forget(&mut self, range: &Range<u64>) {
@@ -265,10 +273,12 @@ impl AddressSpace {
         !self.mappings.parts(page..page.saturating_add(PAGE), |_| true).is_empty()
     }
 
-    /// The start of a range, up to the first page that `mmap` could have handed out and has not.
+    /// The start of a range, up to the first hole in the heap, or page that `mmap` could have handed out and has not.
     pub fn before_hole(&self, range: &Range<u64>) -> Range<u64> {
         if !self.mappings.may_hold(range) {
-            return range.clone();
+            let holes = self.marks.holes.iter().filter(|it| it.end > range.start);
+            return range.start
+                ..holes.fold(range.end, |end, it| end.min(it.start.max(range.start)));
         }
         let parts = self.mappings.parts(range.clone(), |_| true).into_iter().rev();
         range.start..parts.fold(range.start, |end, it| if it.start == end { it.end } else { end })
@@ -278,8 +288,21 @@ impl AddressSpace {
         self.mappings.is_free(range)
     }
 
+    /// Whether an address is one that `mmap` or `brk` could have handed out, and that is not mapped.
+    pub fn is_unmapped(&self, address: u64) -> bool {
+        self.is_free(&(address..address.saturating_add(1)))
+            || self.marks.holes.contains(address)
+            || (self.heap_end.next_multiple_of(PAGE)..self.slot + MAPPINGS).contains(&address)
+    }
+
     pub fn unmap(&mut self, range: Range<u64>) {
         self.marks.forget(&range);
+        let heap =
+            range.start.max(self.stack_top)..range.end.min(self.heap_end.next_multiple_of(PAGE));
+        if !heap.is_empty() {
+            self.withdraw(heap.clone());
+            self.marks.holes.set(heap, true);
+        }
         self.mappings.remove(range).into_iter().for_each(|part| self.withdraw(part));
     }
 

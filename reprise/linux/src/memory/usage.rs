@@ -48,6 +48,17 @@ impl AddressSpace {
         self.arena.held_bytes()
     }
 
+    /// About how many mappings the real kernel needs for all nodes, if this process is copied so
+    /// many times. It needs one for each run of pages that have the same protection.
+    pub fn count_real_mappings(&self, copies: usize) -> usize {
+        let runs = self.protected.windows(2).map(|pair| match (pair[0], pair[1]) {
+            ((_, end, _), (start, ..)) if end < start => 2,
+            ((.., one), (.., other)) => usize::from(one != other),
+        });
+        let count = runs.sum();
+        self.arena.note_real_mappings(self.id, count) + copies * count
+    }
+
     /// Throws away pages that are likely to have been leaked: long runs, but neither the first nor
     /// the last that the process filled.
     pub fn drop_leaked_pages(&mut self) {

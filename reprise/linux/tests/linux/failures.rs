@@ -200,6 +200,18 @@ fn time_passes_whenever_a_program_fills_much_memory_although_it_freed_as_much() 
 }
 
 #[test]
+fn more_scattered_mappings_than_the_real_kernel_may_allow_are_unsupported() {
+    for (case, lines) in [("scattered_mappings", 0), ("scattered_mappings_and_fork", 1)] {
+        let Run { reports, lines: printed, .. } = plainly(&C, case);
+        let [Report::Unsupported { call, .. }] = &reports[..] else {
+            panic!("{case}: {reports:?}")
+        };
+        assert!(call.contains("60,000 mappings"), "{case}: {call}");
+        assert_eq!(printed.len(), lines, "{case}");
+    }
+}
+
+#[test]
 fn a_large_process_does_not_hold_what_it_has_freed_lazily() {
     assert_eq!(plainly(&C, "lazy_free").lines, ["0"]);
 }

@@ -141,6 +141,12 @@ static void use_rare_feature(const char *name) {
     }
     if (IS("jump_into_own_instruction")) jumps_inside();
     if (IS("pointer_into_own_instruction")) ((void (*volatile)(void)){inside})();
+    if (IS("scattered_mappings") || IS("scattered_mappings_and_fork")) {
+        char *first = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) + (1L << 30);
+        for (long page = 0; page < (IS("scattered_mappings") ? 40000 : 20000); page++)
+            mmap(first + page * 8192, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        if (IS("scattered_mappings_and_fork")) puts("mapped"), fflush(stdout), fork();
+    }
     if (IS("foreign_address")) mmap((void *)(1L << 40), 4096, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
     if (IS("rdrand_among_constants")) ((void (*volatile)(void)){nameless})();
     if (IS("address_limit") && !setrlimit(RLIMIT_AS, &(struct rlimit){1 << 30, -1})) mmap(NULL, 1 << 30, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);

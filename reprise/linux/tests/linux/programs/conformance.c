@@ -1026,6 +1026,15 @@ static char *unmapped_after(char *page, long distance) {
 
 static void exit_with_code(int signal, siginfo_t *info, void *context) { _exit(info->si_code); }
 
+static int code_of_fault(volatile char *place) {
+    pid_t child = fork();
+    if (child == 0) {
+        sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = exit_with_code, .sa_flags = SA_SIGINFO}, NULL);
+        _exit(*place);
+    }
+    return outcome(child);
+}
+
 static void wild_pointers(void) {
     char *page = anonymous(NULL, PAGE, PROT_READ | PROT_WRITE, 0), *wild;
     // A child maps much, and a later run may find that memory in the simulator.
@@ -1035,12 +1044,7 @@ static void wild_pointers(void) {
         wild = unmapped_after(page, distance);
         SHOW(touch(wild, 0)), SHOW(touch(wild, 1)), SHOW(getrandom(wild, 1, 0));
     }
-    pid_t child = fork();
-    if (child == 0) {
-        sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = exit_with_code, .sa_flags = SA_SIGINFO}, NULL);
-        _exit(*(volatile char *)unmapped_after(page, 1 << 20));
-    }
-    SHOW(outcome(child));
+    SHOW(code_of_fault(unmapped_after(page, 1 << 20)));
     // These lie between mappings, and where one was before it moved.
     char *far = anonymous(page + (8L << 30), PAGE, PROT_READ | PROT_WRITE, 0);
     SHOW(touch(far, 1)), SHOW(touch(unmapped_after(page, 1 << 20), 1));
@@ -1048,6 +1052,13 @@ static void wild_pointers(void) {
     SHOW(mremap(reserved, PAGE, 2 * PAGE, MREMAP_MAYMOVE) != reserved), SHOW(touch(reserved, 1));
     SHOW(munmap(reserved + 2 * PAGE, PAGE));
     SHOW(failed(mremap(reserved + PAGE, 2 * PAGE, 4 * PAGE, MREMAP_MAYMOVE))), SHOW(touch(reserved + 2 * PAGE, 1));
+    // A hole in the heap lasts until the heap shrinks past it.
+    char *heap = (char *)(((long)sbrk(5 * PAGE) + PAGE - 1) & -PAGE);
+    heap[0] = heap[PAGE] = heap[2 * PAGE] = 7;
+    SHOW(munmap(heap + PAGE, PAGE)), SHOW(touch(heap + PAGE, 1)), SHOW(getrandom(heap + PAGE, 1, 0)), SHOW(heap[0] + heap[2 * PAGE]);
+    SHOW(mprotect(heap, 3 * PAGE, PROT_READ | PROT_WRITE)), SHOW(touch(heap + PAGE, 0));
+    SHOW(code_of_fault(heap + PAGE)), SHOW(code_of_fault(heap + 5 * PAGE));
+    SHOW(brk(heap)), SHOW(brk(heap + 3 * PAGE)), SHOW(heap[PAGE]), SHOW(mprotect(heap, 3 * PAGE, PROT_READ | PROT_WRITE));
 }
 
 // Root may do anything, and simulated processes are not root.
