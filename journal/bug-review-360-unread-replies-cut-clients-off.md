@@ -24,4 +24,4 @@ While output is short of room, pipelines with long replies may wait for a tick. 
 Replies that are already under way cannot wait, so very many clients that each ask for a megabyte and do not read can still get one cut off.
 
 **Review.** The case of review-372 passes, but both bugs remained on other paths. The rest of a batch of reads did not wait for a client with unread replies, so ten clients that each read 500 long values over a shared 200 Mbit/s were cut off (review-441, also in bba2e3ed).
-And when other clients made room, a pipeline's refusals caught up while it was still being sent, and it was closed two seconds later (review-442). In both, redis-py repeated an `INCR`. No existing test changed.
+And when other clients made room, a pipeline's refusals caught up while it was still being sent, and it was closed two seconds later (review-442). In both, redis-py repeated an `INCR`. [Both have since been fixed](bug-review-441-pipelines-still-end-early.md), and the two seconds are now counted otherwise. No existing test changed.

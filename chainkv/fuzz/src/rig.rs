@@ -33,6 +33,7 @@ pub(crate) struct World {
     pending: VecDeque<(usize, Pending)>,
     clients: Vec<Client>,
     is_partitioned: bool,
+    is_short_of_unsent_room: bool,
     longest_message: usize,
     /// One message of each kind that has been sent.
     pub(crate) samples: BTreeMap<u8, Vec<u8>>,
@@ -193,6 +194,11 @@ impl Rig {
         self.world.is_partitioned = is_partitioned;
     }
 
+    /// Has other clients' unread replies use up half of the room for output, or no longer.
+    pub fn crowd_output(&mut self, is_crowded: bool) {
+        self.world.is_short_of_unsent_room = is_crowded;
+    }
+
     /// Lets time pass.
     pub fn wait(&mut self, span: Span) {
         let end = self.world.now + span;
@@ -261,6 +267,10 @@ impl Host for World {
 
     fn unsent(&mut self, conn: ConnId) -> usize {
         self.client(conn).output.len()
+    }
+
+    fn is_short_of_unsent_room(&mut self) -> bool {
+        self.is_short_of_unsent_room
     }
 
     fn set_reading(&mut self, conn: ConnId, reading: bool) {

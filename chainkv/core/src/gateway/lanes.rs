@@ -172,6 +172,13 @@ impl Lanes {
         })
     }
 
+    /// Takes out a connection's batch, if that is queued here.
+    pub(super) fn take_queued(&mut self, conn: ConnId) -> Option<Batch> {
+        [&mut self.queue, &mut self.long_reads].into_iter().find_map(|batches| {
+            batches.remove(batches.iter().position(|batch| batch.source.conn == conn)?)
+        })
+    }
+
     /// A free lane, if there is one and something is queued for it.
     pub(super) fn ready_lane(&self) -> Option<usize> {
         if !self.has_queued() {

@@ -190,6 +190,9 @@ impl Gateway {
         output.clear();
         update(connection, output);
         connection.drop_excess(is_low_on_memory);
+        if let Some(batch) = connection.unpause(io, settings) {
+            enqueue(&mut self.paths, connection, batch);
+        }
         let context = &mut Context { protocol, settings, secrets, metrics, cursors, stop };
         let was_deferred = connection.is_deferred;
         if connection.waiting.is_none()
@@ -620,13 +623,17 @@ impl Gateway {
         source: &Source,
         write: impl FnOnce(&mut Writer<'_>, bool),
     ) {
+        let mut has_rest = false;
         self.serve(io, protocol, source.conn, |connection, output| {
             let batch = connection.waiting.as_mut().expect("a command is answered once");
             write(&mut Writer { output, dialect: connection.dialect }, batch.is_transaction);
             batch.unanswered -= source.count;
-            connection.waiting.take_if(|batch| batch.unanswered == 0);
+            has_rest = connection.waiting.take_if(|batch| batch.unanswered == 0).is_none();
             connection.heard_long_answer = output.len() >= LONG_BYTES;
         });
+        if has_rest {
+            self.pause_if_clogged(io, source.conn);
+        }
     }
 }
 

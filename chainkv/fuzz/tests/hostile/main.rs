@@ -7,3 +7,4 @@ mod long_values;
 mod mutations;
 mod stopping;
 mod transfer_ids;
+mod unread_replies;

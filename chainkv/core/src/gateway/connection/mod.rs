@@ -60,6 +60,8 @@ pub(super) struct Connection {
     pub(super) dialect: Dialect,
     /// The batch in flight.
     pub(super) waiting: Option<Waiting>,
+    /// What is left of that batch, while it waits for the client to read the first part's replies.
+    pub(super) paused: Option<Batch>,
     reading: bool,
     unread: Unread,
     /// Its next commands wait for another turn.
@@ -96,6 +98,7 @@ impl Connection {
             read_mode: ReadMode::Auto,
             dialect: Dialect::Resp2,
             waiting: None,
+            paused: None,
             reading: true,
             unread: Unread::default(),
             is_deferred: false,
@@ -162,8 +165,19 @@ impl Connection {
     }
 
     pub(super) fn check_clogged(&mut self, io: &mut Io<'_>) -> bool {
-        let has_commands = self.backlog() > 0 || self.unread.has_dropped();
+        let has_commands =
+            self.waiting.is_some() || self.backlog() > 0 || self.unread.has_dropped();
         self.unread.check(io, self.id, has_commands)
+    }
+
+    /// Gives the paused batch, once the client has read enough. Its timeout begins again.
+    pub(super) fn unpause(&mut self, io: &mut Io<'_>, settings: &Settings) -> Option<Batch> {
+        if self.paused.is_none() || self.check_clogged(io) {
+            return None;
+        }
+        let deadline = io.host.now() + Span::millis(settings.request_timeout_ms);
+        self.waiting.as_mut().expect("a paused batch is unanswered").deadline = deadline;
+        self.paused.take().map(|batch| Batch { deadline, ..batch })
     }
 
     /// Drops the commands that a stuck client has just sent, if there is no room for them.
@@ -208,13 +222,13 @@ impl Connection {
             Writer { output, dialect: self.dialect }.error(why);
             self.finished = true;
         }
-        if let count @ 1.. = self.unread.take_dropped(io, self.backlog(), TURN_REFUSALS) {
+        if let count @ 1.. = self.unread.take_dropped(self.backlog(), TURN_REFUSALS) {
             let mut writer = Writer { output, dialect: self.dialect };
             (0..count).for_each(|_| writer.error(Eviction::Overload));
-            self.is_deferred = self.unread.has_dropped();
+            (self.is_deferred, self.idle_since) = (self.unread.has_dropped(), None);
             return None;
         }
-        self.finished |= self.unread.has_refused_all(io);
+        self.finished |= self.unread.has_refused_all(io, self.id);
         let (input, settings) = (core::mem::take(&mut self.input), context.settings);
         let (mut batch, mut words): (Option<Batch>, _) = (None, resp::Words::new());
         let mut is_transaction = false;

@@ -21,9 +21,11 @@ const STUCK_AFTER: Span = Span::secs(1);
 /// longer, but well within the five seconds after which redis-py sends all again.
 const DROP_AFTER: Span = Span::secs(3);
 
-/// When the refusals have caught up, the end of the pipeline may still be in the network. So whatever
-/// comes is refused too, for this long, before the connection is closed.
-const REFUSING_FOR: Span = Span::secs(2);
+/// A refused pipeline has ended once its client has taken every reply, and sent nothing for this long.
+const QUIET_FOR: Span = Span::secs(2);
+/// A connection that is used again may never be quiet. It is closed this long after its client first
+/// took every reply, by when the pipeline's end has had time to arrive.
+const REFUSING_MAX: Span = Span::secs(30);
 
 #[derive(Default)]
 pub(super) struct Unread {
@@ -35,8 +37,12 @@ pub(super) struct Unread {
     unsplit: usize,
     /// Commands that were dropped, and have yet to be refused. They follow all that were kept.
     dropped: u64,
-    /// When the refusals first caught up with those.
+    /// Whether any ever was, so that no command that arrives from now on will be executed.
+    is_refusing: bool,
+    /// When the client first had no reply left to take, after that.
     caught_up_at: Option<Instant>,
+    /// Since when it has had none, and has sent nothing.
+    quiet_since: Option<Instant>,
 }
 
 impl Unread {
@@ -48,15 +54,19 @@ impl Unread {
         self.dropped > 0
     }
 
-    /// Whether no command that arrives from now on will be executed.
     pub(super) fn is_refusing(&self) -> bool {
-        self.has_dropped() || self.caught_up_at.is_some()
+        self.is_refusing
     }
 
     /// Whether it is time to close a connection whose commands are being refused.
-    pub(super) fn has_refused_all(&self, io: &mut Io<'_>) -> bool {
-        let is_due = |caught_up_at| io.host.now().since(caught_up_at) >= REFUSING_FOR;
-        !self.has_dropped() && self.caught_up_at.is_some_and(is_due)
+    pub(super) fn has_refused_all(&mut self, io: &mut Io<'_>, conn: ConnId) -> bool {
+        if !self.is_refusing || self.has_dropped() || io.host.unsent(conn) > 0 {
+            return false;
+        }
+        let now = io.host.now();
+        let is_quiet = now.since(*self.quiet_since.get_or_insert(now)) >= QUIET_FOR;
+        now.since(*self.caught_up_at.get_or_insert(now)) >= REFUSING_MAX
+            || (is_quiet && self.unsplit == 0)
     }
 
     /// Whether to read from the client, however far ahead it is. A request that never ends is
@@ -82,6 +92,7 @@ impl Unread {
 
     pub(super) fn received(&mut self, bytes: usize) {
         self.unsplit = self.unsplit.saturating_add(bytes);
+        self.quiet_since = None;
     }
 
     /// Looks at the commands that have arrived behind `input[..consumed]`, and drops them if need be.
@@ -100,17 +111,15 @@ impl Unread {
         self.unsplit = input.len() - end;
         if (is_low_on_memory && self.stuck_for >= DROP_AFTER) || self.is_refusing() {
             self.dropped += count;
+            self.is_refusing |= count > 0;
             input.drain(first..end);
         }
     }
 
     /// Takes up to `limit` dropped commands to refuse, if none that was kept is in the `backlog`.
-    pub(super) fn take_dropped(&mut self, io: &mut Io<'_>, backlog: usize, limit: u64) -> u64 {
+    pub(super) fn take_dropped(&mut self, backlog: usize, limit: u64) -> u64 {
         let count = if backlog <= self.unsplit { self.dropped.min(limit) } else { 0 };
         self.dropped -= count;
-        if count > 0 && !self.has_dropped() {
-            self.caught_up_at.get_or_insert(io.host.now());
-        }
         count
     }
 }
