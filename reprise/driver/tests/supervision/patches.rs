@@ -308,3 +308,39 @@ fn has_landlock() -> bool {
     let rules = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
     rules.handle_access(AccessFs::Refer).is_ok()
 }
+
+#[test]
+fn a_file_that_a_patch_adds_to_a_folder_that_is_listed_in_the_real_tree_is_refused() {
+    let tree = Tree::empty();
+    project(&tree, "program", "library");
+    tree.restore("program/parts/first", "one");
+    let add = |file: &str| {
+        tree.restore("add.patch", &format!("--- /dev/null\n+++ b/{file}\n@@ -0,0 +1 @@\n+two\n"));
+        tree.run("program", &[tree.path("add.patch")])
+    };
+    let script =
+        format!("fn main() {{ std::fs::read_dir({:?}).unwrap(); }}", tree.path("program/parts"));
+    tree.restore("program/build.rs", &script);
+    for file in ["parts/second", "parts/more/third"] {
+        let result = add(file);
+        assert!(matches!(result, Err(BuildError::Unpatched { .. })), "{result:?}");
+    }
+    for unused in ["notes", "src/notes", "docs/notes"] {
+        assert_eq!(add(unused).expect(unused), "clean one");
+    }
+}
+
+/// The known issue review-174.
+#[test]
+#[should_panic(expected = "lacks the patch")]
+fn a_build_script_cannot_miss_an_added_file_by_asking_whether_it_exists() {
+    let tree = Tree::empty();
+    project(&tree, "program", "library");
+    let exists = format!("std::path::Path::new({:?}).exists()", tree.path("program/flag"));
+    let script = format!("fn main() {{ println!(\"cargo:rustc-env=FLAG={{}}\", {exists}) }}");
+    tree.restore("program/build.rs", &script);
+    tree.restore("program/src/main.rs", "fn main() { print!(env!(\"FLAG\")) }");
+    tree.restore("add.patch", "--- /dev/null\n+++ b/flag\n@@ -0,0 +1 @@\n+on\n");
+    let printed = tree.run("program", &[tree.path("add.patch")]);
+    assert_ne!(printed.unwrap_or_default(), "false", "the build lacks the patch");
+}

@@ -1,6 +1,6 @@
-//! Tells which of some files have been opened, by any process.
+//! Tells which of some files and folders have been opened, by any process.
 
-use rustix::fs::inotify::{self, CreateFlags, Reader, WatchFlags};
+use rustix::fs::inotify::{self, CreateFlags, ReadFlags, Reader, WatchFlags};
 use rustix::io::Errno;
 use std::collections::BTreeSet;
 use std::mem::MaybeUninit;
@@ -10,8 +10,11 @@ use std::path::PathBuf;
 /// when the user's limit on watches is reached, that is all of them.
 pub fn opened_during<T>(files: &[PathBuf], work: impl FnOnce() -> T) -> (T, BTreeSet<PathBuf>) {
     let watches = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).and_then(|queue| {
-        // One event for each file cannot overflow the queue.
-        let watch = |file| inotify::add_watch(&queue, file, WatchFlags::OPEN | WatchFlags::ONESHOT);
+        // One event for each file cannot overflow the queue. A folder's first may be of a file in it.
+        let watch = |file: &PathBuf| {
+            let once = if file.is_dir() { WatchFlags::empty() } else { WatchFlags::ONESHOT };
+            inotify::add_watch(&queue, file, WatchFlags::OPEN | once)
+        };
         let numbers = files.iter().map(watch).collect::<Result<Vec<i32>, _>>()?;
         Ok((queue, numbers))
     });
@@ -22,6 +25,10 @@ pub fn opened_during<T>(files: &[PathBuf], work: impl FnOnce() -> T) -> (T, BTre
         loop {
             // A file that is replaced ends its watch with an event, and so counts as opened.
             match events.next() {
+                Ok(event) if event.events().contains(ReadFlags::QUEUE_OVERFLOW) => {
+                    return Err(Errno::OVERFLOW);
+                }
+                Ok(event) if event.file_name().is_some() => {}
                 Ok(event) => drop(seen.insert(event.wd())),
                 Err(Errno::AGAIN) => break,
                 Err(error) => return Err(error),

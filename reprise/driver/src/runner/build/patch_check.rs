@@ -7,6 +7,9 @@
 //! - If only the original was read, with no other compilation beside it. If that keeps happening,
 //!   the build is refused.
 //! - If both were read, with build scripts unable to read the original.
+//!
+//! An added file has no original. It counts as missed if its folder is listed in the real tree, and
+//! the file is never opened in the copy.
 
 use super::error::At;
 use super::opened::opened_during;
@@ -75,7 +78,10 @@ impl<'a> PatchCheck<'a> {
             return without_reading(&originals, || slot.run(cargo.env("TMPDIR", temporary)));
         }
         let copies = self.copy.changed().map(|file| self.copy.root.join(file));
-        let files = Vec::from_iter(copies.filter(|it| it.is_file()).chain(originals));
+        let folders = self.copy.changed().map(|file| self.copy.counterpart(file));
+        let folders = folders.filter(|it| it.is_dir());
+        let files =
+            Vec::from_iter(copies.filter(|it| it.is_file()).chain(originals).chain(folders));
         let (output, opened) = opened_during(&files, || slot.run(cargo));
         self.opened.extend(opened);
         output
@@ -100,13 +106,14 @@ impl<'a> PatchCheck<'a> {
         }
         let is_opened = |root: &Path, file: &Path| self.opened.contains(&root.join(file));
         let is_stray = |file: &&&Path| {
-            is_opened(&self.copy.original, file) && !is_opened(&self.copy.root, file)
+            self.opened.contains(&self.copy.counterpart(file)) && !is_opened(&self.copy.root, file)
         };
         if let Some(file) = unlisted.iter().find(is_stray) {
             self.stray_reads += 1;
             if self.stray_reads == STRAY_READS_MAX {
-                let reason = "that file is read in the real tree, and never in the copy; have \
-                              the build script or macro name it by a path relative to its \
+                let reason = "that file or its folder is read in the real tree, and the file \
+                              never in the copy; have the \
+                              build script or macro name it by a path relative to its \
                               package, or leave it out of the patch if the build does not use it";
                 return Err(BuildError::Unpatched { file: file.into(), reason });
             }

@@ -95,6 +95,13 @@ impl PatchedCopy {
         files.filter(|file| file.symlink_metadata().is_ok_and(|it| it.is_file())).collect()
     }
 
+    /// What a program opens to look for a patched file in the real tree. For one that is added, that
+    /// is the nearest folder there.
+    pub fn counterpart(&self, file: &Path) -> PathBuf {
+        let path = self.original.join(file);
+        path.ancestors().find(|it| it.exists()).unwrap_or(&self.original).into()
+    }
+
     /// Makes links that lead into the real tree lead into the copy.
     fn redirect_links(&self, scratch: &Path) -> io::Result<()> {
         for file in all_files(scratch) {
