@@ -8,12 +8,12 @@ An edit only delayed the bug in one recorded seed, which then first met an older
 
 ## Fix
 If the run ends in other words than it did on the old build, that failure is avoided as a crash is, by leaving out faults, or else the verdict is `inconclusive`.
-Two bugs that only a probe tells apart are still not run past each other. No fix was tried for that.
+So it is if the run ends in the same words at another time, unless the old build's failure is seen to lack a probe of the bug in question, as it is or once shrunk.
 
 ## Test
-`triage::verify::a_bug_with_the_same_symptom_in_other_words_does_not_hide_a_delayed_one`.
+`triage::verify::a_bug_with_the_same_symptom_in_other_words_does_not_hide_a_delayed_one` and `a_bug_that_only_a_probe_tells_apart_does_not_hide_a_delayed_one`.
 
 ## Cost
-One run of the old build for each recorded failure that is set aside. A real fix is `inconclusive` if such a bug cannot be avoided.
+One run of the old build for each recorded failure that is set aside, and up to six shrinks there. A real fix is `inconclusive` if such a bug cannot be avoided.
 
-**Review.** The case is now `inconclusive`, as its control is.
+**Review,** of the first part. The case is now `inconclusive`, as its control is.

@@ -347,3 +347,23 @@ fn a_bug_with_the_same_symptom_in_other_words_does_not_hide_a_delayed_one() {
         assert_eq!(seen.verdict, verdict);
     }
 }
+
+#[test]
+fn a_bug_that_only_a_probe_tells_apart_does_not_hide_a_delayed_one() {
+    let before = Toy::with(&[Bug::Impatient, Bug::BadSnapshot]);
+    let mut patient = Toy::with(&[Bug::Impatient, Bug::BadSnapshot]);
+    patient.timeout = Span::secs(300);
+    let plan = short_plan(vec![fault(5, 1, Action::DiskStall)]);
+    let faults = vec![fault(98, 2, Action::Wipe), fault(100, 0, Action::Crash)];
+    let other = Plan { calm_at: Span::secs(500), ..short_plan(faults) };
+    let mut both = other.clone();
+    both.faults.insert(0, Fault { lasts: Span::secs(400), ..fault(5, 1, Action::DiskStall) });
+    for (after, verdict) in
+        [(patient, Verdict::NotFixed), (Toy::with(&[Bug::BadSnapshot]), Verdict::Fixed)]
+    {
+        let recorded = [other.clone(), both.clone()].into_iter();
+        let seeds = Seeds { recorded, fresh: std::iter::empty() };
+        let seen = verify(Some(&before), &after, &plan, None, 500, seeds, |_| ()).unwrap();
+        assert_eq!(seen.verdict, verdict);
+    }
+}

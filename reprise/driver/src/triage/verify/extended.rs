@@ -51,6 +51,8 @@ pub(super) struct ExtendedSearch<'a> {
     /// original that it lacked.
     old_failures: Vec<(Failure, Vec<Difference>)>,
     shrinks_left: usize,
+    /// The same for recorded failures on the old build.
+    old_shrinks_left: usize,
 }
 
 impl<'a> ExtendedSearch<'a> {
@@ -59,8 +61,15 @@ impl<'a> ExtendedSearch<'a> {
         let mut required = comparison.required_features();
         required.extend(seen.others.values().filter_map(|other| other.difference.clone()));
         let (is_proven, old_failures) = (seen.verdict == Verdict::Fixed, Vec::new());
-        let mut search =
-            ExtendedSearch { comparison, required, is_proven, seen, old_failures, shrinks_left: 0 };
+        let mut search = ExtendedSearch {
+            comparison,
+            required,
+            is_proven,
+            seen,
+            old_failures,
+            shrinks_left: 0,
+            old_shrinks_left: SHRINKS_MAX,
+        };
         comparison.old_failures().for_each(|old| search.note_old(&old.run));
         search
     }
@@ -145,17 +154,27 @@ impl<'a> ExtendedSearch<'a> {
         };
         let has_symptom = |it: &Failure| FailureType::of(original).covers(&FailureType::of(it));
         let (recorded, mut due, mut ignored) = (plan.clone(), None, 0);
+        let mut was_other_bug = None;
         while self.seen.verdict == Verdict::Fixed
             && let Some(other) = obstacle(&run)
         {
             // It has been set aside. It hides nothing if it is what ended the run on the old build.
             if has_symptom(&other) {
                 let old = self.run_on_old(std::slice::from_ref(&recorded), original)?.remove(0);
-                if old
-                    .and_then(|it| it.failure)
-                    .is_none_or(|it| Difference::between(&it, &other).is_none())
-                {
-                    break;
+                let Some(old @ Run { failure: Some(failure), .. }) = &old else { break };
+                if Difference::between(failure, &other).is_none() {
+                    // In the same words, it may yet have been the bug in question there.
+                    if run.simulated == old.simulated
+                        || Difference::between(original, &other).is_some()
+                    {
+                        break;
+                    }
+                    if was_other_bug.is_none() {
+                        was_other_bug = Some(self.is_other_bug_on_old(&recorded, old)?);
+                    }
+                    if was_other_bug == Some(true) {
+                        break;
+                    }
                 }
             }
             let Failure { kind, property, symptom, .. } = other.clone();
@@ -202,6 +221,26 @@ impl<'a> ExtendedSearch<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Whether a failure of the old build is seen to lack a feature of the bug in question.
+    fn is_other_bug_on_old(&mut self, plan: &Plan, run: &Run) -> Result<bool, TriageError> {
+        let before = self.comparison.before.expect("there are catches");
+        let lacks_a_feature = |search: &Self, run| {
+            search.lacked_feature(&search.comparison.observe(before.catalog(), run)).is_some()
+        };
+        if lacks_a_feature(self, run.clone()) {
+            return Ok(true);
+        }
+        let Some(left) = self.old_shrinks_left.checked_sub(1) else { return Ok(false) };
+        self.old_shrinks_left = left;
+        let shrunk = match shrink(before, plan) {
+            Err(TriageError::Passes | TriageError::Nondeterministic) => return Ok(false),
+            shrunk => shrunk?,
+        };
+        let run = before.run(&shrunk.plan)?;
+        self.seen.cpu += shrunk.cpu + run.cpu;
+        Ok(lacks_a_feature(self, run))
     }
 
     fn judge(&mut self, source: Source, plan: Plan, run: Run) -> Result<(), TriageError> {
