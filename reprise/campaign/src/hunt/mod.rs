@@ -202,7 +202,7 @@ impl Hunt<'_> {
     fn recheck_own_build(&self, interrupted: &AtomicBool) -> Result<(), Error> {
         let mut runner = Runner::new(&self.pool.build);
         let may_go_on = || !interrupted.load(Ordering::Relaxed);
-        for task in self.state.recheck_tasks_of_own_build(&self.pool.campaign)? {
+        for task in self.state.recheck_tasks_before_passing(&self.pool.campaign)? {
             let recheck = task.run(&mut runner, |_| may_go_on())?;
             if !may_go_on() {
                 break;

@@ -5,6 +5,7 @@ use super::{Presence, Recheck, Reruns};
 use crate::guided::may_be_failure_id;
 use crate::{Finding, Profile};
 use reprise_driver::runner::BuildId;
+use reprise_driver::triage::FindingId;
 use reprise_plan::{Plan, Seed};
 use std::collections::BTreeMap;
 
@@ -41,8 +42,9 @@ impl<Name, Campaign: Ord + Copy> Candidate<Name, Campaign> {
 pub struct History<Campaign> {
     /// Its latest occurrence, with a shrunk plan if it ever had one.
     pub finding: Finding,
-    /// Each campaign that saw it, the latest first, with that campaign's profile.
-    pub occurrences: Vec<(Campaign, Option<Profile>)>,
+    /// Each campaign that saw it, the latest first, with that campaign's profile and the finding's
+    /// name. Then the same of each earlier finding whose failures have remained as this one.
+    pub occurrences: Vec<(Campaign, Option<Profile>, FindingId)>,
     /// How many of those are this user's. On a farm, other users' come after them.
     pub own: usize,
     /// Its latest recheck since then, and that recheck's build.
@@ -64,8 +66,12 @@ pub trait Records {
     fn failures(
         &mut self,
         campaign: Self::Campaign,
-        finding: &Finding,
+        finding: &FindingId,
     ) -> Result<Vec<Seed>, Self::Error>;
+    /// Removes the short runs whose plans are not on record, and says whether there were any.
+    fn drop_lost(&mut self, _: Self::Campaign, _: &mut Vec<Seed>) -> Result<bool, Self::Error> {
+        Ok(false)
+    }
     /// The plans of those among a campaign's failures that are short runs.
     fn plans(
         &mut self,
@@ -106,7 +112,8 @@ impl<Campaign: Copy + Ord> History<Campaign> {
     ) -> Result<RecheckTask, R::Error> {
         let (ring, is_whole) = self.ring(records)?;
         let reruns = self.reruns_so_far(if is_whole { ring.len() as u64 } else { u64::MAX });
-        let gone_on = self.last_recheck.as_ref().and_then(|(it, build)| it.gone_on(build));
+        let last = self.last_recheck.as_ref().filter(|(it, _)| it.knew_of(reruns.recorded));
+        let gone_on = last.and_then(|(it, build)| it.gone_on(build));
         let sharers = if gone_on.is_some() { gone.max(1) } else { 1 };
 
         let (before, after) = ring.split_at(reruns.next as usize % ring.len().max(1));
@@ -150,7 +157,7 @@ impl<Campaign: Copy + Ord> History<Campaign> {
         let has_passed_here =
             self.last_recheck_here.is_some_and(|it| it.reruns == Some(reruns) && is_clean(it));
         Ok(RecheckTask {
-            profile: self.occurrences.first().and_then(|(_, profile)| profile.clone()),
+            profile: self.occurrences.first().and_then(|(_, profile, _)| profile.clone()),
             finding: self.finding,
             recorded,
             reruns,
@@ -158,6 +165,16 @@ impl<Campaign: Copy + Ord> History<Campaign> {
             has_passed_here,
             borrowed: None,
         })
+    }
+
+    /// Whether a recheck was made with all the failures that are now on record.
+    pub fn was_known_to<R: Records<Campaign = Campaign>>(
+        &self,
+        recheck: &Recheck,
+        records: &mut R,
+    ) -> Result<bool, R::Error> {
+        let (ring, is_whole) = self.ring(records)?;
+        Ok(is_whole && recheck.knew_of(ring.len() as u64))
     }
 
     fn is_borrowed(&self, (.., occurrence): &Entry) -> bool {
@@ -180,13 +197,15 @@ impl<Campaign: Copy + Ord> History<Campaign> {
         records: &mut R,
     ) -> Result<(Vec<Entry>, bool), R::Error> {
         let (mut ring, mut profiles, mut is_whole) = (Vec::new(), BTreeMap::new(), true);
-        for (occurrence, (campaign, profile)) in self.occurrences.iter().enumerate() {
+        for (occurrence, (campaign, profile, id)) in self.occurrences.iter().enumerate() {
             if ring.len() >= FAILURES_READ_MAX {
                 is_whole = false;
                 break;
             }
             let profile = *profiles.entry(Profile::text(profile)).or_insert(occurrence);
-            let seeds = records.failures(*campaign, &self.finding)?;
+            let mut seeds = records.failures(*campaign, id)?;
+            // Taken for a seed, a short run's ID would give another plan, which may well pass.
+            is_whole &= !records.drop_lost(*campaign, &mut seeds)?;
             ring.extend(seeds.into_iter().map(|seed| (profile, seed, occurrence)));
         }
         ring.sort();

@@ -162,6 +162,16 @@ impl Recheck {
             && self.reruns.map_or(self.remaining.is_empty(), all_passed)
     }
 
+    /// Whether so many failures were on record when it was made. Older records do not say.
+    fn knew_of(&self, failures: u64) -> bool {
+        self.reruns.is_none_or(|it| it.recorded >= failures)
+    }
+
+    /// The failure types as which some of the finding's recorded failures have remained.
+    pub fn remained_as(&self) -> impl Iterator<Item = FailureType> {
+        self.remaining.iter().filter(|it| it.count > 0).map(|it| FailureType::of(&it.failure))
+    }
+
     /// The latest build on which the finding was gone, unless its symptom has shown since. `build`
     /// is that of this recheck.
     pub fn gone_on<'a>(&'a self, build: &'a BuildId) -> Option<&'a BuildId> {

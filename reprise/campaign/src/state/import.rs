@@ -128,8 +128,12 @@ impl State {
         // A copy is never resumed here. One that is cut short says so, until it is made again.
         self.finish(id)?;
         self.set_origin(id, &Origin { status: CampaignStatus::Stopped, ..origin.clone() })?;
+        // The farm knows nothing of the rechecks that were made here.
+        let mut failed = self.rechecks(id)?;
+        failed.retain(|recheck| !recheck.remaining.is_empty());
         self.forget_results(id)?;
         self.record(id, &batch)?;
+        failed.into_iter().try_for_each(|recheck| self.add_recheck(id, recheck))?;
         self.replace_findings(id, &findings)?;
         self.set_origin(id, &origin)?;
         self.campaign(id)

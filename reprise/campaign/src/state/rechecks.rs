@@ -1,12 +1,14 @@
 //! What rechecks have shown, and which are due. The rules are those of [`crate::recheck`].
 
 use super::State;
-use super::column::{Json, json};
-use crate::recheck::{Candidate, History, Records, Remaining, Reruns, TaskSize};
+use super::column::{Json, Wide, json};
+use crate::guided::may_be_failure_id;
+use crate::recheck::{Candidate, History, Records, Reruns, TaskSize};
 use crate::{Campaign, CampaignId, Error, Finding, Profile, Recheck, RecheckTask, StoredFinding};
 use reprise_driver::runner::BuildId;
-use reprise_driver::triage::{FailureType, FindingId};
+use reprise_driver::triage::FindingId;
 use reprise_plan::{Plan, Seed};
+use std::collections::BTreeSet;
 
 impl State {
     /// What a campaign learnt of other builds' findings by running their plans.
@@ -25,6 +27,7 @@ impl State {
         }
         let mut history = self.history(&recheck.id)?;
         history.retain(|it| it.campaign < campaign);
+        let history = self.with_forerunners(history, |_| &[])?;
         let mut failures = Vec::new();
         for it in &history {
             let first = history
@@ -48,16 +51,25 @@ impl State {
     /// A finding's history, and that of each earlier finding whose failures it has taken over: by
     /// taking its name as an alias, or because they remained with this one's symptom after a fix.
     pub fn history_with_forerunners(&self, id: &FindingId) -> Result<Vec<StoredFinding>, Error> {
-        let (mut all, mut next) = (self.history(id)?, 0);
+        self.with_forerunners(self.history(id)?, |finding| &finding.aliases)
+    }
+
+    /// Adds the earlier findings whose failures have remained as one of `all`, and its `aliases`.
+    /// A recheck needs no aliases, since each of those is rechecked under its own name.
+    fn with_forerunners(
+        &self,
+        mut all: Vec<StoredFinding>,
+        aliases: fn(&Finding) -> &[FindingId],
+    ) -> Result<Vec<StoredFinding>, Error> {
+        let mut next = 0;
         while let Some(StoredFinding { campaign, finding, .. }) = all.get(next).cloned() {
             next += 1;
-            let is_its = |it: &Remaining| {
-                it.count > 0 && FailureType::of(&it.failure) == finding.failure_type
-            };
-            let query = "SELECT recheck FROM rechecks WHERE campaign = ?";
-            let mut rechecks: Vec<Recheck> = self.rows(query, [campaign], |row| json(row, 0))?;
-            rechecks.retain(|recheck| recheck.remaining.iter().any(is_its));
-            for id in rechecks.iter().map(|it| &it.id).chain(&finding.aliases) {
+            let query = "SELECT recheck FROM rechecks WHERE campaign = ? AND finding <> ?
+                         AND recheck -> 'remaining' <> '[]'";
+            let mut rechecks: Vec<Recheck> =
+                self.rows(query, (campaign, Json(&finding.id)), |row| json(row, 0))?;
+            rechecks.retain(|it| it.remained_as().any(|it| it == finding.failure_type));
+            for id in rechecks.iter().map(|it| &it.id).chain(aliases(&finding)) {
                 for earlier in self.history(id)?.into_iter().filter(|it| it.campaign < campaign) {
                     let key = |it: &StoredFinding| (it.campaign, it.finding.id.clone());
                     if all.iter().all(|it| key(it) != key(&earlier)) {
@@ -86,33 +98,60 @@ impl State {
     /// The rechecks that a campaign has yet to make, of the findings that were last seen on other
     /// builds of its system. The last is to be made first.
     pub(crate) fn recheck_tasks(&self, campaign: &Campaign) -> Result<Vec<RecheckTask>, Error> {
-        self.tasks_for(campaign, |seen| seen.build_id != campaign.build_id)
+        self.tasks_for(campaign, |seen, is_done| Ok(!is_done && seen.build_id != campaign.build_id))
     }
 
-    /// The same, of those that it would report and that were last seen on its own build and profile.
-    pub(crate) fn recheck_tasks_of_own_build(
+    /// The rechecks to make before a campaign may pass, of the findings that it would report. A local
+    /// hunt has left out those of its own build, and a farm knows nothing of local hunts.
+    pub fn recheck_tasks_before_passing(
         &self,
         campaign: &Campaign,
     ) -> Result<Vec<RecheckTask>, Error> {
-        let Campaign { build_id, goal, .. } = campaign;
-        self.tasks_for(campaign, |StoredFinding { finding, profile, build_id: seen_on, .. }| {
-            seen_on == build_id
-                && Profile::digest(profile) == Profile::digest(&goal.profile)
-                && goal.looks_for(&finding.failure_type)
-                && goal.selects(&finding.failure)
+        let is_copy = |campaign| self.origin(campaign).is_some();
+        let Campaign { id, build_id, goal, .. } = campaign;
+        self.tasks_for(campaign, |StoredFinding { finding, build_id: seen_on, .. }, is_done| {
+            let is_left = match is_copy(*id) {
+                true => {
+                    !is_done || !self.history(&finding.id)?.iter().all(|it| is_copy(it.campaign))
+                }
+                false => !is_done && seen_on == build_id,
+            };
+            Ok(is_left && goal.looks_for(&finding.failure_type) && goal.selects(&finding.failure))
         })
     }
 
+    /// Adds a recheck to whatever the campaign's own recheck of that finding has shown.
+    pub fn add_recheck(&self, campaign: CampaignId, recheck: Recheck) -> Result<(), Error> {
+        let turn = self.write()?;
+        let query = "SELECT recheck FROM rechecks WHERE campaign = ? AND finding = ?";
+        let own: Vec<Recheck> =
+            self.rows(query, (campaign, Json(&recheck.id)), |row| json(row, 0))?;
+        let merged = own.into_iter().fold(recheck, |added, own| own.merged(added));
+        let row = (campaign, Json(&merged.id), Json(&merged));
+        self.change("INSERT OR REPLACE INTO rechecks VALUES (?, ?, ?)", row)?;
+        Ok(turn.lock.commit()?)
+    }
+
+    /// `is_wanted` is told a finding's last occurrence before the campaign, and whether the campaign
+    /// has rechecked it.
     fn tasks_for(
         &self,
         campaign: &Campaign,
-        is_wanted: impl Fn(&StoredFinding) -> bool,
+        is_wanted: impl Fn(&StoredFinding, bool) -> Result<bool, Error>,
     ) -> Result<Vec<RecheckTask>, Error> {
         let (done, mut candidates) = (self.rechecks(campaign.id)?, Vec::new());
-        for seen in if campaign.goal.recheck { self.latest_findings()? } else { Vec::new() } {
-            if seen.campaign < campaign.id
-                && is_wanted(&seen)
-                && done.iter().all(|recheck| recheck.id != seen.finding.id)
+        for latest in if campaign.goal.recheck { self.latest_findings()? } else { Vec::new() } {
+            // A campaign that is resumed may no longer be the latest.
+            let seen = match latest.campaign > campaign.id {
+                true => self
+                    .history(&latest.finding.id)?
+                    .into_iter()
+                    .find(|it| it.campaign <= campaign.id),
+                false => Some(latest),
+            };
+            if let Some(seen) = seen
+                && seen.campaign < campaign.id
+                && is_wanted(&seen, done.iter().any(|recheck| recheck.id == seen.finding.id))?
                 && self.was_seen_in_system_of(&seen, campaign)?
             {
                 let last = self.last_recheck(&seen, None)?;
@@ -153,9 +192,12 @@ impl State {
         seen: &StoredFinding,
         build: Option<&BuildId>,
     ) -> Result<History<CampaignId>, Error> {
-        let history = self.history(&seen.finding.id)?;
-        let occurrences = history.iter().map(|it| (it.campaign, it.profile.clone())).collect();
-        let own = history.len();
+        let mut history = self.history(&seen.finding.id)?;
+        // Its plan must come with its own profile, whatever a later campaign's was.
+        history.sort_by_key(|it| it.campaign > seen.campaign);
+        let all = self.with_forerunners(history.clone(), |_| &[])?.into_iter();
+        let occurrences = Vec::from_iter(all.map(|it| (it.campaign, it.profile, it.finding.id)));
+        let own = occurrences.len();
         let finding =
             seen.finding.clone().with_shrunk_plan(history.into_iter().map(|it| it.finding));
         let (mut last_recheck, mut last_recheck_here) = (None, None);
@@ -189,8 +231,21 @@ impl Records for &State {
     type Error = Error;
     const TASK_SIZE: TaskSize = TaskSize { failures: 50_000, plans: 5_000, plan_bytes: usize::MAX };
 
-    fn failures(&mut self, campaign: CampaignId, finding: &Finding) -> Result<Vec<Seed>, Error> {
-        self.seeds_of(campaign, &finding.id)
+    fn failures(&mut self, campaign: CampaignId, finding: &FindingId) -> Result<Vec<Seed>, Error> {
+        self.seeds_of(campaign, finding)
+    }
+
+    /// The copy of a farm's campaign may have only some of its plans.
+    fn drop_lost(&mut self, campaign: CampaignId, failures: &mut Vec<Seed>) -> Result<bool, Error> {
+        let (checked, mut lost) = (self.checked(campaign)?, BTreeSet::new());
+        for &id in failures.iter().filter(|it| may_be_failure_id(**it) && !checked.contains(&it.0))
+        {
+            let query = "SELECT 1 FROM plans WHERE seed = ? LIMIT 1";
+            let plans: Vec<bool> = self.rows(query, [Wide(id.0)], |row| row.get(0))?;
+            lost.extend(plans.is_empty().then_some(id));
+        }
+        failures.retain(|id| !lost.contains(id));
+        Ok(!lost.is_empty())
     }
 
     fn plans(&mut self, _: CampaignId, failures: &[Seed]) -> Result<Vec<(Seed, Plan)>, Error> {

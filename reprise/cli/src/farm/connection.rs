@@ -109,14 +109,8 @@ impl Farm {
         self.ask(|client| client.status_again(status))?;
         let build = &import.build_id;
         check_build(&status.build_id, build)?;
-        if import.tally.totals.seeds_failed > 0 && cx.builds().find(build.as_str()).is_err() {
-            let _spinner = spinner("Fetching", format!("build {}", build.short()));
-            match self.ask(|client| client.download(build)) {
-                Err(Error::Refused { status: 404, .. }) => {
-                    note(format_args!("note: the farm no longer has build {}", build.short()));
-                }
-                executable => drop(cx.builds().keep_from(&executable?, Provenance::Farm)?),
-            }
+        if import.tally.totals.seeds_failed > 0 {
+            self.fetch(cx, build)?;
         }
         let mut origin = Origin {
             name: status.id.to_string(),
@@ -137,6 +131,20 @@ impl Farm {
             ));
         }
         Ok(state.import(import, &origin)?)
+    }
+
+    /// Puts a build in the state directory, unless it is there already or the farm no longer has it.
+    pub fn fetch(&self, cx: &Context, build: &BuildId) -> Result<()> {
+        if cx.builds().find(build.as_str()).is_err() {
+            let _spinner = spinner("Fetching", format!("build {}", build.short()));
+            match self.ask(|client| client.download(build)) {
+                Err(Error::Refused { status: 404, .. }) => {
+                    note(format_args!("note: the farm no longer has build {}", build.short()));
+                }
+                executable => drop(cx.builds().keep_from(&executable?, Provenance::Farm)?),
+            }
+        }
+        Ok(())
     }
 }
 

@@ -3,8 +3,9 @@
 use super::Farm;
 use crate::show::{self, Detail, ProgressView, note};
 use crate::{Answer, Context};
-use anyhow::Result;
-use reprise_campaign::{Notice, Origin, Progress, Report, State, Verdict};
+use anyhow::{Context as _, Result, ensure};
+use reprise_campaign::{Campaign, Notice, Origin, Progress, Report, State, Verdict};
+use reprise_driver::runner::Runner;
 use reprise_farm::api::{Client, Error, Status};
 use reprise_plan::Seed;
 use std::time::{Duration, Instant};
@@ -59,7 +60,35 @@ impl<'a> Follower<'a> {
         if let Err(error) = self.revise_earlier_passes(state) {
             note(format_args!("note: cannot look for late failures of earlier hunts: {error:#}"));
         }
+        if Report::read(state, campaign.id)?.verdict() == Verdict::Passed {
+            self.recheck_local_findings(state, &campaign).with_context(|| {
+                let again = cx.command(format_args!("hunt --resume {id} --farm {}", farm.url));
+                format!(
+                    "{id} found nothing, but earlier findings are left for `{again}` to recheck"
+                )
+            })?;
+        }
         show::summary(cx, state, &Report::read(state, campaign.id)?, detail)
+    }
+
+    /// The farm has rechecked only the failures that it knows of. Passes here are not recorded, since
+    /// the next copy of the campaign would lose them.
+    fn recheck_local_findings(&self, state: &State, copy: &Campaign) -> Result<()> {
+        let tasks = state.recheck_tasks_before_passing(copy)?;
+        if tasks.is_empty() {
+            return Ok(());
+        }
+        self.farm.fetch(self.cx, &copy.build_id)?;
+        let mut runner = Runner::new(&self.cx.find_build(copy.build_id.as_str())?);
+        for task in tasks {
+            let _spinner = show::spinner("Rechecking", task.finding.id.to_string());
+            let recheck = task.run(&mut runner, |_| !self.farm.is_interrupted())?;
+            ensure!(!self.farm.is_interrupted(), "it was interrupted");
+            if !recheck.remaining.is_empty() {
+                state.add_recheck(copy.id, recheck)?;
+            }
+        }
+        Ok(())
     }
 
     /// A failure can reach the farm after its hunt has exited with 0. The copy of such a hunt is made

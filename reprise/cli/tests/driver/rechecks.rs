@@ -423,3 +423,52 @@ fn a_finding_is_not_gone_if_its_recheck_did_not_know_of_all_its_failures() {
     workdir.json(0, &format!("hunt {new} --seeds 0..1 -j1"));
     assert_eq!(listed(&workdir, &id)["label"], "gone");
 }
+
+#[test]
+fn a_finding_is_not_gone_while_a_failure_that_remained_as_it_still_fails() {
+    let workdir = Workdir::new();
+    workdir.json(1, &format!("hunt {} --seeds 0..20 -j2", workdir.plant("old", &[ALWAYS])));
+    let other = |seed| only(&workdir, seed).replace("stale", "lost");
+    let second = workdir.plant("second", &[&other(3), &other(15)]);
+    let hunt = workdir.json(1, &format!("hunt {second} --seeds 100..101 -j1"));
+    let (id, shown) = (first_id(&hunt), text(&hunt["findings"][0]["example_seed"]));
+    let half = workdir.plant("half", &[&other(if shown == "3" { 15 } else { 3 })]);
+    workdir.json(1, &format!("hunt {half} --seeds 100..101 -j1"));
+    assert_ne!(listed(&workdir, &id)["label"], "gone");
+    workdir.json(0, &format!("hunt {} --seeds 100..101 -j1", workdir.plant("clean", &[])));
+    assert_eq!(listed(&workdir, &id)["label"], "gone");
+}
+
+#[test]
+fn a_short_run_whose_plan_is_missing_is_not_rechecked_as_a_seed() {
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &[ALWAYS]);
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --guided --first -j1")));
+    edit_results(&workdir, "DELETE FROM plans");
+    let hunt = workdir.json(0, &format!("hunt {} --seeds 0..1 -j1", workdir.plant("clean", &[])));
+    assert_eq!(hunt["rechecks"][0]["rerun"], 0);
+    assert_ne!(listed(&workdir, &id)["label"], "gone");
+}
+
+#[test]
+fn a_resumed_hunt_rechecks_a_finding_that_a_later_hunt_has_seen() {
+    let workdir = Workdir::new();
+    let bug = only(&workdir, 0);
+    let [old, edited] = ["old", "edited"].map(|name| workdir.plant(name, &[&bug]));
+    for (build, seeds) in [(&old, "0..1"), (&edited, "1..2"), (&old, "0..1")] {
+        workdir.json(1, &format!("hunt {build} --seeds {seeds} -j1"));
+    }
+    // The second was stopped before its recheck.
+    edit_results(&workdir, "DELETE FROM rechecks WHERE campaign = 2");
+    edit_results(&workdir, "UPDATE campaigns SET finished = FALSE WHERE id = 2");
+    workdir.json(1, "hunt --resume hunt-2 -j1");
+}
+
+#[test]
+fn a_hunt_rechecks_what_its_build_has_shown_under_another_profile() {
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &[&only(&workdir, 0)]);
+    workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1"));
+    workdir.write("other.toml", "duration = '2s'");
+    workdir.json(1, "hunt --build ./old --profile other.toml --seeds 1..2 -j1");
+}

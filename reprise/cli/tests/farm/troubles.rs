@@ -145,9 +145,7 @@ fn a_hunt_that_begins_while_the_database_is_away_waits_as_long_as_any() {
     assert!(note.contains("30 minutes"), "{note}");
 }
 
-/// The known issue review-334.
 #[test]
-#[should_panic(expected = "passed although")]
 fn a_farms_hunt_fails_while_a_finding_of_a_local_hunt_still_does() {
     let cluster = Cluster::on_sqlite();
     let (workdir, _worker) = (&cluster.workdir, cluster.work("west"));
@@ -156,6 +154,38 @@ fn a_farms_hunt_fails_while_a_finding_of_a_local_hunt_still_does() {
     workdir.json(1, &format!("hunt {} --seeds 0..1 -j1", workdir.plant("old", &[&bug])));
     let hunt = cluster.run(&format!("hunt {} --seeds 1..2", workdir.plant("edited", &[&bug])));
     assert!(!hunt.succeeded(), "it passed although the finding still fails");
+    // That copies the campaign again.
+    assert_eq!(cluster.json(0, "report farm-1")["verdict"], "failed");
+    cluster.json(0, &format!("hunt {} --seeds 1..2", workdir.plant("fixed", &[])));
+}
+
+#[test]
+fn a_farms_hunt_fails_while_a_finding_of_its_own_build_still_does() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("west"));
+    let lot = workdir.lot(0);
+    let old = workdir.plant("old", &[&format!("{lot}..{}/1/fresh_reads/stale/Stale.", lot + 1)]);
+    cluster.json(1, &format!("hunt {old} --seeds 0..1 --state first"));
+    cluster.json(1, &format!("hunt {old} --seeds 1..2 --state second"));
+}
+
+#[test]
+fn a_farms_finding_is_not_gone_while_a_failure_that_remained_as_it_still_fails() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("west"));
+    let hunt = |status, name, bugs: &[&str], seeds| {
+        cluster.json(status, &format!("hunt {} --seeds {seeds}", workdir.plant(name, bugs)))
+    };
+    hunt(1, "old", &["0..10000/1/fresh_reads/stale/Stale."], "0..20");
+    let other =
+        |seed| format!("{}..{}/1/fresh_reads/lost/Lost.", workdir.lot(seed), workdir.lot(seed) + 1);
+    let found = hunt(1, "second", &[&other(3), &other(15)], "100..101")["findings"][0].take();
+    let is_gone = |hunt: serde_json::Value| {
+        list(&hunt["rechecks"]).iter().any(|it| it["id"] == found["id"] && it["gone"] == true)
+    };
+    let rest = other(if found["example_seed"] == "3" { 15 } else { 3 });
+    assert!(!is_gone(hunt(1, "half", &[&rest], "100..101")));
+    assert!(is_gone(hunt(0, "clean", &[], "100..101")));
 }
 
 #[test]

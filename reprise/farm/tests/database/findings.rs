@@ -17,6 +17,7 @@ on_both_databases!(
     a_colleagues_hunt_neither_ends_a_findings_rechecks_nor_makes_it_gone,
     a_hunt_of_another_package_does_not_make_a_finding_gone,
     the_failures_of_every_campaign_are_rechecked_over_as_many_hunts_as_that_takes,
+    a_finding_is_not_gone_by_a_recheck_that_came_before_some_of_its_failures,
     rechecks_spend_neither_the_budget_nor_the_time,
     a_hunt_that_cannot_recheck_every_open_finding_says_so_and_the_next_goes_on,
     an_ignored_finding_is_counted_and_does_not_end_a_search_for_the_first_failure,
@@ -153,6 +154,30 @@ fn a_hunt_that_cannot_recheck_every_open_finding_says_so_and_the_next_goes_on(
     assert_eq!(gone.len(), 70);
 }
 
+fn a_finding_is_not_gone_by_a_recheck_that_came_before_some_of_its_failures(
+    database: TestDatabase,
+) {
+    let mut farm = Farm::on(database);
+    let long = farm.submit("ann", "0..100");
+    let mut workers = fake_workers(3, sevenths);
+    // The first worker sits on the lowest seeds.
+    farm.talk(&mut workers[0]);
+    (0..20).for_each(|_| farm.round(&mut workers[1..]));
+    workers[1..].iter_mut().for_each(|worker| worker.symptom = never);
+    let early = farm.submit_with("ann", "1..3", |it| {
+        (it.build_id, it.goal.recheck) = (fake::build("new").0, true);
+    });
+    farm.finish(early, &mut workers[1..]);
+    assert!(farm.db.results(early).unwrap().rechecks[0].is_gone());
+
+    workers.iter_mut().for_each(|worker| worker.symptom = sevenths);
+    farm.finish(long, &mut workers);
+    (0..5).for_each(|_| farm.round(&mut workers));
+    assert_eq!(farm.db.results(long).unwrap().findings[0].finding.seeds, 15);
+    assert_ne!(farm.db.overview().unwrap().findings[0].label, Label::Gone);
+    assert_eq!(hunt_for(&mut farm, "ann", "new", never), (vec![Label::Gone], Label::Gone));
+}
+
 fn a_hunt_of_another_package_does_not_make_a_finding_gone(database: TestDatabase) {
     let (mut farm, mut workers) = (Farm::on(database), fake_workers(2, sevenths));
     let mut hunt = |package: &str, build: &str, symptom| {
@@ -178,7 +203,7 @@ fn a_colleagues_hunt_neither_ends_a_findings_rechecks_nor_makes_it_gone(database
     // Nor does the owner's own hunt of another branch.
     assert_eq!(hunt_for(&mut farm, "ann", "new", never), (vec![Label::Gone], Label::Gone));
     assert_eq!(hunt_for(&mut farm, "bob", "edited", sevenths), (vec![Label::Known], Label::Gone));
-    assert_eq!(hunt_for(&mut farm, "ann", "old", sevenths), (vec![], Label::New));
+    assert_eq!(hunt_for(&mut farm, "ann", "old", sevenths), (vec![Label::Known], Label::New));
     assert_eq!(hunt_for(&mut farm, "ann", "edited", sevenths), (vec![Label::Known], Label::New));
 
     // Its plans might not suit a colleague's profile.

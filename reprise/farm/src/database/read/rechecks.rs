@@ -8,9 +8,9 @@ use crate::database::grouper::from_gaps;
 use crate::database::sql::{Json, Packed, Sql, values};
 use crate::database::state::is_unfinished_run;
 use reprise_campaign::recheck::{Borrowed, Candidate, History, RECHECKS_MAX, Records, TaskSize};
-use reprise_campaign::{Finding, Goal, Recheck, RecheckTask};
+use reprise_campaign::{Finding, Goal, Profile, Recheck, RecheckTask};
 use reprise_driver::runner::BuildId;
-use reprise_driver::triage::FindingId;
+use reprise_driver::triage::{FailureType, FindingId};
 use reprise_plan::{Catalog, Plan, Seed};
 use std::collections::BTreeMap;
 
@@ -29,8 +29,8 @@ pub(crate) struct DueRecheck {
     pub task: Result<RecheckTask, &'static str>,
 }
 
-/// Of the findings that were last seen on other builds of this system. One that the owner has never
-/// had must be of the same profile, as a shared corpus is. A digest is only its sender's word, so
+/// Of this system's findings. One that the owner has never had must have been last seen on another
+/// build, and be of the same profile, as a shared corpus is. A digest is only its sender's word, so
 /// nothing of another user's is run except under this campaign's own profile.
 pub(crate) fn due_rechecks(
     sql: &mut Sql,
@@ -50,13 +50,12 @@ pub(crate) fn due_rechecks(
              SELECT made.campaign FROM rechecks AS made JOIN campaigns AS later ON later.id = made.campaign
              WHERE made.finding = seen.id AND made.seen_in = seen.campaign AND later.owner = $3
              ORDER BY made.campaign DESC LIMIT 1)
-         WHERE (latest.is_own = 1 AND (build <> $2 OR owner <> $3))
-             OR (build <> $2 AND profile_digest = $5)
+         WHERE latest.is_own = 1 OR (build <> $2 AND profile_digest = $5)
          ORDER BY latest.is_own DESC, seen.campaign DESC, place LIMIT $4";
     let digest = &*submission.profile_digest();
     let rows: Vec<(FarmId, String, u64, bool, bool)> =
         sql.rows(query, values![system, build.as_str(), owner, CANDIDATES_MAX, digest])?;
-    let mut reader = Reader { sql, owner, submission, is_same_system: BTreeMap::new() };
+    let mut reader = Reader::new(sql, owner, &submission.catalog, &submission.goal, digest);
     let (mut due, mut borrowed_bytes) = (Vec::new(), 0);
     // Chosen apart, so that no number of other users' findings can crowd out the owner's.
     for is_own in [true, false] {
@@ -77,7 +76,7 @@ pub(crate) fn due_rechecks(
                 due.push(DueRecheck { seen_in, finding: FindingId(name.into()), task });
                 break;
             }
-            let task = match reader.task((seen_in, name), is_own, gone) {
+            let task = match reader.task((seen_in, name), build, is_own, gone) {
                 Ok(None) => continue,
                 // Its seed is no bug, and would only hold up more workers until their limit.
                 Ok(Some(task)) if is_unfinished_run(&task.finding.failure) => continue,
@@ -98,60 +97,136 @@ pub(crate) fn due_rechecks(
     Ok(due)
 }
 
+/// Whether a campaign's recheck was made with all the failures that are now on record for a finding.
+pub(super) fn knew_all_failures(
+    sql: &mut Sql,
+    campaign: FarmId,
+    name: &str,
+) -> Result<bool, Error> {
+    let query = "SELECT owner, catalog, goal, profile_digest, recheck
+                 FROM campaigns JOIN rechecks ON campaign = id WHERE id = $1 AND finding = $2";
+    let (owner, Json(catalog), Json(goal), digest, Json(recheck)): (String, _, _, String, _) =
+        sql.one(query, values![campaign, name])?;
+    let history = Reader::new(sql, &owner, &catalog, &goal, &digest).history(name, true)?;
+    history.map_or(Ok(true), |it| it.was_known_to(&recheck, &mut Tables(sql)))
+}
+
+type Occurrence = (FarmId, Option<Profile>, FindingId);
+
+/// Reads findings' histories as one user's campaign sees them.
 struct Reader<'a> {
     sql: &'a mut Sql,
     owner: &'a str,
-    submission: &'a Submission,
+    catalog: &'a Catalog,
+    goal: &'a Goal,
+    profile_digest: &'a str,
     /// Of each campaign whose catalog has been read. That may be large, and many findings share it.
     is_same_system: BTreeMap<FarmId, bool>,
+    /// For each campaign whose rechecks have been read, what each finding's failures remained as.
+    remained: BTreeMap<FarmId, Vec<(FindingId, FailureType)>>,
 }
 
-impl Reader<'_> {
-    /// The owner's next recheck of the finding that was last seen in this campaign, unless only other
-    /// packages have had it.
+impl<'a> Reader<'a> {
+    fn new(
+        sql: &'a mut Sql,
+        owner: &'a str,
+        catalog: &'a Catalog,
+        goal: &'a Goal,
+        profile_digest: &'a str,
+    ) -> Reader<'a> {
+        let (is_same_system, remained) = Default::default();
+        Reader { sql, owner, catalog, goal, profile_digest, is_same_system, remained }
+    }
+
+    /// The owner's next recheck on `build` of the finding that was last seen in this campaign, unless
+    /// only other packages have had it.
     fn task(
         &mut self,
-        seen @ (_, name): (FarmId, &str),
+        seen: (FarmId, &str),
+        build: &BuildId,
         is_own: bool,
         gone: usize,
     ) -> Result<Option<RecheckTask>, Error> {
-        let (owner, Submission { catalog, goal, build_id, .. }) = (self.owner, self.submission);
+        let Some(mut history) = self.history(seen.1, is_own)? else { return Ok(None) };
+        let borrowed = (history.own < history.occurrences.len())
+            .then(|| Borrowed { profile: self.goal.profile.clone(), finding: !is_own });
+        let here = last_recheck_by(self.sql, self.owner, seen, build.as_str())?;
+        history.last_recheck_here = here.map(|(recheck, _)| recheck);
+        history.last_recheck = last_recheck_by(self.sql, self.owner, seen, "")?;
+        Ok(Some(RecheckTask { borrowed, ..history.task(&mut Tables(self.sql), gone)? }))
+    }
+
+    /// It has no rechecks yet.
+    fn history(&mut self, name: &str, is_own: bool) -> Result<Option<History<FarmId>>, Error> {
+        let (mut own, mut others) = self.occurrences(name)?;
+        // Another user's plan cannot stand in for the owner's.
+        let sources = if is_own { &own } else { &others }.iter().map(|it| it.0);
+        let Some(finding) = finding(self.sql, name, sources)? else { return Ok(None) };
+        let mut next = 0;
+        while let Some((campaign, _, id)) = own.get(next).cloned() {
+            next += 1;
+            for forerunner in self.forerunners(campaign, &id)? {
+                let (its_own, its_others) = self.occurrences(&forerunner.0)?;
+                for (all, mut more) in [(&mut own, its_own), (&mut others, its_others)] {
+                    more.retain(|it| it.0 < campaign && !all.contains(it));
+                    all.extend(more);
+                }
+            }
+        }
+        Ok(Some(History {
+            finding,
+            own: own.len(),
+            occurrences: [own, others].concat(),
+            last_recheck: None,
+            last_recheck_here: None,
+        }))
+    }
+
+    /// The owner's and other users', the latest first.
+    fn occurrences(&mut self, name: &str) -> Result<(Vec<Occurrence>, Vec<Occurrence>), Error> {
         // Another user's goal is of no use, since the failures are listed under this one's profile.
         let query = "SELECT campaign, CASE WHEN owner = $3 THEN goal ELSE 'null' END
                      FROM findings JOIN campaigns ON campaigns.id = campaign
                      WHERE findings.system = $1 AND findings.id = $2
                          AND (owner = $3 OR profile_digest = $4)
                      ORDER BY campaign DESC";
-        let values = values![&*catalog.system, name, owner, &*self.submission.profile_digest()];
+        let values = values![&*self.catalog.system, name, self.owner, self.profile_digest];
         let (mut own, mut others) = (Vec::new(), Vec::new());
         for (campaign, Json(own_goal)) in self.sql.rows::<(_, Json<Option<Goal>>)>(query, values)? {
+            let id = FindingId(name.into());
             match own_goal {
                 _ if !self.is_of_same_system(campaign)? => {}
-                Some(own_goal) => own.push((campaign, own_goal.profile)),
-                None => others.push((campaign, goal.profile.clone())),
+                Some(own_goal) => own.push((campaign, own_goal.profile, id)),
+                None => others.push((campaign, self.goal.profile.clone(), id)),
             }
         }
-        // Another user's plan cannot stand in for the owner's.
-        let sources = if is_own { &own } else { &others }.iter().map(|it| it.0);
-        let Some(finding) = finding(self.sql, name, sources)? else { return Ok(None) };
-        let borrowed = (!others.is_empty())
-            .then(|| Borrowed { profile: goal.profile.clone(), finding: !is_own });
-        let here = last_recheck_by(self.sql, owner, seen, build_id.as_str())?;
-        let history = History {
-            finding,
-            own: own.len(),
-            occurrences: [own, others].concat(),
-            last_recheck: last_recheck_by(self.sql, owner, seen, "")?,
-            last_recheck_here: here.map(|(recheck, _)| recheck),
-        };
-        Ok(Some(RecheckTask { borrowed, ..history.task(&mut Tables(self.sql), gone)? }))
+        Ok((own, others))
+    }
+
+    /// The other findings whose failures remained as this one in a campaign's rechecks.
+    fn forerunners(&mut self, campaign: FarmId, id: &FindingId) -> Result<Vec<FindingId>, Error> {
+        if !self.remained.contains_key(&campaign) {
+            let query = "SELECT recheck FROM rechecks WHERE campaign = $1";
+            let mut remained = Vec::new();
+            for Json::<Recheck>(recheck) in self.sql.rows(query, values![campaign])? {
+                remained.extend(recheck.remained_as().map(|it| (recheck.id.clone(), it)));
+            }
+            self.remained.insert(campaign, remained);
+        }
+        let others = Vec::from_iter(self.remained[&campaign].iter().filter(|it| it.0 != *id));
+        if others.is_empty() {
+            return Ok(Vec::new());
+        }
+        let query = "SELECT failure_type FROM findings WHERE campaign = $1 AND id = $2";
+        let Json::<FailureType>(own) = self.sql.one(query, values![campaign, &*id.0])?;
+        Ok(others.into_iter().filter(|it| it.1 == own).map(|it| it.0.clone()).collect())
     }
 
     fn is_of_same_system(&mut self, campaign: FarmId) -> Result<bool, Error> {
         if !self.is_same_system.contains_key(&campaign) {
             let query = "SELECT catalog FROM campaigns WHERE id = $1";
             let Json::<Catalog>(other) = self.sql.one(query, values![campaign])?;
-            self.is_same_system.insert(campaign, other.is_of_same_system(&self.submission.catalog));
+            self.is_same_system.insert(campaign, other.is_of_same_system(self.catalog));
         }
         Ok(self.is_same_system[&campaign])
     }
@@ -201,9 +276,9 @@ impl Records for Tables<'_> {
     /// A task is stored, and is sent in one reply.
     const TASK_SIZE: TaskSize = TaskSize { failures: 10_000, plans: 256, plan_bytes: 2 << 20 };
 
-    fn failures(&mut self, campaign: FarmId, finding: &Finding) -> Result<Vec<Seed>, Error> {
+    fn failures(&mut self, campaign: FarmId, finding: &FindingId) -> Result<Vec<Seed>, Error> {
         let query = "SELECT members FROM findings WHERE campaign = $1 AND id = $2";
-        let Packed(gaps) = self.0.one(query, values![campaign, &*finding.id.0])?;
+        let Packed(gaps) = self.0.one(query, values![campaign, &*finding.0])?;
         Ok(from_gaps(gaps))
     }
 

@@ -9,7 +9,7 @@ use crate::database::read::DueRecheck;
 use crate::database::sql::{Json, values};
 use crate::database::state::JobKind;
 use reprise_campaign::Recheck;
-use reprise_driver::triage::FindingId;
+use reprise_driver::triage::{FailureType, FindingId};
 
 impl Transaction<'_> {
     pub(super) fn add_rechecks(&mut self, id: FarmId, due: Vec<DueRecheck>) -> Result<(), Error> {
@@ -49,7 +49,23 @@ impl Transaction<'_> {
         recheck: &Recheck,
     ) -> Result<(), Error> {
         self.campaigns.row(campaign).end_recheck(self.now);
-        self.record_recheck(campaign, seen_in, recheck)
+        let progress = &self.campaigns[&campaign];
+        let query = "SELECT count(*) FROM campaigns WHERE id = $1 AND owner = $2 AND build = $3";
+        let is_own_build: bool =
+            self.sql.one(query, values![seen_in, &*progress.owner, progress.build.as_str()])?;
+        let (goal, mut recheck) = (&progress.goal, recheck.clone());
+        // This can only fail the hunt. A failure that does not repeat is not gone from the build
+        // that had it, and one that does is no new finding.
+        if is_own_build && recheck.error.is_none() {
+            recheck.remaining.retain(|it| {
+                goal.selects(&it.failure) && goal.looks_for(&FailureType::of(&it.failure))
+            });
+            recheck.remaining.iter_mut().for_each(|it| it.plan = None);
+            if recheck.remaining.is_empty() {
+                return Ok(());
+            }
+        }
+        self.record_recheck(campaign, seen_in, &recheck)
     }
 
     /// Takes a recheck that failed, and whose lease was not waiting for it. Its owner's later hunts
