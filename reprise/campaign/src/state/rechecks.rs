@@ -109,15 +109,26 @@ impl State {
     ) -> Result<Vec<RecheckTask>, Error> {
         let is_copy = |campaign| self.origin(campaign).is_some();
         let Campaign { id, build_id, goal, .. } = campaign;
-        self.tasks_for(campaign, |StoredFinding { finding, build_id: seen_on, .. }, is_done| {
-            let is_left = match is_copy(*id) {
-                true => {
-                    !is_done || !self.history(&finding.id)?.iter().all(|it| is_copy(it.campaign))
+        self.tasks_for(
+            campaign,
+            |StoredFinding { finding, profile, build_id: seen_on, .. }, is_done| {
+                // A user may hunt one build under several profiles, to learn which of them it passes.
+                if seen_on == build_id && Profile::digest(profile) != Profile::digest(&goal.profile)
+                {
+                    return Ok(false);
                 }
-                false => !is_done && seen_on == build_id,
-            };
-            Ok(is_left && goal.looks_for(&finding.failure_type) && goal.selects(&finding.failure))
-        })
+                let is_left = match is_copy(*id) {
+                    true => {
+                        !is_done
+                            || !self.history(&finding.id)?.iter().all(|it| is_copy(it.campaign))
+                    }
+                    false => !is_done && seen_on == build_id,
+                };
+                Ok(is_left
+                    && goal.looks_for(&finding.failure_type)
+                    && goal.selects(&finding.failure))
+            },
+        )
     }
 
     /// Adds a recheck to whatever the campaign's own recheck of that finding has shown.

@@ -50,7 +50,8 @@ pub(crate) fn due_rechecks(
              SELECT made.campaign FROM rechecks AS made JOIN campaigns AS later ON later.id = made.campaign
              WHERE made.finding = seen.id AND made.seen_in = seen.campaign AND later.owner = $3
              ORDER BY made.campaign DESC LIMIT 1)
-         WHERE latest.is_own = 1 OR (build <> $2 AND profile_digest = $5)
+         WHERE (latest.is_own = 1 AND (build <> $2 OR owner <> $3 OR profile_digest = $5))
+             OR (build <> $2 AND profile_digest = $5)
          ORDER BY latest.is_own DESC, seen.campaign DESC, place LIMIT $4";
     let digest = &*submission.profile_digest();
     let rows: Vec<(FarmId, String, u64, bool, bool)> =
