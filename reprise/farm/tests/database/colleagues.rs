@@ -150,6 +150,13 @@ fn fail_with_large_plans(farm: &mut Farm, symptoms: impl Iterator<Item = String>
         let (failures, examples, plans) = (seen.failures, seen.examples, [(run, plan)].into());
         let mut batch = Batch { failures, examples, plans, ..Batch::default() };
         (batch.tally.totals.seeds_failed, batch.tally.totals.guided.failed) = (1, 1);
+        // On a busy machine these reports take so long that the lease is taken back.
+        for _ in 0..10 {
+            if worker.task().is_none() {
+                farm.pass(Duration::from_secs(1));
+                farm.talk(&mut worker);
+            }
+        }
         let (assignment, updates, _) = worker.leases.front_mut().unwrap();
         worker.outbox.push(LeaseUpdate { batch, ..LeaseUpdate::new(assignment.lease, *updates) });
         *updates += 1;
