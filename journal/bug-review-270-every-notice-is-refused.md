@@ -34,7 +34,7 @@ The fix's author, who had not written the reproduction, read it and saw it fail 
 ## Cost
 
 Exchanges have a new field, `owing`, which an older coordinator ignores. In an outage, a worker that holds a failure makes twice as many requests.
-If a copy of a notice is delayed until after its failure has arrived, the campaign waits 45 s and ends with an error, though it has the failure.
+A notice that came after its failure ended the campaign with an error, until [review-412](bug-review-412-notice-after-its-failure.md) was fixed.
 
 **Review.** Clean, failing and guided hunts ran side by side, on SQLite and PostgreSQL, while workers and coordinators were killed, stopped and paused, and requests were lost, held and repeated.
 In 157 hunts with 171 faults, each clean one passed and each failing one listed just what a local hunt does. A proxy that hangs up on a failure gave an error and no pass. Three faults were found.
@@ -44,3 +44,6 @@ The changed test of review-farm-9 only gained an assertion. The acceptance tests
 Now a request with no results that still holds that lease covers nothing, and every other answer covers as before. The reviewer made that change, with a unit test in `history.rs`.
 
 **Review.** The acceptance judge's change was read by someone who did not write it. It no longer takes the answer to a request with no results, which still holds the lease, for an answer to a failing short run. Such a request carries no failure, so the old judge was wrong. A worker that drops the failure is still caught at its next report, or when it lets the lease go.
+
+The judge does not know that `owing` closes a lease early, and would take a result that is sent just after that for a recorded one. That is left, after reading the code: it takes five failed requests in a row,
+each followed by an answered heartbeat, or a refusal of a dead worker's failure. The acceptance tests' proxy refuses nothing, and their faults strike heartbeats and results alike.

@@ -3,13 +3,13 @@
 //! The real worker's seed fails. It passes on a fake one, as it would if the failure did not repeat.
 
 use crate::cluster::Cluster;
-use crate::spool::{failures, proxy};
+use crate::spool::{NO_ANSWER, failures, proxy};
 use crate::workdir::{Running, list, wait_until};
 use reprise_farm::api::{Client, Ending, FarmId, Status};
 use reprise_farm::{coordinator::Database, fixtures::FakeWorker};
 use serde_json::Value;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 fn has(body: &[u8], text: &str) -> bool {
@@ -59,6 +59,8 @@ impl Story {
             }
             None
         });
+        // As if there were several coordinators, for each of which a request waits in turn.
+        let through_proxy = vec![through_proxy; if status == NO_ANSWER { 8 } else { 1 }].join(",");
         let direct = std::mem::replace(&mut self.cluster.url, through_proxy);
         let worker = self.cluster.work("east");
         self.cluster.url = direct;
@@ -133,4 +135,31 @@ fn a_lease_stays_open_while_only_plain_heartbeats_get_through() {
     }
     story.database.sweep().unwrap();
     assert_eq!(story.status().leases, 1);
+}
+
+#[test]
+fn heartbeats_do_not_wait_for_a_request_that_gets_no_answer() {
+    let mut story = Story::new();
+    let _worker = story.work(NO_ANSWER, has_failure);
+    story.await_requests(2);
+    assert_eq!(story.status().leases, 1);
+    assert!(story.refused.load(SeqCst) < 8, "the request had been given up first");
+}
+
+#[test]
+fn a_heartbeat_that_comes_after_its_lease_has_expired_keeps_the_campaign_from_passing() {
+    static IS_CUT_OFF: AtomicBool = AtomicBool::new(false);
+    static IS_BACK: AtomicBool = AtomicBool::new(false);
+    let mut story = Story::new();
+    let worker = story.work(503, |body| {
+        IS_CUT_OFF.fetch_or(has_failure(body), SeqCst);
+        let is_cut_off = IS_CUT_OFF.load(SeqCst) && !IS_BACK.load(SeqCst);
+        is_cut_off || has_failure(body) || has(body, r#""owing""#)
+    });
+    story.database.advance_clock(Duration::from_secs(600)).unwrap();
+    wait_until(|| story.status().leases == 0);
+    IS_BACK.store(true, SeqCst);
+    wait_until(|| story.heard.load(SeqCst) >= 2);
+    drop(worker);
+    story.assert_no_pass();
 }

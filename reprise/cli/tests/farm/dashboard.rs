@@ -187,7 +187,7 @@ fn hunt_with_a_lying_worker(cluster: &Cluster) -> (String, String) {
 
     let worker = Client::new(&cluster.url, &cluster.workdir.read("worker-token"), None).unwrap();
     let (key, name, machine) = (Key::random(), MARKUP.to_owned(), MARKUP.to_owned());
-    let (holding, owing, builds, updates) = Default::default();
+    let (holding, owing, unsent, builds, updates) = Default::default();
     let mut exchange = Exchange {
         key,
         name,
@@ -197,6 +197,7 @@ fn hunt_with_a_lying_worker(cluster: &Cluster) -> (String, String) {
         leaving: false,
         holding,
         owing,
+        unsent,
         builds,
         updates,
     };

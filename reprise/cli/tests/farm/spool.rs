@@ -136,8 +136,15 @@ pub fn proxy(target: &str, refuses: impl Fn(&[u8]) -> Option<u16> + Send + 'stat
         let mut body = vec![0; size.unwrap_or(0)];
         reader.read_exact(&mut body)?;
         let end = "\r\nconnection: close\r\n\r\n";
-        if let Some(status) = refuses(&body) {
-            return write!(caller, r#"HTTP/1.1 {status} No{end}{{"error":"not now"}}"#);
+        match refuses(&body) {
+            Some(NO_ANSWER) => {
+                std::thread::spawn(move || std::io::copy(&mut caller, &mut std::io::sink()));
+                return Ok(());
+            }
+            Some(status) => {
+                return write!(caller, r#"HTTP/1.1 {status} No{end}{{"error":"not now"}}"#);
+            }
+            None => {}
         }
         let mut coordinator = TcpStream::connect(&target)?;
         coordinator.write_all(&[head.join("\r\n").as_bytes(), end.as_bytes(), &body].concat())?;
@@ -146,6 +153,9 @@ pub fn proxy(target: &str, refuses: impl Fn(&[u8]) -> Option<u16> + Send + 'stat
     std::thread::spawn(move || listener.incoming().flatten().for_each(|it| drop(relay(it))));
     url
 }
+
+/// In place of a status, this has [`proxy`] swallow a request.
+pub const NO_ANSWER: u16 = 0;
 
 #[test]
 fn failures_that_are_refused_are_kept_until_they_are_taken() {

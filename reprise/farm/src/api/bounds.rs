@@ -113,6 +113,7 @@ impl Exchange {
         require(self.want <= 2 * self.cores, "`want` may be at most twice `cores`")?;
         require(self.holding.len() <= 8192, "`holding` may have at most 8192 leases")?;
         require(self.owing.len() <= 8192, "`owing` may have at most 8192 leases")?;
+        require(self.unsent.len() <= 8192, "`unsent` may have at most 8192 leases")?;
         require(self.builds.len() <= 256, "`builds` may have at most 256")?;
         require(self.updates.len() <= UPDATES_MAX, "`pieces` may have at most 1024")?;
         self.updates.iter().try_for_each(LeaseUpdate::check)

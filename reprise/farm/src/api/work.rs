@@ -44,6 +44,10 @@ pub struct Exchange {
     /// do not pass without those. If it has no updates, such a lease is closed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub owing: Vec<LeaseId>,
+    /// Leases with a failure that is left for another request. An open one stays open. One that has
+    /// expired, with no word of its worker since, counts as `owing`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unsent: Vec<LeaseId>,
     /// The builds that it need not fetch, the latest used first, and at most 256.
     pub builds: Vec<BuildId>,
     /// Results, each lease's in order. Once sent, an update is resent unchanged until a reply
@@ -190,6 +194,11 @@ pub struct LeaseUpdate {
 }
 
 impl LeaseUpdate {
+    /// The number of one whose lease was given up. All of its failures go to the spool together.
+    pub const GIVEN_UP: u32 = u32::MAX;
+    /// The number of one that came from an executor after its lease had ended.
+    pub const TOO_LATE: u32 = u32::MAX - 1;
+
     /// The plan of one of its failures, if it has that.
     pub fn plan_of(&self, seed: Seed) -> Option<&Plan> {
         self.batch.plans.get(&seed).or_else(|| self.plans.get(&seed))

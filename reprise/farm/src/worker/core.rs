@@ -108,7 +108,7 @@ impl Core {
                 (Some(unsealed), _) => self.spool.keep_unsealed(unsealed),
                 // It was still in the pipe when its lease ended. Under this number it counts as late.
                 (None, Some(it)) => {
-                    self.spool.set_aside(vec![LeaseUpdate { number: u32::MAX, ..it }])
+                    self.spool.set_aside(vec![LeaseUpdate { number: LeaseUpdate::TOO_LATE, ..it }])
                 }
                 (None, None) => {}
             }

@@ -147,7 +147,8 @@ impl Lease {
         let unsent =
             std::mem::replace(&mut self.sealed, [SizedUpdate { update, bytes: 16 << 10 }].into());
         // Their numbers are no longer theirs.
-        let late = |sized: SizedUpdate| LeaseUpdate { number: u32::MAX, ..sized.update };
+        let late =
+            |sized: SizedUpdate| LeaseUpdate { number: LeaseUpdate::GIVEN_UP, ..sized.update };
         unsent.into_iter().map(late).filter(LeaseUpdate::has_failure).collect()
     }
 

@@ -88,6 +88,17 @@ impl LeaseTable {
         self.leases().iter().filter(|(_, lease)| lease.owes_failure()).map(|(&id, _)| id).collect()
     }
 
+    /// The leases that have a failure in some update other than these.
+    pub fn with_failures_besides(&self, sent: &[LeaseUpdate]) -> Vec<LeaseId> {
+        let is_left = |it: &LeaseUpdate| {
+            it.has_failure() && !sent.iter().any(|s| (s.lease, s.number) == (it.lease, it.number))
+        };
+        let has_more = |lease: &Lease| {
+            lease.sealed.iter().map(|sized| &sized.update).chain(lease.unsealed()).any(is_left)
+        };
+        self.leases().iter().filter(|(_, lease)| has_more(lease)).map(|(&id, _)| id).collect()
+    }
+
     /// Withdraws leases whose failures the farm knows to be owed, so that no update need say so.
     pub fn close_as_owing(&self, ids: &[LeaseId]) {
         let mut leases = self.leases();

@@ -56,7 +56,7 @@ pub enum Error {
 /// seconds. Its threads stay behind, idle, until the process ends.
 pub fn work(config: Config, stop: &AtomicBool) -> Result<(), Error> {
     let Config { client, mirror, name, machine, cores, state, program, run_limit } = config;
-    let (want, leaving, holding, owing, builds, updates) = Default::default();
+    let (want, leaving, holding, owing, unsent, builds, updates) = Default::default();
     let identity = Exchange {
         key: Key::random(),
         name,
@@ -66,6 +66,7 @@ pub fn work(config: Config, stop: &AtomicBool) -> Result<(), Error> {
         leaving,
         holding,
         owing,
+        unsent,
         builds,
         updates,
     };

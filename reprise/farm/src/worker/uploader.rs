@@ -4,7 +4,7 @@ use crate::api::{Client, End, Error, Exchange, ExchangeReply, LeaseUpdate, UPDAT
 use crate::worker::builds::Builds;
 use crate::worker::lease::Lease;
 use crate::worker::lease_table::LeaseTable;
-use crate::worker::reminder::{REMINDERS_MAX, Reminder, remind};
+use crate::worker::reminder::{REMINDERS_MAX, Reminder, remind, with_heartbeats};
 use crate::worker::spool::Spool;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -175,12 +175,15 @@ impl Uploader {
             self.lease_table.load(count),
             if want > 0 { self.builds.cached() } else { Vec::new() },
         );
-        let sent = Exchange { want, holding, builds, updates, ..self.identity.clone() };
+        let unsent = self.lease_table.with_failures_besides(&updates);
+        let sent = Exchange { want, holding, unsent, builds, updates, ..self.identity.clone() };
         let (client, identity) = (self.client.clone(), self.identity.clone());
         let (owing, is_blocked) = (self.lease_table.owing(), self.reminders >= REMINDERS_MAX);
+        let table = Arc::clone(&self.lease_table);
         self.sent = Instant::now();
         thread::spawn(move || {
-            let answer = client.exchange(&sent);
+            let answer =
+                with_heartbeats(&client, &identity, || table.owing(), || client.exchange(&sent));
             let reminded = answer.is_err().then(|| remind(&client, &identity, owing, is_blocked));
             Attempt { sent, answer, reminded: reminded.flatten() }
         })

@@ -13,6 +13,7 @@ on_both_databases!(
     a_seed_that_ends_in_two_ways_is_no_longer_its_findings_example,
     a_campaign_waits_for_a_failure_that_a_worker_owes_and_does_not_pass_without_it,
     a_failure_can_be_owed_under_a_lease_that_has_expired,
+    a_notice_that_comes_after_its_failure_is_ignored_unless_more_are_owed,
     a_pass_that_agrees_with_the_record_changes_nothing,
     a_pass_does_not_contradict_a_seed_that_was_given_up,
     a_recheck_that_fails_outweighs_one_that_passes_before_or_after,
@@ -230,4 +231,36 @@ fn a_failure_can_be_owed_under_a_lease_that_has_expired(database: TestDatabase) 
     farm.pass(Duration::from_secs(60));
     let status = farm.finish(id, &mut others);
     assert!(matches!(status.ending, Some(Ending::Broken(_))), "{status:?}");
+}
+
+fn a_notice_that_comes_after_its_failure_is_ignored_unless_more_are_owed(database: TestDatabase) {
+    let (mut farm, mut others) = (Farm::on(database), fake_workers(1, sevenths));
+    for (has_expired, owes_more) in [(false, false), (true, false), (false, true)] {
+        let (id, mut refused) = (farm.submit("ann", "0..1"), FakeWorker::new("refused", sevenths));
+        farm.talk(&mut refused);
+        let mut courier = refused.clone();
+        courier.work(1);
+        courier.outbox[0].number = u32::MAX;
+        refused.end(End::Failed("the farm refused: HTTP status 413".into()));
+        refused.outbox[0].owes_failure = true;
+        let lease = refused.outbox[0].lease;
+        match has_expired {
+            true => farm.pass(2 * LEASE_LIFE),
+            false => tell(&farm, &refused),
+        }
+        let owing = Vec::from_iter(owes_more.then_some(lease));
+        let delivery = Exchange { want: 0, owing, ..courier.exchange() };
+        let notice = Exchange { owing: vec![lease], updates: Vec::new(), ..delivery.clone() };
+        farm.db.exchange(&[&delivery]).unwrap();
+        tell(&farm, &refused);
+        farm.db.exchange(&[&notice]).unwrap();
+        while !farm.status(id).finished {
+            (0..4).for_each(|_| farm.round(&mut others));
+            farm.pass(Duration::from_secs(60));
+        }
+        let status = farm.status(id);
+        assert_eq!(status.ending == Some(Ending::Complete), !owes_more, "{status:?}");
+        assert_eq!(farm.failing(id), [0]);
+        (0..3).for_each(|_| farm.round(&mut others));
+    }
 }

@@ -75,6 +75,9 @@ pub struct Progress {
     /// not finish without those.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub failures_owed: Vec<(LeaseId, i64)>,
+    /// The leases whose last failure has come from a spool. A notice for one is out of date.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub failures_paid: BTreeSet<LeaseId>,
     /// A limit does not stop the seeds below this from being issued. Each lies below a checked one,
     /// or was lost with its lease, and may have failed there.
     #[serde(default)]
@@ -180,6 +183,7 @@ impl Progress {
             failed_ahead: RangeSet::new(),
             passed_ahead: RangeSet::new(),
             failures_owed: Vec::new(),
+            failures_paid: BTreeSet::new(),
             owed_until: 0,
             suspects: BTreeMap::new(),
             seeds_given_up: 0,

@@ -31,12 +31,15 @@ impl Database {
             let recorded = recorded.collect::<Result<Vec<_>, _>>()?;
             let late = recorded.iter().flat_map(|(by, late)| late.iter().map(move |&it| (by, it)));
             let unrecorded = tx.take_late_results(&Vec::from_iter(late))?;
+            let told = exchanges.iter().flat_map(|exchange| {
+                exchange.holding.iter().copied().filter(|lease| !exchange.unsent.contains(lease))
+            });
+            tx.stop_awaiting(told.filter(|lease| !were_open.contains(lease)));
             for ((worker, _), exchange) in recorded.iter().zip(exchanges) {
+                tx.note_paid_failures(worker, exchange, &unrecorded)?;
                 tx.note_owed_failures(worker, exchange)?;
             }
             tx.record_reports()?;
-            let held = exchanges.iter().flat_map(|exchange| exchange.holding.iter().copied());
-            tx.stop_awaiting(held.filter(|lease| !were_open.contains(lease)));
             let mut answers = Vec::new();
             for ((worker, _), exchange) in recorded.iter().zip(exchanges) {
                 let own = unrecorded.iter().filter(|(id, _)| *id == worker.id);

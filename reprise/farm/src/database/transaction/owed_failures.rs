@@ -1,10 +1,11 @@
 //! Failures that a worker says it has, and cannot deliver. A campaign does not pass without them.
 
 use super::Transaction;
-use crate::api::{Ending, Exchange, FarmId, LeaseId};
+use crate::api::{Ending, Exchange, FarmId, LeaseId, LeaseUpdate};
 use crate::database::Error;
 use crate::database::sql::values;
 use crate::database::state::Worker;
+use std::collections::BTreeSet;
 
 /// How long a campaign with nothing else to do waits for a failure that a worker owes it.
 const OWED_FAILURE_TIMEOUT: i64 = 45_000;
@@ -23,22 +24,62 @@ impl Transaction<'_> {
         }
         // An open lease holds its campaign up by itself.
         let given_up = exchange.updates.iter().filter(|it| it.owes_failure).map(|it| &it.lease);
-        let ids: Vec<_> =
-            exchange.owing.iter().chain(given_up).map(|id| id.0.cast_signed()).collect();
-        if ids.is_empty() {
-            return Ok(());
-        }
-        let query = "SELECT id, campaign FROM closed_leases WHERE id = ANY($1) AND worker = $2";
-        for (lease, id) in self.sql.rows::<(LeaseId, FarmId)>(query, values![ids, worker.id])? {
+        let mut owed = self.closed_leases(worker, exchange.owing.iter().chain(given_up))?;
+        // A heartbeat may be overtaken by its failure, but then the lease is no longer awaited.
+        let unsent = exchange.unsent.iter().filter(|id| !self.leases.contains_key(id));
+        let unsent = Vec::from_iter(unsent);
+        owed.extend(self.closed_leases(worker, unsent)?.into_iter().filter(|it| it.2 > 0));
+        for (lease, id, _) in owed {
             if self.campaigns.get(&id).is_some_and(|it| {
                 let is_noted = it.failures_owed.iter().any(|&(owed, _)| owed == lease);
-                it.finished.is_none() && !it.is_abandoned() && !is_noted
+                let is_paid = it.failures_paid.contains(&lease);
+                it.finished.is_none() && !it.is_abandoned() && !is_noted && !is_paid
             }) {
                 tracing::warn!(lease = lease.0, campaign = %id, worker.name, "a failure is owed");
                 self.campaigns.row(id).failures_owed.push((lease, self.now));
             }
         }
         Ok(())
+    }
+
+    /// Notes the leases whose last failures have come from a spool. Those travel apart from the
+    /// notice that they are owed, which may come later, or again.
+    pub(super) fn note_paid_failures(
+        &mut self,
+        worker: &Worker,
+        exchange: &Exchange,
+        unrecorded: &BTreeSet<(i64, LeaseId)>,
+    ) -> Result<(), Error> {
+        let delivered = exchange.updates.iter().filter(|it| {
+            it.number == LeaseUpdate::GIVEN_UP
+                && it.has_failure()
+                && !exchange.owing.contains(&it.lease)
+                && !unrecorded.contains(&(worker.id, it.lease))
+        });
+        for (lease, id, _) in self.closed_leases(worker, delivered.map(|it| &it.lease))? {
+            if self.campaigns.get(&id).is_some_and(|it| it.finished.is_none()) {
+                let progress = self.campaigns.row(id);
+                progress.failures_owed.retain(|&(owed, _)| owed != lease);
+                progress.failures_paid.insert(lease);
+            }
+        }
+        Ok(())
+    }
+
+    /// Those of these leases that are closed and this worker's, each with its campaign and the time
+    /// since which it is awaited.
+    fn closed_leases<'a>(
+        &mut self,
+        worker: &Worker,
+        leases: impl IntoIterator<Item = &'a LeaseId>,
+    ) -> Result<Vec<(LeaseId, FarmId, i64)>, Error> {
+        let ids: Vec<_> = leases.into_iter().map(|id| id.0.cast_signed()).collect();
+        if ids.is_empty() {
+            return Ok(Vec::new());
+        }
+        let query =
+            "SELECT id, campaign, awaited FROM closed_leases WHERE id = ANY($1) AND worker = $2";
+        self.sql.rows(query, values![ids, worker.id])
     }
 
     /// A campaign that is known to lack a failure must not pass.
