@@ -19,3 +19,6 @@ To charge each key as a long value would starve `INCR` and `TRANSFER` instead. A
 ## Cost
 [review-301](bug-review-301-short-commands-name-long-values.md) is open again for ratios over sixteen, and its first test is expected to fail. One node that stays out under such a load is the lesser harm.
 In the first case every write now succeeds, and the node rejoins as soon. But the sixteen clients still fall from 200 writes a second to 77, for 20 s.
+
+**Review.** The original case had no error. But when the same 2 MB/s came from 100 clients that wrote 60 KB each, about 240 writes got `UNKNOWN` or `UNAVAILABLE` over 20 s, twice of twice (review-470). bba2e3ed had no error, and rejoined as soon.
+The test that is now expected to fail has the load, limits and assertions that it had, and accepts only "it is still out". With the bound removed, its rebuild ends again and the new test above fails. With a bound of one, the test of longer values fails.

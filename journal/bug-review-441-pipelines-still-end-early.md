@@ -28,3 +28,7 @@ While output is short of room, a batch of long reads may wait a tick for each me
 
 Two [limits](../docs/chainkv/clients.md#limits) still end a connection, and a library may then repeat its pipeline. Each client may have one part under way, of a megabyte, or four for one `MGET`, and those must fit in half of the room for output.
 And a client that reads nothing for 30 s is cut off, even if it is still sending.
+
+**Review.** Both first cases passed. About 2,200 mixed pipelines, read at once, slowly, late or only in part, got 1.2 million replies through 22 kills, pauses and planned stops. No reply was wrong, doubled or out of order, no refused `INCR` counted, and no node panicked.
+With `client_bytes` at 8 MiB, six pipelines whose clients sent all before reading were cut off; the five that were timed had met the limit of 30 s. While six other clients left replies unread, 1,000 `GET` of a long value took 13.9 s, and 0.3 s on bba2e3ed.
+A planned stop then closed a pipeline of 5,000 with about 2,000 commands unanswered, three times of three, though its client read at once (review-471). bba2e3ed answered them all. No existing test changed.
