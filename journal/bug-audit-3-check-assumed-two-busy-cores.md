@@ -18,3 +18,5 @@ The check holds again. With 16 s added to the farm's clock in mid-set-up, three 
 
 ## Cost
 None.
+
+**Review.** Both changes touch only the set-up, and are as strict as before. `check-build-kept` held in one run. The two tests were read, and not run.

@@ -28,3 +28,5 @@ A finding that the same build last showed under another profile. Rechecking thos
 `a_profile_is_obeyed_stored_and_named_in_the_replay_command` requires it to pass. `a_hunt_rechecks_what_its_build_has_shown_under_another_profile` is an expected failure.
 
 **Review,** of the first part, for local hunts under one profile. Three more hunts of a build with two rare bugs each failed, as did one that ignored only one of them, and one that went back to it after both were `gone`. Hunts that ignored both, or had the fix, passed. The two changed tests are stricter, and one of them still checks that a hunt passes if it ignores every finding.
+
+**Review.** Of the second part: hunts on a farm failed while a local finding or one of their own build still did, also when it had a new symptom. They passed with the fix, or with `--ignore`, and did not rerun a seed that no worker could finish. The changed test of colleagues is stricter. If the recheck on the client is interrupted, the hunt exits with 2, but `report` says `passed` until it is resumed. That is review-481.

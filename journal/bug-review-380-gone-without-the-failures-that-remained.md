@@ -14,3 +14,5 @@ A recheck also runs the failures of each earlier finding that remained as this o
 
 ## Cost
 The record does not say which failures remained, so all of the earlier finding's are run under both names. With many, the later finding takes as many hunts to be `gone` as the earlier one.
+
+**Review.** In the original case the hunt now fails, and the finding stays open. After a whole fix, both findings were `gone` in one hunt, locally and on a farm.

@@ -17,3 +17,5 @@ So it is if the run ends in the same words at another time, unless the old build
 One run of the old build for each recorded failure that is set aside, and up to six shrinks there. A real fix is `inconclusive` if such a bug cannot be avoided.
 
 **Review,** of the first part. The case is now `inconclusive`, as its control is.
+
+**Review.** Of the second part: the change was read, and no case that only a probe tells apart was run. The original case is still `inconclusive`, and two real fixes were still `fixed`.

@@ -14,3 +14,5 @@ Both compare the number of failures that the recheck knew of with the number now
 
 ## Cost
 The overview makes two more queries for each gone finding. It reads that finding's failures too, if one of its campaigns ended less than ten minutes before the recheck's began, or later.
+
+**Review.** In the original case the farm no longer says `gone`, and the next hunt fails. Real fixes of four findings were still `gone` on a farm.

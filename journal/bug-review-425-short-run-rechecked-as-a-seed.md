@@ -14,3 +14,5 @@ Such a failure is left out, and the finding is not called `gone`.
 
 ## Cost
 One more query for each failing short run. The finding stays `undecided` in that state directory for as long as a plan is missing.
+
+**Review.** The change was read, and no case with a missing plan was run. With its plans present, a fixed finding of guided runs on a farm was `gone`, there and locally.

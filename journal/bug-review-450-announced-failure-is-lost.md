@@ -16,3 +16,5 @@ The hunt remembers the seeds that it has announced. If its copy lacks one, it do
 
 ## Cost
 None. Only that hunt knows what it announced: a later `hunt --resume` gives the restored farm's own verdict, which is all that is left.
+
+**Review.** The original case now exits with 2. Clean hunts on a farm still passed, as did blind and guided ones whose only failures were ignored.
