@@ -16,3 +16,6 @@ counted against all the cases beside it. It now takes only the stretch that has 
 
 ## Cost
 A table that reads as code and is used only through a pointer is rewritten again, as at bba2e3ed. That is a part of review-222, which stays open.
+
+**Review.** The rewritten code of some 1,300 installed programs and libraries, and of test programs in C, C++, Go and Rust, was compared with that of bba2e3ed. No place that was rewritten then is left alone now, whereas ce98b6ef left 260 in Python alone.
+The original case holds, and the new loop fails without the fix. The test of tables is weaker, as the cost says: three cases became expected failures. They fail at bba2e3ed too, as do the three that now pass.

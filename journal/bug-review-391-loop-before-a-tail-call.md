@@ -14,3 +14,7 @@ Counts of turns follow the rule of bba2e3ed again. Only sites follow the wider o
 
 ## Cost
 The jump to a count can cover a computed label again, as at bba2e3ed. That is a part of review-223, which stays open.
+
+**Review.** The original case holds, and the new loop fails without the fix. `label_at_a_branch` became an expected failure, and fails at bba2e3ed too.
+The wider rule for sites still hit compiled code at a fixed address (review-476). A loop before a tail call trapped at each turn, and traps cost simulated time, so 200,000 turns took over 8 s.
+A correct program missed its deadline, and one that aborts after the loop passed. bba2e3ed is right about both.

@@ -15,3 +15,6 @@ That rule is gone. Branch targets still count as named, as at bba2e3ed, but insi
 
 ## Cost
 That of review-390.
+
+**Review.** The original case holds, and the new loop fails without the fix. Races in a `catch` block and in a destructor that runs during unwinding were found in programs from GCC, Clang and Rust at a fixed address.
+That branch targets count as named was not harmless, since the traps that it causes cost simulated time (review-476).

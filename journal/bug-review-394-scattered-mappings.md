@@ -18,3 +18,6 @@ A run past the limit could only go on with its gaps left open, so that wild poin
 
 ## Cost
 The program that showed the bug is `unsupported`, although bba2e3ed runs it. Each such call takes one more pass over its process's protected ranges.
+
+**Review.** The original case is `unsupported`, as the cost says. Hunts in which each seed scatters up to 25,000 mappings somewhere else, with and without forks, did not panic, and 9,000 threads still run.
+A process is counted only before each call, so what its last `munmap` freed still counted: five nodes that held 7,000 mappings one after another were `unsupported` (review-475). bba2e3ed runs that.

@@ -16,3 +16,5 @@ The last lines of the conformance suite `wild_pointers`, which differ from Linux
 
 ## Cost
 None.
+
+**Review.** The original case holds. A program that checks random `brk`, `munmap`, `mprotect`, `madvise` and `fork` calls on its heap against a model passed on Linux, and passed 16 seeds with faults, both static and dynamic.
