@@ -135,7 +135,11 @@ impl Courier {
                 continue;
             }
             let mut rest = updates[place + 1..].iter().take_while(|it| it.lease == lease);
-            let owes_more = refused.contains(&lease) || rest.any(LeaseUpdate::has_failure);
+            // An earlier stage of this update has nothing more.
+            let is_other =
+                |it: &LeaseUpdate| it.number != update.number || it.number >= LeaseUpdate::TOO_LATE;
+            let owes_more =
+                refused.contains(&lease) || rest.any(|it| it.has_failure() && is_other(it));
             let exchange = Exchange {
                 holding: vec![lease],
                 owing: Vec::from_iter(owes_more.then_some(lease)),

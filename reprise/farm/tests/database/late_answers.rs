@@ -3,9 +3,9 @@
 
 use crate::farm::*;
 use reprise_campaign::{Label, Presence};
-use reprise_farm::api::{End, Ending, Exchange, FarmId, Task};
+use reprise_farm::api::{End, Ending, Exchange, FarmId, Submission, Task};
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
-use reprise_plan::{FailureKind, Seed};
+use reprise_plan::{FailureKind, IgnoredSymptom, Seed};
 use std::time::Duration;
 
 on_both_databases!(
@@ -14,6 +14,8 @@ on_both_databases!(
     a_campaign_waits_for_a_failure_that_a_worker_owes_and_does_not_pass_without_it,
     a_failure_can_be_owed_under_a_lease_that_has_expired,
     a_notice_that_comes_after_its_failure_is_ignored_unless_more_are_owed,
+    a_spooled_update_that_is_overtaken_leaves_nothing_owed,
+    a_failure_that_is_lost_with_its_worker_does_not_break_a_campaign_that_fails_anyway,
     a_pass_that_agrees_with_the_record_changes_nothing,
     a_pass_does_not_contradict_a_seed_that_was_given_up,
     a_recheck_that_fails_outweighs_one_that_passes_before_or_after,
@@ -263,4 +265,91 @@ fn a_notice_that_comes_after_its_failure_is_ignored_unless_more_are_owed(databas
         assert_eq!(farm.failing(id), [0]);
         (0..3).for_each(|_| farm.round(&mut others));
     }
+}
+
+fn a_spooled_update_that_is_overtaken_leaves_nothing_owed(database: TestDatabase) {
+    let (mut farm, mut others) = (Farm::on(database), fake_workers(1, always));
+    for (has_expired, is_one_transaction) in [(false, false), (true, false), (true, true)] {
+        // Its failures are ignored, so that a debt would break it.
+        let id = farm.submit_with("ann", "0..100", ignore_all);
+        let mut dead = FakeWorker::new("dead", always);
+        dead.seed_time = Duration::from_millis(100);
+        while !matches!(dead.task(), Some(Task::Seeds { seeds, .. }) if seeds.count() > 2) {
+            dead.work(u64::MAX);
+            farm.talk(&mut dead);
+        }
+        (0..2).for_each(|_| dead.work(1));
+        if has_expired {
+            farm.pass(2 * LEASE_LIFE);
+        }
+        let [first, last] = [0, 1].map(|place| Exchange {
+            want: 0,
+            leaving: true,
+            owing: Vec::from_iter((place == 0).then_some(dead.outbox[0].lease)),
+            updates: vec![dead.outbox[place].clone()],
+            ..dead.exchange()
+        });
+        for batch in [&first, &last, &first].chunks(if is_one_transaction { 3 } else { 1 }) {
+            farm.db.exchange(batch).unwrap();
+        }
+        farm.pass(2 * LEASE_LIFE);
+        farm.db.exchange(&[&first]).unwrap();
+        assert_eq!(ending_after_waiting(&mut farm, id, &mut others), Ending::Complete);
+        assert_eq!(farm.failing(id), Vec::from_iter(0..100));
+    }
+}
+
+fn always(_: Seed) -> Option<String> {
+    sevenths(Seed(0))
+}
+
+fn ignore_all(submission: &mut Submission) {
+    let (property, symptom) = ("safety".into(), "stale read".into());
+    submission.goal.ignored_by_profile = vec![IgnoredSymptom { property, symptom }];
+}
+
+fn ending_after_waiting(farm: &mut Farm, id: FarmId, workers: &mut [FakeWorker]) -> Ending {
+    while !farm.status(id).finished {
+        (0..20).for_each(|_| farm.round(workers));
+        farm.pass(Duration::from_secs(60));
+    }
+    (0..3).for_each(|_| farm.round(workers));
+    farm.status(id).ending.unwrap()
+}
+
+/// A worker says that it has a failure, by a notice or by a heartbeat for its expired lease, and
+/// is never heard of again.
+fn lose_failure(farm: &Farm, is_notice: bool) {
+    let mut lost = FakeWorker::new("lost", sevenths);
+    farm.talk(&mut lost);
+    let heartbeat = Exchange { want: 0, unsent: lost.exchange().holding, ..lost.exchange() };
+    if !is_notice {
+        farm.pass(2 * LEASE_LIFE);
+    }
+    let owing = if is_notice { heartbeat.holding.clone() } else { Vec::new() };
+    farm.db.exchange(&[&Exchange { owing, ..heartbeat }]).unwrap();
+}
+
+fn a_failure_that_is_lost_with_its_worker_does_not_break_a_campaign_that_fails_anyway(
+    database: TestDatabase,
+) {
+    let mut farm = Farm::on(database);
+    for (is_notice, repeats) in [(false, true), (true, true), (false, false), (true, false)] {
+        let id = farm.submit("ann", "0..1");
+        lose_failure(&farm, is_notice);
+        let mut others = fake_workers(1, if repeats { sevenths } else { never });
+        let ending = ending_after_waiting(&mut farm, id, &mut others);
+        assert_eq!(ending == Ending::Complete, repeats, "{is_notice}: {ending}");
+        assert_eq!(farm.failing(id).len(), usize::from(repeats));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the campaign broke")]
+fn known_issue_an_ignored_failure_that_is_lost_with_its_worker_breaks_a_campaign() {
+    let mut farm = Farm::on(TestDatabase::sqlite());
+    let id = farm.submit_with("ann", "0..1", ignore_all);
+    lose_failure(&farm, true);
+    let ending = ending_after_waiting(&mut farm, id, &mut fake_workers(1, sevenths));
+    assert_eq!(ending, Ending::Complete, "the campaign broke");
 }

@@ -78,6 +78,13 @@ pub struct Progress {
     /// The leases whose last failure has come from a spool. A notice for one is out of date.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub failures_paid: BTreeSet<LeaseId>,
+    /// For leases of workers that have left, the number of the last update with a failure, once that
+    /// has come. If an earlier update says that more are owed, it has been overtaken.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub last_failures: BTreeMap<LeaseId, u32>,
+    /// The leases that were given up because a failure was refused outright, as no outage does.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub failures_refused: BTreeSet<LeaseId>,
     /// A limit does not stop the seeds below this from being issued. Each lies below a checked one,
     /// or was lost with its lease, and may have failed there.
     #[serde(default)]
@@ -184,6 +191,8 @@ impl Progress {
             passed_ahead: RangeSet::new(),
             failures_owed: Vec::new(),
             failures_paid: BTreeSet::new(),
+            last_failures: BTreeMap::new(),
+            failures_refused: BTreeSet::new(),
             owed_until: 0,
             suspects: BTreeMap::new(),
             seeds_given_up: 0,
