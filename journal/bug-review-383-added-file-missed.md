@@ -16,4 +16,4 @@ A script that only asks whether a real file exists, or how old it is, opens noth
 ## Cost
 A patch that adds a file which the build does not use is refused if a script lists that folder for another reason, as `git status` does. The error says to leave the file out.
 
-**Review.** The original case is refused. But so was a patch that adds a file to `tests/`, `examples/` or `benches/` of a package with no `[workspace]`, even with no build script, since cargo lists those folders in the real tree. bba2e3ed builds these. That is review-480. Files added to the root, `src/` or `docs/` built.
+**Review.** The original case is refused. But so was a patch that adds a file to `tests/`, `examples/` or `benches/` of a package with no `[workspace]`, even with no build script, since cargo lists those folders in the real tree. bba2e3ed builds these. That is [review-480](bug-review-480-added-test-is-refused.md), since fixed. Files added to the root, `src/` or `docs/` built.

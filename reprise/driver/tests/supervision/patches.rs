@@ -330,6 +330,20 @@ fn a_file_that_a_patch_adds_to_a_folder_that_is_listed_in_the_real_tree_is_refus
     }
 }
 
+#[test]
+fn a_patch_may_add_a_file_where_cargo_looks_for_targets() {
+    let tree = Tree::empty();
+    project(&tree, "program", "library");
+    // Cargo then looks for a workspace above the copy, and so reads the real package.
+    tree.edit("program/Cargo.toml", "[workspace]\n", "");
+    for folder in ["tests", "examples", "benches", "src/bin"] {
+        tree.restore(format!("program/{folder}/notes"), "");
+        let patch = format!("--- /dev/null\n+++ b/{folder}/more-notes\n@@ -0,0 +1 @@\n+two\n");
+        tree.restore("add.patch", &patch);
+        assert_eq!(tree.run("program", &[tree.path("add.patch")]).expect(folder), "clean one");
+    }
+}
+
 /// The known issue review-174.
 #[test]
 #[should_panic(expected = "lacks the patch")]

@@ -79,7 +79,7 @@ impl<'a> PatchCheck<'a> {
         }
         let copies = self.copy.changed().map(|file| self.copy.root.join(file));
         let folders = self.copy.changed().map(|file| self.copy.counterpart(file));
-        let folders = folders.filter(|it| it.is_dir());
+        let folders = folders.filter(|it| it.is_dir() && !is_listed_by_cargo(it));
         let files =
             Vec::from_iter(copies.filter(|it| it.is_file()).chain(originals).chain(folders));
         let (output, opened) = opened_during(&files, || slot.run(cargo));
@@ -163,6 +163,14 @@ impl<'a> PatchCheck<'a> {
         let steps = steps(self.workspace, self.output_directory);
         steps.iter().filter(is_chosen).try_for_each(Step::delete_outputs)
     }
+}
+
+/// Cargo looks for targets in such a folder of the real tree too, when it seeks the copy's workspace.
+fn is_listed_by_cargo(folder: &Path) -> bool {
+    let mut packages = folder.ancestors().filter(|it| it.join("Cargo.toml").is_file());
+    packages.any(|it| {
+        ["tests", "examples", "benches", "src/bin"].iter().any(|name| it.join(name) == folder)
+    })
 }
 
 fn real<'a>(files: impl Iterator<Item = &'a PathBuf>) -> BTreeSet<PathBuf> {
