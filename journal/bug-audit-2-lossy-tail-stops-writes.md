@@ -1,5 +1,7 @@
 # audit-2: a lossy tail stopped writes for 4.2 s (open)
 
+Found by the repeated audit.
+
 ## How it showed
 The store's check broke S25 on c827c2f3, with seed 808946985, in one episode of ten. The tail lost 40% of its incoming packets, and writes stopped for 4.23 s; the limit is 4 s. Nothing was lost.
 

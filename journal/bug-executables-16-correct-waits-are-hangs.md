@@ -1,5 +1,7 @@
 # executables-16: correct waits were reported as hangs
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 `while (!flag) spins++;` was a `program_hang`. Joining a thread that waits for the SIGTERM handler was a `deadlock`.

@@ -1,5 +1,7 @@
 # executables-18: the real processor showed in a run (partly fixed)
 
+Found by the audit of 3b9bb35, in its check of executables.
+
 ## How it showed
 
 `rsqrtss`, `rcpss`, `logl` and `xgetbv` gave other bits under QEMU, and `rdrand` differed between runs. After the first fix, that still happened where code jumped

@@ -1,5 +1,7 @@
 # FARM-9: After a restore, hunts got other campaigns' results
 
+Found by the audit of 3b9bb35, in its check of the farm.
+
 ## How it showed
 
 A database was restored from a backup. A worker's old passes counted for a new campaign, and a waiting hunt reported a colleague's clean

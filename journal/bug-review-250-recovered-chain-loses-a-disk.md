@@ -1,5 +1,7 @@
 # review-250: a recovered chain that lost one disk never served again
 
+Found by a hunt of the clean store.
+
 ## How it showed
 A guided hunt of the clean store at ed49ed1 failed `liveness` in 1 of 128,613 short runs. Three nodes were recovered while the other two were cut off.
 Their chain served for 0.4 s, and then one member found its log damaged and started blank. All five ran and heard each other, and no chain formed.

@@ -1,5 +1,7 @@
 # review-260: three disks that had given their data up served an empty store
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 A review of review-250 noted it by reading, and two schedules confirmed it. Three used disks give their data up, for a recovered lineage or to make room for a snapshot.
 The two disks that hold the data are wiped before anything is copied, and all five nodes restart. With no order, `GET` answered nil for an acknowledged key, and `DBSIZE` answered 0.

@@ -1,5 +1,7 @@
 # review-360 and review-361: long pipelines were still cut off, for a library to send again
 
+Found by a review of the fixes that followed the audit.
+
 A tester of the store's clients suspected review-360 from the source. The fix's author confirmed it, and found review-361 with the same test.
 The reviewer of review-312 found both independently, with redis-py: review-360 as review-372, and review-361 as review-373.
 

@@ -1,5 +1,7 @@
 # review-farm-9: A hunt that has exited keeps its status when a failure arrives late (open)
 
+Found by a review of the fixes that followed the audit.
+
 ## How it showed
 
 A worker saw a seed fail, and was cut off. The seed passed on another worker, and the hunt exited with 0. The failure came later. The copy in the state

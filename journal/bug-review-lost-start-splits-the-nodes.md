@@ -1,5 +1,7 @@
 # A recovery whose START was lost left the nodes in two lineages for good
 
+Found by a hunt of the clean store.
+
 ## How it showed
 Once [`liveness` no longer excused splits](bug-review-liveness-excuses-any-split.md), it failed 11 of 2,154 seeds with a crash and an order every second or two. All five nodes ran, and no chain formed.
 

@@ -1,5 +1,7 @@
 # SIM-5: a run could depend on the processor unnoticed (fixed for compiled code)
 
+Found by the audit of 3b9bb35, in its review of the simulator.
+
 ## How it showed
 Code that tested `is_x86_feature_detected!`, or called the C library's `exp10`, gave a finding that had another trace under `qemu-x86_64 -cpu qemu64`.
 If only a check depended on the processor, `replay` said "Passed" there and exited with 0.

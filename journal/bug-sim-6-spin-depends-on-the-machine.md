@@ -1,5 +1,7 @@
 # SIM-6, tester-32: a slower machine called a long handler a `spin` (fixed for handlers, not for executables)
 
+Found by the audit of 3b9bb35, in its review of the simulator.
+
 ## How it showed
 A plan with a handler of half a second had a violation here, and was a `spin` under an emulator. A `spin` that was found there did not replay here.
 

@@ -1,5 +1,7 @@
 # STORE-6 and protocol-10: a node with outdated data on a disk over half full exited for ever
 
+Found by the audit of 3b9bb35, in its check of the store.
+
 ## How it showed
 A node was away for longer than the log is kept. On a disk that was 61% full it then exited over 30 times in 30 s, and rejoined only once an operator had emptied its directory.
 

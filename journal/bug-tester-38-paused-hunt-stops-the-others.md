@@ -1,5 +1,7 @@
 # tester-38: a paused hunt hung the others in its state directory
 
+Found by the audit of 3b9bb35, in its check of the tester.
+
 ## How it showed
 When Ctrl-Z fell inside a save, other hunts saved nothing and ignored Ctrl-C. After 120 s they failed, and blamed the free space.
 

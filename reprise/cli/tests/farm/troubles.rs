@@ -159,6 +159,21 @@ fn a_farms_hunt_fails_while_a_finding_of_a_local_hunt_still_does() {
     cluster.json(0, &format!("hunt {} --seeds 1..2", workdir.plant("fixed", &[])));
 }
 
+/// The known issue review-481.
+#[test]
+#[should_panic(expected = "passed although")]
+fn a_report_does_not_pass_before_the_local_findings_are_rechecked() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("west"));
+    let lot = workdir.lot(0);
+    let bug = format!("{lot}..{}/1/fresh_reads/stale/Stale.", lot + 1);
+    workdir.json(1, &format!("hunt {} --seeds 0..1 -j1", workdir.plant("old", &[&bug])));
+    let name = cluster.detach(&format!("{} --seeds 1..2", workdir.plant("edited", &[&bug])));
+    wait_until(|| cluster.latest()["status"] == "finished");
+    let verdict = cluster.json(0, &format!("report {name}"))["verdict"].take();
+    assert_ne!(verdict, "passed", "it passed although the finding still fails");
+}
+
 #[test]
 fn a_farms_hunt_fails_while_a_finding_of_its_own_build_still_does() {
     let cluster = Cluster::on_sqlite();
