@@ -7,7 +7,7 @@ At ce98b6ef a correct C program at a fixed address was `unsupported`, which bba2
 The fix of [review-223](bug-review-machine-223-computed-label.md) suspected such a function of hiding labels, and let no jump cover two of its instructions. A site can trap instead, but a count of turns cannot, so the loop got none.
 
 ## Fix
-Counts of turns follow the rule of bba2e3ed again. Only sites follow the wider one.
+Counts of turns follow the rule of bba2e3ed again. Only sites followed the wider one, until [review-476](bug-review-476-loops-trap-at-each-turn.md).
 
 ## Test
 `a_loop_that_works_until_a_flag_is_set_ends_however_it_is_laid_out` in `reprise/linux/tests/linux/failures.rs`, which now also runs at a fixed address, with the loop `before_a_tail_call`.

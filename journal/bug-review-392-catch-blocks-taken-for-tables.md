@@ -8,7 +8,7 @@ The same rule as in [review-390](bug-review-390-cold-cases-taken-for-tables.md).
 since the decoder keeps it in the field of a displacement.
 
 ## Fix
-That rule is gone. Branch targets still count as named, as at bba2e3ed, but inside a function that can now only make a site trap.
+That rule is gone. Branch targets still count as named, as at bba2e3ed. Inside a function that could still make a site trap, until [review-476](bug-review-476-loops-trap-at-each-turn.md).
 
 ## Test
 `a_loop_that_works_until_a_flag_is_set_ends_however_it_is_laid_out` in `reprise/linux/tests/linux/failures.rs`, which now also runs at a fixed address, with the loop `where_an_exception_lands`.

@@ -9,7 +9,7 @@ use super::loops::{
 };
 use super::owners;
 use super::stubs::{Site, StubMap, Stubs, Surroundings};
-use super::targets::Targets;
+use super::targets::{Targets, may_hide_labels};
 use super::turns;
 use super::unportable::{asks_the_processor, is_unportable};
 use crate::sys::PAGE;
@@ -56,7 +56,7 @@ pub(super) fn rewrite(
         let known = &code[..code.partition_point(|it| it.ip() < known_end)];
         let is_gap_short = piece.end.saturating_sub(known_end) <= TABLE_BYTES_MAX;
         stubs.surroundings = Surroundings {
-            may_hide_labels: targets.may_hide_labels(if is_gap_short { &code } else { known }),
+            may_hide_labels: may_hide_labels(if is_gap_short { &code } else { known }),
             may_preempt: !code.iter().any(uses_wide_registers),
             takes_locks_by_exchange: functions.at(piece.start).is_some_and(owners::is_slow_path),
         };
@@ -222,9 +222,11 @@ fn rewrite_piece(
             continue;
         }
         // A label behind the jump finds a trap, but one inside it would run a part of its distance.
-        let window = window.filter(|it| {
-            !stubs.surroundings.may_hide_labels || code[it.start].len() as u64 >= JUMP_BYTES
-        });
+        // Only a system call traps to avoid that. Traps cost simulated time, and a loop may pass
+        // the other sites at every turn.
+        let must_spare_labels = stubs.surroundings.may_hide_labels && matches!(site, Site::Syscall);
+        let window =
+            window.filter(|it| !must_spare_labels || code[it.start].len() as u64 >= JUMP_BYTES);
         let moved = window.clone().unwrap_or(index..index + 1);
         let (start, end) = (code[moved.start].ip(), code[moved.end - 1].next_ip());
         let Some(stub) = stubs.add(&code[moved.clone()], &sites[moved.clone()]) else { continue };

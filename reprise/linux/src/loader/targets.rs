@@ -29,6 +29,15 @@ pub(super) fn names_a_label(code: &[Instruction]) -> bool {
     code.iter().any(Instruction::is_jmp_near_indirect) && code.iter().any(names_one)
 }
 
+/// Whether a function may jump to a label that it computes from another, which it names or a call
+/// pushes. Any of its instructions may then be a target.
+pub(super) fn may_hide_labels(code: &[Instruction]) -> bool {
+    let pushes_its_address =
+        |it: &Instruction| it.is_call_near() && it.near_branch_target() == it.next_ip();
+    names_a_label(code)
+        || code.iter().any(Instruction::is_jmp_near_indirect) && code.iter().any(pushes_its_address)
+}
+
 pub(super) struct Targets {
     code: Range<u64>,
     bits: Vec<u64>,
@@ -160,22 +169,6 @@ impl Targets {
             self.bits[offset as usize / 64] |= 1 << (offset % 64);
         }
         is_code
-    }
-
-    /// Whether a function may jump to a label that it computes from another. Any of its instructions
-    /// may then be a target. This also holds for some ordinary functions, so it must only cost time.
-    pub fn may_hide_labels(&self, code: &[Instruction]) -> bool {
-        let mut jumps = code.iter().filter(|it| it.is_jmp_near_indirect()).peekable();
-        let (Some(_), [first, .., last]) = (jumps.peek(), code) else { return false };
-        let pushes_its_address =
-            |it: &Instruction| it.is_call_near() && it.near_branch_target() == it.next_ip();
-        // The base may also come from a pointer, but an interpreter's pointers are its labels.
-        let is_pointed_into = self.operands.range(first.next_ip()..last.next_ip()).next().is_some();
-        names_a_label(code)
-            || code.iter().any(pushes_its_address)
-            || is_pointed_into
-                && jumps.any(|it| it.op0_kind() == OpKind::Register)
-                && !is_interpreter(code)
     }
 
     pub fn has_entry_in(&self, range: Range<u64>) -> bool {

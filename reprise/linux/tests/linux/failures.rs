@@ -211,6 +211,19 @@ fn more_scattered_mappings_than_the_real_kernel_may_allow_are_unsupported() {
     }
 }
 
+/// A trap at each turn would take so much simulated time that the alarm goes off.
+#[test]
+fn a_compiled_loop_beside_a_computed_jump_meets_its_deadline() {
+    let mut late = Vec::new();
+    for options in [["-O2", "-pie", "-fpie"], ["-O2", "-no-pie", "-fno-pie"]] {
+        let program = Program::compile("short_loops.c", &options);
+        let cases = ["before_a_tail_call", "beside_a_named_label"].into_iter();
+        let cases = cases.filter(|case| plainly(&program, case).lines != ["done"]);
+        late.extend(cases.map(|case| (options[1], case)));
+    }
+    assert_eq!(late, []);
+}
+
 #[test]
 fn a_large_process_does_not_hold_what_it_has_freed_lazily() {
     assert_eq!(plainly(&C, "lazy_free").lines, ["0"]);

@@ -33,6 +33,8 @@ FUNCTION(label_after_a_pointer, "mov $1, %eax; mov 3f(%rip), %rcx; add $2f - 1f,
                                 "1: mov (%rdi), %eax; 2: test %eax, %eax; je 1b; ret; .pushsection .data; .balign 8; 3: .quad 1b; .popsection")
 FUNCTION(label_after_a_call, "mov $1, %eax; call 3f; 3: pop %rcx; add $2f - 3b, %rcx; jmp *%rcx\n"
                              "1: mov (%rdi), %eax; 2: test %eax, %eax; je 1b; ret")
+FUNCTION(pushed_label_before_a_call, "mov $24, %edx; call 3f; 3: pop %rcx; add $2f - 3b, %rcx; jmp *%rcx\n"
+                                     "inc %edx; 2: mov %edx, %eax; syscall; ret")
 
 // These tables read as a locked addition and a system call. The functions that hold them do not name them.
 #define TABLE(name, before, after)                                                                              \
@@ -86,7 +88,7 @@ int main(int count, char **arguments) {
     CASE(call_through_the_red_zone, NULL)
     CASE(label_in_a_waiting_loop, &word) CASE(label_before_a_call, &word) CASE(label_at_a_call, &word)
     CASE(label_at_an_exchange, &word) CASE(label_at_a_branch, &word) CASE(label_after_a_pointer, &word)
-    CASE(label_after_a_call, &word)
+    CASE(label_after_a_call, &word) CASE(pushed_label_before_a_call, &word)
     CASE(table_behind_a_pointer, NULL) CASE(table_beside_a_computed_jump, NULL) CASE(table_before_code, NULL)
     CASE(table_of_another_function, NULL) CASE(table_at_an_offset, unnamed_holder) CASE(table_at_the_end, NULL)
 }
