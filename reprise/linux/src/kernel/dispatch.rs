@@ -320,10 +320,10 @@ impl Running<'_> {
 
             // Memory.
             brk => self.brk(a),
-            mmap => self.check_mappings(0).and_then(|()| self.mmap(arguments)),
-            munmap => self.check_mappings(0).and_then(|()| self.munmap(a, b)),
-            mremap => self.check_mappings(0).and_then(|()| self.mremap(arguments)),
-            mprotect => self.check_mappings(0).and_then(|()| self.mprotect(a, b, c)),
+            mmap => self.change_mappings(|it| it.mmap(arguments)),
+            munmap => self.change_mappings(|it| it.munmap(a, b)),
+            mremap => self.change_mappings(|it| it.mremap(arguments)),
+            mprotect => self.change_mappings(|it| it.mprotect(a, b, c)),
             madvise => self.madvise(a, b, k),
             msync => self.msync(super::mmap::pages(a, b)?, k),
             mincore => self.mincore(a, b, c),

@@ -47,6 +47,18 @@ impl Kernel {
 }
 
 impl Running<'_> {
+    /// Makes a call that changes mappings, if there is room. Counts them afterwards too, so that
+    /// what it has freed is not held against other processes.
+    pub(super) fn change_mappings<T>(
+        &mut self,
+        call: impl FnOnce(&mut Self) -> Result<T, Stop>,
+    ) -> Result<T, Stop> {
+        self.check_mappings(0)?;
+        let result = call(self);
+        self.memory().count_real_mappings(0);
+        result
+    }
+
     /// Counts the current process. Says whether it may go on.
     #[cold]
     pub(super) fn check_memory(&mut self) -> bool {

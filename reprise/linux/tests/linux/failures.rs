@@ -211,6 +211,11 @@ fn more_scattered_mappings_than_the_real_kernel_may_allow_are_unsupported() {
     }
 }
 
+#[test]
+fn mappings_that_a_process_has_unmapped_do_not_count_towards_the_limit() {
+    assert_eq!(plainly(&C, "scattered_mappings_in_turn").reports, [SUCCESS]);
+}
+
 /// A trap at each turn would take so much simulated time that the alarm goes off.
 #[test]
 fn a_compiled_loop_beside_a_computed_jump_meets_its_deadline() {

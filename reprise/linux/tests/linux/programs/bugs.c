@@ -147,6 +147,14 @@ static void use_rare_feature(const char *name) {
             mmap(first + page * 8192, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
         if (IS("scattered_mappings_and_fork")) puts("mapped"), fflush(stdout), fork();
     }
+    for (int turn = 0; IS("scattered_mappings_in_turn") && turn < 5; turn++) {
+        int unmapped[2];
+        pipe(unmapped);
+        if (fork()) { read(unmapped[0], &(char){0}, 1); continue; }
+        char *all = mmap(NULL, 7000 * 8192, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        for (long page = 0; page < 7000; page++) munmap(all + page * 8192, 4096);
+        munmap(all, 7000 * 8192), write(unmapped[1], "", 1), pause();
+    }
     if (IS("foreign_address")) mmap((void *)(1L << 40), 4096, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
     if (IS("rdrand_among_constants")) ((void (*volatile)(void)){nameless})();
     if (IS("address_limit") && !setrlimit(RLIMIT_AS, &(struct rlimit){1 << 30, -1})) mmap(NULL, 1 << 30, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
