@@ -3,7 +3,7 @@
 //! connections.
 
 use super::lanes::Path;
-use super::{Failure, Gateway};
+use super::{Failure, Gateway, enqueue};
 use crate::CheckEvent;
 use crate::io::{Io, info, warning};
 use crate::protocol::Protocol;
@@ -106,8 +106,22 @@ impl Gateway {
         }
     }
 
+    /// Queues the commands that wait for replies to be read, so that they are failed with the rest.
+    fn release_clogged(&mut self, io: &mut Io<'_>, protocol: &mut Protocol) {
+        let mut clogged = Vec::new();
+        for (&conn, connection) in &mut self.connections {
+            if let Some(batch) = connection.run_out_of_time() {
+                enqueue(&mut self.paths, connection, batch);
+            } else if connection.has_unread_replies() {
+                clogged.push(conn);
+            }
+        }
+        clogged.into_iter().for_each(|conn| self.serve(io, protocol, conn, |_, _| {}));
+    }
+
     /// Fails what is in flight, what is queued, and the commands that were waiting behind those.
     fn fail_all(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, now: Instant) {
+        self.release_clogged(io, protocol);
         for path in Path::ALL {
             while let Some(in_flight) = self.paths[path.index()].take_in_flight(now, |_| true) {
                 self.give_up(io, protocol, &in_flight);

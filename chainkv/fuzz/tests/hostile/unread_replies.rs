@@ -81,3 +81,43 @@ fn a_connection_that_stays_in_use_is_not_refused_for_ever() {
     }
     assert!(rig.is_closed(conn));
 }
+
+/// Sends a pipeline of long reads while others leave their replies unread.
+fn crowded_pipeline(gets: usize) -> (Rig, ConnId) {
+    let mut rig = Rig::serving(Settings::default());
+    let conn = rig.log_in();
+    assert_eq!(rig.ask(conn, &format!("SET long {}\n", "v".repeat(VALUE_BYTES))), "+OK\r\n");
+    rig.crowd_output(true);
+    rig.send(conn, format!("INCR count\nPING\n{}", "GET long\n".repeat(gets)).as_bytes());
+    (rig, conn)
+}
+
+/// Reads all that has come at this interval, for this many times. Gives the number of replies.
+fn read_every(rig: &mut Rig, conn: ConnId, interval: Span, times: usize) -> usize {
+    let read = |_| {
+        rig.wait(interval);
+        count_replies(&rig.ask(conn, ""))
+    };
+    (0..times).map(read).sum()
+}
+
+/// When time is up, the first client's batch is under way, and the second's is paused.
+#[test]
+fn a_planned_stop_answers_every_command_though_others_leave_replies_unread() {
+    for (interval, times) in [(Span::millis(10), 1_000), (Span::secs(10), 1)] {
+        let (mut rig, conn) = crowded_pipeline(5_000);
+        rig.begin_stop();
+        let replies = read_every(&mut rig, conn, interval, times);
+        assert!(rig.has_stopped() && rig.is_closed(conn));
+        assert_eq!(replies, 5_002);
+    }
+}
+
+/// The known issue review-471.
+#[test]
+#[should_panic(expected = "it was held up")]
+fn a_fast_reader_is_not_slowed_by_others_that_leave_replies_unread() {
+    let (mut rig, conn) = crowded_pipeline(200);
+    let replies = read_every(&mut rig, conn, Span::millis(1), 1_000);
+    assert!(replies == 202, "it was held up, and had {replies} replies in a second");
+}

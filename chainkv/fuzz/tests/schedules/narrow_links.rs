@@ -299,6 +299,38 @@ fn short_commands_that_once_named_long_values_do_not_starve_later_writes() {
     assert!(written.iter().all(|&it| it >= 8), "{written:?} writes in each 2 s");
 }
 
+/// Gives the number of writes that fail while node 4 is rebuilt, after one pipeline of `SET NX` on
+/// keys that begin like this.
+fn failures_after_a_burst(prefix: &str) -> usize {
+    let mut lab = before_rebuild(60_000);
+    (0..8).for_each(|key| lab.set(0, &format!("short{key}"), "v"));
+    lab.delay(|_, _| Span::millis(50));
+    lab.start(&[4]);
+    lab.wait(Span::secs(2));
+    let pipeline: Vec<_> = (0..500).map(|it| format!("SET {prefix}{} new NX", it % 8)).collect();
+    lab.send(0, &pipeline.join("\r\n"));
+    let write = |it: usize| {
+        lab.wait(Span::millis(100));
+        lab.send(it % 4, &format!("SET own{} {}", it % 8, "v".repeat(15_000)))
+    };
+    let conns: Vec<_> = (0..160).map(write).collect();
+    lab.wait(Span::secs(5));
+    conns.into_iter().filter(|&conn| lab.reply(conn).is_none_or(|it| it != "+OK")).count()
+}
+
+#[test]
+fn short_commands_that_once_named_short_values_make_no_later_write_fail() {
+    assert_eq!(failures_after_a_burst("short"), 0);
+}
+
+/// The known issue review-470.
+#[test]
+#[should_panic(expected = "writes failed")]
+fn short_commands_that_once_named_long_values_make_no_later_write_fail() {
+    let failures = failures_after_a_burst("0");
+    assert!(failures == 0, "{failures} writes failed");
+}
+
 #[test]
 fn a_sound_node_gains_however_slowly_it_copies() {
     assert!(gains_with_chunks_of(1 << 10), "it falls further behind");

@@ -155,7 +155,7 @@ impl Connection {
     }
 
     /// Whether its next commands wait until it has read more of its replies.
-    fn has_unread_replies(&self) -> bool {
+    pub(super) fn has_unread_replies(&self) -> bool {
         self.unread.is_clogged()
     }
 
@@ -178,6 +178,13 @@ impl Connection {
         let deadline = io.host.now() + Span::millis(settings.request_timeout_ms);
         self.waiting.as_mut().expect("a paused batch is unanswered").deadline = deadline;
         self.paused.take().map(|batch| Batch { deadline, ..batch })
+    }
+
+    /// For the end of a planned stop: its commands no longer wait for other clients to read. Gives the
+    /// paused batch.
+    pub(super) fn run_out_of_time(&mut self) -> Option<Batch> {
+        self.unread.is_out_of_time = true;
+        self.paused.take()
     }
 
     /// Drops the commands that a stuck client has just sent, if there is no room for them.

@@ -43,6 +43,8 @@ pub(super) struct Unread {
     caught_up_at: Option<Instant>,
     /// Since when it has had none, and has sent nothing.
     quiet_since: Option<Instant>,
+    /// Whether a planned stop is out of time, so that commands cannot wait for others to make room.
+    pub(super) is_out_of_time: bool,
 }
 
 impl Unread {
@@ -79,7 +81,7 @@ impl Unread {
     /// Whether commands must wait, if there are any.
     pub(super) fn check(&mut self, io: &mut Io<'_>, conn: ConnId, has_commands: bool) -> bool {
         let unsent = if has_commands { io.host.unsent(conn) } else { 0 };
-        let is_short = io.host.is_short_of_unsent_room();
+        let is_short = !self.is_out_of_time && io.host.is_short_of_unsent_room();
         if unsent < if is_short { UNREAD_BYTES_MAX_WHEN_SHORT } else { UNREAD_BYTES_MAX } {
             (self.clog, self.stuck_for) = (None, Span::ZERO);
             return false;
