@@ -29,3 +29,6 @@ In `reprise/farm/tests/database/late_answers.rs`: `a_spooled_update_that_is_over
 ## Cost
 
 Two new fields in a campaign's progress, each with an entry for such a lease. A hunt that fails anyway can now finish without a failure that a proxy blocks and that does not repeat. Only the logs of the coordinator and the worker then tell of it.
+
+**Review.** On PostgreSQL, 18 failing hunts ran under 181 kills, stops, pauses and wiped disks. No failure was doubled, the twelve with a range of seeds listed just what a local hunt does, and every audit passed.
+A failing hunt finished after one wait of 45 s while one or three living workers went on saying that they owed failures. A full disk was not tried. A debt for a failure that has arrived is still possible: see the review of review-411. The existing tests are unchanged.

@@ -22,3 +22,6 @@ If the lease expires even so, [the next heartbeat](bug-review-411-heartbeat-hid-
 
 One small request a second from a worker that holds a failure and is kept waiting. An answer is acted on only when the heartbeat under way has ended.
 Such a hunt is slow to end with its error: six rounds of 6 s for each coordinator, and then 45 s.
+
+**Review.** The original case no longer passed: the hunt was still waiting after 150 s. The fix misses the spool of a worker that was restarted, which is sent with no such heartbeats.
+With a lease life of 5 s and two coordinators that hunt passed, with its warning. With the default life, and two or four, it did not. That is review-486, which bba2e3ed has too. The changes to existing tests weaken nothing.

@@ -22,3 +22,7 @@ A heartbeat that its failure has overtaken changes nothing, since the lease is n
 
 Exchanges have a new field, `unsent`, which an older coordinator ignores. A proxy that looks for that field can tell these heartbeats from others, and if it refuses them the worker is cut off, as in review-farm-9.
 If the worker dies with its spool after such a heartbeat, the campaign ends with an error.
+
+**Review.** The original case exits with 2. But a heartbeat that its failure has overtaken does raise a debt, if the failure was recorded while the lease was open, and the lease then expired.
+So a slow answer and then a stalled link made a hunt whose one failure was ignored, and on record, exit with 2, in 4 of 4 tries. bba2e3ed exits with 0. That is review-485.
+Seven hunts with ignored failures all passed, with the right counts, under 67 kills and pauses of workers and coordinators.

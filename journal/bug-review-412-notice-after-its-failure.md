@@ -21,3 +21,5 @@ Nor is a failure that was still in an executor's pipe when its lease ended, whic
 ## Cost
 
 A new field in a campaign's progress, with one number for each such lease.
+
+**Review.** The original case now ends as complete, with its failure listed once. No fault was found in this fix.

@@ -16,3 +16,5 @@ A package's `tests`, `examples`, `benches` and `src/bin` are not watched.
 
 ## Cost
 A build script that lists one of those four in the real tree misses an added file, as it did before review-383. The known issue review-174 says so.
+
+**Review.** The original case now builds: a patch that changes a source file and adds one to `tests/`, `examples/`, `benches/` or `docs/`. Nothing else was tried.
