@@ -14,6 +14,7 @@ on_both_databases!(
     a_campaign_waits_for_a_failure_that_a_worker_owes_and_does_not_pass_without_it,
     a_failure_can_be_owed_under_a_lease_that_has_expired,
     a_notice_that_comes_after_its_failure_is_ignored_unless_more_are_owed,
+    a_worker_can_take_a_late_heartbeat_back_but_not_a_notice,
     a_spooled_update_that_is_overtaken_leaves_nothing_owed,
     a_failure_that_is_lost_with_its_worker_does_not_break_a_campaign_that_fails_anyway,
     a_pass_that_agrees_with_the_record_changes_nothing,
@@ -263,6 +264,32 @@ fn a_notice_that_comes_after_its_failure_is_ignored_unless_more_are_owed(databas
         let status = farm.status(id);
         assert_eq!(status.ending == Some(Ending::Complete), !owes_more, "{status:?}");
         assert_eq!(farm.failing(id), [0]);
+        (0..3).for_each(|_| farm.round(&mut others));
+    }
+}
+
+fn a_worker_can_take_a_late_heartbeat_back_but_not_a_notice(database: TestDatabase) {
+    let (mut farm, mut others) = (Farm::on(database), fake_workers(1, always));
+    for is_owing in [false, true] {
+        let id = farm.submit_with("ann", "0..1", ignore_all);
+        let mut stalled = FakeWorker::new("stalled", always);
+        farm.talk(&mut stalled);
+        farm.pass(2 * LEASE_LIFE);
+        let nothing_left = Exchange { want: 0, ..stalled.exchange() };
+        let leases = nothing_left.holding.clone();
+        let heartbeat = Exchange { unsent: leases.clone(), ..nothing_left.clone() };
+        let notice = Exchange { owing: leases, ..heartbeat.clone() };
+        farm.db.exchange(&[&heartbeat]).unwrap();
+        if is_owing {
+            farm.db.exchange(&[&notice]).unwrap();
+        }
+        farm.db.exchange(&[&nothing_left]).unwrap();
+        while !farm.status(id).finished {
+            (0..4).for_each(|_| farm.round(&mut others));
+            farm.pass(Duration::from_secs(60));
+        }
+        let status = farm.status(id);
+        assert_eq!(status.ending == Some(Ending::Complete), !is_owing, "{status:?}");
         (0..3).for_each(|_| farm.round(&mut others));
     }
 }

@@ -75,6 +75,9 @@ pub struct Progress {
     /// not finish without those.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub failures_owed: Vec<(LeaseId, i64)>,
+    /// Those of them that only a heartbeat has told of. Its failure may have been recorded already.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub failures_in_doubt: BTreeSet<LeaseId>,
     /// The leases whose last failure has come from a spool. A notice for one is out of date.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub failures_paid: BTreeSet<LeaseId>,
@@ -190,6 +193,7 @@ impl Progress {
             failed_ahead: RangeSet::new(),
             passed_ahead: RangeSet::new(),
             failures_owed: Vec::new(),
+            failures_in_doubt: BTreeSet::new(),
             failures_paid: BTreeSet::new(),
             last_failures: BTreeMap::new(),
             failures_refused: BTreeSet::new(),

@@ -34,7 +34,9 @@ impl Database {
             let told = exchanges.iter().flat_map(|exchange| {
                 exchange.holding.iter().copied().filter(|lease| !exchange.unsent.contains(lease))
             });
-            tx.stop_awaiting(told.filter(|lease| !were_open.contains(lease)));
+            let told = Vec::from_iter(told.filter(|lease| !were_open.contains(lease)));
+            tx.withdraw_heartbeats(&told);
+            tx.stop_awaiting(told.into_iter());
             for ((worker, _), exchange) in recorded.iter().zip(exchanges) {
                 tx.note_paid_failures(worker, exchange, &unrecorded)?;
                 tx.note_owed_failures(worker, exchange)?;

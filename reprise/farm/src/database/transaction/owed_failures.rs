@@ -27,6 +27,7 @@ impl Transaction<'_> {
         let given_up = Vec::from_iter(given_up);
         let claimed = exchange.owing.iter().chain(given_up.iter().copied());
         let mut owed = self.closed_leases(worker, claimed)?;
+        let claimed = BTreeSet::from_iter(owed.iter().map(|it| it.0));
         // A heartbeat may be overtaken by its failure, but then the lease is no longer awaited.
         let unsent = exchange.unsent.iter().filter(|id| !self.leases.contains_key(id));
         let unsent = Vec::from_iter(unsent);
@@ -45,12 +46,30 @@ impl Transaction<'_> {
             if given_up.contains(&&lease) {
                 self.campaigns.row(id).failures_refused.insert(lease);
             }
+            if claimed.contains(&lease) {
+                self.campaigns.row(id).failures_in_doubt.remove(&lease);
+            } else if !is_noted {
+                self.campaigns.row(id).failures_in_doubt.insert(lease);
+            }
             if !is_noted {
                 tracing::warn!(lease = lease.0, campaign = %id, worker.name, "a failure is owed");
                 self.campaigns.row(id).failures_owed.push((lease, self.now));
             }
         }
         Ok(())
+    }
+
+    /// Forgets what heartbeats said of these leases, whose workers have nothing left to send.
+    pub(super) fn withdraw_heartbeats(&mut self, leases: &[LeaseId]) {
+        for lease in leases {
+            let mut campaigns = self.campaigns.iter();
+            let doubting = campaigns.find(|(_, it)| it.failures_in_doubt.contains(lease));
+            if let Some(id) = doubting.map(|(&id, _)| id) {
+                let progress = self.campaigns.row(id);
+                progress.failures_in_doubt.remove(lease);
+                progress.failures_owed.retain(|(owed, _)| owed != lease);
+            }
+        }
     }
 
     /// Notes the leases whose last failures have come from a spool. Those travel apart from the
