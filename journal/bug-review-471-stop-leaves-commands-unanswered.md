@@ -1,6 +1,6 @@
 # review-471: while others left replies unread, a planned stop closed a pipeline with commands unanswered
 
-The unanswered commands are fixed. That a fast reader is slowed meanwhile is open.
+The unanswered commands are fixed, but for those of [review-490](bug-review-490-stop-closes-long-pipeline.md). That a fast reader is slowed meanwhile is open.
 
 ## How it showed
 Found by the reviewer of review-441. The fixes of that and of review-360 caused it. Six clients left 300 long replies unread. A seventh sent an `INCR` and 5,000 `GET` of 60 KB, and read at once.
@@ -26,3 +26,7 @@ On real processes the first case now has a reply to every command, three times o
 ## Cost
 The last errors of a stop may use up the room for output, and the client with most unread is then cut off, a tick before the process ends.
 As before, commands that wait behind 16 MiB of unread replies at that time get no answer.
+
+**Review.** The original script holds. Pipelines that mix long reads with `INCR`, `PING`, transactions or 30,000 short reads had a reply to every command, and each counter matched its acknowledged writes.
+With 500 more clients that read nothing, the node still exited within 10 s. But a pipeline that goes on with over 1 MiB of writes, or thousands of `PING`, is still closed with commands unanswered,
+where bba2e3ed answers all ([review-490](bug-review-490-stop-closes-long-pipeline.md), open).

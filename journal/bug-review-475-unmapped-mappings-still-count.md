@@ -14,3 +14,6 @@ They are also counted after `mmap`, `munmap`, `mremap` and `mprotect`.
 
 ## Cost
 Each of those calls takes one more pass over its process's protected ranges.
+
+**Review.** The original script holds. So does the same run when the mappings are ended by `mprotect`, `MAP_FIXED`, `mremap`, `exec`, an exit or SIGKILL, and it is still `unsupported` if the nodes keep them.
+Those that `brk` frees still count, though bba2e3ed passes that run ([review-492](bug-review-492-shrunk-heap-still-counts.md), open).

@@ -18,3 +18,9 @@ Every other site chooses between a jump and a trap as at bba2e3ed.
 ## Cost
 Most of review-223 is open again, as at bba2e3ed: four of its cases became expected failures. They compute a label just beside a preemption point, which is far rarer than these loops.
 In a function that names one of its labels, an inline system call may still trap where bba2e3ed's did not. Trace hashes change for programs that took the traps.
+
+**Review.** The original script holds, also with `-static`. Loops before a tail call, with atomics in a `switch`, with computed labels and around `snprintf` take the simulated time that they did at bba2e3ed, in six builds with gcc and clang.
+The inline system calls that still trap can change a verdict, where bba2e3ed is right ([review-491](bug-review-491-inline-calls-trap.md), open).
+A second reader checked the changes to `conformance.rs`. They are less strict, as the cost above says: four cases that had to pass no longer have to, because their fix was undone and not because they were wrong.
+The expected failure demands only that `label_at_a_branch` fails, and ends before the build at a fixed address, so it would not notice a change in those four. The two old cases at a system call are checked as before, and the third is new.
+Run one by one, in both kinds of build, those three give Linux's answer and crash on bba2e3ed. The other five crash on both.
