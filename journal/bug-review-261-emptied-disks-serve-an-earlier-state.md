@@ -44,7 +44,7 @@ The simulator's checks are unchanged. They already took a disk that gave its dat
 
 ## Cost
 Availability. With fewer than three voters, the cluster waits for `recover` if emptied, wiped and restored disks are three together. So it waits if a recovered chain of three loses a disk before two absent nodes with dropped data have rejoined,
-and if two disks are wiped while a third is being rebuilt for lack of room. No single failure of a whole chain leads there.
+and if two disks are wiped while a third is being rebuilt for lack of room. No single failure of a whole chain leads there, but the audit's random faults [met the second case](bug-audit-5-refilled-disk-stays-blank.md).
 If the wiped node has copied the dropped history meanwhile, it restarts at the first order, and a second is needed.
 Like any blank disk, an emptied one cannot be backed up or recovered from until it has rejoined. No format or message changes.
 

@@ -129,6 +129,18 @@ fn that_disk_counts_again_once_it_has_been_in_a_chain() {
     assert_nothing_is_lost(&mut lab);
 }
 
+/// The known issue audit-5.
+#[test]
+#[should_panic(expected = "no chain of")]
+fn that_disk_counts_again_once_it_holds_more_than_it_deleted() {
+    let mut lab = after_deletion();
+    lab.split(&[&ALL]);
+    lab.until(|lab| lab.field(4, "checkpoint_index") != "0");
+    lab.wipe(&[0, 1]);
+    lab.start(&[0, 1, 2, 3]);
+    assert_nothing_is_lost(&mut lab);
+}
+
 #[test]
 fn no_recovery_goes_on_from_that_disk_alone() {
     let mut lab = after_deletion();

@@ -146,6 +146,18 @@ fn heartbeats_do_not_wait_for_a_request_that_gets_no_answer() {
     assert!(story.refused.load(SeqCst) < 8, "the request had been given up first");
 }
 
+/// The known issue review-486.
+#[test]
+#[should_panic(expected = "had been given up first")]
+fn nor_do_those_for_the_spool_of_a_dead_worker() {
+    let mut story = Story::new();
+    drop(story.work(503, |body| has_failure(body) || has(body, r#""owing""#)));
+    // It gets no lease of its own, however late it starts.
+    let _heir = story.work(NO_ANSWER, |body| has_failure(body) || has(body, r#""holding":[]"#));
+    wait_until(|| story.heard.load(SeqCst) > 0 || story.refused.load(SeqCst) >= 2);
+    assert!(story.heard.load(SeqCst) > 0, "a try had been given up first");
+}
+
 #[test]
 fn a_heartbeat_that_comes_after_its_lease_has_expired_keeps_the_campaign_from_passing() {
     static IS_CUT_OFF: AtomicBool = AtomicBool::new(false);
