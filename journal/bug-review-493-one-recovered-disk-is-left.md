@@ -3,7 +3,7 @@
 Found by a guided hunt of the clean store, on c5e7e733.
 
 ## How it showed
-`liveness` failed. Two nodes crashed with an entry that had not committed, and the other three were recovered and served. Two of those then found damage and started blank, just as the absent nodes returned.
+`liveness` failed in 9 of 227,103 short runs. In the shrunk one, two nodes crashed with an entry that had not committed, and the other three were recovered and served. Two of those then found damage and started blank, just as the absent nodes returned.
 The blank nodes copied the one recovered disk, the absent nodes kept their own history, and no chain formed. Nothing was lost. The plan fails in the same way on bba2e3ed.
 
 ## Cause
