@@ -66,6 +66,11 @@ pub trait Host: Instruments {
         0
     }
 
+    /// Asks for one call of [`Node::drained`](crate::Node::drained), once at most this many bytes
+    /// are [unsent](Host::unsent), even if that is so already. This replaces any earlier request for
+    /// the connection, and lapses when that is closed.
+    fn watch_unsent(&mut self, _conn: ConnId, _bytes: usize) {}
+
     /// Lets all connections together have this many [unsent](Host::unsent) bytes, if that is over
     /// 128 MiB. Beyond the limit, the one that has most is cut off.
     fn raise_unsent_max(&mut self, _bytes: usize) {}

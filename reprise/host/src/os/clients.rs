@@ -20,8 +20,9 @@ const PAUSE_BYTES: usize = 16 << 20;
 const TOTAL_BYTES: usize = 128 << 20;
 /// A client that takes none of its output for this long is cut off.
 const STALL: Span = Span::secs(30);
-/// Output that has not moved for this long is tried again when the node asks about it.
-const RETRY_AFTER: Span = Span::millis(100);
+/// The kernel reports room only once a third of its buffer is free, which may be a megabyte. Until
+/// then a slow reader would look like one that is stuck, so waiting output is also tried this often.
+const RETRY_GAP: Span = Span::millis(100);
 /// How long the input of a closed connection is drained. Closing a socket that has unread input
 /// resets it, and the client could lose the last reply.
 const LINGER: Span = Span::secs(2);
@@ -40,6 +41,8 @@ struct Client {
     /// Input that was read before the connection was known to be a stream.
     early_input: BytesMut,
     output: BytesMut,
+    /// The node is to be told once `output` is this short.
+    watched: Option<usize>,
     /// When output last began to wait, or moved.
     progress_at: Instant,
     /// When input last arrived, or was let in again.
@@ -67,6 +70,10 @@ impl Client {
         self.closed && self.peer.is_none() && self.stream.is_handshaking()
     }
 
+    fn has_drained(&self) -> bool {
+        !self.closed && self.watched.is_some_and(|bytes| self.output.len() <= bytes)
+    }
+
     fn can_read(&self) -> bool {
         let is_paused = self.peer.is_some() && self.output.len() >= PAUSE_BYTES;
         let wanted = self.closed || (self.reading && !is_paused);
@@ -84,7 +91,7 @@ pub struct Clients {
     open: BTreeMap<ConnId, Client>,
     open_max: usize,
     next: ConnId,
-    /// Connections that may have input to take.
+    /// Connections that may have input to take, or may have drained.
     to_read: BTreeSet<ConnId>,
     /// Those of them that have yet to be read from in this round.
     round: BTreeSet<ConnId>,
@@ -94,6 +101,7 @@ pub struct Clients {
     broken: BTreeSet<ConnId>,
     /// Closed connections that have nothing left to send, or were turned away in their handshake.
     lingering: BTreeSet<ConnId>,
+    retried_at: Instant,
     output_bytes: usize,
     pub output_bytes_max: usize,
 }
@@ -113,6 +121,7 @@ impl Clients {
             to_flush: BTreeSet::new(),
             broken: BTreeSet::new(),
             lingering: BTreeSet::new(),
+            retried_at: clock::now(),
             output_bytes: 0,
             output_bytes_max: TOTAL_BYTES,
         }
@@ -193,6 +202,7 @@ impl Clients {
             peer,
             early_input,
             output: BytesMut::new(),
+            watched: None,
             progress_at: clock::now(),
             received_at: clock::now(),
             came_with_end: false,
@@ -266,16 +276,21 @@ impl Clients {
     }
 
     /// A client that has been cut off must not look like one that is keeping up.
-    pub fn unsent(&mut self, conn: ConnId) -> usize {
-        let Some(client) = self.open.get_mut(&conn) else { return usize::MAX };
-        // The kernel reports room only once a third of its buffer is free, which may be a megabyte.
-        // Until then a slow reader would look like one that is stuck, so try without waiting.
-        let is_blocked = client.peer.is_none() && !client.output.is_empty();
-        if is_blocked && clock::now().since(client.progress_at) >= RETRY_AFTER {
-            client.stream.writable = true;
-            self.to_flush.insert(conn);
+    pub fn unsent(&self, conn: ConnId) -> usize {
+        self.open.get(&conn).map_or(usize::MAX, |client| client.output.len())
+    }
+
+    pub fn watch_unsent(&mut self, conn: ConnId, bytes: usize) {
+        let Some(client) = self.open.get_mut(&conn) else { return };
+        client.watched = Some(bytes);
+        if client.has_drained() {
+            self.to_read.insert(conn);
         }
-        client.output.len()
+    }
+
+    pub fn take_drained(&mut self, conn: ConnId) -> bool {
+        let client = self.open.get_mut(&conn).filter(|client| client.has_drained());
+        client.and_then(|client| client.watched.take()).is_some()
     }
 
     pub fn is_short_of_room(&self) -> bool {
@@ -319,7 +334,20 @@ impl Clients {
         closed.any(|it| it.is_behind || !it.output.is_empty())
     }
 
-    pub fn flush(&mut self) {
+    fn retry_blocked(&mut self, now: Instant) {
+        self.retried_at = now;
+        for (&conn, client) in &mut self.open {
+            if client.peer.is_none() && !client.output.is_empty() {
+                client.stream.writable = true;
+                self.to_flush.insert(conn);
+            }
+        }
+    }
+
+    pub fn flush(&mut self, now: Instant) {
+        if self.output_bytes > 0 && now.since(self.retried_at) >= RETRY_GAP {
+            self.retry_blocked(now);
+        }
         while let Some(conn) = self.to_flush.pop_first() {
             let Some(client) = self.open.get_mut(&conn) else { continue };
             let queued = client.output.len();
@@ -341,7 +369,7 @@ impl Clients {
             if client.output.len() < queued && (finished || !client.output.is_empty()) {
                 client.progress_at = clock::now();
             }
-            if client.can_read() {
+            if client.can_read() || client.has_drained() {
                 self.to_read.insert(conn);
             }
         }

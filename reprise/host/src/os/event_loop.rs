@@ -144,6 +144,9 @@ impl<N: Node> EventLoop<N> {
         let share_ends = clock::now() + CLIENTS_SHARE;
         host.clients.begin_round();
         while let Some(conn) = host.clients.next_in_round() {
+            if host.clients.take_drained(conn) {
+                node.drained(host, conn);
+            }
             let buffer = &mut buffer[..HEADROOM + CLIENT_READ_BYTES];
             if let Some(event) = host.clients.read(conn, buffer) {
                 node.handle(host, event);

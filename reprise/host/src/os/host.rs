@@ -50,8 +50,9 @@ impl RealHost {
 
     /// Hands queued output to the kernel. Peers come first, since other nodes wait on them.
     pub fn flush(&mut self) {
-        self.outbound.flush(&self.registry, clock::now());
-        self.clients.flush();
+        let now = clock::now();
+        self.outbound.flush(&self.registry, now);
+        self.clients.flush(now);
     }
 }
 
@@ -101,6 +102,10 @@ impl Host for RealHost {
 
     fn unsent(&mut self, conn: ConnId) -> usize {
         self.clients.unsent(conn)
+    }
+
+    fn watch_unsent(&mut self, conn: ConnId, bytes: usize) {
+        self.clients.watch_unsent(conn, bytes);
     }
 
     fn raise_unsent_max(&mut self, bytes: usize) {

@@ -54,6 +54,12 @@ impl Node for ScriptedNode {
             Event::JobDone(output) => self.tell(host, output.downcast::<String>().unwrap()),
         }
     }
+
+    fn drained(&mut self, host: &mut dyn Host, conn: ConnId) {
+        assert!(self.input.contains_key(&conn));
+        let unsent = host.unsent(conn);
+        self.tell(host, format!("drained to {unsent}"));
+    }
 }
 
 impl ScriptedNode {
@@ -76,6 +82,7 @@ impl ScriptedNode {
             ["say", word] => answer = word.into(),
             ["tell", word] => self.tell(host, word),
             ["pour", length] => host.write(conn, &pattern(number(length))),
+            ["watch", bytes] => host.watch_unsent(conn, number(bytes)),
             ["mute"] => {
                 self.muted.push(conn);
                 host.set_reading(conn, false);
