@@ -29,7 +29,8 @@ pub struct Fault {
     /// Varies this fault's own draws, such as which sectors tear or which messages are lost.
     #[serde(default, skip_serializing_if = "is_default")]
     pub salt: u32,
-    /// Places a timed `crash` or `power_loss` exactly. Other faults ignore it.
+    /// Places a timed `crash` or `power_loss` exactly, or names the call that a `sync_failure`,
+    /// `read_error` or `write_error` fails. Other faults ignore it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub crash_point: Option<CrashPoint>,
     /// Unsynced changes that always survive this `power_loss`, by their index from zero in the list
@@ -55,7 +56,7 @@ impl Fault {
 pub struct CrashPoint {
     /// The fault waits for this sync, creation, rename or removal, and fires just before it. The
     /// call is spelled as in a trace, with `#` for each number, or is [`CrashPoint::ANY_CALL`].
-    /// Without one, the fault fires at once.
+    /// Without one, the fault fires at once. An I/O error may name any call that it can fail.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub before: Option<String>,
     /// How many such calls it lets pass first.
@@ -68,8 +69,13 @@ pub struct CrashPoint {
 }
 
 impl CrashPoint {
-    /// Matches every sync, creation, rename and removal.
+    /// Matches every sync, creation, rename and removal or, for an I/O error, all that it can fail.
     pub const ANY_CALL: &str = "*";
+
+    /// The point before whichever call follows the next `skip`.
+    pub fn after_calls(skip: u32) -> CrashPoint {
+        CrashPoint { before: Some(CrashPoint::ANY_CALL.into()), skip, unsynced: Vec::new() }
+    }
 }
 
 /// What a power loss does to one unsynced change.
@@ -224,9 +230,11 @@ pub enum Action {
     JobStall,
     /// The target's next sync fails, and its dirty pages are marked clean without being written.
     SyncFailure,
-    /// The target's next read of a file fails. A later read of the same bytes succeeds.
+    /// The target's next read of a file fails. A later read of the same bytes succeeds. With a
+    /// crash point it can fail any call that changes nothing, such as an open or a listing.
     ReadError,
-    /// The target's next write to a file fails, and changes nothing.
+    /// The target's next write to a file fails, and changes nothing. With a crash point it can fail
+    /// any other change too, such as a resize or a rename.
     WriteError,
     /// Calls that would grow the target's disk fail.
     DiskFull,

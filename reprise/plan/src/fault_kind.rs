@@ -87,6 +87,13 @@ fault_kinds! {
     Buggify = "buggify",
 }
 
+impl FaultKind {
+    /// Whether it fails one disk call, which a [`CrashPoint`](crate::CrashPoint) may name.
+    pub fn is_io_error(self) -> bool {
+        matches!(self, FaultKind::SyncFailure | FaultKind::ReadError | FaultKind::WriteError)
+    }
+}
+
 /// Kinds sort by name, so reordering the list above does not change what a seed means.
 impl Ord for FaultKind {
     fn cmp(&self, other: &FaultKind) -> Ordering {

@@ -34,6 +34,14 @@ pub(super) fn errno(error: PathError) -> Errno {
     }
 }
 
+/// What a look-up found. A disk that fails must not pass for one that lacks the name.
+pub(super) fn found<T>(result: std::result::Result<T, PathError>) -> Result<Option<T>> {
+    match result {
+        Err(error @ PathError::Disk(_)) => Err(errno(error)),
+        result => Ok(result.ok()),
+    }
+}
+
 /// The absolute path that `path` names from a directory.
 pub(super) fn join(directory: &str, path: &str) -> String {
     let start = if path.starts_with('/') { "" } else { directory };
@@ -132,7 +140,7 @@ impl Kernel {
             Err(_)
                 if flags & O_CREAT != 0
                     && path.starts_with("/dev/shm/")
-                    && self.io.tree.stat("/dev/shm").is_err() =>
+                    && found(self.io.tree.stat("/dev/shm"))?.is_none() =>
             {
                 return unsupported("a file in /dev/shm");
             }
@@ -227,7 +235,7 @@ impl Kernel {
         if flags & !libc::RENAME_NOREPLACE != 0 {
             return Err(Stop::Refused(EINVAL));
         }
-        if flags != 0 && self.io.tree.stat(&to).is_ok() {
+        if flags != 0 && found(self.io.tree.stat(&to))?.is_some() {
             return fail(EEXIST);
         }
         self.io.tree.rename(&from, &to).map_err(errno)?;
@@ -303,8 +311,8 @@ impl Kernel {
         Ok(path.len() as u64)
     }
 
-    fn list(&self, path: &str) -> Vec<(String, u64, bool)> {
-        let on_disk = self.io.tree.list(path).unwrap_or_default();
+    fn list(&self, path: &str) -> Result<Vec<(String, u64, bool)>> {
+        let on_disk = found(self.io.tree.list(path))?.unwrap_or_default();
         let mut entries: Vec<_> =
             on_disk.into_iter().map(|(name, it)| (name, it.inode + 1, it.is_directory)).collect();
         let others = self.image.list(path).chain([(".", true), ("..", true)]);
@@ -318,14 +326,14 @@ impl Kernel {
             entries
                 .sort_by_cached_key(|(name, ..)| (name != "." && name != "..").then(|| hash(name)));
         }
-        entries
+        Ok(entries)
     }
 
     pub fn getdents(&mut self, descriptor: i32, out: u64, room: u32) -> Answer {
         const HEADER_BYTES: usize = 19;
         let id = self.object_of(descriptor)?;
         let Kind::Directory(directory) = &self.io.objects[id].kind else { return fail(ENOTDIR) };
-        let fresh = directory.entries.is_none().then(|| self.list(&directory.path));
+        let fresh = directory.entries.is_none().then(|| self.list(&directory.path)).transpose()?;
         let Kind::Directory(OpenDirectory { entries, position, .. }) = self.io.kind(id) else {
             return fail(ENOTDIR);
         };

@@ -237,7 +237,7 @@ impl Kernel {
 
     fn connect_unix(&mut self, id: ObjectId, name: &str) -> Answer {
         let name = self.absolute_name(name);
-        if name.starts_with('/') && self.io.tree.stat(&name).is_err() {
+        if name.starts_with('/') && super::paths::found(self.io.tree.stat(&name))?.is_none() {
             return fail(ENOENT);
         }
         self.check_permission(

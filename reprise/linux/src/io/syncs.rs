@@ -93,7 +93,7 @@ impl Kernel {
                 answer = fail(errno(error));
                 file.metadata().inspect(|it| self.sync_failures(it.inode).count());
             }
-            let entries = self.io.tree.list(&path).unwrap_or_default();
+            let entries = super::paths::found(self.io.tree.list(&path))?.unwrap_or_default();
             paths.extend(entries.iter().map(|(name, _)| super::paths::join(&path, name)));
         }
         answer

@@ -14,16 +14,20 @@ use reprise_plan::CrashPoint;
 
 /// A fault that waits for a call, and how many such calls it has yet to let pass.
 pub(crate) struct AwaitedCall {
-    fault: usize,
-    call: String,
-    skip: u32,
+    pub fault: usize,
+    pub call: String,
+    pub skip: u32,
+}
+
+impl AwaitedCall {
+    /// Counts a call, and returns whether it is the one.
+    pub(super) fn is_reached_by(&mut self, call: &str) -> bool {
+        (self.call == call || self.call == CrashPoint::ANY_CALL)
+            && self.skip.checked_sub(1).map(|fewer| self.skip = fewer).is_none()
+    }
 }
 
 impl Drive {
-    pub fn await_call(&mut self, fault: usize, call: &str, skip: u32) {
-        self.instructions.awaited_call = Some(AwaitedCall { fault, call: call.into(), skip });
-    }
-
     /// Comes before a sync or a change of names. The process may die here. Returns whether there is
     /// anything to report.
     #[inline]
@@ -34,18 +38,11 @@ impl Drive {
     }
 
     fn reach_named_call(&mut self, call: String) -> bool {
-        let matches = |it: &mut AwaitedCall| it.call == call || it.call == CrashPoint::ANY_CALL;
-        if let Some(awaited) = self.instructions.awaited_call.take_if(matches) {
-            match awaited.skip.checked_sub(1) {
-                Some(skip) => {
-                    self.instructions.awaited_call = Some(AwaitedCall { skip, ..awaited })
-                }
-                None => {
-                    self.report.reached_crash_point = Some(awaited.fault);
-                    self.cut();
-                    return true;
-                }
-            }
+        if let Some(awaited) = self.instructions.awaited_call.take_if(|it| it.is_reached_by(&call))
+        {
+            self.report.reached_crash_point = Some(awaited.fault);
+            self.cut();
+            return true;
         }
         if self.device_faults.reports_points {
             let point = self.files.point(&call);
@@ -82,7 +79,7 @@ impl FileSystem {
 }
 
 /// Puts `#` for each number, whether decimal or hexadecimal.
-fn without_numbers(call: &str) -> String {
+pub(super) fn without_numbers(call: &str) -> String {
     let mut result = String::with_capacity(call.len());
     for piece in call.split_inclusive(|it: char| !it.is_ascii_alphanumeric()) {
         let word = piece.trim_end_matches(|it: char| !it.is_ascii_alphanumeric());

@@ -55,6 +55,8 @@ pub(crate) struct DeviceFaults {
     pub failing_sync: Option<usize>,
     pub failing_read: Option<usize>,
     pub failing_write: Option<usize>,
+    /// The I/O errors that wait for particular calls.
+    pub aimed_errors: Vec<(reprise_plan::FaultKind, super::AwaitedCall)>,
     pub misdirecting: Option<usize>,
     /// Whether a watcher wants [`Report::points`].
     pub reports_points: bool,

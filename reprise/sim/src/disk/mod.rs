@@ -10,6 +10,7 @@ mod contents;
 mod crash_points;
 mod damage;
 mod drive;
+mod errors;
 mod filesystem;
 mod image;
 mod inode;
@@ -25,8 +26,10 @@ mod tree_mount;
 mod tree_tests;
 
 pub(crate) use contents::Holders;
+pub(crate) use crash_points::AwaitedCall;
 pub(crate) use damage::StrayWrite;
 pub(crate) use drive::{Drive, Impact, Report, SyncPoint, sync_error};
+pub(crate) use errors::error_for;
 pub(crate) use filesystem::FileSystem;
 pub(crate) use mount::Mount;
 pub(crate) use power_loss::{DiskPromises, PowerCut};

@@ -137,7 +137,7 @@ impl Mount {
 
     /// Makes one call. `work` returns the result, and a hash of all that went in and came out.
     #[inline]
-    pub(super) fn call<T, E: Display>(
+    pub(super) fn call<T, E: Display + From<DiskError>>(
         &self,
         impact: Impact,
         describe: impl Fn() -> String,
@@ -154,7 +154,10 @@ impl Mount {
         if impact > Impact::Read && waits {
             self.set_now(drive.wait_out_stall(before));
         }
-        self.record(&mut drive, before, impact, describe, work)
+        self.record(&mut drive, before, impact, &describe, |drive, content| {
+            drive.meet_errors(&describe)?;
+            work(drive, content)
+        })
     }
 
     /// Does the work of a call that began at `before`, and hashes and traces it.

@@ -3,7 +3,7 @@
 use super::Expansion;
 use crate::Rng;
 use crate::profile::{FaultRule, Range};
-use reprise_plan::{Action, Chance, FaultKind, NodeId, Pick, Span, Target};
+use reprise_plan::{Action, Chance, CrashPoint, FaultKind, NodeId, Pick, Span, Target};
 
 impl Expansion<'_> {
     /// A fault of this kind that concerns `victim`, and perhaps other nodes too.
@@ -89,6 +89,13 @@ impl Expansion<'_> {
         (target, action)
     }
 
+    /// For most I/O errors, a later call than the next. Otherwise only the first of a handler's
+    /// calls would ever fail.
+    pub(super) fn call_to_fail(&self, kind: FaultKind, salt: u32) -> Option<CrashPoint> {
+        let mut rng = kind.is_io_error().then(|| self.rng("call_to_fail", &salt.to_string()))?;
+        rng.percent(70).then(|| later_call(&mut rng))
+    }
+
     /// The victim and, most often, one more node.
     fn with_others(&self, victim: Target, rng: &mut Rng) -> Target {
         let mut nodes: Vec<NodeId> = (0..self.catalog.nodes).map(NodeId).collect();
@@ -141,6 +148,12 @@ impl Expansion<'_> {
         };
         (from, action(Pick { per_million: Chance(chance), to, kind }))
     }
+}
+
+/// Usually one of the next few disk calls, and sometimes one far into a long job.
+pub(crate) fn later_call(rng: &mut Rng) -> CrashPoint {
+    let most = if rng.percent(75) { 8 } else { 2_000 };
+    CrashPoint::after_calls(rng.log_uniform(0, most) as u32)
 }
 
 pub(super) fn slow_disk(rule: &FaultRule, rng: &mut Rng) -> Action {

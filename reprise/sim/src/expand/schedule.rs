@@ -58,7 +58,8 @@ impl Expansion<'_> {
             let (target, action) = self.action(kind, rule, aimed_at, &mut rng);
             episode.push(EarlierFault { at, lasts, victim });
             let salt = 1 + rng.below(9_999) as u32;
-            faults.push(Fault { on, salt, ..Fault::timed(at, lasts, target, action) });
+            let crash_point = self.call_to_fail(kind, salt);
+            faults.push(Fault { on, salt, crash_point, ..Fault::timed(at, lasts, target, action) });
         }
         faults
     }

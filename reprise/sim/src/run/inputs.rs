@@ -93,7 +93,7 @@ impl Simulation<'_, '_> {
             let point = drive.point_before_end_of(point, Span::micros(now));
             self.world.recorder.watcher.reached(node, point);
         }
-        let failed = drive.finish_sync(point).is_err();
+        let failed = drive.finish_background_sync(point).is_err();
         let failure = drive.report.effects.pop();
         drop(drive);
         if let Some((fault, what)) = failure {

@@ -5,10 +5,10 @@ use super::{Due, Input, NodeSet, Power, World};
 use crate::Rng;
 use crate::catalog::site_number;
 use crate::digest::hash_bytes;
-use crate::disk::FileSystem;
+use crate::disk::{AwaitedCall, FileSystem};
 use crate::luck::{Purpose, mix};
 use reprise_host::NodeId;
-use reprise_plan::{Action, Catalog, Effect, Fault, FaultEffect, FaultKind, Span};
+use reprise_plan::{Action, Catalog, CrashPoint, Effect, Fault, FaultEffect, FaultKind, Span};
 
 pub(crate) struct FaultState<'a> {
     pub fault: &'a Fault,
@@ -222,11 +222,16 @@ impl World<'_> {
     fn strike_node(&mut self, index: usize, node: NodeId) {
         let FaultState { fault, until, site, .. } = self.faults[index];
         let mount = self.machine(node).mount.clone();
-        if let Some(point) = fault.crash_point.as_ref().filter(|_| kills_in_place(&fault.action)) {
-            return match &point.before {
-                Some(call) => mount.drive().await_call(index, call, point.skip),
-                None => self.land(index, node),
-            };
+        if let Some(CrashPoint { before, skip, .. }) = &fault.crash_point {
+            let awaited =
+                before.clone().map(|call| AwaitedCall { fault: index, call, skip: *skip });
+            let (kind, kills) = (fault.action.kind(), kills_in_place(&fault.action));
+            match awaited {
+                Some(_) if kills => return mount.drive().instructions.awaited_call = awaited,
+                None if kills => return self.land(index, node),
+                Some(call) if kind.is_io_error() => return mount.drive().fail_call(kind, call),
+                _ => {}
+            }
         }
         match fault.action {
             Action::Crash
@@ -357,6 +362,7 @@ impl World<'_> {
             let mut drive = machine.mount.drive();
             drive.instructions.calls_left = None;
             drive.instructions.awaited_call = None;
+            drive.device_faults.aimed_errors.clear();
             (drive.device_faults.failing_sync, drive.device_faults.misdirecting) = (None, None);
             (drive.device_faults.failing_read, drive.device_faults.failing_write) = (None, None);
         }

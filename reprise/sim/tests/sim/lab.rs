@@ -1,11 +1,13 @@
 //! Runs a toy node under hand-written faults, and reads its story back from the trace.
 
 use reprise::{
-    ClientEvent, Clients, Damage, Inspector, Observation, Setup, Spec, Survival, System, Watcher,
+    Attempt, ClientEvent, Clients, Damage, Inspector, Observation, Profile, Search, Setup, Spec,
+    Survival, System, Watcher,
 };
 use reprise_host::{Host, Node, NodeId, Span};
 use reprise_plan::{
-    Actor, Effect, Outcome, Plan, PlanError, Setting, TraceEvent, TraceOptions, Violation,
+    Actor, Effect, Outcome, Plan, PlanError, SearchStep, Seed, Setting, TraceEvent, TraceOptions,
+    Violation,
 };
 use serde_json::{Value, json};
 use std::marker::PhantomData;
@@ -169,6 +171,28 @@ pub fn tell<T: Toy>(plan: &Plan) -> Story {
     assert_eq!(reprise::run::<Lab<T>>(plan, &mut ()).unwrap(), outcome);
     assert!(collector.events.iter().map(|event| event.number).eq(0..outcome.events));
     Story { outcome, events: collector.events, restarts: collector.restarts }
+}
+
+/// The first failure of a search and of seeds, taken in turn as the default hunt takes them. The
+/// profile has the given lines, and the time scale of a toy.
+pub fn hunt<S: System>(profile: &str, runs: u64) -> Option<(Plan, Violation)> {
+    let profile = format!("aim.episode_gap = ['1ms', '500ms']\nbursts.count = 0\n{profile}");
+    let profile = Profile::parse::<S>(&profile).unwrap();
+    let mut search = Search::new::<S>(profile.clone(), Seed(0), &Default::default());
+    (0..runs).find_map(|run| {
+        if run % 50 == 49 {
+            let plan = reprise::expand::<S>(&profile, Seed(run));
+            return reprise::run::<S>(&plan, &mut ()).unwrap().violation.map(|it| (plan, it));
+        }
+        let mut prepared = search.prepare(SearchStep::Propose).expect("every plan is valid");
+        let plan = prepared.plan().clone();
+        loop {
+            match search.run::<S>(prepared, &mut ()).expect("every plan is valid") {
+                Attempt::Again(again) => prepared = *again,
+                Attempt::Finished(run) => break run.violation.map(|it| (plan, it)),
+            }
+        }
+    })
 }
 
 impl Story {

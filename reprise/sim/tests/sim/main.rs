@@ -6,6 +6,7 @@ mod connections;
 mod determinism;
 mod disks;
 mod inputs;
+mod io_errors;
 mod lab;
 mod network;
 mod processes;

@@ -83,7 +83,7 @@ impl Ticker {
             host.send(peer, self.ticks.to_string().as_bytes());
         }
 
-        let end = self.log.size().unwrap();
+        let Ok(end) = self.log.size() else { return host.exit(format_args!("the disk failed")) };
         match self.log.write(end, &[b'x'; 100]) {
             Ok(()) => host.sync(&self.log, end + 100),
             Err(error) => say!(host, "write failed: {error}"),

@@ -4,7 +4,7 @@ use crate::explain::Case;
 use crate::explain::experiments::Experiments;
 use crate::explain::gather::{FaultTrack, Summary};
 use crate::explain::words::{self, count, fault_name, join, roughly};
-use reprise_plan::{Action, Chance, Fate, Fault, NodeId, Pick, SiteInfo, Span, Target};
+use reprise_plan::{Action, Chance, CrashPoint, Fate, Fault, NodeId, Pick, SiteInfo, Span, Target};
 use serde::Serialize;
 
 /// One fault.
@@ -89,7 +89,7 @@ fn describe(case: &Case<'_>, index: usize, fault: &Fault, track: &FaultTrack) ->
         notes.push(note);
     }
     notes.extend(difference(track));
-    let mut text = action(case, &fault.action, &who, lasts);
+    let mut text = action(case, fault, &who, lasts);
     // The simulator asks what the system claims to survive only after a fault has fired.
     if at.is_some() && effect.is_some_and(|effect| effect.struck.is_none()) {
         text = format!("withheld, so this did not happen: {text}");
@@ -148,10 +148,11 @@ fn difference(track: &FaultTrack) -> Option<String> {
     (!effects.is_empty()).then(|| format!("{}{rest}", join(listed, ", ")))
 }
 
-fn action(case: &Case<'_>, action: &Action, who: &str, lasts: Span) -> String {
+fn action(case: &Case<'_>, fault: &Fault, who: &str, lasts: Span) -> String {
     let during = format!("for {lasts}");
     let back = format!("restart after {lasts}");
-    match action {
+    let call = |next, any| failed_call(fault, next, any);
+    match &fault.action {
         Action::Crash => format!("crash of {who}, unsynced writes kept; {back}"),
         Action::PowerLoss => format!("power cut on {who}, unsynced writes at risk; {back}"),
         Action::Terminate => format!("SIGTERM sent to {who}"),
@@ -190,9 +191,11 @@ fn action(case: &Case<'_>, action: &Action, who: &str, lasts: Span) -> String {
             format!("each sync of {who} takes {} longer {during}", roughly(*by))
         }
         Action::JobStall => format!("jobs of {who} stalled {during}"),
-        Action::SyncFailure => format!("next sync of {who} fails and drops its dirty pages"),
-        Action::ReadError => format!("next read of {who} fails"),
-        Action::WriteError => format!("next write of {who} fails"),
+        Action::SyncFailure => {
+            format!("{} of {who} fails and drops its dirty pages", call("sync", "sync"))
+        }
+        Action::ReadError => format!("{} of {who} fails", call("read", "reading call")),
+        Action::WriteError => format!("{} of {who} fails", call("write", "change to the disk")),
         Action::DiskFull => format!("disk of {who} full {during}"),
         Action::BitRot => format!("a bit flips in the synced data of {who}"),
         Action::MisdirectedWrite => format!("next write of {who} lands in the wrong place"),
@@ -219,6 +222,19 @@ fn action(case: &Case<'_>, action: &Action, who: &str, lasts: Span) -> String {
             };
             format!("buggify {site} fires on {who} {often} {during}")
         }
+    }
+}
+
+/// The call that an I/O error fails. `next` is its name without a crash point, and `any` with one
+/// that only counts calls.
+fn failed_call(fault: &Fault, next: &str, any: &str) -> String {
+    let Some(CrashPoint { before: Some(call), skip, .. }) = &fault.crash_point else {
+        return format!("next {next}");
+    };
+    let call = if call == CrashPoint::ANY_CALL { any.into() } else { format!("`{call}`") };
+    match skip {
+        0 => format!("next {call}"),
+        _ => format!("next {call} but {skip}"),
     }
 }
 

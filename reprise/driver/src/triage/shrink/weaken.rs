@@ -4,7 +4,7 @@ use super::search::{Luck, Search, round_numbers, round_spans};
 use crate::triage::TriageError;
 use crate::triage::timeline::TICK;
 use crate::triage::vary::is_window;
-use reprise_plan::{Action, Chance, Fault, NodeId, Plan, Span, Target};
+use reprise_plan::{Action, Chance, CrashPoint, Fault, NodeId, Plan, Span, Target};
 
 /// Returns settings to their defaults, except those that the profile fixes.
 pub(super) fn reset_settings(search: &mut Search<'_>) -> Result<(), TriageError> {
@@ -27,6 +27,7 @@ pub(super) fn simplify_faults(search: &mut Search<'_>) -> Result<bool, TriageErr
     for index in 0..search.plan().faults.len() {
         try_versions(search, index, plainer_actions)?;
         try_versions(search, index, plainer_triggers)?;
+        try_versions(search, index, earlier_calls)?;
         while try_versions(search, index, fewer_targets)? {}
     }
     Ok(search.plan().faults != before)
@@ -141,6 +142,22 @@ fn plainer_triggers(struck: &FiredFault<'_>) -> Vec<Fault> {
     let later = struck.at.map(|at| struck.untriggered(at + Span::millis(50)));
     let bare = reprise_plan::Trigger { after_calls: 0, delay: Span::ZERO, ..trigger.clone() };
     later.into_iter().chain([struck.with(|fault| fault.on = Some(bare))]).collect()
+}
+
+/// An I/O error that counts calls from long before is moved to when it took effect, and then counts
+/// as few as will do.
+fn earlier_calls(struck: &FiredFault<'_>) -> Vec<Fault> {
+    let point = struck.fault.crash_point.as_ref();
+    let Some(point) = point.filter(|_| struck.fault.action.kind().is_io_error()) else {
+        return Vec::new();
+    };
+    let late = struck.between.map(|(at, _)| at.saturating_sub(TICK).max(struck.fault.at));
+    let starts = [Some(struck.fault.clone()), late.map(|at| struck.untriggered(at))];
+    let fewer = (0..point.skip.min(4)).map(|skip| Some(CrashPoint { skip, ..point.clone() }));
+    let with_point = |point: Option<CrashPoint>| {
+        starts.iter().flatten().map(move |it| Fault { crash_point: point.clone(), ..it.clone() })
+    };
+    [None].into_iter().chain(fewer).flat_map(with_point).collect()
 }
 
 fn fewer_targets(struck: &FiredFault<'_>) -> Vec<Fault> {

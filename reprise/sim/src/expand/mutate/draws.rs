@@ -41,10 +41,16 @@ impl<'a> Mutator<'a> {
             rule.conform(&mut action);
         }
         let salt = self.salt();
-        self.plan.faults.push(Fault { on, salt, ..Fault::timed(at, lasts, target, action) });
+        let crash_point = self.swarm.call_to_fail(action.kind(), salt);
+        self.plan.faults.push(Fault {
+            on,
+            salt,
+            crash_point,
+            ..Fault::timed(at, lasts, target, action)
+        });
     }
 
-    /// Adds a crash or a power loss that strikes at an exact point.
+    /// Adds a crash, a power loss or an I/O error that strikes at an exact point.
     pub fn add_at_crash_point(
         &mut self,
         (at, lasts): (Span, Span),

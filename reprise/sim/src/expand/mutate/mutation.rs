@@ -139,7 +139,8 @@ impl Mutator<'_> {
             2 => Fault { target: self.target(moment), ..old },
             3 => {
                 let Some((lasts, target, action)) = self.any_fault(old.target) else { return };
-                Fault { lasts, target, action, crash_point: None, ..old }
+                let crash_point = self.swarm.call_to_fail(action.kind(), old.salt);
+                Fault { lasts, target, action, crash_point, ..old }
             }
             4 if self.rng.percent(50) => Fault { at: old.at + self.reaction_times(0, 50), ..old },
             4 => Fault { at: old.at.saturating_sub(self.reaction_times(0, 50)), ..old },

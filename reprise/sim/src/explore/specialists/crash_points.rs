@@ -1,10 +1,12 @@
 //! Cuts the power at every distinct point in the system's sequences of disk calls. Each visit to a
 //! point lets another subset of its unsynced changes survive, until the small subsets are used up.
+//! One visit fails the call instead.
 //!
 //! A point reached during recovery, or on a disk that an earlier cut has harmed, is another point.
 
 use super::Context;
-use crate::expand::Moment;
+use crate::disk::error_for;
+use crate::expand::{Moment, Mutator, later_call};
 use crate::explore::features::Detail;
 use crate::profile::Signal;
 use reprise_plan::{FaultKind, Action, CrashPoint, Fate, Plan, Span, Target};
@@ -28,29 +30,23 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let (mut mutator, moment) = (context.mutate(&entry), entry.moment);
     let at = moment.at.saturating_sub(Span::micros(1));
     mutator.keep_until(at);
-    let (before, skip, listed) = match entry.detail {
+    let (action, point) = match entry.detail {
         Detail::Disk { before, skip, unsynced } => {
-            (before, skip, outcomes(unsynced).into_iter().nth(entry.mutations as usize))
+            let point = CrashPoint { before, skip, unsynced: Vec::new() };
+            listed(&mut mutator, &point, unsynced, entry.mutations as usize)
+                .or_else(|| at_random(&mut mutator, point))?
         }
-        _ => (Some(CrashPoint::ANY_CALL.into()), mutator.rng.log_uniform(0, 12) as u32, None),
+        _ => {
+            let point = CrashPoint::after_calls(mutator.rng.log_uniform(0, 12) as u32);
+            at_random(&mut mutator, point)?
+        }
     };
-
-    // A process that is only killed leaves its changes in the cache, for a later cut to lose.
-    let action = mutator.plain(match listed {
-        Some(_) => &[FaultKind::PowerLoss],
-        None => &[FaultKind::PowerLoss, FaultKind::PowerLoss, FaultKind::PowerLoss, FaultKind::Crash, FaultKind::SyncFailure],
-    })?;
     let target = match mutator.rng.percent(EVERY_NODE_PERCENT) {
         true => Target::All,
         false => Target::Nodes(vec![moment.node]),
     };
     let down_for = mutator.reaction_times(0, 10);
-    if action == Action::SyncFailure {
-        mutator.add(at, Span::ZERO, target, action);
-    } else {
-        let point = CrashPoint { before, skip, unsynced: listed.unwrap_or_default() };
-        mutator.add_at_crash_point((at, down_for), target, action, point);
-    }
+    mutator.add_at_crash_point((at, down_for), target, action, point);
 
     // Damage often shows only once the node has written more, and restarted again or taken over.
     let back = Moment { at: at + down_for + mutator.reaction_times(5, 50), ..moment };
@@ -59,6 +55,34 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
         super::lost_writes::fail_over(&mut mutator, &back);
     }
     Some(mutator.close(back.at))
+}
+
+/// What the visit with this number does: each outcome of a power loss in turn, and second among
+/// them the failure of the call itself.
+fn listed(
+    mutator: &mut Mutator<'_>,
+    point: &CrashPoint,
+    unsynced: usize,
+    visit: usize,
+) -> Option<(Action, CrashPoint)> {
+    let cut = mutator.plain(&[FaultKind::PowerLoss]);
+    let mut visits: Vec<_> = cut.into_iter().cycle().zip(outcomes(unsynced)).collect();
+    let error = point.before.as_deref().map_or(FaultKind::SyncFailure, error_for);
+    if let Some(error) = mutator.plain(&[error]) {
+        visits.insert(visits.len().min(1), (error, Vec::new()));
+    }
+    let (action, unsynced) = visits.into_iter().nth(visit)?;
+    Some((action, CrashPoint { unsynced, ..point.clone() }))
+}
+
+fn at_random(mutator: &mut Mutator<'_>, point: CrashPoint) -> Option<(Action, CrashPoint)> {
+    use FaultKind::{Crash, PowerLoss, ReadError, SyncFailure, WriteError};
+    // A process that is only killed leaves its changes in the cache, for a later cut to lose.
+    let kinds = [PowerLoss, PowerLoss, PowerLoss, Crash, SyncFailure, ReadError, WriteError];
+    let action = mutator.plain(&kinds)?;
+    // Reads and writes are not points, and calls that look alike are only one. Counting reaches them.
+    let point = if action.kind().is_io_error() { later_call(&mut mutator.rng) } else { point };
+    Some((action, point))
 }
 
 /// The outcomes to try at a crash point, given how many changes are unsynced there.
