@@ -38,6 +38,15 @@ pub trait Disk: Send + Sync {
     /// Opens an existing file.
     fn open(&self, name: &str) -> Result<Arc<dyn File>, DiskError>;
 
+    /// Opens a file, or creates it if there is none. Creating it after any other error would
+    /// destroy it.
+    fn open_or_create(&self, name: &str) -> Result<Arc<dyn File>, DiskError> {
+        match self.open(name) {
+            Err(DiskError::NotFound) => self.create(name),
+            opened => opened,
+        }
+    }
+
     /// The names of all files, sorted.
     fn list(&self) -> Result<Vec<String>, DiskError>;
 

@@ -11,6 +11,7 @@ const SKIPS_DIRECTORY_SYNC: u8 = 1;
 const LOGS_EACH_KEY_APART: u8 = 2;
 const HIDES_WRITE_ERRORS: u8 = 3;
 const TAKES_A_READ_ERROR_FOR_AN_EMPTY_LOG: u8 = 4;
+const REPLACES_A_LOG_THAT_DOES_NOT_OPEN: u8 = 5;
 
 struct Log<const FLAW: u8> {
     file: Arc<dyn File>,
@@ -22,7 +23,10 @@ impl<const FLAW: u8> Engine for Log<FLAW> {
     type Error = DiskError;
 
     fn open(disk: Arc<dyn Disk>) -> Result<Self, DiskError> {
-        let file = disk.open("log").or_else(|_| disk.create("log"))?;
+        let file = match disk.open_or_create("log") {
+            Err(_) if FLAW == REPLACES_A_LOG_THAT_DOES_NOT_OPEN => disk.create("log")?,
+            opened => opened?,
+        };
         if FLAW != SKIPS_DIRECTORY_SYNC {
             disk.sync()?;
         }
@@ -85,6 +89,7 @@ fn a_sound_log_passes_and_reaches_its_sites_without_a_host() {
 fn each_flaw_is_found() {
     assert!(symptoms::<SKIPS_DIRECTORY_SYNC>("").contains("durable write lost"));
     assert!(symptoms::<LOGS_EACH_KEY_APART>("").contains("part of a batch, or a gap"));
+    assert!(symptoms::<REPLACES_A_LOG_THAT_DOES_NOT_OPEN>("").contains("durable write lost"));
     assert!(symptoms::<HIDES_WRITE_ERRORS>("").contains("durable write lost"));
     assert!(symptoms::<TAKES_A_READ_ERROR_FOR_AN_EMPTY_LOG>("").contains("durable write lost"));
 }

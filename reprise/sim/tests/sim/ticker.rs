@@ -17,7 +17,7 @@ pub struct Ticker {
 impl Toy for Ticker {
     fn boot(node: NodeId, host: &mut dyn Host) -> Option<Ticker> {
         let disk = host.disk();
-        let log = disk.open("log").or_else(|_| disk.create("log")).ok()?;
+        let log = disk.open_or_create("log").ok()?;
         disk.sync().ok()?;
         let mut bytes = vec![0; log.size().ok()? as usize];
         log.read(0, &mut bytes).ok()?;
