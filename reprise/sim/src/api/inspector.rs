@@ -11,8 +11,13 @@ use std::sync::Arc;
 pub trait Inspector {
     /// True time. Inside a handler that has waited for a pause or a sync, this is the time after
     /// the wait, which other nodes have not reached yet. So a later observation may have an earlier
-    /// time.
+    /// time. It stands still until the system [is ready](crate::System::is_ready).
     fn now(&self) -> Span;
+
+    /// The time since the first boot, which runs before the system is ready too.
+    fn since_boot(&self) -> Span {
+        self.now()
+    }
 
     /// The number of the event being handled, for [`Violation::events`](reprise_plan::Violation).
     fn event_number(&self) -> u64;

@@ -44,10 +44,24 @@ pub trait System: Sized {
         Ok(())
     }
 
+    /// Whether the system has been set up, asked after each event until it has. Until then there
+    /// are no faults and no arrivals, and the plan's clock stands still, so that its times count
+    /// from readiness. A system that may never get ready must set a timer, and fail when it fires.
+    fn is_ready(&self) -> bool {
+        true
+    }
+
     /// When the system last moved closer to recovery, if it has yet to recover. The deadline is
     /// postponed until half of the calm has passed with no progress, so that a long, steady copy
     /// passes and a livelock fails. Count only what cannot repeat, such as a new high-water mark.
     fn last_progress(&self) -> Option<reprise_host::Span> {
+        None
+    }
+
+    /// Asked each time that the liveness deadline comes: by how much to lengthen the calm, for a
+    /// system that may only be slow and has no measure of its progress. It must stop asking in the
+    /// end. The plan's load does not go on meanwhile.
+    fn lengthen_calm(&mut self, _world: &dyn Inspector) -> Option<reprise_host::Span> {
         None
     }
 

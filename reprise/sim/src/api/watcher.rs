@@ -135,6 +135,8 @@ pub struct Handler {
     pub number: u64,
     /// When it begins.
     pub at: Span,
+    /// How much longer than its plan the run has become, through its set-up and a lengthened calm.
+    pub overtime: Span,
     /// Whose it is.
     pub actor: Actor,
     /// What sets it off.

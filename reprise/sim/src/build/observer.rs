@@ -22,12 +22,16 @@ const STACK_FRAMES_MAX: usize = 24;
 const EVENTS_PER_RUN: u64 = 2_000_000;
 const EVENTS_PER_SECOND: u64 = 5_000;
 const EVENTS_PER_OPERATION: u64 = 100;
+/// A run that outlasts its plan may go on at the rate that it was allowed over at least this long.
+const PLANNED_SECONDS_MIN: u64 = 30;
 
 pub struct Observer<'a> {
     recorder: &'a mut FlightRecorder,
     tracing: Tracing,
     events_max: u64,
-    /// The event before which to stop: `events_max`, unless this is a trial.
+    /// The allowance grows by this for each second of [`Handler::overtime`].
+    events_per_extra_second: u64,
+    /// The event before which a trial stops.
     stop_at: u64,
     instant: Instant,
     text: FxHasher,
@@ -62,10 +66,12 @@ impl<'a> Observer<'a> {
         recorder: &'a mut FlightRecorder,
     ) -> Observer<'a> {
         let events_max = allowance(plan).saturating_mul(limits.events_percent) / 100;
-        let stop_at = events_max;
+        let planned = plan.calm_at.as_micros().saturating_add(plan.calm_for.as_micros());
+        let events_per_extra_second = events_max / (planned / 1_000_000).max(PLANNED_SECONDS_MIN);
+        let stop_at = u64::MAX;
         logging::begin_run(!matches!(tracing, Tracing::Off));
         let (instant, text) = Default::default();
-        Observer { recorder, tracing, events_max, stop_at, instant, text }
+        Observer { recorder, tracing, events_max, events_per_extra_second, stop_at, instant, text }
     }
 
     /// Makes the run a trial that ends after this event.
@@ -111,16 +117,18 @@ impl Watcher for Observer<'_> {
     fn entering(&mut self, handler: &Handler) {
         watchdog::note_event(handler.number);
         self.recorder.note(handler);
-        if self.instant.stands_still(handler.at, handler.number, handler.cause) {
+        if self.instant.stands_still(handler.at + handler.overtime, handler.number, handler.cause) {
             let detail = format_args!("time stood still for {EVENTS_AT_ONCE_MAX} events");
             die(Cause::Standstill, detail);
         }
-        if handler.number == self.stop_at {
-            if self.stop_at < self.events_max {
-                crash_report::end_trial();
-            }
-            let detail = format_args!("the run had not ended after {} events", self.events_max);
+        let extra_seconds = handler.overtime.as_micros() / 1_000_000;
+        let extra = extra_seconds.saturating_mul(self.events_per_extra_second);
+        if handler.number == self.events_max.saturating_add(extra) {
+            let detail = format_args!("the run had not ended after {} events", handler.number);
             die(Cause::Storm, detail);
+        }
+        if handler.number == self.stop_at {
+            crash_report::end_trial();
         }
     }
 

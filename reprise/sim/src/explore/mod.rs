@@ -124,9 +124,10 @@ impl Search {
         let Fingerprinter { fingerprint, diverged, .. } = watcher;
 
         let step = self.short_calm / 256 + Span::micros(1);
+        let longer = (self.short_calm + step * PASSES_PER_RETRY).min(self.rules.calm);
         let failed = outcome.violation.is_some();
         if failed && prepared.plan().calm_for < self.rules.calm {
-            self.short_calm = (self.short_calm + step * PASSES_PER_RETRY).min(self.rules.calm);
+            self.short_calm = longer;
             prepared.candidate.plan.calm_for = self.rules.calm;
             return Ok(Attempt::Again(Box::new(prepared)));
         }
@@ -137,7 +138,10 @@ impl Search {
             let shorter = self.short_calm.saturating_sub(step * (PASSES_PER_RETRY - 1));
             self.short_calm = shorter.max(self.rules.calm / 64);
         } else if outcome.ignored.is_none() {
-            self.short_calm = self.short_calm.saturating_sub(step).max(self.rules.calm / 64);
+            self.short_calm = match outcome.stats.contains_key(crate::run::LENGTHENED_CALMS) {
+                true => longer,
+                false => self.short_calm.saturating_sub(step).max(self.rules.calm / 64),
+            };
             features = self.strategy.learn(prepared.candidate, observation, &outcome);
         }
         let faults = outcome.faults.into_iter().filter(|fault| fault.count > 0);

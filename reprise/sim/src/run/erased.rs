@@ -10,7 +10,9 @@ pub(crate) trait Checks {
     fn drive(&mut self, clients: &mut dyn Clients, event: ClientEvent<'_>)
     -> Result<(), Violation>;
     fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation>;
+    fn is_ready(&self) -> bool;
     fn last_progress(&self) -> Option<Span>;
+    fn lengthen_calm(&mut self, world: &dyn Inspector) -> Option<Span>;
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation>;
 }
 
@@ -25,6 +27,14 @@ impl<S: System> Checks for S {
 
     fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
         System::observe(self, world, seen)
+    }
+
+    fn is_ready(&self) -> bool {
+        System::is_ready(self)
+    }
+
+    fn lengthen_calm(&mut self, world: &dyn Inspector) -> Option<Span> {
+        System::lengthen_calm(self, world)
     }
 
     fn last_progress(&self) -> Option<Span> {

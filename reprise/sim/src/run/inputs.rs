@@ -90,7 +90,7 @@ impl Simulation<'_, '_> {
             return;
         }
         if drive.device_faults.reports_points {
-            let point = drive.point_before_end_of(point, Span::micros(now));
+            let point = drive.point_before_end_of(point, self.world.plan_time(now));
             self.world.recorder.watcher.reached(node, point);
         }
         let failed = drive.finish_background_sync(point).is_err();

@@ -5,7 +5,7 @@ use crate::disk::{Impact, PowerCut};
 use crate::luck::{Purpose, mix};
 use crate::world::{Context, Due, NEVER, Power, Task, UnfinishedJob};
 use crate::{Damage, DamageKind, Observation, Rng, Survival};
-use reprise_host::{Host, NodeId, Span};
+use reprise_host::{Host, NodeId};
 use reprise_plan::{Action, Actor, Effect, EventKind, UnsyncedChange};
 
 /// A supervisor restarts a process after this long, doubled for each quick exit in a row.
@@ -161,6 +161,7 @@ impl Simulation<'_, '_> {
     /// Says what that did, if anything.
     fn cut_power(&mut self, node: NodeId, index: usize, had_process: bool) -> Option<String> {
         let mut rng = self.world.fault_rng(index, node, 3);
+        let delay = reprise_host::Span::micros(self.world.delay());
         let initial_disk = self.world.initial_disk(node);
         let (state, machine) =
             (&mut self.world.faults[index], &mut self.world.machines[node.index()]);
@@ -175,7 +176,7 @@ impl Simulation<'_, '_> {
             }
             Action::Rollback { by } => {
                 files.replace_with(std::mem::take(&mut state.remembered[node.index()]));
-                let then = state.fault.at.saturating_sub(by);
+                let then = state.fault.at.saturating_sub(by).saturating_sub(delay);
                 Some(format!("{node} lost power, and its disk went back to how it was at {then}"))
             }
             _ => {
@@ -269,12 +270,12 @@ impl Simulation<'_, '_> {
 
     /// What the system would claim to survive if this damage were added.
     fn fault_budget(&self, node: NodeId, kind: DamageKind) -> Survival {
-        let damage = Damage { node, kind, at: Span::micros(self.world.now) };
+        let damage = Damage { node, kind, at: self.world.plan_time(self.world.now) };
         (self.world.hooks.survives)(&[&self.world.damage[..], &[damage]].concat())
     }
 
     fn record_damage(&mut self, node: NodeId, kind: DamageKind) {
-        let damage = Damage { node, kind, at: Span::micros(self.world.now) };
+        let damage = Damage { node, kind, at: self.world.plan_time(self.world.now) };
         self.world.survival = self.fault_budget(node, kind);
         self.world.damage.push(damage);
         self.observe(Observation::Damaged(damage));

@@ -5,6 +5,7 @@ mod disk_trace;
 mod erased;
 mod inputs;
 mod lifecycle;
+mod phases;
 mod sockets;
 
 pub(crate) use erased::Checks;
@@ -20,10 +21,14 @@ use crate::world::{
 };
 use crate::{ClientEvent, Inspector, Observation, OsCalls, Setup, System, Watcher, catalog};
 use erased::{ProcessTable, Processes};
-use reprise_host::{ConnId, NodeId, Span};
+use reprise_host::{ConnId, NodeId};
 use reprise_plan::{Actor, Catalog, EventKind, Outcome, Plan, PlanError, TraceHash};
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+/// The statistic that a run has only if its calm was lengthened.
+pub(crate) const LENGTHENED_CALMS: &str = "lengthened_calms";
 
 /// Runs a plan to its end or its first violation. The outcome depends on nothing else.
 ///
@@ -93,23 +98,32 @@ fn run_valid<S: System>(
     let mut processes =
         ProcessTable::<S, _>::new(system.booter(), catalog.nodes + S::machines().client_machines);
     let hooks = SystemHooks::of::<S>();
+    let delayed_plan = OnceCell::new();
     let mut world = World::new(plan, catalog, settings, hooks, watcher, std::mem::take(foresight));
     world.recorder.os_calls = os_calls;
-    let mut outcome = simulate(world, &mut system, &mut processes, foresight);
+    let mut outcome = simulate(world, &delayed_plan, &mut system, &mut processes, foresight);
     outcome.iter_mut().for_each(|outcome| system.stats(&mut outcome.stats));
     Ok(outcome)
 }
 
-fn simulate(
-    world: World<'_>,
+fn simulate<'a>(
+    world: World<'a>,
+    delayed_plan: &'a OnceCell<Plan>,
     checks: &mut dyn Checks,
     processes: &mut dyn Processes,
     foresight: &mut Foresight,
 ) -> Option<Outcome> {
     let arrivals = Arrivals::new(world.plan, world.hooks.spec.operations);
     let states = vec![None; world.machines.len()];
-    let mut simulation =
-        Simulation { world, checks, processes, arrivals, holders: BTreeMap::new(), states };
+    let mut simulation = Simulation {
+        world,
+        delayed_plan,
+        checks,
+        processes,
+        arrivals,
+        holders: BTreeMap::new(),
+        states,
+    };
     // A violation inside a handler unwinds to here. Anything else is the system's own panic.
     if let Err(panic) = catch_unwind(AssertUnwindSafe(|| simulation.run()))
         && !simulation.world.stopped
@@ -122,6 +136,8 @@ fn simulate(
 
 struct Simulation<'s, 'a> {
     world: World<'a>,
+    /// The plan that the world follows, once a set-up has taken time.
+    delayed_plan: &'a OnceCell<Plan>,
     checks: &'s mut dyn Checks,
     processes: &'s mut dyn Processes,
     arrivals: Arrivals<'a>,
@@ -133,9 +149,14 @@ struct Simulation<'s, 'a> {
 
 impl Simulation<'_, '_> {
     fn run(&mut self) {
+        if self.checks.is_ready() {
+            self.world.begin_plan(self.delayed_plan);
+        }
         self.begin(Actor::World, EventKind::Phase, "start", 0, None);
         self.drive(ClientEvent::Start);
-        (0..self.arrivals.source_count()).for_each(|source| self.schedule_arrival(source));
+        if !self.world.is_setting_up() {
+            self.begin_arrivals();
+        }
 
         let mut queued = QueuedEvent::new(Due::End);
         while !self.world.stopped {
@@ -161,9 +182,12 @@ impl Simulation<'_, '_> {
                     );
                     self.drive(ClientEvent::Timer(token));
                 }
-                Due::End if self.postpone_end() => {}
+                Due::End if self.postpone_end() || self.lengthen_calm() => {}
                 Due::End => return self.finish(),
                 _ => self.handle_rare(&queued),
+            }
+            if self.world.is_setting_up() {
+                self.end_set_up_if_ready();
             }
             self.world.report_margins();
             if self.world.now >= self.world.next_sample {
@@ -283,7 +307,7 @@ impl Simulation<'_, '_> {
 
     fn schedule_arrival(&mut self, source: usize) {
         if let Some(at) = self.arrivals.advance(source) {
-            self.world.schedule(at, Due::Arrival { source });
+            self.world.schedule(at + self.world.delay(), Due::Arrival { source });
         }
     }
 
@@ -325,17 +349,6 @@ impl Simulation<'_, '_> {
         });
     }
 
-    /// Gives more time to a system that is still making progress towards recovery.
-    fn postpone_end(&mut self) -> bool {
-        /// Progress that never ends is a livelock too.
-        const CALMS_MAX: u64 = 100;
-        let Plan { calm_at, calm_for, .. } = *self.world.plan;
-        let latest = calm_at + (calm_for * CALMS_MAX).min(crate::validate::MAX_SPAN);
-        let end = self.checks.last_progress().map(|at| (at + calm_for / 2).min(latest).as_micros());
-        let end = end.filter(|&end| end > self.world.now);
-        end.inspect(|&end| self.world.schedule(end, Due::End)).is_some()
-    }
-
     fn finish(&mut self) {
         self.begin(Actor::World, EventKind::Phase, "end", 0, None);
         self.world.has_reached_end = true;
@@ -351,19 +364,26 @@ impl Simulation<'_, '_> {
         self.trace_disks();
         let mut world = self.world;
         world.recorder.end();
-        let (bursts, load_windows) = self.arrivals.bursts_and_windows(world.now);
+        let simulated = world.plan_time(world.now);
+        for index in 0..world.faults.len() {
+            let struck = world.faults[index].effect.struck;
+            world.faults[index].effect.struck = struck.map(|at| world.plan_time(at.as_micros()));
+        }
+        let longer_calm = (world.recorder.overtime.calm > 0).then_some((LENGTHENED_CALMS, 1));
+        let (bursts, load_windows) = self.arrivals.bursts_and_windows(simulated.as_micros());
         let stats = world
             .counts
             .by_name()
             .into_iter()
-            .chain([("bursts", bursts), ("load_windows", load_windows)]);
+            .chain([("bursts", bursts), ("load_windows", load_windows)])
+            .chain(longer_calm);
         let probes = world.sites.probes.iter();
         let last_hits =
-            probes.clone().map(|probe| (probe.hits > 0).then_some(Span::micros(probe.last_hit)));
+            probes.clone().map(|probe| (probe.hits > 0).then(|| world.plan_time(probe.last_hit)));
         Outcome {
             trace_hash: TraceHash(world.recorder.digest.0),
             events: world.recorder.events,
-            simulated: Span::micros(world.now),
+            simulated,
             stats: stats.map(|(name, count)| (name.into(), count)).collect(),
             probe_hits: probes.map(|probe| probe.hits).collect(),
             probe_last_hit: last_hits.filter(|_| world.violation.is_some()).collect(),

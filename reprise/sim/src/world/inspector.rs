@@ -22,7 +22,11 @@ impl World<'_> {
 
 impl Inspector for World<'_> {
     fn now(&self) -> Span {
-        Span::micros(self.present())
+        self.plan_time(self.present())
+    }
+
+    fn since_boot(&self) -> Span {
+        Span::micros(self.present() - self.recorder.overtime.booted_at)
     }
 
     fn margin(&self, name: &'static str, value: u64) {
@@ -45,7 +49,7 @@ impl Inspector for World<'_> {
 
     fn least_skew(&self, a: NodeId, b: NodeId, since: Span) -> Span {
         let [a, b] = [a, b].map(|node| &self.machines[node.index()].wall);
-        Span::micros(a.least_distance(b, since.as_micros(), self.present()))
+        Span::micros(a.least_distance(b, since.as_micros() + self.delay(), self.present()))
     }
 
     fn suspended_for(&self, node: NodeId) -> Span {
@@ -69,8 +73,8 @@ impl Inspector for World<'_> {
                 action: &state.fault.action,
                 nodes: &state.effect.nodes,
                 far_side: state.far_side.iter().collect(),
-                from: Span::micros(state.from),
-                until: Span::micros(state.until),
+                from: self.plan_time(state.from),
+                until: self.plan_time(state.until),
                 last_effect: state.effect.between.map(|(_, last)| last),
             })
             .collect()

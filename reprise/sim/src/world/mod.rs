@@ -21,6 +21,7 @@ mod recorder;
 mod roles;
 mod sampling;
 mod scheduling;
+mod set_up;
 mod sites;
 mod targets;
 mod tcp;
@@ -162,7 +163,7 @@ impl Counts {
 }
 
 impl<'a> World<'a> {
-    /// The world at its start, with the plan scheduled. The plan must be valid.
+    /// The world at its start, which awaits [`World::begin_plan`]. The plan must be valid.
     pub fn new(
         plan: &'a Plan,
         catalog: &Catalog,
@@ -178,15 +179,15 @@ impl<'a> World<'a> {
             settings,
             hooks,
             sim_settings: SimSettings::new(settings),
-            calm_at: plan.calm_at.as_micros(),
+            calm_at: NEVER,
             now: plan.starts_at.as_micros(),
             luck: 0,
             queue: queue::Queue::default(),
-            next_sample: if watcher.wants_samples() { 0 } else { NEVER },
-            recorder: recorder::Recorder::new(watcher),
+            next_sample: NEVER,
+            recorder: recorder::Recorder::new(watcher, plan.starts_at.as_micros()),
             roles: roles::RoleWatch::new(plan),
             margins: Default::default(),
-            director: plan.workload.read_after_write.map(|load| Box::new(Director::new(load))),
+            director: None,
             running: None,
             machines: (0..nodes).map(|_| machine::Machine::new()).collect(),
             node_count: catalog.nodes,
@@ -212,20 +213,11 @@ impl<'a> World<'a> {
             counts: Counts::default(),
         };
         world.set_luck(plan.luck.0);
-        for change in &plan.luck_changes {
-            world.schedule(change.at.as_micros(), Due::Luck(change.luck.0));
-        }
         world.schedule_foreseen_kills();
-        world.schedule_faults();
-        world.schedule_writes_before_faults();
         for node in world.machine_ids() {
             world.machine(node).mount.inspect().files = world.initial_disk(node);
-            world.machines[node.index()].mount.drive().device_faults.reports_points =
-                world.is_sampled() && node.0 < world.node_count;
             world.schedule(world.now, Due::Boot(node));
         }
-        world.schedule(world.calm_at, Due::Calm);
-        world.schedule((plan.calm_at + plan.calm_for).as_micros(), Due::End);
         world
     }
 

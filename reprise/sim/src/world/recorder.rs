@@ -3,6 +3,7 @@
 //! Tracing must not change the hash or the run.
 
 use super::SimulatedOs;
+use super::set_up::Overtime;
 use crate::annotate::{Annotator, Followed};
 use crate::digest::Digest;
 use crate::{EntropyUsed, Handler, Watcher};
@@ -14,6 +15,7 @@ pub(crate) struct Recorder<'a> {
     pub options: Option<TraceOptions>,
     pub followed: Rc<[Followed]>,
     pub digest: Digest,
+    pub overtime: Overtime,
     /// How many events have begun.
     pub events: u64,
     /// The event being handled, if it is traced.
@@ -27,7 +29,7 @@ pub(crate) struct Recorder<'a> {
 }
 
 impl<'a> Recorder<'a> {
-    pub fn new(watcher: &'a mut dyn Watcher) -> Recorder<'a> {
+    pub fn new(watcher: &'a mut dyn Watcher, booted_at: u64) -> Recorder<'a> {
         let options = watcher.trace_options();
         Recorder {
             watcher,
@@ -38,6 +40,7 @@ impl<'a> Recorder<'a> {
                 .collect(),
             options,
             digest: Digest::default(),
+            overtime: Overtime::new(booted_at),
             events: 0,
             traced: None,
             provisional_until: None,
@@ -86,9 +89,11 @@ impl<'a> Recorder<'a> {
         cause: Option<u64>,
     ) {
         self.end();
+        let set_up = self.overtime.set_up(at);
         let handler = Handler {
             number: self.events,
-            at: Span::micros(at),
+            at: Span::micros(at - set_up),
+            overtime: Span::micros(set_up + self.overtime.calm),
             actor,
             kind,
             label,
@@ -105,15 +110,15 @@ impl<'a> Recorder<'a> {
         self.digest.add(at << 20 ^ party << 4 ^ kind as u64);
         self.digest.add(content);
         if self.options.is_some() {
-            self.begin_tracing(&handler);
+            self.begin_tracing(&handler, at);
         }
     }
 
     #[cold]
-    fn begin_tracing(&mut self, handler: &Handler) {
+    fn begin_tracing(&mut self, handler: &Handler, at: u64) {
         // These belong to an event that was not chosen.
         self.discard_logged();
-        if self.provisional_until.take_if(|until| *until < handler.at.as_micros()).is_some() {
+        if self.provisional_until.take_if(|until| *until < at).is_some() {
             self.watcher.set_provisional(false);
         }
         let Some(TraceOptions { nodes, window, .. }) = &self.options else { return };

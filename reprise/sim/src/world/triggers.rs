@@ -188,7 +188,7 @@ impl World<'_> {
     pub fn file_report(&mut self, node: NodeId, report: Report) {
         self.recorder.describe(|event| event.effects.extend(report.traced));
         for point in report.points {
-            let at = reprise_host::Span::micros(self.now);
+            let at = self.plan_time(self.now);
             self.recorder.watcher.reached(node, crate::DiskPoint { at, ..point });
         }
         for (fault, what) in report.effects {
