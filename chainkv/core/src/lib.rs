@@ -41,7 +41,7 @@ pub use check_event::CheckEvent;
 pub use command::{Command, Condition, Reply};
 pub use gateway::Secrets;
 pub use io::Timer;
-pub use lineage::{Lineage, LineageId};
+pub use lineage::{Ancestor, Lineage, LineageId};
 pub use message::{
     Delays, Message, Rates, ReadId, ReadMode, Refusal, Slowness, Status, WIRE_VERSION,
 };
@@ -50,6 +50,7 @@ pub use protocol::Role;
 pub use replica::Replica;
 pub use settings::{Config, SettingError, SettingInfo, Settings};
 pub use storage::{
-    BackupError, Batch, Chunk, Cursor, DISK_VERSION, Entry, Provenance, Recovered, RequestId,
-    SegmentFormat, is_half_restored, recover, restore, salvage, segment_number,
+    BackupError, Batch, Chunk, Contents, Cursor, DISK_VERSION, Entry, Lane, Provenance, Recovered,
+    RequestId, SegmentFormat, Session, Summary, import, is_backup, is_half_restored, recover,
+    restore, salvage, segment_number,
 };

@@ -31,23 +31,25 @@ pub struct Lineage {
     /// The end of its parent's log, which that chain went on from.
     pub fork: Position,
     /// Its parent first.
-    ancestors: [Ancestor; ANCESTORS],
+    pub ancestors: [Ancestor; ANCESTORS],
 }
 
 layout!(struct Lineage { id, epoch, fork, ancestors });
 
+/// A lineage that another descends from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-struct Ancestor {
-    id: LineageId,
+pub struct Ancestor {
+    /// Its name.
+    pub id: LineageId,
     /// How much of its history every recovery since has kept.
-    kept: Position,
+    pub kept: Position,
 }
 
 layout!(struct Ancestor { id, kept });
 
 impl Lineage {
-    /// That of everything written in disk format 1, which had no lineages.
-    pub const FORMAT_1: Lineage = {
+    /// Disk format 1 had no lineages, so this stands for any number of histories. No node runs in it.
+    pub const UNRECORDED: Lineage = {
         let epoch = Epoch { counter: 0, proposer: crate::BootId(0) };
         let fork = Position { epoch, index: 0 };
         let ancestors = [Ancestor { id: LineageId(0), kept: fork }; ANCESTORS];
@@ -59,7 +61,7 @@ impl Lineage {
         let mut ancestors = self.ancestors.map(|it| Ancestor { kept: it.kept.min(fork), ..it });
         ancestors.rotate_right(1);
         ancestors[0] = Ancestor { id: self.id, kept: fork };
-        Lineage { id: LineageId(random.max(Lineage::FORMAT_1.id.0 + 1)), epoch, fork, ancestors }
+        Lineage { id: LineageId(random.max(Lineage::UNRECORDED.id.0 + 1)), epoch, fork, ancestors }
     }
 
     pub(crate) fn is_child_of(&self, parent: &Lineage) -> bool {

@@ -15,7 +15,7 @@ use reprise_host::{NodeId, WallTime};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Nodes ignore messages of any other version.
-pub const WIRE_VERSION: u8 = 8;
+pub const WIRE_VERSION: u8 = 9;
 
 /// One message. Any may be lost, late or repeated, so each is either resent or safe to forget.
 ///
@@ -125,7 +125,7 @@ pub struct Status {
     pub voted_in: Option<Epoch>,
     /// Its disk is new, was found damaged or gave its data up, and has been in no chain since.
     pub blank: bool,
-    /// Its data came from a backup or a salvaged log, and no voter has used it since.
+    /// Its data came from a backup, and no voter has used it since.
     pub restored: bool,
     /// It holds something that came from clients, or part of a snapshot.
     pub has_data: bool,
@@ -390,13 +390,12 @@ pub(crate) fn is_node(node: NodeId) -> bool {
     node.index() < NODES
 }
 
-/// Such a node cannot read the present records of transfer IDs, and would skip those transfers.
 #[test]
-fn a_node_of_protocol_7_is_ignored() {
+fn a_node_of_another_protocol_is_ignored() {
     let mut bytes = Vec::new();
     Message::Seal { epoch: Epoch::default() }.encode(LineageId::default(), &mut bytes);
     bytes.truncate(bytes.len() - size_of::<u64>());
-    bytes[0] = 7;
+    bytes[0] = WIRE_VERSION - 1;
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     assert!(Message::decode(&bytes).is_none());
 }

@@ -19,8 +19,15 @@ struct Contents(Mutex<Vec<u8>>, Arc<Mutex<Limits>>);
 /// What is left, of whatever is limited.
 #[derive(Default)]
 struct Limits {
-    writes: Option<u32>,
     bytes: Option<u64>,
+    steps: Option<u32>,
+}
+
+impl Limits {
+    fn step(&mut self) -> Result<(), DiskError> {
+        self.steps = self.steps.map(|it| it.checked_sub(1).ok_or(DiskError::Full)).transpose()?;
+        Ok(())
+    }
 }
 
 impl Memory {
@@ -48,9 +55,9 @@ impl Memory {
         self.0.lock().unwrap().insert(name.into(), Arc::new(contents));
     }
 
-    /// After this many more writes, each one makes only its first half, and fails.
-    pub fn tear_writes_after(&self, writes: u32) {
-        self.1.lock().unwrap().writes = Some(writes);
+    /// After this many more changes of any kind, each one fails, as if the process had been killed.
+    pub fn stop_after(&self, steps: u32) {
+        self.1.lock().unwrap().steps = Some(steps);
     }
 
     /// Files may grow by only this much more, and by what is freed.
@@ -67,6 +74,7 @@ impl Drop for Contents {
 
 impl Disk for Memory {
     fn create(&self, name: &str) -> Result<Arc<dyn File>, DiskError> {
+        self.1.lock().unwrap().step()?;
         self.put(name, Vec::new());
         self.open(name)
     }
@@ -80,6 +88,7 @@ impl Disk for Memory {
     }
 
     fn rename(&self, from: &str, to: &str) -> Result<(), DiskError> {
+        self.1.lock().unwrap().step()?;
         let mut files = self.0.lock().unwrap();
         let file = files.remove(from).ok_or(DiskError::NotFound)?;
         files.insert(to.into(), file);
@@ -93,6 +102,7 @@ impl Disk for Memory {
     }
 
     fn remove(&self, name: &str) -> Result<(), DiskError> {
+        self.1.lock().unwrap().step()?;
         self.0.lock().unwrap().remove(name).map(drop).ok_or(DiskError::NotFound)
     }
 
@@ -114,18 +124,14 @@ impl File for Contents {
     }
 
     fn write(&self, offset: u64, new: &[u8]) -> Result<(), DiskError> {
-        let mut left = self.1.lock().unwrap();
-        let is_torn = left.writes == Some(0);
-        left.writes = left.writes.map(|writes| writes.saturating_sub(1));
-        drop(left);
-        let new = if is_torn { &new[..new.len() / 2] } else { new };
         let end = offset + new.len() as u64;
         self.resize(end.max(self.size()?))?;
         self.0.lock().unwrap()[offset as usize..end as usize].copy_from_slice(new);
-        if is_torn { Err(DiskError::Full) } else { Ok(()) }
+        Ok(())
     }
 
     fn resize(&self, size: u64) -> Result<(), DiskError> {
+        self.1.lock().unwrap().step()?;
         let mut bytes = self.0.lock().unwrap();
         if let Some(room) = &mut self.1.lock().unwrap().bytes {
             *room = (*room + bytes.len() as u64).checked_sub(size).ok_or(DiskError::Full)?;

@@ -111,7 +111,7 @@ impl Status {
         self.fields.get(name).map_or("", String::as_str)
     }
 
-    /// A numeric field, or 0 if the node's version lacks it.
+    /// A numeric field.
     pub fn number(&self, name: &str) -> u64 {
         self.field(name).parse().unwrap_or(0)
     }

@@ -27,6 +27,13 @@ pub fn peer_name(cluster: &str, node: usize) -> String {
     format!("node{node}.{cluster}.chainkv.internal")
 }
 
+/// A secret number.
+pub fn random() -> u64 {
+    let mut bytes = [0; 8];
+    getrandom(&mut bytes[..], GetRandomFlags::empty()).expect("Linux always gives so few bytes");
+    u64::from_le_bytes(bytes)
+}
+
 /// This many random bytes, in hexadecimal.
 pub fn random_hex<const BYTES: usize>() -> Result<String> {
     let mut bytes = [0; BYTES];

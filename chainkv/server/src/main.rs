@@ -8,7 +8,7 @@ mod report;
 mod supervisor;
 
 use clap::Parser;
-use commands::{backup, cluster, init, recover, relocate, serve, status};
+use commands::{backup, cluster, convert, init, recover, relocate, serve, status};
 use std::process::ExitCode;
 
 /// The engine's cache is filled by many threads. glibc's allocator keeps an arena for each, and so
@@ -31,6 +31,8 @@ enum Command {
     Relocate(relocate::Arguments),
     Backup(backup::BackupArguments),
     Restore(backup::RestoreArguments),
+    Inspect(convert::InspectArguments),
+    Convert(convert::ConvertArguments),
 }
 
 fn version() -> &'static str {
@@ -43,6 +45,8 @@ fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Backup(arguments) => backup::back_up(&arguments),
         Command::Restore(arguments) => backup::restore(&arguments),
+        Command::Inspect(arguments) => convert::inspect(&arguments),
+        Command::Convert(arguments) => convert::convert(&arguments),
         Command::Cluster(arguments) => cluster::run(&arguments),
         Command::Init(arguments) => init::run(&arguments),
         Command::Relocate(arguments) => relocate::run(&arguments),

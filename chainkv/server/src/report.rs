@@ -46,11 +46,10 @@ pub fn table(addresses: &[Address], statuses: &[Result<Status>]) -> String {
 
 /// What is wrong with the cluster, in sentences. `members` nodes are in a chain that is serving.
 pub fn findings(answered: &[&Status], members: usize) -> Vec<String> {
-    let mut lines = Vec::from_iter(doubt(answered.iter().copied()));
-    let is_unexplained = members == 0 && lines.is_empty();
-    if is_unexplained && answered.iter().any(|status| status.is("quorum")) {
+    let mut lines = Vec::new();
+    if members == 0 && answered.iter().any(|status| status.is("quorum")) {
         lines.push("No chain is serving, but there is a quorum, so one should form soon.".into());
-    } else if is_unexplained && !answered.is_empty() {
+    } else if members == 0 && !answered.is_empty() {
         let voters = answered.iter().filter(|status| status.is("voter")).count();
         lines.push(format!(
             "NO QUORUM, so no node is serving. Nodes that answer: {}. Voters among them: {voters}.\n\
@@ -131,20 +130,6 @@ fn stray_copy(status: &Status, used: &[&Status]) -> Option<String> {
     })
 }
 
-/// What to do if an upgrade waits because the disks may hold two histories.
-pub fn doubt<'a>(nodes: impl Iterator<Item = &'a Status>) -> Option<String> {
-    // A node that lags far also names those that lag a little less.
-    let lists = nodes.map(|it| it.field("doubtful_nodes")).filter(|it| !it.is_empty());
-    let doubtful = lists.min_by_key(|it| it.len())?;
-    Some(format!(
-        "The upgrade WAITS: the log of node {} is the furthest, but another disk may hold a different history.\n\
-         Start any node that is down. If the wait goes on, choose which data to keep.\n\
-         If that data is from before a `recover` or a restore, move it away and start the node again.\n\
-         If not, move the other nodes' data away, start them, and run `chainkv recover` if no chain forms.",
-        doubtful.replace('n', "").replace(',', " and ")
-    ))
-}
-
 /// Which of these nodes has which lineage.
 pub fn lineages(nodes: &[&Status]) -> String {
     let mut numbers = BTreeMap::<_, Vec<_>>::new();
@@ -162,25 +147,6 @@ fn cell<'a>(status: &'a Status, field: &str) -> &'a str {
         (true, false) => "no",
         (false, _) => status.field(field),
     }
-}
-
-#[test]
-fn an_upgrade_that_waits_gives_no_other_advice() {
-    for quorum in ["0", "1"] {
-        let fields = [("quorum", quorum), ("doubtful_nodes", "n0,n1")];
-        let fields = fields.map(|(name, value)| (name.into(), value.into())).into();
-        let lines = findings(&[&Status { address: Address::local(6379).remove(0), fields }], 0);
-        assert!(lines.len() == 1 && lines[0].contains("WAITS"), "{lines:?}");
-    }
-}
-
-#[test]
-fn an_upgrade_that_waits_names_no_log_that_is_itself_too_short() {
-    let nodes = ["n1,n2,n3,n4", "n2,n3,n4", ""].map(|doubtful| Status {
-        address: Address::local(6379).remove(0),
-        fields: [("doubtful_nodes".into(), doubtful.into())].into(),
-    });
-    assert!(doubt(nodes.iter()).unwrap().contains("log of node 2 and 3 and 4 is"));
 }
 
 #[test]

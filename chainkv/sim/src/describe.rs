@@ -86,7 +86,6 @@ pub fn node(replica: &Replica) -> String {
         "cluster",
         "lineage",
         "other_lineages",
-        "doubtful_nodes",
         "boot_id",
         "serving",
         "role",

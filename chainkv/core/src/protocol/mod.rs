@@ -8,7 +8,6 @@
 mod backlog;
 mod backup;
 mod catch_up;
-mod format_1;
 mod health;
 mod lease;
 mod lineages;
@@ -49,10 +48,6 @@ pub(crate) struct Protocol {
     voted_in: Option<Epoch>,
     processes: Processes,
     lineages: Lineages,
-    /// The last epoch of a log of format 1 that is of another history than this node's.
-    contradicted_by: Option<Epoch>,
-    /// The same for one that begins too late to be compared with this node's.
-    incomparable_with: Option<Epoch>,
     /// This node's part in the epoch that it has promised, if it has confirmed one.
     membership: Option<Membership>,
     /// When this process last answered a renewal, or else when it booted. It outlives each epoch.
@@ -89,8 +84,6 @@ impl Protocol {
             voted_in: None,
             processes: Processes::default(),
             lineages: Lineages::default(),
-            contradicted_by: None,
-            incomparable_with: None,
             membership: None,
             renewed_at: io.host.now(),
             reads: Reads::default(),
@@ -136,9 +129,6 @@ impl Protocol {
             Message::Fetched { after, entries, last_position, committed } => {
                 self.health.gaps.answered(from);
                 let fetched = Fetched { after, entries, last_position, committed };
-                if !self.is_same_history(&fetched)? {
-                    return Ok(());
-                }
                 self.learn_of_start(io, last_position.epoch);
                 let need = self.need();
                 if self.catch_up.on_fetched(io, &mut self.store, need, from, fetched) {
@@ -146,9 +136,7 @@ impl Protocol {
                 }
             }
             Message::SnapshotOffer { snapshot } => {
-                if self.may_take_snapshot(from, snapshot, io.host.now()) {
-                    self.catch_up.on_snapshot_offer(io, &mut self.store, from, snapshot);
-                }
+                self.catch_up.on_snapshot_offer(io, &mut self.store, from, snapshot)
             }
             Message::SnapshotFetch { after } => {
                 // The cursor names a checkpoint, so that much is committed. Within a chain that has
@@ -344,7 +332,6 @@ impl Protocol {
         self.advance_proposal(io);
         self.advance_room(io);
         if self.membership.is_none() {
-            self.refuse_snapshot_of_another_history(io)?;
             let (need, checkpoint) = (self.need(), self.store.checkpoint());
             self.catch_up.advance(io, &mut self.store, &self.health, need);
             if self.store.checkpoint() != checkpoint {
@@ -366,9 +353,7 @@ impl Protocol {
 
     fn need(&self) -> Need {
         match self.reconfiguration.need(self.me.node, self.store.log.last()) {
-            Need::Best if self.is_of_format_1() => Need::Awaited(None),
             Need::Best if matches!(self.room, Room::Lacking) => Need::Awaited(None),
-            _ if self.is_contradicted(self.health.ticked_at()) => Need::Awaited(None),
             need => need,
         }
     }
@@ -435,9 +420,7 @@ impl Protocol {
             self.learn_route(route);
             self.learn_of_start(io, route.epoch);
         }
-        if !self.is_of_format_1() {
-            self.learn_of_start(io, status.last_position.epoch);
-        }
+        self.learn_of_start(io, status.last_position.epoch);
         if status.slow.is_some() && self.membership.is_some() {
             self.consider_proposing(io, now);
         }

@@ -77,7 +77,6 @@ impl Protocol {
             .collect();
         let others: Vec<_> =
             self.of_other_lineages(now).map(|(node, _)| node.to_string()).collect();
-        let doubtful: Vec<_> = self.doubtful_nodes(now).iter().map(|it| it.to_string()).collect();
         let delays = self.health.delays(now);
         let flag = |flag: bool| u8::from(flag).to_string();
         let lines = [
@@ -85,7 +84,6 @@ impl Protocol {
             ("cluster", format!("{:016x}", store.config.cluster)),
             ("lineage", log.lineage().id.to_string()),
             ("other_lineages", others.join(",")),
-            ("doubtful_nodes", doubtful.join(",")),
             ("boot_id", format!("{:016x}", self.me.boot.0)),
             ("serving", flag(self.is_serving())),
             ("role", role.map_or("", |(_, name)| name).into()),

@@ -96,7 +96,7 @@ impl Protocol {
             Room::Making(snapshot, _) => snapshot,
             _ => self.catch_up.snapshot.position()?,
         };
-        let may_go = self.store.log.last().index > 0 && !self.store.may_be_of_another_history();
+        let may_go = self.store.log.last().index > 0;
         (self.membership.is_none() && may_go && !self.store.reaches(snapshot)).then_some(snapshot)
     }
 }

@@ -3,11 +3,11 @@
 //! The files check their own contents, but cannot tell that a copy is incomplete: a log that was
 //! cut short looks like a write that a crash interrupted. The manifest can.
 
-use super::directory::{RESTORED, STATE, is_data_file, remove_incoming};
+use super::directory::{INCOMING, RESTORED, STATE, is_data_file, remove_incoming};
 use super::offline::{Recovered, recover};
-use super::sealed;
+use super::{Contents, sealed};
 use crate::engine::StorageError;
-use crate::{Config, Position};
+use crate::{Config, Epoch, Lineage, Position};
 use alloc::format;
 use alloc::string::String;
 use alloc::sync::Arc;
@@ -145,6 +145,47 @@ pub fn restore(
     config: &Config,
     accepts_salvaged: bool,
 ) -> Result<(Position, Provenance), BackupError> {
+    let (manifest, provenance) = read_manifest(backup, accepts_salvaged)?;
+    let copy = || copy_back(backup, &manifest, Some(&*data));
+    Ok((fill_once(&manifest, &data, config, copy)?, provenance))
+}
+
+/// Like [`restore`], for a backup or a directory of an earlier format, which holds `contents`. If
+/// that did not record its history, the data gets a lineage of its own.
+pub fn import(
+    (source, mut contents): (&dyn Disk, Contents<'_>),
+    data: Arc<dyn Disk>,
+    config: &Config,
+    accepts_salvaged: bool,
+    random: &mut dyn FnMut() -> u64,
+) -> Result<(Position, Provenance), BackupError> {
+    let (manifest, provenance) = if is_backup(source)? {
+        let (manifest, provenance) = read_manifest(source, accepts_salvaged)?;
+        copy_back(source, &manifest, None)?;
+        (manifest, provenance)
+    } else {
+        (checksums(source)?, Provenance::Unrecorded)
+    };
+    if contents.blank {
+        return Err(BackupError::Blank);
+    }
+    if contents.check_history_is_recorded().is_err() {
+        contents.lineage =
+            Lineage::default().child(random(), Epoch::default(), Position::default());
+    }
+    let write = || Ok(contents.write(&*data, config, random)?);
+    Ok((fill_once(&manifest, &data, config, write)?, provenance))
+}
+
+/// Whether a backup into this folder was finished.
+pub fn is_backup(folder: &dyn Disk) -> Result<bool, DiskError> {
+    Ok(folder.list()?.iter().any(|name| name == MANIFEST))
+}
+
+fn read_manifest(
+    backup: &dyn Disk,
+    accepts_salvaged: bool,
+) -> Result<(Manifest, Provenance), BackupError> {
     let manifest: Option<Manifest> = sealed::read(&*open(backup, MANIFEST)?)?;
     let manifest = manifest.ok_or_else(|| damaged(MANIFEST, "is unreadable"))?;
     let lists = |mark: &str| manifest.iter().any(|(name, _)| name == mark.as_bytes());
@@ -154,22 +195,35 @@ pub fn restore(
         (false, true) => Provenance::Confirmed,
         (false, false) => Provenance::Unrecorded,
     };
-    if let Some(position) = restored_already(&*data, &manifest)? {
+    Ok((manifest, provenance))
+}
+
+/// Has `write` put the data of the files in `source` into an empty directory, unless it already has.
+fn fill_once(
+    source: &Manifest,
+    data: &Arc<dyn Disk>,
+    config: &Config,
+    write: impl FnOnce() -> Result<(), BackupError>,
+) -> Result<Position, BackupError> {
+    if let Some(position) = restored_already(&**data, source)? {
         data.sync()?;
-        return Ok((position, provenance));
+        return Ok(position);
     }
-    let is_leftover =
-        |name: &String| name == RESTORING || name.starts_with(UNFINISHED) || is_data_file(name);
-    if is_half_restored(&*data)? && data.list()?.iter().all(is_leftover) {
-        clear(&*data)?;
+    let is_leftover = |name: &String| {
+        [RESTORING, INCOMING].contains(&&**name)
+            || name.starts_with(UNFINISHED)
+            || is_data_file(name)
+    };
+    if is_half_restored(&**data)? && data.list()?.iter().all(is_leftover) {
+        clear(&**data)?;
     }
-    ensure_empty(&*data)?;
-    let restored = fill(backup, manifest, &data, config);
+    ensure_empty(&**data)?;
+    let restored = fill(source, data, config, write);
     if restored.is_err() {
-        clear(&*data)?;
+        clear(&**data)?;
     }
     data.sync()?;
-    Ok((restored?, provenance))
+    restored
 }
 
 /// Whether a restore into this directory was interrupted, so that no node may use it.
@@ -191,30 +245,37 @@ fn restored_already(data: &dyn Disk, manifest: &Manifest) -> Result<Option<Posit
 }
 
 fn fill(
-    backup: &dyn Disk,
-    manifest: Manifest,
+    source: &Manifest,
     data: &Arc<dyn Disk>,
     config: &Config,
+    write: impl FnOnce() -> Result<(), BackupError>,
 ) -> Result<Position, BackupError> {
     let mark = data.create(RESTORING)?;
     data.sync()?;
-    copy_back(backup, &manifest, &**data)?;
+    write()?;
     let position = verify(data.clone(), config, None)?;
-    sealed::write(&*mark, &((manifest, checksums(&**data)?), position))?;
+    sealed::write(&*mark, &((source, checksums(&**data)?), position))?;
     mark.sync()?;
     data.sync()?;
     data.rename(RESTORING, RESTORED)?;
     Ok(position)
 }
 
-fn copy_back(backup: &dyn Disk, manifest: &Manifest, data: &dyn Disk) -> Result<(), BackupError> {
+/// Checks each file against the manifest, and meanwhile copies it to `data`.
+fn copy_back(
+    backup: &dyn Disk,
+    manifest: &Manifest,
+    data: Option<&dyn Disk>,
+) -> Result<(), BackupError> {
     let mut copied = Vec::new();
     for (name, expected) in manifest {
         let name = String::from_utf8_lossy(name);
         let copy = match &*name {
             CONFIRMED | SALVAGED => continue,
             PLANNED_STOP => None,
-            name if is_data_file(name) => Some(data.create(&format!("{UNFINISHED}{name}"))?),
+            name if is_data_file(name) => {
+                data.map(|it| it.create(&format!("{UNFINISHED}{name}"))).transpose()?
+            }
             name => {
                 let why = format!("the backup has `{name}`, so a later version must restore it");
                 return Err(StorageError::Foreign(why).into());
@@ -223,9 +284,9 @@ fn copy_back(backup: &dyn Disk, manifest: &Manifest, data: &dyn Disk) -> Result<
         if checksum(&*open(backup, &name)?, copy.as_deref())? != *expected {
             return Err(damaged(&name, "has changed since the backup was made"));
         }
-        copied.extend(copy.map(|_| name));
+        copied.extend(data.zip(copy.map(|_| name)));
     }
-    for name in copied {
+    for (data, name) in copied {
         data.rename(&format!("{UNFINISHED}{name}"), &name)?;
         data.sync()?;
     }

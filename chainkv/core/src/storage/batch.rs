@@ -1,7 +1,6 @@
 //! What the log is written in: batches, each of which fills one frame of a segment.
 
 use super::segment_format::SegmentFormat;
-use super::version_1;
 use crate::{Entry, Epoch, Lineage, Position, codec};
 use alloc::vec::Vec;
 
@@ -39,13 +38,10 @@ impl<'a> ReadBatch<'a> {
     /// The batch at the front of `bytes`, which were read from this place, and its size.
     pub fn decode(bytes: &'a [u8], format: &SegmentFormat, offset: u64) -> Option<(Self, usize)> {
         let (body, size) = format.body(bytes, offset)?;
-        Some((Batch::from_body(body, format)?, size))
+        Some((Batch::from_body(body)?, size))
     }
 
-    pub(super) fn from_body(body: &'a [u8], format: &SegmentFormat) -> Option<Self> {
-        if format.is_version_1() {
-            return version_1::batch(body);
-        }
+    pub(super) fn from_body(body: &'a [u8]) -> Option<Self> {
         let (((number, promised), lineage), ((blank, after), entries)) = codec::decode(body)?;
         Some(Batch { number, promised, lineage, blank, after, entries })
     }

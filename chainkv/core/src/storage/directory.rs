@@ -6,21 +6,20 @@ use crate::Config;
 use crate::engine::{Engine, StorageError};
 use crate::io::warning;
 use alloc::boxed::Box;
+use alloc::format;
 use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
-use alloc::{format, vec};
 use reprise_host::{Disk, DiskError, File, Instruments, sometimes};
 
 /// The engine's file.
 pub(super) const STATE: &str = "state";
 /// An engine file that is still being filled.
-const INCOMING: &str = "state.incoming";
+pub(super) const INCOMING: &str = "state.incoming";
 /// While this exists, nothing else in the directory can be trusted.
 const DAMAGED: &str = "damaged";
 /// The data came from a backup, and no voter has used it since. The file holds the backup's manifest
-/// and the directory's, so that a repeated restore can tell that nothing is left to do. It is empty
-/// if the data is what remains of a log that may have been damaged.
+/// and the directory's, so that a repeated restore can tell that nothing is left to do.
 pub(super) const RESTORED: &str = "restored";
 /// While this exists, the data is of a lineage that the node has given up; see `superseded.rs`.
 pub(super) const SUPERSEDED: &str = "superseded";
@@ -123,17 +122,6 @@ pub(crate) fn mark_damaged(disk: &dyn Disk) -> Result<(), DiskError> {
     mark(disk, DAMAGED)
 }
 
-/// Prepares to cut off the end of a log file, which may hold durable batches. The rest is then an
-/// old copy of the node's data, as a backup is, and must not count as more.
-pub(super) fn keep_before_cutting(
-    disk: &dyn Disk,
-    name: &str,
-    bytes: &[u8],
-) -> Result<(), DiskError> {
-    write_file(disk, &format!("{ASIDE}{name}"), bytes)?;
-    mark(disk, RESTORED)
-}
-
 pub(super) fn is_restored(disk: &dyn Disk) -> Result<bool, DiskError> {
     Ok(disk.list()?.iter().any(|name| name == RESTORED))
 }
@@ -183,37 +171,6 @@ pub(super) fn set_aside(
 fn next_number<'a>(names: impl Iterator<Item = &'a String>, prefix: &str) -> u64 {
     let number = |name: &String| name.strip_prefix(prefix)?.split_once('.')?.0.parse::<u32>().ok();
     names.filter_map(number).max().map_or(0, |last| u64::from(last) + 1)
-}
-
-/// Adopts the incoming engine, and keeps the present data as `superseded.*`. The log is copied,
-/// since it still holds the promise. After a crash among the renames, the boot sets the rest aside.
-pub(super) fn adopt_incoming_and_keep(disk: &dyn Disk) -> Result<(), DiskError> {
-    let names = disk.list()?;
-    // Copies that an earlier try left without their engine are overwritten.
-    let number = next_number(names.iter().filter(|name| name.ends_with(STATE)), SUPERSEDED_DATA);
-    let kept = |name: &str| format!("{SUPERSEDED_DATA}{number}.{name}");
-    for name in names.iter().filter(|name| segment_number(name).is_some()) {
-        let file = match disk.open(name) {
-            // It was being trimmed.
-            Err(DiskError::NotFound) => continue,
-            opened => opened?,
-        };
-        let mut bytes = vec![0; file.size()? as usize];
-        file.read(0, &mut bytes)?;
-        write_file(disk, &kept(name), &bytes)?;
-    }
-    mark(disk, SUPERSEDED)?;
-    disk.rename(STATE, &kept(STATE))?;
-    disk.sync()?;
-    adopt_incoming(disk)?;
-    disk.remove(SUPERSEDED)?;
-    disk.sync()
-}
-
-fn write_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> Result<(), DiskError> {
-    let file = disk.create(name)?;
-    file.write(0, bytes)?;
-    file.sync()
 }
 
 /// Frees the space that damaged files take.

@@ -4,11 +4,10 @@
 use super::outgoing::{Chunk, Cursor};
 use super::summary::{Owner, Summary};
 use super::table::Opened;
-use super::version::DISK_VERSION;
 use super::{Store, directory};
 use crate::engine::{Engine, StorageError};
 use crate::job::{self, JobOutput};
-use crate::{Config, Entry, codec};
+use crate::{Config, codec};
 use alloc::boxed::Box;
 use alloc::vec::Vec;
 use reprise_host::{Disk, Host, JobHost, sometimes};
@@ -50,11 +49,8 @@ impl Incoming {
                 Incoming::new(engine, cursor, None)
             }
             _ => {
-                // One of an earlier format would undo the upgrade, so it is copied again.
-                let is_current = Summary::version(&saved) == Ok(DISK_VERSION);
-                let summary = Summary::decode(&saved, owner).ok().filter(|_| is_current);
-                let summary = summary
-                    .ok_or_else(|| StorageError::Damaged("the snapshot has no cursor".into()))?;
+                let summary = Summary::decode(&saved, owner)
+                    .map_err(|_| StorageError::Damaged("the snapshot has no cursor".into()))?;
                 let (newest, bytes) = (summary.applied, engine.view()?.file_bytes());
                 let log_index = newest.index;
                 let cursor = Cursor { next_key: None, log_index, keys_done: 0, newest, bytes };
@@ -78,39 +74,6 @@ impl Incoming {
     /// How far it is durable.
     pub(crate) fn cursor(&self) -> &Cursor {
         &self.cursor
-    }
-
-    /// Whether it is complete, and its chain had this node as a member, whose log lacks that chain.
-    pub(crate) fn had_other_disk(&self, store: &Store) -> bool {
-        let chain = self.complete.as_ref().and_then(|(_, summary)| summary.chain.as_ref());
-        let (me, last) = (store.config.node, store.log.last());
-        chain.is_some_and(|chain| chain.nodes().any(|it| it == me) && last.epoch < chain.epoch)
-    }
-
-    /// Whether it is complete, and yet knows nothing of a session that is committed in `store`.
-    /// Within one history a node's session is only ever replaced by one with a higher ID.
-    pub(crate) fn lacks_a_session_of(&self, store: &Store) -> bool {
-        let Some((_, theirs)) = self.complete.as_ref().filter(|it| !store.reaches(it.1.applied))
-        else {
-            return false;
-        };
-        let lacks = |node: usize, id| theirs.sessions[node].as_ref().is_none_or(|it| it.id < id);
-        let mut applied = store.summary.sessions.iter().enumerate();
-        // A gateway learns its session only once that is committed.
-        let (after, mut registered) = (store.applied().index, Vec::new());
-        let mut unapplied = (after + 1..).zip(store.log.unapplied_after(after));
-        applied.any(|(node, ours)| ours.as_ref().is_some_and(|it| lacks(node, it.id)))
-            || unapplied.any(|(index, entry)| match entry {
-                Entry::Register(gateway) => {
-                    registered.push((gateway.node, index));
-                    false
-                }
-                Entry::Request { request, .. } => {
-                    registered.contains(&(request.node, request.session))
-                        && lacks(request.node.index(), request.session)
-                }
-                Entry::Start(_) => false,
-            })
     }
 
     /// Adds a chunk in a job, which hands the file back.

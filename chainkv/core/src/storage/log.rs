@@ -116,16 +116,15 @@ impl Contents {
 }
 
 impl Log {
-    /// Reads the log that continues from `checkpoint`, which has this version.
+    /// Reads the log that continues from `checkpoint`.
     pub(super) fn recover(
         disk: Arc<dyn Disk>,
         instruments: &mut dyn Instruments,
         checkpoint: Position,
-        version: u32,
     ) -> Result<Log, StorageError> {
         let mut contents = Contents { blank: true, ..Contents::default() };
         let replay = |batch: ReadBatch<'_>| contents.replay(batch, checkpoint.index);
-        let segments = Segments::recover(disk, instruments, version, replay)?;
+        let segments = Segments::recover(disk, instruments, replay)?;
         if contents.base.index > checkpoint.index {
             let base = contents.base;
             let hole =
@@ -153,11 +152,6 @@ impl Log {
             log.contents.promised = log.contents.promised.max(checkpoint.epoch);
         }
         Ok(log)
-    }
-
-    /// Whether recovery cut off what may have been durable batches.
-    pub(super) fn was_salvaged(&self) -> bool {
-        self.segments.was_salvaged
     }
 
     pub(crate) fn promised(&self) -> Epoch {

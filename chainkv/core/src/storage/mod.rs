@@ -9,6 +9,7 @@ mod count;
 mod directory;
 mod entry;
 mod free_space;
+mod import;
 mod incoming;
 mod key;
 mod log;
@@ -29,14 +30,14 @@ mod table;
 mod trial;
 mod values;
 mod version;
-mod version_1;
 
-pub use backup::{BackupError, Provenance, is_half_restored, restore, salvage};
+pub use backup::{BackupError, Provenance, import, is_backup, is_half_restored, restore, salvage};
 pub(crate) use backup::{copy_files, ensure_empty, finish_backup};
 pub use batch::Batch;
 pub(crate) use count::Growth;
 pub(crate) use directory::{mark_damaged, mark_superseded, remove_set_aside};
 pub use entry::{Entry, RequestId};
+pub use import::Contents;
 pub(crate) use incoming::Incoming;
 pub(crate) use lookups::Found;
 pub use offline::{Recovered, recover};
@@ -44,6 +45,7 @@ pub use outgoing::{Chunk, Cursor};
 pub(crate) use probe::probe_disk;
 pub use segment_format::{SegmentFormat, segment_number};
 pub(crate) use segments::ReadError;
+pub use summary::{Lane, Session, Summary};
 pub(crate) use table::{Opened, Staging};
 pub use version::DISK_VERSION;
 
@@ -60,7 +62,7 @@ use free_space::FreeSpace;
 use log::Log;
 use lookups::Lookups;
 use reprise_host::{Disk, DiskError, Host, Instant, Instruments, Span, buggify, emit, sometimes};
-use summary::{Owner, Summary};
+use summary::Owner;
 use table::Table;
 use trial::Trial;
 use xxhash_rust::xxh3::xxh3_64;
@@ -77,10 +79,8 @@ pub(crate) struct Store {
     pub(crate) config: Config,
     /// Whether this process set damaged data aside as it booted.
     pub(crate) found_damage: bool,
-    /// Whether the data came from a backup or a salvaged log, and no voter has used it since.
+    /// Whether the data came from a backup, and no voter has used it since.
     pub(crate) is_restored: bool,
-    /// The format of the checkpoint on the disk.
-    version: u32,
     table: Table,
     summary: Summary,
     /// The last index known to be committed. A restart forgets it back to the checkpoint.
@@ -142,15 +142,6 @@ impl Store {
             }
             recovered => recovered?,
         };
-        if store.log.was_salvaged() {
-            warning!(
-                host,
-                "the log of format 1 is torn or damaged after {:?}; its last file is kept as `aside.*`, \
-                 and this disk will not count towards a quorum until the node has been in a chain",
-                store.log.last()
-            );
-        }
-        store.upgrade(host)?;
         store.free_space.measured(host.disk().free_bytes());
         Ok(store)
     }
@@ -164,16 +155,15 @@ impl Store {
         let (engine, found_incoming) = directory::open_engine(&*disk, instruments, config)?;
         let table = Table::new(Opened::new(engine)?, hash_key);
         let saved = table.view().summary()?;
-        let version = Summary::version(&saved)?;
         let summary = Summary::decode(&saved, Owner::of(config))?;
         let checkpoint = summary.applied;
-        let log = Log::recover(disk.clone(), instruments, checkpoint, version)?;
+        let log = Log::recover(disk.clone(), instruments, checkpoint)?;
+        version::check_history_is_recorded(log.lineage(), log.last(), log.is_blank())?;
         Ok(Store {
             is_restored: directory::is_restored(&*disk)?,
-            found_damage: log.was_salvaged(),
+            found_damage: false,
             log,
             config: config.clone(),
-            version,
             table,
             summary,
             committed: checkpoint.index,
@@ -449,18 +439,8 @@ impl Store {
     /// may be written.
     pub(crate) fn install(&mut self, host: &mut dyn Host, incoming: Incoming) {
         assert!(!self.reaches(incoming.cursor().newest));
-        let swap_files = if self.may_be_of_another_history() {
-            warning!(
-                host,
-                "keeping the data of format 1 as `superseded.*`, since the others' logs \
-                            begin too late to show whether it is only outdated"
-            );
-            directory::adopt_incoming_and_keep
-        } else {
-            directory::adopt_incoming
-        };
         let outdated = self.replace_in_memory(host, incoming);
-        self.adopt(host, outdated, swap_files);
+        self.adopt(host, outdated, directory::adopt_incoming);
     }
 
     /// Gives the state that was replaced.

@@ -4,7 +4,6 @@ use super::Store;
 use crate::engine::StorageError;
 use crate::{Config, Entry, Epoch, Lineage, Position};
 use alloc::collections::BTreeMap;
-use alloc::format;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use bytes::Bytes;
@@ -25,18 +24,12 @@ pub struct Recovered {
     pub lineage: Lineage,
     /// Whether the disk is blank.
     pub blank: bool,
-    /// The checkpoint's format.
-    pub version: u32,
     pub(super) store: Store,
 }
 
 /// Runs a boot's recovery, which may write, so give it a copy. Damage is an error here.
 pub fn recover(disk: Arc<dyn Disk>, config: &Config) -> Result<Recovered, StorageError> {
     let store = Store::recover(disk, &mut Unwatched, config, 0)?;
-    if store.found_damage {
-        let last = store.log.last();
-        return Err(StorageError::Damaged(format!("the log is torn or damaged after {last:?}")));
-    }
     let (checkpoint, log) = (store.applied(), &store.log);
     Ok(Recovered {
         checkpoint,
@@ -45,7 +38,6 @@ pub fn recover(disk: Arc<dyn Disk>, config: &Config) -> Result<Recovered, Storag
         promised: log.promised(),
         lineage: *log.lineage(),
         blank: log.is_blank(),
-        version: store.version,
         store,
     })
 }

@@ -8,11 +8,8 @@
 //! Recovery tells damage from a torn write by finding a later frame, so the bytes of a client's
 //! value must never pass for one. The signature is therefore made with the segment's random key. It
 //! covers the frame's place too, so a batch that was written to the wrong place does not pass.
-//!
-//! A segment of version 1 has no header, and its frames have no signature.
 
 use super::version::{self, DISK_VERSION};
-use crate::codec;
 use crate::engine::StorageError;
 use alloc::format;
 use alloc::string::String;
@@ -27,15 +24,12 @@ pub(super) const MARKER: [u8; 4] = *b"\xc7kv1";
 /// What comes before a frame's body, without and with the signature.
 const UNSIGNED_BYTES: usize = 16;
 const SIGNED_BYTES: usize = 24;
-/// A search for an unsigned frame checksums up to this many times the bytes that it searches.
-const SEARCH_EFFORT: usize = 16;
 
 /// How the frames of one segment are written and checked.
 #[derive(Clone, Copy)]
 pub struct SegmentFormat {
     pub(super) number: u64,
-    /// `None` in version 1.
-    key: Option<[u64; 2]>,
+    key: [u64; 2],
 }
 
 /// What a segment holds after its last sound batch.
@@ -46,21 +40,14 @@ pub(super) enum Remainder {
     /// A batch that was written whole, and lacks only its marker. Nothing sound follows it.
     Unmarked,
     Damaged,
-    /// In version 1, a bad batch and then what may be a later one. That is damage, unless the later
-    /// one is a client's value within a torn write, and the bytes cannot tell which.
-    Ambiguous,
     /// Batches that another version wrote.
     Unknown,
 }
 
 impl SegmentFormat {
     /// For a new segment. `key` must be secret.
-    pub(super) fn keyed(number: u64, key: [u64; 2]) -> SegmentFormat {
-        SegmentFormat { number, key: Some(key) }
-    }
-
-    pub(super) fn version_1(number: u64) -> SegmentFormat {
-        SegmentFormat { number, key: None }
+    pub fn keyed(number: u64, key: [u64; 2]) -> SegmentFormat {
+        SegmentFormat { number, key }
     }
 
     /// The format that a segment's header names, or `None` if it has no sound header.
@@ -76,20 +63,17 @@ impl SegmentFormat {
         }
     }
 
-    pub(super) fn header(&self) -> Vec<u8> {
-        let key = self.key.expect("version 1 is never written").map(u64::to_le_bytes);
+    /// What the segment begins with.
+    pub fn header(&self) -> Vec<u8> {
+        let key = self.key.map(u64::to_le_bytes);
         let mut header = [&MAGIC[..], &DISK_VERSION.to_le_bytes(), key.as_flattened()].concat();
         header.extend(xxh3_64_with_seed(&header, self.number).to_le_bytes());
         header
     }
 
-    pub(super) fn is_version_1(&self) -> bool {
-        self.key.is_none()
-    }
-
     /// Where the first frame begins.
     pub fn first_offset(&self) -> usize {
-        if self.is_version_1() { 0 } else { HEADER_BYTES }
+        HEADER_BYTES
     }
 
     /// Replaces `buffer`'s contents with a frame for this offset, whose body `fill` appends.
@@ -102,7 +86,7 @@ impl SegmentFormat {
         front[..4].copy_from_slice(&MARKER);
         front[4..8].copy_from_slice(&length.to_le_bytes());
         front[8..16].copy_from_slice(&self.checksum(body, offset).to_le_bytes());
-        let signature = self.signature(front, offset).expect("version 1 is never written");
+        let signature = self.signature(front, offset).expect("the front is whole");
         front[16..].copy_from_slice(&signature);
     }
 
@@ -113,22 +97,15 @@ impl SegmentFormat {
     }
 
     fn body_after_any_marker<'a>(&self, bytes: &'a [u8], offset: u64) -> Option<(&'a [u8], usize)> {
-        let start = if self.is_version_1() { UNSIGNED_BYTES } else { SIGNED_BYTES };
-        let (front, rest) = bytes.split_at_checked(start)?;
+        let (front, rest) = bytes.split_at_checked(SIGNED_BYTES)?;
         let body = rest.get(..u32::from_le_bytes(field(front, 4)) as usize)?;
-        let is_sound = (self.is_version_1() || self.is_signed(front, offset))
+        let is_sound = self.is_signed(front, offset)
             && self.checksum(body, offset) == u64::from_le_bytes(field(front, 8));
-        is_sound.then_some((body, start + body.len()))
+        is_sound.then_some((body, SIGNED_BYTES + body.len()))
     }
 
-    /// Judges what lies in a segment from `end` on, where there is no sound frame. `last_batch` is
-    /// the number of the batch before it.
-    pub(super) fn remainder(
-        &self,
-        segment: &[u8],
-        end: usize,
-        last_batch: Option<u64>,
-    ) -> Remainder {
+    /// Judges what lies in a segment from `end` on, where there is no sound frame.
+    pub(super) fn remainder(&self, segment: &[u8], end: usize) -> Remainder {
         let size_at = |at: usize| Some(self.body_after_any_marker(&segment[at..], at as u64)?.1);
         // One changed marker may be rot, but not the same one twice running.
         if let Some(next) = size_at(end).map(|size| end + size)
@@ -143,34 +120,19 @@ impl SegmentFormat {
                 >= MARKER.len() / 2
         };
         let mut later = (end + 1..segment.len()).filter(is_marked);
-        if self.is_version_1() {
-            let mut effort = 0;
-            let may_be_batch = |at: usize| {
-                let Some((number, length)) = unsigned_front(&segment[at..]) else { return false };
-                let room = ((at - end) / UNSIGNED_BYTES) as u64;
-                if last_batch.is_some_and(|last| !(last + 2..=last + 1 + room).contains(&number)) {
-                    return false;
-                }
-                effort += length;
-                effort > SEARCH_EFFORT * (segment.len() - end) || size_at(at).is_some()
-            };
-            if later.any(may_be_batch) {
-                return Remainder::Ambiguous;
-            }
         // A signature is checked without its body, so false markers cannot make the search slow.
-        } else if later.any(|at| self.is_signed(&segment[at..], at as u64)) {
+        if later.any(|at| self.is_signed(&segment[at..], at as u64)) {
             return Remainder::Damaged;
         }
         if size_at(end).is_some() { Remainder::Unmarked } else { Remainder::Torn }
     }
 
     fn checksum(&self, body: &[u8], offset: u64) -> u64 {
-        let secret = self.key.map_or(0, |key| key[0]);
-        xxh3_64_with_seed(body, secret ^ self.number.rotate_left(32) ^ offset)
+        xxh3_64_with_seed(body, self.key[0] ^ self.number.rotate_left(32) ^ offset)
     }
 
     fn signature(&self, front: &[u8], offset: u64) -> Option<[u8; 8]> {
-        let [first, second] = self.key?;
+        let [first, second] = self.key;
         let mut signed = [0; 20];
         signed[..12].copy_from_slice(front.get(MARKER.len()..UNSIGNED_BYTES)?);
         signed[12..].copy_from_slice(&offset.to_le_bytes());
@@ -181,13 +143,6 @@ impl SegmentFormat {
         let found = frame.get(UNSIGNED_BYTES..SIGNED_BYTES);
         self.signature(frame, offset).is_some_and(|expected| found == Some(&expected))
     }
-}
-
-/// The batch's number and length that a frame of version 1 claims, if `bytes` are long enough for it.
-fn unsigned_front(bytes: &[u8]) -> Option<(u64, usize)> {
-    let (front, rest) = bytes.split_at_checked(UNSIGNED_BYTES)?;
-    let length = u32::from_le_bytes(field(front, 4)) as usize;
-    Some((codec::take(&mut rest.get(..length)?)?, length))
 }
 
 fn field<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {

@@ -7,7 +7,7 @@ use super::batch::{Batch, ReadBatch};
 use super::segment_format::{
     HEADER_BYTES, MARKER, Remainder, SegmentFormat, segment_name, segment_number,
 };
-use super::{directory, version};
+use super::version;
 use crate::engine::StorageError;
 use crate::job::{self, JobOutput};
 use crate::{Entry, Position};
@@ -48,31 +48,19 @@ pub(super) struct Segments {
     /// The durable batches that are not void. Each holds the entries up to the next one's start.
     places: VecDeque<Place>,
     buffer: Vec<u8>,
-    /// Whether recovery cut off what may have been durable batches.
-    pub(super) was_salvaged: bool,
 }
 
 impl Segments {
     /// Passes every batch to `replay` in order, cuts off a torn one at the end, and leaves what
-    /// it read durable. `version` is the checkpoint's.
+    /// it read durable.
     pub(super) fn recover(
         disk: Arc<dyn Disk>,
         instruments: &mut dyn Instruments,
-        version: u32,
         mut replay: impl FnMut(ReadBatch<'_>) -> Result<Follows, StorageError>,
     ) -> Result<Segments, StorageError> {
         let numbers = last_run(segment_numbers(&*disk)?);
         let (segments, places) = (VecDeque::new(), VecDeque::new());
-        let mut log = Segments {
-            disk,
-            segments,
-            bytes: 0,
-            open: None,
-            places,
-            buffer: vec![],
-            was_salvaged: false,
-        };
-        let mut last_batch = None;
+        let mut log = Segments { disk, segments, bytes: 0, open: None, places, buffer: vec![] };
         for &number in &numbers {
             let name = segment_name(number);
             let file = log.disk.open(&name)?;
@@ -80,16 +68,26 @@ impl Segments {
             let mut bytes = vec![0; file.size()? as usize];
             file.read(0, &mut bytes)?;
 
-            let header = SegmentFormat::from_header(&bytes, number)?;
-            let format = header.unwrap_or(SegmentFormat::version_1(number));
+            // Only the very last write can have been unsynced.
+            let is_last_segment = Some(&number) == numbers.last();
+            let Some(format) = SegmentFormat::from_header(&bytes, number)? else {
+                // A header is synced before anything follows it. Without it no batch can be found.
+                if !is_last_segment || bytes.len() > HEADER_BYTES {
+                    sometimes!(instruments, "recovery.log_damaged");
+                    return Err(damaged(number, 0));
+                }
+                log.segments
+                    .push_back(Segment { format: SegmentFormat::keyed(number, [0; 2]), size: 0 });
+                log.open = None;
+                break;
+            };
             let unknown =
                 || version::unreadable(&format!("`{name}` has batches of a later format"));
             let (mut end, mut unmarked) = (format.first_offset(), Vec::new());
             while end < bytes.len() {
                 if let Some((body, size)) = format.body(&bytes[end..], end as u64) {
-                    let batch = Batch::from_body(body, &format).ok_or_else(unknown)?;
+                    let batch = Batch::from_body(body).ok_or_else(unknown)?;
                     let (after, offset) = (batch.after, end as u64);
-                    last_batch = Some(batch.number);
                     if replay(batch)? == Follows::Snapshot {
                         log.forget_batches();
                     }
@@ -97,15 +95,11 @@ impl Segments {
                     end += size;
                     continue;
                 }
-                let remainder = format.remainder(&bytes, end, last_batch);
+                let remainder = format.remainder(&bytes, end);
                 if remainder == Remainder::Unknown {
                     return Err(unknown());
                 }
-                // A header is synced before anything follows it. Without it no batch can be found.
-                let lost_header = version > 1 && end == 0 && bytes.len() > HEADER_BYTES;
-                // Only the very last batch can have been unsynced.
-                let is_last_segment = Some(&number) == numbers.last();
-                if !is_last_segment || lost_header || remainder == Remainder::Damaged {
+                if !is_last_segment || remainder == Remainder::Damaged {
                     sometimes!(instruments, "recovery.log_damaged");
                     return Err(damaged(number, end as u64));
                 }
@@ -113,10 +107,6 @@ impl Segments {
                     bytes[end..][..MARKER.len()].copy_from_slice(&MARKER);
                     unmarked.push(end as u64);
                     continue;
-                }
-                if remainder == Remainder::Ambiguous {
-                    directory::keep_before_cutting(&*log.disk, &name, &bytes)?;
-                    log.was_salvaged = true;
                 }
                 sometimes!(instruments, "recovery.torn_tail");
                 file.resize(end as u64)?;
@@ -130,7 +120,7 @@ impl Segments {
             }
             log.segments.push_back(Segment { format, size: end as u64 });
             log.bytes += end as u64;
-            log.open = header.map(|_| file);
+            log.open = Some(file);
         }
         Ok(log)
     }

@@ -2,8 +2,6 @@
 
 use super::directory::STATE;
 use super::version::{self, DISK_VERSION};
-use super::version_1;
-use crate::chain::all_nodes;
 use crate::codec::layout;
 use crate::engine::StorageError;
 use crate::{BootId, Chain, Config, Member, NODES, Position, RequestId, codec};
@@ -13,33 +11,39 @@ use reprise_host::NodeId;
 
 /// The replicated state other than keys. It is the same on every replica at the same position.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Summary {
+pub struct Summary {
     /// The last entry applied.
-    pub(crate) applied: Position,
+    pub applied: Position,
     /// The last START applied.
-    pub(crate) chain: Option<Chain>,
+    pub chain: Option<Chain>,
     /// One for each machine's gateway, so the table never needs evicting by size.
-    pub(super) sessions: [Option<Session>; NODES],
+    pub sessions: [Option<Session>; NODES],
 }
 
 layout!(struct Summary { applied, chain, sessions });
 
+/// What is remembered of one gateway's requests.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Session {
-    pub(super) id: u64,
-    pub(super) boot: BootId,
-    pub(super) lanes: Vec<Lane>,
+pub struct Session {
+    /// The index of the entry that registered it.
+    pub id: u64,
+    /// The gateway's process.
+    pub boot: BootId,
+    /// By their numbers.
+    pub lanes: Vec<Lane>,
 }
 
 layout!(struct Session { id, boot, lanes });
 
 /// The last request executed on a lane, kept to answer its retries.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Lane {
-    pub(super) sequence: u64,
-    /// Empty if they are long; see `replies.rs`.
-    pub(super) replies: Vec<u8>,
-    pub(super) has_long_replies: bool,
+pub struct Lane {
+    /// The request's number.
+    pub sequence: u64,
+    /// Empty if they are long.
+    pub replies: Vec<u8>,
+    /// Whether they are kept under a key instead; see `replies.rs`.
+    pub has_long_replies: bool,
 }
 
 layout!(struct Lane { sequence, replies, has_long_replies });
@@ -95,17 +99,6 @@ impl Summary {
         session.lanes.get(usize::from(request.lane)).filter(|_| session.id == request.session)
     }
 
-    /// Every lane, with its last request.
-    pub(super) fn lanes(&mut self) -> impl Iterator<Item = (RequestId, &mut Lane)> {
-        let sessions = all_nodes().zip(&mut self.sessions);
-        sessions.filter_map(|(node, it)| Some((node, it.as_mut()?))).flat_map(|(node, it)| {
-            let session = it.id;
-            (0..=u8::MAX).zip(&mut it.lanes).map(move |(lane, last)| {
-                (RequestId { node, session, lane, sequence: last.sequence }, last)
-            })
-        })
-    }
-
     /// The bytes that the engine keeps.
     pub(super) fn encode(&self, owner: Owner) -> Vec<u8> {
         let mut bytes = Vec::new();
@@ -114,19 +107,15 @@ impl Summary {
         bytes
     }
 
-    /// The format of an encoded summary, which every version puts first.
-    pub(super) fn version(mut bytes: &[u8]) -> Result<u32, StorageError> {
-        match codec::take(&mut bytes) {
-            None | Some(0) => Err(unreadable()),
-            Some(known @ 1..=DISK_VERSION) => Ok(known),
-            Some(later) => Err(version::unknown(STATE, later)),
-        }
-    }
-
     pub(super) fn decode(mut bytes: &[u8], expected: Owner) -> Result<Summary, StorageError> {
-        let version = Summary::version(bytes)?;
+        // Every format puts its version first.
+        match codec::take(&mut { bytes }) {
+            None | Some(0) => return Err(unreadable()),
+            Some(DISK_VERSION) => {}
+            Some(other) => return Err(version::unknown(STATE, other)),
+        }
         let owner: Owner = codec::take(&mut bytes).ok_or_else(unreadable)?;
-        if owner != (Owner { version, ..expected }) {
+        if owner != expected {
             let name = |Owner { cluster, node, .. }| format!("node {node} of cluster {cluster:#x}");
             return Err(StorageError::Foreign(format!(
                 "the data directory belongs to {}, but this is {}; check the configuration",
@@ -135,8 +124,8 @@ impl Summary {
             )));
         }
         // The engine has verified these bytes, so they are not damaged.
-        let summary = if version == 1 { version_1::summary(bytes) } else { codec::decode(bytes) };
-        summary.ok_or_else(|| version::unreadable("the checkpoint has an unknown layout"))
+        codec::decode(bytes)
+            .ok_or_else(|| version::unreadable("the checkpoint has an unknown layout"))
     }
 }
 

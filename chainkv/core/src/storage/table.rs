@@ -160,18 +160,6 @@ impl Table {
         });
     }
 
-    /// Makes a checkpoint of just these changes, and waits for the disk, as only a boot may.
-    pub(super) fn checkpoint_now(
-        &mut self,
-        changes: Vec<Change>,
-        summary: &[u8],
-    ) -> Result<(), StorageError> {
-        let engine = self.engine.as_mut().expect("no checkpoint is under way");
-        engine.checkpoint(changes, summary)?;
-        self.view = engine.view()?;
-        Ok(())
-    }
-
     pub(super) fn end_checkpoint(&mut self, Opened { view, engine }: Opened) {
         self.view = view;
         (self.found, self.held) = (self.no_values(), self.no_values());

@@ -5,6 +5,7 @@ mod clients;
 mod formats;
 mod long_values;
 mod mutations;
+mod old_formats;
 mod stopping;
 mod transfer_ids;
 mod unread_replies;

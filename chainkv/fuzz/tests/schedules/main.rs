@@ -20,4 +20,3 @@ mod scans;
 mod short_of_cpu;
 mod slow_links;
 mod slow_reads;
-mod upgrades;

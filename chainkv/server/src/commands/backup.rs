@@ -1,8 +1,10 @@
 //! `chainkv backup` and `chainkv restore`.
 
 use crate::config::NodeFile;
+use crate::credentials::random;
 use anyhow::{Context, Result, anyhow, ensure};
 use chainkv_core::{Backup, BackupError, Provenance};
+use chainkv_old_formats::{OldReplica, is_old};
 use reprise_host::Span;
 use reprise_host::os::{Directory, Setup, run_tool};
 use std::path::PathBuf;
@@ -53,6 +55,12 @@ pub fn back_up(arguments: &BackupArguments) -> Result<ExitCode> {
     let Paths { file, backup } = &arguments.paths;
     let (setup, config) = NodeFile::load(file)?;
     let data = Arc::new(Directory::lock(&setup.directory).context("stop the node first")?);
+    ensure!(
+        !is_old(&*data)?,
+        "{} has files of an earlier format. Back it up with the program that wrote it, or first run \
+         `chainkv serve`, which upgrades it or says how to convert it",
+        setup.directory.display()
+    );
     let made = if arguments.salvage {
         chainkv_core::salvage(&*data, Arc::new(Directory::lock(backup)?), &config)
     } else {
@@ -86,10 +94,16 @@ pub fn restore(arguments: &RestoreArguments) -> Result<ExitCode> {
     let (setup, config) = NodeFile::load(file)?;
     ensure!(backup.is_dir(), "there is no folder {}", backup.display());
     let data = Arc::new(Directory::lock(&setup.directory).context("stop the node first")?);
-    let (position, provenance) =
-        chainkv_core::restore(&Directory::lock(backup)?, data, &config, arguments.salvage)
-            .map_err(advise)
-            .with_context(|| format!("nothing was restored to {}", setup.directory.display()))?;
+    let source = Directory::lock(backup)?;
+    let restored = if chainkv_core::is_backup(&source)? && is_old(&source)? {
+        let old = OldReplica::read(&source).map_err(BackupError::from);
+        old.and_then(|old| old.convert(data, &config, arguments.salvage, &mut random))
+    } else {
+        chainkv_core::restore(&source, data, &config, arguments.salvage)
+    };
+    let (position, provenance) = restored
+        .map_err(advise)
+        .with_context(|| format!("nothing was restored to {}", setup.directory.display()))?;
     println!(
         "Restored node {}. Its log ends at {position:?}.\n\
          Start it, start the other four on EMPTY directories, and run `chainkv recover`.",
@@ -110,7 +124,7 @@ fn advise(error: BackupError) -> anyhow::Error {
     let advice = match error {
         BackupError::NoChain => {
             "See `chainkv status`. If the nodes run an earlier version, back up with the program that they run. \
-             If that has no `backup`, or the cluster is lost, --salvage saves what this directory holds"
+             If the cluster is lost, --salvage saves what this directory holds"
         }
         BackupError::Incomplete { .. } | BackupError::OtherLineage | BackupError::Blank => {
             "Start the node, wait until `chainkv status` exits with 0, stop it, and try again"

@@ -2,6 +2,7 @@
 
 pub mod backup;
 pub mod cluster;
+pub mod convert;
 pub mod init;
 pub mod recover;
 pub mod relocate;

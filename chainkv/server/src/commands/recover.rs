@@ -90,7 +90,7 @@ fn check(present: &[Status]) -> Result<()> {
          history you do not want, or leave their addresses out",
         report::lineages(&used)
     );
-    report::doubt(present.iter()).map_or(Ok(()), |doubt| bail!(doubt))
+    Ok(())
 }
 
 /// A blank disk may hold a copy, and an earlier program left a disk used when it gave its data up.

@@ -76,6 +76,7 @@ fn boot(host: &mut dyn Host, config: Config) -> Result<Replica, StorageError> {
         let why = "a restore into the data directory was interrupted; run `chainkv restore` again";
         return Err(StorageError::Foreign(why.into()));
     }
+    chainkv_old_formats::upgrade(&*host.disk(), &mut || host.random())?;
     host.raise_unsent_max(config.settings.client_bytes as usize);
     Replica::try_boot(host, config)
 }

@@ -1,17 +1,17 @@
-//! Data directories and a backup that an earlier version wrote. `fixtures/` says how.
+//! Data directories and backups that earlier versions wrote. `fixtures/` says how.
 
 use crate::harness::{Process, chainkv, eventually, feed, free_ports, read, redis_cli, text};
-use crate::operating::{await_answers, on_ports, serve};
+use crate::operating::{assert_unable, await_answers, on_ports, serve};
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Output};
 use tempfile::TempDir;
 
-fn unpack(archive: &str, part: &str) -> TempDir {
+fn unpack(archive: &str, parts: &[&str]) -> TempDir {
     let folder = TempDir::new().unwrap();
     let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(archive);
     let mut tar = Command::new("tar");
     assert!(
-        tar.arg("-xzf").arg(archive).arg(part).current_dir(&folder).status().unwrap().success()
+        tar.arg("-xzf").arg(archive).args(parts).current_dir(&folder).status().unwrap().success()
     );
     folder
 }
@@ -37,26 +37,62 @@ fn assert_has_every_key_and_id(port: u16) {
     assert_eq!(read(port, "MGET alice bob"), "700\n300");
 }
 
+fn run(folder: &TempDir, words: &str) -> Output {
+    feed(chainkv().args(words.split(' ')).current_dir(folder), "")
+}
+
+/// Runs a command that fills one node's directory, and recovers the cluster from that.
+fn recover_after(folder: &TempDir, port: u16, words: &str) -> [Process; 5] {
+    (0..5).for_each(|node| drop(serve(folder.path(), "orders", node, port)));
+    let filled = run(folder, words);
+    assert!(filled.status.success(), "{}", text(&filled));
+    let nodes = start(folder, port);
+    assert!(on_ports("recover", port, "recover\n").status.success());
+    nodes
+}
+
 #[test]
-fn directories_of_format_1_are_upgraded_with_every_key_and_id() {
-    let (folder, port) = (unpack("format-1.tar.gz", "data"), free_ports(5));
-    // The second time, the logs have files of both formats. The third time, one node copies them.
-    for round in 0..3 {
-        if round == 2 {
-            std::fs::remove_dir_all(folder.path().join("data/4")).unwrap();
-        }
-        let _nodes = start(&folder, port);
+fn a_directory_of_format_1_is_refused_and_then_converted_with_every_key_and_id() {
+    let (folder, port) = (unpack("format-1.tar.gz", &["data"]), free_ports(5));
+    assert_unable(&feed(&mut serve(folder.path(), "orders", 3, port), ""), "chainkv convert");
+    assert_unable(&run(&folder, "convert 3.toml data/3"), "move it away");
+    std::fs::rename(folder.path().join("data"), folder.path().join("old")).unwrap();
+    assert_unable(&run(&folder, "restore 3.toml old/3"), "`manifest` is missing");
+    let _nodes = recover_after(&folder, port, "convert 3.toml old/3");
+    assert_has_every_key_and_id(port);
+}
+
+/// Node 0 could as well have stopped in the others' history, so no rule could choose.
+#[test]
+fn the_chosen_history_is_served_though_four_abandoned_directories_are_further() {
+    let folder = unpack("format-1-one-away.tar.gz", &["recovered", "left"]);
+    let shown = text(&run(&folder, "inspect recovered/0 left/1 left/2"));
+    for line in ["node 0 of cluster", "MAY HAVE DIVERGED from, left/1", "holds the same as left/2"]
+    {
+        assert!(shown.contains(line), "{shown}");
+    }
+    let port = free_ports(5);
+    let _nodes = recover_after(&folder, port, "convert 0.toml recovered/0");
+    assert_eq!(read(port + 4, "GET key"), "recovered");
+}
+
+#[test]
+fn directories_that_were_upgraded_from_format_1_open_with_every_key_and_id() {
+    let (folder, port) = (unpack("format-1-upgraded.tar.gz", &["data"]), free_ports(5));
+    for _ in 0..2 {
+        let nodes = start(&folder, port);
         assert_has_every_key_and_id(port);
+        assert_eq!(read(port, "GET upgraded"), "yes");
+        drop(nodes);
+        std::fs::remove_dir_all(folder.path().join("data/4")).unwrap();
     }
 }
 
 #[test]
-fn a_backup_of_format_1_is_restored_with_every_key_and_id() {
-    let (folder, port) = (unpack("format-1.tar.gz", "backup"), free_ports(5));
-    serve(folder.path(), "orders", 2, port);
-    let restored = feed(chainkv().args(["restore", "2.toml", "backup"]).current_dir(&folder), "");
-    assert!(restored.status.success(), "{}", text(&restored));
-    let _nodes = start(&folder, port);
-    assert!(on_ports("recover", port, "recover\n").status.success());
-    assert_has_every_key_and_id(port);
+fn backups_with_files_of_format_1_are_restored_with_every_key_and_id() {
+    for archive in ["format-1.tar.gz", "format-1-upgraded.tar.gz"] {
+        let (folder, port) = (unpack(archive, &["backup"]), free_ports(5));
+        let _nodes = recover_after(&folder, port, "restore 2.toml backup");
+        assert_has_every_key_and_id(port);
+    }
 }

@@ -48,11 +48,6 @@ impl SnapshotReceiver {
         self.file.is_some() && self.received.as_ref().is_some_and(|it| !it.has_begun())
     }
 
-    /// The file, unless a job owns it.
-    pub(in crate::protocol) fn file(&self) -> Option<&Incoming> {
-        self.file.as_ref()
-    }
-
     /// Whether nothing that is known to be here is later than `position`.
     pub(in crate::protocol) fn is_within(&self, position: Position) -> bool {
         self.received.as_ref().is_none_or(|it| it.newest <= position)

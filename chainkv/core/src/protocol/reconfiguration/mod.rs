@@ -128,8 +128,6 @@ pub(crate) enum ForceError {
     Serving,
     #[error("these nodes hold data of different lineages; name only those of the one to keep")]
     Lineages,
-    #[error("some disks may be from before an earlier recovery; see `chainkv status`")]
-    Doubtful,
     #[error("all of these disks are blank, and an absent node may hold the data")]
     BlankAndAbsent,
     #[error("all of these disks are blank, and what they have copied may be a part of the data")]
@@ -155,8 +153,6 @@ impl Protocol {
         }
         if self.of_other_lineages(now).any(|(_, peer)| boots.contains(&peer.boot)) {
             return Err(ForceError::Lineages);
-        } else if !self.doubtful_nodes(now).is_empty() {
-            return Err(ForceError::Doubtful);
         }
         // This only spares the operator a wait. The sealed reports decide.
         let own = self.status(now);
@@ -297,7 +293,7 @@ impl Protocol {
     pub(super) fn sees_quorum(&self, now: Instant) -> bool {
         let mine = self.status(now);
         let nodes = self.health.peers.reachable(now).chain(iter::once((self.me.node, &mine)));
-        is_quorum(nodes, &self.processes) && self.doubtful_nodes(now).is_empty()
+        is_quorum(nodes, &self.processes)
     }
 
     /// A node that is far behind leaves proposing to others, or all would wait while it copied.

@@ -14,9 +14,7 @@ use crate::protocol::Protocol;
 use crate::protocol::health::Peers;
 use crate::protocol::lease::LEASE_WAIT;
 use crate::protocol::timeouts::{GRACE, PROPOSAL_TIMEOUT};
-use crate::{
-    Chain, CheckEvent, Entry, Epoch, Lineage, Member, Message, NODES, Position, Processes, Status,
-};
+use crate::{Chain, CheckEvent, Entry, Epoch, Member, Message, NODES, Position, Processes, Status};
 use alloc::vec::Vec;
 use reprise_host::{Instant, NodeId, Span, buggify, emit, sometimes};
 
@@ -27,7 +25,7 @@ pub(super) struct Proposal {
     pub(super) phase: Phase,
     /// Since when the others have been waiting: for the proposer, or else for confirmations.
     pub(super) waiting_since: Instant,
-    /// Whether the chain begins a lineage: only an order made them a quorum, or they are of format 1.
+    /// Whether the chain begins a lineage, because only an order made them a quorum.
     pub(super) forks: bool,
     pub(super) progress_at: Instant,
     /// The old tail's node, while its lease is being waited out.
@@ -259,7 +257,7 @@ impl Protocol {
             io.host,
             "froze quorum {quorum:?} with {voters} voters; {source} has the best log, {best:?}"
         );
-        proposal.forks = forks || self.store.log.lineage().id == Lineage::FORMAT_1.id;
+        proposal.forks = forks;
         proposal.phase = Phase::Fetching { frozen_at: now, source, best };
         proposal.progress_at = now;
         self.catch_up.wake();

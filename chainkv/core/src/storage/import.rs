@@ -1,0 +1,126 @@
+//! Writes what a directory of an earlier format held into one of the present format.
+
+use super::segment_format::{SegmentFormat, segment_name};
+use super::summary::{Owner, Summary};
+use super::{Batch, directory, version};
+use crate::command::{RESERVED_PREFIX, transfer_ids};
+use crate::engine::{StorageError, View};
+use crate::{Command, Config, Entry, Epoch, Lineage, Position};
+use alloc::collections::BTreeSet;
+use alloc::format;
+use alloc::vec::Vec;
+use bytes::Bytes;
+use reprise_host::{Disk, DiskError};
+
+/// All that a replica stores, in no particular format.
+pub struct Contents<'a> {
+    /// The keys of its checkpoint.
+    pub keys: &'a dyn View,
+    /// The rest of its checkpoint.
+    pub summary: &'a Summary,
+    /// The entries after the checkpoint, committed or not.
+    pub entries: &'a [Entry],
+    /// Its promise.
+    pub promised: Epoch,
+    /// The history that its positions belong to.
+    pub lineage: Lineage,
+    /// Whether its disk is blank.
+    pub blank: bool,
+}
+
+impl Contents<'_> {
+    /// Where the log ends.
+    pub fn last_position(&self) -> Position {
+        end_of(self.entries, self.summary.applied)
+    }
+
+    /// Fails, and names the remedy, if only an operator can say which history this is.
+    pub fn check_history_is_recorded(&self) -> Result<(), StorageError> {
+        version::check_history_is_recorded(&self.lineage, self.last_position(), self.blank)
+    }
+
+    /// Fills a directory that has no data. The caller must keep nodes off it until this has returned.
+    pub(super) fn write(
+        &self,
+        disk: &dyn Disk,
+        config: &Config,
+        random: &mut dyn FnMut() -> u64,
+    ) -> Result<(), StorageError> {
+        self.write_checkpoint(disk, config)?;
+        Ok(self.write_log(disk, config, random)?)
+    }
+
+    fn write_checkpoint(&self, disk: &dyn Disk, config: &Config) -> Result<(), StorageError> {
+        let mut engine = directory::create_incoming(disk, config)?;
+        let (summary, settings) = (self.summary.encode(Owner::of(config)), &config.settings);
+        let (mut changes, mut bytes, mut saved) = (Vec::new(), 0, Ok(()));
+        self.keys.scan(&[], &mut |key, value| {
+            changes.push((Bytes::copy_from_slice(key), Some(Bytes::copy_from_slice(value))));
+            bytes += (key.len() + value.len()) as u64;
+            if bytes >= settings.checkpoint_bytes
+                || changes.len() as u64 >= settings.checkpoint_keys
+            {
+                (bytes, saved) = (0, engine.checkpoint(core::mem::take(&mut changes), &summary));
+            }
+            saved.is_ok()
+        })?;
+        saved?;
+        engine.checkpoint(changes, &summary)?;
+        Ok(directory::adopt_incoming(disk)?)
+    }
+
+    /// One batch to a segment. The first is written even if it is empty, for the promise and the lineage.
+    fn write_log(
+        &self,
+        disk: &dyn Disk,
+        config: &Config,
+        random: &mut dyn FnMut() -> u64,
+    ) -> Result<(), DiskError> {
+        let Contents { promised, lineage, blank, entries: mut rest, .. } = *self;
+        let (mut after, mut frame) = (self.summary.applied, Vec::new());
+        for number in 1.. {
+            let entries;
+            (entries, rest) =
+                rest.split_at(Entry::count_within(rest, config.settings.segment_bytes));
+            let format = SegmentFormat::keyed(number, [random(), random()]);
+            let offset = format.first_offset() as u64;
+            Batch { number, promised, lineage, blank, after, entries }
+                .encode(&format, offset, &mut frame);
+            let file = disk.create(&segment_name(number))?;
+            file.write(0, &format.header())?;
+            file.write(offset, &frame)?;
+            file.sync()?;
+            after = end_of(entries, after);
+            if rest.is_empty() {
+                break;
+            }
+        }
+        disk.sync()
+    }
+
+    /// For contents of format 1, whose first programs let clients store keys that are now the store's
+    /// own. Those would be out of reach, or be taken for records of transfers.
+    pub fn check_reserved_keys(&self) -> Result<(), StorageError> {
+        let mut clients_keys = transfer_ids::other_reserved_keys(self.keys)?;
+        let logged = self.entries.iter().map(Entry::commands);
+        for command in logged.flat_map(Command::decode_all).filter(Command::names_reserved_key) {
+            command.for_each_key_written(|key| match command {
+                Command::Delete(_) => drop(BTreeSet::remove(&mut clients_keys, key)),
+                _ => clients_keys.extend(key.starts_with(RESERVED_PREFIX).then(|| key.to_vec())),
+            });
+        }
+        let Some(first) = clients_keys.first() else { return Ok(()) };
+        Err(StorageError::Foreign(format!(
+            "a client stored the key \"{}\", and keys that begin with \"{}\" are now reserved; nothing \
+             was changed, so move and delete those keys with the program that stored them. If a later \
+             program has run here since, first follow \"Converting format 1\" in \
+             docs/chainkv/operating.md, or the earlier one would undo transfers with an ID",
+            first.escape_ascii(),
+            RESERVED_PREFIX.escape_ascii(),
+        )))
+    }
+}
+
+fn end_of(entries: &[Entry], after: Position) -> Position {
+    entries.iter().fold(after, |position, entry| entry.position_after(position))
+}

@@ -1,0 +1,289 @@
+//! Directories that earlier versions wrote, whole, torn and damaged. The server's `fixtures/` says how.
+
+use chainkv_core::engine::StorageError;
+use chainkv_core::{BackupError, NODES, Position, Settings, is_half_restored, segment_number};
+use chainkv_fuzz::{Memory, Rig, config, unpack};
+use chainkv_old_formats::{OldReplica, Relation, upgrade};
+use reprise_host::Disk;
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+type Files = BTreeMap<String, Vec<u8>>;
+
+static FORMAT_1: LazyLock<[Files; NODES]> = LazyLock::new(|| unpack("format-1.tar.gz", "data"));
+
+/// Converts node 0's files, in many small steps, and checks that they stay as they were.
+fn convert(files: &Files, data: &Arc<Memory>, salvage: bool) -> Result<Position, BackupError> {
+    let small = Settings { checkpoint_keys: 200, segment_bytes: 1 << 10, ..Settings::default() };
+    let (old, mut random) = (Memory::of(files.clone()), || fastrand::u64(..));
+    let converted =
+        OldReplica::read(&*old)?.convert(data.clone(), &config(0, small), salvage, &mut random);
+    assert!(old.files() == *files, "the old files were changed");
+    Ok(converted?.0)
+}
+
+/// Where the log ends, unless it may be damaged.
+fn end_of(files: &Files) -> Result<Position, StorageError> {
+    let disk = Memory::of(files.clone());
+    let replica = OldReplica::read(&*disk)?;
+    let damage = replica.damage().map(|it| StorageError::Damaged(it.into()));
+    damage.map_or(Ok(replica.contents().last_position()), Err)
+}
+
+/// Boots node 0 as the server does.
+fn boot(disk: &Arc<Memory>) -> Result<Rig, StorageError> {
+    upgrade(&**disk, &mut || fastrand::u64(..))?;
+    let disk_of = |node| if node == 0 { disk.clone() } else { Arc::default() };
+    Rig::boot(std::array::from_fn(disk_of), Settings::default())
+}
+
+#[track_caller]
+fn assert_refused_unharmed(files: &Files, reason: &str) {
+    let data = Arc::default();
+    let error = convert(files, &data, false).unwrap_err().to_string();
+    assert!(error.contains(reason) && data.files().is_empty(), "{error}");
+}
+
+#[track_caller]
+fn assert_is_whole(disk: &Memory) {
+    let recovered =
+        chainkv_core::recover(Memory::of(disk.files()), &config(0, Settings::default()));
+    let keys = recovered.unwrap().contents_at(u64::MAX).unwrap();
+    assert!((0..300).all(|n| keys[format!("key{n}").as_bytes()] == format!("value{n}")));
+    assert!(keys[&b"alice"[..]] == "700" && keys[&b"bob"[..]] == "300" && keys.len() > 600);
+}
+
+#[test]
+fn a_node_refuses_data_whose_history_is_unrecorded_and_a_conversion_takes_it_whole() {
+    for files in [&FORMAT_1[0], &unpack("format-1-upgraded.tar.gz", "interrupted")[0]] {
+        let disk = Memory::of(files.clone());
+        let error = boot(&disk).err();
+        assert!(
+            matches!(&error, Some(StorageError::Foreign(why)) if why.contains("chainkv convert")),
+            "{error:?}"
+        );
+        assert!(disk.files() == *files);
+
+        let data = Arc::default();
+        assert_eq!(convert(files, &data, false).ok(), end_of(&FORMAT_1[0]).ok());
+        boot(&data).unwrap();
+        assert_is_whole(&data);
+    }
+}
+
+#[test]
+fn a_conversion_that_is_killed_at_any_step_is_refused_or_whole_and_can_be_repeated() {
+    for steps in 0.. {
+        let data = Arc::new(Memory::default());
+        data.stop_after(steps);
+        let is_complete = convert(&FORMAT_1[0], &data, false).is_ok();
+        let data = Memory::of(data.files());
+        if !data.files().is_empty() && !is_half_restored(&*data).unwrap() {
+            assert_is_whole(&data);
+        }
+        convert(&FORMAT_1[0], &data, false).unwrap();
+        assert_is_whole(&data);
+        if is_complete {
+            return assert!(steps > 20);
+        }
+    }
+}
+
+#[test]
+fn log_files_that_format_1_left_in_an_upgraded_directory_are_rewritten_wherever_that_is_killed() {
+    let [files, ..] = unpack("format-1-upgraded.tar.gz", "data");
+    for steps in 0.. {
+        let disk = Memory::of(files.clone());
+        disk.stop_after(steps);
+        let is_complete = upgrade(&*disk, &mut || 7).is_ok();
+        let disk = Memory::of(disk.files());
+        let status = boot(&disk).unwrap().status(0);
+        assert!(status.contains(&format!("last_position:{:?}\r", end_of(&files).unwrap())));
+        assert_is_whole(&disk);
+        if is_complete {
+            return assert!(steps > 10);
+        }
+    }
+}
+
+#[test]
+fn a_damaged_log_is_converted_only_when_that_is_asked_for() {
+    let mut files = FORMAT_1[0].clone();
+    files.values_mut().nth_back(1).unwrap()[20] ^= 1;
+    assert_refused_unharmed(&files, "--salvage");
+    assert!(convert(&files, &Arc::default(), true).unwrap() < end_of(&FORMAT_1[0]).unwrap());
+}
+
+#[test]
+fn another_nodes_data_or_a_changed_backup_is_not_converted() {
+    assert_refused_unharmed(&FORMAT_1[1], "belongs to node n1");
+    let mut files = FORMAT_1[0].clone();
+    let manifest = b"\x01\x05state\x07";
+    files.insert(
+        "manifest".into(),
+        [&manifest[..], &xxh3_64_with_seed(manifest, 0).to_le_bytes()].concat(),
+    );
+    assert_refused_unharmed(&files, "has changed since");
+}
+
+#[test]
+fn logs_are_called_one_history_only_if_they_show_it() {
+    let relation = |archive: &str, ours: (&str, usize), theirs: (&str, usize)| {
+        let disk = |(folder, node): (_, usize)| {
+            Memory::of(unpack(&format!("format-1-{archive}.tar.gz"), folder)[node].clone())
+        };
+        let (ours, theirs) = (disk(ours), disk(theirs));
+        OldReplica::read(&*ours).unwrap().relation_to(&OldReplica::read(&*theirs).unwrap())
+    };
+    assert_eq!(
+        relation("forked", ("recovered", 0), ("recovered", 1)),
+        Relation::SameHistory(Ordering::Equal)
+    );
+    assert_eq!(
+        relation("lagging", ("lagging", 0), ("lagging", 4)),
+        Relation::SameHistory(Ordering::Less)
+    );
+    assert_eq!(relation("forked", ("recovered", 0), ("abandoned", 1)), Relation::Diverged);
+    assert_eq!(relation("one-away", ("recovered", 0), ("left", 1)), Relation::Unknown);
+}
+
+#[test]
+fn a_last_batch_that_lacks_only_its_marker_is_converted() {
+    for (marker, torn) in [(b"\xc7kv2", &b""[..]), (&[0; 4], b""), (b"\xc6kv1", b"\xc7kv1\x09")] {
+        let mut files = FORMAT_1[0].clone();
+        let log = files.values_mut().nth_back(1).unwrap();
+        log[*batch_offsets().last().unwrap()..][..4].copy_from_slice(marker);
+        log.extend(torn);
+        assert_eq!(end_of(&files), end_of(&FORMAT_1[0]));
+    }
+}
+
+#[test]
+fn a_conversion_refuses_a_clients_key_that_is_now_reserved() {
+    let count = &b"\xffchainkv:"[..];
+    for (key, value) in
+        [(count, "mine"), (count, "5"), (b"\xffchainkv:abc", ""), (b"\xffchainkv:other", "1")]
+    {
+        let disk = Memory::of(FORMAT_1[0].clone());
+        let mut engine =
+            chainkv_engine::open(disk.open("state").unwrap(), 1 << 20, u64::MAX).unwrap();
+        let summary = engine.view().unwrap().summary().unwrap();
+        engine.checkpoint(vec![(key.into(), Some(value.into()))], &summary).unwrap();
+        drop(engine);
+        assert_refused_unharmed(&disk.files(), "are now reserved");
+        assert_refused_unharmed(&disk.files(), "would undo transfers");
+    }
+}
+
+#[test]
+fn a_conversion_goes_by_the_last_logged_write_of_a_reserved_key() {
+    // A batch of format 1 with one request, which follows the log's last.
+    let append = |files: &mut Files, command: &[u8]| {
+        let last = end_of(files).unwrap();
+        let (name, log) = files.iter_mut().nth_back(1).unwrap();
+        let mut rest = &log[..];
+        let mut number = 0;
+        while let Some((length, _)) = rest.get(4..).and_then(<[u8]>::split_first_chunk) {
+            number = u64::from(rest[16] & 0x7f) | u64::from(rest[17]) << 7;
+            rest = &rest[16 + u32::from_le_bytes(*length) as usize..];
+        }
+        let varint = |number: u64| [number as u8 | 0x80, (number >> 7) as u8];
+        let epoch =
+            [&[last.epoch.counter as u8][..], &last.epoch.proposer.0.to_le_bytes()].concat();
+        let request = [1, 2, 0, 1, 0, 1, command.len() as u8];
+        let body =
+            [&varint(number + 1)[..], &epoch, &[0], &epoch, &varint(last.index), &request, command]
+                .concat();
+        let checksum =
+            xxh3_64_with_seed(&body, segment_number(name).unwrap() << 32 ^ log.len() as u64);
+        log.extend(
+            [&b"\xc7kv1"[..], &(body.len() as u32).to_le_bytes(), &checksum.to_le_bytes(), &body]
+                .concat(),
+        );
+    };
+    let mut files = FORMAT_1[0].clone();
+    append(&mut files, b"\x03\x0a\xffchainkv:k\x01v\x00");
+    assert_refused_unharmed(&files, "are now reserved");
+    append(&mut files, b"\x05\x01\x0a\xffchainkv:k");
+    assert!(convert(&files, &Arc::default(), false).is_ok());
+}
+
+/// Node 0's files of format 1, and the front of a batch with one request of this many bytes.
+fn torn_in_format_1(length: usize) -> Files {
+    let mut files = FORMAT_1[0].clone();
+    let epoch = [1; 9];
+    let varint = [length as u8 | 0x80, (length >> 7) as u8 | 0x80, (length >> 14) as u8];
+    let front = [&[9][..], &epoch, &[0], &epoch, &[9, 1, 2, 0, 1, 0, 1], &varint].concat();
+    let claimed = ((front.len() + length) as u32).to_le_bytes();
+    let log = files.values_mut().nth_back(1).unwrap();
+    log.extend([&b"\xc7kv1"[..], &claimed, b"checksum", &front].concat());
+    files
+}
+
+#[test]
+fn a_conversion_survives_a_torn_value_that_holds_a_batch_and_still_sees_damage() {
+    let last = end_of(&FORMAT_1[0]).unwrap();
+    // The file may end early, or have its full length with the end unwritten.
+    for unwritten in [0, 500 - 38] {
+        let mut files = torn_in_format_1(500);
+        let (name, log) = files.iter_mut().nth_back(1).unwrap();
+        let place = segment_number(name).unwrap() << 32 ^ log.len() as u64;
+        let checksum = xxh3_64_with_seed(&[0; 22], place).to_le_bytes();
+        log.extend([&b"\xc7kv1\x16\0\0\0"[..], &checksum, &vec![0; 22 + unwritten]].concat());
+        assert_eq!(end_of(&files).unwrap(), last);
+    }
+
+    for at in 0..200 {
+        let mut files = FORMAT_1[0].clone();
+        files.values_mut().nth_back(1).unwrap()[at] ^= 0x80;
+        assert!(matches!(end_of(&files), Err(StorageError::Damaged(_))), "byte {at}");
+    }
+}
+
+#[test]
+fn a_conversion_cuts_no_batch_off_for_damage_to_the_length_and_checksum_before_it() {
+    let offsets = batch_offsets();
+    assert!(offsets.len() > 2);
+    for &[at, next] in offsets.array_windows().take(8) {
+        for (end, mask) in [(at + 9, 0xff), (at + 16, 0x5a), (at + 20, 0x81), (next, 0x37)] {
+            let mut files = FORMAT_1[0].clone();
+            let log = files.values_mut().nth_back(1).unwrap();
+            log[at + 4..end].iter_mut().for_each(|byte| *byte ^= mask);
+            assert!(matches!(end_of(&files), Err(StorageError::Damaged(_))), "{at} to {end}");
+        }
+    }
+}
+
+/// Such a batch looks just like a torn one whose value holds batches.
+#[test]
+fn a_conversion_cuts_no_batch_off_for_damage_to_two_lengths_before_it() {
+    for bit in 0..40 * 8 {
+        for at in batch_offsets().into_iter().rev().skip(1).take(8) {
+            let mut files = FORMAT_1[0].clone();
+            let log = files.values_mut().nth_back(1).unwrap();
+            log[at + 6] ^= 16;
+            log[at + 16 + bit / 8] ^= 1 << (bit % 8);
+            assert!(end_of(&files).is_err(), "later batches were cut off");
+        }
+    }
+}
+
+#[test]
+fn a_torn_value_that_is_full_of_markers_does_not_hold_up_a_conversion() {
+    let mut files = torn_in_format_1(2_000_000);
+    let log = files.values_mut().nth_back(1).unwrap();
+    let number = &log[*batch_offsets().last().unwrap() + 16..][..2];
+    let front = [&b"\xc7kv1\0\0\x0f\0checksum"[..], &[number[0], number[1] + 1]].concat();
+    log.extend(front.repeat(110_000));
+    assert!(matches!(end_of(&files), Err(StorageError::Damaged(_))));
+}
+
+/// Where the batches of node 0's last log file of format 1 begin.
+fn batch_offsets() -> Vec<usize> {
+    let log = FORMAT_1[0].values().nth_back(1).unwrap();
+    let length = |at: usize| u32::from_le_bytes(*log[at + 4..].first_chunk().unwrap()) as usize;
+    let next = |&at: &usize| Some(at + 16 + length(at)).filter(|&next| next < log.len());
+    std::iter::successors(Some(0), next).collect()
+}

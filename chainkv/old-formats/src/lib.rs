@@ -1,0 +1,22 @@
+//! Reads the data directories and backups that earlier versions wrote, so that the store itself
+//! knows only the present format.
+//!
+//! | Data | What becomes of it |
+//! |---|---|
+//! | Format 1 | It does not say which history it holds. An operator picks one [`OldReplica`], and converts it. |
+//! | Format 2, with log files left from format 1 | [`upgrade`] rewrites those in place. |
+
+mod layouts;
+mod log;
+mod replica;
+mod segment;
+mod upgrade;
+
+pub use replica::{OldReplica, Relation, is_old};
+pub use upgrade::upgrade;
+
+use chainkv_core::engine::StorageError;
+
+fn unknown(what: &str) -> StorageError {
+    StorageError::Foreign(format!("{what} is of a later format; nothing was changed"))
+}

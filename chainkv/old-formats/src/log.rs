@@ -1,0 +1,95 @@
+//! Replays the batches of a log, and changes no file.
+
+use crate::segment::{self, Segment};
+use chainkv_core::engine::StorageError;
+use chainkv_core::{Batch, Chain, Entry, Epoch, Lineage, Position};
+use reprise_host::Disk;
+
+#[derive(Default)]
+pub(crate) struct Log {
+    batch_number: Option<u64>,
+    pub(crate) promised: Epoch,
+    pub(crate) lineage: Lineage,
+    pub(crate) blank: bool,
+    /// The position after which it begins.
+    base: Position,
+    pub(crate) last: Position,
+    /// Each START after `base`, with its index.
+    pub(crate) starts: Vec<(u64, Chain)>,
+    /// The entries after the checkpoint.
+    pub(crate) unapplied: Vec<Entry>,
+    /// Where reading stopped, if durable batches may follow.
+    pub(crate) damage: Option<String>,
+}
+
+impl Log {
+    pub(crate) fn read(disk: &dyn Disk, checkpoint: Position) -> Result<Log, StorageError> {
+        let (mut log, numbers) = (Log { blank: true, ..Log::default() }, segment::numbers(disk)?);
+        for number in &numbers {
+            let segment = Segment::read(disk, *number)?;
+            let (batches, end) = segment.batches()?;
+            batches.into_iter().try_for_each(|it| log.replay(it.into(), checkpoint.index))?;
+            // Only the very last write can have been unsynced.
+            let is_torn = || {
+                Some(number) == numbers.last() && !segment.may_go_on_after(end, log.batch_number)
+            };
+            if !segment.ends_at(end) && !is_torn() {
+                log.damage = Some(format!("{} has no valid batch at byte {end}", segment.name));
+                break;
+            }
+        }
+        if log.base.index > checkpoint.index {
+            return Err(StorageError::Damaged(format!(
+                "the log begins after {:?}, the checkpoint ends at {checkpoint:?}",
+                log.base
+            )));
+        }
+        if log.batch_number.is_none() && checkpoint.index > 0 {
+            log.damage.get_or_insert("there is a checkpoint but no log".into());
+            (log.lineage, log.blank) = (Lineage::UNRECORDED, false);
+        }
+        if log.position(checkpoint.index) != Some(checkpoint) {
+            log.restart_after(checkpoint);
+            log.promised = log.promised.max(checkpoint.epoch);
+        }
+        Ok(log)
+    }
+
+    pub(crate) fn position(&self, index: u64) -> Option<Position> {
+        let start = self.starts.iter().rfind(|start| start.0 <= index);
+        let epoch = start.map_or(self.base.epoch, |(_, chain)| chain.epoch);
+        (self.base.index..=self.last.index).contains(&index).then_some(Position { epoch, index })
+    }
+
+    fn replay(&mut self, batch: Batch<Vec<Entry>>, checkpoint: u64) -> Result<(), StorageError> {
+        let Batch { number, promised, lineage, blank, after, entries } = batch;
+        if let Some(last) = self.batch_number.replace(number).filter(|last| last + 1 != number) {
+            return Err(StorageError::Damaged(format!("the log lacks batch {}", last + 1)));
+        }
+        (self.promised, self.lineage, self.blank) = (promised, lineage, blank);
+        if self.position(after.index) == Some(after) {
+            self.unapplied.truncate(after.index.saturating_sub(checkpoint) as usize);
+            self.starts.retain(|start| start.0 <= after.index);
+            self.last = after;
+        } else {
+            self.restart_after(after);
+        }
+        for entry in entries {
+            self.last = entry.position_after(self.last);
+            if let Entry::Start(chain) = &entry {
+                self.starts.push((self.last.index, chain.clone()));
+            }
+            if self.last.index > checkpoint {
+                self.unapplied.push(entry);
+            }
+        }
+        Ok(())
+    }
+
+    /// A snapshot has made every entry so far void.
+    fn restart_after(&mut self, snapshot: Position) {
+        (self.base, self.last) = (snapshot, snapshot);
+        self.starts.clear();
+        self.unapplied.clear();
+    }
+}

@@ -1,0 +1,140 @@
+//! One stopped node's directory or backup: what it holds, and its conversion.
+
+use crate::layouts::{self, Lane1, Lane2, Owner};
+use crate::log::Log;
+use crate::{unknown, upgrade};
+use chainkv_core::engine::{Engine, StorageError, View};
+use chainkv_core::{BackupError, Chain, Config, Contents, Position, Provenance, Summary};
+use reprise_host::{Disk, NodeId};
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+const STATE: &str = "state";
+/// While one of these exists, the other files may be only a part of the data.
+const MARKS: [&str; 4] = ["damaged", "superseded", "outdated", "restoring"];
+const CACHE_BYTES: usize = 16 << 20;
+
+/// The data of format 1 or 2 in a directory or a backup. Nothing here writes to that.
+pub struct OldReplica<'a> {
+    /// The format of its checkpoint.
+    pub format: u32,
+    /// The ID of its cluster.
+    pub cluster: u64,
+    /// Whose it is.
+    pub node: NodeId,
+    disk: &'a dyn Disk,
+    summary: Summary,
+    log: Log,
+    keys: Arc<dyn View>,
+    /// Declared after its view, which must be dropped first.
+    _engine: Box<dyn Engine>,
+}
+
+/// How one log compares with another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Relation {
+    /// They are of one history, and this is how their lengths compare.
+    SameHistory(Ordering),
+    /// Each has entries that the other lacks.
+    Diverged,
+    /// The longer begins after the end of the shorter, so they may be of one history or of two.
+    Unknown,
+}
+
+/// Whether some of these files are of an earlier format, so that the store cannot open them as they are.
+pub fn is_old(disk: &dyn Disk) -> Result<bool, StorageError> {
+    // The store reports a missing or damaged checkpoint, whatever its format.
+    let saved = open_engine(disk).and_then(|engine| engine.view()?.summary());
+    Ok(saved.is_ok_and(|it| it.starts_with(&[1])) || upgrade::has_old_segments(disk)?)
+}
+
+fn open_engine(disk: &dyn Disk) -> Result<Box<dyn Engine>, StorageError> {
+    // The engine would begin a database in an empty file.
+    if !disk.list()?.iter().any(|name| name == STATE) || disk.open(STATE)?.size()? == 0 {
+        return Err(StorageError::Damaged(format!("the file `{STATE}` is missing or empty")));
+    }
+    chainkv_engine::open(disk.open(STATE)?, CACHE_BYTES, u64::MAX)
+}
+
+impl<'a> OldReplica<'a> {
+    /// Reads the log, and the summary of the checkpoint.
+    pub fn read(disk: &'a dyn Disk) -> Result<OldReplica<'a>, StorageError> {
+        if let Some(mark) = disk.list()?.iter().find(|name| MARKS.contains(&name.as_str())) {
+            return Err(StorageError::Damaged(format!("the directory is marked as `{mark}`")));
+        }
+        let engine = open_engine(disk)?;
+        let keys = engine.view()?;
+        let saved = keys.summary()?;
+        let (Owner { format, cluster, node }, rest) = postcard::take_from_bytes(&saved)
+            .map_err(|_| StorageError::Damaged("the checkpoint has no summary".into()))?;
+        let summary = match format {
+            1 => layouts::decode::<layouts::Summary<Lane1>>(rest).map(Summary::from),
+            2 => layouts::decode::<layouts::Summary<Lane2>>(rest).map(Summary::from),
+            _ => None,
+        };
+        let summary = summary.ok_or_else(|| unknown("the checkpoint"))?;
+        let (log, node) = (Log::read(disk, summary.applied)?, NodeId(node));
+        Ok(OldReplica { format, cluster, node, disk, summary, log, keys, _engine: engine })
+    }
+
+    /// All that it holds, up to any [damage](Self::damage).
+    pub fn contents(&self) -> Contents<'_> {
+        let Log { promised, lineage, blank, unapplied: ref entries, .. } = self.log;
+        Contents { keys: &*self.keys, summary: &self.summary, entries, promised, lineage, blank }
+    }
+
+    /// Where the log breaks off, if acknowledged writes may have followed.
+    pub fn damage(&self) -> Option<&str> {
+        self.log.damage.as_deref()
+    }
+
+    /// The chains that it knows of, oldest first.
+    pub fn chains(&self) -> Vec<&Chain> {
+        let logged = self.log.starts.iter().map(|(_, chain)| chain);
+        let mut chains: Vec<_> = logged.chain(&self.summary.chain).collect();
+        chains.sort_by_key(|chain| chain.epoch);
+        chains.dedup();
+        chains
+    }
+
+    /// How its log compares with another's. A position names one entry, and all those before it.
+    pub fn relation_to(&self, other: &OldReplica<'_>) -> Relation {
+        let (ours, theirs) = (self.log.last, other.log.last);
+        let same = Relation::SameHistory(ours.index.cmp(&theirs.index));
+        let common = ours.index.min(theirs.index);
+        match self.log.position(common).zip(other.log.position(common)) {
+            Some((ours, theirs)) if ours == theirs => same,
+            Some(_) => Relation::Diverged,
+            None if ours.epoch == theirs.epoch => same,
+            None => Relation::Unknown,
+        }
+    }
+
+    /// Fills the same node's empty directory with this data, as a restore does. With `salvage`, a
+    /// damaged log is taken as far as it is sound.
+    pub fn convert(
+        &self,
+        data: Arc<dyn Disk>,
+        config: &Config,
+        salvage: bool,
+        random: &mut dyn FnMut() -> u64,
+    ) -> Result<(Position, Provenance), BackupError> {
+        if (self.cluster, self.node) != (config.cluster, config.node) {
+            let why = format!(
+                "the data belongs to node {} of cluster {:#x}, but this is node {} of cluster {:#x}; \
+                 check the configuration",
+                self.node, self.cluster, config.node, config.cluster
+            );
+            return Err(StorageError::Foreign(why).into());
+        }
+        if let Some(damage) = self.damage().filter(|_| !salvage) {
+            let why =
+                format!("{damage}; use another copy, or add --salvage to keep what comes before");
+            return Err(StorageError::Damaged(why).into());
+        }
+        if self.format == 1 {
+            self.contents().check_reserved_keys()?;
+        }
+        chainkv_core::import((self.disk, self.contents()), data, config, salvage, random)
+    }
+}
