@@ -40,8 +40,10 @@ bootstrap:
 postgresql:
   pg_hba:
     - local all all scram-sha-256
-    - host replication replicator all scram-sha-256
-    - host all all all scram-sha-256
+    - hostssl replication replicator all scram-sha-256
+    - hostssl all all all scram-sha-256
+    - host all all 127.0.0.0/8 scram-sha-256
+    - host all all ::1/128 scram-sha-256
 # A watchdog resets a primary whose Patroni hangs. Off because it needs a device that containers
 # lack, and a deposed primary cannot commit without a standby anyway. Turn it on where a member has
 # a machine to itself. The gain was not measured. No journal entry covers it.

@@ -1,5 +1,6 @@
-# Needs two secrets: reprise-database (key `url`), and reprise-tls, of type kubernetes.io/tls, with a
-# certificate for the name reprise-farm and for whatever name users reach the farm by.
+# Needs two secrets: reprise-database, with the keys `url` and `ca.crt` (the database's authority), and
+# reprise-tls, of type kubernetes.io/tls, with a certificate for the name reprise-farm and for whatever
+# name users reach the farm by.
 apiVersion: apps/v1
 kind: Deployment
 metadata:
@@ -31,6 +32,8 @@ spec:
             - name: REPRISE_DATABASE
               valueFrom:
                 secretKeyRef: {name: reprise-database, key: url}
+            - {name: PGSSLMODE, value: verify-full}
+            - {name: PGSSLROOTCERT, value: /database/ca.crt}
           ports:
             - {name: https, containerPort: 7700}
           # Liveness does not ask the database, so a failover restarts no coordinator.
@@ -49,6 +52,7 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: tls, mountPath: /tls, readOnly: true}
+            - {name: database, mountPath: /database, readOnly: true}
             # Every upload and download of a build passes through a temporary file.
             - {name: tmp, mountPath: /tmp}
       volumes:
@@ -56,6 +60,10 @@ spec:
           emptyDir: {}
         - name: tls
           secret: {secretName: reprise-tls}
+        - name: database
+          secret:
+            secretName: reprise-database
+            items: [{key: ca.crt, path: ca.crt}]
 ---
 apiVersion: v1
 kind: Service

@@ -65,7 +65,7 @@ class Conductor:
         self.args, self.kit, self.out = args, args.kit, args.out
         self.processes, self.next_seed = [], args.first_seed
         create = [self.kit.program, "farm", "token", "create", "admin", "--role=admin",
-                  "--database", self.kit.database(args.database)]
+                  "--database", self.kit.database(args.database), "--encrypted-network"]
         while (made := subprocess.run(create, capture_output=True, text=True)).returncode:
             time.sleep(1)
         self.farm = Farm(args, made.stdout.strip())

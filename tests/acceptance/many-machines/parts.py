@@ -50,7 +50,8 @@ def coordinator(args):
     diary.begin(args.out, "coordinator", 1)
     kit = args.kit
     command = [kit.program, "farm", "serve", "--database", kit.database(args.database), f"--listen=0.0.0.0:{args.port}",
-               "--tls-certificate", kit.tls / "tls.crt", "--tls-key", kit.tls / "tls.key"]
+               "--tls-certificate", kit.tls / "tls.crt", "--tls-key", kit.tls / "tls.key",
+               "--encrypted-network"]  # The test's database has no TLS, and nothing worth overhearing.
     with open(args.out / "coordinator.log", "a") as log:
         # It gives up if the database is slow to appear.
         while subprocess.run(command, cwd=args.data, stdout=log, stderr=log).returncode == 2:

@@ -2,7 +2,8 @@
 
 use super::Farm;
 use anyhow::{Context as _, Result, ensure};
-use reprise_farm::api::Client;
+use clap::builder::BoolishValueParser;
+use reprise_farm::api::{Client, Network};
 use std::path::PathBuf;
 
 /// The options that name a farm.
@@ -17,6 +18,24 @@ pub struct FarmChoice {
     /// Trust this certificate authority, instead of the public ones
     #[arg(long, value_name = "FILE", env = "REPRISE_FARM_CA")]
     farm_ca: Option<PathBuf>,
+    #[command(flatten)]
+    pub network: NetworkChoice,
+}
+
+/// The option that allows clear text beyond this machine.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct NetworkChoice {
+    // It saves managing certificates, and is off because tokens could otherwise be overheard. See
+    // journal/trusting-postgresql.md.
+    /// Do without TLS between a farm's machines, since a VPN, service mesh or proxy encrypts for it
+    #[arg(long, env = "REPRISE_ENCRYPTED_NETWORK", value_parser = BoolishValueParser::new())]
+    encrypted_network: bool,
+}
+
+impl NetworkChoice {
+    pub fn get(self) -> Network {
+        if self.encrypted_network { Network::Encrypted } else { Network::Untrusted }
+    }
 }
 
 impl FarmChoice {
@@ -44,6 +63,7 @@ impl FarmChoice {
         };
         let advice = "`reprise farm up` prints one, and `reprise farm token create` makes more";
         ensure!(!token.trim().is_empty(), "a farm needs a token, in $REPRISE_TOKEN; {advice}");
-        Ok(Farm::new(url, Client::new(url, token.trim(), self.farm_ca.as_deref())?))
+        let client = Client::over(self.network.get(), url, token.trim(), self.farm_ca.as_deref())?;
+        Ok(Farm::new(url, client))
     }
 }

@@ -6,6 +6,6 @@ pub mod corpus;
 mod follower;
 mod submissions;
 
-pub use choice::FarmChoice;
+pub use choice::{FarmChoice, NetworkChoice};
 pub use connection::{Farm, campaign_status, check_build};
 pub use follower::{Follower, FollowerRole};

@@ -3,7 +3,7 @@
 use crate::api::transport::{Load, Transport};
 use crate::api::{
     Audit, BUILD_BYTES_MAX, CorpusPart, EXECUTABLE_BYTES_MAX, Error, Exchange, ExchangeReply,
-    FarmId, NewToken, Overview, Results, Status, Submission, TokenInfo,
+    FarmId, Network, NewToken, Overview, Results, Status, Submission, TokenInfo,
 };
 use reprise_campaign::Import;
 use reprise_driver::runner::BuildId;
@@ -28,7 +28,17 @@ impl Client {
     /// A client of the coordinators at these comma-separated URLs. Over TLS it trusts the
     /// certificates in the PEM file `authority`, or else the public authorities.
     pub fn new(urls: &str, token: &str, authority: Option<&Path>) -> Result<Client, Error> {
-        Transport::new(urls, token, authority).map(Client)
+        Client::over(Network::Untrusted, urls, token, authority)
+    }
+
+    /// The same, over a network that may allow `http://` beyond this machine.
+    pub fn over(
+        network: Network,
+        urls: &str,
+        token: &str,
+        authority: Option<&Path>,
+    ) -> Result<Client, Error> {
+        Transport::new(network, urls, token, authority).map(Client)
     }
 
     /// Sets how long a call keeps trying, which is a minute by default. With zero, it tries each

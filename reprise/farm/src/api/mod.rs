@@ -31,6 +31,7 @@ mod bounds;
 mod campaign;
 mod client;
 mod names;
+mod network;
 mod overview;
 mod token;
 mod transport;
@@ -47,6 +48,8 @@ pub use campaign::{
 };
 pub use client::Client;
 pub use names::{FarmId, Key, LeaseId, ParseFarmIdError};
+pub use network::Network;
+pub(crate) use network::UNLESS_ENCRYPTED;
 pub use overview::{Canary, FindingSummary, Interval, Overview, WorkerView};
 pub use token::{NewToken, Role, TokenInfo};
 pub(crate) use transport::cryptography;

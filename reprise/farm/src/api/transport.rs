@@ -1,5 +1,6 @@
 //! Sends a request to one coordinator after another, with timeouts and retries.
 
+use crate::api::{Network, UNLESS_ENCRYPTED};
 use serde::{Deserialize, Serialize};
 use std::io::Read;
 use std::path::Path;
@@ -78,8 +79,14 @@ pub(crate) struct Transport {
 }
 
 impl Transport {
-    pub fn new(urls: &str, token: &str, authority: Option<&Path>) -> Result<Transport, Error> {
-        let urls: Arc<[String]> = urls.split(',').map(base_url).collect::<Result<_, _>>()?;
+    pub fn new(
+        network: Network,
+        urls: &str,
+        token: &str,
+        authority: Option<&Path>,
+    ) -> Result<Transport, Error> {
+        let urls: Arc<[String]> =
+            urls.split(',').map(|url| base_url(url, network)).collect::<Result<_, _>>()?;
         if !token.bytes().all(|byte| byte.is_ascii_graphic()) {
             return Err(Error::Setup("a token has only letters, digits and punctuation".into()));
         }
@@ -180,13 +187,17 @@ pub fn cryptography() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 
-fn base_url(text: &str) -> Result<String, Error> {
+fn base_url(text: &str, network: Network) -> Result<String, Error> {
     let url = text.trim().trim_end_matches('/');
-    let is_http = |uri: Uri| matches!(uri.scheme_str(), Some("http" | "https"));
-    if url.parse().is_ok_and(is_http) {
-        Ok(url.into())
-    } else {
-        Err(Error::Setup(format!("`{text}` is not a farm's URL, as https://farm:7700 would be")))
+    let uri: Uri = url.parse().unwrap_or_default();
+    match uri.scheme_str().zip(uri.host()) {
+        Some(("http", host)) if !network.may_send_in_clear(host) => Err(Error::Setup(format!(
+            "the token would go to {host} in clear text; use https:// or, {UNLESS_ENCRYPTED}"
+        ))),
+        Some(("http" | "https", _)) => Ok(url.into()),
+        _ => Err(Error::Setup(format!(
+            "`{text}` is not a farm's URL, as https://farm:7700 would be"
+        ))),
     }
 }
 
@@ -216,9 +227,18 @@ fn an_answer_that_stops_coming_is_given_up() {
         let _ = stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 8\r\n\r\nhalf");
         stream
     });
-    let mut transport = Transport::new(&url, "token", None).unwrap();
+    let mut transport = Transport::new(Network::Untrusted, &url, "token", None).unwrap();
     (transport.stall, transport.timeout) = (Duration::from_millis(200), Duration::ZERO);
     let error = transport.send(Method::GET, "/builds/any", &[], Load::Bulk).unwrap_err();
     assert!(error.to_string().ends_with("timeout: per read"), "{error}");
     drop(coordinator.join());
+}
+
+#[test]
+fn a_token_leaves_this_machine_only_over_tls_or_an_encrypted_network() {
+    let is_taken = |network, urls| Transport::new(network, urls, "token", None).is_ok();
+    assert!(is_taken(Network::Untrusted, "http://[::1]:7700,https://farm.example"));
+    for urls in ["http://localhost,http://farm.example", "http://127.0.0.1@farm.example"] {
+        assert!(!is_taken(Network::Untrusted, urls) && is_taken(Network::Encrypted, urls));
+    }
 }

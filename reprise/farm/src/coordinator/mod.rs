@@ -19,8 +19,9 @@ mod metrics;
 mod own_thread;
 mod routes;
 
-pub use crate::database::{Database, Error as DatabaseError, Settings, Tokens};
+pub use crate::database::{Database, Error as DatabaseError, Settings, Tokens, Trust};
 
+use crate::api::UNLESS_ENCRYPTED;
 use app::App;
 use maintenance::Maintenance;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -41,8 +42,10 @@ pub struct Config {
     pub database: String,
     /// Where to listen. With port 0, the kernel chooses.
     pub listen: SocketAddr,
-    /// Without this, tokens cross the network in the clear.
+    /// Without this, it serves only on loopback or an encrypted network.
     pub tls: Option<Tls>,
+    /// What the operator vouches for.
+    pub trust: Trust,
     /// How the farm behaves.
     pub settings: Settings,
 }
@@ -60,7 +63,8 @@ impl Config {
     /// A coordinator of this database, on loopback's port 7700.
     pub fn new(database: &str) -> Config {
         let listen = (Ipv4Addr::LOCALHOST, 7700).into();
-        Config { database: database.into(), listen, tls: None, settings: Settings::default() }
+        let (tls, trust, settings) = Default::default();
+        Config { database: database.into(), listen, tls, trust, settings }
     }
 }
 
@@ -73,6 +77,11 @@ pub enum Error {
     /// The address could not be had.
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, std::io::Error),
+    /// Tokens would cross the network in clear text.
+    #[error(
+        "tokens would come to {0} in clear text; run `farm serve` with --tls-certificate and --tls-key or, {UNLESS_ENCRYPTED}"
+    )]
+    ClearText(SocketAddr),
     /// The certificate or the key is no good.
     #[error("cannot use {0} for TLS: {1}")]
     Tls(PathBuf, String),
@@ -92,6 +101,9 @@ impl Coordinator {
         let _ = getrlimit(Resource::RLIMIT_NOFILE)
             .and_then(|(_, most)| setrlimit(Resource::RLIMIT_NOFILE, most, most));
         let tls = config.tls.as_ref().map(listener::acceptor).transpose()?;
+        if tls.is_none() && !config.trust.network.may_listen_in_clear(config.listen.ip()) {
+            return Err(Error::ClearText(config.listen));
+        }
         let cannot_listen = |error| Error::Listen(config.listen, error);
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime =
@@ -100,11 +112,8 @@ impl Coordinator {
             runtime.block_on(async { listener::bind(config.listen) }).map_err(cannot_listen)?;
         let address = socket.local_addr().map_err(cannot_listen)?;
         let url = format!("{}://{address}", if tls.is_some() { "https" } else { "http" });
-        if tls.is_none() && !address.ip().is_loopback() {
-            tracing::warn!(url, "serving beyond this machine without TLS; tokens can be overheard");
-        }
 
-        let db = open(&config.database)?.with_settings(config.settings);
+        let db = open(&config.database, config.trust)?.with_settings(config.settings);
         db.sweep()?;
         let app = App::new(db);
         let maintenance = Maintenance::start(&app);
@@ -125,10 +134,10 @@ impl Coordinator {
     }
 }
 
-fn open(database: &str) -> Result<Database, DatabaseError> {
+fn open(database: &str, trust: Trust) -> Result<Database, DatabaseError> {
     let start = Instant::now();
     loop {
-        match Database::open(database) {
+        match Database::open_with(database, trust) {
             Err(DatabaseError::Unavailable(why)) if start.elapsed() < STARTING_TIMEOUT => {
                 tracing::warn!(why, "waiting for the database");
                 std::thread::sleep(Duration::from_secs(1));

@@ -48,7 +48,12 @@ impl Database {
     /// Opens a `postgres://` URL, which may list several hosts, or else the SQLite file at this
     /// path. An empty database is given its tables, and one of the previous layout is upgraded.
     pub fn open(location: &str) -> Result<Database, Error> {
-        let pool = Pool::new(location)?;
+        Database::open_with(location, Trust::default())
+    }
+
+    /// The same, where the operator vouches for something that the farm would refuse.
+    pub fn open_with(location: &str, trust: Trust) -> Result<Database, Error> {
+        let pool = Pool::new(location, trust)?;
         pool.set_up(include_str!("schema.sql"), |sql, is_new| {
             if is_new {
                 let row = values![LAYOUT, Json(Farm::default())];
@@ -74,6 +79,18 @@ impl Database {
     pub fn with_settings(self, settings: Settings) -> Database {
         Database { settings, ..self }
     }
+}
+
+/// What the operator vouches for, about a PostgreSQL server.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Trust {
+    /// The network that leads to it.
+    pub network: crate::api::Network,
+    /// That it loses no commit, whatever its settings say. This is off because `fsync = off` or an
+    /// asynchronous standby does lose them on ordinary disks. Turn it on where the storage makes up
+    /// for such a setting, as ZFS does for `full_page_writes = off`, which then saves writes to the
+    /// log. See journal/trusting-postgresql.md.
+    pub durability: bool,
 }
 
 /// How a farm behaves.

@@ -11,5 +11,7 @@ mod late_answers;
 mod leases;
 mod limits;
 mod maintenance;
+mod server_settings;
 mod shares;
+mod tls;
 mod upgrade;

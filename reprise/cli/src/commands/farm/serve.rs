@@ -1,10 +1,12 @@
 //! `reprise farm serve`
 
 use super::service::ParentLink;
+use crate::farm::NetworkChoice;
 use crate::jobs::{interrupted, wait_for};
 use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result};
-use reprise_farm::coordinator::{Config, Coordinator, Settings, Tls};
+use clap::builder::BoolishValueParser;
+use reprise_farm::coordinator::{Config, Coordinator, Settings, Tls, Trust};
 use serde_json::json;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::os::unix::fs::DirBuilderExt;
@@ -27,6 +29,8 @@ pub struct Args {
     /// Its private key, in PEM
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
+    #[command(flatten)]
+    network: NetworkChoice,
     /// Give a worker's leases to others once it has been silent this long
     #[arg(
         long,
@@ -62,9 +66,16 @@ pub struct DatabaseChoice {
     /// in the state directory]
     #[arg(long, value_name = "URL|FILE", env = "REPRISE_DATABASE", hide_env_values = true)]
     database: Option<String>,
+    /// Use a PostgreSQL whose settings could lose a commit, since its storage makes up for them
+    #[arg(long, env = "REPRISE_TRUST_DATABASE", value_parser = BoolishValueParser::new())]
+    trust_database: bool,
 }
 
 impl DatabaseChoice {
+    pub fn trust(&self, network: NetworkChoice) -> Trust {
+        Trust { network: network.get(), durability: self.trust_database }
+    }
+
     /// The one that was named, or else the state directory's if that exists.
     pub fn existing(&self, cx: &Context) -> Option<String> {
         let own = cx.directory().join("farm").join(DATABASE_FILE);
@@ -94,6 +105,7 @@ pub fn address(text: &str) -> Result<SocketAddr, &'static str> {
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let stop = interrupted()?;
     args.parent_link.exit_with_parent()?;
+    let trust = args.database.trust(args.network);
     let database = match args.database.database {
         Some(database) => database,
         None => farm_folder(cx)?.join(DATABASE_FILE).display().to_string(),
@@ -107,7 +119,8 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         build_quota: u64::from(args.build_quota) << 20,
         canary_every: (args.canary_every > 0).then(|| Duration::from_secs(args.canary_every)),
     };
-    let coordinator = Coordinator::start(Config { database, listen: args.listen, tls, settings })?;
+    let coordinator =
+        Coordinator::start(Config { database, listen: args.listen, tls, trust, settings })?;
     reprise_farm::coordinator::log_panics();
     let url = coordinator.url();
     let ready = Answer {

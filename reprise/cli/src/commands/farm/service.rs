@@ -4,6 +4,7 @@ use crate::show::note;
 use anyhow::{Context as _, Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use reprise_farm::api::Network;
 use std::fs::File;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -43,11 +44,12 @@ pub struct Service {
 
 impl Service {
     /// The start of a service's command line: `reprise farm VERB`.
-    pub fn command(verb: &str) -> Command {
+    pub fn command(verb: &str, network: Network) -> Command {
         // This very program, even if a compilation has replaced its file.
         let mut command = Command::new("/proc/self/exe");
         command.arg0(std::env::args_os().next().unwrap_or_default());
         command.args(["farm", verb, "--part-of", &std::process::id().to_string()]);
+        command.args((network == Network::Encrypted).then_some("--encrypted-network"));
         // It has its own process group, so that Ctrl-C does not reach it, and `farm up` decides the
         // order.
         command.stdin(Stdio::null()).stdout(Stdio::null()).process_group(0);

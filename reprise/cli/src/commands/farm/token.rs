@@ -56,7 +56,8 @@ impl Access {
     fn open(&self, cx: &Context) -> Result<TokenStore> {
         match self.database.existing(cx) {
             Some(database) if self.farm.farm.is_none() => {
-                Ok(TokenStore::Database(Database::open(&database)?))
+                let trust = self.database.trust(self.farm.network);
+                Ok(TokenStore::Database(Database::open_with(&database, trust)?))
             }
             None if self.farm.url().is_none() => bail!(
                 "{} holds no farm yet; start one with `farm up`, or name one with --database, --farm or $REPRISE_FARM",

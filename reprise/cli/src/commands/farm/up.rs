@@ -2,6 +2,7 @@
 
 use super::serve::{DATABASE_FILE, DEFAULT_ADDRESS, address, farm_folder};
 use super::service::{self, Service};
+use crate::farm::NetworkChoice;
 use crate::jobs::interrupted;
 use crate::show::{counted, quoted};
 use crate::{Answer, Context, Exit};
@@ -9,7 +10,7 @@ use anyhow::{Context as _, Result, bail};
 use console::style;
 use nix::sys::prctl::set_child_subreaper;
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
-use reprise_farm::api::{Client, NewToken, Role};
+use reprise_farm::api::{Client, Network, NewToken, Role};
 use reprise_farm::coordinator::{Database, Tokens};
 use serde_json::{Value, json};
 use std::fs::{self, File};
@@ -35,6 +36,8 @@ pub struct Args {
     /// How many workers to start, of one core each [default: one for each core]
     #[arg(long, value_name = "N")]
     workers: Option<u16>,
+    #[command(flatten)]
+    network: NetworkChoice,
 }
 
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
@@ -49,13 +52,17 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let user = std::env::var("USER").ok().filter(|name| !name.is_empty());
     let token = keep_token(&folder, "token", user.as_deref().unwrap_or("admin"), Role::Admin)?;
     let worker_token = keep_token(&folder, "worker-token", "workers", Role::Worker)?;
-    let (mut coordinator, url) = start_coordinator(&folder, args.listen)?;
+    let network = args.network.get();
+    let (mut coordinator, url) = start_coordinator(&folder, args.listen, network)?;
+    let client = Client::over(network, &url, &token, None)?;
 
     let all_cores = || std::thread::available_parallelism().map_or(1, NonZero::get);
     let mut workers = (1..=args.workers.map_or_else(all_cores, usize::from))
-        .map(|number| Service::start(format!("worker {number}"), work(&folder, &url), &folder))
+        .map(|number| {
+            Service::start(format!("worker {number}"), work(&folder, &url, network), &folder)
+        })
         .collect::<Result<Vec<_>>>()?;
-    let answer = await_workers(&Client::new(&url, &token, None)?, &mut workers, &stop).map(|()| {
+    let answer = await_workers(&client, &mut workers, &stop).map(|()| {
         let json = json!({
             "url": url,
             "token": token,
@@ -129,7 +136,11 @@ fn write_durably(path: &Path, text: &str) -> Result<()> {
 }
 
 /// Returns once it is serving, with its URL.
-fn start_coordinator(folder: &Path, listen: Option<SocketAddr>) -> Result<(Service, String)> {
+fn start_coordinator(
+    folder: &Path,
+    listen: Option<SocketAddr>,
+    network: Network,
+) -> Result<(Service, String)> {
     // Clients that are waiting for a farm to come back will look for it where it was.
     let memo = folder.join("address");
     let last = fs::read_to_string(&memo).ok().and_then(|text| text.parse::<SocketAddr>().ok());
@@ -140,7 +151,7 @@ fn start_coordinator(folder: &Path, listen: Option<SocketAddr>) -> Result<(Servi
     let free = if is_free(&usual) { usual } else { SocketAddr::new(usual.ip(), 0) };
     let mut listen = listen.or(last).unwrap_or(free);
 
-    let mut command = serve(folder, listen);
+    let mut command = serve(folder, listen, network);
     command.stdout(Stdio::piped());
     let mut service = Service::start("coordinator".into(), command, folder)?;
     let mut line = String::new();
@@ -153,20 +164,20 @@ fn start_coordinator(folder: &Path, listen: Option<SocketAddr>) -> Result<(Servi
     };
     listen.set_port(url.rsplit(':').next().unwrap_or_default().parse()?);
     write_durably(&memo, &listen.to_string())?;
-    service.restart_with(serve(folder, listen))?;
+    service.restart_with(serve(folder, listen, network))?;
     Ok((service, url.into()))
 }
 
-fn serve(folder: &Path, listen: SocketAddr) -> Command {
-    let mut command = Service::command("serve");
+fn serve(folder: &Path, listen: SocketAddr, network: Network) -> Command {
+    let mut command = Service::command("serve", network);
     command
         .args(["--json", "--listen", &listen.to_string(), "--database"])
         .arg(folder.join(DATABASE_FILE));
     command
 }
 
-fn work(folder: &Path, url: &str) -> Command {
-    let mut command = Service::command("work");
+fn work(folder: &Path, url: &str, network: Network) -> Command {
+    let mut command = Service::command("work", network);
     command.args(["--jobs", "1", "--farm", url, "--state"]).arg(folder);
     command.arg("--token-file").arg(folder.join("worker-token")).env_remove("REPRISE_TOKEN");
     command

@@ -10,11 +10,14 @@ mod value;
 
 pub(crate) use value::{Columns, Json, Packed, Row, Value, values};
 
-use crate::database::Error;
+use crate::database::{Error, Trust};
 use std::cell::Cell;
 use std::marker::PhantomData;
 use std::rc::Rc;
 use std::sync::{Mutex, PoisonError};
+
+const COMMIT: &str = "COMMIT";
+const ROLLBACK: &str = "ROLLBACK";
 
 pub(crate) struct Statement {
     text: &'static str,
@@ -88,9 +91,11 @@ pub(crate) struct Sql {
 }
 
 impl Pool {
-    pub fn new(location: &str) -> Result<Pool, Error> {
+    pub fn new(location: &str, trust: Trust) -> Result<Pool, Error> {
         let backend: Box<dyn Backend> = match location.split_once("://") {
-            Some(("postgres" | "postgresql", _)) => Box::new(postgres::Postgres::new(location)?),
+            Some(("postgres" | "postgresql", _)) => {
+                Box::new(postgres::Postgres::new(location, trust)?)
+            }
             Some(_) => return Err(Error::Setup("name a postgres:// URL or a file's path".into())),
             None => Box::new(sqlite::Sqlite::new(location)?),
         };
@@ -145,9 +150,9 @@ impl Pool {
             sql.change(begin, values![]);
             let result = work(sql);
             match result {
-                Ok(_) => sql.change("COMMIT", values![]),
+                Ok(_) => sql.change(COMMIT, values![]),
                 Err(Error::Unavailable(why)) => return Err(Error::Unavailable(why)),
-                Err(_) => sql.change("ROLLBACK", values![]),
+                Err(_) => sql.change(ROLLBACK, values![]),
             }
             sql.flush().map(|()| result)
         })?

@@ -3,13 +3,20 @@
 //! The asynchronous driver is used from blocking code, because only that way can every wait have a
 //! limit. A primary that has lost its standby answers pings, but never finishes a commit.
 
-use super::{Backend, Connection, Dialect, Row, Statement, Value};
-use crate::database::Error;
+mod keepalive;
+mod options;
+mod servers;
+mod settings;
+mod tls;
+mod verifier;
+
+use super::{Backend, COMMIT, Connection, Dialect, ROLLBACK, Row, Statement, Value, values};
+use crate::database::{Error, Trust};
 use bytes::BytesMut;
 use futures_util::FutureExt;
-use futures_util::future::{maybe_done, select_ok};
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
+use futures_util::future::maybe_done;
+use keepalive::Keepalive;
+use servers::Servers;
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::future::poll_fn;
@@ -18,92 +25,61 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Poll, ready};
 use std::time::Duration;
 use tokio::runtime::Runtime;
-use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{IsNull, ToSql, Type, to_sql_checked};
-use tokio_postgres::{AsyncMessage, Client, Config};
-use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_postgres::{AsyncMessage, Client};
 
 /// The longest wait for a connection, or for one statement.
 const TIMEOUT: Duration = Duration::from_secs(5);
 const LONG_TIMEOUT: Duration = Duration::from_secs(3600);
 
-/// A coordinator that freezes or loses power while it holds the lock blocks the others for three
-/// seconds. Tables can grow a thousandfold within a minute, so no query plan may assume that one is
-/// small.
-const SESSION: &str = "SET idle_in_transaction_session_timeout = '3s'; SET lock_timeout = '5s';
-    SET tcp_keepalives_idle = 3; SET tcp_keepalives_interval = 1; SET tcp_keepalives_count = 3;
-    SET tcp_user_timeout = 6000; SET synchronous_commit = on;
-    SET enable_seqscan = off; SET jit = off";
+const BEGIN_READING: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+const BEGIN_WRITING: &str = "BEGIN ISOLATION LEVEL READ COMMITTED";
 
 pub(super) struct Postgres {
-    hosts: Vec<Config>,
-    tls: MakeRustlsConnect,
+    servers: Servers,
+    trust: Trust,
 }
 
 struct Open {
-    /// Runs only while a call waits on it.
-    runtime: Option<Runtime>,
-    client: Client,
+    session: Arc<Session>,
     prepared: HashMap<(&'static str, usize), tokio_postgres::Statement>,
     /// Whether the server has given up waiting for its standby. It reports that as a success.
     unreplicated: Arc<AtomicBool>,
+    /// [`settings::WRITING`], with its parameters.
+    settings: Arc<Statement>,
+    in_transaction: bool,
+    keepalive: Keepalive,
 }
 
-impl Postgres {
-    /// With `$PGSSLROOTCERT`, connections use TLS and trust the certificates in that file.
-    pub fn new(url: &str) -> Result<Postgres, Error> {
-        let config: Config = url.parse().map_err(|error| Error::Setup(describe(&error)))?;
-        let mut roots = rustls::RootCertStore::empty();
-        if let Some(path) = std::env::var_os("PGSSLROOTCERT") {
-            let certificates = CertificateDer::pem_file_iter(path)
-                .map_err(|error| Error::Setup(format!("PGSSLROOTCERT: {error}")))?;
-            if roots.add_parsable_certificates(certificates.flatten()).0 == 0 {
-                return Err(Error::Setup("PGSSLROOTCERT's file holds no certificate".into()));
-            }
-        } else if config.get_ssl_mode() == SslMode::Require {
-            return Err(Error::Setup("for TLS, set PGSSLROOTCERT to the authority's file".into()));
-        }
-        let mode = if roots.is_empty() { SslMode::Disable } else { SslMode::Require };
-        let hosts: Vec<_> =
-            (0..config.get_hosts().len()).map(|it| host(&config, it, mode)).collect();
-        if hosts.is_empty() {
-            return Err(Error::Setup("the URL names no host".into()));
-        }
-        let tls = rustls::ClientConfig::builder_with_provider(crate::api::cryptography())
-            .with_safe_default_protocol_versions()
-            .expect("the provider has them")
-            .with_root_certificates(roots);
-        Ok(Postgres { hosts, tls: MakeRustlsConnect::new(tls.with_no_client_auth()) })
+struct Session {
+    /// Runs only while a call waits on it.
+    runtime: Option<Runtime>,
+    client: Client,
+}
+
+impl Session {
+    fn block_on<T>(&self, call: impl Future<Output = T>) -> T {
+        self.runtime.as_ref().expect("it is open").block_on(call)
+    }
+
+    fn script(&self, text: &str) -> Result<(), Error> {
+        self.block_on(in_time(self.client.batch_execute(text)))
     }
 }
 
-/// The configuration for one of a URL's hosts alone.
-fn host(all: &Config, index: usize, mode: SslMode) -> Config {
-    let mut one = Config::new();
-    match &all.get_hosts()[index] {
-        Host::Tcp(name) => one.host(name),
-        Host::Unix(path) => one.host_path(path),
-    };
-    let ports = all.get_ports();
-    one.port(*ports.get(index).or(ports.first()).unwrap_or(&5432));
-    all.get_user().map(|user| one.user(user));
-    let password = all.get_password().map(Vec::from);
-    password.or_else(|| Some(std::env::var("PGPASSWORD").ok()?.into())).map(|it| one.password(it));
-    all.get_dbname().map(|name| one.dbname(name));
-    all.get_options().map(|options| one.options(options));
-    one.application_name("reprise-farm").ssl_mode(mode);
-    one.target_session_attrs(TargetSessionAttrs::ReadWrite);
-    one
+impl Postgres {
+    pub fn new(url: &str, trust: Trust) -> Result<Postgres, Error> {
+        let servers = Servers::new(url, |name| std::env::var(name).ok(), trust.network)?;
+        Ok(Postgres { servers, trust })
+    }
 }
 
 impl Backend for Postgres {
     fn connect(&self) -> Result<Box<dyn Connection>, Error> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(|error| Error::Unavailable(error.to_string()))?;
-        // All hosts are asked at once, so that a dead one costs no time.
-        let attempts = self.hosts.iter().map(|host| Box::pin(host.connect(self.tls.clone())));
-        let ((client, mut connection), _) = runtime.block_on(in_time(select_ok(attempts)))?;
+        let (client, mut connection) = runtime.block_on(self.servers.connect())?;
         let unreplicated = Arc::new(AtomicBool::new(false));
         let warned = Arc::clone(&unreplicated);
         runtime.spawn(poll_fn(move |context| {
@@ -115,30 +91,37 @@ impl Backend for Postgres {
             }
             Poll::Ready(())
         }));
-        let mut open =
-            Open { runtime: Some(runtime), client, prepared: HashMap::new(), unreplicated };
-        open.script(SESSION)?;
-        Ok(Box::new(open))
+        let session = Arc::new(Session { runtime: Some(runtime), client });
+        session.script(settings::SESSION)?;
+        let pinged = Arc::downgrade(&session);
+        // If a ping fails, so does the transaction's next statement.
+        let keepalive = Keepalive::start(move || drop(pinged.upgrade().map(|it| it.script(""))));
+        let values = values![self.trust.durability, self.servers.are_several()];
+        let settings = Arc::new(Statement { text: settings::WRITING, rows: 1, values });
+        let (prepared, in_transaction) = Default::default();
+        Ok(Box::new(Open { session, prepared, unreplicated, settings, in_transaction, keepalive }))
     }
 
     fn dialect(&self) -> &'static Dialect {
         &Dialect {
-            begin_reading: "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY",
-            begin_writing: "BEGIN ISOLATION LEVEL READ COMMITTED",
+            begin_reading: BEGIN_READING,
+            begin_writing: BEGIN_WRITING,
             lock_schema: "SELECT 1 FROM pg_advisory_xact_lock(7700)",
+            // Anywhere on the search path, or a schema that is added to its front would get a new farm.
             count_farm_tables: "SELECT count(*) FROM pg_tables
-                                WHERE tablename = 'farm' AND schemaname = current_schema()",
+                                WHERE tablename = 'farm' AND schemaname = ANY(current_schemas(false))",
             vacuum: "VACUUM (SKIP_LOCKED, TRUNCATE false)
                      farm, progress, workers, leases, jobs, checked, tallies, findings",
         }
     }
 }
 
-impl Connection for Open {
-    fn run(&mut self, statements: &[Statement]) -> Result<Vec<Vec<Row>>, Error> {
-        let Open { runtime, client, prepared, unreplicated } = self;
+impl Open {
+    fn pipeline(&mut self, statements: &[&Statement]) -> Result<Vec<Vec<Row>>, Error> {
+        let Open { session, prepared, unreplicated, .. } = self;
+        let client = &session.client;
         unreplicated.store(false, Ordering::Relaxed);
-        let answers = runtime.as_ref().expect("it is open").block_on(async {
+        let answers = session.block_on(async {
             for it in statements {
                 if let Entry::Vacant(vacant) = prepared.entry(it.shape()) {
                     let now = "CAST(extract(epoch FROM clock_timestamp()) * 1000 AS BIGINT)";
@@ -150,7 +133,7 @@ impl Connection for Open {
             let mut calls = Vec::new();
             for statement @ Statement { values, .. } in statements {
                 let values: Vec<_> = values.iter().map(|it| it as &(dyn ToSql + Sync)).collect();
-                let (client, statement) = (&*client, &prepared[&statement.shape()]);
+                let statement = &prepared[&statement.shape()];
                 let call = async move { client.query(statement, &values).await };
                 let mut call = Box::pin(maybe_done(call));
                 // The first poll sends it, so all are sent, in order, before any is waited for.
@@ -173,12 +156,35 @@ impl Connection for Open {
         let read = |row: &tokio_postgres::Row| (0..row.len()).map(|it| column(row, it)).collect();
         answers.iter().map(|rows| rows.iter().map(read).collect()).collect()
     }
+}
+
+impl Connection for Open {
+    fn run(&mut self, statements: &[Statement]) -> Result<Vec<Vec<Row>>, Error> {
+        for statement in statements {
+            match statement.text {
+                BEGIN_READING | BEGIN_WRITING => self.in_transaction = true,
+                COMMIT | ROLLBACK => self.in_transaction = false,
+                _ => {}
+            }
+        }
+        let settings = Arc::clone(&self.settings);
+        let mut statements = Vec::from_iter(statements);
+        let begins_writing = statements.first().is_some_and(|it| it.text == BEGIN_WRITING);
+        if begins_writing {
+            statements.insert(1, &settings);
+        }
+        self.keepalive.set(true);
+        let answers = self.pipeline(&statements);
+        self.keepalive.set(self.in_transaction);
+        let mut answers = answers?;
+        if begins_writing && let Value::Text(risk) = &answers.remove(1)[0][0] {
+            settings::judge(risk)?;
+        }
+        Ok(answers)
+    }
 
     fn script(&mut self, text: &str) -> Result<(), Error> {
-        self.runtime
-            .as_ref()
-            .expect("it is open")
-            .block_on(in_time(self.client.batch_execute(text)))
+        self.session.script(text)
     }
 
     fn long_script(&mut self, text: &str) -> Result<(), Error> {
@@ -188,14 +194,14 @@ impl Connection for Open {
         );
         let call = async {
             let silent = |_| Error::Unavailable(format!("no answer in {LONG_TIMEOUT:?}"));
-            let call = tokio::time::timeout(LONG_TIMEOUT, self.client.batch_execute(&text));
+            let call = tokio::time::timeout(LONG_TIMEOUT, self.session.client.batch_execute(&text));
             Ok(call.await.map_err(silent)??)
         };
-        self.runtime.as_ref().expect("it is open").block_on(call)
+        self.session.block_on(call)
     }
 }
 
-impl Drop for Open {
+impl Drop for Session {
     fn drop(&mut self) {
         // An ordinary drop would wait for a name lookup, and may not happen within another runtime.
         self.runtime.take().expect("it is open").shutdown_background();
