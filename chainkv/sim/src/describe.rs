@@ -160,6 +160,10 @@ pub fn request(RequestId { node, session, lane, sequence }: RequestId) -> String
 
 fn commands(bytes: &[u8]) -> String {
     list(Command::decode_all(bytes).map(|command| {
+        if let Command::Transaction { id, commands: parts } = command {
+            let id = id.map_or(String::new(), |id| format!(" ID {}", text(id)));
+            return format!("MULTI{id} ({})", commands(parts));
+        }
         logged_command(&command).map_or_else(|| format!("{command:?}"), |known| known.to_string())
     }))
 }

@@ -15,6 +15,11 @@ pub const FIRST_OWN_CLIENT: u32 = 1_000_000;
 const USUAL_OPERATIONS: usize = 48_000;
 pub const USUAL_ENTRIES: usize = 14_000;
 
+/// Whether this client gives a transaction's ID as a command, as libraries do, and not with `MULTI`.
+pub fn queues_id(client: u32) -> bool {
+    !client.is_multiple_of(3)
+}
+
 pub struct Record {
     pub history: History<KeyValue>,
     details: Vec<Details>,
@@ -110,8 +115,7 @@ impl Record {
     /// The command that a log should hold for a write: for a transaction, its first.
     pub fn logged(&self, op: OpId) -> Command {
         let command = *self.history.input(op);
-        let parts = command.parts().filter(|_| self.details(op).is_transaction);
-        parts.and_then(|mut parts| parts.next()).unwrap_or(command)
+        if self.details(op).is_transaction { command.parts()[0] } else { command }
     }
 
     /// The commands sent on a connection.

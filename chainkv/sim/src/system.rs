@@ -105,7 +105,7 @@ impl System for ChainKv {
                 .chain(["password", "transactions", "backup", "patrol"].map(switch))
                 .chain([long_values])
                 .chain(
-                    ["transfer_ids", "never_frozen_percent"]
+                    ["transfer_ids", "transaction_ids", "never_frozen_percent"]
                         .map(|name| Setting { max: 100, ..switch(name) }),
                 )
                 .chain(

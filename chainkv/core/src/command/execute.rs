@@ -13,6 +13,8 @@ pub(crate) const REPLIES_BYTES: usize = 1 << 20;
 pub(crate) const LONG_BYTES: usize = REPLIES_BYTES / 2;
 /// One command cannot be answered in parts, so it is allowed more.
 pub(crate) const VALUES_BYTES_MAX: usize = 4 << 20;
+/// The most bytes of values that a transaction with an ID may read, since its reply is stored.
+pub(crate) const REMEMBERED_VALUES_BYTES: usize = 64 << 10;
 
 /// Asks for all of a value.
 pub(crate) const WHOLE: usize = usize::MAX;
@@ -111,7 +113,7 @@ pub(crate) fn write(
     });
     for command in Command::decode_all(commands) {
         executed += 1;
-        let reply = match command {
+        match command {
             Command::ReplyLimit(_) => return Ok(executed - 1),
             _ if command.is_read()
                 && let Some(limit) = *reply_limit =>
@@ -121,50 +123,118 @@ pub(crate) fn write(
                     return Ok(executed - 1);
                 }
                 may_read = read(keys, &command, replies)?;
-                continue;
             }
-            Command::Set { key, value, only_if } => {
-                if holds(keys, key, only_if)? {
-                    keys.put(key, Some(value));
-                    Reply::Ok
-                } else {
-                    Reply::Nil
-                }
+            // Format 2 logged a transaction as its bare commands, and counted the replies' encoding.
+            _ if command.is_read() => {
+                read_if_it_fits(keys, &command, &mut may_read, replies, |all| {
+                    all.len() <= REPLIES_BYTES
+                })?;
             }
-            Command::SetMany(pairs) => {
-                for (key, value) in pairs {
-                    keys.put(key, Some(value));
-                }
-                Reply::Ok
-            }
-            Command::Delete(names) => delete(keys, &names)?,
-            Command::Increment { key, by } => increment(keys, key, by)?,
-            Command::Transfer { from, to, amount } => transfer(keys, from, to, amount)?,
-            Command::TransferOnce { from, to, amount, id }
-            | Command::OldTransferOnce { from, to, amount, id } => {
-                let transfer = |keys: &mut _| transfer(keys, from, to, amount);
-                let is_format_1 = matches!(command, Command::OldTransferOnce { .. });
-                transfer_ids::once(keys, id, is_format_1, ((from, to), amount), transfer, replies)?;
-                continue;
-            }
-            Command::Get(_) | Command::GetMany(_) | Command::Exists(_) if may_read => {
-                let before = replies.len();
-                let fitted = read(keys, &command, replies)?;
-                // Every replica keeps these replies for a retry, and cannot answer in parts.
-                may_read = fitted && replies.len() <= REPLIES_BYTES;
-                if may_read {
-                    continue;
-                }
-                replies.truncate(before);
-                replies.shrink_to_fit();
-                Reply::TooMuchRead
-            }
-            Command::Get(_) | Command::GetMany(_) | Command::Exists(_) => Reply::TooMuchRead,
-            Command::Scan { .. } | Command::Count => unreachable!("scans are never logged"),
-        };
-        codec::encode(&reply, replies);
+            _ => change(keys, command, replies)?,
+        }
     }
     Ok(executed)
+}
+
+/// A read in a transaction. Every replica keeps those replies for a retry, and cannot answer in
+/// parts. So once they no longer fit, this read and all later ones are refused.
+fn read_if_it_fits(
+    keys: &impl Keyspace,
+    command: &Command<'_>,
+    may_read: &mut bool,
+    replies: &mut Vec<u8>,
+    fit: impl FnOnce(&[u8]) -> bool,
+) -> Result<(), StorageError> {
+    if *may_read {
+        let before = replies.len();
+        *may_read = read(keys, command, replies)? && fit(replies);
+        if *may_read {
+            return Ok(());
+        }
+        replies.truncate(before);
+        replies.shrink_to_fit();
+    }
+    codec::encode(&Reply::TooMuchRead, replies);
+    Ok(())
+}
+
+/// Executes a command that is not a read, and appends its reply.
+fn change<K: Keyspace>(
+    keys: &mut K,
+    command: Command<'_>,
+    replies: &mut Vec<u8>,
+) -> Result<(), StorageError> {
+    let reply = match command {
+        Command::Set { key, value, only_if } => {
+            if holds(keys, key, only_if)? {
+                keys.put(key, Some(value));
+                Reply::Ok
+            } else {
+                Reply::Nil
+            }
+        }
+        Command::SetMany(pairs) => {
+            for (key, value) in pairs {
+                keys.put(key, Some(value));
+            }
+            Reply::Ok
+        }
+        Command::Delete(names) => delete(keys, &names)?,
+        Command::Increment { key, by } => increment(keys, key, by)?,
+        Command::Transfer { from, to, amount } => transfer(keys, from, to, amount)?,
+        Command::TransferOnce { from, to, amount, id }
+        | Command::OldTransferOnce { from, to, amount, id } => {
+            let transfer = |keys: &mut K, replies: &mut Vec<u8>| {
+                change(keys, Command::Transfer { from, to, amount }, replies)
+            };
+            let is_format_1 = matches!(command, Command::OldTransferOnce { .. });
+            let arguments = ((from, to), amount);
+            return transfer_ids::once(keys, id, is_format_1, arguments, &transfer, replies);
+        }
+        Command::Transaction { id: None, commands } => {
+            return transact(keys, commands, REPLIES_BYTES, replies);
+        }
+        Command::Transaction { id: Some(id), commands } => {
+            let transact = |keys: &mut K, replies: &mut Vec<u8>| {
+                transact(keys, commands, REMEMBERED_VALUES_BYTES, replies)
+            };
+            // No transfer has an amount of zero, so neither can pass for a retry of the other.
+            return transfer_ids::once(keys, id, false, ((commands, b""), 0), &transact, replies);
+        }
+        Command::Get(_)
+        | Command::GetMany(_)
+        | Command::Exists(_)
+        | Command::ReplyLimit(_)
+        | Command::Scan { .. }
+        | Command::Count => unreachable!("it changes nothing"),
+    };
+    codec::encode(&reply, replies);
+    Ok(())
+}
+
+/// Executes a transaction that may read `limit` bytes of values, and appends its reply.
+fn transact(
+    keys: &mut impl Keyspace,
+    commands: &[u8],
+    limit: usize,
+    replies: &mut Vec<u8>,
+) -> Result<(), StorageError> {
+    codec::encode(&Reply::Array(Command::parts(commands).count() as u32), replies);
+    let (mut may_read, mut values_bytes) = (true, 0);
+    for command in Command::parts(commands) {
+        if !command.is_read() {
+            change(keys, command, replies)?;
+            continue;
+        }
+        let before = replies.len();
+        read_if_it_fits(keys, &command, &mut may_read, replies, |all| {
+            for part in Reply::decode_all(&all[before..]) {
+                values_bytes += if let Reply::Value(value) = part { value.len() } else { 0 };
+            }
+            values_bytes <= limit
+        })?;
+    }
+    Ok(())
 }
 
 /// At most about how much a logged request has read to give these replies. It reads no more after a

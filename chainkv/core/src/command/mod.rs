@@ -17,8 +17,8 @@ mod execute;
 pub(crate) mod transfer_ids;
 
 pub(crate) use execute::{
-    Keyspace, LONG_BYTES, REPLIES_BYTES, VALUES_BYTES_MAX, WHOLE, bytes_read, integer, partial,
-    read_some, write,
+    Keyspace, LONG_BYTES, REMEMBERED_VALUES_BYTES, REPLIES_BYTES, VALUES_BYTES_MAX, WHOLE,
+    bytes_read, integer, partial, read_some, write,
 };
 
 use crate::codec::{self, layout};
@@ -49,7 +49,7 @@ pub enum Command<'a> {
     Delete(Vec<&'a [u8]>),
     /// `INCR`, `INCRBY`, `DECR` and `DECRBY`.
     Increment { key: &'a [u8], by: i64 },
-    /// `TRANSFER`.
+    /// A `TRANSFER` that its transaction's ID covers, or one with no ID in a log of format 2.
     Transfer { from: &'a [u8], to: &'a [u8], amount: i64 },
     /// `TRANSFER` with an `ID`.
     TransferOnce { from: &'a [u8], to: &'a [u8], amount: i64, id: &'a [u8] },
@@ -62,6 +62,8 @@ pub enum Command<'a> {
     Scan { from: &'a [u8], count: u32, pattern: &'a [u8] },
     /// `DBSIZE`.
     Count,
+    /// `MULTI` to `EXEC`, with the encoded commands between them. Its reply is an array of theirs.
+    Transaction { id: Option<&'a [u8]>, commands: &'a [u8] },
 }
 
 layout!(enum Command<'a> {
@@ -78,6 +80,7 @@ layout!(enum Command<'a> {
     10: Scan { from, count, pattern },
     11: Count,
     12: TransferOnce { from, to, amount, id },
+    13: Transaction { id, commands },
 });
 
 /// When a `SET` takes effect.
@@ -123,7 +126,7 @@ pub enum Reply<'a> {
     TooMuchRead,
     /// Not a reply, but comes before them: only so many of a request's commands were executed.
     Partial(u32),
-    /// The ID belongs to a transfer with other accounts or another amount. Nothing changed.
+    /// The ID belongs to another transfer or transaction. Nothing changed.
     IdReused,
     /// The key at which a `SCAN` goes on, unless it is complete.
     Cursor(Option<&'a [u8]>),
@@ -150,13 +153,31 @@ impl<'a> Command<'a> {
     }
 
     /// Whether `bytes` hold nothing but commands that this version could have logged.
-    pub(crate) fn can_all_be_logged(mut bytes: &'a [u8]) -> bool {
+    pub(crate) fn can_all_be_logged(bytes: &'a [u8]) -> bool {
+        Command::are_all(bytes, |command| match command {
+            Command::Transaction { commands, .. } => {
+                Command::are_all(commands, Command::can_be_part)
+            }
+            _ => !command.is_scan(),
+        })
+    }
+
+    fn are_all(mut bytes: &'a [u8], test: impl Fn(&Command<'a>) -> bool) -> bool {
         while !bytes.is_empty() {
-            if codec::take::<Command<'_>>(&mut bytes).is_none_or(|command| command.is_scan()) {
+            if !codec::take(&mut bytes).is_some_and(|command| test(&command)) {
                 return false;
             }
         }
         true
+    }
+
+    fn can_be_part(&self) -> bool {
+        !matches!(self, Command::Transaction { .. } | Command::ReplyLimit(_)) && !self.is_scan()
+    }
+
+    /// The commands of a transaction. None is a transaction itself, whatever a peer has sent.
+    pub fn parts(commands: &'a [u8]) -> impl Iterator<Item = Command<'a>> {
+        Command::decode_all(commands).filter(Command::can_be_part)
     }
 
     pub(crate) fn is_read(&self) -> bool {
@@ -191,6 +212,11 @@ impl<'a> Command<'a> {
                     || test(to, INTEGER_BYTES)
                     || transfer_ids::any_key(id, |key| test(key, WHOLE))
             }
+            Command::Transaction { id, commands } => {
+                let test: &mut dyn FnMut(&[u8], usize) -> bool = &mut test;
+                id.is_some_and(|id| transfer_ids::any_key(id, |key| test(key, WHOLE)))
+                    || Command::parts(commands).any(|part| part.any_key_read(&mut *test))
+            }
         }
     }
 
@@ -199,6 +225,16 @@ impl<'a> Command<'a> {
         match self {
             Command::Set { key, .. } => visit(key),
             Command::SetMany(pairs) => pairs.iter().for_each(|(key, _)| visit(key)),
+            Command::Transaction { id, commands } => {
+                let visit: &mut dyn FnMut(&[u8]) = &mut visit;
+                Command::parts(commands).for_each(|part| part.for_each_key_written(&mut *visit));
+                if let Some(id) = id {
+                    transfer_ids::any_key(id, |key| {
+                        visit(key);
+                        false
+                    });
+                }
+            }
             _ if self.is_read() => {}
             // The other writes change only keys that they have read.
             _ => {
@@ -219,6 +255,9 @@ impl<'a> Command<'a> {
             Command::TransferOnce { from, to, .. } | Command::OldTransferOnce { from, to, .. } => {
                 is_reserved(from) || is_reserved(to)
             }
+            Command::Transaction { commands, .. } => {
+                Command::parts(commands).any(|part| part.names_reserved_key())
+            }
             _ => self.any_key_read(|key, _| is_reserved(key)),
         }
     }
@@ -233,6 +272,10 @@ impl<'a> Command<'a> {
             Command::GetMany(keys) | Command::Exists(keys) | Command::Delete(keys) => keys.len(),
             Command::SetMany(pairs) => pairs.len(),
             Command::ReplyLimit(_) => 0,
+            Command::Transaction { id, commands } => {
+                let keys = Command::parts(commands).map(|part| part.key_count());
+                keys.sum::<usize>() + usize::from(id.is_some())
+            }
             // As many as a request may have, so that it shares its request with no other command.
             Command::Scan { .. } | Command::Count => KEYS_MAX,
         }
@@ -246,6 +289,18 @@ impl<'a> Reply<'a> {
         let Reply::Partial(answered) = codec::take(&mut rest)? else { return None };
         *bytes = rest;
         Some(answered)
+    }
+
+    /// Moves past one command's reply, and gives all its parts, still encoded.
+    pub(crate) fn take_whole(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+        let (all, mut parts_left) = (*bytes, 1_u64);
+        while parts_left > 0 {
+            parts_left -= 1;
+            if let Reply::Array(parts) = codec::take(bytes)? {
+                parts_left += u64::from(parts);
+            }
+        }
+        Some(&all[..all.len() - bytes.len()])
     }
 
     /// The parts of a request's replies.

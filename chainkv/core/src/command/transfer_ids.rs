@@ -1,12 +1,12 @@
-//! Remembers the answer to each `TRANSFER ... ID id`, so that a retry moves no money.
+//! Remembers the answer to each transfer or transaction that has an ID, so that a retry changes nothing.
 //!
 //! The records live in the keyspace under a reserved prefix, so checkpoints, snapshots and backups
 //! carry them. IDs are hashed into a fixed number of buckets, one key each. Adding a record to a
 //! bucket drops that bucket's expired records, which bounds the space without a sweep.
 //!
 //! Every transfer reads and rewrites its bucket, and clients can choose IDs that share one. So a
-//! record whose bucket is full gets a key of its own. That counts as missing once it has expired, so
-//! each replica may delete it whenever it likes, which its checkpoints do.
+//! record whose bucket is full, or whose reply is long, gets a key of its own. That counts as missing
+//! once it has expired, so each replica may delete it whenever it likes, which its checkpoints do.
 
 use super::{Keyspace, RESERVED_PREFIX, Reply, WHOLE};
 use crate::codec::{self, Decode, Encode, layout};
@@ -19,6 +19,12 @@ use xxhash_rust::xxh3::xxh3_64;
 /// An ID is remembered until at least this many newer IDs have been recorded. Retention is a count
 /// and not a time, so that neither an outage nor a wrong clock can expire an ID.
 const IDS_KEPT: u64 = 100_000_000;
+
+/// An ID counts once more for each this many bytes of its reply, so that the count bounds the space.
+const REPLY_BYTES_PER_ID: usize = 1 << 10;
+
+/// The longest reply in a bucket. Every transfer's fits.
+const BUCKET_REPLY_BYTES_MAX: usize = 64;
 
 /// The key that holds how many IDs have ever been recorded.
 pub(crate) const COUNT_KEY: &[u8] = RESERVED_PREFIX;
@@ -37,10 +43,11 @@ struct Record<'a> {
     /// How many IDs were recorded before this one.
     number: u64,
     arguments: Hash,
-    reply: Reply<'a>,
+    /// Encoded.
+    reply: &'a [u8],
 }
 
-/// A hash of the accounts and the amount.
+/// A hash of the accounts and the amount, or of a transaction's commands.
 #[derive(PartialEq)]
 enum Hash {
     /// Format 1's, for which a client can find a collision in seconds.
@@ -78,7 +85,7 @@ impl Encode for Record<'_> {
                 (front, hash).put(buffer);
             }
         }
-        self.reply.put(buffer);
+        buffer.extend(self.reply);
     }
 }
 
@@ -90,7 +97,7 @@ impl<'a> Decode<'a> for Record<'a> {
             true => Hash::Blake2(bytes.split_off(..BLAKE2_BYTES)?.try_into().ok()?),
             false => Hash::Xxh3(codec::take(bytes)?),
         };
-        Some(Record { id, number, arguments, reply: codec::take(bytes)? })
+        Some(Record { id, number, arguments, reply: Reply::take_whole(bytes)? })
     }
 }
 
@@ -155,18 +162,21 @@ pub(super) fn any_key(id: &[u8], test: impl FnMut(&[u8]) -> bool) -> bool {
     [&bucket_key(id)[..], COUNT_KEY, &own_key(id)].into_iter().any(test)
 }
 
-/// Runs `transfer` unless `id` is known, and appends the reply that the ID first got. A command that
+/// Carries a command out, and appends its reply.
+type Execute<'a, K> = &'a dyn Fn(&mut K, &mut Vec<u8>) -> Result<(), StorageError>;
+
+/// Runs `execute` unless `id` is known, and appends the reply that the ID first got. A command that
 /// format 1 logged keeps its meaning, since other replicas have already executed it.
 pub(super) fn once<K: Keyspace>(
     keys: &mut K,
     id: &[u8],
     is_format_1: bool,
-    arguments: ((&[u8], &[u8]), i64),
-    transfer: impl FnOnce(&mut K) -> Result<Reply<'static>, StorageError>,
+    request: ((&[u8], &[u8]), i64),
+    execute: Execute<'_, K>,
     replies: &mut Vec<u8>,
 ) -> Result<(), StorageError> {
     let mut buffer = Vec::new();
-    codec::encode(&arguments, &mut buffer);
+    codec::encode(&request, &mut buffer);
     let (key, own_key) = (bucket_key(id), own_key(id));
     let read = |key: &[u8]| keys.get(key, WHOLE, |value| value.map(Vec::from));
     let (own, count) = (read(&own_key)?, decode::<u64>(&read(COUNT_KEY)?));
@@ -190,23 +200,36 @@ pub(super) fn once<K: Keyspace>(
     }
     let own = own.iter().filter(|record| is_kept(record.number));
     if let Some(first) = records.iter().chain(own).find(|record| record.id == id) {
-        let reply = if first.arguments.matches(&buffer) { first.reply } else { Reply::IdReused };
-        codec::encode(&reply, replies);
+        match first.arguments.matches(&buffer) {
+            true => replies.extend(first.reply),
+            false => codec::encode(&Reply::IdReused, replies),
+        }
         return Ok(());
     }
-    let arguments = Hash::of(&buffer, is_format_1);
-    let reply = transfer(keys)?;
-    codec::encode(&reply, replies);
+    let (arguments, start) = (Hash::of(&buffer, is_format_1), replies.len());
+    execute(keys, replies)?;
+    if keys.get(COUNT_KEY, WHOLE, |count| count.and_then(codec::decode) > Some(number))? {
+        // Transfers within it have recorded IDs of their own, so what was read above is outdated.
+        let reply = replies.split_off(start);
+        let repeat = |_: &mut K, replies: &mut Vec<u8>| {
+            replies.extend(&reply);
+            Ok(())
+        };
+        return once(keys, id, is_format_1, request, &repeat, replies);
+    }
+    let reply = &replies[start..];
 
     records.retain(|record| is_kept(record.number));
     let record = Record { id, number, arguments, reply };
-    if was_overfilled || (is_bounded && records.len() >= BUCKET_RECORDS_MAX) {
+    let is_full = was_overfilled || (is_bounded && records.len() >= BUCKET_RECORDS_MAX);
+    if is_full || reply.len() > BUCKET_REPLY_BYTES_MAX {
         store(keys, &own_key, &&[record][..], &mut buffer);
     } else {
         records.push(record);
         store(keys, &key, &records, &mut buffer);
     }
-    store(keys, COUNT_KEY, &number.saturating_add(1), &mut buffer);
+    let weight = 1 + (reply.len() / REPLY_BYTES_PER_ID) as u64;
+    store(keys, COUNT_KEY, &number.saturating_add(weight), &mut buffer);
     Ok(())
 }
 
@@ -299,13 +322,13 @@ mod tests {
     }
 
     fn is_executed(keys: &mut Keys, id: u32) -> bool {
-        let mut executed = false;
-        let transfer = |_: &mut Keys| {
-            executed = true;
-            Ok(Reply::Integer(1))
+        let execute = |keys: &mut Keys, replies: &mut Vec<u8>| {
+            Keyspace::put(keys, b"executed", Some(b""));
+            codec::encode(&Reply::Integer(1), replies);
+            Ok(())
         };
-        once(keys, &id.to_le_bytes(), false, ((b"a", b"b"), 5), transfer, &mut Vec::new()).unwrap();
-        executed
+        once(keys, &id.to_le_bytes(), false, ((b"a", b"b"), 5), &execute, &mut Vec::new()).unwrap();
+        keys.remove(&b"executed"[..]).is_some()
     }
 
     #[test]

@@ -60,6 +60,8 @@ pub(super) struct Source {
     pub(super) count: u32,
     /// How many of them are reads outside a transaction.
     pub(super) reads: u32,
+    /// How many others the client sent, with each part of a transaction.
+    pub(super) writes: u32,
 }
 
 /// Consecutive commands of one connection, all on one path. Reads that follow a write take the
@@ -74,7 +76,7 @@ pub(super) struct Batch {
 impl Batch {
     pub(super) fn new(conn: ConnId, first_command: u64, path: Path, deadline: Instant) -> Batch {
         Batch {
-            source: Source { conn, first_command, count: 0, reads: 0 },
+            source: Source { conn, first_command, count: 0, reads: 0, writes: 0 },
             path,
             load: Load::default(),
             deadline,
@@ -85,7 +87,13 @@ impl Batch {
         codec::encode(command, &mut self.load.commands);
         self.load.keys += command.key_count();
         self.source.count += 1;
-        self.source.reads += u32::from(command.is_read());
+        match command {
+            Command::Transaction { commands, .. } => {
+                self.source.writes += Command::parts(commands).count() as u32;
+            }
+            _ if command.is_read() => self.source.reads += 1,
+            _ => self.source.writes += 1,
+        }
     }
 }
 

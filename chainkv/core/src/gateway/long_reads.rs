@@ -75,6 +75,7 @@ impl Gateway {
             commands.by_ref().take((source.count - done) as usize).for_each(|it| rest.add(&it));
             (executed, source.count) = (executed - done, done);
             source.reads -= rest.source.reads;
+            source.writes -= rest.source.writes;
             // A client that has disconnected needs no replies.
             let waiting = self.connections.get(&source.conn).and_then(|it| it.waiting);
             let Some(waiting) = waiting.filter(|_| rest.source.count > 0) else { continue };

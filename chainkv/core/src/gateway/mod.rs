@@ -535,7 +535,7 @@ impl Gateway {
         io: &mut Io<'_>,
         protocol: &mut Protocol,
         sources: &[Source],
-        replies: &[u8],
+        mut replies: &[u8],
     ) {
         // Only a scan's reply has a cursor, as its second part, and a scan is alone in its request.
         let cursor = match Reply::decode_all(replies).nth(1) {
@@ -544,28 +544,22 @@ impl Gateway {
             }
             _ => 0,
         };
-        let mut replies = Reply::decode_all(replies);
         for source in sources {
-            let mut parts_left = source.count;
-            let mut own = core::iter::from_fn(|| {
-                parts_left = parts_left.checked_sub(1)?;
-                let part = replies.next().expect("every command has a reply");
-                if let Reply::Array(parts) = part {
-                    parts_left += parts;
-                }
-                Some(part)
-            });
-            self.finish(io, protocol, source, |writer, is_transaction| {
-                if is_transaction {
-                    writer.reply(Reply::Array(source.count));
-                }
-                own.by_ref().for_each(|part| match part {
+            let all = replies;
+            for _ in 0..source.count {
+                Reply::take_whole(&mut replies).expect("every command has a reply");
+            }
+            let own = Reply::decode_all(&all[..all.len() - replies.len()]);
+            self.finish(io, protocol, source, |writer, mut is_id_queued| {
+                own.for_each(|part| match part {
+                    Reply::Array(parts) if core::mem::take(&mut is_id_queued) => {
+                        writer.reply(Reply::Array(parts + 1));
+                        writer.reply(Reply::Ok);
+                    }
                     Reply::Cursor(_) => writer.bulk(itoa::Buffer::new().format(cursor).as_bytes()),
                     part => writer.reply(part),
                 })
             });
-            // If the client has left, its replies still have to be passed over.
-            own.for_each(drop);
         }
     }
 
@@ -585,9 +579,8 @@ impl Gateway {
             Command::decode_all(commands).map(|it| if it.is_read() { for_reads } else { why });
         for source in sources {
             let own: Vec<Failure> = failures.by_ref().take(source.count as usize).collect();
-            self.finish(io, protocol, source, |writer, is_transaction| match is_transaction {
-                true => writer.error(why),
-                false => own.iter().for_each(|failure| writer.error(failure)),
+            self.finish(io, protocol, source, |writer, _| {
+                own.iter().for_each(|it| writer.error(it))
             });
         }
     }
@@ -600,7 +593,7 @@ impl Gateway {
         of_reads: Outcome,
     ) {
         for source in sources {
-            self.metrics.commands[of_writes as usize] += u64::from(source.count - source.reads);
+            self.metrics.commands[of_writes as usize] += u64::from(source.writes);
             self.metrics.commands[of_reads as usize] += u64::from(source.reads);
         }
         let latencies = self.metrics.latencies.as_mut();
@@ -609,13 +602,13 @@ impl Gateway {
         for source in sources {
             if let Some(batch) = self.connections.get(&source.conn).and_then(|it| it.waiting) {
                 let took = deadline_from_now.since(batch.deadline);
-                writes.add(took, (source.count - source.reads).into());
+                writes.add(took, source.writes.into());
                 reads.add(took, source.reads.into());
             }
         }
     }
 
-    /// Answers these commands with what `write` writes, once told whether they are a transaction.
+    /// Answers these commands with what `write` writes, which is told if an `ID` was queued.
     fn finish(
         &mut self,
         io: &mut Io<'_>,
@@ -626,7 +619,7 @@ impl Gateway {
         let mut has_rest = false;
         self.serve(io, protocol, source.conn, |connection, output| {
             let batch = connection.waiting.as_mut().expect("a command is answered once");
-            write(&mut Writer { output, dialect: connection.dialect }, batch.is_transaction);
+            write(&mut Writer { output, dialect: connection.dialect }, batch.is_id_queued);
             batch.unanswered -= source.count;
             has_rest = connection.waiting.take_if(|batch| batch.unanswered == 0).is_none();
             connection.heard_long_answer = output.len() >= LONG_BYTES;

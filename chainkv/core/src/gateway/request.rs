@@ -16,6 +16,11 @@ const PATTERN_BYTES_MAX: usize = 256;
 const SCAN_KEYS: u32 = 1_000;
 const SCAN_KEYS_MAX: i64 = 10_000;
 
+/// For `COMMAND LIST` and `COMMAND COUNT`.
+pub(super) const COMMAND_NAMES: &str = "auth chainkv client command config dbsize decr decrby del \
+    discard echo exec exists get hello id incr incrby info mget mset multi ping quit readmode scan \
+    select set transfer";
+
 pub(super) enum Request<'a> {
     /// For the chain.
     Data(Command<'a>),
@@ -47,6 +52,10 @@ pub(super) enum Local<'a> {
     },
     ReadMode(ReadMode),
     Status,
+    /// `INFO REPLICATION`, in which some libraries look for a server that takes writes.
+    Replication,
+    CommandCount,
+    CommandList,
     Recover(Vec<BootId>),
     Restart,
     Quit,
@@ -56,7 +65,9 @@ pub(super) enum Local<'a> {
     Introspection,
     /// One such question that `redis-benchmark` needs answered: a setting's name and value.
     RedisSetting([&'static str; 2]),
-    Multi,
+    Multi(Option<&'a [u8]>),
+    /// The other way to give a transaction its ID, for libraries that send `MULTI` themselves.
+    Id(&'a [u8]),
     Exec,
     Discard,
 }
@@ -82,8 +93,13 @@ pub(super) enum BadRequest {
     TooLong,
     #[error("ERR a command may name at most {KEYS_MAX} keys")]
     TooManyKeys,
-    #[error("ERR a transfer's ID must have from 1 to {ID_BYTES_MAX} bytes")]
+    #[error("ERR an ID must have from 1 to {ID_BYTES_MAX} bytes")]
     IdLength,
+    #[error(
+        "ERR TRANSFER needs an ID, so that a retry cannot pay twice; write TRANSFER from to amount \
+         ID id, with a new id, such as a UUID, for each payment"
+    )]
+    NoId,
     #[error("ERR keys that begin with \\xffchainkv: are reserved")]
     ReservedKey,
     #[error(
@@ -92,20 +108,30 @@ pub(super) enum BadRequest {
     Cursor,
 }
 
+/// `has_id` says whether the request is part of a transaction that has an ID.
 pub(super) fn interpret<'a>(
     name: &[u8],
     arguments: &[&'a [u8]],
+    has_id: bool,
 ) -> Result<Request<'a>, BadRequest> {
+    let mut buffer = [0; 16];
+    let keyword = uppercase(name, &mut buffer);
+    // However wrong its ID is, the transaction must begin, or its commands would run without it.
+    if let (b"MULTI", [option, id @ ..]) = (keyword, arguments)
+        && option.eq_ignore_ascii_case(b"ID")
+    {
+        return Ok(Request::Local(Local::Multi(Some(if let [id] = id { id } else { b"" }))));
+    }
     if arguments.iter().any(|argument| argument.len() > VALUE_BYTES_MAX) {
         return Err(BadRequest::TooLong);
     }
-    let mut buffer = [0; 16];
-    let keyword = uppercase(name, &mut buffer);
     if let Some(command) = data_command(keyword, arguments)? {
         if command.key_count() > KEYS_MAX {
             return Err(BadRequest::TooManyKeys);
         } else if command.names_reserved_key() {
             return Err(BadRequest::ReservedKey);
+        } else if matches!(command, Command::Transfer { .. }) && !has_id {
+            return Err(BadRequest::NoId);
         }
         return Ok(Request::Data(command));
     }
@@ -147,14 +173,17 @@ fn data_command<'a>(
         (b"TRANSFER", &[from, to, amount, ref options @ ..]) => match (number(amount)?, options) {
             (..=0, _) => return Err(BadRequest::Amount),
             (amount, []) => Command::Transfer { from, to, amount },
-            (amount, &[option, id]) if option.eq_ignore_ascii_case(b"ID") => match id.len() {
-                1..=ID_BYTES_MAX => Command::TransferOnce { from, to, amount, id },
-                _ => return Err(BadRequest::IdLength),
-            },
-            _ => return Err(BadRequest::Syntax("TRANSFER from to amount [ID id]")),
+            (amount, &[option, id]) if option.eq_ignore_ascii_case(b"ID") => {
+                Command::TransferOnce { from, to, amount, id: check_id(id)? }
+            }
+            _ => return Err(BadRequest::Syntax("TRANSFER from to amount ID id")),
         },
         _ => return Ok(None),
     }))
+}
+
+pub(super) fn check_id(id: &[u8]) -> Result<&[u8], BadRequest> {
+    if (1..=ID_BYTES_MAX).contains(&id.len()) { Ok(id) } else { Err(BadRequest::IdLength) }
 }
 
 fn scan<'a>(cursor: &[u8], mut options: &[&'a [u8]]) -> Result<Request<'a>, BadRequest> {
@@ -197,6 +226,7 @@ fn local_command<'a>(name: &[u8], arguments: &[&'a [u8]]) -> Result<Option<Local
         (b"READMODE", b"LEASE", [_]) => Local::ReadMode(ReadMode::Lease),
         (b"READMODE", b"CLOCKFREE", [_]) => Local::ReadMode(ReadMode::ClockFree),
         (b"READMODE", ..) => return Err(BadRequest::Syntax("READMODE AUTO | LEASE | CLOCKFREE")),
+        (b"INFO", b"REPLICATION", [_]) => Local::Replication,
         (b"INFO", ..) | (b"CHAINKV", b"STATUS", [_]) => Local::Status,
         (b"CHAINKV", b"RESTART", [_]) => Local::Restart,
         (b"CHAINKV", b"RECOVER", [_, ids @ ..]) => {
@@ -208,9 +238,12 @@ fn local_command<'a>(name: &[u8], arguments: &[&'a [u8]]) -> Result<Option<Local
         (b"CLIENT", b"SETINFO" | b"SETNAME", _) | (b"SELECT", b"0", [_]) => Local::NoOp,
         (b"CONFIG", b"GET", [_, b"save"]) => Local::RedisSetting(["save", ""]),
         (b"CONFIG", b"GET", [_, b"appendonly"]) => Local::RedisSetting(["appendonly", "yes"]),
-        (b"MULTI", _, []) => Local::Multi,
+        (b"MULTI", _, []) => Local::Multi(None),
+        (b"ID", _, &[id]) => Local::Id(id),
         (b"EXEC", _, []) => Local::Exec,
         (b"DISCARD", _, []) => Local::Discard,
+        (b"COMMAND", b"COUNT", [_]) => Local::CommandCount,
+        (b"COMMAND", b"LIST", [_]) => Local::CommandList,
         (b"COMMAND", ..) | (b"CONFIG", b"GET", _) => Local::Introspection,
         _ => return Ok(None),
     }))

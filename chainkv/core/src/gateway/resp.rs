@@ -2,7 +2,7 @@
 //! nesting to be attacked through, and borrows everything from the connection's buffer.
 
 use crate::Reply;
-use crate::command::{REPLIES_BYTES, VALUES_BYTES_MAX};
+use crate::command::{REMEMBERED_VALUES_BYTES, REPLIES_BYTES, VALUES_BYTES_MAX};
 use alloc::format;
 use alloc::vec::Vec;
 use core::fmt::Display;
@@ -117,10 +117,12 @@ impl Writer<'_> {
             Reply::Array(parts) => self.number(b'*', parts.into()),
             Reply::NotAnInteger => self.error(NOT_AN_INTEGER),
             Reply::Overflow => self.error(OVERFLOW),
-            Reply::IdReused => self.error("ERR the ID was already used for a different transfer"),
+            Reply::IdReused => {
+                self.error("ERR the ID was already used for a different transfer or transaction")
+            }
             Reply::TooMuchRead => self.error(format_args!(
                 "ERR a command may read less than {VALUES_BYTES_MAX} bytes, and a transaction \
-                 {REPLIES_BYTES}; only this read failed"
+                 {REPLIES_BYTES}, or with an ID {REMEMBERED_VALUES_BYTES}; only this read failed"
             )),
             Reply::Partial(_) | Reply::Cursor(_) => {
                 unreachable!("the gateway deals with these")

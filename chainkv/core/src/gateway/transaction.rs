@@ -1,10 +1,12 @@
 //! `MULTI` to `EXEC`, which redis-py wraps around every pipeline unless it is told not to.
 //!
-//! The commands travel as one batch, and so in one log entry, which is applied as a whole.
+//! The commands travel as the parts of one, which is applied as a whole.
 
-use super::lanes::Load;
-use super::resp::REQUEST_BYTES_MAX;
+use super::lanes::Batch;
+use super::request::{BadRequest, check_id};
+use super::resp::{REQUEST_BYTES_MAX, Writer};
 use crate::{Command, codec};
+use alloc::vec::Vec;
 
 /// Later entries wait while a replica looks up this one's keys, and each may cost it a disk read.
 const KEYS_MAX: usize = 4096;
@@ -22,48 +24,76 @@ pub(super) enum BadTransaction {
     NotBegun,
     #[error("EXECABORT Transaction discarded because of previous errors.")]
     Spoiled,
+    #[error("ERR a transaction has one ID, which must come straight after MULTI")]
+    MisplacedId,
+    #[error("ERR that is the transaction's ID, which covers its transfers; leave it out here")]
+    SharedId,
+    #[error(transparent)]
+    Request(#[from] BadRequest),
 }
 
 #[derive(Default)]
 pub(super) struct Transaction {
-    load: Load,
-    count: u32,
+    id: Option<Vec<u8>>,
+    /// Whether that came as a command, which then has a place in the reply to `EXEC`.
+    pub(super) is_id_queued: bool,
+    commands: Vec<u8>,
+    keys: usize,
     has_reads: bool,
     spoiled: bool,
 }
 
 impl Transaction {
+    pub(super) fn has_id(&self) -> bool {
+        self.id.is_some()
+    }
+
+    pub(super) fn set_id(&mut self, id: &[u8]) -> Result<(), BadTransaction> {
+        if self.has_id() || !self.commands.is_empty() {
+            return Err(BadTransaction::MisplacedId);
+        }
+        self.id = Some(check_id(id)?.into());
+        Ok(())
+    }
+
     pub(super) fn queue(&mut self, command: &Command<'_>) -> Result<(), BadTransaction> {
         if self.spoiled {
             return Ok(());
         }
-        codec::encode(command, &mut self.load.commands);
-        self.load.keys += command.key_count();
-        self.count += 1;
+        if matches!(*command, Command::TransferOnce { id, .. } if self.id.as_deref() == Some(id)) {
+            return Err(BadTransaction::SharedId);
+        }
+        codec::encode(command, &mut self.commands);
+        self.keys += command.key_count();
         self.has_reads |= command.is_read();
-        if self.load.keys > KEYS_MAX || self.load.commands.len() > REQUEST_BYTES_MAX {
-            self.abort();
+        if self.keys > KEYS_MAX || self.commands.len() > REQUEST_BYTES_MAX {
             return Err(BadTransaction::TooLarge);
         }
         Ok(())
     }
 
     /// After any error, none of it is executed.
-    pub(super) fn abort(&mut self) {
-        *self = Transaction { spoiled: true, ..Transaction::default() };
+    pub(super) fn abort(&mut self, error: BadTransaction, writer: &mut Writer<'_>) {
+        (self.spoiled, self.commands) = (true, Vec::new());
+        writer.error(error);
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.load.commands.capacity()
+        self.commands.capacity()
     }
 
-    /// Its commands, and their number.
-    pub(super) fn end(mut self) -> Result<(Load, u32), BadTransaction> {
-        if self.has_reads {
-            // It must not share a request: an entry's replies are limited in size, and an entry
-            // that holds pipelined reads may stop at any read.
-            self.load.keys = KEYS_MAX;
+    /// Adds it to an empty batch, unless it has nothing to do.
+    pub(super) fn end(&self, mut batch: Batch) -> Result<Option<Batch>, BadTransaction> {
+        if self.spoiled {
+            return Err(BadTransaction::Spoiled);
+        } else if self.commands.is_empty() && !self.has_id() {
+            return Ok(None);
         }
-        if self.spoiled { Err(BadTransaction::Spoiled) } else { Ok((self.load, self.count)) }
+        batch.add(&Command::Transaction { id: self.id.as_deref(), commands: &self.commands });
+        if self.has_reads {
+            // It must not share a request, since an entry's replies are limited in size.
+            batch.load.keys = KEYS_MAX;
+        }
+        Ok(Some(batch))
     }
 }

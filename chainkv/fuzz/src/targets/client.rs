@@ -56,6 +56,8 @@ pub fn examples() -> Vec<Vec<u8>> {
         "MSET a 9223372036854775807 b 1;INCR a;DECR b;INCRBY b 7;TRANSFER b a 1 ID x;MGET a b c",
         "DECRBY b -9223372036854775808;READMODE LEASE;GET a;READMODE CLOCKFREE;GET a",
         "MULTI;SET k 1;INCR k;MGET k a;EXEC;MULTI;PING;EXEC;MULTI;DEL k;DISCARD;EXEC",
+        "MULTI ID t;INCR k;GET k;TRANSFER k a 1;EXEC;MULTI;ID u;TRANSFER k a 1 ID v;EXEC",
+        "INFO REPLICATION;COMMAND COUNT;COMMAND LIST",
         "AUTH guess;HELLO 3 AUTH default open-sesame SETNAME me;GET none;HELLO 2;PING;ECHO hi",
         "INFO;CHAINKV STATUS;CHAINKV RECOVER 1f 2 3;CONFIG GET save;CLIENT SETINFO a b;QUIT",
         "GET /metrics HTTP/1.1;Host: here;Authorization: Bearer only-looking;",

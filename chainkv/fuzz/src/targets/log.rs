@@ -12,7 +12,8 @@ const LOG: &str = "log.000000000001";
 static FILES: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
     let mut rig = Rig::serving(Settings::default());
     let conn = rig.log_in();
-    rig.ask(conn, "MSET a 5 b 2\nTRANSFER a b 1\nGET a\nSET c d NX\nINCR a\nDEL b\n");
+    rig.ask(conn, "MSET a 5 b 2\nTRANSFER a b 1 ID x\nGET a\nSET c d NX\nINCR a\nDEL b\n");
+    rig.ask(conn, "MULTI ID y\nTRANSFER a b 1\nGET a\nEXEC\n");
     ["state", LOG].map(|name| rig.world.disks[0].get(name))
 });
 

@@ -223,3 +223,13 @@ fn metrics_need_a_secret_and_count_what_happened() {
     assert_eq!(rig.metric(r#"commands_total{outcome="clock_free_read"}"#), 1);
     assert_eq!(rig.metric(r#"command_seconds_count{kind="write"}"#), 1);
 }
+
+#[test]
+fn libraries_find_a_server_that_takes_writes_and_counts_its_commands() {
+    let mut rig = usual();
+    let conn = rig.log_in();
+    assert!(rig.ask(conn, "INFO replication\n").contains("\r\nrole:master\r\n"));
+    let list = rig.ask(conn, "COMMAND LIST\n");
+    assert!(list.contains("\r\ntransfer\r\n"));
+    assert_eq!(rig.ask(conn, "COMMAND COUNT\n"), format!(":{}\r\n", list.matches('$').count()));
+}

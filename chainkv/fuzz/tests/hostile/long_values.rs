@@ -153,14 +153,14 @@ fn a_command_may_read_anything_less_than_4_mib_of_values() {
     assert!(read(1..65).starts_with("-ERR"));
 }
 
-/// review-313, a known issue.
 #[test]
-#[should_panic(expected = "the read was refused")]
 fn a_transaction_may_read_1_mib_of_values() {
     let mut rig = Rig::serving(settings());
     let conn = rig.log_in();
-    let set = format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$65535\r\n{}\r\n", "v".repeat(65_535));
+    let set = format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$65536\r\n{}\r\n", "v".repeat(65_536));
     assert_eq!(rig.ask(conn, &set), "+OK\r\n");
     let reply = transact(&mut rig, conn, [format!("MGET{}\n", " k".repeat(16))].into_iter());
     assert!(reply.starts_with("*16\r\n"), "the read was refused");
+    let one_byte_more = format!("MGET founded{}\n", " k".repeat(16));
+    assert!(transact(&mut rig, conn, [one_byte_more].into_iter()).starts_with("-ERR"));
 }

@@ -6,6 +6,7 @@ mod formats;
 mod long_values;
 mod mutations;
 mod old_formats;
+mod retries;
 mod stopping;
 mod transfer_ids;
 mod unread_replies;

@@ -216,11 +216,44 @@ fn a_record_of_format_1_still_answers_beside_a_new_one() {
     assert_eq!(bank.0.ask(bank.1, "GET alice\n"), "$6\r\n999999\r\n");
 }
 
-/// The rest of review-310: that record holds nothing else by which to tell the twins apart.
+/// That record holds nothing else by which to tell the twins apart.
 #[test]
-#[should_panic(expected = "the twin was answered")]
-fn an_id_of_format_1_is_refused_for_other_arguments_that_were_chosen_to_collide() {
+fn arguments_that_collide_with_a_record_of_format_1_move_no_money() {
     let mut bank = with_a_record_of_format_1();
-    let reply = bank.0.ask(bank.1, &format!("TRANSFER alice {} ID x\n", TWINS[1]));
-    assert!(reply.starts_with("-ERR"), "the twin was answered {reply}");
+    bank.0.ask(bank.1, &format!("TRANSFER alice {} ID x\n", TWINS[1]));
+    assert_eq!(bank.0.ask(bank.1, "GET alice\n"), "$7\r\n1000000\r\n");
+}
+
+#[test]
+fn a_transaction_and_its_transfers_may_share_a_bucket() {
+    let mut bank = Bank::new();
+    for _ in 0..2 {
+        let id = [b"MULTI\n*2\r\n$2\r\nID\r\n$128\r\n", &colliding(0)[..], b"\r\n"].concat();
+        bank.0.send(bank.1, &id);
+        bank.pay([1, 2].map(colliding), 1);
+        assert_eq!(
+            bank.0.ask(bank.1, "INCR bob\nEXEC\n"),
+            "+QUEUED\r\n*4\r\n+OK\r\n:1\r\n:1\r\n:3\r\n"
+        );
+        assert_eq!(bank.known((0..3).map(colliding)), 3);
+        bank.restart_with(&[]);
+    }
+}
+
+#[test]
+fn long_replies_count_as_several_ids_and_give_their_room_back() {
+    let mut bank = Bank::new();
+    bank.0.ask(bank.1, &format!("SET long {}\n", "v".repeat(10 << 10)));
+    let count = |bank: &mut Bank, id: &str| {
+        let reply = bank.0.ask(bank.1, &format!("MULTI ID {id}\nGET long\nINCR n\nEXEC\n"));
+        reply.lines().last().unwrap().to_owned()
+    };
+    assert_eq!(count(&mut bank, "first"), ":1");
+    bank.restart_with(&[(b"", varint(IDS_KEPT - 11))]);
+    assert_eq!(count(&mut bank, "second"), ":2");
+    assert!(bank.reserved_bytes() > 20 << 10);
+    assert_eq!(count(&mut bank, "first"), ":1");
+    bank.pay([b"third".into()], 1);
+    assert!(bank.reserved_bytes() < 11 << 10);
+    assert_eq!(count(&mut bank, "second"), ":2");
 }

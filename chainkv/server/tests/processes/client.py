@@ -25,7 +25,7 @@ assert store.incr("n") == 1 and store.incrby("n", 9) == 10 and store.decrby("n",
 assert fails("overflow", lambda: store.incrby("n", 2**63 - 1)) and store.get("n") == b"7"
 assert fails("overflow", lambda: store.decrby("n", -(2**63)))
 assert fails("not an integer", lambda: store.incrby("n", 2**63))
-assert store.mset({"a": 10, "b": 0}) and store.execute_command("TRANSFER", "a", "b", 4) == 1
+assert store.mset({"a": 10, "b": 0}) and store.execute_command("TRANSFER", "a", "b", 4, "ID", "rent") == 1
 assert store.mget("a", "nobody", "b") == [b"6", None, b"4"] and store.exists("a", "nobody") == 1
 
 # By default a pipeline is a transaction.

@@ -25,7 +25,8 @@ fn the_redis_tools_work_with_their_defaults() {
     assert_eq!(redis(port, "TRANSFER alice bob 7 ID rent"), "1");
     assert_eq!(redis(port + 1, "TRANSFER alice bob 7 ID rent"), "1");
     assert!(redis(port, "TRANSFER alice bob 1 ID rent").contains("a different transfer"));
-    assert_eq!(redis(port, "TRANSFER alice bob 7"), "0");
+    assert_eq!(redis(port, "TRANSFER alice bob 7 ID food"), "0");
+    assert!(redis(port, "TRANSFER alice bob 1").contains("write TRANSFER from to amount ID id"));
     assert_eq!(redis(port, "-3 MGET alice nobody bob"), "3\n\n7");
     assert_eq!(redis(port, "DBSIZE"), "2");
     assert_eq!(redis(port, "--scan --pattern *l*"), "alice");

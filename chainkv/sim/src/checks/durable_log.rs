@@ -216,7 +216,8 @@ impl Log {
     }
 }
 
-/// A command as the store encodes it, in the model's terms, if a client could have sent it.
+/// A command as the store encodes it, in the model's terms, if a client could have sent it. A
+/// transaction goes by its first part.
 pub fn logged_command(command: &core::Command<'_>) -> Option<Command> {
     fn keys<'a>(names: impl ExactSizeIterator<Item = &'a [u8]>) -> Option<Keys> {
         (names.len() <= GROUP as usize).then(|| names.map(Key::parse).collect())?
@@ -252,8 +253,11 @@ pub fn logged_command(command: &core::Command<'_>) -> Option<Command> {
             Command::Transfer(Key::parse(from)?, Key::parse(to)?, *amount, None)
         }
         core::Command::TransferOnce { from, to, amount, id } => {
-            let id = TransferId(parse_integer(id)?.try_into().ok()?);
-            Command::Transfer(Key::parse(from)?, Key::parse(to)?, *amount, Some(id))
+            let id = parse_integer(id)?.try_into().ok().map(TransferId);
+            Command::Transfer(Key::parse(from)?, Key::parse(to)?, *amount, id)
+        }
+        core::Command::Transaction { commands, .. } => {
+            logged_command(&core::Command::parts(commands).next()?)?
         }
     })
 }

@@ -32,7 +32,7 @@ fn reply(history: &History<KeyValue>, op: OpId) -> Option<&Reply> {
 fn disagreeing_attempts(history: &History<KeyValue>) -> Option<Proof> {
     let mut answered = BTreeMap::<Key, Vec<(OpId, i64, &Reply)>>::new();
     history.ids().find_map(|op| {
-        let Command::Transfer(_, _, amount, Some(id)) = *history.input(op) else { return None };
+        let (id, amount) = history.input(op).id()?;
         let (reply, earlier) = (reply(history, op)?, answered.entry(id.key()).or_default());
         let rival =
             earlier.iter().find(|&&(_, its_amount, its_reply)| match its_amount == amount {

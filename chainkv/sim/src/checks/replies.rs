@@ -8,8 +8,8 @@
 use super::Chains;
 use crate::describe;
 use crate::model::{Command, Reply, Value};
-use crate::record::Record;
-use crate::workload::resp::Frame;
+use crate::record::{Record, queues_id};
+use crate::workload::resp::{Frame, Frames};
 use chainkv_core::ReadMode;
 use reprise::linearizability::{OpId, Outcome};
 use reprise::plan::Violation;
@@ -23,11 +23,11 @@ const MALFORMED: &str = "malformed reply";
 
 const NOT_AN_INTEGER: &[u8] = b"ERR value is not an integer or out of range";
 const OVERFLOW: &[u8] = b"ERR increment or decrement would overflow";
-const ID_REUSED: &[u8] = b"ERR the ID was already used for a different transfer";
+const ID_REUSED: &[u8] = b"ERR the ID was already used for a different transfer or transaction";
 
 /// What a reply means for the operation whose turn it is.
 pub fn interpret(record: &Record, op: OpId, frame: Frame<'_>) -> Result<Outcome<Reply>, Violation> {
-    use Command::{Add, Delete, Exists, Get, GetMany, Set, SetMany, Transfer};
+    use Command::{Add, AddOnce, Delete, Exists, Get, GetMany, Set, SetMany, Transfer};
     let (command, details) = (record.history.input(op), record.details(op));
     let broken = |symptom| {
         let summary =
@@ -35,6 +35,14 @@ pub fn interpret(record: &Record, op: OpId, frame: Frame<'_>) -> Result<Outcome<
         record.cite(&[op], Violation::new(PROPERTY.0, symptom, summary))
     };
     let value = |frame: Frame<'_>| frame.value().ok_or_else(|| broken(NOBODY_WROTE));
+    let frame = match (command, frame) {
+        (AddOnce(..) | Transfer(..), Frame::Array(parts)) if details.is_transaction => {
+            first_part(command, queues_id(details.client), parts)
+                .ok_or_else(|| broken(WRONG_SHAPE))?
+        }
+        (_, Frame::Integer(_)) if details.is_transaction => return Err(broken(WRONG_SHAPE)),
+        _ => frame,
+    };
     Ok(Outcome::Returned(match (command, frame) {
         (Get(_), Frame::Bulk(_) | Frame::Nil) => Reply::Value(value(frame)?),
         (GetMany(keys), Frame::Array(elements)) => {
@@ -52,12 +60,12 @@ pub fn interpret(record: &Record, op: OpId, frame: Frame<'_>) -> Result<Outcome<
             Reply::Ok
         }
         (Set(..), Frame::Nil) => Reply::Value(Value::Nil),
-        (Exists(_) | Delete(_) | Add(..) | Transfer(..), Frame::Integer(number)) => {
+        (Exists(_) | Delete(_) | Add(..) | AddOnce(..) | Transfer(..), Frame::Integer(number)) => {
             Reply::Integer(number)
         }
         (Add(..) | Transfer(..), Frame::Error(NOT_AN_INTEGER)) => Reply::NotAnInteger,
         (Add(..) | Transfer(..), Frame::Error(OVERFLOW)) => Reply::Overflow,
-        (Transfer(.., Some(_)), Frame::Error(ID_REUSED)) => Reply::IdReused,
+        (_, Frame::Error(ID_REUSED)) if command.id().is_some() => Reply::IdReused,
         (_, Frame::Error(text)) => {
             let wanted_lease = command.is_read() && details.mode == ReadMode::Lease;
             return match text.split(|&byte| byte == b' ').next() {
@@ -71,6 +79,19 @@ pub fn interpret(record: &Record, op: OpId, frame: Frame<'_>) -> Result<Outcome<
         }
         _ => return Err(broken(WRONG_SHAPE)),
     }))
+}
+
+/// The reply to the write in a transaction with an ID. Any reads after it must find its result.
+fn first_part<'a>(command: &Command, is_id_queued: bool, parts: Frames<'a>) -> Option<Frame<'a>> {
+    let mut parts = parts.all();
+    if is_id_queued && parts.next()? != Frame::Status(b"OK") {
+        return None;
+    }
+    let first = parts.next()?;
+    let result =
+        if let Frame::Integer(number) = first { Value::Integer(number) } else { Value::Nil };
+    let reads = std::iter::repeat_n(Some(result), command.parts().len() - 1);
+    parts.map(Frame::value).eq(reads).then_some(first)
 }
 
 /// An answer that the model cannot even express never enters the history, but no order of the

@@ -20,11 +20,14 @@ pub enum Command {
     Delete(Keys),
     /// `INCR`, `INCRBY` or `DECRBY`.
     Add(Key, i64),
-    /// `TRANSFER`, from the first key to the second.
+    /// A transaction with an ID, which adds to a counter and then reads it.
+    AddOnce(Key, i64, TransferId),
+    /// `TRANSFER`, from the first key to the second. With `None` it is never repeated, and is sent
+    /// under an ID that the model need not remember.
     Transfer(Key, Key, i64, Option<TransferId>),
 }
 
-/// The `ID` of a transfer. The low 20 bits count a run's IDs, and the rest are random.
+/// The `ID` of a transfer or a transaction. The low 20 bits count a run's IDs, and the rest are random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TransferId(pub u32);
 
@@ -71,9 +74,10 @@ impl Command {
     /// The keys that it names.
     pub fn keys(&self) -> Keys {
         match *self {
-            Command::Get(key) | Command::Set(key, ..) | Command::Add(key, _) => {
-                Keys::from_iter([key])
-            }
+            Command::Get(key)
+            | Command::Set(key, ..)
+            | Command::Add(key, _)
+            | Command::AddOnce(key, ..) => Keys::from_iter([key]),
             Command::Transfer(from, to, ..) => Keys::from_iter([from, to]),
             Command::GetMany(keys)
             | Command::Exists(keys)
@@ -82,17 +86,32 @@ impl Command {
         }
     }
 
-    /// The commands, one for each key, that mean the same in a transaction, if there are such.
-    pub fn parts(&self) -> Option<impl Iterator<Item = Command> + use<>> {
-        let (keys, value) = match *self {
-            Command::GetMany(keys) => (keys, None),
-            Command::SetMany(keys, value) => (keys, Some(value)),
-            _ => return None,
-        };
-        Some((0..keys.len()).map(move |nth| match value {
-            Some(value) => Command::Set(keys[nth], value.for_key(nth), Condition::Always),
-            None => Command::Get(keys[nth]),
-        }))
+    /// The ID under which it may be repeated, and its amount. Clients reuse an ID only on the same
+    /// keys, so the amount tells its uses apart.
+    pub fn id(&self) -> Option<(TransferId, i64)> {
+        match *self {
+            Command::Transfer(.., amount, Some(id)) | Command::AddOnce(_, amount, id) => {
+                Some((id, amount))
+            }
+            _ => None,
+        }
+    }
+
+    /// The commands that stand for it in a transaction.
+    pub fn parts(&self) -> Vec<Command> {
+        match *self {
+            Command::GetMany(keys) => keys.iter().copied().map(Command::Get).collect(),
+            Command::SetMany(keys, value) => {
+                let set = |(nth, &key)| Command::Set(key, value.for_key(nth), Condition::Always);
+                keys.iter().enumerate().map(set).collect()
+            }
+            // Many reads make a long reply, which a store may keep in another way.
+            Command::AddOnce(key, amount, id) => {
+                let reads = vec![Command::Get(key); [0, 1, 1, 16][id.0 as usize >> 30]];
+                [vec![Command::Add(key, amount)], reads].concat()
+            }
+            whole => vec![whole],
+        }
     }
 
     /// Visits its words in order.
@@ -106,7 +125,7 @@ impl Command {
             Command::Delete(_) => "DEL",
             Command::Add(_, 1) => "INCR",
             Command::Add(_, ..=0) => "DECRBY",
-            Command::Add(..) => "INCRBY",
+            Command::Add(..) | Command::AddOnce(..) => "INCRBY",
             Command::Transfer(..) => "TRANSFER",
         }));
         for (nth, &key) in self.keys().iter().enumerate() {
@@ -123,12 +142,13 @@ impl Command {
                 visit(Word::Value(old));
             }
             Command::Add(_, 1) => {}
+            Command::AddOnce(_, amount, _) => visit(Word::Value(Value::Integer(amount))),
             Command::Add(_, amount) | Command::Transfer(_, _, amount, _) => {
                 visit(Word::Value(Value::Integer(amount.abs())));
             }
             _ => {}
         }
-        if let Command::Transfer(.., Some(id)) = *self {
+        if let Some((id, _)) = self.id() {
             visit(Word::Plain("ID"));
             visit(Word::Value(Value::Integer(id.0.into())));
         }
@@ -137,7 +157,8 @@ impl Command {
 
 impl fmt::Display for Command {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut words = Vec::new();
+        let mut words =
+            Vec::from_iter(matches!(self, Command::AddOnce(..)).then(|| "MULTI".into()));
         self.words(|word| {
             words.push(match word {
                 Word::Plain(text) => text.into(),

@@ -19,7 +19,7 @@ pub enum Space {
     Account,
     /// Written only to prove that the store is alive.
     Canary,
-    /// Not a key of the store: the model's memory of one transfer ID.
+    /// Not a key of the store: the model's memory of one ID.
     TransferId,
 }
 

@@ -7,6 +7,10 @@ use reprise::linearizability::{Access, Cells, Leaves, Model};
 const TRANSFER_REPLIES: [Reply; 4] =
     [Reply::Integer(0), Reply::Integer(1), Reply::NotAnInteger, Reply::Overflow];
 
+/// A transaction's ID's cell holds this many times its first reply, plus the amount modulo this.
+/// Clients keep their amounts closer together, and their counters far from overflow.
+const AMOUNTS: i64 = 1 << 12;
+
 /// A single machine that carries out one command at a time.
 #[derive(Clone, Copy, Debug)]
 pub struct KeyValue;
@@ -55,9 +59,22 @@ impl Model for KeyValue {
                 cells.set(key.0, Value::Integer(new));
                 Reply::Integer(new)
             }
+            Command::AddOnce(key, amount, id) => match get(&id.key()) {
+                Value::Integer(first) if (first - amount) % AMOUNTS == 0 => {
+                    Reply::Integer(first.div_euclid(AMOUNTS))
+                }
+                Value::Nil => {
+                    let new = get(&key).number().expect("a counter holds a number") + amount;
+                    cells.set(key.0, Value::Integer(new));
+                    cells.set(
+                        id.key().0,
+                        Value::Integer(new * AMOUNTS + amount.rem_euclid(AMOUNTS)),
+                    );
+                    Reply::Integer(new)
+                }
+                _ => Reply::IdReused,
+            },
             Command::Transfer(from, to, amount, None) => transfer(cells, from, to, amount),
-            // Clients reuse an ID only between the same accounts, so the amount tells transfers
-            // apart.
             Command::Transfer(from, to, amount, Some(id)) => match get(&id.key()) {
                 Value::Integer(first) if first / 4 == amount => {
                     TRANSFER_REPLIES[first as usize % 4].clone()
@@ -87,7 +104,7 @@ impl Model for KeyValue {
                 leaves: leaves(command, reply, nth),
             });
         }
-        if let Command::Transfer(.., Some(id)) = command {
+        if let Some((id, _)) = command.id() {
             visit(Access { key: id.key().0, finds: None, leaves: Leaves::Anything });
         }
     }
@@ -133,9 +150,9 @@ fn leaves(command: &Command, reply: Option<&Reply>, nth: usize) -> Leaves<Value>
         }
         (Command::Delete(_), None | Some(Reply::Integer(1..))) => Leaves::Value(Value::Nil),
         (Command::Add(..), Some(Reply::Integer(new))) => Leaves::Value(Value::Integer(*new)),
-        (Command::Add(..), None) | (Command::Transfer(..), None | Some(Reply::Integer(1))) => {
-            Leaves::Anything
-        }
+        (Command::Add(..), None)
+        | (Command::AddOnce(..), None | Some(Reply::Integer(_)))
+        | (Command::Transfer(..), None | Some(Reply::Integer(1))) => Leaves::Anything,
         _ => Leaves::Unchanged,
     }
 }

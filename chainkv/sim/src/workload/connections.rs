@@ -4,7 +4,7 @@ use super::ClientOptions;
 use super::resp::{self, Frame, Frames, NoFrame};
 use crate::checks::{Chains, Pace, liveness, may_silence, replies};
 use crate::model::Command;
-use crate::record::{Details, EventTime, Record};
+use crate::record::{Details, EventTime, Record, queues_id};
 use chainkv_core::{NODES, ReadMode};
 use reprise::linearizability::{OpId, Outcome};
 use reprise::plan::Violation;
@@ -64,6 +64,7 @@ pub struct Connections {
     /// By ID; `None` once closed.
     open: Vec<Option<Connection>>,
     buffer: Vec<u8>,
+    single_use_id: i64,
     calm_at: Span,
     pace: Pace,
     options: ClientOptions,
@@ -72,7 +73,7 @@ pub struct Connections {
 impl Connections {
     pub fn new(calm_at: Span, pace: Pace, options: ClientOptions) -> Connections {
         let (routes, open, buffer) = Default::default();
-        Connections { routes, open, buffer, calm_at, pace, options }
+        Connections { routes, open, buffer, single_use_id: 0, calm_at, pace, options }
     }
 
     pub fn send(
@@ -89,18 +90,38 @@ impl Connections {
         if connection.answered == record.commands(conn).len() {
             connection.waiting_since = called.at;
         }
-        let parts = command.parts().filter(|_| self.options.transactions && lane.client % 4 == 3);
-        let is_transaction = parts.is_some();
-        if let Some(parts) = parts {
-            resp::encode_text("MULTI", &mut self.buffer);
-            record.count_command(conn, None);
-            for part in parts {
-                resp::encode(&part, &mut self.buffer);
+        let is_transaction = match command {
+            Command::AddOnce(..) => true,
+            Command::GetMany(_) | Command::SetMany(..) | Command::Transfer(..) => {
+                self.options.transactions && lane.client % 4 == 3
+            }
+            _ => false,
+        };
+        // No ID that is repeated is negative.
+        self.single_use_id -= 1;
+        if is_transaction {
+            let id = match command {
+                Command::AddOnce(.., id) => Some(id.0.into()),
+                Command::Transfer(..) => Some(self.single_use_id),
+                _ => None,
+            };
+            let opening = match id {
+                None => "MULTI".into(),
+                Some(id) if queues_id(lane.client) => format!("MULTI\nID {id}"),
+                Some(id) => format!("MULTI ID {id}"),
+            };
+            for line in opening.lines() {
+                resp::encode_text(line, &mut self.buffer);
+                record.count_command(conn, None);
+            }
+            for part in command.parts() {
+                resp::encode(&part, None, &mut self.buffer);
                 record.count_command(conn, None);
             }
             resp::encode_text("EXEC", &mut self.buffer);
         } else {
-            resp::encode(&command, &mut self.buffer);
+            let needs_id = matches!(command, Command::Transfer(.., None));
+            resp::encode(&command, needs_id.then_some(self.single_use_id), &mut self.buffer);
         }
         clients.write(conn, &self.buffer);
         let (client, node, mode) = (lane.client, connection.node, connection.lane.mode);

@@ -1,7 +1,7 @@
 //! Turns arrivals into commands.
 //!
 //! Keys and values come from the arrival's own generator, so dropping one arrival changes no other,
-//! except for the value that a compare-and-set expects and the transfer that a client repeats.
+//! except for the value that a compare-and-set expects and the command that a client repeats.
 
 use crate::model::{
     Command, Condition, GROUP, Key, Keys, Reply, Space, TransferId, UNIQUE_BYTES, Value,
@@ -39,10 +39,12 @@ pub struct Generator {
     long_values: u64,
     /// What clients last wrote to or heard of each key; `None` if it is untouched.
     latest: Vec<Option<Value>>,
-    /// The percentage of transfers that carry an ID.
+    /// The percentage of transfers that may be repeated, and of increments that are transactions
+    /// which may.
     transfer_ids: u64,
-    /// Every transfer with an ID, and those of them that have had no answer yet.
-    transfers: Vec<Command>,
+    transaction_ids: u64,
+    /// Every such command, and those of them that have had no answer yet.
+    repeatable: Vec<Command>,
     unanswered: Vec<Command>,
 }
 
@@ -51,6 +53,7 @@ impl Generator {
         workload: &Workload,
         long_values: u64,
         transfer_ids: u64,
+        transaction_ids: u64,
     ) -> Result<Generator, PlanError> {
         for (field, value, max) in [
             ("workload.keys", workload.keys, KEYS_MAX),
@@ -71,7 +74,8 @@ impl Generator {
             long_values,
             latest: Vec::new(),
             transfer_ids,
-            transfers: Vec::new(),
+            transaction_ids,
+            repeatable: Vec::new(),
             unanswered: Vec::new(),
         })
     }
@@ -101,7 +105,11 @@ impl Generator {
             "increment" => {
                 let amount = 2 + rng.below(1_000) as i64;
                 let amount = *[1, -amount].get(rng.below(8) as usize).unwrap_or(&amount);
-                Command::Add(self.key(Space::Counter, rng), amount)
+                let key = self.key(Space::Counter, rng);
+                if rng.below(100) >= self.transaction_ids {
+                    return Command::Add(key, amount);
+                }
+                self.with_id(rng, |id| Command::AddOnce(key, amount, id))
             }
             "transfer" => {
                 let from = self.key(if stray { Space::Register } else { Space::Account }, rng);
@@ -110,13 +118,7 @@ impl Generator {
                 if self.transfer_ids == 0 || rng.below(100) >= self.transfer_ids {
                     return Command::Transfer(from, to, amount, None);
                 }
-                self.repeated_transfer(rng).unwrap_or_else(|| {
-                    let id = TransferId::new(self.transfers.len() as u32, rng.next_u64() as u32);
-                    let transfer = Command::Transfer(from, to, amount, Some(id));
-                    self.transfers.push(transfer);
-                    self.unanswered.push(transfer);
-                    transfer
-                })
+                self.with_id(rng, |id| Command::Transfer(from, to, amount, Some(id)))
             }
             "audit" => Command::GetMany(self.key(Space::Account, rng).group()),
             "mget" => Command::GetMany(self.registers(2, rng)),
@@ -127,13 +129,25 @@ impl Generator {
         }
     }
 
-    /// Now and then an earlier transfer to send again: one that is in doubt or still on its way,
+    /// The command that `make` gives for a new ID, unless an earlier one is repeated.
+    fn with_id(&mut self, rng: &mut Rng, make: impl FnOnce(TransferId) -> Command) -> Command {
+        self.repeated(rng).unwrap_or_else(|| {
+            let command =
+                make(TransferId::new(self.repeatable.len() as u32, rng.next_u64() as u32));
+            self.repeatable.push(command);
+            self.unanswered.push(command);
+            command
+        })
+    }
+
+    /// Now and then an earlier command to send again: one that is in doubt or still on its way,
     /// one of any age, or one whose ID is used by mistake for another amount.
-    fn repeated_transfer(&self, rng: &mut Rng) -> Option<Command> {
+    fn repeated(&self, rng: &mut Rng) -> Option<Command> {
         let kind = rng.below(32);
-        let earlier = if kind < 6 { &self.unanswered } else { &self.transfers };
+        let earlier = if kind < 6 { &self.unanswered } else { &self.repeatable };
         match (kind, *earlier.get(rng.below(earlier.len().max(1) as u64) as usize)?) {
-            (0..10, transfer) => Some(transfer),
+            (0..10, command) => Some(command),
+            (10, Command::AddOnce(key, amount, id)) => Some(Command::AddOnce(key, amount + 1, id)),
             (10, Command::Transfer(from, to, amount, id)) => {
                 Some(Command::Transfer(from, to, amount + 1, id))
             }
@@ -176,7 +190,7 @@ impl Generator {
             (Command::Add(key, _), Reply::Integer(new)) if key.space() == Space::Counter => {
                 self.note(key, Value::Integer(*new));
             }
-            (Command::Transfer(.., Some(_)), _) => self.unanswered.retain(|it| it != command),
+            _ if command.id().is_some() => self.unanswered.retain(|it| it != command),
             _ => {}
         }
     }

@@ -53,8 +53,8 @@ const REST_EVERY: Span = Span::secs(1);
 #[derive(Clone, Copy)]
 pub struct ClientOptions {
     pub password: Option<&'static str>,
-    /// Whether every fourth client load windows `MGET` and `MSET` out between `MULTI` and `EXEC`.
-    /// That means the same only if transactions are atomic.
+    /// Whether every fourth client spells `MGET` and `MSET` out between `MULTI` and `EXEC`, which
+    /// means the same only if transactions are atomic. It puts its transfers there too, under an ID.
     pub transactions: bool,
 }
 
@@ -97,6 +97,7 @@ impl Workload {
                 setup.workload,
                 setup.settings["long_values"],
                 setup.settings["transfer_ids"],
+                setup.settings["transaction_ids"],
             )?,
             connections: Connections::new(setup.calm_at, pace, options),
             directed: DirectedClients::new(setup.workload.keys),

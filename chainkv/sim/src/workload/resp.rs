@@ -3,11 +3,11 @@
 use crate::model::{Command, Value, Word, parse_integer, push_integer};
 use reprise::{Clients, ConnId};
 
-/// Appends a command.
-pub fn encode(command: &Command, into: &mut Vec<u8>) {
+/// Appends a command, and this `ID` for it.
+pub fn encode(command: &Command, id: Option<i64>, into: &mut Vec<u8>) {
     let count_at = into.len() + 1;
     into.extend_from_slice(b"*0\r\n");
-    command.words(|word| {
+    let mut append = |word| {
         // No command has more than nine words.
         into[count_at] += 1;
         match word {
@@ -15,7 +15,12 @@ pub fn encode(command: &Command, into: &mut Vec<u8>) {
             Word::Key(key) => bulk(key.encoded_length(), into, |into| key.encode(into)),
             Word::Value(value) => bulk(value.encoded_length(), into, |into| value.encode(into)),
         }
-    });
+    };
+    command.words(&mut append);
+    if let Some(id) = id {
+        append(Word::Plain("ID"));
+        append(Word::Value(Value::Integer(id)));
+    }
 }
 
 /// Appends a command that is not part of the history, with its words separated by spaces.
@@ -136,7 +141,11 @@ mod tests {
     #[test]
     fn a_command_is_an_array_of_bulk_strings() {
         let (key, mut bytes) = (Key::new(Space::Register, 12), Vec::new());
-        encode(&Command::Set(key, Value::text(0xabcd_0123, 11), Condition::Present), &mut bytes);
+        encode(
+            &Command::Set(key, Value::text(0xabcd_0123, 11), Condition::Present),
+            None,
+            &mut bytes,
+        );
         assert_eq!(bytes, b"*4\r\n$3\r\nSET\r\n$3\r\nr12\r\n$11\r\nvabcd0123va\r\n$2\r\nXX\r\n");
     }
 

@@ -61,8 +61,6 @@ class Model:
             keys.update([rest[:2]] if holds else [])
             return 'OK' if holds else None
         if name == b'TRANSFER':
-            if len(rest) == 3:
-                return self.transfer(*rest[:2], int(rest[2]))
             if rest[4] not in self.ids:
                 self.ids[rest[4]] = rest, self.transfer(*rest[:2], int(rest[2]))
             return self.ids[rest[4]][1] if self.ids[rest[4]][0] == rest else ERR
@@ -82,12 +80,15 @@ def compare_with_model(run, cluster):
     key, value = lambda: pick.choice(names), lambda: pick.choice(values)
     amount = lambda: pick.choice([1, 2, 5, 100, 2 ** 63 - 1])
 
+    new_ids = (f'new-{number}' for number in range(2 ** 63))
+
     def command():
         return words(*pick.choice([
             ('GET', key()), ('MGET', *(key() for _ in range(pick.randint(1, 3)))), ('EXISTS', key(), key()),
             ('SET', key(), value()), ('SET', key(), value(), pick.choice(['NX', 'XX'])), ('SET', key(), value(), 'IFEQ', value()),
             ('MSET', key(), value(), key(), value()), ('DEL', key(), key()), ('INCR', key()), ('DECR', key()),
-            (pick.choice(['INCRBY', 'DECRBY']), key(), amount() * pick.choice([1, -1])), ('TRANSFER', key(), key(), amount()),
+            (pick.choice(['INCRBY', 'DECRBY']), key(), amount() * pick.choice([1, -1])),
+            ('TRANSFER', key(), key(), amount(), 'ID', next(new_ids)),
             ('TRANSFER', b'a', b'b', pick.choice([1, 5]), 'ID', pick.randrange(count // 20 + 1))]))
     clients = [cluster.connect(node) for node in cluster.nodes]
     for client, mode, version in zip(clients, ['AUTO', 'LEASE', 'CLOCKFREE', 'AUTO', 'AUTO'], [2, 3, 2, 3, 2]):
@@ -133,11 +134,11 @@ def commands(run):
     many = [f'k{n}' for n in range(513)]
     limit('a value or key of over 64 KiB', client.pipeline([('SET', 'k', most + b'v'), ('GET', most + b'v')]), [ERR] * 2)
     limit('a reserved key', client.pipeline([('SET', b'\xffchainkv:', 1), ('MGET', 'k', b'\xffchainkv:x'),
-                                             ('TRANSFER', 'k', b'\xffchainkv:', 1)]), [ERR] * 3)
+                                             ('TRANSFER', 'k', b'\xffchainkv:', 1, 'ID', 'reserved')]), [ERR] * 3)
     limit('512 and 513 keys', client.pipeline([('EXISTS', *many[:512]), ('EXISTS', *many)]), [0, ERR])
     limit('under and over 4 MiB read', client.pipeline([('MGET', *['big'] * 63), ('MGET', *['big'] * 64)]), [[most] * 63, ERR])
     limit('IDs of 0, 128 and 129 bytes, and an amount of 0', client.pipeline(
-        [('TRANSFER', 'k1', 'k2', 1, 'ID', 'i' * size) for size in (0, 128, 129)] + [('TRANSFER', 'k1', 'k2', 0)]), [ERR, 0, ERR, ERR])
+        [('TRANSFER', 'k1', 'k2', 1, 'ID', 'i' * size) for size in (0, 128, 129)] + [('TRANSFER', 'k1', 'k2', 0, 'ID', 'zero')]), [ERR, 0, ERR, ERR])
     for count, wanted in ((4096, list(range(1, 4097))), (4097, '-EXECABORT')):
         limit(f'a transaction of {count} keys', client.pipeline([('MULTI',), *[('INCR', 'n')] * count, ('EXEC',)])[-1], wanted)
     limit('a transaction of over 1 MiB', client.pipeline([('MULTI',), ('INCR', 'n'), *[('SET', 'k', most)] * 17, ('EXEC',), ('GET', 'n')])[-2:],

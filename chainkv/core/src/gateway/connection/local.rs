@@ -3,7 +3,7 @@
 use super::{Connection, Context};
 use crate::Reply;
 use crate::gateway::access::{Denied, Login, Rights};
-use crate::gateway::request::Local;
+use crate::gateway::request::{COMMAND_NAMES, Local};
 use crate::gateway::resp::{Dialect, Writer};
 use crate::gateway::stop::Stop;
 use crate::gateway::transaction::{BadTransaction, Transaction};
@@ -36,6 +36,16 @@ impl Connection {
                 writer.reply(Reply::Ok);
             }
             Local::Status => writer.bulk(context.protocol.describe().as_bytes()),
+            Local::Replication => {
+                writer.bulk(b"# Replication\r\nrole:master\r\nconnected_slaves:0\r\n")
+            }
+            Local::CommandCount => {
+                writer.reply(Reply::Integer(COMMAND_NAMES.split(' ').count() as i64))
+            }
+            Local::CommandList => {
+                writer.reply(Reply::Array(COMMAND_NAMES.split(' ').count() as u32));
+                COMMAND_NAMES.split(' ').for_each(|name| writer.bulk(name.as_bytes()));
+            }
             Local::Recover(_) | Local::Restart if self.rights < Rights::Operator => {
                 context.metrics.denials += 1;
                 writer.error(Denied::NotOperator)
@@ -58,10 +68,14 @@ impl Connection {
                 writer.map(1);
                 pair.iter().for_each(|text| writer.bulk(text.as_bytes()));
             }
-            Local::Multi => {
-                self.transaction = Some(Transaction::default());
-                writer.reply(Reply::Ok);
+            Local::Multi(id) => {
+                let transaction = self.transaction.insert(Transaction::default());
+                match id.map_or(Ok(()), |id| transaction.set_id(id)) {
+                    Ok(()) => writer.reply(Reply::Ok),
+                    Err(error) => transaction.abort(error, writer),
+                }
             }
+            Local::Id(_) => writer.error(BadTransaction::MisplacedId),
             Local::Exec | Local::Discard => writer.error(BadTransaction::NotBegun),
         }
     }

@@ -82,8 +82,8 @@ pub(super) struct Waiting {
     bytes: usize,
     pub(super) unanswered: u32,
     pub(super) deadline: Instant,
-    /// If so, its replies go out as one array, and a failure as one error.
-    pub(super) is_transaction: bool,
+    /// Whether it is a transaction whose reply must begin with that of its `ID` command.
+    pub(super) is_id_queued: bool,
 }
 
 impl Connection {
@@ -238,10 +238,10 @@ impl Connection {
         self.finished |= self.unread.has_refused_all(io, self.id);
         let (input, settings) = (core::mem::take(&mut self.input), context.settings);
         let (mut batch, mut words): (Option<Batch>, _) = (None, resp::Words::new());
-        let mut is_transaction = false;
+        let mut executed: Option<Transaction> = None;
         let turn_ends = self.consumed + output.len() + TURN_BYTES;
         let mut batched_bytes = 0;
-        while !self.finished && !is_transaction && self.consumed < input.len() {
+        while !self.finished && executed.is_none() && self.consumed < input.len() {
             if self.consumed + output.len() >= turn_ends + batched_bytes {
                 self.is_deferred = batch.is_none();
                 break;
@@ -270,7 +270,8 @@ impl Connection {
                 continue;
             };
             let reads = Path::Read(self.read_mode);
-            match interpret(name, arguments) {
+            let has_id = self.transaction.as_ref().is_some_and(Transaction::has_id);
+            match interpret(name, arguments, has_id) {
                 request
                     if self.is_anonymous()
                         && !request.as_ref().is_ok_and(Request::is_open_to_all) =>
@@ -279,7 +280,7 @@ impl Connection {
                 }
                 Ok(Request::Local(Local::Exec)) if batch.is_none() => {
                     batch = self.execute(io, settings, &mut writer);
-                    is_transaction = batch.is_some();
+                    executed = self.transaction.take().filter(|_| batch.is_some());
                 }
                 Ok(request) if self.transaction.is_some() => self.queue(request, &mut writer),
                 Ok(Request::Data(command)) => {
@@ -311,10 +312,10 @@ impl Connection {
                     batch.insert(self.begin_batch(io, settings, reads)).add(&Command::Count);
                 }
                 Ok(Request::Local(local)) => self.answer(io, context, local, &mut writer),
-                Err(error) => {
-                    self.transaction.iter_mut().for_each(Transaction::abort);
-                    writer.error(error);
-                }
+                Err(error) => match &mut self.transaction {
+                    Some(transaction) => transaction.abort(error.into(), &mut writer),
+                    None => writer.error(error),
+                },
             }
             self.consumed += size;
             self.commands_taken += 1;
@@ -337,7 +338,7 @@ impl Connection {
             bytes: load.commands.capacity(),
             unanswered: source.count,
             deadline,
-            is_transaction,
+            is_id_queued: executed.is_some_and(|transaction| transaction.is_id_queued),
         });
         batch
     }
@@ -363,35 +364,36 @@ impl Connection {
     /// Takes a request that follows `MULTI`.
     fn queue(&mut self, request: Request<'_>, writer: &mut Writer<'_>) {
         let transaction = self.transaction.as_mut().expect("one has begun");
-        match request {
-            Request::Data(command) => match transaction.queue(&command) {
-                Ok(()) => writer.status("QUEUED"),
-                Err(error) => writer.error(error),
-            },
+        let queued = match request {
+            Request::Data(command) => transaction.queue(&command),
+            Request::Local(Local::Id(id)) => {
+                transaction.is_id_queued = true;
+                transaction.set_id(id)
+            }
             Request::Local(local @ (Local::Discard | Local::Quit)) => {
                 (self.transaction, self.finished) = (None, matches!(local, Local::Quit));
-                writer.reply(Reply::Ok);
+                return writer.reply(Reply::Ok);
             }
             Request::Local(_) | Request::Scan { .. } | Request::Count => {
-                transaction.abort();
-                writer.error(BadTransaction::NotAllowed);
+                Err(BadTransaction::NotAllowed)
             }
+        };
+        match queued {
+            Ok(()) => writer.status("QUEUED"),
+            Err(error) => transaction.abort(error, writer),
         }
     }
 
     fn execute(
-        &mut self,
+        &self,
         io: &mut Io<'_>,
         settings: &Settings,
         writer: &mut Writer<'_>,
     ) -> Option<Batch> {
-        match self.transaction.take().ok_or(BadTransaction::NotBegun).and_then(Transaction::end) {
-            Ok((load, count @ 1..)) => {
-                let mut batch = self.begin_batch(io, settings, Path::Write);
-                (batch.load, batch.source.count) = (load, count);
-                return Some(batch);
-            }
-            Ok(_) => writer.reply(Reply::Array(0)),
+        let transaction = self.transaction.as_ref().ok_or(BadTransaction::NotBegun);
+        match transaction.and_then(|it| it.end(self.begin_batch(io, settings, Path::Write))) {
+            Ok(Some(batch)) => return Some(batch),
+            Ok(None) => writer.reply(Reply::Array(0)),
             Err(error) => writer.error(error),
         }
         None

@@ -11,7 +11,11 @@ pub struct SkipsSync;
 
 impl InjectedBug for SkipsSync {
     fn sync(&mut self, disk: &dyn Disk, file: &Arc<dyn File>) -> Arc<dyn File> {
-        if file.size().unwrap() < 5_000 { file.clone() } else { disk.open("state").unwrap() }
+        // Every replica stops at the same write. Their files' sizes differ with their batching.
+        let mut bytes = vec![0; file.size().unwrap() as usize];
+        file.read(0, &mut bytes).unwrap();
+        let has_rare_key = bytes.windows(4).any(|it| it == b"\x03r11");
+        if has_rare_key { disk.open("state").unwrap() } else { file.clone() }
     }
 }
 

@@ -88,7 +88,8 @@ fn execute<'a>(keys: &mut Keys<'a>, words: &[&'a str]) -> Option<Reply> {
         ["DEL", key] => Reply::Integer(keys.remove(key).is_some().into()),
         ["INCR", key] => Reply::Integer(add(keys, key, 1)?),
         ["INCRBY", key, amount] => Reply::Integer(add(keys, key, amount.parse().ok()?)?),
-        ["TRANSFER", from, to, amount] => {
+        // The clients never repeat an ID.
+        ["TRANSFER", from, to, amount, "ID", _] => {
             let amount: i64 = amount.parse().ok()?;
             let has_funds = number(keys, from)? >= amount;
             if has_funds {

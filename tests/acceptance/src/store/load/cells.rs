@@ -60,8 +60,8 @@ impl Cells {
             7 => format!("DEL {b}"),
             8 => format!("INCRBY {x} {amount}"),
             9 => format!("INCR {y}"),
-            10 => format!("TRANSFER {x} {y} {}", amount * 2),
-            11 => format!("TRANSFER {y} {x} {amount}"),
+            10 => format!("TRANSFER {x} {y} {} ID {value:x}", amount * 2),
+            11 => format!("TRANSFER {y} {x} {amount} ID {value:x}"),
             // One that only writes may share a log entry with other clients. One that reads may not.
             12 => format!("MULTI SET {a} {value:x} ; INCR {y} ; SET {b} {value:x}"),
             _ => format!("MULTI GET {a} ; SET {a} {value:x} ; INCRBY {x} {amount} ; GET {x}"),

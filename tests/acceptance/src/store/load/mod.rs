@@ -134,7 +134,7 @@ impl Worker {
             16 | 17 => {
                 let [from, to] = [(); 2].map(|()| rng.usize(..ACCOUNTS));
                 let amount = rng.i64(1..OPENING_BALANCE);
-                Some(format!("TRANSFER account:{from} account:{to} {amount}"))
+                Some(format!("TRANSFER account:{from} account:{to} {amount} ID {:x}", rng.u64(..)))
             }
             // Only the tail is ever read, so old data must be asked for as each node takes its turn.
             18 | 19 if self.receipts > 0 => {

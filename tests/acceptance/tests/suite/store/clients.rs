@@ -4,16 +4,17 @@ use super::*;
 use acceptance::support::redis;
 use std::io::Read;
 
-/// Each command, and after `>` its reply. It leaves the store empty.
+/// Each command, and after `>` its reply. It leaves the store empty. `#` makes an ID new.
 const DIALOGUE: &str = "GET a > nil; SET a 1 XX > nil; SET a 1 NX > OK; SET a 2 NX > nil
     SET a 2 IFEQ 7 > nil; set a 2 ifeq 1 > OK; SET none 2 IFEQ 1 > nil; SET a 3 EX 5 > ERR
     SET a 3 NX XX > ERR; SET a > ERR; LPUSH a 1 > ERR; MSET b 1 c 2 b 3 > OK; MSET b 9 c > ERR
     MGET a b z a > [$2 $3 nil $2]; EXISTS a a z > :2; DEL c c z > :1
     INCR n > :1; DECRBY n 5 > :-4; DECR n > :-5; SET n 9223372036854775807 > OK; INCR n > ERR
     DECRBY z -9223372036854775808 > ERR; SET word x > OK; INCR word > ERR; INCRBY a x > ERR
-    TRANSFER a z 3 > :0; TRANSFER a z 0 > ERR; TRANSFER a z -1 > ERR; TRANSFER a n 1 > ERR
-    TRANSFER a word 1 > ERR; TRANSFER a a 1 > :1; MGET a n z > [$2 $9223372036854775807 nil]
-    TRANSFER a z 2 > :1; MGET a z > [$0 $2]
+    TRANSFER a z 3 ID #0 > :0; TRANSFER a z 0 ID #1 > ERR; TRANSFER a z -1 ID #2 > ERR
+    TRANSFER a z 1 > ERR; TRANSFER a n 1 ID #3 > ERR
+    TRANSFER a word 1 ID #4 > ERR; TRANSFER a a 1 ID #5 > :1; MGET a n z > [$2 $9223372036854775807 nil]
+    TRANSFER a z 2 ID #6 > :1; MGET a z > [$0 $2]
     EXEC > ERR; DISCARD > ERR; WATCH a > ERR
     MULTI > OK; INCR a > QUEUED; INCR word > QUEUED; GET a > QUEUED; EXEC > [:1 ERR $1]
     MULTI > OK; INCR a > QUEUED; NONSENSE > ERR; EXEC > EXECABORT
@@ -26,16 +27,18 @@ fn every_command_answers_as_documented_through_any_node_pipelined_or_not() {
     isolated(|t| {
         let cluster = Local(t);
         let _supervisor = cluster.serve("");
-        let dialogue = Vec::from_iter(
-            DIALOGUE.split([';', '\n']).map(|it| it.trim().split_once(" > ").unwrap()),
-        );
+        let dialogue = |round: String| {
+            let lines = DIALOGUE.split([';', '\n']).map(|it| it.trim().split_once(" > ").unwrap());
+            Vec::from_iter(lines.map(|(line, reply)| (line.replace('#', &round), reply)))
+        };
         for node in 0..5 {
             let mut client = cluster.client(node);
             assert!(node != 2 || client.ask("HELLO 3").contains("$proto :3"));
-            dialogue
+            dialogue(format!("{node}-single-"))
                 .iter()
                 .for_each(|(line, reply)| assert_eq!(&client.ask(line), reply, "{line}"));
             // The same again, all at once, and cut at random bytes.
+            let dialogue = dialogue(format!("{node}-pipelined-"));
             let bytes = Vec::from_iter(dialogue.iter().flat_map(|(line, _)| encode(line)));
             let mut cuts =
                 fastrand::Rng::with_seed(node as u64).choose_multiple(0..bytes.len(), node * 20);

@@ -1,0 +1,77 @@
+//! Writes that a client sends more than once, and IDs that it gets wrong.
+
+use chainkv_core::Settings;
+use chainkv_fuzz::Rig;
+
+/// Sends each line's commands, and compares the first words of their replies with those after `>`.
+#[track_caller]
+fn check(dialogue: &str) {
+    let mut rig = Rig::serving(Settings::default());
+    for line in dialogue.lines() {
+        let (conn, (commands, expected)) = (rig.log_in(), line.split_once(" > ").unwrap());
+        let replies = rig.ask(conn, &(commands.replace(';', "\n") + "\n"));
+        let lines = replies.lines().filter(|line| *line != "+QUEUED" && !line.starts_with('$'));
+        let words: Vec<_> = lines.map(|line| line.split(' ').next().unwrap()).collect();
+        assert_eq!(words.join(" "), expected, "{commands:.200}");
+    }
+}
+
+#[test]
+fn a_transfer_needs_an_id_of_its_own_or_of_its_transaction() {
+    check(
+        "SET a 9; TRANSFER a b 1 > +OK -ERR
+        MULTI; TRANSFER a b 1; INCR b; EXEC > +OK -ERR -EXECABORT
+        MULTI; TRANSFER a b 1 ID x; EXEC > +OK *1 :1
+        MULTI ID y; TRANSFER a b 2; TRANSFER a b 1 ID x; EXEC > +OK *2 :1 :1
+        MULTI ID y; TRANSFER a b 2; TRANSFER a b 1 ID x; EXEC > +OK *2 :1 :1
+        GET b > 3",
+    );
+}
+
+#[test]
+fn a_repeated_transaction_gets_its_first_reply_in_either_form() {
+    check(
+        "SET word w > +OK
+        MULTI; ID x; INCR n; MGET n word; INCR word; DEL word; EXEC > +OK *5 +OK :1 *2 1 w -ERR :1
+        MSET n 7 word 5 > +OK
+        MULTI; ID x; INCR n; MGET n word; INCR word; DEL word; EXEC > +OK *5 +OK :1 *2 1 w -ERR :1
+        multi id x; INCR n; MGET n word; INCR word; DEL word; EXEC; INCR n > +OK *4 :1 *2 1 w -ERR :1 :8
+        GET word > 5",
+    );
+}
+
+#[test]
+fn an_id_is_refused_for_other_commands() {
+    check(
+        "MULTI ID x; INCR n; EXEC; TRANSFER n m 1 ID y; MULTI; ID z; EXEC > +OK *1 :1 :1 +OK *1 +OK
+        MULTI; ID x; INCR m; EXEC; MULTI ID x; INCR n; INCR n; EXEC > +OK -ERR +OK -ERR
+        MULTI ID x; EXEC; MULTI ID z; INCR n; EXEC > +OK -ERR +OK -ERR
+        TRANSFER m n 1 ID x; MULTI ID y; TRANSFER n m 1; EXEC > -ERR +OK -ERR
+        MGET n m > *2 0 1",
+    );
+}
+
+#[test]
+fn a_wrong_id_lets_nothing_run_and_is_not_used_up() {
+    let (long, huge) = ("i".repeat(129), "i".repeat(70_000));
+    check(&format!(
+        "ID x > -ERR
+        MULTI ID {long}; INCR n; EXEC; MULTI ID {huge}; INCR n; EXEC > -ERR -EXECABORT -ERR -EXECABORT
+        MULTI ID; INCR n; EXEC; MULTI ID x y; INCR n; EXEC > -ERR -EXECABORT -ERR -EXECABORT
+        MULTI; ID {long}; INCR n; EXEC; MULTI; ID; INCR n; EXEC > +OK -ERR -EXECABORT +OK -ERR -EXECABORT
+        MULTI; INCR n; ID x; EXEC; MULTI ID x; ID y; INCR n; EXEC > +OK -ERR -EXECABORT +OK -ERR -EXECABORT
+        MULTI ID x; INCR n; TRANSFER n m 1 ID x; EXEC > +OK -ERR -EXECABORT
+        MULTI ID x; DECR n; DISCARD; MULTI; INCR n; EXEC > +OK +OK +OK *1 :1
+        MULTI ID x; INCR n; EXEC > +OK *1 :2"
+    ));
+}
+
+#[test]
+fn a_transaction_with_an_id_reads_at_most_64_kib_and_still_writes() {
+    let long = "v".repeat(64 << 10);
+    check(&format!(
+        "SET long {long} > +OK
+        MULTI ID x; GET long; GET founded; INCR n; EXEC; DEL long > +OK *3 {long} -ERR :1 :1
+        MULTI ID x; GET long; GET founded; INCR n; EXEC > +OK *3 {long} -ERR :1"
+    ));
+}
