@@ -1,6 +1,6 @@
 # review-491: inline system calls trap in a function that names itself and has a computed jump
 
-Open. A program that fails after very many such calls can pass.
+A program that failed after very many such calls could pass.
 
 ## How it showed
 Found by the reviewer of review-476, at 7f09209b. A function in C makes 500,000 inline system calls, stores its own address, and ends with a call through a pointer. That takes about 0.1 s on Linux.
@@ -12,10 +12,10 @@ What is left of the fix of [review-223](bug-review-machine-223-computed-label.md
 [review-476](bug-review-476-loops-trap-at-each-turn.md) kept that as a cost. `names_a_label` in `loader/targets.rs` also takes the function's own start for a label. Calls of the C library's functions from there do not trap.
 
 ## Fix
-None was tried: it was found after the round's last change of code. Without the trap, a jump to a computed label near a system call crashes again.
+A trap takes no simulated time. How an instruction was rewritten is the simulator's business, and must not show in a run.
 
 ## Test
-`tests/audit/run review-491`, which is expected to fail.
+`with_inline_calls` in `a_compiled_loop_beside_a_computed_jump_meets_its_deadline`.
 
 ## Cost
-No code changed.
+A loop that traps at each turn takes more real time for each simulated second.

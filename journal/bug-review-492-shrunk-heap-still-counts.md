@@ -1,6 +1,6 @@
 # review-492: mappings that `brk` has freed still count towards the limit
 
-Open. The run is `unsupported`, and never passes wrongly.
+The run was `unsupported`, and never passed wrongly.
 
 ## How it showed
 Found by the reviewer of review-475, at 7f09209b. Five nodes in turn put 7,000 guard pages into their heaps, and gave them back with `sbrk`. The run was `unsupported` for having over 60,000 mappings and gaps,
@@ -10,10 +10,7 @@ three times of three. It passes if each node calls `mmap` once more, and on bba2
 The fix of [review-475](bug-review-475-unmapped-mappings-still-count.md) counts a process's mappings after four calls, and `brk` is not among them (`kernel/dispatch.rs`).
 
 ## Fix
-None was tried: it was found after the round's last change of code. Counting after `brk` too should do.
+They are counted after `brk` too.
 
 ## Test
-`tests/audit/run review-492`, which is expected to fail.
-
-## Cost
-No code changed.
+`guard_pages_in_a_heap_that_has_shrunk_do_not_count_towards_the_limit`.

@@ -198,6 +198,7 @@ impl Kernel {
             }
             Address::Unix(name) if name.is_empty() => socket.local = Some(Address::Unix(name)),
             Address::Ip(address) if self.machine_at(address.ip()) != Some(self.node) => {
+                super::addresses::require_unicast(address.ip())?;
                 let is_free = self.socket_at(id).option(libc::IPPROTO_IP, libc::IP_FREEBIND) != 0;
                 return if is_free { unsupported("IP_FREEBIND") } else { fail(EADDRNOTAVAIL) };
             }

@@ -104,6 +104,9 @@ impl Kernel {
         if object.flags & libc::O_PATH != 0 {
             return fail(EBADF);
         }
+        if let (Kind::Udp(_), Some(Address::Ip(to))) = (&object.kind, &transfer.to) {
+            super::addresses::require_unicast(to.ip())?;
+        }
         let Kind::File(file) = &object.kind else {
             return if transfer.flags & libc::MSG_OOB == 0 {
                 Ok(0)

@@ -1,7 +1,7 @@
 //! UDP sockets. A datagram between machines is one of the simulator's messages, with the two port
 //! numbers in front, so every fault that affects messages affects it.
 
-use super::addresses::{Address, is_private};
+use super::addresses::{Address, is_private, require_unicast};
 use super::{Kind, ObjectId};
 use crate::errno::*;
 use crate::kernel::{Answer, Kernel, Running};
@@ -50,6 +50,7 @@ impl Kernel {
     }
 
     pub(super) fn connect_udp(&mut self, id: ObjectId, to: SocketAddr) -> Answer {
+        require_unicast(to.ip())?;
         self.machine_at(to.ip()).ok_or(ENETUNREACH)?;
         let local = self.bind_anywhere(id)?;
         if local.ip().is_unspecified() {

@@ -76,8 +76,10 @@ impl Running<'_> {
         let name = || call.map_or("", |call| call.name());
         let result = match answer {
             Ok(value) => {
-                if self.refused.is_some() && self.is_progress(call, arguments, value) {
-                    self.refused = None;
+                if (self.refused.is_some() || self.missed_hint.is_some())
+                    && self.is_progress(call, arguments, value)
+                {
+                    (self.refused, self.missed_hint) = (None, None);
                 }
                 value
             }
@@ -319,7 +321,7 @@ impl Running<'_> {
             setxattr | lsetxattr | fsetxattr => Err(Stop::Refused(EOPNOTSUPP)),
 
             // Memory.
-            brk => self.brk(a),
+            brk => self.change_mappings(|it| it.brk(a)),
             mmap => self.change_mappings(|it| it.mmap(arguments)),
             munmap => self.change_mappings(|it| it.munmap(a, b)),
             mremap => self.change_mappings(|it| it.mremap(arguments)),

@@ -160,7 +160,7 @@ impl Running<'_> {
             loaded => loaded?,
         };
 
-        self.refused = None;
+        (self.refused, self.missed_hint) = (None, None);
         let (current, id) = (self.current, self.current_process);
         self.write_back_mappings();
         self.return_borrowed_stack(id);

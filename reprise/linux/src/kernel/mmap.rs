@@ -1,7 +1,7 @@
 //! The system calls that manage memory.
 
 use super::memory_limits::OVER_CAPACITY;
-use super::{Answer, Running, fail, unsupported};
+use super::{Answer, Running, Stop, fail, unsupported};
 use crate::errno::{EEXIST, EFAULT, EINVAL, ENOMEM, Result};
 use crate::memory::Purpose;
 use crate::sys::PAGE;
@@ -61,8 +61,13 @@ impl Running<'_> {
         let start = if has(MAP_FIXED | MAP_FIXED_NOREPLACE) {
             let range = pages(hint, length)?;
             if !has(MAP_FIXED) && !self.memory().is_free(&range) {
-                return fail(EEXIST);
+                return if self.is_foreign(&range) {
+                    Err(Stop::Refused(EEXIST))
+                } else {
+                    fail(EEXIST)
+                };
             }
+            self.note_use_of(hint);
             self.forget_shared_mappings(range.clone());
             let memory = &mut self.process_mut().memory;
             if has(MAP_ANONYMOUS) && memory.is_on_main_stack(&range) {
@@ -72,7 +77,15 @@ impl Running<'_> {
             }
             hint
         } else {
-            self.process_mut().memory.map(hint / PAGE * PAGE, length, purpose)?
+            let hint = hint / PAGE * PAGE;
+            // Linux has far more addresses to give, though not the memory to fill them.
+            let needs_memory = access == Access::All
+                && purpose != Purpose::SharedFile
+                && !has(libc::MAP_NORESERVE);
+            let lack = if needs_memory { Stop::Error } else { Stop::Refused };
+            let start = self.process_mut().memory.map(hint, length, purpose).map_err(lack)?;
+            self.note_placement(hint, start..start + length);
+            start
         };
         let (is_shared_memory, marks) = (
             has(MAP_SHARED) && (has(MAP_ANONYMOUS) || self.is_zeros(descriptor)),
@@ -111,6 +124,7 @@ impl Running<'_> {
             }
             self.process_mut().memory.unload(start);
         }
+        self.note_release_of(start);
         self.forget_shared_mappings(range.clone());
         let memory = &mut self.process_mut().memory;
         // The stack would grow over those addresses again.
@@ -125,6 +139,7 @@ impl Running<'_> {
     pub(super) fn mprotect(&mut self, start: u64, length: u64, protection: u64) -> Answer {
         let (asked, access) = (pages(start, length)?, access_of(protection));
         let range = self.memory().before_hole(&asked);
+        self.note_use_of(start);
         if self.memory().marks.dropped.overlaps(&range) {
             return unsupported(OVER_CAPACITY);
         }

@@ -4,6 +4,7 @@
 //! until all of them wait, and no simulated time passes meanwhile. A system call that must wait
 //! returns [`Stop::Wait`], and is made again from the start when its thread is woken.
 
+mod address_hints;
 mod arguments;
 mod cpuid;
 mod deadlock;
@@ -72,6 +73,7 @@ pub(crate) struct Kernel {
     is_terminated: bool,
     /// The latest feature that was refused in the hope that the program does without, and when.
     refused: Option<processes::Refusal>,
+    missed_hint: Option<address_hints::MissedHint>,
     /// Decides the order in which directories list their names.
     pub listing_seed: u64,
     /// A hash of the present event's system calls.
@@ -259,6 +261,7 @@ impl Kernel {
             is_halted: false,
             is_terminated: false,
             refused: None,
+            missed_hint: None,
             digest: 0,
             debug_info: RefCell::default(),
             arena: Arena::acquire(),

@@ -266,6 +266,7 @@ impl Running<'_> {
 
     pub(super) fn end_process(&mut self, id: ProcessId, end: End) {
         self.write_back_mappings();
+        self.refuse_missed_hint(id);
         let Some(parent) = self.processes[id].parent else { return self.end_node(end) };
         self.return_borrowed_stack(id);
         let threads = self.threads.find_all(|it| it.process == id);

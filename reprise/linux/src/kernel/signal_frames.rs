@@ -189,8 +189,6 @@ impl Running<'_> {
     #[cold]
     pub(super) fn handle_fault(&mut self, signal: i32, code: i32, address: u64) -> bool {
         if signal == libc::SIGILL && self.enter_stub() {
-            // A trap takes as long as hundreds of ordinary preemption points.
-            self.charge(256);
             return true;
         }
         let in_mapping =

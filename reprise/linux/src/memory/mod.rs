@@ -284,6 +284,13 @@ impl AddressSpace {
         range.start..parts.fold(range.start, |end, it| if it.start == end { it.end } else { end })
     }
 
+    /// Whether a range starts in the program's files, stack or heap, or lies where `mmap` may map.
+    pub fn owns(&self, range: &Range<u64>) -> bool {
+        self.mappings.may_hold(range)
+            || (self.slot + ANONYMOUS..self.heap_end).contains(&range.start)
+            || self.module_at(range.start).is_some()
+    }
+
     pub fn is_free(&self, range: &Range<u64>) -> bool {
         self.mappings.is_free(range)
     }

@@ -17,9 +17,13 @@ fn bytes_in(ranges: impl IntoIterator<Item = Range<u64>>) -> u64 {
 impl AddressSpace {
     /// The runs of pages that hold data, in order.
     fn filled(&self) -> Vec<Range<u64>> {
+        self.filled_among(self.used())
+    }
+
+    fn filled_among(&self, ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
         self.activate();
         let mut filled = Vec::new();
-        for range in self.used() {
+        for range in ranges {
             let mut end = range.end;
             let unreadable = self.protected_pages(range.clone()).filter(|it| it.1 == Access::None);
             for pages in unreadable.map(|it| it.0).chain(Some(range.start..range.start)) {
@@ -29,6 +33,11 @@ impl AddressSpace {
         }
         filled.sort_by_key(|it| it.start);
         filled
+    }
+
+    /// Whether the program has stored anything in the anonymous mappings of a range.
+    pub fn has_data_in(&self, range: &Range<u64>) -> bool {
+        !self.filled_among(self.mappings.anonymous_in(range.clone())).is_empty()
     }
 
     /// Counts the bytes that it holds, apart from files' pages, which Linux could write out.

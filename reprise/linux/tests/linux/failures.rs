@@ -216,13 +216,54 @@ fn mappings_that_a_process_has_unmapped_do_not_count_towards_the_limit() {
     assert_eq!(plainly(&C, "scattered_mappings_in_turn").reports, [SUCCESS]);
 }
 
+#[test]
+fn guard_pages_in_a_heap_that_has_shrunk_do_not_count_towards_the_limit() {
+    assert_eq!(plainly(&C, "guarded_heaps_in_turn").reports, [SUCCESS]);
+}
+
+#[test]
+fn a_program_is_not_blamed_for_needing_addresses_that_linux_would_give() {
+    for case in ["needs_hint", "needs_low_hint", "needs_free_address", "needs_many_addresses"] {
+        C.run_for_real(case);
+        let reports = plainly(&C, case).reports;
+        let [Report::Unsupported { call, .. }] = &reports[..] else {
+            panic!("{case}: {reports:?}")
+        };
+        assert!(call.starts_with("mmap"), "{case}: {call}");
+    }
+}
+
+#[test]
+fn a_program_that_has_coped_with_another_address_is_blamed_for_its_crash() {
+    for case in
+        ["uses_other_address", "used_other_address", "opens_other_address", "gives_up_hinting"]
+    {
+        let reports = plainly(&C, case).reports;
+        assert!(matches!(reports[..], [Report::Killed { .. }]), "{case}: {reports:?}");
+    }
+}
+
+#[test]
+fn broadcast_and_multicast_are_unsupported_and_not_an_error_of_the_network() {
+    for call in ["sendto", "connect", "bind"] {
+        assert_eq!(plainly(&C, &format!("{call} 10.0.0.1")).reports, [SUCCESS]);
+        for address in ["255.255.255.255", "10.0.0.255", "239.1.2.3"] {
+            let reports = plainly(&C, &format!("{call} {address}")).reports;
+            assert!(
+                matches!(reports[..], [Report::Unsupported { .. }]),
+                "{call} {address}: {reports:?}"
+            );
+        }
+    }
+}
+
 /// A trap at each turn would take so much simulated time that the alarm goes off.
 #[test]
 fn a_compiled_loop_beside_a_computed_jump_meets_its_deadline() {
     let mut late = Vec::new();
     for options in [["-O2", "-pie", "-fpie"], ["-O2", "-no-pie", "-fno-pie"]] {
         let program = Program::compile("short_loops.c", &options);
-        let cases = ["before_a_tail_call", "beside_a_named_label"].into_iter();
+        let cases = ["before_a_tail_call", "beside_a_named_label", "with_inline_calls"].into_iter();
         let cases = cases.filter(|case| plainly(&program, case).lines != ["done"]);
         late.extend(cases.map(|case| (options[1], case)));
     }

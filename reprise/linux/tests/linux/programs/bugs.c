@@ -1,5 +1,6 @@
 // Failures that need C: a wild pointer, a deadlock on glibc's mutexes, loops, and the handling of SIGTERM.
 #define _GNU_SOURCE
+#include <arpa/inet.h>
 #include <dirent.h>
 #include <fcntl.h>
 #include <pthread.h>
@@ -155,6 +156,14 @@ static void use_rare_feature(const char *name) {
         for (long page = 0; page < 7000; page++) munmap(all + page * 8192, 4096);
         munmap(all, 7000 * 8192), write(unmapped[1], "", 1), pause();
     }
+    for (int turn = 0; IS("guarded_heaps_in_turn") && turn < 5; turn++) {
+        int shrunk[2];
+        pipe(shrunk);
+        if (fork()) { read(shrunk[0], &(char){0}, 1); continue; }
+        char *all = (sbrk(4096 - (long)sbrk(0) % 4096), sbrk(7000 * 8192));
+        for (long page = 0; page < 7000; page++) mprotect(all + page * 8192, 4096, PROT_NONE);
+        sbrk(-7000 * 8192), write(shrunk[1], "", 1), pause();
+    }
     if (IS("foreign_address")) mmap((void *)(1L << 40), 4096, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
     if (IS("rdrand_among_constants")) ((void (*volatile)(void)){nameless})();
     if (IS("address_limit") && !setrlimit(RLIMIT_AS, &(struct rlimit){1 << 30, -1})) mmap(NULL, 1 << 30, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -180,10 +189,39 @@ static void use_rare_feature(const char *name) {
     }
 }
 
+static char *reserve(long hint, long bytes, int access, int flags) {
+    return mmap((void *)hint, bytes, access, MAP_PRIVATE | MAP_ANONYMOUS | flags, -1, 0);
+}
+
+// Those that need their address abort only without it. The others make do, and then abort anyway.
+static void choose_address(const char *name) {
+    const long wanted = 1L << 40;
+    char *given;
+    if (IS("needs_hint") && (given = reserve(wanted, 1 << 30, PROT_NONE, 0)) != (char *)wanted) munmap(given, 1 << 30), abort();
+    if (IS("needs_low_hint") && reserve(1 << 30, 4096, PROT_WRITE, 0) != (char *)(1 << 30)) exit(1);
+    if (IS("needs_free_address") && reserve(wanted, 4096, PROT_NONE, MAP_FIXED_NOREPLACE) == MAP_FAILED) abort();
+    if (IS("needs_many_addresses") && reserve(0, 8L << 40, PROT_NONE, 0) == MAP_FAILED) abort();
+    if (IS("uses_other_address")) *reserve(wanted, 4096, PROT_WRITE, 0) = 1, abort();
+    if (IS("used_other_address")) *(given = reserve(wanted, 4096, PROT_WRITE, 0)) = 1, munmap(given, 4096), abort();
+    if (IS("opens_other_address")) mprotect(reserve(wanted, 8192, PROT_NONE, 0), 4096, PROT_WRITE), abort();
+    if (IS("gives_up_hinting")) munmap(reserve(wanted, 4096, PROT_NONE, 0), 4096), reserve(0, 8192, PROT_NONE, 0), abort();
+}
+
+// The name is a call and an address, such as `sendto 10.0.0.255`.
+static void use_address(const char *name) {
+    if (!strchr(name, ' ')) return;
+    struct sockaddr_in to = {AF_INET, htons(7000), {inet_addr(strchr(name, ' ') + 1)}};
+    int fd = socket(AF_INET, SOCK_DGRAM, 0);
+    setsockopt(fd, SOL_SOCKET, SO_BROADCAST, &(int){1}, 4);
+    exit(0 > (*name == 's' ? sendto(fd, "", 1, 0, &to, 16) : *name == 'b' ? bind(fd, &to, 16) : connect(fd, &to, 16)));
+}
+
 int main(int count, char **arguments) {
     pthread_t thread;
     use_clock(arguments[1]);
     use_rare_feature(arguments[1]);
+    choose_address(arguments[1]);
+    use_address(arguments[1]);
     if (!strcmp(arguments[1], "await_sigterm")) {
         signal(SIGTERM, tell);
         pthread_create(&thread, NULL, await_telling, NULL), pthread_join(thread, NULL);
