@@ -31,6 +31,9 @@ fn fates(count: usize, rng: &mut Rng) -> Vec<Fate> {
 pub(crate) struct DiskPromises {
     /// If over 1, each aligned block of this size gets all of its part of a write, or none.
     pub tear_bytes: usize,
+    /// Such a block that gets a write also gets every earlier one, as it does from a page cache.
+    /// This is a setting only of a system that declares it.
+    pub blocks_keep_order: bool,
     /// Each byte is afterwards either old or new.
     pub no_garbage: bool,
     /// A write that grows a file either does so whole, data included, or leaves the length alone.
@@ -133,6 +136,8 @@ impl FileSystem {
             };
             let (mut device, changes) = inode.unwind();
             let (durable_len, mut has_lost_growth) = (device.len(), false);
+            let is_ordered = promises.blocks_keep_order && promises.tear_bytes > 1;
+            let mut cache = (is_ordered && !changes.is_empty()).then(|| device.clone());
             for (change, fate) in changes.iter().zip(fates(changes.len(), rng)) {
                 let drawn = match change {
                     // Nor may a later write leave a hole where an earlier one was dropped.
@@ -159,6 +164,11 @@ impl FileSystem {
                     torn_write_kind =
                         torn_write_kind.max(torn_write_kind_of(*offset, durable_len, fate));
                 }
+                let widened = cache.as_mut().and_then(|cache| {
+                    change.apply(cache);
+                    whole_blocks(change, cache, device.len(), promises.tear_bytes)
+                });
+                let change = widened.as_ref().unwrap_or(change);
                 match (change, fate) {
                     (_, Fate::Kept) => change.apply(&mut device),
                     (&Change::Write { offset, ref bytes, is_mapped }, Fate::Torn) => {
@@ -193,6 +203,15 @@ impl FileSystem {
         }
         harmed
     }
+}
+
+/// A write with the rest of its first and last blocks, as the cache held them. It makes the file no
+/// longer than the write itself does.
+fn whole_blocks(change: &Change, cache: &Image, len: usize, block: usize) -> Option<Change> {
+    let &Change::Write { offset, ref bytes, is_mapped } = change else { return None };
+    let (start, end) = (offset - offset % block, offset + bytes.len());
+    let end = end.next_multiple_of(block).min(len.max(end)).min(cache.len());
+    Some(Change::Write { offset: start, bytes: cache.to_vec(start..end), is_mapped })
 }
 
 /// Classifies a write that did not survive whole. Writes near the start of a file, where headers

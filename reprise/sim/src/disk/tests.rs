@@ -47,6 +47,27 @@ fn syncing_a_file_does_not_make_its_name_durable() {
 }
 
 #[test]
+fn a_whole_sector_is_left_as_it_was_at_some_moment() {
+    let (mount, file) = disk_with(b"..|.");
+    for (offset, byte) in [(0, b"a"), (1, b"b"), (3, b"c")] {
+        file.write(offset, byte).unwrap();
+    }
+    let promises =
+        super::DiskPromises { tear_bytes: 2, blocks_keep_order: true, ..Default::default() };
+    let after_power_loss = |luck| {
+        let mut files = mount.drive().files.clone();
+        files.close_all();
+        files.lose_power(
+            &mut super::PowerCut { promises, ..Default::default() },
+            &mut Rng::new(luck),
+        );
+        String::from_utf8(data(&*Mount::new(Drive::holding(files)).directory())).unwrap()
+    };
+    let found: BTreeSet<String> = (0..1000).map(after_power_loss).collect();
+    assert_eq!(Vec::from_iter(found), ["..|.", "..|c", "a.|.", "a.|c", "ab|.", "ab|c"]);
+}
+
+#[test]
 fn a_rename_is_atomic_but_volatile() {
     let (mount, _) = disk_with(b"old");
     let new = mount.directory().create("new").unwrap();
