@@ -21,6 +21,9 @@ pub enum Report {
         /// The thread that panicked.
         stack: Stack,
     },
+    /// The line that it has just printed begins the traceback of a Python exception that nothing
+    /// caught. It may live on.
+    Uncaught,
     /// It exited. The node's supervisor will start it again.
     Exited {
         /// The exit status.

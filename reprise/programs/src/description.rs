@@ -1,6 +1,7 @@
 //! A system as a build stores it: the user's TOML file with every path, default and library
 //! resolved, so that nothing in it refers to the machine on which it was made.
 
+use reprise_host::Span;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,7 +21,12 @@ pub struct Description {
     /// On how many nodes faults may destroy synced data.
     pub damaged_disks: usize,
     pub finish_upgrades: bool,
-    pub warm_up: reprise_host::Span,
+    pub warm_up: Span,
+    /// Whether faults wait for an SDK's `setup_complete`, if the trial run is not to decide that.
+    pub setup_complete: Option<bool>,
+    pub ready_within: Span,
+    /// The longest that the calm may become.
+    pub recover_within: Span,
     /// The programs' own settings, which each plan may give other values.
     pub settings: Vec<reprise::Setting>,
     /// The reference profile, as TOML.
@@ -28,21 +34,26 @@ pub struct Description {
     pub trial: Trial,
 }
 
-/// What the programs did in the trial run.
+/// What the programs did in the trial run. Times count from the boot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Trial {
     /// The SDK assertions that they declared as probes, each with its file and line.
     pub probes: BTreeMap<String, (String, u32)>,
     /// When each machine that printed a history began it.
-    pub first_calls: BTreeMap<u8, reprise_host::Span>,
+    pub first_calls: BTreeMap<u8, Span>,
     /// Each machine that went on reading to the end, with `false`, or writing, with `true`.
     pub regular_calls: BTreeSet<(u8, bool)>,
     /// Each client that was still running at the end, and when that was.
-    pub running_until: BTreeMap<u8, reprise_host::Span>,
+    pub running_until: BTreeMap<u8, Span>,
     /// Whether some client still got input from another machine in the second half of the calm.
     pub had_late_input: bool,
     /// Whether a call or an assertion showed that the system serves.
     pub showed_work: bool,
+    /// When a call first succeeded.
+    pub first_success: Option<Span>,
+    /// Whether any of them uses an SDK, and whether any called its `setup_complete`.
+    pub uses_sdk: bool,
+    pub completed_setup: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,6 +67,12 @@ pub struct Machine {
     pub files: BTreeMap<String, Option<BlobId>>,
     /// Those of the files in which each run fills in the settings.
     pub text_files: BTreeSet<String>,
+    /// Whether an exit with an error, or an uncaught exception, is no finding by itself.
+    pub may_fail: bool,
+    /// Faults wait until it has printed this.
+    pub ready: Option<String>,
+    /// Faults wait until it has exited with success.
+    pub sets_up: bool,
 }
 
 /// The `[redis]` table.

@@ -5,7 +5,7 @@
 //! program, library and file. With a bundle it is that build, and behaves like any other.
 //!
 //! - `pack` reads the TOML file into a `description`, and `bundle` stores and finds that.
-//! - `system` runs the description, with a `node` for each process.
+//! - `system` runs the description, with a `node` for each process, and no faults until `readiness`.
 //! - `checks` check what the programs print and how they end, and `redis` has ready-made clients.
 
 mod bundle;
@@ -14,6 +14,7 @@ mod description;
 mod loaded;
 mod node;
 mod pack;
+mod readiness;
 mod redis;
 mod system;
 

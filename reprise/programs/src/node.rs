@@ -10,13 +10,17 @@ use std::rc::Rc;
 /// What the checks leave for the nodes to act on, since only a node has a host.
 #[derive(Default)]
 pub struct Pending {
-    /// Probes that the running process has hit, by writing an SDK assertion.
-    pub probes: Vec<&'static Site>,
+    /// Probes that each machine has hit, by writing an SDK assertion.
+    pub probes: BTreeMap<NodeId, Vec<&'static Site>>,
+    /// Whether the running process has ended. Its host then counts nothing more, so its last probes
+    /// wait for its machine's next boot.
+    pub has_ended: bool,
     /// Client programs that have exited with success, and are not started again.
     pub finished: BTreeSet<NodeId>,
 }
 
 pub struct ProgramNode {
+    node: NodeId,
     /// `None` once a client program has finished.
     process: Option<Process>,
     pending: Rc<RefCell<Pending>>,
@@ -29,8 +33,10 @@ impl ProgramNode {
         settings: &BTreeMap<String, u64>,
         pending: Rc<RefCell<Pending>>,
     ) -> ProgramNode {
-        if pending.borrow().finished.contains(&node) {
-            return ProgramNode { process: None, pending };
+        let mut booted = ProgramNode { node, process: None, pending };
+        booted.hit_probes(host);
+        if booted.pending.borrow().finished.contains(&node) {
+            return booted;
         }
         let machine = &loaded().description.machines[node.index()];
         let version = host.machine().expect("the simulator offers machines").version();
@@ -46,8 +52,7 @@ impl ProgramNode {
             directory: machine.directory.clone(),
             hostname: node.to_string(),
         };
-        let process = Some(Process::boot(&loaded().image, node, &command, host));
-        let mut booted = ProgramNode { process, pending };
+        booted.process = Some(Process::boot(&loaded().image, node, &command, host));
         booted.hit_probes(host);
         booted
     }
@@ -57,8 +62,11 @@ impl ProgramNode {
     }
 
     fn hit_probes(&mut self, host: &mut dyn Host) {
-        let probes = std::mem::take(&mut self.pending.borrow_mut().probes);
-        probes.into_iter().for_each(|site| host.probe(site));
+        if std::mem::take(&mut self.pending.borrow_mut().has_ended) {
+            return;
+        }
+        let probes = self.pending.borrow_mut().probes.remove(&self.node);
+        probes.into_iter().flatten().for_each(|site| host.probe(site));
     }
 }
 

@@ -1,17 +1,18 @@
 //! The [`System`] behind every TOML file.
 
-use crate::checks::exits::Exits;
+use crate::checks::exits::{CLIENT_EXIT, Exits, is_client};
 use crate::checks::history::{self, PrintedHistory};
-use crate::checks::liveness::{LIVENESS, Liveness};
+use crate::checks::liveness::{Finish, LIVENESS, Liveness};
 use crate::checks::{assertions, disk_model};
 use crate::loaded::loaded;
 use crate::node::{Pending, ProgramNode};
 use crate::pack::trial;
+use crate::readiness::{Condition, Readiness, WAIT_FOR_SERVICE};
 use crate::redis;
 use reprise::registers::{LINEARIZABILITY, RegisterClients};
 use reprise::{
-    ClientEvent, Clients, Damage, Host, Inspector, Machines, NodeId, Observation, PlanError,
-    Setting, Setup, Spec, Survival, System, Violation,
+    Arrival, ClientEvent, Clients, Damage, Host, Inspector, Machines, NodeId, Observation,
+    PlanError, Rng, Setting, Setup, Span, Spec, Survival, System, Violation,
 };
 use reprise_linux::{Report, Stream};
 use std::cell::RefCell;
@@ -27,6 +28,9 @@ pub struct Programs {
     exits: Exits,
     history: PrintedHistory,
     liveness: Liveness,
+    /// Set if the run has passed the check of liveness, which then need not be made again.
+    is_live: bool,
+    readiness: Readiness,
     redis: Option<RegisterClients>,
     settings: BTreeMap<String, u64>,
     log_lines: u64,
@@ -41,13 +45,17 @@ impl System for Programs {
             |name: &str, default, min, max| Setting { name: name.into(), default, min, max };
         let usual_settings = [
             setting(SYNC_KEEPS_NAME, 1, 0, 1),
+            // The profile turns the next two on. They are off here so that a saved plan which names
+            // neither keeps its meaning. See journal/whole-sectors.md and journal/readiness.md.
+            setting("blocks_keep_order", 0, 0, 1),
+            setting(WAIT_FOR_SERVICE, 0, 0, 1),
             setting("tcp_buffer_bytes", 256 << 10, 1 << 10, 16 << 20),
         ];
         Spec {
             name: &description.name,
             nodes: description.nodes,
             operations: redis::operations(description.redis.as_ref()),
-            properties: &[LINEARIZABILITY, LIVENESS],
+            properties: &[LINEARIZABILITY, LIVENESS, CLIENT_EXIT],
             settings: [&usual_settings[..], &description.settings].concat(),
             reference_profile: &description.profile,
             ..Spec::default()
@@ -64,7 +72,7 @@ impl System for Programs {
             initial_files: &loaded.initial_files,
             upgrades: upgrades.max().unwrap_or_default() as u8,
             finish_upgrades: description.finish_upgrades,
-            warm_up: description.warm_up,
+            warm_up: Span::ZERO,
             has_machine_clock: true,
             probes: &loaded.probes,
         }
@@ -81,6 +89,8 @@ impl System for Programs {
             exits: Exits::new(setup, description.machines.len()),
             history: PrintedHistory::new(),
             liveness: Liveness::new(setup),
+            is_live: false,
+            readiness: Readiness::new(setup),
             redis,
             settings: setup.settings.clone(),
             log_lines: 0,
@@ -99,8 +109,35 @@ impl System for Programs {
     ) -> Result<(), Violation> {
         if let Some(redis) = &mut self.redis {
             redis.drive(clients, &event);
+            if redis.has_success() {
+                self.note_success(clients);
+            } else if self.readiness.wants_read(clients, &event) {
+                let read = Arrival { client: 0, operation: 0, rng: Rng::new(0), directed: None };
+                redis.drive(clients, &ClientEvent::Arrival(read));
+            }
         }
-        Ok(())
+        let Err(never_ready) = self.readiness.drive(clients, &event) else { return Ok(()) };
+        bug_first(self.check_so_far(clients), || Err(self.with_cause(never_ready)))
+    }
+
+    fn is_ready(&self) -> bool {
+        self.readiness.is_ready()
+    }
+
+    fn lengthen_calm(&mut self, world: &dyn Inspector) -> Option<Span> {
+        let description = &loaded().description;
+        if self.check_liveness(world).is_err() {
+            // No amount of time mends a wrong answer.
+            let may_pass = world.reports(LIVENESS.0) && self.check_histories(world).is_ok();
+            return may_pass
+                .then(|| self.liveness.lengthen(world.now(), description.recover_within))?;
+        }
+        self.is_live = true;
+        // A set-up may outlast the trial run, which must not miss its end.
+        let may_yet_call = trial::note(|it| it.uses_sdk && !it.completed_setup)?;
+        let left = description.ready_within.saturating_sub(world.since_boot());
+        (may_yet_call && description.setup_complete.is_none() && left > Span::ZERO)
+            .then(|| left.min(world.since_boot()))
     }
 
     fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
@@ -111,18 +148,10 @@ impl System for Programs {
     }
 
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
-        self.check_at_end(world).map_err(|mut violation| {
-            if violation.property != LIVENESS.0 {
-                return self.with_disk_model(world, violation);
-            }
-            // The calm may have been too short for a process that cannot start to fail often enough.
-            if let Some(cause) = self.exits.last_failed_start() {
-                violation = cause;
-            } else {
-                violation.evidence.extend(self.exits.quote_all());
-            }
-            self.with_disk_model(world, violation)
-        })
+        let checked = bug_first(self.check_so_far(world), || {
+            world.reported(self.check_liveness(world)).map_err(|stuck| self.with_cause(stuck))
+        });
+        checked.map_err(|violation| self.with_disk_model(world, violation))
     }
 
     fn survives(damage: &[Damage]) -> Survival {
@@ -131,7 +160,7 @@ impl System for Programs {
         if is_allowed { Survival::Everything } else { Survival::Nothing }
     }
 
-    fn last_progress(&self) -> Option<reprise::Span> {
+    fn last_progress(&self) -> Option<Span> {
         self.redis.as_ref()?.last_progress()
     }
 
@@ -189,12 +218,22 @@ fn describe_bytes(bytes: &[u8]) -> String {
 impl Programs {
     fn check(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
         self.exits.report_panic(Some(world.now()))?;
+        self.exits.report_exception(Some(world.since_boot()))?;
+        if self.readiness.is_ready() {
+            self.exits.end_set_up();
+        }
+        if let Observation::Emitted { event, .. } = seen
+            && let Some(Report::Exited { .. } | Report::Killed { .. }) = event.downcast_ref()
+        {
+            self.pending.borrow_mut().has_ended = true;
+        }
         match seen {
             Observation::Booting(node) => {
                 self.exits.booting(world, node);
                 self.history.booting(node);
                 Ok(())
             }
+            Observation::Down { node, .. } => self.exits.report_exception_of(node),
             Observation::Emitted { node, event } => match event.downcast_ref() {
                 // One thread may end the process while another is half way through a line. What is
                 // left of that line could read as another key or value.
@@ -207,9 +246,11 @@ impl Programs {
                     self.read_assertion(world, node, text, *is_whole)
                 }
                 Some(Report::Line { text, .. }) => self.read_line(world, node, text),
-                Some(Report::Exited { code: 0, .. }) if node.0 >= loaded().description.nodes => {
+                Some(Report::Exited { code: 0, .. }) if is_client(node) => {
                     self.pending.borrow_mut().finished.insert(node);
-                    self.liveness.finished.insert(node, world.now());
+                    let finish = Finish { at: world.now(), since_boot: world.since_boot() };
+                    self.liveness.finished.insert(node, finish);
+                    self.readiness.meet(Condition::Finished(node));
                     Ok(())
                 }
                 Some(Report::Received) => {
@@ -230,12 +271,16 @@ impl Programs {
         text: &str,
         is_whole: bool,
     ) -> Result<(), Violation> {
-        trial::note_assertion(text);
+        trial::note_sdk_line(text);
+        if assertions::completes_setup(text) {
+            self.readiness.meet(Condition::SetupComplete);
+        }
         let Some(assertion) = assertions::read(world, node, text, is_whole)? else { return Ok(()) };
         let has_received = self.liveness.received.contains_key(&node);
         self.liveness.asserted.extend((assertion.hit && has_received).then_some(node));
         let probe = assertions::check(world, node, assertion)?;
-        self.pending.borrow_mut().probes.extend(probe.and_then(|name| loaded().probe(&name)));
+        let site = probe.and_then(|name| loaded().probe(&name));
+        self.pending.borrow_mut().probes.entry(node).or_default().extend(site);
         Ok(())
     }
 
@@ -245,9 +290,13 @@ impl Programs {
         node: NodeId,
         text: &str,
     ) -> Result<(), Violation> {
+        self.readiness.read_line(node, text);
         if let Some(entry) = text.strip_prefix(history::PREFIX) {
-            trial::note_history(node, world.now());
+            trial::note(|trial| *trial.first_calls.entry(node.0).or_insert(world.since_boot()));
             self.history.read(world, node, entry)?;
+            if self.history.has_success {
+                self.note_success(world);
+            }
         } else {
             self.log_lines += 1;
             self.exits.read_line(world, node, text);
@@ -255,19 +304,39 @@ impl Programs {
         Ok(())
     }
 
+    fn note_success(&mut self, world: &dyn Inspector) {
+        trial::note(|trial| *trial.first_success.get_or_insert(world.since_boot()));
+        self.readiness.meet(Condition::Served);
+    }
+
     /// The checks that are sound on any prefix of a run.
     fn check_so_far(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
         self.exits.report_panic(None)?;
+        self.exits.report_exception(None)?;
+        self.check_histories(world)
+    }
+
+    fn check_histories(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
         bug_first(world.reported(self.history.check_linearizability()), || {
             world.reported(self.redis.as_mut().map_or(Ok(()), |it| it.check_linearizability()))
         })
     }
 
-    fn check_at_end(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+    fn check_liveness(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        if self.is_live {
+            return Ok(());
+        }
         self.liveness.had_faults = !world.fired_faults().is_empty();
-        bug_first(self.check_so_far(world), || {
-            world.reported(self.redis.as_ref().map_or(Ok(()), |it| it.check_liveness()))?;
-            world.reported(self.history.check_liveness(&self.liveness))
+        self.liveness.length = world.since_boot();
+        self.redis.as_ref().map_or(Ok(()), |it| it.check_liveness())?;
+        self.history.check_liveness(&self.liveness)
+    }
+
+    /// Says what is known of why the system does not serve.
+    fn with_cause(&mut self, mut stuck: Violation) -> Violation {
+        self.exits.last_failed_start().unwrap_or_else(|| {
+            stuck.evidence.extend(self.exits.quote_all());
+            stuck
         })
     }
 

@@ -4,6 +4,8 @@
 #[allow(dead_code, reason = "the driver's other tests use the rest")]
 mod workdir;
 
+mod exits;
+mod phases;
 mod saved_data;
 mod verdicts;
 

@@ -4,8 +4,10 @@ use crate::workdir::Workdir;
 use crate::{compile_source, run};
 use serde_json::Value;
 
-/// The stores keep one value in place, so they need a disk that writes whole sectors.
-const SECTORS: &str = "settings.tear_bytes = 512";
+/// The stores keep one value in place, so they need a disk that writes whole sectors, as the
+/// default one does.
+const SECTORS: &str = "";
+const HARSH: &str = "settings.tear_bytes = 1";
 
 #[track_caller]
 fn hunt(way: &str, faults: &[&str], more: &str, status: i32) -> Value {
@@ -28,6 +30,12 @@ fn hunt(way: &str, faults: &[&str], more: &str, status: i32) -> Value {
 fn a_copy_into_a_file_that_was_opened_with_o_dsync_is_saved() {
     hunt("sendfile", &["power_loss"], SECTORS, 0);
     hunt("copy_file_range", &["power_loss"], SECTORS, 0);
+}
+
+#[test]
+fn a_sector_tears_only_if_the_profile_says_so() {
+    hunt("msync_its_page", &["power_loss"], SECTORS, 0);
+    hunt("msync_its_page", &["power_loss"], HARSH, 1);
 }
 
 #[test]
@@ -71,5 +79,5 @@ fn a_kill_keeps_the_order_of_stores_to_a_mapping() {
 
 #[test]
 fn a_power_loss_harms_no_synced_byte_between_two_stores() {
-    hunt("surrounds", &["power_loss"], "", 0);
+    hunt("surrounds", &["power_loss"], HARSH, 0);
 }

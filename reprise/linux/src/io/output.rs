@@ -35,9 +35,21 @@ impl Running<'_> {
             self.machine().printed(&text, crate::readable_line);
         }
         let is_panic = stream != Stream::Sdk && crate::is_rust_panic(&text);
+        let is_traceback = is_whole && text.ends_with("Traceback (most recent call last):");
         self.host.emit(&Report::Line { stream, text, is_whole });
         if is_panic && let Some(stack) = self.kernel.panicking_stack() {
             self.host.emit(&Report::Panicked { stack });
         }
+        if is_traceback && self.is_in_pythons_last_resort() {
+            self.host.emit(&Report::Uncaught);
+        }
+    }
+
+    /// Python code that logs an exception prints the very text that the interpreter does for an
+    /// uncaught one, so only the native stack tells them apart.
+    fn is_in_pythons_last_resort(&self) -> bool {
+        let frames = self.kernel.stack(self.kernel.current).frames;
+        let names = ["PyErr_Display", "PyErr_Print"];
+        frames.iter().any(|frame| names.iter().any(|name| frame.function.contains(name)))
     }
 }

@@ -65,6 +65,13 @@ impl Assertion {
     }
 }
 
+/// Whether a line is the one that an SDK's `setup_complete` writes.
+pub fn completes_setup(line: &str) -> bool {
+    line.contains("\"antithesis_setup\"")
+        && serde_json::from_str::<serde_json::Value>(&quote_odd_numbers(line))
+            .is_ok_and(|line| line["antithesis_setup"]["status"] == "complete")
+}
+
 /// Python writes `NaN` and `Infinity` bare, which JSON does not allow. This makes strings of them.
 fn quote_odd_numbers(line: &str) -> String {
     let (mut quoted, mut rest, mut in_string) = (String::new(), line, false);

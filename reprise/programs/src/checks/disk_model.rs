@@ -16,7 +16,9 @@ pub fn assumptions(world: &dyn Inspector, settings: &BTreeMap<String, u64>) -> V
             "a power loss may drop or reorder unsynced writes, creations, renames and removals",
         );
         lines.push(match (settings["tear_bytes"], is_set("tears_leave_garbage")) {
-            (2.., _) => "an unsynced write may tear between blocks (tear_bytes)",
+            (2.., _) => {
+                "an unsynced write may tear between sectors, but not within one (tear_bytes)"
+            }
             (_, true) => "an unsynced write may tear within a sector, and leave zeros or garbage",
             (_, false) => "an unsynced write may tear within a sector (tears_leave_garbage = 0)",
         });

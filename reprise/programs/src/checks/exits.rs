@@ -1,15 +1,24 @@
-//! Crashes, panics, hangs and failures to restart.
+//! Crashes, panics, uncaught exceptions, hangs, and exits with an error.
 //!
-//! Stopping is a sound answer to a disk that fails, so a process may panic or abort once a disk
-//! error or damage has reached it. A process may also exit with an error at any time, since its
-//! supervisor starts it again, but it must stay up once the faults have stopped.
+//! Stopping is a sound answer to a disk that fails, so a process may panic, throw or abort once a
+//! disk error or damage has reached it. A node may also exit with an error at any time, since its
+//! supervisor starts it again, but it must stay up once the faults have stopped. A client is the
+//! test, so its exit with an error is a failed check. See journal/exits-and-exceptions.md.
 
-use super::violation_on;
+use super::{exceptions, violation_on};
+use crate::loaded::loaded;
 use reprise::{Inspector, NodeId, Setup, Span, Violation};
 use reprise_linux::{Report, Stack, readable_line};
 use reprise_plan::Action;
-use std::collections::VecDeque;
 
+pub const CLIENT_EXIT: (&str, &str) = ("client_exit", "No client program exits with an error.");
+
+/// So many of a process's last lines are kept, which is room for a long stack trace.
+const KEPT_LINES: usize = 400;
+/// The report of an exception is complete this long after its start, even if its thread is stalled.
+const EXCEPTION_TAKES: Span = Span::secs(1);
+/// A line is a client's reason for exiting only if it came within this time before.
+const LAST_WORDS_WITHIN: Span = Span::millis(50);
 /// A finding quotes this many of the last lines that the process printed.
 const QUOTED_LINES: usize = 8;
 /// A panic's message and backtrace follow its first line. This many of them are quoted.
@@ -19,18 +28,25 @@ const FAILED_STARTS_MAX: u32 = 3;
 
 pub struct Exits {
     calm_at: Span,
+    is_setting_up: bool,
     machines: Vec<Watched>,
     /// A panic whose further lines may still be on their way.
     panic: Option<Violation>,
     /// The stack of the thread that began that panic.
     panic_stack: Option<String>,
+    /// An uncaught exception, with its report so far as evidence, and when that must be complete.
+    exception: Option<(Violation, Span)>,
     failed_start: Option<Violation>,
 }
 
 #[derive(Clone, Default)]
 struct Watched {
     booted_at: Span,
-    last_lines: VecDeque<String>,
+    /// Whether its process was started before the system was ready.
+    is_setting_up: bool,
+    last_lines: Vec<String>,
+    /// When it printed the last of them, since the boot.
+    printed_at: Span,
     failed_starts: u32,
 }
 
@@ -92,7 +108,7 @@ fn panic_symptom(line: &str) -> Option<String> {
 
 /// Go code that recovers from a panic logs it in words of its own, but usually with the stack. That
 /// has a frame of the runtime's, or at least follows some mention of a panic.
-fn recovered_panic_symptom(earlier: &VecDeque<String>, line: &str) -> Option<String> {
+fn recovered_panic_symptom(earlier: &[String], line: &str) -> Option<String> {
     let has_frame = line.contains("runtime.gopanic")
         || ["panic({0x", "panic(0x"].iter().any(|frame| line.contains(frame));
     if !(has_frame || line.contains("goroutine ") && line.contains(" [running")) {
@@ -111,16 +127,24 @@ impl Exits {
     pub fn new(setup: &Setup<'_>, machines: usize) -> Exits {
         Exits {
             calm_at: setup.calm_at,
+            is_setting_up: true,
             machines: vec![Watched::default(); machines],
             panic: None,
             panic_stack: None,
+            exception: None,
             failed_start: None,
+        }
+    }
+
+    pub fn end_set_up(&mut self) {
+        if std::mem::take(&mut self.is_setting_up) {
+            self.failed_start = None;
         }
     }
 
     pub fn booting(&mut self, world: &dyn Inspector, node: NodeId) {
         let machine = &mut self.machines[node.index()];
-        machine.booted_at = world.now();
+        (machine.booted_at, machine.is_setting_up) = (world.now(), self.is_setting_up);
         machine.last_lines.clear();
         self.failed_start.take_if(|failure| failure.nodes == [node]);
     }
@@ -143,11 +167,52 @@ impl Exits {
             }
             panic.evidence.push(readable_line(line));
         }
-        let lines = &mut self.machines[node.index()].last_lines;
-        if !line.trim().is_empty() {
-            lines.drain(..lines.len().saturating_sub(QUOTED_LINES - 1));
-            lines.push_back(line.into());
+        if line.trim().is_empty() {
+            return;
         }
+        let machine = &mut self.machines[node.index()];
+        if machine.last_lines.len() == 2 * KEPT_LINES {
+            machine.last_lines.drain(..KEPT_LINES);
+        }
+        machine.last_lines.push(line.into());
+        machine.printed_at = world.since_boot();
+        if let Some((exception, _)) = self.exception.as_mut().filter(|it| it.0.nodes == [node]) {
+            exception.evidence.extend((exception.evidence.len() < KEPT_LINES).then(|| line.into()));
+        } else if let Some(start) = exceptions::uncaught(&machine.last_lines) {
+            self.begin_exception(world, node, start);
+        }
+    }
+
+    /// Notes an uncaught exception, whose report begins at this one of the node's last lines.
+    fn begin_exception(&mut self, world: &dyn Inspector, node: NodeId, start: usize) {
+        if self.exception.is_none() && !may_fail(node) && !self.met_disk_error(world, node) {
+            let evidence = self.machines[node.index()].last_lines[start..].to_vec();
+            let violation = Violation::new(Violation::PROGRAM_PANIC, "uncaught exception", "");
+            let violation = violation_on(world, node, Violation { evidence, ..violation });
+            self.exception = Some((violation, world.since_boot() + EXCEPTION_TAKES));
+        }
+    }
+
+    /// Reports an uncaught exception, unless its report may not be complete so long after the boot.
+    pub fn report_exception(&mut self, since_boot: Option<Span>) -> Result<(), Violation> {
+        let is_over = |(_, due): &mut (Violation, Span)| since_boot.is_none_or(|now| *due < now);
+        let Some((mut violation, _)) = self.exception.take_if(is_over) else { return Ok(()) };
+        let mut message = violation.evidence.first().cloned().unwrap_or_default();
+        if let Some(exception) = exceptions::describe(&violation.evidence) {
+            (violation.symptom, message) = (exception.symptom, exception.message);
+        }
+        violation.summary = format!("{} had an uncaught exception: {message}", violation.nodes[0]);
+        // Python prints the message after the frames, and the others before them.
+        let place = violation.evidence.iter().rposition(|line| line.contains(&message));
+        violation.evidence.drain(..place.unwrap_or_default().saturating_sub(PANIC_LINES - 1));
+        violation.evidence.truncate(PANIC_LINES);
+        Err(violation)
+    }
+
+    /// Reports an uncaught exception of a process that will print no more.
+    pub fn report_exception_of(&mut self, node: NodeId) -> Result<(), Violation> {
+        let is_its = self.exception.as_ref().is_some_and(|(it, _)| it.nodes == [node]);
+        if is_its { self.report_exception(None) } else { Ok(()) }
     }
 
     /// Reports a panic, unless it is so recent that its message may not be complete.
@@ -176,9 +241,23 @@ impl Exits {
         if let Report::Unsupported { then: Some(_), .. } = report {
             // It may have panicked over the refusal.
             self.panic.take_if(|panic| panic.nodes == [node]);
+            self.exception.take_if(|(exception, _)| exception.nodes == [node]);
+        }
+        let lines = &self.machines[node.index()].last_lines;
+        if let Report::Uncaught = report {
+            self.begin_exception(world, node, lines.len().saturating_sub(1));
+            return Ok(());
+        } else if let Report::Exited { code: 1, .. } = report
+            && let Some(start) = exceptions::fatal(lines)
+        {
+            self.begin_exception(world, node, start);
         }
         self.report_panic(None)?;
+        self.report_exception_of(node)?;
         let (violation, stacks) = match report {
+            Report::Exited { code: code @ 1.., .. } if is_client(node) && !may_fail(node) => {
+                (self.client_exit(world, node, *code), &[][..])
+            }
             Report::Exited { code: code @ 1.., terminated: false } => {
                 return self.count_failure(world, node, format!("exited with status {code}"));
             }
@@ -246,13 +325,26 @@ impl Exits {
             Report::Line { .. }
             | Report::Received
             | Report::Panicked { .. }
+            | Report::Uncaught
             | Report::Exited { .. }
             | Report::Killed { .. } => return Ok(()),
         };
         let stacks: Vec<String> = stacks.iter().map(Stack::to_string).collect();
         let frames = stacks.iter().flat_map(|stack| stack.lines().map(String::from));
-        let evidence = frames.chain(self.quote(node)).collect();
+        let evidence = frames.chain(self.quote(node, QUOTED_LINES)).collect();
         Err(violation_on(world, node, Violation { evidence, ..violation }))
+    }
+
+    fn client_exit(&self, world: &dyn Inspector, node: NodeId, code: u8) -> Violation {
+        let machine = &self.machines[node.index()];
+        let is_recent = world.since_boot() < machine.printed_at + LAST_WORDS_WITHIN;
+        let words = machine.last_lines.last().filter(|_| is_recent).map(|it| readable_line(it));
+        let symptom = format!("status {code} {}", shape(words.as_deref().unwrap_or_default()));
+        let summary = format!(
+            "The client {node} exited with status {code}{}. If it is meant to, give it `may_fail = true`.",
+            words.map(|words| format!(" after `{words}`")).unwrap_or_default()
+        );
+        Violation::new(CLIENT_EXIT.0, symptom.trim_end(), summary)
     }
 
     fn count_failure(
@@ -263,16 +355,17 @@ impl Exits {
     ) -> Result<(), Violation> {
         let machine = &mut self.machines[node.index()];
         // Refusing to start on a damaged disk is right, and it takes an operator to replace one.
-        if machine.booted_at < self.calm_at || is_damaged(world, node) {
+        if machine.booted_at < self.calm_at && !self.is_setting_up || is_damaged(world, node) {
             return Ok(());
         }
-        machine.failed_starts += 1;
+        // While the system is set up, a process may fail for as long as it needs the others.
+        machine.failed_starts += u32::from(!machine.is_setting_up);
         let is_persistent = machine.failed_starts >= FAILED_STARTS_MAX;
-        let last_words = machine.last_lines.back().map(|line| shape(&readable_line(line)));
+        let last_words = machine.last_lines.last().map(|line| shape(&readable_line(line)));
         let symptom = last_words.filter(|words| !words.is_empty()).unwrap_or_else(|| how.clone());
         let summary = format!("{node} {how} each time that it was started with no fault in force.");
         let violation = Violation::new(Violation::FAILED_START, &symptom, summary);
-        let evidence = self.quote(node).collect();
+        let evidence = self.quote(node, QUOTED_LINES).collect();
         self.failed_start = Some(violation_on(world, node, Violation { evidence, ..violation }));
         self.failed_start.take_if(|_| is_persistent).map_or(Ok(()), Err)
     }
@@ -285,13 +378,11 @@ impl Exits {
     /// The last few lines of every machine, for a failure that is not known to be any one's fault.
     pub fn quote_all(&self) -> impl Iterator<Item = String> {
         let machines = (0..self.machines.len() as u8).map(NodeId);
-        machines.flat_map(|node| {
-            self.quote(node).skip(self.machines[node.index()].last_lines.len().saturating_sub(2))
-        })
+        machines.flat_map(|node| self.quote(node, 2))
     }
 
-    fn quote(&self, node: NodeId) -> impl Iterator<Item = String> {
-        let lines = self.machines[node.index()].last_lines.iter();
+    fn quote(&self, node: NodeId, count: usize) -> impl Iterator<Item = String> {
+        let lines = self.machines[node.index()].last_lines.iter().rev().take(count).rev();
         lines.map(move |line| format!("{node} printed: {}", readable_line(line)))
     }
 
@@ -307,6 +398,14 @@ impl Exits {
                     && fired.last_effect.is_some_and(|at| at >= booted_at)
             })
     }
+}
+
+pub fn is_client(node: NodeId) -> bool {
+    node.0 >= loaded().description.nodes
+}
+
+fn may_fail(node: NodeId) -> bool {
+    loaded().description.machines[node.index()].may_fail
 }
 
 /// An empty or older disk is one that the program itself once left, so only corruption counts.
@@ -355,7 +454,7 @@ mod tests {
         }
         let fault = "worker 3 recovered from panic: runtime error: index out of range [7]";
         assert_eq!(panic_symptom(fault).unwrap(), "runtime error index out of range");
-        let after = |earlier: &str, line| recovered_panic_symptom(&[earlier.into()].into(), line);
+        let after = |earlier: &str, line| recovered_panic_symptom(&[earlier.into()], line);
         let (header, frame) = ("goroutine 7 [running]:", "panic({0x6b2f40?, 0xc000012345?})");
         assert_eq!(after("recovered from a PANIC in job 3", header).unwrap(), "PANIC in job");
         assert!(after("the handler failed", frame).is_some());

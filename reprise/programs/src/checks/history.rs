@@ -22,6 +22,7 @@ pub struct PrintedHistory {
     lines: Vec<(Span, usize)>,
     /// The calls that each machine's present process has open, by the IDs that it gave them.
     open: BTreeMap<(NodeId, String), usize>,
+    pub has_success: bool,
 }
 
 #[derive(Clone)]
@@ -116,6 +117,7 @@ impl PrintedHistory {
             calls: Vec::new(),
             lines: Vec::new(),
             open: BTreeMap::new(),
+            has_success: false,
         }
     }
 
@@ -163,6 +165,7 @@ impl PrintedHistory {
         if output.as_ref().is_some_and(|values| values.len() != call.operation.output_count()) {
             return Err("`ok` takes one value for each key read or swapped, and none for a write");
         }
+        self.has_success |= output.is_some();
         call.end = Some(End { text, output, at, event: world.event_number() });
         self.lines.push((at, number));
         Ok(())

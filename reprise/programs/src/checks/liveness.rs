@@ -2,6 +2,9 @@
 //!
 //! Silence must not pass: a client may print nothing until it has a connection, and a thread that
 //! is stuck begins no further calls.
+//!
+//! A system that fails this check may only be slow, so the calm is doubled and the check made again,
+//! up to a limit. That excuses nothing: what was stuck at the first check must succeed in the end.
 
 use crate::loaded::loaded;
 use crate::pack::trial;
@@ -14,6 +17,7 @@ pub const LIVENESS: (&str, &str) =
 pub const NO_WORK: &str = "no work shown";
 /// So many calls of one kind may fail in a row late in the calm. The last may not have had the time.
 const FAILURES_MAX: usize = 2;
+const LENGTHENING_MIN: Span = Span::millis(100);
 
 /// What this check needs to know of a call.
 pub struct Attempt {
@@ -34,14 +38,26 @@ impl Attempt {
     }
 }
 
+/// When a client program exited with success.
+#[derive(Clone, Copy)]
+pub struct Finish {
+    pub at: Span,
+    pub since_boot: Span,
+}
+
 pub struct Liveness {
+    calm_at: Span,
+    /// The middle and the end of the calm, before it was lengthened.
+    first_deadline: Span,
+    first_end: Span,
     /// The middle of the calm. Every machine must have a call succeed after this.
     recovered_by: Span,
     /// The start of the calm's last quarter. A machine that was failing then must succeed again.
     last_quarter: Span,
     ends_at: Span,
-    /// When each client program that has exited with success did so.
-    pub finished: BTreeMap<NodeId, Span>,
+    /// The time from the boot to `ends_at`, for comparisons with the trial run.
+    pub length: Span,
+    pub finished: BTreeMap<NodeId, Finish>,
     /// When each machine last got input from another.
     pub received: BTreeMap<NodeId, Span>,
     /// Machines that have reached an SDK assertion after some such input. An earlier assertion says
@@ -59,6 +75,10 @@ impl Liveness {
     pub fn new(setup: &Setup<'_>) -> Liveness {
         let calm = setup.ends_at - setup.calm_at;
         Liveness {
+            calm_at: setup.calm_at,
+            first_deadline: setup.ends_at - calm / 2,
+            first_end: setup.ends_at,
+            length: setup.ends_at,
             recovered_by: setup.ends_at - calm / 2,
             last_quarter: setup.ends_at - calm / 4,
             ends_at: setup.ends_at,
@@ -69,26 +89,49 @@ impl Liveness {
         }
     }
 
+    /// Doubles the calm, or makes it as long as `limit`. Gives the time added, if there is any.
+    pub fn lengthen(&mut self, now: Span, limit: Span) -> Option<Span> {
+        let calm = now - self.calm_at;
+        let more = calm.max(LENGTHENING_MIN).min(limit.saturating_sub(calm));
+        (more > Span::ZERO).then(|| {
+            self.ends_at = now + more;
+            self.recovered_by = self.ends_at - (calm + more) / 2;
+            self.last_quarter = self.ends_at - (calm + more) / 4;
+            more
+        })
+    }
+
     /// `describe` puts the call with a given number in words.
     pub fn check(
         &self,
         calls: &[Attempt],
         describe: impl Fn(usize) -> String,
     ) -> Result<(), Violation> {
-        trial::note_liveness(|trial| {
+        trial::note(|trial| {
             let running = clients().filter(|client| !self.finished.contains_key(client));
-            trial.running_until = running.map(|client| (client.0, self.ends_at)).collect();
+            trial.running_until = running.map(|client| (client.0, self.length)).collect();
             trial.regular_calls = self.regular_calls(calls);
             (trial.had_late_input, trial.showed_work) =
                 (self.has_late_input(), self.shows_work(calls));
         });
         let trial = &loaded().description.trial;
-        let is_due = |(_, first_call): &(&u8, &Span)| **first_call < self.recovered_by;
+        let due_by = self.length - (self.ends_at - self.recovered_by);
+        let is_due = |(_, first_call): &(&u8, &Span)| **first_call < due_by;
         let expected = trial.first_calls.iter().filter(is_due).map(|(&it, _)| NodeId(it));
         let machines: BTreeSet<_> = calls.iter().map(|it| it.machine).chain(expected).collect();
-        for machine in machines.into_iter().filter(|it| !self.finished.contains_key(it)) {
+        for machine in machines {
             let own: Vec<&Attempt> = calls.iter().filter(|it| it.machine == machine).collect();
-            let Some((symptom, what, since, call)) = self.how_stuck(&own) else { continue };
+            let stuck = match self.finished.get(&machine) {
+                None => self.how_stuck(&own, self.recovered_by, self.last_quarter),
+                // A client must not pass by running out of attempts while the calm is lengthened.
+                Some(finish) if finish.at > self.first_end => self.how_stuck(
+                    &own,
+                    self.first_deadline,
+                    (self.first_deadline + self.first_end) / 2,
+                ),
+                Some(_) => None,
+            };
+            let Some((symptom, what, since, call)) = stuck else { continue };
             let summary = format!("{machine} {what} after {since}, long after the last fault.");
             let evidence = match call {
                 Some(call) => format!("Its last such call, {}", describe(call.number)),
@@ -126,7 +169,7 @@ impl Liveness {
     fn may_be_abandoned(&self, call: &Attempt) -> bool {
         let regular = &loaded().description.trial.regular_calls;
         self.had_faults
-            && call.at < self.recovered_by
+            && call.at < self.first_deadline
             && !regular.contains(&(call.machine.0, call.is_write))
     }
 
@@ -134,8 +177,10 @@ impl Liveness {
     fn how_stuck<'a>(
         &self,
         calls: &[&'a Attempt],
+        since: Span,
+        last_quarter: Span,
     ) -> Option<(&'static str, &'static str, Span, Option<&'a Attempt>)> {
-        let (since, last) = (self.recovered_by, calls.last().copied());
+        let last = calls.last().copied();
         if calls.iter().all(|call| call.ended_at.unwrap_or(call.at) < since) {
             return Some(("no calls", "made or ended no call", since, last));
         }
@@ -149,21 +194,29 @@ impl Liveness {
         kinds.into_iter().find_map(|(is_write, symptom, what)| {
             let calls: Vec<_> =
                 calls.iter().copied().filter(|it| it.is_write == is_write).collect();
-            Some((symptom, what, self.stuck_since(&calls)?, calls.last().copied()))
+            Some((
+                symptom,
+                what,
+                self.stuck_since(&calls, since, last_quarter)?,
+                calls.last().copied(),
+            ))
         })
     }
 
     /// Since when these calls, which are of one kind, have been tried without success.
-    fn stuck_since(&self, calls: &[&Attempt]) -> Option<Span> {
+    fn stuck_since(&self, calls: &[&Attempt], since: Span, last_quarter: Span) -> Option<Span> {
         let failing = calls.iter().rev().take_while(|call| !call.succeeded);
         let keeps_failing =
-            failing.clone().filter(|call| call.at >= self.recovered_by).count() > FAILURES_MAX;
-        let began_in_time = |call: &&&Attempt| call.at < self.last_quarter;
+            failing.clone().filter(|call| call.at >= self.first_deadline).count() > FAILURES_MAX;
+        let began_in_time = |call: &&&Attempt| call.at < last_quarter;
         let none_since = |time: &Span| !calls.iter().any(|call| call.succeeded_since(*time));
         let is_stuck = |call: &&Attempt| call.is_open && !self.may_be_abandoned(call);
         let is_overdue = failing.filter(began_in_time).any(|call| is_stuck(call) || keeps_failing);
-        (Some(self.recovered_by).filter(|_| is_overdue || keeps_failing).filter(none_since))
-            .or(Some(self.last_quarter).filter(|_| is_overdue).filter(none_since))
+        (Some(since).filter(|_| is_overdue || keeps_failing).filter(none_since)).or(Some(
+            last_quarter,
+        )
+        .filter(|_| is_overdue)
+        .filter(none_since))
     }
 
     fn has_late_input(&self) -> bool {
@@ -205,16 +258,20 @@ impl Liveness {
             return Ok(());
         }
         let since = self.recovered_by;
+        let is_starved = |client: NodeId, finish: Option<&Finish>| {
+            let had_no_input = self.received.get(&client) < Some(&self.first_deadline);
+            finish.is_none_or(|finish| finish.at > self.first_end && had_no_input)
+        };
         let failure = |client: NodeId| {
             let until = trial.running_until.get(&client.0)?;
             let (symptom, what) = match self.finished.get(&client) {
-                Some(at) if at < until => (
+                Some(Finish { at, since_boot }) if since_boot < until => (
                     "client gave up",
                     format!(
                         "exited at {at}, which it did not do without faults. It must keep trying"
                     ),
                 ),
-                None if !has_history && trial.had_late_input => {
+                finish if !has_history && trial.had_late_input && is_starved(client, finish) => {
                     ("no replies", "got no more replies, as it did without faults".into())
                 }
                 _ => return None,

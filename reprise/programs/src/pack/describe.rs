@@ -7,14 +7,19 @@ use super::{PackError, placeholders};
 use crate::bundle::Bundle;
 use crate::checks::assertions;
 use crate::description::{BlobId, Description, Machine, Trial};
+use crate::readiness::{WAIT_FOR_SERVICE, stated_conditions};
 use reprise::Setting;
-use reprise_host::{NodeId, address_of};
+use reprise_host::{NodeId, Span, address_of};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use toml::{Table, Value};
 
 const NO_LOAD: &str =
     "workload.rate = 0\nworkload.essential = []\nbursts.count = 0\nload_windows.percent = 0";
+/// A start that takes longer than this would use up a good part of a short run's faults.
+const QUICK_START: Span = Span::millis(500);
+/// The other runs have faults from the boot on, since a first start has bugs of its own.
+const WAITING_PERCENT: u32 = 90;
 const MACHINES_MAX: usize = 16;
 const DEFAULT_PROFILE: &str = include_str!("default_profile.toml");
 
@@ -31,6 +36,7 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
     if redis_nodes.is_some_and(|count| !(1..=nodes).contains(&count.into())) {
         return Err(PackError::Invalid(format!("redis.nodes must be from 1 to {nodes}")));
     }
+    check_phases(&file)?;
     placeholders::check(&file)?;
 
     let mut gatherer = Gatherer::new(base, &file.library_path);
@@ -64,10 +70,41 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
         redis: file.redis,
         damaged_disks: file.damaged_disks,
         warm_up: file.warm_up,
+        setup_complete: file.setup_complete,
+        ready_within: file.ready_within,
+        recover_within: file.recover_within,
         finish_upgrades: file.finish_upgrades,
         trial: Trial::default(),
     };
     Ok(Bundle { description, blobs: gatherer.blobs })
+}
+
+fn check_phases(file: &SystemFile) -> Result<(), PackError> {
+    const LONGEST: Span = Span::secs(86_400);
+    let is_never_printed = |text: &String| text.is_empty() || text.contains('\n');
+    let problem = if file.node.iter().any(|node| node.sets_up) {
+        "only a [[client]] can have `sets_up`, since a node that exits is started again"
+    } else if file.node.iter().chain(&file.client).flat_map(|it| &it.ready).any(is_never_printed) {
+        "`ready` must be some text within one line that the program prints"
+    } else if file.warm_up.max(file.ready_within).max(file.recover_within) > LONGEST {
+        "`warm_up`, `ready_within` and `recover_within` can be a day at most"
+    } else {
+        return Ok(());
+    };
+    Err(PackError::invalid(problem))
+}
+
+/// Makes most runs wait for the first success, if the trial run found the start slow and nothing
+/// says when the system is ready.
+pub fn wait_for_a_slow_start(description: &mut Description) {
+    if description.trial.first_success > Some(QUICK_START)
+        && stated_conditions(description).is_empty()
+    {
+        let rule = format!("{{ range = 1, percent = {WAITING_PERCENT} }}");
+        let mut profile = table(&format!("settings.{WAIT_FOR_SERVICE} = {rule}"));
+        overlay(&mut profile, table(&description.profile));
+        description.profile = profile.to_string();
+    }
 }
 
 fn machine(
@@ -117,6 +154,9 @@ fn machine(
         directory,
         files,
         text_files,
+        may_fail: group.may_fail,
+        ready: group.ready.as_ref().map(fill),
+        sets_up: group.sets_up,
     })
 }
 
@@ -171,9 +211,16 @@ fn system_files(machines: usize) -> [(&'static str, String); 5] {
     ]
 }
 
+fn table(text: &str) -> Table {
+    text.parse().expect("our own profiles are TOML")
+}
+
 fn profile(file: &SystemFile, has_upgrades: bool) -> String {
-    let table = |text: &str| text.parse::<Table>().expect("our own profiles are TOML");
     let mut profile = table(DEFAULT_PROFILE);
+    if file.profile.get("settings").is_some_and(|it| it.get("tears_leave_garbage").is_some()) {
+        // That setting describes a tear within a sector, and would otherwise have no effect.
+        overlay(&mut profile, table("settings.tear_bytes = 1"));
+    }
     if file.redis.is_none() {
         // Client programs make their own load.
         overlay(&mut profile, table(NO_LOAD));

@@ -1,6 +1,7 @@
 //! The user's TOML file, as `docs/reprise/executables.md` describes it.
 
 use crate::description::RedisClients;
+use reprise_host::Span;
 use serde::Deserialize;
 use std::collections::BTreeMap;
 
@@ -32,7 +33,12 @@ pub struct SystemFile {
     #[serde(default)]
     pub finish_upgrades: bool,
     #[serde(default)]
-    pub warm_up: reprise_host::Span,
+    pub warm_up: Span,
+    pub setup_complete: Option<bool>,
+    #[serde(default = "two_minutes")]
+    pub ready_within: Span,
+    #[serde(default = "four_minutes")]
+    pub recover_within: Span,
     #[serde(default)]
     pub settings: BTreeMap<String, VariedSetting>,
     /// Words that stand in braces for the program's own purposes.
@@ -83,6 +89,24 @@ pub struct Group {
     /// Libraries that the program loads with `dlopen`, which its headers do not name.
     #[serde(default)]
     pub libraries: Vec<String>,
+    // Lets a program that leaves retrying to its supervisor pass. Off because it also hides a check
+    // that fails by an exit or an exception. Turn it on for a command that fails until the servers
+    // are up. See journal/exits-and-exceptions.md.
+    #[serde(default)]
+    pub may_fail: bool,
+    /// Text that it prints once it is ready.
+    pub ready: Option<String>,
+    /// Whether it is a command that must succeed before any fault.
+    #[serde(default)]
+    pub sets_up: bool,
+}
+
+fn two_minutes() -> Span {
+    Span::secs(120)
+}
+
+fn four_minutes() -> Span {
+    Span::secs(240)
 }
 
 fn one() -> u8 {

@@ -82,6 +82,7 @@ pub fn pack(file: &Path, output: &Path, cache: &Path) -> Result<(), PackError> {
             serde_json::from_slice(&printed).map_err(PackError::invalid)?
         }
     };
+    describe::wait_for_a_slow_start(&mut bundle.description);
     write_executable(output, &bundle.added_to(&runtime))
 }
 

@@ -3,13 +3,14 @@
 //! If it fails, the TOML file is most likely wrong, and one clear error serves the user better than
 //! a hunt in which every seed fails. It also lists the build's probes, since an Antithesis SDK
 //! declares all its assertions when the program starts, and the machines that print a history.
+//! And it shows how to tell when the system is ready.
 
 use super::PackError;
-use crate::checks::assertions::Assertion;
+use crate::checks::assertions::{Assertion, completes_setup};
 use crate::checks::liveness;
 use crate::description::Trial;
 use crate::system::Programs;
-use reprise::{NodeId, Profile, Span};
+use reprise::Profile;
 use reprise_plan::{Outcome, PlanError, Seed, Violation};
 
 use std::sync::Mutex;
@@ -20,28 +21,21 @@ pub const COMMAND: &str = "trial";
 /// `None` except during a trial, so that an ordinary run leaves this as it found it.
 static SEEN: Mutex<Option<Trial>> = Mutex::new(None);
 
-/// Notes the probe that a line from an SDK declares, if this is a trial.
-pub fn note_assertion(line: &str) {
-    if let Some(Trial { probes, .. }) =
-        &mut *SEEN.lock().expect("only one thread runs the simulation")
-    {
-        let assertion = Assertion::parse(line).ok().filter(Assertion::is_probe);
-        probes.extend(assertion.map(|it| (it.message, (it.location.file, it.location.begin_line))));
-    }
+/// Notes or looks up what has been seen, if this is a trial.
+pub fn note<T>(note: impl FnOnce(&mut Trial) -> T) -> Option<T> {
+    SEEN.lock().expect("only one thread runs the simulation").as_mut().map(note)
 }
 
-/// Notes that a machine has printed a line of a history, if this is a trial.
-pub fn note_history(machine: NodeId, now: Span) {
-    if let Some(trial) = &mut *SEEN.lock().expect("only one thread runs the simulation") {
-        trial.first_calls.entry(machine.0).or_insert(now);
-    }
-}
-
-/// Notes what the check of liveness saw, if this is a trial.
-pub fn note_liveness(note: impl FnOnce(&mut Trial)) {
-    if let Some(trial) = &mut *SEEN.lock().expect("only one thread runs the simulation") {
-        note(trial);
-    }
+/// Notes what a line from an SDK declares, if this is a trial.
+pub fn note_sdk_line(line: &str) {
+    note(|trial| {
+        let probe = Assertion::parse(line).ok().filter(Assertion::is_probe);
+        trial
+            .probes
+            .extend(probe.map(|it| (it.message, (it.location.file, it.location.begin_line))));
+        trial.uses_sdk = true;
+        trial.completed_setup |= completes_setup(line);
+    });
 }
 
 pub fn run_and_print() -> Result<(), PackError> {

@@ -171,6 +171,11 @@ impl RegisterClients {
         self.last_audited.filter(|_| !self.unread.is_empty())
     }
 
+    /// Whether any operation has succeeded.
+    pub fn has_success(&self) -> bool {
+        self.answered > 0
+    }
+
     /// Adds `ops_ok`, `writes_acked` and `ops_unanswered`.
     pub fn stats(&self, stats: &mut BTreeMap<String, u64>) {
         stats.insert("ops_ok".into(), self.answered);

@@ -1,0 +1,106 @@
+//! Clients that exit with an error, and exceptions that nothing catches.
+
+use crate::workdir::{Workdir, text};
+use crate::{compile_source, run};
+use serde_json::{Value, json};
+use std::process::Command;
+
+const PYTHON: &str = "/usr/bin/python3";
+
+/// Prints its first argument, and then exits with its second, if it has one. With `SYNC` set, it
+/// first waits for a sync to fail.
+const SAY: &str = r#"
+    #include <fcntl.h>
+    #include <stdio.h>
+    #include <stdlib.h>
+    #include <unistd.h>
+    int main(int count, char **arguments) {
+        for (int file = creat("log", 0600); getenv("SYNC") && write(file, "x", 1) && !fsync(file);) usleep(50000);
+        if (getenv("SYNC") || open("said", O_CREAT | O_EXCL, 0600) >= 0) {
+            fprintf(stderr, "%s\n", arguments[1]);
+            if (count > 2) return atoi(arguments[2]);
+        }
+        for (;; sleep(1)) dprintf(1, "history: 1 read k\nhistory: 1 ok nil\n");
+    }"#;
+
+const JAVA: &str = "Exception in thread \"pool 1\" java.lang.IllegalStateException: 7 < 9\n\
+                    \tat java.base/java.util.Objects.check(Objects.java:1)\n\tat Bank.audit(Bank.java:12)";
+const NODE: &str = "/app.js:2\n  throw new TypeError(n);\n  ^\n\nTypeError: 7\n    \
+                    at audit (/app.js:2:9)\n    at node:internal/timers:581:17\n\nNode.js v20.19.2";
+
+fn machine(kind: &str, program: &str, arguments: &[&str]) -> String {
+    format!("[[{kind}]]\nprogram = \"{program}\"\nargs = {}\n", json!(arguments))
+}
+
+fn system(machines: &str, faults: &str) -> Workdir {
+    let workdir = Workdir::new();
+    compile_source(&workdir, SAY, &["-w", "-o", "say"]);
+    let profile = "duration = \"2s\"\ncalm = \"8s\"\nfaults.sync_failure.every = \"200ms\"";
+    workdir.write(
+        "reprise.toml",
+        &format!("{machines}\n[profile]\n{profile}\nonly_faults = [{faults}]"),
+    );
+    workdir
+}
+
+#[track_caller]
+fn violation(machines: &str, status: i32) -> Value {
+    run(&system(machines, ""), status, "replay 1")["violation"].clone()
+}
+
+#[test]
+fn a_client_that_exits_with_an_error_is_a_finding_unless_it_may() {
+    let node = machine("node", "./say", &["up"]);
+    let machines = node.clone() + &machine("client", "./say", &["7 was given twice", "3"]);
+    let found = violation(&machines, 1);
+    assert_eq!(found["property"], "client_exit");
+    assert_eq!(found["symptom"], "status 3 was given twice");
+    violation(&(machines + "may_fail = true"), 0);
+
+    let shell = |script| node.clone() + &machine("client", "/bin/sh", &["-ec", script]);
+    assert_eq!(violation(&shell("(test 1 = 2); exit 0"), 1)["symptom"], "status 1");
+    // What a child's status means is for its parent to say.
+    violation(&shell("(test 1 = 2) || exit 0"), 0);
+}
+
+#[test]
+fn a_node_may_exit_on_purpose_or_log_a_stack_but_may_not_leave_an_exception_uncaught() {
+    let node = |arguments: &[&str]| machine("node", "./say", arguments);
+    violation(&node(&["the lease is lost", "1"]), 0);
+    violation(&node(&[JAVA.split_once("\" ").unwrap().1, "1"]), 0);
+    let symptom = |arguments: &[&str]| violation(&node(arguments), 1)["symptom"].clone();
+    assert_eq!(symptom(&[JAVA]), "java.lang.IllegalStateException at Bank.audit(Bank.java:12)");
+    assert_eq!(symptom(&[NODE, "1"]), "TypeError at audit (/app.js:2:9)");
+}
+
+#[test]
+fn an_uncaught_exception_is_a_sound_answer_to_a_disk_that_fails() {
+    let node = machine("node", "./say", &[NODE, "1"]) + "env.SYNC = \"yes\"";
+    let replay = run(&system(&node, "\"sync_failure\""), 0, "replay 1");
+    assert_ne!(replay["stats"]["exits"], 0);
+}
+
+#[test]
+fn pythons_uncaught_exceptions_are_told_from_those_that_it_logs() {
+    let asked = Command::new(PYTHON)
+        .args(["-c", "import os; print(os.path.dirname(os.__file__))"])
+        .output();
+    let library = String::from_utf8(asked.unwrap().stdout).unwrap();
+    let machines = format!(
+        "read_only = {{ {0:?} = {0:?}, \"/exits.py\" = \"exits.py\" }}\n\
+         settings.way = {{ default = 0, range = [0, 9], percent = 0 }}\n{1}",
+        library.trim(),
+        machine("node", PYTHON, &["-S", "/exits.py", "{way}"])
+    );
+    let (workdir, source) = (system(&machines, ""), include_str!("exits.py"));
+    workdir.write("exits.py", source);
+    let build = run(&workdir, 0, "build");
+    let line = source.lines().position(|line| line.contains("raise KeyError")).unwrap() + 1;
+    for (way, status) in [0, 1, 1, 1, 1, 1, 1, 1].into_iter().enumerate() {
+        workdir.write("way.toml", &format!("settings.way = {way}"));
+        let words = format!("replay 1 --profile way.toml --build {}", text(&build["build_id"]));
+        let symptom = workdir.json(status, &words)["violation"]["symptom"].clone();
+        let expected = (status == 1).then(|| format!("KeyError at /exits.py:{line}"));
+        assert_eq!(symptom, json!(expected), "way {way}");
+    }
+}

@@ -1,0 +1,144 @@
+//! Reads what a language's runtime prints about an exception that nothing caught.
+//!
+//! Programs also log the exceptions that they do catch, with the same stack traces. So a trace
+//! alone means nothing: only the runtime's own words around it count.
+
+const TRACEBACK: &str = "Traceback (most recent call last):";
+
+/// The starts of lines that runtimes print only for an uncaught exception.
+const BANNERS: [&str; 5] = [
+    // Java's for any thread, and Python's for any but the main one.
+    "Exception in thread ",
+    "Exception ignored in thread started by",
+    // .NET's, Deno's and PHP's.
+    "Unhandled exception. ",
+    "error: Uncaught ",
+    "PHP Fatal error:  Uncaught ",
+];
+
+/// The ends of such lines: Python's for a task, which may have a logger's prefix, and Ruby's.
+const BANNER_ENDS: [&str; 3] = [
+    "Task exception was never retrieved",
+    "Unhandled exception in client_connected_cb",
+    "terminated with exception (report_on_exception is true):",
+];
+
+/// If the last of these lines shows that an exception was not caught, where its report begins.
+pub fn uncaught(lines: &[String]) -> Option<usize> {
+    let (line, earlier) = lines.split_last()?;
+    if BANNERS.iter().any(|it| line.starts_with(it))
+        || BANNER_ENDS.iter().any(|it| line.ends_with(it))
+    {
+        return Some(earlier.len());
+    }
+    // Python's `multiprocessing` names the child that has died.
+    let names_child = |it: &String| it.starts_with("Process ") && it.ends_with(':');
+    if line == TRACEBACK
+        && earlier.last().is_some_and(|it| names_child(it) && it.split(' ').count() == 2)
+    {
+        return Some(earlier.len() - 1);
+    }
+    // Node marks the place in the source first, and signs with its version last.
+    let version = line.strip_prefix("Node.js v")?;
+    let marks_place = |it: &String| it.trim().chars().all(|it| it == '^');
+    earlier.iter().rposition(marks_place).map(|it| it + 1).filter(|_| !version.contains(' '))
+}
+
+/// As [`uncaught`], for the last words of a process that has exited with status 1. That is what
+/// Python does after a program's own `sys.excepthook` has logged the exception, and what Ruby does.
+pub fn fatal(lines: &[String]) -> Option<usize> {
+    let last = lines.iter().rposition(|it| !it.starts_with([' ', '\t']))?;
+    if ruby(&lines[last]).is_some() {
+        return Some(last);
+    }
+    let start = lines[..last].iter().rposition(|it| !it.starts_with(' '))?;
+    // The traceback of a caught exception begins at the function that caught it.
+    let is_whole =
+        ["in <module>", "in _run_module_as_main"].map(|it| lines[start + 1].ends_with(it));
+    (lines[start].ends_with(TRACEBACK) && is_whole.contains(&true)).then_some(start)
+}
+
+/// An exception, as its report describes it.
+#[derive(Debug, PartialEq)]
+pub struct Exception {
+    /// Its type and where it was thrown, which are the same in every run.
+    pub symptom: String,
+    /// The line with its type and message.
+    pub message: String,
+}
+
+pub fn describe(report: &[String]) -> Option<Exception> {
+    python(report)
+        .or_else(|| java_or_node(report))
+        .or_else(|| report.iter().find_map(|it| ruby(it)))
+}
+
+fn exception(message: &str, place: &str) -> Exception {
+    let kind = message.split([':', ' ']).next().unwrap_or_default();
+    Exception { symptom: format!("{kind} at {place}"), message: message.into() }
+}
+
+/// Of a chain of exceptions, the last is the one that was not caught.
+fn python(report: &[String]) -> Option<Exception> {
+    let start = report.iter().rposition(|it| it.ends_with(TRACEBACK))?;
+    // The members of an exception group have a margin.
+    let lines =
+        report[start + 1..].iter().map(|it| it.trim_start().strip_prefix("| ").unwrap_or(it));
+    let frames = lines.clone().take_while(|it| it.starts_with(' '));
+    let frames = frames.filter_map(|it| it.strip_prefix("  File \"")?.split_once("\", line "));
+    let (file, line) = frames.last()?;
+    let place = format!("{file}:{}", line.split(',').next()?);
+    Some(exception(lines.clone().find(|it| !it.starts_with(' '))?, &place))
+}
+
+fn java_or_node(report: &[String]) -> Option<Exception> {
+    let mut frames = report.iter().filter_map(|it| it.trim_start().strip_prefix("at "));
+    let is_own = |it: &&str| !it.starts_with("java.") && !it.contains("node:");
+    let frame = frames.clone().find(is_own).or(frames.next())?;
+    let first = report.first()?;
+    let after_thread = first.strip_prefix(BANNERS[0]).and_then(|it| Some(it.split_once("\" ")?.1));
+    let message = after_thread.or(BANNERS.iter().find_map(|it| first.strip_prefix(it)));
+    Some(exception(message.unwrap_or(first), frame.trim_end_matches(" {")))
+}
+
+/// Ruby prints `FILE:LINE:in 'METHOD': MESSAGE (TYPE)`.
+fn ruby(line: &str) -> Option<Exception> {
+    let (place, _) = line.split_once(":in ").filter(|(place, _)| !place.contains(' '))?;
+    let (_, kind) = line.strip_suffix(')')?.rsplit_once(" (")?;
+    Some(Exception { symptom: format!("{kind} at {place}"), message: line.into() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn lines(text: &str) -> Vec<String> {
+        text.lines().map(String::from).collect()
+    }
+
+    #[test]
+    fn a_chain_or_a_group_of_exceptions_is_named_by_its_last() {
+        let chain = "Traceback (most recent call last):\n  File \"a.py\", line 2, in <module>\n\
+                     OSError: gone\nDuring handling of the above exception, another exception occurred:\n\
+                     Traceback (most recent call last):\n  File \"a.py\", line 4, in <module>\n    f()\n  \
+                     File \"b.py\", line 9, in f\nKeyError: 7";
+        let group = "  + Exception Group Traceback (most recent call last):\n  \
+                     | ExceptionGroup: 1 sub-exception\n    | Traceback (most recent call last):\n    \
+                     |   File \"b.py\", line 9, in f\n    | KeyError: 7\n    +-----";
+        for report in [chain, group] {
+            assert_eq!(describe(&lines(report)), Some(exception("KeyError: 7", "b.py:9")));
+        }
+    }
+
+    #[test]
+    fn last_words_are_an_uncaught_exception_only_if_it_left_every_function() {
+        let from = |it| format!("{TRACEBACK}\n  File \"a.py\", line 2, in {it}\nOSError: in use");
+        assert_eq!(fatal(&lines(&from("<module>"))), Some(0));
+        assert_eq!(fatal(&lines(&from("main"))), None);
+        assert_eq!(fatal(&lines(&(from("<module>") + "\ngiving up"))), None);
+        let ruby = lines("ready\na.rb:3:in `run': no key 7 (KeyError)\n\tfrom a.rb:5:in `<main>'");
+        assert_eq!(fatal(&ruby), Some(1));
+        assert_eq!(describe(&ruby).unwrap().symptom, "KeyError at a.rb:3");
+        assert_eq!(uncaught(&lines("starting\nNode.js v20.1.0")), None);
+    }
+}
