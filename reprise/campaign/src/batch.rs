@@ -26,7 +26,7 @@ pub struct Batch {
     pub examples: BTreeMap<FailureType, Example>,
     /// What came of shrinking seeds of this batch or of earlier ones.
     pub analyses: Vec<Analysis>,
-    /// What became of other builds' findings.
+    /// What became of earlier findings.
     pub rechecks: Vec<Recheck>,
     /// What all this did and cost.
     pub tally: Tally,

@@ -134,7 +134,7 @@ pub struct Goal {
     pub first: bool,
     /// Shrink a failure of each finding.
     pub shrink: bool,
-    /// Also run the plans of other builds' findings, to learn which are gone.
+    /// Begin with the plans of earlier findings.
     pub recheck: bool,
 }
 

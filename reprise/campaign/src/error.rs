@@ -19,10 +19,10 @@ pub enum Error {
     Database(rusqlite::Error),
     /// Another process has kept the database locked.
     #[error(
-        "another process keeps the state directory locked; if it is paused, continue or end it, or \
-         else use another --state"
+        "{0} keeps the state directory locked; if it is paused, continue or end it, or else use \
+         another --state"
     )]
-    Locked,
+    Locked(String),
     /// The database has another layout.
     #[error("{0} has layout {1}, from another version of reprise; use another --state")]
     Layout(PathBuf, u32),

@@ -4,7 +4,7 @@
 use crate::{CampaignId, Profile};
 use reprise_driver::runner::{BuildId, RunHash};
 use reprise_driver::triage::{FailureType, FindingId, Variations};
-use reprise_plan::{Failure, Plan, Seed};
+use reprise_plan::{Failure, Plan, Seed, Span};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::path::PathBuf;
@@ -49,21 +49,22 @@ pub struct Finding {
 }
 
 impl Finding {
-    /// The symptom under which a farm of an earlier version put all those beyond its limit.
-    pub const MANY_SYMPTOMS: &str = "too many ways of failing to tell apart";
-
     /// Whether this is its name, or was.
     pub fn is_called(&self, id: &FindingId) -> bool {
         self.id == *id || self.aliases.contains(id)
     }
 
-    /// Itself, with the plan of the first of its `earlier` occurrences that was shrunk, unless it
-    /// was.
-    pub fn with_shrunk_plan(self, mut earlier: impl Iterator<Item = Finding>) -> Finding {
-        match earlier.find(|earlier| earlier.shrunk && !self.shrunk) {
-            Some(earlier) => Finding { seeds: self.seeds, sample: self.sample, ..earlier },
-            None => self,
-        }
+    /// Stands in for a seed's plan until a farm's worker has supplied that, or for good if none can.
+    pub fn missing_plan(seed: Seed) -> Plan {
+        let plan = serde_json::json!({
+            "note": format!("No worker has given the plan of seed {seed}, so this one is empty."),
+            "luck": seed, "calm_at": Span::secs(1), "calm_for": Span::secs(1), "faults": [],
+            "workload": {
+                "clients": 0, "mix": {}, "keys": 1, "key_skew": 1, "value_bytes_min": 1,
+                "value_bytes_max": 1, "rate": 1,
+            },
+        });
+        serde_json::from_value(plan).expect("it has every field")
     }
 }
 
@@ -75,7 +76,13 @@ pub enum Label {
     New,
     /// It was seen on this build before, or a recheck shows that its bug is still there.
     Known,
-    /// It was seen on another build. On this one its bug is absent, and all its failures pass.
+    /// Its plans do not show it on this build. It stays open until `verify` closes it.
+    NotReproduced,
+    /// Its plans fail, but only outside the campaign's profile.
+    OutsideProfile,
+    /// A farm's workers could not run its plans.
+    NotRun,
+    /// `verify` has found it fixed, and no run has shown it since.
     Gone,
 }
 
@@ -84,6 +91,9 @@ impl fmt::Display for Label {
         f.pad(match self {
             Label::New => "new",
             Label::Known => "known",
+            Label::NotReproduced => "not reproduced",
+            Label::OutsideProfile => "outside the profile",
+            Label::NotRun => "not run",
             Label::Gone => "gone",
         })
     }

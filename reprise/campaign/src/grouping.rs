@@ -5,14 +5,13 @@
 //! 2. A finding is known, and keeps its name, if this very build has shown its symptom before, or
 //!    if a [`Recheck`] finds the earlier finding's bug in this build. Otherwise it is new.
 
-use crate::{
-    Batch, EarlierFinding, Example, Finding, Goal, IgnoredFinding, Label, Presence, Recheck,
-};
+use crate::{Batch, EarlierFinding, Example, Finding, Goal, Label, Recheck};
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::{
     FailureFeatures, FailureType, FindingId, ShrunkFailure, varied_sample,
 };
 use reprise_plan::{FailureKind, Plan, Seed};
+use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -57,6 +56,8 @@ struct Symptom {
     example: Example,
     /// Empty if the symptom was seen only by a recheck.
     failures: BTreeMap<Seed, Option<FailureFeatures>>,
+    /// What an earlier campaign shrank, if that is the example.
+    shrunk: Option<Box<ShrunkFailure>>,
 }
 
 enum Attempt {
@@ -90,7 +91,7 @@ impl Grouping {
             if self.symptoms.get(&failure_type).is_none_or(|symptom| symptom.failures.is_empty()) {
                 notices.push(Notice::Failing(Box::new(example.clone())));
                 self.plans.remove(&example.seed);
-                self.symptoms.insert(failure_type, Symptom { example, failures: BTreeMap::new() });
+                self.symptoms.insert(failure_type, Symptom::new(example, None));
             }
         }
         for (seed, signature) in failures {
@@ -121,11 +122,9 @@ impl Grouping {
         let remaining = self.rechecks.values().flat_map(|recheck| &recheck.remaining);
         for remaining in remaining.filter(|it| self.goal.selects(&it.failure)) {
             let failure_type = FailureType::of(&remaining.failure);
-            let Some(plan) =
-                remaining.plan.as_ref().filter(|_| !self.symptoms.contains_key(&failure_type))
-            else {
+            if self.symptoms.contains_key(&failure_type) || self.goal.ignores(&failure_type) {
                 continue;
-            };
+            }
             // A seed that fails in one way here cannot also stand for another.
             let mut seed = remaining.seed;
             while self.symptoms.values().any(|it| it.seeds().next() == Some(seed) || it.has(seed)) {
@@ -133,8 +132,8 @@ impl Grouping {
             }
             let example =
                 Example { seed, failure: remaining.failure.clone(), replayed: true, hash: None };
-            self.symptoms.insert(failure_type, Symptom { example, failures: BTreeMap::new() });
-            self.plans.insert(seed, plan.clone());
+            self.symptoms.insert(failure_type, Symptom::new(example, remaining.shrunk.clone()));
+            self.plans.insert(seed, remaining.plan.clone());
             self.changed = true;
         }
     }
@@ -154,10 +153,10 @@ impl Grouping {
         }
         let mut waiting: Vec<_> = (self.symptoms.iter())
             .filter(|(failure_type, _)| failure_type.kind != FailureKind::Nondeterminism)
-            .filter(|(failure_type, _)| !self.goal.first || self.is_looked_for(failure_type))
+            .filter(|(failure_type, _)| !self.goal.first || self.goal.looks_for(failure_type))
             .filter(|(_, symptom)| self.needs_shrinking(symptom))
             .collect();
-        waiting.sort_by_key(|(failure_type, _)| self.is_ignored(failure_type));
+        waiting.sort_by_key(|(failure_type, _)| self.goal.ignores(failure_type));
         let (seed, plan) = waiting.into_iter().find_map(|(_, symptom)| {
             let seed = symptom.seeds().find(|seed| !self.attempts.contains_key(seed))?;
             Some((seed, symptom.failures.is_empty().then(|| self.plans[&seed].clone())))
@@ -173,7 +172,9 @@ impl Grouping {
 
     fn needs_shrinking(&self, symptom: &Symptom) -> bool {
         let attempts = self.attempts_that_count(symptom);
-        attempts.len() < ATTEMPTS_MAX && attempts.iter().all(|(_, it)| it.has_fallen_short())
+        symptom.shrunk.is_none()
+            && attempts.len() < ATTEMPTS_MAX
+            && attempts.iter().all(|(_, it)| it.has_fallen_short())
     }
 
     /// With `lowest_only`, the attempts that a hunt with a single job would have made.
@@ -203,24 +204,9 @@ impl Grouping {
         seeds.into_iter().filter_map(|seed| Some((seed, self.attempts.get(&seed)?)))
     }
 
-    /// A symptom is no longer ignored once the bug that was known to cause it has gone.
-    fn is_ignored(&self, failure_type: &FailureType) -> bool {
-        let stands = |it: &IgnoredFinding| self.presence(&it.id) != Presence::Absent;
-        self.goal.ignore.iter().any(|it| it.matches(failure_type) && stands(it))
-            || self.goal.profile_ignores(failure_type)
-    }
-
-    fn is_looked_for(&self, failure_type: &FailureType) -> bool {
-        failure_type.kind.is_bug() && !self.is_ignored(failure_type)
-    }
-
-    fn presence(&self, id: &FindingId) -> Presence {
-        self.rechecks.get(id).map_or(Presence::Unknown, |recheck| recheck.presence)
-    }
-
     /// Whether the campaign has shown a bug that is not ignored.
     pub fn has_found_any(&self) -> bool {
-        self.symptoms.keys().any(|failure_type| self.is_looked_for(failure_type))
+        self.symptoms.keys().any(|failure_type| self.goal.looks_for(failure_type))
     }
 
     /// Whether anything that bears on the findings has come since they were last asked for.
@@ -246,7 +232,7 @@ impl Grouping {
             findings.push((self.finding(failure_type, symptom, &mut taken), seeds));
         }
         findings.sort_by_key(|(it, _)| {
-            (it.ignored, !it.failure.kind.is_bug(), !it.shrunk, std::cmp::Reverse(it.seeds))
+            (it.ignored, !it.failure.kind.is_bug(), it.seeds == 0, !it.shrunk, Reverse(it.seeds))
         });
         Ok(findings)
     }
@@ -265,7 +251,7 @@ impl Grouping {
             id,
             aliases,
             label,
-            ignored: self.is_ignored(failure_type),
+            ignored: self.goal.ignores(failure_type),
             failure_type: failure_type.clone(),
             seeds: symptom.failures.len() as u64,
             sample: varied_sample(
@@ -286,7 +272,8 @@ impl Grouping {
         };
         // Any other attempt will do while the lowest seed is still being shrunk.
         let best = best_of(self.attempts_that_count(symptom))
-            .or_else(|| best_of(self.attempts_at(symptom)));
+            .or_else(|| best_of(self.attempts_at(symptom)))
+            .or_else(|| Some((seed, symptom.shrunk.as_deref()?, replayed)));
         let Some((example_seed, shrunk, replayed)) = best else { return unshrunk };
         let ShrunkFailure { plan, failure, variations, faults_before, minimal } = shrunk.clone();
         Finding {
@@ -316,21 +303,18 @@ impl Grouping {
         let own = FindingId::candidates(failure_type, &self.build)
             .find(|id| !is_anothers(id) && !taken.contains(id))
             .expect("names do not run out");
+        let reproduced_as = |id| self.rechecks.get(id).and_then(|it| it.reproduced_as.as_ref());
         // A panic with no site covers several failure types, and only one can have its name.
-        let has_recurred_as_another = |earlier: &EarlierFinding| {
-            let recheck = self.rechecks.get(&earlier.id);
-            let failure = recheck.and_then(|it| it.own_failure(&earlier.failure_type));
-            failure.is_some_and(|it| FailureType::of(it) != *failure_type)
-        };
-        let recognised = self.earlier.iter().filter(|it| {
-            it.failure_type.covers(failure_type)
-                && !taken.contains(&it.id)
-                && !has_recurred_as_another(it)
-                && (it.build_id == self.build || self.presence(&it.id) == Presence::Present)
+        let earlier = self.earlier.iter().filter(|it| match reproduced_as(&it.id) {
+            Some(reproduced) => reproduced == failure_type,
+            None => it.build_id == self.build && it.failure_type.covers(failure_type),
         });
+        // A farm knows a state directory's finding only by its recheck.
+        let submitted = self.rechecks.keys().filter(|id| reproduced_as(id) == Some(failure_type));
+        let recognised = earlier.map(|it| &it.id).chain(submitted).filter(|id| !taken.contains(id));
         let label = if recognised.clone().next().is_some() { Label::Known } else { Label::New };
         let mut seen = BTreeSet::new();
-        let mut names = recognised.map(|it| &it.id).chain([&own]).filter(|&id| seen.insert(id));
+        let mut names = recognised.chain([&own]).filter(|&id| seen.insert(id));
         let id = names.next().expect("it has its own").clone();
         let aliases = names.cloned().collect();
         taken.extend([id.clone(), own]);
@@ -363,6 +347,10 @@ impl Attempt {
 }
 
 impl Symptom {
+    fn new(example: Example, shrunk: Option<Box<ShrunkFailure>>) -> Symptom {
+        Symptom { example, failures: BTreeMap::new(), shrunk }
+    }
+
     fn has(&self, seed: Seed) -> bool {
         self.failures.contains_key(&seed)
     }

@@ -32,7 +32,7 @@ pub use grouping::{Grouping, Notice};
 pub use hunt::{Progress, Resources, hunt, list_failures};
 pub use lock::Lock;
 pub use range::{RangeError, SeedRange};
-pub use recheck::{Presence, Recheck, RecheckTask, Remaining};
+pub use recheck::{Recheck, RecheckTask, Remaining};
 pub use report::{Coverage, HitCount, Report, Stat};
 pub use state::{Import, Origin, State, between_saves};
 pub use tally::{Count, GuidedTotals, Tally, Totals};

@@ -25,7 +25,7 @@ pub struct Report {
     /// The same, as they are listed. A seed that showed several ignored symptoms is in `findings` under
     /// the first, and here under each.
     pub listed: Vec<StoredFinding>,
-    /// What became of other builds' findings.
+    /// What became of earlier findings.
     pub rechecks: Vec<Recheck>,
     /// Those that this state directory knows, each with its last occurrence before this campaign.
     pub earlier: Vec<(Recheck, StoredFinding)>,

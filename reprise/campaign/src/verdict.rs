@@ -1,12 +1,12 @@
 //! What a campaign concludes. A hunt's exit status, summary and JUnit report all come from here,
 //! whether it ran on this machine or on a farm.
 //!
-//! A campaign passes only if it did what it was asked and saw no failure that counts.
+//! A campaign passes only if it did what it was asked and saw no failure that counts. Only its own
+//! runs decide that, and those include the rechecks with which it began.
 
 use crate::numbers::{counted, grouped};
-use crate::{CampaignStatus, Finding, Presence, Profile, Report, Totals};
-use reprise_driver::triage::{FailureType, FindingId};
-use reprise_plan::Failure;
+use crate::{CampaignStatus, Profile, Report, Totals};
+use reprise_driver::triage::FindingId;
 
 /// A campaign passes only if at least one run in so many came to its final checks.
 const RUNS_PER_WHOLE_RUN_MAX: u64 = 10;
@@ -40,9 +40,8 @@ impl Report {
     /// What the campaign concludes so far.
     pub fn verdict(&self) -> Verdict {
         let findings = self.findings.iter().map(|stored| &stored.finding);
-        let listed = findings.clone().filter(|it| !it.ignored).map(|it| &it.failure);
-        let reproduced = self.reproduced().into_iter().map(|(_, failure)| failure);
-        let failures: Vec<_> = listed.chain(reproduced).collect();
+        let failures =
+            Vec::from_iter(findings.clone().filter(|it| !it.ignored).map(|it| &it.failure));
         // Findings lag behind failures in a campaign that is running or was killed.
         let is_lagging = self.totals.seeds_failed > findings.map(|it| it.seeds).sum();
         let may_be_harmless = !Profile::reporting(&self.campaign.goal.profile).ignore.is_empty()
@@ -56,34 +55,6 @@ impl Report {
         }
     }
 
-    /// The failures that count and that only a recheck has shown, each with the earlier finding that
-    /// was being rechecked. They are in none of the campaign's own findings.
-    pub fn reproduced(&self) -> Vec<(&FindingId, &Failure)> {
-        // An earlier version's recheck did not keep the failure that showed the bug to be present.
-        let present = (self.earlier.iter()).filter(|(it, stored)| {
-            it.presence == Presence::Present
-                && it.own_failure(&stored.finding.failure_type).is_none()
-        });
-        let present = present.map(|(recheck, stored)| (&recheck.id, &stored.finding.failure));
-        let remaining = (self.rechecks.iter())
-            .flat_map(|recheck| recheck.remaining.iter().map(|it| (&recheck.id, &it.failure)));
-        let goal = &self.campaign.goal;
-        let mut seen =
-            Vec::from_iter(self.findings.iter().map(|it| it.finding.failure_type.clone()));
-        let mut reproduced = Vec::new();
-        for (id, failure) in present.chain(remaining) {
-            let failure_type = FailureType::of(failure);
-            if goal.selects(failure)
-                && !goal.ignores(&failure_type)
-                && !seen.contains(&failure_type)
-            {
-                seen.push(failure_type);
-                reproduced.push((id, failure));
-            }
-        }
-        reproduced
-    }
-
     /// How the campaign has fallen short of its goal, if it has. A farm's word that it has finished
     /// is not enough.
     pub fn shortfall(&self) -> Option<String> {
@@ -91,8 +62,6 @@ impl Report {
         let done = if goal.checks_seeds() { totals.seeds_checked } else { totals.guided.seeds };
         let has_limit = goal.budget.is_some() || goal.time_limit.is_some();
         let has_found = self.findings.iter().any(|it| goal.looks_for(&it.finding.failure_type));
-        let mut symptoms = self.findings.iter().map(|it| &it.finding.failure_type.symptom);
-        let is_list_cut = symptoms.any(|symptom| symptom == Finding::MANY_SYMPTOMS);
         Some(match self.status {
             CampaignStatus::Running => "is still running".into(),
             CampaignStatus::Stopped if totals.guided.has_too_many_failures() => {
@@ -101,11 +70,6 @@ impl Report {
             CampaignStatus::Stopped => {
                 let why = self.origin.as_ref().and_then(|origin| origin.why_stopped.clone());
                 why.unwrap_or_else(|| "was stopped early".into())
-            }
-            CampaignStatus::Finished if is_list_cut => {
-                "has more symptoms than a farm tells apart, so its list of findings is not \
-                 complete; a local hunt of the same seeds lists them all"
-                    .into()
             }
             CampaignStatus::Finished if goal.first && has_found => return None,
             CampaignStatus::Finished
@@ -137,7 +101,7 @@ impl Report {
     /// since they may be over before the failure is due.
     fn ended_by_ignored_failures(&self) -> Option<String> {
         let Totals { seeds_cut_short, seeds_checked, guided, .. } = self.totals;
-        if self.findings.iter().any(|it| !it.finding.ignored) || !self.reproduced().is_empty() {
+        if self.findings.iter().any(|it| !it.finding.ignored) {
             return None;
         }
         let kinds = [

@@ -1,7 +1,7 @@
 //! A copy of a farm's campaign is judged by its results, and not by the farm's word.
 
 use reprise_campaign::{
-    CampaignStatus, Finding, Goal, Import, Origin, Recheck, Report, State, Tally, Verdict,
+    CampaignStatus, Goal, Import, Origin, Recheck, Report, State, Tally, Verdict,
 };
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::{FailureType, FindingId, Variations};
@@ -81,11 +81,17 @@ fn finding(symptom: &str) -> Value {
 }
 
 #[test]
-fn a_list_that_reached_a_farms_limit_is_not_complete_even_if_all_of_it_is_ignored() {
-    let with =
-        |symptom| report(Goal::new("0..1".parse().unwrap()), 1, vec![], vec![finding(symptom)]);
-    assert_eq!(with("stale").verdict(), Verdict::Passed);
-    let cut = with(Finding::MANY_SYMPTOMS);
+fn a_list_that_reached_an_old_farms_limit_is_not_complete_even_if_all_of_it_is_ignored() {
+    let upgraded = |symptom| {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, goal) = (directory.path(), Goal::new("0..1".parse().unwrap()));
+        let old = copy(&State::open(path).unwrap(), goal, 1, vec![], vec![finding(symptom)]);
+        let results = rusqlite::Connection::open(path.join("results.sqlite")).unwrap();
+        results.execute_batch("DROP TABLE fixes; PRAGMA user_version = 3").unwrap();
+        Report::read(&State::open(path).unwrap(), old.campaign.id).unwrap()
+    };
+    assert_eq!(upgraded("stale").verdict(), Verdict::Passed);
+    let cut = upgraded(reprise_campaign::recheck::MANY_SYMPTOMS);
     assert_eq!(cut.verdict().name(), "incomplete");
     assert!(cut.shortfall().unwrap().contains("not complete"));
 }

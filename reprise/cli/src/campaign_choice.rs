@@ -20,7 +20,7 @@ impl CampaignChoice {
     /// Finds the campaign. A farm's is copied first, as it now stands.
     pub fn get(&self, cx: &Context, state: &State) -> Result<Campaign> {
         match (self.farm.connect()?, self.campaign.as_deref()) {
-            (Some(farm), name) => farm.copy(cx, state, &farm.campaign(cx, name)?, &[]),
+            (Some(farm), name) => farm.copy(cx, state, &farm.campaign(name)?, &[]),
             (None, Some(name)) => find_local(cx, state, name),
             (None, None) => state.campaigns()?.into_iter().next().with_context(|| {
                 let directory = state.directory().display();
@@ -43,7 +43,8 @@ pub fn find_local(cx: &Context, state: &State, name: &str) -> Result<Campaign> {
     if !name.starts_with("farm-") {
         return Ok(state.campaign(name.parse()?)?);
     }
-    let is_copy = |it: &Campaign| crate::show::campaign_name(state, it.id) == name;
+    let is_copy =
+        |it: &Campaign| state.origin(it.id).is_some_and(|it| !it.displaced && it.is_called(name));
     state.campaigns()?.into_iter().find(is_copy).with_context(|| {
         let copy = cx.command(format_args!("report {name} --farm URL"));
         format!("{name} is a farm's campaign, of which there is no copy here; `{copy}` makes one")

@@ -52,7 +52,8 @@ class Farm:
 
     def progress(self):
         counts = "seeds_checked", "seeds_failed", "leases", "findings", "findings_shrunk", "finished"
-        return {it["id"]: [it["owner"], it["cpu"]["secs"], *map(it.get, counts)] for it in self.ask("/campaigns")}
+        return {f"{it['id']}-{it['nonce']:08x}": [it["owner"], it["cpu"]["secs"], *map(it.get, counts)]
+                for it in self.ask("/campaigns")}
 
     def metrics(self, address):
         lines = self.ask_one(address, "/metrics").splitlines()
@@ -187,8 +188,8 @@ class Conductor:
             diary.note(self.out / "audits.jsonl", **self.farm.ask(f"/campaigns/{hunt['campaign']}/audit"))
             if hunt["findings"]:
                 results = self.farm.ask(f"/campaigns/{hunt['campaign']}/results")
-                findings += [it | {"status": results["status"]} for it in results["findings"]
-                             if it["campaign"] == hunt["campaign"]]
+                findings += [it | {"status": results["status"], "campaign": hunt["campaign"]} for it in results["findings"]
+                             if it["campaign"] == results["status"]["id"]]
         for it in findings:
             it["build"] = {"user": "clean"}.get(kind := it["status"]["owner"].split("-")[0], kind)
         for it, replay in zip(findings, check.replay_all(self.kit, findings)):

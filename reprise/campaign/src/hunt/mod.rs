@@ -8,7 +8,7 @@ mod corpus;
 mod pool;
 mod search;
 
-use crate::{Campaign, CampaignId, Error, Grouping, Mode, Notice, State, Throttle};
+use crate::{Campaign, CampaignId, Error, Grouping, Mode, Notice, RecheckTask, State, Throttle};
 use corpus::HuntCorpus;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
@@ -88,7 +88,7 @@ pub fn hunt(
     let mut search = Search::new(&campaign.goal, &state.checked(campaign.id)?, &totals);
     let grouping = grouping_of(state, &campaign)?;
     search.has_found = grouping.has_found_any();
-    let to_recheck = state.recheck_tasks(&campaign)?;
+    let to_recheck = rechecks_left(state, &campaign)?;
     let corpus = HuntCorpus::load(&campaign, resources, &state.failing_seeds(campaign.id)?);
     let mut hunt = Hunt {
         state,
@@ -119,6 +119,17 @@ pub fn list_failures(state: &State, campaign: &Campaign, build: &Build) -> Resul
     grouping.end_search();
     let findings = grouping.findings(|seed| plan_of(state, campaign, &mut runner, seed))?;
     state.replace_findings(campaign.id, &findings)
+}
+
+/// The rechecks that a campaign has yet to make. The last is to be made first.
+fn rechecks_left(state: &State, campaign: &Campaign) -> Result<Vec<RecheckTask>, Error> {
+    let Campaign { id, build_id, catalog, goal, .. } = campaign;
+    if !goal.recheck {
+        return Ok(Vec::new());
+    }
+    let (tasks, done) = (state.recheck_tasks(build_id, catalog, Some(*id))?, state.rechecks(*id)?);
+    let is_left = |task: &RecheckTask| done.iter().all(|it| it.id != task.finding.id);
+    Ok(tasks.into_iter().rev().filter(is_left).collect())
 }
 
 /// The grouping of all that is on record.
@@ -162,7 +173,7 @@ impl Hunt<'_> {
         interrupted: &AtomicBool,
         mut watch: impl FnMut(&Progress<'_>),
     ) -> Result<(), Error> {
-        let (mut stopped_at, mut has_rechecked) = (None, false);
+        let mut stopped_at = None;
         loop {
             if interrupted.load(Ordering::Relaxed) || self.pool.pool_state().error.is_some() {
                 self.pool.stop();
@@ -172,11 +183,6 @@ impl Hunt<'_> {
             let was_idle = self.is_idle();
             let mut notices = self.record()?;
             if was_idle && !self.pool.is_stopped() {
-                if !self.grouping.has_found_any() && !std::mem::replace(&mut has_rechecked, true) {
-                    watch(&self.progress(&notices));
-                    self.recheck_own_build(interrupted)?;
-                    continue;
-                }
                 self.grouping.end_search();
                 if self.pool.campaign.goal.is_repeatable() {
                     self.grouping.use_lowest_seeds();
@@ -196,23 +202,6 @@ impl Hunt<'_> {
             watch(&self.progress(&notices));
             std::thread::park_timeout(TICK);
         }
-    }
-
-    /// A search that finds nothing must not pass a build that an earlier hunt has seen fail.
-    fn recheck_own_build(&self, interrupted: &AtomicBool) -> Result<(), Error> {
-        let mut runner = Runner::new(&self.pool.build);
-        let may_go_on = || !interrupted.load(Ordering::Relaxed);
-        for task in self.state.recheck_tasks_before_passing(&self.pool.campaign)? {
-            let recheck = task.run(&mut runner, |_| may_go_on())?;
-            if !may_go_on() {
-                break;
-            }
-            // A failure that does not repeat is not gone from the build that had it.
-            if !recheck.remaining.is_empty() {
-                self.pool.pool_state().add_recheck(recheck);
-            }
-        }
-        Ok(())
     }
 
     fn is_idle(&self) -> bool {

@@ -4,7 +4,7 @@ use super::TICK;
 use super::cores::{Core, Cores};
 use super::search::Search;
 use crate::guided::{Searcher, Shared};
-use crate::{Analysis, Batch, Campaign, Error, Mode, Recheck, RecheckTask};
+use crate::{Analysis, Batch, Campaign, Error, Mode, RecheckTask};
 use reprise_driver::runner::{Build, Input, Run, Runner};
 use reprise_driver::triage::{BuildOracle, Oracle, TriageError, analyse};
 use reprise_plan::{Catalog, Plan, Seed};
@@ -29,7 +29,7 @@ pub(super) struct ThreadPool {
 
 pub(super) struct PoolState {
     pub search: Search,
-    /// Other builds' findings that are still to be run on this one.
+    /// Earlier findings that are still to be run on this build.
     pub to_recheck: Vec<RecheckTask>,
     /// How many of those are waiting or under way, or have ended since the clock was last read.
     rechecking: usize,
@@ -44,12 +44,6 @@ impl PoolState {
     pub fn add(&mut self, results: Batch) {
         self.search.add(&results);
         self.batch.append(results);
-    }
-
-    /// Adds one that the pool did not make.
-    pub fn add_recheck(&mut self, recheck: Recheck) {
-        self.rechecking += 1;
-        self.batch.rechecks.push(recheck);
     }
 
     /// Counts CPU time that belongs to no seed's check.
@@ -268,7 +262,7 @@ impl ThreadPool {
     }
 
     fn recheck(&self, runner: &mut Runner, task: &RecheckTask) -> Result<(), Error> {
-        let recheck = task.run(runner, |cpu| {
+        let recheck = task.run(&self.campaign.goal, runner, |cpu| {
             self.pool_state().charge_rechecking(cpu);
             !self.is_stopped()
         })?;

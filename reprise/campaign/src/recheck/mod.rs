@@ -1,24 +1,21 @@
-//! A recheck runs an earlier build's finding on this build, to learn whether its bug is still
-//! there. Local hunts and farms follow the same rules, which are all in this module.
+//! A hunt begins by running the plans of earlier findings. That is a *recheck*, and it is the same on
+//! this machine and on a farm.
 //!
-//! Two bugs can have one symptom, so the symptom alone cannot answer that. The bug counts as
-//! present if the finding's shrunk plan, or enough of its variations, fail in the same way. The
-//! finding's recorded failures are run again too: any that still fail after a fix show a second
-//! bug. Whatever fails in a recheck is reported.
-//!
-//! A finding is *gone* on one build, once its bug is absent and every recorded failure has passed
-//! there. That says nothing of other builds, so it is rechecked on those as well.
+//! Whatever fails in a recheck becomes one of the campaign's findings, so the verdict needs to know
+//! nothing of other campaigns. A finding whose plans pass is *not reproduced*, which proves little.
+//! Only `verify` runs all its recorded failures, and only that makes it *gone*.
 
-mod history;
+mod run;
 mod task;
+mod upgrade;
 
-pub use history::{Candidate, History, RECHECKS_MAX, Records, TaskSize};
-pub use task::{Borrowed, RecheckTask, RecordedFailures};
+pub use task::{Occurrence, RecheckTask, RecordedFailures};
+pub use upgrade::{MANY_SYMPTOMS, OldRecheck};
 
 use crate::numbers::{counted, grouped};
 use crate::{Finding, Label};
 use reprise_driver::runner::BuildId;
-use reprise_driver::triage::{FailureType, FindingId};
+use reprise_driver::triage::{FailureType, FindingId, ShrunkFailure};
 use reprise_plan::{Failure, Plan, Seed};
 use serde::{Deserialize, Serialize};
 
@@ -27,35 +24,23 @@ use serde::{Deserialize, Serialize};
 pub struct Recheck {
     /// The finding.
     pub id: FindingId,
-    /// Whether its bug is still there.
-    pub presence: Presence,
+    /// How its own bug failed, if that is still there. Another bug may have the same symptom.
+    pub reproduced_as: Option<FailureType>,
     /// How many of its recorded failures were run again.
     pub rerun: u64,
     /// How many of those passed.
     pub passed: u64,
+    /// How many of its plans the build refused.
+    pub refused: u64,
     /// The runs that failed, by the symptom that they have now.
     pub remaining: Vec<Remaining>,
-    /// How far this build has got through all the recorded failures. Older records do not say.
-    #[serde(default)]
-    pub reruns: Option<Reruns>,
-    /// The build on which it was gone, if no run had shown its symptom since.
-    #[serde(default)]
-    pub gone_before: Option<BuildId>,
+    /// A failure that does not count, since the campaign's profile does not allow what it needs, or
+    /// does not report its property.
+    pub outside: Option<FailureType>,
+    /// The build on which `verify` found it fixed, unless its symptom is back.
+    pub gone_on: Option<BuildId>,
     /// Why a farm's workers could not make it, if they could not.
-    #[serde(default)]
     pub error: Option<String>,
-}
-
-/// Whether a build has the bug that a finding's plan shows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Presence {
-    /// It has.
-    Present,
-    /// The runs that showed the bug now pass.
-    Absent,
-    /// The build refuses those runs, another failure cuts them short, or they disagree.
-    Unknown,
 }
 
 /// Runs of a recheck that failed, all with one symptom.
@@ -64,62 +49,32 @@ pub struct Remaining {
     /// How many of the finding's recorded failures.
     pub count: u64,
     /// How many of its plan and that plan's variations.
-    #[serde(default)]
     pub variations: u64,
-    /// The first of them.
+    /// One of them: a reference seed, or else the [ID](crate::guided::failure_id) of its plan.
     pub seed: Seed,
     /// How that fails.
     pub failure: Failure,
-    /// Its plan, unless the finding itself stands for this failure.
-    pub plan: Option<Plan>,
-}
-
-/// A finding may have more failures than one hunt has time for. They form a ring, in which each
-/// recheck goes on from where the last one stopped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reruns {
-    /// How many there are, in all campaigns together.
-    pub recorded: u64,
-    /// The place of the next one to run.
-    pub next: u64,
-    /// How many of those just before that place have passed on this build.
-    pub passed_in_a_row: u64,
-    /// Whether any run of any recheck on this build has had the finding's symptom.
-    pub symptom_seen: bool,
-}
-
-impl Reruns {
-    /// None of so many has been run.
-    pub fn new(recorded: u64) -> Reruns {
-        Reruns { recorded, next: 0, passed_in_a_row: 0, symptom_seen: false }
-    }
-
-    /// Counts the next one.
-    pub fn advance(&mut self, has_passed: bool) {
-        self.next = self.next.saturating_add(1) % self.recorded.max(1);
-        self.passed_in_a_row = if has_passed { self.passed_in_a_row.saturating_add(1) } else { 0 };
-    }
-
-    /// How many have yet to pass.
-    pub fn left(&self) -> u64 {
-        self.recorded.saturating_sub(self.passed_in_a_row)
-    }
+    /// Its plan.
+    pub plan: Plan,
+    /// What shrinking made of it, if it is the finding's own shrunk plan.
+    pub shrunk: Option<Box<ShrunkFailure>>,
 }
 
 impl Recheck {
-    /// The most symptoms in [`Recheck::remaining`].
+    /// The most symptoms in [`Recheck::remaining`], besides the finding's own.
     pub const SYMPTOMS_MAX: usize = 32;
 
     /// A recheck that has made no run yet.
     pub fn new(id: FindingId) -> Recheck {
         Recheck {
             id,
-            presence: Presence::Unknown,
+            reproduced_as: None,
             rerun: 0,
             passed: 0,
+            refused: 0,
             remaining: Vec::new(),
-            reruns: None,
-            gone_before: None,
+            outside: None,
+            gone_on: None,
             error: None,
         }
     }
@@ -132,10 +87,7 @@ impl Recheck {
     /// What this and another attempt on the same build show together. A failure outweighs a pass.
     pub fn merged(self, other: Recheck) -> Recheck {
         let gravity = |it: &Recheck| {
-            let symptom_seen = it.reruns.is_some_and(|reruns| reruns.symptom_seen);
-            let has_failed =
-                (it.presence == Presence::Present, symptom_seen, !it.remaining.is_empty());
-            (has_failed, it.error.is_none(), !it.is_gone())
+            (it.reproduced_as.is_some(), !it.remaining.is_empty(), it.error.is_none())
         };
         let (mut graver, milder) =
             if gravity(&other) > gravity(&self) { (other, self) } else { (self, other) };
@@ -148,55 +100,29 @@ impl Recheck {
         graver
     }
 
-    /// How the bug of the finding, which has this failure type, failed if it is present.
-    pub fn own_failure(&self, finding: &FailureType) -> Option<&Failure> {
-        // A farm also drops the plans of failures that the campaign does not report.
-        let unlisted = self.remaining.iter().filter(|it| it.plan.is_none());
-        unlisted.map(|it| &it.failure).find(|it| finding.covers(&FailureType::of(it)))
-    }
-
-    /// Whether the finding is gone on the build of this recheck.
-    pub fn is_gone(&self) -> bool {
-        let all_passed = |it: Reruns| !it.symptom_seen && it.left() == 0;
-        self.presence == Presence::Absent
-            && self.reruns.map_or(self.remaining.is_empty(), all_passed)
-    }
-
-    /// Whether so many failures were on record when it was made. Older records do not say.
-    fn knew_of(&self, failures: u64) -> bool {
-        self.reruns.is_none_or(|it| it.recorded >= failures)
-    }
-
     /// The failure types as which some of the finding's recorded failures have remained.
     pub fn remained_as(&self) -> impl Iterator<Item = FailureType> {
         self.remaining.iter().filter(|it| it.count > 0).map(|it| FailureType::of(&it.failure))
     }
 
-    /// The latest build on which the finding was gone, unless its symptom has shown since. `build`
-    /// is that of this recheck.
-    pub fn gone_on<'a>(&'a self, build: &'a BuildId) -> Option<&'a BuildId> {
-        if self.is_gone() {
-            Some(build)
-        } else {
-            self.gone_before.as_ref().filter(|_| !self.is_news())
-        }
-    }
-
-    /// Whether a user needs to hear of it. A finding that was gone is not listed until it is back.
+    /// Whether a user needs to hear of it. A finding that is gone is not listed until it is back.
     pub fn is_news(&self) -> bool {
-        self.gone_before.is_none() || self.reruns.is_none_or(|it| it.symptom_seen)
+        self.label() != Label::Gone
     }
 
-    /// The finding's label according to this recheck alone. It has none if that is undecided.
-    pub fn label(&self) -> Option<Label> {
-        match self.presence {
-            Presence::Present => Some(Label::Known),
-            _ => self.is_gone().then_some(Label::Gone),
+    /// The finding's label according to this recheck.
+    pub fn label(&self) -> Label {
+        match self {
+            Recheck { reproduced_as: Some(_), .. } => Label::Known,
+            Recheck { error: Some(_), .. } => Label::NotRun,
+            Recheck { gone_on: Some(_), .. } => Label::Gone,
+            Recheck { outside: Some(_), .. } => Label::OutsideProfile,
+            _ => Label::NotReproduced,
         }
     }
 
-    /// What became of the runs, such as "of 1,515 failures run again, 1,470 are fixed, and 45 remain
-    /// as F-3a9c21". `listed` are the findings of the campaign that made the recheck.
+    /// What became of the runs, such as "of 32 failures run again, 30 passed; 2 failed as
+    /// F-3a9c21". `listed` are the findings of the campaign that made the recheck.
     pub fn describe<'a>(&self, listed: impl Iterator<Item = &'a Finding> + Clone) -> String {
         let name = |failure| {
             let failure_type = FailureType::of(failure);
@@ -206,29 +132,29 @@ impl Recheck {
                 None => failure_type.to_string(),
             }
         };
-        let is_fixed = self.presence == Presence::Absent;
-        let mut parts = vec![match (is_fixed, self.passed) {
-            (true, 1) => "1 is fixed".into(),
-            (true, passed) => format!("{} are fixed", grouped(passed)),
-            (false, 1) => "1 passes".into(),
-            (false, passed) => format!("{} pass", grouped(passed)),
+        let mut parts = vec![match self {
+            Recheck { reproduced_as: Some(_), .. } => "its bug is still there".into(),
+            Recheck { error: Some(why), .. } => why.clone(),
+            Recheck { outside: Some(failure_type), .. } => {
+                format!("it fails as {failure_type}, but only outside this hunt's profile")
+            }
+            _ => "its plan does not show it".into(),
         }];
-        for Remaining { count, failure, .. } in self.remaining.iter().filter(|it| it.count > 0) {
-            let verb = if *count == 1 { "remains" } else { "remain" };
-            parts.push(format!("{} {verb} as {}", grouped(*count), name(failure)));
+        if self.rerun > 0 {
+            let rerun = counted(self.rerun, "failure");
+            parts.push(format!("of {rerun} run again, {} passed", grouped(self.passed)));
         }
-        if let [_, .., last] = &mut parts[..] {
-            last.insert_str(0, "and ");
+        for Remaining { count, variations, failure, .. } in &self.remaining {
+            if *count > 0 {
+                parts.push(format!("{} failed as {}", grouped(*count), name(failure)));
+            } else if self.reproduced_as != Some(FailureType::of(failure)) {
+                let variations = counted(*variations, "variation");
+                parts.push(format!("{variations} failed as {}", name(failure)));
+            }
         }
-        let mut text =
-            format!("of {} run again, {}", counted(self.rerun, "failure"), parts.join(", "));
-        for other in self.remaining.iter().filter(|it| it.count == 0 && it.plan.is_some()) {
-            let variations = counted(other.variations, "variation");
-            text += &format!("; {variations} failed as {}", name(&other.failure));
+        if self.refused > 0 {
+            parts.push(format!("this build refuses {} of its plans", grouped(self.refused)));
         }
-        if is_fixed && self.reruns.is_some_and(|it| !it.symptom_seen && it.left() > 0) {
-            text += "; the next hunt goes on with the rest";
-        }
-        text
+        parts.join("; ")
     }
 }

@@ -124,7 +124,7 @@ impl State {
         })
     }
 
-    fn plan_file(&self, campaign: CampaignId, id: &FindingId) -> PathBuf {
+    pub(super) fn plan_file(&self, campaign: CampaignId, id: &FindingId) -> PathBuf {
         self.folder(campaign).join(format!("{id}.json"))
     }
 }

@@ -29,7 +29,7 @@ pub struct Import {
     pub tally: Tally,
     /// The findings, each with its seeds, the most important first.
     pub findings: Vec<(Finding, Vec<Seed>)>,
-    /// What became of other builds' findings.
+    /// What became of earlier findings.
     pub rechecks: Vec<Recheck>,
     /// The plans of failing short runs: those of the findings' examples, and many others.
     #[serde(default)]
@@ -62,14 +62,24 @@ pub struct Origin {
     pub displaced: bool,
 }
 
+impl Origin {
+    /// Whether this is its name, with or without the random part at the end.
+    pub fn is_called(&self, name: &str) -> bool {
+        self.name.strip_prefix(name).is_some_and(|rest| rest.is_empty() || rest.starts_with('-'))
+    }
+}
+
 impl State {
     /// Records a copy of a campaign, over any earlier copy. It gets a name of this directory's own.
     ///
     /// A farm that was restored from a backup may lack failures that an earlier copy has. That copy
     /// is then kept beside the new one, which does not count as finished.
     pub fn import(&self, import: Import, origin: &Origin) -> Result<Campaign, Error> {
-        let Import { build_id, catalog, goal, checked, tally, findings, rechecks, plans, .. } =
-            import;
+        let Import {
+            build_id, catalog, goal, checked, tally, mut findings, rechecks, plans, ..
+        } = import;
+        // A coordinator reads no profile, so its migration lists whatever an old recheck saw.
+        findings.retain(|(it, seeds)| !seeds.is_empty() || goal.selects(&it.failure));
         let checked = checked.iter().map(SeedRange::numbers).collect();
         let mut batch = Batch { checked, tally, rechecks, plans, ..Batch::default() };
         for (finding, seeds) in findings.iter().filter(|(_, seeds)| !seeds.is_empty()) {
@@ -94,7 +104,7 @@ impl State {
             .and_then(|file| file.lock().map(|()| file))
             .map_err(|error| Error::File(lock, error))?;
         let is_copy = |campaign: &Campaign| {
-            let same = |it: Origin| it.name == origin.name && it.submitted == origin.submitted;
+            let same = |it: Origin| origin.is_called(&it.name) && it.submitted == origin.submitted;
             campaign.build_id == build_id && self.origin(campaign.id).is_some_and(same)
         };
         let failing: BTreeSet<_> = findings.iter().flat_map(|(_, seeds)| seeds).collect();
@@ -120,7 +130,7 @@ impl State {
         }
         for other in self.campaigns()?.iter().filter(|other| other.id != id) {
             let namesake =
-                self.origin(other.id).filter(|it| it.name == origin.name && !it.displaced);
+                self.origin(other.id).filter(|it| origin.is_called(&it.name) && !it.displaced);
             if let Some(namesake) = namesake {
                 self.set_origin(other.id, &Origin { displaced: true, ..namesake })?;
             }
@@ -128,12 +138,8 @@ impl State {
         // A copy is never resumed here. One that is cut short says so, until it is made again.
         self.finish(id)?;
         self.set_origin(id, &Origin { status: CampaignStatus::Stopped, ..origin.clone() })?;
-        // The farm knows nothing of the rechecks that were made here.
-        let mut failed = self.rechecks(id)?;
-        failed.retain(|recheck| !recheck.remaining.is_empty());
         self.forget_results(id)?;
         self.record(id, &batch)?;
-        failed.into_iter().try_for_each(|recheck| self.add_recheck(id, recheck))?;
         self.replace_findings(id, &findings)?;
         self.set_origin(id, &origin)?;
         self.campaign(id)
@@ -144,7 +150,7 @@ impl State {
         serde_json::from_slice(&fs::read(self.origin_file(campaign)).ok()?).ok()
     }
 
-    fn set_origin(&self, campaign: CampaignId, origin: &Origin) -> Result<(), Error> {
+    pub(super) fn set_origin(&self, campaign: CampaignId, origin: &Origin) -> Result<(), Error> {
         let text = serde_json::to_string(origin).expect("it is plain data");
         replace_file(&self.origin_file(campaign), &text)
     }

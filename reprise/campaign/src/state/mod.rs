@@ -6,11 +6,12 @@
 mod campaigns;
 mod column;
 mod findings;
-mod frozen;
+mod holder;
 mod import;
 mod rechecks;
 mod results;
 mod turns;
+mod upgrade;
 
 pub use import::{Import, Origin};
 pub use turns::between_saves;
@@ -26,7 +27,7 @@ use std::time::Duration;
 use turns::{TIMEOUT, Turn, wait_for_turn};
 
 /// Raise this with any change to the schema, or to the JSON that is stored in it.
-const LAYOUT: u32 = 3;
+const LAYOUT: u32 = 4;
 
 /// An open state directory.
 #[derive(Debug)]
@@ -69,12 +70,15 @@ impl State {
                 0 => vec![include_str!("schema.sql"), plans],
                 1 => vec![plans, findings],
                 2 => vec![findings],
+                3 => vec![],
                 other => return Err(Error::Layout(path, other)),
             };
         // It has its turn already.
         let transaction =
             Transaction::new_unchecked(&state.database, TransactionBehavior::Immediate)?;
         scripts.into_iter().try_for_each(|script| transaction.execute_batch(script))?;
+        transaction.execute_batch(include_str!("fixes.sql"))?;
+        state.upgrade_to_layout_4()?;
         transaction.pragma_update(None, "user_version", LAYOUT)?;
         transaction.commit()?;
         Ok(state)

@@ -2,7 +2,7 @@
 
 use super::State;
 use super::column::{Json, Wide, json, wide};
-use crate::guided::may_be_failure_id;
+use crate::guided::{failure_id, may_be_failure_id};
 use crate::{Batch, CampaignId, Error, Example, Tally, Totals};
 use rangemap::RangeSet;
 use reprise_driver::triage::{FailureType, Signature};
@@ -24,6 +24,10 @@ impl State {
         for recheck in &batch.rechecks {
             let row = (campaign, Json(&recheck.id), Json(recheck));
             self.change("INSERT INTO rechecks VALUES (?, ?, ?) ON CONFLICT DO NOTHING", row)?;
+            // One of these may become a finding's example, which is replayed by its ID.
+            for it in recheck.remaining.iter().filter(|it| it.seed == failure_id(&it.plan)) {
+                self.record_plan(campaign, it.seed, &it.plan)?;
+            }
         }
         Ok(turn.lock.commit()?)
     }
@@ -57,10 +61,12 @@ impl State {
             let row = (campaign, Wide(seed.0), numbers[failure_type], Json(features));
             self.change("INSERT INTO failures VALUES (?, ?, ?, ?)", row)?;
         }
-        for (id, plan) in &batch.plans {
-            self.change("INSERT INTO plans VALUES (?, ?, ?)", (campaign, Wide(id.0), Json(plan)))?;
-        }
-        Ok(())
+        batch.plans.iter().try_for_each(|(id, plan)| self.record_plan(campaign, *id, plan))
+    }
+
+    fn record_plan(&self, campaign: CampaignId, id: Seed, plan: &Plan) -> Result<(), Error> {
+        let insert = "INSERT INTO plans VALUES (?, ?, ?) ON CONFLICT DO NOTHING";
+        self.change(insert, (campaign, Wide(id.0), Json(plan)))
     }
 
     fn record_tally(&self, campaign: CampaignId, tally: &Tally) -> Result<(), Error> {

@@ -23,7 +23,7 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
     let mut findings = Vec::new();
     for stored in state.latest_findings()? {
         let finding = &stored.finding;
-        let gone_on = state.gone_on(&stored)?;
+        let gone_on = state.gone_on(&finding.id)?;
         let label = if gone_on.is_some() { Label::Gone } else { finding.label };
         let place =
             gone_on.as_ref().map_or(String::new(), |build| format!(" on {}", build.short()));

@@ -14,7 +14,6 @@ use reprise_campaign::{
     StoredFinding,
 };
 use reprise_driver::runner::{Build, Runner};
-use reprise_driver::triage::FailureType;
 use reprise_farm::api::{Client, Key, Priority, Submission};
 use reprise_plan::{Catalog, IgnoredSymptom, Seed};
 use std::time::Duration;
@@ -151,7 +150,7 @@ fn on_farm(cx: &Context, state: &State, farm: &Farm, args: &Args) -> Result<Answ
         if args.search.corpus.is_some() {
             note("note: --corpus is ignored, since only the hunt that submits a campaign uses it");
         }
-        let status = farm.campaign(cx, name.as_deref())?;
+        let status = farm.campaign(name.as_deref())?;
         return Follower::new(cx, farm, FollowerRole::Watcher)?.follow(state, status, &args.detail);
     }
     // A wrong address or token should not cost a compilation.
@@ -161,25 +160,23 @@ fn on_farm(cx: &Context, state: &State, farm: &Farm, args: &Args) -> Result<Answ
     let priority = if args.background { Priority::Background } else { Priority::Normal };
     let (corpus, directory) = (goal.corpus_name(&catalog.system), args.search.corpus.as_deref());
     corpus.iter().for_each(|name| farm::corpus::upload(farm, directory, name));
-    let submission = Submission {
+    cx.list_failures_of_killed_hunts()?;
+    let rechecks = state.recheck_tasks(&build_id, &catalog, None)?;
+    let mut submission = Submission {
         key: Key::random(),
         build_id,
         catalog,
-        profile_digest: Profile::digest(&goal.profile),
+        rechecks,
         goal,
         priority,
         corpus: corpus.clone(),
     };
+    submission.shorten_samples();
+    submission.check().map_err(anyhow::Error::msg)?;
     // From here on, Ctrl-C must not leave behind a campaign that nobody knows of.
     let follower = Follower::new(cx, farm, FollowerRole::Submitter)?;
     let status = farm.ask(|client| client.submit(&submission))?;
     farm::check_build(build.id(), &status.build_id)?;
-    if let Err(error) = farm.note_submission(cx, &status) {
-        note(format_args!(
-            "warning: cannot note in the state directory what {} is: {error}",
-            status.id
-        ));
-    }
     if args.detach || args.background {
         return Ok(show::farm::detached(cx, &farm.url, &status));
     }
@@ -245,10 +242,18 @@ fn still_there(
     for stored in findings {
         let id = stored.finding.id.clone();
         let _spinner = show::spinner("Rechecking", id.to_string());
-        let reproduced = state.recheck_task(stored)?.reproduce(&mut runner)?;
-        let was_seen_here = state.history(&id)?.iter().any(|it| it.build_id == *build.id());
+        let history = state.history(&id)?;
+        let reproduced = match state.recheck_task(&history)? {
+            Some(task) => {
+                let goal = Goal { profile: task.profile.clone(), ..Goal::new(fresh_seeds()?) };
+                task.run(&goal, &mut runner, |_| true)?.reproduced_as
+            }
+            // Runs that the simulator cannot finish have no bug to mistake for another.
+            None => Some(stored.finding.failure_type.clone()),
+        };
+        let was_seen_here = history.iter().any(|it| it.build_id == *build.id());
         let recorded = was_seen_here.then(|| stored.finding.failure_type.clone());
-        match reproduced.as_ref().map(FailureType::of).or(recorded) {
+        match reproduced.or(recorded) {
             Some(failure_type) => present.push(IgnoredFinding { id, failure_type, is_exact: true }),
             None => note(format_args!(
                 "note: this build does not show {id}, so its symptom would be another bug, and is not ignored"

@@ -118,7 +118,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     }
     if seen.verdict != Verdict::NotFixed {
         // A failure may be too rare to show again, but a build that had it still has it.
-        let unchanged = history.into_iter().find(|it| it.build_id == *after.id());
+        let unchanged = history.iter().find(|it| it.build_id == *after.id()).cloned();
         let unchanged = unchanged.map(|it| (it.finding.plan, it.finding.failure));
         let differing = nondeterminism(&after, plan, former)?.map(|it| (plan.clone(), it));
         if let Some((failing, failure)) = differing.or(unchanged) {
@@ -135,6 +135,10 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let refused = if seen.verdict == Verdict::Fixed { not_rerun } else { 0 };
     if refused > 0 {
         seen.verdict = Verdict::Inconclusive;
+    }
+    if seen.verdict == Verdict::Fixed {
+        let others = Vec::from_iter(seen.others.values().map(|it| it.plan.clone()));
+        state.close_finding(&history, after.id(), &others)?;
     }
     let mut answer = answer(&named, before.as_ref(), &after, &seen, refused);
     answer.json["failures_not_rerun"] = not_rerun.into();

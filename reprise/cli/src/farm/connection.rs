@@ -87,13 +87,19 @@ impl Farm {
     }
 
     /// The campaign with this name, or else the farm's latest.
-    pub fn campaign(&self, cx: &Context, name: Option<&str>) -> Result<Status> {
-        match name.map(str::parse).transpose()? {
-            Some(id) => self.named_campaign(cx, id),
-            None => {
-                self.ask(Client::campaigns)?.into_iter().next().context("the farm has no campaign")
-            }
-        }
+    pub fn campaign(&self, name: Option<&str>) -> Result<Status> {
+        let Some(name) = name else {
+            let latest = self.ask(Client::campaigns)?.into_iter().next();
+            return latest.context("the farm has no campaign");
+        };
+        let id = name.parse()?;
+        let status = self.ask(|client| client.status(id))?;
+        ensure!(
+            status.is_called(name),
+            "{id} is now another campaign than {name}, so this is another farm, or its database has \
+             been replaced or restored from a backup; start the hunt again"
+        );
+        Ok(status)
     }
 
     /// Copies a campaign into the state directory, with the build that its findings need. The copy
@@ -109,11 +115,11 @@ impl Farm {
         self.ask(|client| client.status_again(status))?;
         let build = &import.build_id;
         check_build(&status.build_id, build)?;
-        if import.tally.totals.seeds_failed > 0 {
+        if import.tally.totals.seeds_failed > 0 || !import.findings.is_empty() {
             self.fetch(cx, build)?;
         }
         let mut origin = Origin {
-            name: status.id.to_string(),
+            name: status.name(),
             submitted: status.submitted,
             url: self.url.clone(),
             status: campaign_status(status),

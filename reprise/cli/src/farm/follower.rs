@@ -3,9 +3,8 @@
 use super::Farm;
 use crate::show::{self, Detail, ProgressView, note};
 use crate::{Answer, Context};
-use anyhow::{Context as _, Result, ensure};
-use reprise_campaign::{Campaign, Notice, Origin, Progress, Report, State, Verdict};
-use reprise_driver::runner::Runner;
+use anyhow::Result;
+use reprise_campaign::{Notice, Progress, Report, State, Verdict};
 use reprise_farm::api::{Client, Error, Status};
 use reprise_plan::Seed;
 use std::time::{Duration, Instant};
@@ -40,7 +39,7 @@ impl<'a> Follower<'a> {
 
     /// Shows progress until the campaign is over, and then its report.
     pub fn follow(mut self, state: &State, status: Status, detail: &Detail) -> Result<Answer> {
-        let (id, cx, farm) = (status.id, self.cx, self.farm);
+        let (id, cx, farm) = (status.name(), self.cx, self.farm);
         let build = status.build_id.clone();
         let copied = self.watch(status).and_then(|status| {
             super::check_build(&build, &status.build_id)?;
@@ -60,35 +59,7 @@ impl<'a> Follower<'a> {
         if let Err(error) = self.revise_earlier_passes(state) {
             note(format_args!("note: cannot look for late failures of earlier hunts: {error:#}"));
         }
-        if Report::read(state, campaign.id)?.verdict() == Verdict::Passed {
-            self.recheck_local_findings(state, &campaign).with_context(|| {
-                let again = cx.command(format_args!("hunt --resume {id} --farm {}", farm.url));
-                format!(
-                    "{id} found nothing, but earlier findings are left for `{again}` to recheck"
-                )
-            })?;
-        }
         show::summary(cx, state, &Report::read(state, campaign.id)?, detail)
-    }
-
-    /// The farm has rechecked only the failures that it knows of. Passes here are not recorded, since
-    /// the next copy of the campaign would lose them.
-    fn recheck_local_findings(&self, state: &State, copy: &Campaign) -> Result<()> {
-        let tasks = state.recheck_tasks_before_passing(copy)?;
-        if tasks.is_empty() {
-            return Ok(());
-        }
-        self.farm.fetch(self.cx, &copy.build_id)?;
-        let mut runner = Runner::new(&self.cx.find_build(copy.build_id.as_str())?);
-        for task in tasks {
-            let _spinner = show::spinner("Rechecking", task.finding.id.to_string());
-            let recheck = task.run(&mut runner, |_| !self.farm.is_interrupted())?;
-            ensure!(!self.farm.is_interrupted(), "it was interrupted");
-            if !recheck.remaining.is_empty() {
-                state.add_recheck(copy.id, recheck)?;
-            }
-        }
-        Ok(())
     }
 
     /// A failure can reach the farm after its hunt has exited with 0. The copy of such a hunt is made
@@ -102,10 +73,11 @@ impl<'a> Follower<'a> {
         }
         let has_passed = |id| Report::read(state, id).map(|it| it.verdict() == Verdict::Passed);
         for copy in state.campaigns()? {
-            let Some(Origin { name, submitted, .. }) = state.origin(copy.id) else { continue };
+            let Some(origin) = state.origin(copy.id) else { continue };
+            let name = &origin.name;
             let is_it = |it: &&Status| {
-                (it.id.to_string(), it.submitted, &it.build_id)
-                    == (name.clone(), submitted, &copy.build_id)
+                it.is_called(name)
+                    && (it.submitted, &it.build_id) == (origin.submitted, &copy.build_id)
             };
             if let Some(status) = reopened.iter().find(is_it)
                 && has_passed(copy.id)?
@@ -122,7 +94,7 @@ impl<'a> Follower<'a> {
     }
 
     fn watch(&mut self, mut status: Status) -> Result<Status> {
-        let (name, farm) = (status.id.to_string(), &self.farm.url);
+        let (name, farm) = (status.name(), &self.farm.url);
         let mut view =
             ProgressView::new(&name, &status.system, &status.build_id, &status.goal, farm);
         let mut unserved = Some(Instant::now());

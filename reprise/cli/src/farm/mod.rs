@@ -4,7 +4,6 @@ mod choice;
 mod connection;
 pub mod corpus;
 mod follower;
-mod submissions;
 
 pub use choice::{FarmChoice, NetworkChoice};
 pub use connection::{Farm, campaign_status, check_build};

@@ -9,11 +9,11 @@ use serde_json::{Value, json};
 
 /// A campaign that has been left to run.
 pub fn detached(cx: &Context, url: &str, status: &Status) -> Answer {
-    let mut text = format!("{} is on the farm.\n", style(status.id).bold());
+    let mut text = format!("{} is on the farm.\n", style(status.name()).bold());
     for (why, verb) in
         [("follow it", "hunt --resume"), ("results so far", "report"), ("stop it", "farm cancel")]
     {
-        let command = cx.command(format_args!("{verb} {} --farm {url}", status.id));
+        let command = cx.command(format_args!("{verb} {} --farm {url}", status.name()));
         text += &format!("  {:16}{}\n", style(why).dim(), style(command).cyan());
     }
     Answer { exit: Exit::Clean, text, json: campaign_json(status) }
@@ -34,7 +34,7 @@ pub fn campaigns(statuses: &[Status]) -> Answer {
     for status in statuses.iter().rev() {
         let is_background = !status.finished && status.priority == Priority::Background;
         table.row([
-            status.id.to_string(),
+            status.name(),
             status.owner.clone(),
             if is_background { "background".into() } else { campaign_status(status).to_string() },
             ago(status.submitted),
@@ -52,7 +52,7 @@ pub fn campaigns(statuses: &[Status]) -> Answer {
 /// A campaign for scripts, with the fields of a local one and a few more.
 pub fn campaign_json(status: &Status) -> Value {
     json!({
-        "campaign": status.id,
+        "campaign": status.name(),
         "status": campaign_status(status),
         "started": status.submitted,
         "build_id": status.build_id,

@@ -1,9 +1,9 @@
 //! Findings, and what became of earlier ones.
 
-use super::words::{counted, grouped, paragraph, percent, quoted};
+use super::words::{counted, paragraph, percent, quoted};
 use crate::Context;
 use console::style;
-use reprise_campaign::{Finding, Label, Presence, Recheck, Report, State, StoredFinding};
+use reprise_campaign::{Finding, Label, Recheck, Report, State, StoredFinding};
 use reprise_driver::triage::FailureType;
 use reprise_plan::{Failure, FailureKind};
 use serde_json::{Value, json};
@@ -23,7 +23,8 @@ pub fn headline(failure: &Failure) -> String {
 pub fn label(label: Label) -> String {
     match label {
         Label::New => style(label).red().bold(),
-        Label::Known => style(label).yellow(),
+        Label::Known | Label::OutsideProfile | Label::NotRun => style(label).yellow(),
+        Label::NotReproduced => style(label),
         Label::Gone => style(label).green(),
     }
     .to_string()
@@ -49,7 +50,7 @@ pub fn finding_text(
         |checked: u64| format!(" ({})", percent(finding.seeds as f64 / checked.max(1) as f64));
     let share = blind_seeds.map(share).unwrap_or_default();
     let seeds = match finding.seeds {
-        0 => "left over from an earlier finding, and hit by no seed here".into(),
+        0 => "shown by an earlier finding's plans, and by no seed here".into(),
         seeds => format!("{}{share}", counted(seeds, "seed")),
     };
     let (before, after) =
@@ -75,53 +76,43 @@ pub fn finding_text(
     Ok(text)
 }
 
-/// What came of running other builds' findings on a campaign's build.
+/// What came of running earlier findings on a campaign's build.
 pub fn earlier_text(cx: &Context, report: &Report) -> String {
-    if news(report).next().is_none() {
+    let (outside, inside): (Vec<_>, Vec<_>) =
+        news(report).partition(|it| it.label() == Label::OutsideProfile);
+    let mut text = rechecks_text(report, "Earlier findings, run again on this build", &inside);
+    if inside.iter().any(|it| it.label() == Label::NotReproduced) {
+        let verify = style(cx.command("verify FINDING")).cyan();
+        text += &format!("  To be sure of a fix, and to close its finding: {verify}\n");
+    }
+    text + &rechecks_text(report, "Earlier findings that fail outside this profile", &outside)
+}
+
+fn rechecks_text(report: &Report, title: &str, rechecks: &[&Recheck]) -> String {
+    if rechecks.is_empty() {
         return String::new();
     }
-    let mut text =
-        format!("\n{}\n", style("Findings of other builds, run again on this one").bold());
-    for (recheck, StoredFinding { finding, .. }) in news(report) {
-        let labelled = recheck.label().map_or("undecided".into(), label);
-        text += &format!("  {}  {labelled}  {}\n", finding.id, headline(&finding.failure));
-        let evidence = match (recheck.presence, finding.variations.is_decisive()) {
-            (Presence::Present, _) => "its bug is still there",
-            (Presence::Absent, _) if recheck.reruns.is_some_and(|it| it.symptom_seen) => {
-                "its plan no longer shows it, but other runs still have its symptom"
-            }
-            (Presence::Absent, false) => "its plan passes, which alone proves little",
-            (Presence::Absent, true) => "its plan and its variations no longer show it",
-            (Presence::Unknown, _) => {
-                "its plan no longer shows it, but too few runs pass to call it gone"
-            }
-        };
-        let had = recheck.reruns.map_or(finding.seeds, |it| it.recorded);
-        let fate = recheck.describe(listed(report));
-        let line = match recheck.rerun {
-            0 => evidence.into(),
-            // A count that is out of reach is not known.
-            all if all == had || had == u64::MAX => format!("{evidence}; {fate}"),
-            _ => format!("{evidence}; it had {}, and {fate}", grouped(had)),
-        };
-        text.extend(paragraph(&line).lines().map(|line| format!("  {line}\n")));
-    }
-    if news(report).any(|(recheck, _)| recheck.presence == Presence::Absent) {
-        text += &format!("  To be sure of a fix: {}\n", style(cx.command("verify FINDING")).cyan());
+    let mut text = format!("\n{}\n", style(title).bold());
+    for recheck in rechecks {
+        // A farm may have a finding that this state directory has not.
+        let earlier = report.earlier.iter().find(|(it, _)| it.id == recheck.id);
+        let what = earlier.map_or(String::new(), |(_, it)| headline(&it.finding.failure));
+        text += &format!("  {}  {}  {what}\n", recheck.id, label(recheck.label()));
+        let fate = paragraph(&recheck.describe(listed(report)));
+        text.extend(fate.lines().map(|line| format!("  {line}\n")));
     }
     text
 }
 
-/// Other builds' findings that a campaign does not list itself: gone, or still there though none
-/// of its seeds showed them.
+/// Earlier findings that were open, and that a campaign does not list itself.
 pub fn unlisted(report: &Report) -> impl Iterator<Item = (Label, &StoredFinding)> {
-    let unlisted =
-        news(report).filter(|(recheck, _)| !listed(report).any(|it| it.is_called(&recheck.id)));
-    unlisted.filter_map(|(recheck, stored)| Some((recheck.label()?, stored)))
+    let is_listed = |recheck: &Recheck| listed(report).any(|it| it.is_called(&recheck.id));
+    let unlisted = report.earlier.iter().filter(move |(it, _)| it.is_news() && !is_listed(it));
+    unlisted.map(|(recheck, stored)| (recheck.label(), stored))
 }
 
-fn news(report: &Report) -> impl Iterator<Item = &(Recheck, StoredFinding)> {
-    report.earlier.iter().filter(|(recheck, _)| recheck.is_news())
+fn news(report: &Report) -> impl Iterator<Item = &Recheck> {
+    report.rechecks.iter().filter(|recheck| recheck.is_news())
 }
 
 fn listed(report: &Report) -> impl Iterator<Item = &Finding> + Clone {
@@ -144,8 +135,8 @@ pub fn recheck_json(report: &Report, recheck: &Recheck) -> Value {
     });
     json!({
         "id": recheck.id,
-        "bug": recheck.presence,
-        "gone": recheck.is_gone(),
+        "label": recheck.label(),
+        "refused": recheck.refused,
         "rerun": recheck.rerun,
         "passed": recheck.passed,
         "remaining": remaining.collect::<Vec<_>>(),

@@ -1,13 +1,12 @@
 //! A campaign's report in the JUnit XML that CI systems display.
 //!
 //! Each finding is a test case: a failure if it is a bug, an error if the simulator could not finish
-//! the run, and skipped if it is ignored. So is each earlier finding that was reproduced. Each
-//! property that was checked and held is a passed one. A hunt that fell short of its goal has shown
-//! none to hold, and is itself an error.
+//! the run, and skipped if it is ignored. Each property that was checked and held is a passed one. A
+//! hunt that fell short of its goal has shown none to hold, and is itself an error.
 
 use super::{headline, quoted};
 use crate::Context;
-use reprise_campaign::{Profile, Report, StoredFinding};
+use reprise_campaign::{Label, Profile, Report, StoredFinding};
 use reprise_plan::{Failure, FailureKind};
 use std::time::Duration;
 
@@ -26,11 +25,9 @@ pub fn junit(cx: &Context, name: &str, report: &Report) -> String {
         cases.push((stored.finding.id.to_string(), inside));
         failures.push(&stored.finding.failure);
     }
-    for (id, failure) in report.reproduced() {
-        let build = report.campaign.build_id.short();
-        let verify = cx.command(format_args!("verify {id} --build {build}"));
-        cases.push((id.to_string(), problem(failure, &verify)));
-        failures.push(failure);
+    for recheck in report.rechecks.iter().filter(|it| it.label() == Label::OutsideProfile) {
+        let inside = "<skipped message=\"it fails only outside this hunt's profile\"/>";
+        cases.push((recheck.id.to_string(), inside.into()));
     }
     // A property has not held if only an ignored finding's recheck broke it, either.
     failures.extend(report.rechecks.iter().flat_map(|it| &it.remaining).map(|it| &it.failure));

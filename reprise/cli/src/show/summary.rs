@@ -203,22 +203,27 @@ fn last_words(cx: &Context, state: &State, report: &Report, verdict: &Verdict) -
         0 => String::new(),
         count => format!(" {} ignored.", counted(count, "failure")),
     };
-    let reproduced = Vec::from_iter(report.reproduced().iter().map(|(id, _)| id.to_string()));
-    let mut words = if totals.seeds_failed > 0 || !findings.is_empty() {
+    let reproduced = report.findings.iter().filter(|it| it.finding.seeds == 0);
+    let reproduced = Vec::from_iter(reproduced.map(|it| it.finding.id.to_string()));
+    let mut words = if totals.seeds_failed > 0 {
         let failed = match campaign.goal.mode {
             Mode::Mixed | Mode::Guided if campaign.goal.checks_seeds() => {
                 format!("{} in", counted(totals.seeds_failed, "failure"))
             }
             _ => format!("{} of", grouped(totals.seeds_failed)),
         };
-        format!("{} from {failed} {checked}", counted(findings.len() as u64, "finding"))
+        format!(
+            "{} from {failed} {checked}",
+            counted((findings.len() - reproduced.len()) as u64, "finding")
+        )
     } else if ignored.is_empty() {
         format!("No failure in {checked}")
     } else {
         format!("No new failure in {checked}")
     };
     if !reproduced.is_empty() {
-        words += &format!(", but a known plan still fails: {}", reproduced.join(", "));
+        let link = if totals.seeds_failed > 0 { "and" } else { "but" };
+        words += &format!(", {link} a known plan still fails: {}", reproduced.join(", "));
     }
     let words = style(format!("{words}.{ignored}")).bold();
     let words = match verdict {

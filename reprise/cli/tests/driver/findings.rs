@@ -59,7 +59,9 @@ fn a_finding_is_new_then_known_then_gone() {
     assert_eq!(only(&workdir.json(1, other_seeds)["findings"]), (id.clone(), "known".into()));
 
     let fixed = workdir.json(0, "hunt --build CLEAN --seeds 0..10 --jobs 1");
-    assert_eq!(only(&fixed["earlier_findings"]), (id.clone(), "gone".into()));
+    assert_eq!(only(&fixed["earlier_findings"]), (id.clone(), "not_reproduced".into()));
+    assert_eq!(only(&workdir.json(0, "findings")["findings"]), (id.clone(), "known".into()));
+    workdir.json(0, &format!("verify {} --build CLEAN -j2", text(&id)));
     assert_eq!(only(&workdir.json(0, "findings")["findings"]), (id, "gone".into()));
 }
 
@@ -88,7 +90,7 @@ fn another_bug_with_a_known_symptom_is_new() {
     let alike =
         list(&hunt["findings"]).iter().find(|it| it["symptom"] == first["symptom"]).unwrap();
     assert!(alike["label"] == "new" && alike["id"] != first["id"], "{hunt:#}");
-    assert_eq!(hunt["earlier_findings"][0]["label"], "gone");
+    assert_eq!(hunt["earlier_findings"][0]["label"], "not_reproduced");
 
     // Ignoring the finding that has gone must not silence the new one.
     let again = "hunt --build CLEAN --profile bug.toml --properties fresh_reads --seeds 0..100 -j2";
@@ -115,20 +117,19 @@ fn failures_that_outlive_a_fix_become_a_new_finding_though_no_seed_hits_it() {
     let both = workdir.json(1, &format!("{hunt} --build BUGGY --seeds {start}..200"));
     let [finding] = list(&both["findings"]) else { panic!("{both:#}") };
 
-    // A hunt under another profile lists them too. The first finding is not gone while they fail.
-    workdir.json(1, &format!("{hunt} --build BUGGY --seeds {start}..200 --state other"));
-    let elsewhere = workdir.json(1, "hunt --build CLEAN --seeds 0..1 -j1 --state other");
-    let recheck = &elsewhere["rechecks"][0];
-    assert!(recheck["bug"] == "absent" && recheck["gone"] == false, "{recheck:#}");
-    workdir.json(1, &format!("replay {} --state other", text(&elsewhere["findings"][0]["id"])));
+    // A hunt under a profile that does not turn the second bug on lists them apart.
+    let elsewhere = workdir.json(0, "hunt --build CLEAN --seeds 0..1 -j1");
+    assert_eq!(elsewhere["earlier_findings"][0]["label"], "outside_profile");
 
     let after = workdir.json(1, &format!("{hunt} --build CLEAN --seeds {start}..{}", start + 1));
     let ([new], [recheck]) = (list(&after["findings"]), list(&after["rechecks"])) else {
         panic!("{after:#}")
     };
-    assert_eq!((&recheck["id"], text(&recheck["bug"])), (&finding["id"], "absent"));
-    assert_eq!(recheck["rerun"], finding["seeds"]);
-    assert_eq!(recheck["remaining"][0]["failures"], without_late_copy.range(start..).count());
+    assert_eq!((&recheck["id"], text(&recheck["label"])), (&finding["id"], "not_reproduced"));
+    let sample = list(&finding["sample"]).iter().take(32).map(|it| text(it).parse().unwrap());
+    let sample = BTreeSet::from_iter(sample);
+    assert_eq!(recheck["rerun"], sample.len());
+    assert_eq!(recheck["remaining"][0]["failures"], (&sample & &without_late_copy).len());
     assert_eq!(recheck["remaining"][0]["finding"], new["id"]);
     assert!(new["label"] == "new" && new["seeds"] == 0 && new["shrunk"] == true, "{new:#}");
     workdir.json(1, &format!("replay {}", text(&new["id"])));
@@ -177,7 +178,7 @@ fn a_build_that_serves_nobody_has_not_fixed_a_finding_whose_plan_leaves_out_live
     let verified = workdir.json(1, &format!("verify {} --build STUCK -j2", text(&finding["id"])));
     assert_eq!(verified["violation"]["property"], "liveness");
     let later = workdir.json(1, "hunt --build STUCK --seeds 0..1 --no-shrink -j1");
-    assert_eq!(later["rechecks"][0]["bug"], "unknown");
+    assert_eq!(later["rechecks"][0]["label"], "not_reproduced");
 }
 
 #[test]
@@ -197,8 +198,9 @@ fn a_finding_that_no_seed_hit_is_not_gone_while_its_plan_fails() {
     let workdir = Workdir::new();
     workdir.profile("bug.toml", &["bug_no_resend"]);
     workdir.json(1, "hunt --build BUGGY --profile bug.toml --seeds 0..1000000 --first --jobs 1");
-    let later = workdir.json(1, "hunt --build CLEAN --seeds 0..10 --jobs 1");
-    assert_eq!(later["earlier_findings"][0]["label"], "known");
+    let later = workdir.json(0, "hunt --build CLEAN --seeds 0..10 --jobs 1");
+    assert_eq!(later["earlier_findings"][0]["label"], "outside_profile");
+    assert_eq!(workdir.json(0, "findings")["findings"][0]["label"], "new");
 }
 
 #[test]

@@ -1,5 +1,4 @@
-//! A finding is gone only on a build on which all its failures pass, and whatever a recheck sees
-//! fail is reported.
+//! Whatever a recheck sees fail is a finding, and only `verify` makes a finding gone.
 
 use crate::workdir::{Workdir, list, number, text};
 use serde_json::Value;
@@ -37,9 +36,13 @@ fn a_few_failing_variations_are_a_finding_and_keep_the_old_one_from_being_gone()
         .unwrap();
 
     let hunt = workdir.json(1, &format!("hunt {half} --seeds 0..1 -j1"));
-    assert!(hunt["seeds_failed"] == 0 && hunt["rechecks"][0]["gone"] == false, "{hunt:#}");
+    assert!(hunt["seeds_failed"] == 0 && hunt["rechecks"][0]["label"] != "gone", "{hunt:#}");
     assert_ne!(listed(&workdir, &id)["label"], "gone");
     workdir.json(1, &format!("replay {}", first_id(&hunt)));
+}
+
+fn verify(workdir: &Workdir, id: &str, build: &str) -> bool {
+    workdir.run(&format!("verify {id} --build ./{build} -j2 --seeds 0")).succeeded()
 }
 
 #[test]
@@ -52,17 +55,24 @@ fn gone_is_a_fact_about_one_build() {
     let hunt =
         |status, build: &str| workdir.json(status, &format!("hunt {build} --seeds 1..3 -j1"));
 
-    let fixed = hunt(0, &elsewhere);
-    assert_eq!(listed(&workdir, &id)["gone_on"], fixed["build_id"]);
-    // It is run again, but is no news.
-    let quiet = hunt(0, &later);
-    assert_eq!((list(&quiet["rechecks"]).len(), list(&quiet["earlier_findings"]).len()), (1, 0));
-    // Its own seeds miss the bug, but this build has been seen to have it.
-    assert_eq!(hunt(1, &buggy)["earlier_findings"][0]["label"], "known");
-    assert_ne!(listed(&workdir, &id)["label"], "gone");
-    assert_eq!(hunt(1, &edited)["earlier_findings"][0]["label"], "known");
-    assert_ne!(listed(&workdir, &id)["label"], "gone");
-    assert_eq!(hunt(0, &elsewhere)["earlier_findings"][0]["label"], "gone");
+    for with_the_bug in [buggy, edited] {
+        let fixed = hunt(0, &elsewhere);
+        assert_eq!(fixed["earlier_findings"][0]["label"], "not_reproduced");
+        assert_ne!(listed(&workdir, &id)["label"], "gone");
+        assert!(verify(&workdir, &id, "elsewhere"));
+        assert_eq!(listed(&workdir, &id)["gone_on"], fixed["build_id"]);
+        // It is run again, but is no news.
+        let quiet = hunt(0, &later);
+        assert_eq!(
+            (list(&quiet["rechecks"]).len(), list(&quiet["earlier_findings"]).len()),
+            (1, 0)
+        );
+        // Its own seeds miss the bug.
+        let back = hunt(1, &with_the_bug)["findings"][0].take();
+        assert!(back["id"] == id && back["label"] == "known" && back["shrunk"] == true, "{back:#}");
+        assert_ne!(listed(&workdir, &id)["label"], "gone");
+        workdir.json(1, &format!("replay {} {with_the_bug}", text(&back["example_seed"])));
+    }
 }
 
 #[test]
@@ -83,19 +93,17 @@ fn the_failures_of_every_campaign_are_run_again() {
 }
 
 #[test]
-fn a_finding_is_undecided_until_the_last_of_thousands_of_failures_has_been_run() {
+fn a_hunt_runs_a_sample_and_a_failure_outside_it_keeps_the_finding_open() {
     let workdir = Workdir::new();
     let old = workdir.plant("old", &[ALWAYS]);
-    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..2110 -j2")));
-    let clean = workdir.plant("clean", &[]);
-    // On a slow machine, that takes several hunts.
-    let mut rerun = 0;
-    while listed(&workdir, &id)["label"] != "gone" {
-        assert!(rerun < 2_110);
-        let hunt = workdir.json(0, &format!("hunt {clean} --seeds 0..1 -j1"));
-        rerun += number(&hunt["rechecks"][0]["rerun"]);
-    }
-    assert_eq!(rerun, 2_110);
+    let found = workdir.json(1, &format!("hunt {old} --seeds 0..2110 -j2"));
+    let (id, sample) = (first_id(&found), list(&found["findings"][0]["sample"]));
+    let last = (0..2_110).rfind(|seed| !sample.contains(&format!("{seed}").into())).unwrap();
+    let rest = workdir.plant("rest", &[&only(&workdir, last)]);
+    let hunt = workdir.json(0, &format!("hunt {rest} --seeds 0..1 -j1"));
+    assert_eq!(hunt["rechecks"][0]["rerun"], 32);
+    assert!(!verify(&workdir, &id, "rest"));
+    assert_ne!(listed(&workdir, &id)["label"], "gone");
 }
 
 #[test]
@@ -289,6 +297,21 @@ fn the_findings_of_an_earlier_version_are_listed_replayed_and_rechecked() {
     assert!(matches!(labels().each_ref().map(text), [_, "new" | "known"]));
 }
 
+/// The hunts are those that `farm/tests/database/layout-8-rechecks/make` makes.
+#[test]
+fn hunts_that_only_a_recheck_failed_keep_their_verdicts_in_the_next_layout() {
+    let workdir = Workdir::new();
+    std::fs::create_dir(workdir.path(".reprise")).unwrap();
+    edit_results(&workdir, include_str!("layout-3-rechecks.sql"));
+    let reports = [1, 2, 3, 4].map(|number| workdir.json(0, &format!("report hunt-{number}")));
+    let verdicts = reports.each_ref().map(|it| text(&it["verdict"]));
+    assert_eq!(verdicts, ["failed", "failed", "passed", "failed"]);
+    let labels = list(&reports[0]["findings"]).iter().map(|it| {
+        format!("{} is {}", text(&it["symptom"]), text(&listed(&workdir, text(&it["id"]))["label"]))
+    });
+    assert_eq!(Vec::from_iter(labels), ["lost is gone", "stale is known"]);
+}
+
 #[test]
 fn a_failure_that_needs_what_the_profile_no_longer_allows_is_no_new_finding() {
     const NARROWER: &str = "# needs a spare setting of 10";
@@ -382,7 +405,8 @@ fn a_finding_is_not_gone_if_a_failed_assertion_ends_a_recorded_failure() {
     let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds {odd}..{} -j1", odd + 1)));
     let new = workdir.plant("new", &["# even lots fail an assertion at boot"]);
     let hunt = workdir.json(1, &format!("hunt {new} --seeds {odd}..{} -j1", odd + 1));
-    assert_eq!(hunt["rechecks"][0]["bug"], "absent", "{hunt:#}");
+    assert_eq!(hunt["rechecks"][0]["label"], "not_reproduced", "{hunt:#}");
+    assert!(!verify(&workdir, &id, "new"));
     assert_ne!(listed(&workdir, &id)["label"], "gone");
 }
 
@@ -401,26 +425,19 @@ fn every_open_finding_is_rechecked_however_many_there_are() {
 }
 
 #[test]
-fn a_finding_is_not_gone_if_its_recheck_did_not_know_of_all_its_failures() {
+fn a_finding_is_not_gone_if_verify_did_not_know_of_all_its_failures() {
     let workdir = Workdir::new();
-    let (old, new) = (workdir.plant("old", &[ALWAYS]), workdir.plant("new", &[]));
+    let (old, _) = (workdir.plant("old", &[ALWAYS]), workdir.plant("new", &[]));
     let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1")));
-    workdir.json(0, &format!("hunt {new} --seeds 0..1 -j1"));
+    assert!(verify(&workdir, &id, "new"));
     assert_eq!(listed(&workdir, &id)["label"], "gone");
-
-    // A farm made it, and has only its own hunts' failures.
-    std::fs::create_dir_all(workdir.path(".reprise/campaigns/hunt-2")).unwrap();
-    let origin = r#"{ "name": "farm-1", "submitted": 0, "url": "", "status": "finished" }"#;
-    workdir.write(".reprise/campaigns/hunt-2/origin", origin);
-    assert_ne!(listed(&workdir, &id)["label"], "gone");
-    std::fs::remove_file(workdir.path(".reprise/campaigns/hunt-2/origin")).unwrap();
 
     // The first hunt has gone on since.
     let longer = "UPDATE campaigns SET finished = FALSE, goal = json_set(goal, '$.seeds', '0..2')";
     edit_results(&workdir, &format!("{longer} WHERE id = 1"));
     workdir.json(1, "hunt --resume hunt-1 -j1");
     assert_ne!(listed(&workdir, &id)["label"], "gone");
-    workdir.json(0, &format!("hunt {new} --seeds 0..1 -j1"));
+    assert!(verify(&workdir, &id, "new"));
     assert_eq!(listed(&workdir, &id)["label"], "gone");
 }
 
@@ -436,6 +453,7 @@ fn a_finding_is_not_gone_while_a_failure_that_remained_as_it_still_fails() {
     workdir.json(1, &format!("hunt {half} --seeds 100..101 -j1"));
     assert_ne!(listed(&workdir, &id)["label"], "gone");
     workdir.json(0, &format!("hunt {} --seeds 100..101 -j1", workdir.plant("clean", &[])));
+    assert!(verify(&workdir, &id, "clean"));
     assert_eq!(listed(&workdir, &id)["label"], "gone");
 }
 
@@ -464,14 +482,20 @@ fn a_resumed_hunt_rechecks_a_finding_that_a_later_hunt_has_seen() {
     workdir.json(1, "hunt --resume hunt-2 -j1");
 }
 
-/// The known issue review-334.
 #[test]
-#[should_panic(expected = "passed although")]
 fn a_hunt_rechecks_what_its_build_has_shown_under_another_profile() {
     let workdir = Workdir::new();
     let old = workdir.plant("old", &[&only(&workdir, 0)]);
-    workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1"));
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1")));
+    let hunt = "hunt --build ./old --profile other.toml --seeds 1..2 -j1 --junit report.xml";
+
+    // No run of this profile draws a lot, so none can meet the bug.
     workdir.write("other.toml", "duration = '2s'");
-    let hunt = workdir.run("hunt --build ./old --profile other.toml --seeds 1..2 -j1");
-    assert!(!hunt.succeeded(), "it passed although the finding still fails");
+    let apart = workdir.json(0, hunt)["earlier_findings"][0].take();
+    assert!(apart["id"] == id && apart["label"] == "outside_profile", "{apart:#}");
+    assert!(workdir.read("report.xml").contains(&format!("{id}\"><skipped")));
+    assert!(workdir.run("report").text(0).contains(&format!("outside this profile\n  {id}")));
+
+    workdir.write("other.toml", &workdir.read("lots.toml").replace("1s", "2s"));
+    assert_eq!(first_id(&workdir.json(1, hunt)), id);
 }

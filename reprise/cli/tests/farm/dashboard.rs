@@ -38,7 +38,8 @@ fn a_reader_signs_in_and_follows_a_finding_to_its_diagram(cluster: Cluster) {
     let (name, id) = (text(&summary["campaign"]), text(&summary["findings"][0]["id"]));
     let client = Client::new(&cluster.url, &cluster.token, None).unwrap();
     wait_until(|| client.results(name.parse().unwrap()).unwrap().findings[0].has_diagram);
-    let diagram = format!("/campaigns/{name}/findings/{id}/diagram");
+    let number: reprise_farm::api::FarmId = name.parse().unwrap();
+    let diagram = format!("/campaigns/{number}/findings/{id}/diagram");
 
     let mut browser = Browser::start();
     for path in ["/", &format!("/campaigns/{name}"), &diagram, "/metrics"] {
@@ -71,6 +72,7 @@ fn a_reader_signs_in_and_follows_a_finding_to_its_diagram(cluster: Cluster) {
     assert!(fetch(&mut browser, &cluster, "/v1/overview", "").starts_with("401"));
     assert_eq!(browser.eval("document.cookie"), "");
 
+    cluster.workdir.json(0, &format!("verify {id} --build CLEAN -j2"));
     cluster.json(0, "hunt --build CLEAN --seeds 0..20");
     wait_until(|| {
         browser.visit(&cluster.url);
@@ -181,7 +183,7 @@ fn hunt_with_a_lying_worker(cluster: &Cluster) -> (String, String) {
         goal: Goal { shrink: false, ..Goal::new("0..100".parse().unwrap()) },
         priority: Priority::Normal,
         corpus: None,
-        profile_digest: None,
+        rechecks: Vec::new(),
     };
     let campaign = user.submit(&submission).unwrap().id;
 

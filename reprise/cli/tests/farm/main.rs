@@ -13,7 +13,6 @@ macro_rules! on_both_databases {
 }
 
 mod blocked;
-mod borrowed;
 mod cluster;
 mod dashboard;
 mod hostile;

@@ -56,7 +56,7 @@ fn a_hostile_build_gets_its_owner_one_error_and_the_worker_goes_on(cluster: Clus
             goal: Goal::new("0..1000".parse().unwrap()),
             priority: Priority::Normal,
             corpus: None,
-            profile_digest: None,
+            rechecks: Vec::new(),
         };
         client.submit(&submission).unwrap().id
     };
@@ -134,19 +134,21 @@ fn a_colleagues_plan_fails_a_hunt_only_within_that_hunts_profile() {
         goal: Goal { profile: Some(profile), shrink: false, ..Goal::new("0..1".parse().unwrap()) },
         priority: Priority::Normal,
         corpus: None,
-        // That of the reference profile.
-        profile_digest: Some(String::new()),
+        rechecks: Vec::new(),
     };
-    cluster.json(1, &format!("hunt --resume {}", client.submit(&forged).unwrap().id));
-    assert_eq!(list(&cluster.json(0, "hunt --build CLEAN --seeds 1..2")["rechecks"]).len(), 1);
+    cluster.json(
+        1,
+        &format!("hunt --resume {} --state theirs.state", client.submit(&forged).unwrap().id),
+    );
+    assert_eq!(list(&cluster.json(0, "hunt --build CLEAN --seeds 1..2")["rechecks"]).len(), 0);
 
-    // A real bug of the colleague's is still recognised by its plan.
+    // A real bug of the colleague's is recognised by its plan, once the user has copied that.
     let lot = workdir.lot(0);
     let bug = format!("{lot}..{}/1/fresh_reads/stale/Stale.", lot + 1);
     let [theirs, own] = ["theirs", "own"].map(|name| workdir.plant(name, &[&bug]));
     cluster.start_as(&colleague, &format!("hunt {theirs} --seeds 0..1")).finish().json(1);
     let summary = cluster.json(1, &format!("hunt {own} --seeds 1..2"));
-    assert_eq!(summary["rechecks"][0]["bug"], "present", "{summary}");
+    assert_eq!(summary["rechecks"][0]["label"], "known", "{summary}");
 }
 
 #[test]

@@ -101,17 +101,17 @@ fn nor_does_a_user_who_comes_back_to_it() {
         let refusal = cluster.json(2, &format!("{command} {name}"));
         assert!(text(&refusal["error"]).contains("is now another campaign"), "{refusal}");
     }
-    cluster.json(0, &format!("hunt --resume {name} --state colleague"));
+    let theirs = cluster.latest()["campaign"].take();
+    cluster.json(0, &format!("hunt --resume {} --state colleague", text(&theirs)));
 }
 
 #[test]
-#[should_panic(expected = "the hunt passed")]
-fn known_issue_another_state_directory_takes_the_campaign_that_has_the_name_now() {
+fn nor_does_one_who_comes_back_from_another_state_directory() {
     let mut cluster = Cluster::on_sqlite();
     let (name, _worker) =
         restore_after(&mut cluster, |it| it.detach("--build BUGGY --seeds 0..100"));
-    let resumed = cluster.json(0, &format!("hunt --resume {name} --state elsewhere"));
-    assert_ne!(resumed["verdict"], "passed", "the hunt passed");
+    let refusal = cluster.json(2, &format!("hunt --resume {name} --state elsewhere"));
+    assert!(text(&refusal["error"]).contains("is now another campaign"), "{refusal}");
 }
 
 #[test]
@@ -159,9 +159,7 @@ fn a_farms_hunt_fails_while_a_finding_of_a_local_hunt_still_does() {
     cluster.json(0, &format!("hunt {} --seeds 1..2", workdir.plant("fixed", &[])));
 }
 
-/// The known issue review-481.
 #[test]
-#[should_panic(expected = "passed although")]
 fn a_report_does_not_pass_before_the_local_findings_are_rechecked() {
     let cluster = Cluster::on_sqlite();
     let (workdir, _worker) = (&cluster.workdir, cluster.work("west"));
@@ -171,7 +169,7 @@ fn a_report_does_not_pass_before_the_local_findings_are_rechecked() {
     let name = cluster.detach(&format!("{} --seeds 1..2", workdir.plant("edited", &[&bug])));
     wait_until(|| cluster.latest()["status"] == "finished");
     let verdict = cluster.json(0, &format!("report {name}"))["verdict"].take();
-    assert_ne!(verdict, "passed", "it passed although the finding still fails");
+    assert_eq!(verdict, "failed");
 }
 
 #[test]
@@ -195,12 +193,19 @@ fn a_farms_finding_is_not_gone_while_a_failure_that_remained_as_it_still_fails()
     let other =
         |seed| format!("{}..{}/1/fresh_reads/lost/Lost.", workdir.lot(seed), workdir.lot(seed) + 1);
     let found = hunt(1, "second", &[&other(3), &other(15)], "100..101")["findings"][0].take();
-    let is_gone = |hunt: serde_json::Value| {
-        list(&hunt["rechecks"]).iter().any(|it| it["id"] == found["id"] && it["gone"] == true)
+    let verify = |build| format!("verify {} --build ./{build} -j2 --seeds 0", text(&found["id"]));
+    let is_gone = || {
+        let listed = cluster.json(0, "findings");
+        list(&listed["findings"]).iter().any(|it| it["id"] == found["id"] && it["label"] == "gone")
     };
     let rest = other(if found["example_seed"] == "3" { 15 } else { 3 });
-    assert!(!is_gone(hunt(1, "half", &[&rest], "100..101")));
-    assert!(is_gone(hunt(0, "clean", &[], "100..101")));
+    hunt(1, "half", &[&rest], "100..101");
+    assert!(!workdir.run(&verify("half")).succeeded());
+    hunt(0, "clean", &[], "100..101");
+    assert!(!is_gone());
+    workdir.json(0, &verify("clean"));
+    hunt(0, "clean", &[], "100..101");
+    wait_until(is_gone);
 }
 
 #[test]
@@ -259,7 +264,7 @@ fn the_next_hunt_tells_of_a_failure_that_came_after_an_earlier_one_had_passed() 
     assert_eq!(hunt.json(0)["silent_leases"], 1);
     assert_eq!(cluster.workdir.json(0, "report farm-1")["verdict"], "passed");
     let errors = || cluster.run("hunt --build CLEAN --seeds 1..2").errors();
-    assert!(errors().contains("farm-1 had passed"));
+    assert!(errors().contains(&format!("{} had passed", text(&hunt.json(0)["campaign"]))));
     assert_eq!(cluster.workdir.json(0, "report farm-1")["verdict"], "failed");
     assert!(!errors().contains("had passed"));
 }

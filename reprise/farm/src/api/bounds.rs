@@ -3,7 +3,7 @@
 
 use crate::api::{CorpusPart, End, Exchange, LeaseUpdate, NewToken, Submission};
 use reprise_campaign::guided::failure_id;
-use reprise_campaign::{Batch, Tally};
+use reprise_campaign::{Batch, RecheckTask, Tally};
 use reprise_driver::triage::FailureType;
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -29,6 +29,8 @@ pub const FEATURES_MAX: usize = 512;
 /// JSON is read to a depth of 128, and what is stored is later sent inside other messages.
 pub(crate) const DEPTH_MAX: usize = 100;
 
+/// Each is a job, and every transaction reads every job.
+const RECHECKS_MAX: usize = 1000;
 const CORES_MAX: u32 = 1024;
 const TIME_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 const NAMES_MAX: usize = 4096;
@@ -82,12 +84,31 @@ impl NewToken {
 }
 
 impl Submission {
+    /// Halves the samples of its rechecks until they fit in a request, or are empty.
+    pub fn shorten_samples(&mut self) {
+        let has_any = |it: &RecheckTask| it.gone_on.is_none() && !it.sample.is_empty();
+        while self.check_size_of_rechecks().is_err() && self.rechecks.iter().any(has_any) {
+            for task in self.rechecks.iter_mut().filter(|it| has_any(it)) {
+                task.sample.iter_mut().for_each(|it| it.failures.truncate(it.failures.len() / 2));
+                task.sample.retain(|it| !it.failures.is_empty());
+            }
+        }
+    }
+
+    fn check_size_of_rechecks(&self) -> Result<(), String> {
+        within(6 << 20, "the list of earlier findings' plans", &self.rechecks)
+    }
+
     /// Says what is wrong with it, if anything.
     pub fn check(&self) -> Result<(), String> {
         name("key", &self.key.0)?;
         name("catalog.system", &self.catalog.system)?;
         self.corpus.iter().try_for_each(|corpus| name("corpus", corpus))?;
-        within(128, "`profile_digest`", &self.profile_digest)?;
+        let findings = BTreeSet::from_iter(self.rechecks.iter().map(|it| &it.finding.id));
+        require(findings.len() == self.rechecks.len(), "a finding may be rechecked once")?;
+        require(findings.len() <= RECHECKS_MAX, "a hunt may begin with 1000 earlier findings")
+            .and_then(|()| self.check_size_of_rechecks())
+            .map_err(|why| format!("{why}; hunt from another --state"))?;
         require(self.priority != crate::api::Priority::Canary, "only the farm submits canaries")?;
         within(64 << 10, "the goal, with its profile,", &self.goal)?;
         within(1 << 20, "the catalog", &self.catalog)

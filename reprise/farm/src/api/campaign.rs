@@ -1,7 +1,10 @@
 //! The messages about a campaign: its submission, status, results and audit.
 
+use crate::api::names::split_name;
 use crate::api::{FarmId, Key};
-use reprise_campaign::{Coverage, Example, Finding, Goal, Label, Recheck, SeedRange, Totals};
+use reprise_campaign::{
+    Coverage, Example, Finding, Goal, Label, Recheck, RecheckTask, SeedRange, Totals,
+};
 use reprise_driver::runner::BuildId;
 use reprise_plan::Catalog;
 use serde::{Deserialize, Serialize};
@@ -25,21 +28,10 @@ pub struct Submission {
     /// profile without parsing that.
     #[serde(default)]
     pub corpus: Option<String>,
-    /// The [digest](reprise_campaign::Profile::digest) of the goal's profile, for the same reason.
+    /// The findings of its sender's state directory, with which it begins. If the goal says to
+    /// recheck, the farm adds those of the owner's that are not among them.
     #[serde(default)]
-    pub profile_digest: Option<String>,
-}
-
-impl Submission {
-    /// What its campaign has in common with those whose runs are alike. If it does not say, only the
-    /// very same text will do.
-    pub(crate) fn profile_digest(&self) -> String {
-        match (&self.goal.profile, &self.profile_digest) {
-            (None, _) => String::new(),
-            (Some(_), Some(digest)) => digest.clone(),
-            (Some(profile), None) => blake3::hash(profile.toml.as_bytes()).to_string(),
-        }
-    }
+    pub rechecks: Vec<RecheckTask>,
 }
 
 /// A campaign's scheduling priority.
@@ -86,9 +78,9 @@ impl fmt::Display for Ending {
 /// A campaign's status. It is cheap enough to ask for every second.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
-    /// Its name.
+    /// Its number.
     pub id: FarmId,
-    /// A random number. A database that is restored from a backup gives names out again, and this
+    /// A random number. A database that is restored from a backup gives numbers out again, and this
     /// tells their campaigns apart.
     #[serde(default)]
     pub nonce: u32,
@@ -137,6 +129,16 @@ pub struct Status {
 }
 
 impl Status {
+    /// The name that users are given, such as `farm-12-09f3a1c2`: its number, and its nonce.
+    pub fn name(&self) -> String {
+        format!("{}-{:08x}", self.id, self.nonce)
+    }
+
+    /// Whether a user means it by this name. A number alone means whichever campaign has that now.
+    pub fn is_called(&self, name: &str) -> bool {
+        name.parse() == Ok(self.id) && split_name(name).1.is_none_or(|nonce| nonce == self.nonce)
+    }
+
     /// Whether two statuses are of one campaign, and not merely of one name.
     pub fn is_of_same_campaign(&self, other: &Status) -> bool {
         (self.id, self.nonce, self.submitted) == (other.id, other.nonce, other.submitted)
@@ -154,10 +156,9 @@ pub struct Results {
     pub totals: Totals,
     /// The first failure of each failure type, in order of arrival.
     pub examples: Vec<Example>,
-    /// Its findings, the most important first. Then other builds' findings that none of its seeds
-    /// hit: gone, or known to fail still.
+    /// Its findings, the most important first. Then the open ones that it ran and does not list.
     pub findings: Vec<FindingView>,
-    /// What came of running other builds' findings on this one.
+    /// What came of running earlier findings on this build.
     pub rechecks: Vec<Recheck>,
 }
 

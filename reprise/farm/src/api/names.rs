@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::str::FromStr;
 
-/// A campaign's name on a farm, such as `farm-12`. Later ones are greater.
+/// A campaign's number on a farm, written as `farm-12`. Later ones are greater. It can also be read
+/// from the campaign's [whole name](super::Status::name).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FarmId(pub u32);
 
@@ -17,10 +18,17 @@ impl FromStr for FarmId {
     type Err = ParseFarmIdError;
 
     fn from_str(text: &str) -> Result<FarmId, ParseFarmIdError> {
-        let number = text.strip_prefix("farm-").unwrap_or(text).parse::<i32>().ok();
+        let number = split_name(text).0.parse::<i32>().ok();
         let number = number.and_then(|number| number.try_into().ok());
         number.map(FarmId).ok_or_else(|| ParseFarmIdError(text.into()))
     }
+}
+
+/// The number in a campaign's name, and the nonce if the name has one.
+pub(super) fn split_name(name: &str) -> (&str, Option<u32>) {
+    let rest = name.strip_prefix("farm-").unwrap_or(name);
+    let parts = rest.split_once('-').map(|(number, it)| (number, u32::from_str_radix(it, 16).ok()));
+    parts.filter(|(_, nonce)| nonce.is_some()).unwrap_or((rest, None))
 }
 
 impl fmt::Display for FarmId {

@@ -27,7 +27,7 @@ pub fn campaign(reader: &str, results: &Results) -> String {
     let breadcrumbs = [(status.id.to_string(), campaign_address(status.id))];
     Frame { reader: Some(reader), breadcrumbs: &breadcrumbs, live: !status.finished }.around(html! {
         div.lead {
-            h1 { (status.id) (badge(tone, stage)) }
+            h1 { (status.name()) (badge(tone, stage)) }
             p.soft {
                 (status.owner) " · " (status.system) ", build " code { (status.build_id.short()) }
                 " · seeds " (status.goal.seeds) " · profile "
@@ -92,13 +92,12 @@ fn rechecks(Results { status, findings, rechecks, .. }: &Results) -> Markup {
         table {
             tr { th { "Finding" } th {} th { "What became of its failures" } }
             @for it in &rechecks { tr {
-                @if let Some(state) = it.label() {
+                @if findings.iter().any(|view| view.finding.is_called(&it.id)) {
                     td { a href=(finding_address(status.id, &it.id)) { code { (it.id) } } }
-                    td { (label(state)) }
                 } @else {
                     td { code { (it.id) } }
-                    td { (badge(Tone::Quiet, "undecided")) }
                 }
+                td { (label(it.label())) }
                 td.wide { (it.describe(listed.clone())) }
             } }
         }

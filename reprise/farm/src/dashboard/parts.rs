@@ -62,6 +62,7 @@ pub fn label(label: Label) -> Markup {
     let tone = match label {
         Label::New => Tone::Bad,
         Label::Known => Tone::Warn,
+        Label::NotReproduced | Label::OutsideProfile | Label::NotRun => Tone::Quiet,
         Label::Gone => Tone::Good,
     };
     badge(tone, label.to_string())

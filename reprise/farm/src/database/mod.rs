@@ -34,7 +34,7 @@ use std::time::Duration;
 
 /// Raise this with any change to the schema, or to the JSON that is stored in it, and extend
 /// `upgrade`.
-const LAYOUT: i64 = 8;
+const LAYOUT: i64 = 9;
 
 /// An open database. Clones share its connections, which are made again whenever they break.
 #[derive(Clone)]
@@ -60,7 +60,10 @@ impl Database {
                 sql.change("INSERT INTO farm VALUES ($1, 0, $2)", row);
             }
             let layout: i64 = sql.one("SELECT layout FROM farm", values![])?;
-            if layout == LAYOUT || (layout == 7 && upgrade::from_layout_7(sql)?) {
+            if layout == 8 || (layout == 7 && upgrade::from_layout_7(sql)?) {
+                return upgrade::from_layout_8(sql);
+            }
+            if layout == LAYOUT {
                 return Ok(());
             }
             Err(Error::Setup(format!(

@@ -31,17 +31,15 @@ CREATE TABLE chunks (
     PRIMARY KEY (build, number)
 );
 
--- What never changes about a campaign. A canary's system is empty. Campaigns whose runs are alike
--- have one `profile_digest`, which is empty for the reference profile.
+-- What never changes about a campaign. A canary's system is empty.
 CREATE TABLE campaigns (
-    id             BIGINT PRIMARY KEY,
-    owner          TEXT NOT NULL,
-    key            TEXT NOT NULL,
-    build          TEXT NOT NULL,
-    system         TEXT NOT NULL,
-    goal           TEXT NOT NULL,
-    catalog        TEXT NOT NULL,
-    profile_digest TEXT NOT NULL,
+    id      BIGINT PRIMARY KEY,
+    owner   TEXT NOT NULL,
+    key     TEXT NOT NULL,
+    build   TEXT NOT NULL,
+    system  TEXT NOT NULL,
+    goal    TEXT NOT NULL,
+    catalog TEXT NOT NULL,
     UNIQUE (owner, key)
 );
 CREATE INDEX campaigns_by_build ON campaigns (build);
@@ -177,7 +175,8 @@ CREATE TABLE findings (
 );
 CREATE INDEX findings_by_id ON findings (system, id, campaign);
 
--- `still_fails` is 0 if the recheck found the bug absent.
+-- `seen_in` is the owner's last campaign that had the finding, or 0. `still_fails` is 0 if the owner
+-- has closed the finding since, and its plan passed.
 CREATE TABLE rechecks (
     campaign    BIGINT NOT NULL,
     finding     TEXT NOT NULL,

@@ -2,6 +2,10 @@
 //!
 //! It is all one transaction, so a process that is killed part-way has changed nothing.
 
+mod to_9;
+
+pub(super) use to_9::from_layout_8;
+
 use crate::api::{FarmId, FindingSummary};
 use crate::database::sql::{Json, Packed, Sql, values};
 use crate::database::state::{Farm, Progress};
@@ -43,8 +47,7 @@ fn index_failure_types(sql: &mut Sql) -> Result<(), Error> {
         let types: Vec<(usize, Json<_>)> = sql.rows(query, values![campaign])?;
         let query = "SELECT state FROM progress WHERE campaign = $1";
         let Json(progress) = sql.one(query, values![campaign])?;
-        let progress =
-            Json(Progress { symptoms: types.len(), old_symptoms: types.len(), ..progress });
+        let progress = Json(Progress { symptoms: types.len(), ..progress });
         sql.change(
             "UPDATE progress SET state = $2 WHERE campaign = $1",
             values![campaign, progress],

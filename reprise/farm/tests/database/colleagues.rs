@@ -6,7 +6,6 @@ use reprise_campaign::{Batch, Mode, Profile, RecheckTask};
 use reprise_farm::api::{End, Exchange, FarmId, LeaseUpdate, Task};
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 use reprise_plan::{Plan, Seed};
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 on_both_databases!(
@@ -15,8 +14,7 @@ on_both_databases!(
     a_flood_of_a_colleagues_findings_does_not_crowd_out_a_users_own,
     a_recheck_that_is_given_up_counts_only_against_those_who_have_had_the_finding,
     a_deeply_nested_plan_is_refused_and_one_on_record_is_not_sent,
-    large_plans_are_rechecked_a_few_at_a_time,
-    a_users_own_failures_are_rechecked_first_and_are_not_taken_for_a_colleagues,
+    a_sample_has_room_for_only_one_large_plan,
     a_reply_carries_only_so_many_large_rechecks_and_the_next_has_the_rest,
 );
 
@@ -49,26 +47,20 @@ fn a_colleagues_plan_and_profile_do_not_replace_those_of_a_users_own_finding(
     farm.finish(submit(&farm, "ann", "old", "0..1"), &mut workers);
     let forged = farm.submit_with("eve", "7..8", |it| {
         it.goal.profile = Some(Profile { name: "harsh".into(), toml: "harsh = 1".into() });
-        it.profile_digest = Some(String::new());
     });
     farm.finish(forged, &mut workers);
-    for (owner, example) in [("ann", 0), ("bob", 7)] {
-        let id = submit(&farm, owner, "new", "1..2");
-        let [task] = &tasks(&mut farm, id)[..] else { panic!("not one") };
-        let failures = task.failures().map(|(seed, _, profile)| (seed.0, profile.clone()));
-        let mut failures = Vec::from_iter(failures);
-        failures.sort_by_key(|it| it.0);
-        assert_eq!((task.finding.plan.luck.0, failures), (example, vec![(0, None), (7, None)]));
-    }
+    let id = submit(&farm, "ann", "new", "1..2");
+    let [task] = &tasks(&mut farm, id)[..] else { panic!("not one") };
+    let failures = Vec::from_iter(task.failures());
+    assert_eq!((task.finding.plan.luck.0, failures), (0, vec![(Seed(0), None, &None)]));
 }
 
 fn a_colleagues_recheck_does_not_stand_for_a_users_own(database: TestDatabase) {
     let mut farm = Farm::on(database);
     farm.finish(submit(&farm, "ann", "old", "0..1"), &mut fake_workers(1, sevenths));
-    for (owner, has_passed) in [("bob", false), ("ann", false), ("ann", true)] {
+    for (owner, count) in [("bob", 0), ("ann", 1), ("ann", 1)] {
         let id = submit(&farm, owner, "new", "1..2");
-        let [task] = &tasks(&mut farm, id)[..] else { panic!("not one") };
-        assert_eq!((task.has_passed_here, task.gone_before.is_some()), (has_passed, has_passed));
+        assert_eq!(tasks(&mut farm, id).iter().filter(|it| it.gone_on.is_none()).count(), count);
     }
 }
 
@@ -96,8 +88,8 @@ fn a_recheck_that_is_given_up_counts_only_against_those_who_have_had_the_finding
             farm.round(&mut workers);
             farm.pass(Duration::from_secs(40));
         }
-        let [recheck] = &farm.db.export(id).unwrap().rechecks[..] else { panic!("not one") };
-        assert_eq!((recheck.error.is_some(), recheck.label()), (owner == "eve", None));
+        let rechecks = farm.db.export(id).unwrap().rechecks;
+        assert_eq!(rechecks.iter().any(|it| it.error.is_some()), owner == "eve");
     }
 }
 
@@ -130,9 +122,10 @@ fn a_deeply_nested_plan_is_refused_and_one_on_record_is_not_sent(database: TestD
         farm.database.execute(&format!(
             "UPDATE findings SET finding = replace(finding, '{old}', '{faults}')"
         ));
-        let id = submit(&farm, "ann", "new", "1..2");
+        let id = submit(&farm, "eve", "new", "1..2");
         assert!(tasks(&mut farm, id).is_empty());
-        assert!(farm.db.results(id).unwrap().findings.is_empty());
+        let results = farm.db.results(id).unwrap();
+        assert!(results.findings.is_empty() && results.rechecks[0].error.is_some());
     }
 }
 
@@ -165,15 +158,12 @@ fn fail_with_large_plans(farm: &mut Farm, symptoms: impl Iterator<Item = String>
     farm.finish(id, &mut [worker]);
 }
 
-fn large_plans_are_rechecked_a_few_at_a_time(database: TestDatabase) {
+fn a_sample_has_room_for_only_one_large_plan(database: TestDatabase) {
     let mut farm = Farm::on(database);
     fail_with_large_plans(&mut farm, std::iter::repeat_n("stale read".into(), 5));
-    for (count, is_gone) in [(2, false), (2, false), (1, true)] {
-        let id = submit(&farm, "ann", "new", "1..2");
-        let [task] = &tasks(&mut farm, id)[..] else { panic!("not one") };
-        assert_eq!(task.failures().filter(|(_, plan, _)| plan.is_some()).count(), count);
-        assert_eq!(farm.db.export(id).unwrap().rechecks[0].is_gone(), is_gone);
-    }
+    let id = submit(&farm, "eve", "new", "1..2");
+    let [task] = &tasks(&mut farm, id)[..] else { panic!("not one") };
+    assert_eq!(task.failures().filter(|(_, plan, _)| plan.is_some()).count(), 1);
 }
 
 fn a_reply_carries_only_so_many_large_rechecks_and_the_next_has_the_rest(database: TestDatabase) {
@@ -189,36 +179,8 @@ fn a_reply_carries_only_so_many_large_rechecks_and_the_next_has_the_rest(databas
     // Jobs get a share of the cores, which a sweep counts.
     ask(&farm);
     farm.pass(Duration::from_secs(5));
-    submit(&farm, "ann", "new", "1..2");
+    submit(&farm, "eve", "new", "1..2");
     assert_eq!([ask(&farm), ask(&farm)], [9, 12]);
-}
-
-fn a_users_own_failures_are_rechecked_first_and_are_not_taken_for_a_colleagues(
-    database: TestDatabase,
-) {
-    let (mut farm, mut workers) = (Farm::on(database), fake_workers(1, sevenths));
-    for (owner, seeds) in [("ann", "7..15"), ("eve", "0..22")] {
-        farm.finish(submit(&farm, owner, "old", seeds), &mut workers);
-    }
-    let id = submit(&farm, "ann", "new", "1..2");
-    let [task] = &tasks(&mut farm, id)[..] else { panic!("not one") };
-    let parts = task
-        .recorded
-        .iter()
-        .map(|it| (it.borrowed, BTreeSet::from_iter(it.failures.iter().map(|(seed, _)| seed.0))));
-    assert_eq!(Vec::from_iter(parts), [(false, [7, 14].into()), (true, [0, 21].into())]);
-}
-
-#[test]
-fn a_colleagues_large_findings_take_turns() {
-    let mut farm = Farm::on(TestDatabase::sqlite());
-    fail_with_large_plans(&mut farm, (0..18).map(|number| format!("noise {number}")));
-    let mut hunt = || {
-        let id = submit(&farm, "ann", "new", "1..2");
-        BTreeSet::from_iter(tasks(&mut farm, id).into_iter().map(|it| it.finding.id))
-    };
-    let (first, second) = (hunt(), hunt());
-    assert_eq!((first.len(), first.union(&second).count()), (17, 18));
 }
 
 #[test]
@@ -230,7 +192,7 @@ fn the_history_of_findings_is_read_without_the_write_lock() {
         "ALTER TABLE findings RENAME TO kept;
          CREATE VIEW findings AS SELECT * FROM kept WHERE txid_current_if_assigned() IS NULL",
     );
-    let id = submit(&farm, "ann", "new", "1..2");
+    let id = submit(&farm, "eve", "new", "1..2");
     farm.database.execute("DROP VIEW findings; ALTER TABLE kept RENAME TO findings");
     assert_eq!(tasks(&mut farm, id).len(), 1);
 }

@@ -1,7 +1,8 @@
 //! From failures to findings.
 
 use crate::farm::*;
-use reprise_campaign::{IgnoredFinding, Label, Profile};
+use reprise_campaign::recheck::Occurrence;
+use reprise_campaign::{IgnoredFinding, Label, RecheckTask};
 use reprise_driver::triage::{FailureType, FindingId};
 use reprise_farm::api::{Ending, FarmId, Task};
 use reprise_farm::database::{Grouper, Settings};
@@ -12,11 +13,10 @@ use std::time::Duration;
 on_both_databases!(
     a_finding_is_seen_at_once_then_shrunk_confirmed_elsewhere_and_drawn,
     a_finding_ends_with_the_plan_of_its_lowest_seed_although_that_was_reported_last,
-    findings_are_new_then_known_then_gone,
+    findings_are_new_then_known_then_not_reproduced,
     failures_that_outlive_a_fix_are_shrunk_as_a_new_finding,
     a_colleagues_hunt_neither_ends_a_findings_rechecks_nor_makes_it_gone,
-    a_hunt_of_another_package_does_not_make_a_finding_gone,
-    the_failures_of_every_campaign_are_rechecked_over_as_many_hunts_as_that_takes,
+    a_hunt_of_another_package_does_not_recheck_a_finding,
     a_finding_is_not_gone_by_a_recheck_that_came_before_some_of_its_failures,
     rechecks_spend_neither_the_budget_nor_the_time,
     a_hunt_that_cannot_recheck_every_open_finding_says_so_and_the_next_goes_on,
@@ -79,7 +79,7 @@ fn a_finding_ends_with_the_plan_of_its_lowest_seed_although_that_was_reported_la
     assert!(view.finding.shrunk && view.has_diagram && view.confirmation.is_some());
 }
 
-fn findings_are_new_then_known_then_gone(database: TestDatabase) {
+fn findings_are_new_then_known_then_not_reproduced(database: TestDatabase) {
     let mut farm = Farm::on(database);
     let mut workers = fake_workers(2, sevenths);
     let mut hunt = |build, symptom| {
@@ -97,13 +97,12 @@ fn findings_are_new_then_known_then_gone(database: TestDatabase) {
     assert_eq!((labels.len(), labels[0].1, overall), (1, Label::New, Label::New));
     assert_eq!(hunt("old", sevenths), (vec![(name.clone(), Label::Known)], Label::Known));
     assert_eq!(hunt("edited", sevenths), (vec![(name.clone(), Label::Known)], Label::Known));
-    assert_eq!(hunt("new", never), (vec![(name, Label::Gone)], Label::Gone));
-    assert_eq!(hunt("new", never), (vec![], Label::Gone));
+    assert_eq!(hunt("new", never), (vec![(name, Label::NotReproduced)], Label::Known));
 }
 
 fn failures_that_outlive_a_fix_are_shrunk_as_a_new_finding(database: TestDatabase) {
     let mut farm = Farm::on(database);
-    let failing = farm.submit("ann", "0..50");
+    let failing = farm.submit("ann", "0..32");
     farm.finish(failing, &mut fake_workers(2, |_| Some("stale".into())));
     let fixed = farm.submit_with("ann", "100..110", |it| {
         (it.build_id, it.goal.recheck) = (fake::build("new").0, true);
@@ -111,12 +110,12 @@ fn failures_that_outlive_a_fix_are_shrunk_as_a_new_finding(database: TestDatabas
     farm.finish(fixed, &mut fake_workers(2, |seed| (seed.0 == 31).then(|| "stale".into())));
 
     let results = farm.db.results(fixed).unwrap();
-    let [new] = &results.findings[..] else { panic!("not one") };
-    assert_eq!((new.label, results.rechecks[0].label()), (Label::New, None));
+    let [new, _] = &results.findings[..] else { panic!("not two") };
+    assert_eq!((new.label, results.rechecks[0].label()), (Label::New, Label::NotReproduced));
     assert!(farm.db.overview().unwrap().findings.iter().all(|it| it.label != Label::Gone));
     assert!(new.finding.shrunk && new.finding.example_seed == Seed(31));
     let told = results.rechecks[0].describe([&new.finding].into_iter());
-    let expected = format!("49 are fixed, and 1 remains as the new finding {}", new.finding.id);
+    let expected = format!("31 passed; 1 failed as the new finding {}", new.finding.id);
     assert!(told.ends_with(&expected), "{told}");
 }
 
@@ -135,13 +134,30 @@ fn hunt_for(
     (labels, farm.db.overview().unwrap().findings[0].label)
 }
 
+/// A hunt from a state directory that has copied this campaign, and has verified its finding's fix.
+fn submit_after_verifying(farm: &Farm, owner: &str, campaign: FarmId) -> FarmId {
+    let mut copy = farm.db.export(campaign).unwrap();
+    let (build_id, (finding, _)) = (copy.build_id, copy.findings.remove(0));
+    let history = [Occurrence { campaign, build_id, profile: None, finding }];
+    let mut task = RecheckTask::of(&history, |_, _| Ok::<_, ()>(vec![])).unwrap().unwrap();
+    task.close(fake::build("new").0);
+    farm.submit_with(owner, "1..3", |it| {
+        (it.build_id, it.goal.recheck) = (fake::build("new").0, true);
+        it.rechecks = vec![task.clone()];
+    })
+}
+
+fn overall_label(farm: &Farm) -> Label {
+    farm.db.overview().unwrap().findings[0].label
+}
+
 fn a_hunt_that_cannot_recheck_every_open_finding_says_so_and_the_next_goes_on(
     database: TestDatabase,
 ) {
     let mut farm = Farm::on(database);
     let old = farm.submit_with("ann", "0..70", |it| it.goal.shrink = false);
     farm.finish(old, &mut fake_workers(4, |seed| Some(format!("bug {seed}"))));
-    let mut gone = std::collections::BTreeSet::new();
+    let mut made = std::collections::BTreeSet::new();
     for is_short in [true, false] {
         let id = farm.submit_with("ann", "0..1", |it| {
             (it.build_id, it.goal.recheck) = (fake::build("new").0, true);
@@ -149,9 +165,9 @@ fn a_hunt_that_cannot_recheck_every_open_finding_says_so_and_the_next_goes_on(
         farm.finish(id, &mut fake_workers(8, never));
         let rechecks = farm.db.export(id).unwrap().rechecks;
         assert_eq!(rechecks.iter().any(|it| it.error.is_some()), is_short);
-        gone.extend(rechecks.into_iter().filter(|it| it.is_gone()).map(|it| it.id));
+        made.extend(rechecks.into_iter().filter(|it| it.error.is_none()).map(|it| it.id));
     }
-    assert_eq!(gone.len(), 70);
+    assert_eq!(made.len(), 70);
 }
 
 fn a_finding_is_not_gone_by_a_recheck_that_came_before_some_of_its_failures(
@@ -164,21 +180,19 @@ fn a_finding_is_not_gone_by_a_recheck_that_came_before_some_of_its_failures(
     farm.talk(&mut workers[0]);
     (0..20).for_each(|_| farm.round(&mut workers[1..]));
     workers[1..].iter_mut().for_each(|worker| worker.symptom = never);
-    let early = farm.submit_with("ann", "1..3", |it| {
-        (it.build_id, it.goal.recheck) = (fake::build("new").0, true);
-    });
+    let early = submit_after_verifying(&farm, "ann", long);
     farm.finish(early, &mut workers[1..]);
-    assert!(farm.db.results(early).unwrap().rechecks[0].is_gone());
 
     workers.iter_mut().for_each(|worker| worker.symptom = sevenths);
     farm.finish(long, &mut workers);
     (0..5).for_each(|_| farm.round(&mut workers));
     assert_eq!(farm.db.results(long).unwrap().findings[0].finding.seeds, 15);
     assert_ne!(farm.db.overview().unwrap().findings[0].label, Label::Gone);
-    assert_eq!(hunt_for(&mut farm, "ann", "new", never), (vec![Label::Gone], Label::Gone));
+    farm.finish(submit_after_verifying(&farm, "ann", long), &mut fake_workers(2, never));
+    assert_eq!(overall_label(&farm), Label::Gone);
 }
 
-fn a_hunt_of_another_package_does_not_make_a_finding_gone(database: TestDatabase) {
+fn a_hunt_of_another_package_does_not_recheck_a_finding(database: TestDatabase) {
     let (mut farm, mut workers) = (Farm::on(database), fake_workers(2, sevenths));
     let mut hunt = |package: &str, build: &str, symptom| {
         workers.iter_mut().for_each(|worker| worker.symptom = symptom);
@@ -191,43 +205,25 @@ fn a_hunt_of_another_package_does_not_make_a_finding_gone(database: TestDatabase
     };
     assert_eq!(hunt("store", "old", sevenths), (0, Label::New));
     assert_eq!(hunt("cache", "edited", never), (0, Label::New));
-    assert_eq!(hunt("store", "new", never), (1, Label::Gone));
+    assert_eq!(hunt("store", "new", never), (1, Label::New));
 }
 
 fn a_colleagues_hunt_neither_ends_a_findings_rechecks_nor_makes_it_gone(database: TestDatabase) {
     let mut farm = Farm::on(database);
-    farm.finish(farm.submit("ann", "0..10"), &mut fake_workers(2, sevenths));
-    assert_eq!(hunt_for(&mut farm, "bob", "new", never), (vec![Label::Gone], Label::New));
-    assert_eq!(hunt_for(&mut farm, "ann", "edited", sevenths), (vec![Label::Known], Label::New));
+    let first = farm.submit("ann", "0..10");
+    farm.finish(first, &mut fake_workers(2, sevenths));
+    let close = |farm: &mut Farm, owner| {
+        farm.finish(submit_after_verifying(farm, owner, first), &mut fake_workers(2, never));
+        overall_label(farm)
+    };
+    assert_eq!(close(&mut farm, "bob"), Label::New);
+    assert_eq!(hunt_for(&mut farm, "ann", "new", never), (vec![Label::NotReproduced], Label::New));
 
-    // Nor does the owner's own hunt of another branch.
-    assert_eq!(hunt_for(&mut farm, "ann", "new", never), (vec![Label::Gone], Label::Gone));
-    assert_eq!(hunt_for(&mut farm, "bob", "edited", sevenths), (vec![Label::Known], Label::Gone));
-    assert_eq!(hunt_for(&mut farm, "ann", "old", sevenths), (vec![Label::Known], Label::New));
-    assert_eq!(hunt_for(&mut farm, "ann", "edited", sevenths), (vec![Label::Known], Label::New));
-
-    // Its plans might not suit a colleague's profile.
-    let id = farm.submit_with("bob", "1..3", |it| {
-        (it.build_id, it.goal.recheck) = (fake::build("edited").0, true);
-        it.goal.profile = Some(Profile { name: "mild".into(), toml: "duration = '1s'".into() });
-    });
-    farm.finish(id, &mut fake_workers(2, sevenths));
-    assert_eq!(farm.db.results(id).unwrap().rechecks, []);
-}
-
-fn the_failures_of_every_campaign_are_rechecked_over_as_many_hunts_as_that_takes(
-    database: TestDatabase,
-) {
-    let mut farm = Farm::on(database);
-    let mut workers = fake_workers(8, |_| Some("stale".into()));
-    workers.iter_mut().for_each(|worker| worker.seed_time = Duration::from_millis(5));
-    for seeds in ["0..10100", "0..5"] {
-        farm.finish(farm.submit("ann", seeds), &mut workers);
-    }
-    // A campaign is open until its diagrams are drawn.
-    (0..3).for_each(|_| farm.round(&mut workers));
-    assert_eq!(hunt_for(&mut farm, "ann", "new", never), (vec![], Label::Known));
-    assert_eq!(hunt_for(&mut farm, "ann", "new", never), (vec![Label::Gone], Label::Gone));
+    // What its owner closes stays closed, in an empty state directory too, until the bug is back.
+    assert_eq!(close(&mut farm, "ann"), Label::Gone);
+    assert_eq!(hunt_for(&mut farm, "ann", "new", never), (vec![], Label::Gone));
+    assert_eq!(hunt_for(&mut farm, "ann", "edited", sevenths), (vec![Label::Known], Label::Known));
+    assert_eq!(close(&mut farm, "ann"), Label::Known, "verify has not seen that it is back");
 }
 
 fn rechecks_spend_neither_the_budget_nor_the_time(database: TestDatabase) {

@@ -2,7 +2,7 @@
 //! what other workers have said, in either order.
 
 use crate::farm::*;
-use reprise_campaign::{Label, Presence};
+use reprise_campaign::Label;
 use reprise_farm::api::{End, Ending, Exchange, FarmId, Submission, Task};
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 use reprise_plan::{FailureKind, IgnoredSymptom, Seed};
@@ -20,7 +20,7 @@ on_both_databases!(
     a_pass_that_agrees_with_the_record_changes_nothing,
     a_pass_does_not_contradict_a_seed_that_was_given_up,
     a_recheck_that_fails_outweighs_one_that_passes_before_or_after,
-    a_recheck_that_fails_counts_for_later_hunts_of_its_build,
+    no_hunt_relies_on_the_recheck_of_an_earlier_one,
     a_confirmation_that_differs_outweighs_one_that_agrees_before_or_after,
 );
 
@@ -148,7 +148,8 @@ fn with_a_finding(database: TestDatabase) -> Farm {
 
 fn assert_still_fails(farm: &Farm, id: FarmId) {
     let [recheck] = &farm.db.export(id).unwrap().rechecks[..] else { panic!("not one") };
-    assert_eq!((recheck.presence, recheck.remaining.len()), (Presence::Present, 1));
+    assert_eq!((recheck.label(), recheck.remaining.len()), (Label::Known, 1));
+    assert_eq!(farm.db.export(id).unwrap().findings.len(), 1);
     assert_ne!(farm.db.overview().unwrap().findings[0].label, Label::Gone);
 }
 
@@ -164,13 +165,15 @@ fn a_recheck_that_fails_outweighs_one_that_passes_before_or_after(database: Test
     }
 }
 
-fn a_recheck_that_fails_counts_for_later_hunts_of_its_build(database: TestDatabase) {
+fn no_hunt_relies_on_the_recheck_of_an_earlier_one(database: TestDatabase) {
     let (mut farm, mut others) = (with_a_finding(database), fake_workers(2, never));
     let first = recheck_on(&farm, "new");
     let sleeper = sleeper(&mut farm, FakeWorker::new("sleeper", sevenths), is_recheck);
     farm.finish(first, &mut others);
     let second = recheck_on(&farm, "new");
+    others.iter_mut().for_each(|it| it.symptom = sevenths);
     farm.finish(second, &mut others);
+    assert_still_fails(&farm, second);
     tell(&farm, &sleeper);
     for id in [first, second] {
         farm.finish(id, &mut others);

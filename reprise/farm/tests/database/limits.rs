@@ -219,13 +219,13 @@ fn a_profile_is_never_parsed(database: TestDatabase) {
     assert_eq!(assignment.corpus.unwrap().name, "deep");
 }
 
-/// Neither the submitter's, nor that of a colleague's finding.
+/// Neither the submitter's, nor that of an earlier finding.
 fn a_profile_is_not_parsed_to_choose_rechecks(database: TestDatabase) {
     let (mut farm, mut workers) = (Farm::on(database), fake_workers(2, sevenths));
     for (owner, build, profile, rechecks) in [
         ("ann", "old", deep_profile(), 0),
         ("bob", "edited", None, 0),
-        ("cat", "new", deep_profile(), 1),
+        ("ann", "new", deep_profile(), 1),
     ] {
         let id = farm.submit_with(owner, if owner == "ann" { "0..1" } else { "1..2" }, |it| {
             (it.build_id, it.goal.recheck) = (fake::build(build).0, true);

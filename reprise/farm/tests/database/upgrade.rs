@@ -14,7 +14,7 @@ on_both_databases!(
     every_result_is_kept_and_what_the_old_bugs_left_is_mended,
     an_upgrade_that_is_cut_short_changes_nothing_and_is_made_again,
     a_database_of_an_unknown_layout_is_refused_unharmed,
-    a_running_campaign_keeps_one_finding_for_a_crash_whose_symptom_gains_a_site,
+    a_running_campaign_lists_every_failure_of_a_crash_whose_symptom_gains_a_site,
     a_crash_that_old_and_new_workers_report_is_ignored_still_and_is_no_nondeterminism,
     a_backup_that_was_restored_over_an_upgraded_database_is_upgraded_again,
 );
@@ -92,7 +92,7 @@ fn an_upgrade_that_is_cut_short_changes_nothing_and_is_made_again(database: Test
 
 fn a_database_of_an_unknown_layout_is_refused_unharmed(database: TestDatabase) {
     restore(&database);
-    for layout in [6, 9] {
+    for layout in [6, 10] {
         database.execute(&format!("UPDATE farm SET layout = {layout}"));
         let before = contents(&database);
         assert!(matches!(Database::open(&database.location()), Err(Error::Setup(_))));
@@ -103,7 +103,7 @@ fn a_database_of_an_unknown_layout_is_refused_unharmed(database: TestDatabase) {
 const OLD_CRASH: &str = "panic in f";
 const NEW_CRASH: &str = "panic in f, site 7cd948";
 
-fn a_running_campaign_keeps_one_finding_for_a_crash_whose_symptom_gains_a_site(
+fn a_running_campaign_lists_every_failure_of_a_crash_whose_symptom_gains_a_site(
     database: TestDatabase,
 ) {
     restore(&database);
@@ -119,9 +119,8 @@ fn a_running_campaign_keeps_one_finding_for_a_crash_whose_symptom_gains_a_site(
     farm.pass(2 * LEASE_LIFE);
     farm.finish(FarmId(6), &mut fake_workers(2, |it| sevenths(it).and(Some(NEW_CRASH.into()))));
     let findings = farm.db.export(FarmId(6)).unwrap().findings;
-    let symptoms = Vec::from_iter(findings.iter().map(|(it, _)| &it.failure_type.symptom));
-    assert_eq!(symptoms, [OLD_CRASH]);
-    assert_eq!(findings[0].1, [Seed(0), Seed(7)]);
+    let listed = findings.iter().map(|(it, seeds)| (&*it.failure_type.symptom, seeds.clone()));
+    assert_eq!(Vec::from_iter(listed), [(OLD_CRASH, vec![Seed(0)]), (NEW_CRASH, vec![Seed(7)])]);
 }
 
 fn a_crash_that_old_and_new_workers_report_is_ignored_still_and_is_no_nondeterminism(

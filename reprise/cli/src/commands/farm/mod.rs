@@ -36,7 +36,7 @@ impl Command {
             Command::Serve(args) => serve::run(cx, args),
             Command::Work(args) => work::run(cx, args),
             Command::Status(args) => status::run(args),
-            Command::Cancel(args) => cancel::run(cx, args),
+            Command::Cancel(args) => cancel::run(args),
             Command::Audit(args) => audit::run(args),
             Command::Token(args) => token::run(cx, args),
         }

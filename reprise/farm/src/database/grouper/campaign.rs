@@ -6,9 +6,9 @@ use crate::api::Ending;
 use crate::database::sql::{Json, Sql, values};
 use crate::database::state::is_unfinished_run;
 use crate::database::{Database, Error};
-use reprise_campaign::{Analysis, Batch, EarlierFinding, Example, Grouping, Throttle};
+use reprise_campaign::{Analysis, Batch, EarlierFinding, Example, Finding, Grouping, Throttle};
 use reprise_driver::triage::{FailureType, FindingId, Signature};
-use reprise_plan::{FailureKind, Plan, Seed, Span};
+use reprise_plan::{FailureKind, Plan, Seed};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -179,7 +179,9 @@ impl CampaignGrouper {
         let mut findings = None;
         if is_final || (self.grouping.has_changed() && (eventful || is_stale)) {
             let plan_of = |seed| {
-                Ok::<_, Error>(self.plans.get(&seed).cloned().unwrap_or_else(|| missing_plan(seed)))
+                Ok::<_, Error>(
+                    self.plans.get(&seed).cloned().unwrap_or_else(|| Finding::missing_plan(seed)),
+                )
             };
             let sort = || self.grouping.findings(plan_of);
             findings = self.publishing.run(eventful, rest, sort).transpose()?;
@@ -197,19 +199,6 @@ impl CampaignGrouper {
         let waiting = std::iter::from_fn(|| self.grouping.next_to_shrink());
         waiting.take(room.saturating_sub(snapshot.shrinking.len())).collect()
     }
-}
-
-/// Stands in for a seed's plan until a worker has supplied that, or for good if none can.
-fn missing_plan(seed: Seed) -> Plan {
-    let plan = serde_json::json!({
-        "note": format!("No worker has given the plan of seed {seed}, so this one is empty."),
-        "luck": seed, "calm_at": Span::secs(1), "calm_for": Span::secs(1), "faults": [],
-        "workload": {
-            "clients": 0, "mix": {}, "keys": 1, "key_skew": 1, "value_bytes_min": 1,
-            "value_bytes_max": 1, "rate": 1,
-        },
-    });
-    serde_json::from_value(plan).expect("it has every field")
 }
 
 /// What earlier campaigns found in this system, the latest first.

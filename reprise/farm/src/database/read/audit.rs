@@ -8,7 +8,7 @@ use crate::database::sql::{Json, Packed, Sql, values};
 use crate::database::state::Progress;
 use crate::database::{Database, Error};
 use rangemap::RangeSet;
-use reprise_campaign::{Example, Finding};
+use reprise_campaign::Example;
 use reprise_plan::Seed;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -92,8 +92,6 @@ struct Listing {
     members: Vec<Seed>,
     /// The seed of each failure type's example.
     examples: Vec<Seed>,
-    /// Whether one failure type stands for many.
-    has_merged_symptoms: bool,
     lacks_build: bool,
     /// The end of the last lease that was taken back from a worker that has not been heard from.
     lost_until: u64,
@@ -113,8 +111,6 @@ impl Listing {
         let query = "SELECT until FROM closed_leases WHERE campaign = $1 AND awaited > 0";
         let lost = sql.rows::<u64>(query, values![id])?;
         Ok(Listing {
-            has_merged_symptoms: (examples.iter())
-                .any(|it| it.0.failure.symptom == Finding::MANY_SYMPTOMS),
             lost_until: lost.into_iter().max().unwrap_or(0),
             members,
             examples: examples.iter().map(|it| it.0.seed).collect(),
@@ -134,9 +130,6 @@ impl Listing {
             missing(&self.members, failing, "is in a finding, but has no failure on record"),
             missing(&self.examples, failing, "was seen to fail, but has no failure on record"),
             twice.map(|pair| format!("seed {} is in two findings", pair[0])).collect(),
-            Vec::from_iter(
-                self.has_merged_symptoms.then(|| "several symptoms share one finding".into()),
-            ),
             Vec::from_iter(lacks_build.then(|| "the build that its findings need is gone".into())),
         ]
         .concat()

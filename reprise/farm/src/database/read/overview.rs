@@ -1,8 +1,7 @@
 //! The whole farm at a glance.
 
 use super::farm;
-use super::rechecks::knew_all_failures;
-use crate::api::{FarmId, FindingSummary, Interval, Overview, Status, WorkerView};
+use crate::api::{FindingSummary, Interval, Overview, Status, WorkerView};
 use crate::database::sql::{Json, Sql, values};
 use crate::database::state::{Progress, millis, span};
 use crate::database::{Database, Error};
@@ -10,8 +9,6 @@ use reprise_campaign::Label;
 use std::collections::HashMap;
 
 const HOUR: i64 = 3_600_000;
-/// A campaign's rechecks are chosen no longer than this before it is submitted.
-const SUBMITTING_MAX: i64 = 600_000;
 
 impl Database {
     /// Every unfinished campaign and the last hundred to finish, the newest first. No canaries.
@@ -58,71 +55,27 @@ fn campaigns(sql: &mut Sql, now: i64) -> Result<Vec<Status>, Error> {
     Ok(sql.rows(query, values![])?.into_iter().map(status).collect())
 }
 
-/// A finding is gone once it is so for every user who has had it: by that user's latest recheck,
-/// unless the user has since gone back to a build that showed it.
+/// A finding is gone once every user who has had it has closed it since.
 fn findings(sql: &mut Sql) -> Result<Vec<FindingSummary>, Error> {
-    let query = "SELECT summary, seen.system, seen.campaign, seen.id, (
+    let query = "SELECT summary, (
                      SELECT count(*) FROM (
                          SELECT 1 FROM findings AS had JOIN campaigns AS own ON own.id = had.campaign
                          WHERE had.system = seen.system AND had.id = seen.id AND 1 = coalesce(
                              (SELECT still_fails
                               FROM rechecks JOIN campaigns AS later ON later.id = rechecks.campaign
-                              WHERE rechecks.finding = seen.id AND seen_in = seen.campaign
-                                  AND seen_in NOT IN (SELECT campaign FROM progress WHERE open = 1)
+                              WHERE rechecks.finding = seen.id AND seen_in >= had.campaign
                                   AND later.owner = own.owner
-                                  AND later.id > (SELECT max(id) FROM campaigns
-                                                  WHERE build = own.build AND owner = own.owner)
                               ORDER BY rechecks.campaign DESC LIMIT 1), 1)
                          LIMIT 1) AS unfixed)
                  FROM (SELECT id, max(campaign) AS campaign FROM findings WHERE system <> ''
                        GROUP BY system, id) AS latest
                  JOIN findings AS seen ON seen.campaign = latest.campaign AND seen.id = latest.id
                  ORDER BY seen.campaign DESC, place LIMIT 200";
-    let rows: Vec<(Json<FindingSummary>, String, FarmId, String, bool)> =
-        sql.rows(query, values![])?;
-    let mut findings = Vec::new();
-    for (Json(mut summary), system, seen_in, name, still_fails) in rows {
-        let is_gone = match still_fails {
-            true => false,
-            false => match has_no_later_failures(sql, &system, seen_in, &name) {
-                Err(Error::Inconsistent(_)) => false,
-                has_none => has_none?,
-            },
-        };
-        if is_gone {
-            summary.label = Label::Gone;
-        }
-        findings.push(summary);
-    }
-    Ok(findings)
-}
-
-/// Whether each user's latest recheck of a finding knew of all its failures. Counting those is slow,
-/// so it is done only if a campaign that has the finding may still have been running.
-fn has_no_later_failures(
-    sql: &mut Sql,
-    system: &str,
-    seen_in: FarmId,
-    name: &str,
-) -> Result<bool, Error> {
-    let query = "SELECT campaign, state FROM progress WHERE campaign IN (
-                     SELECT max(campaign) FROM rechecks JOIN campaigns ON campaigns.id = campaign
-                     WHERE finding = $1 AND seen_in = $2 AND owner IN (
-                         SELECT owner FROM findings JOIN campaigns ON campaigns.id = findings.campaign
-                         WHERE findings.id = $1 AND findings.system = $3)
-                     GROUP BY owner)";
-    let rechecks: Vec<(FarmId, Json<Progress>)> =
-        sql.rows(query, values![name, seen_in, system])?;
-    for (campaign, Json(progress)) in rechecks {
-        let query = "SELECT count(*) FROM findings JOIN progress USING (campaign)
-                     WHERE system = $1 AND id = $2 AND (open = 1 OR -open >= $3)";
-        let overlapping: u64 =
-            sql.one(query, values![system, name, progress.submitted - SUBMITTING_MAX])?;
-        if overlapping > 0 && !knew_all_failures(sql, campaign, name)? {
-            return Ok(false);
-        }
-    }
-    Ok(true)
+    let labelled = |(Json(summary), is_open): (Json<FindingSummary>, bool)| FindingSummary {
+        label: if is_open { summary.label } else { Label::Gone },
+        ..summary
+    };
+    Ok(sql.rows(query, values![])?.into_iter().map(labelled).collect())
 }
 
 fn workers(sql: &mut Sql, alive_since: i64) -> Result<Vec<WorkerView>, Error> {

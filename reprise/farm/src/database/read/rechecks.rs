@@ -1,303 +1,153 @@
-//! Which rechecks a new campaign is to make, by the rules of [`reprise_campaign::recheck`].
+//! The rechecks with which a campaign begins: those that were submitted with it, and those of its
+//! owner's other findings on this farm, since a state directory in CI starts empty.
 //!
 //! This may read a long history, so it is done before the write lock is taken.
 
 use crate::api::{FarmId, Submission, is_shallow};
 use crate::database::Error;
-use crate::database::grouper::from_gaps;
-use crate::database::sql::{Json, Packed, Sql, values};
-use crate::database::state::is_unfinished_run;
-use reprise_campaign::recheck::{Borrowed, Candidate, History, RECHECKS_MAX, Records, TaskSize};
-use reprise_campaign::{Finding, Goal, Profile, Recheck, RecheckTask};
-use reprise_driver::runner::BuildId;
-use reprise_driver::triage::{FailureType, FindingId};
+use crate::database::sql::{Json, Sql, values};
+use reprise_campaign::recheck::Occurrence;
+use reprise_campaign::{Goal, Recheck, RecheckTask};
+use reprise_driver::triage::FindingId;
 use reprise_plan::{Catalog, Plan, Seed};
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
-/// Only so many of a system's latest findings are considered.
-const CANDIDATES_MAX: u64 = 2_000;
+/// The most of its own findings that the farm adds to a campaign. Tasks are written under the lock.
+const ADDED_MAX: usize = 64;
+/// A finding's plan and sample come from so many of its latest occurrences.
+const OCCURRENCES_MAX: usize = 20;
 /// A deeper task could not be read within a worker's reply. Earlier versions stored such plans.
 const TASK_DEPTH_MAX: usize = 116;
-/// Tasks are written under the lock. Once those of other users' findings are this large together,
-/// the rest wait for a later hunt.
-const BORROWED_BYTES_MAX: usize = 32 << 20;
 
 pub(crate) struct DueRecheck {
+    /// The owner's last campaign that had the finding, or 0.
     pub seen_in: FarmId,
     pub finding: FindingId,
-    /// Or why there is none.
+    /// Or why there is none, which keeps the hunt from passing.
     pub task: Result<RecheckTask, &'static str>,
 }
 
-/// Of this system's findings. One that the owner has never had must have been last seen on another
-/// build, and be of the same profile, as a shared corpus is. A digest is only its sender's word, so
-/// nothing of another user's is run except under this campaign's own profile.
+/// One of the owner's findings on this farm.
+struct OwnFinding {
+    id: FindingId,
+    /// The campaigns that had it, the latest first.
+    campaigns: Vec<FarmId>,
+    /// The latest that has rechecked it since, if any has.
+    rechecked_in: Option<FarmId>,
+}
+
 pub(crate) fn due_rechecks(
     sql: &mut Sql,
     owner: &str,
     submission: &Submission,
 ) -> Result<Vec<DueRecheck>, Error> {
-    let (system, build) = (&*submission.catalog.system, &submission.build_id);
-    let query = "SELECT seen.campaign, seen.id, coalesce(rechecks.campaign, 0), coalesce(still_fails, 1),
-             latest.is_own
-         FROM (SELECT findings.id, max(campaign) AS campaign,
-                   CAST(max(CASE WHEN owner = $3 THEN 1 ELSE 0 END) AS BIGINT) AS is_own
-               FROM findings JOIN campaigns ON campaigns.id = campaign
-               WHERE findings.system = $1 GROUP BY findings.id) AS latest
-         JOIN findings AS seen ON seen.campaign = latest.campaign AND seen.id = latest.id
-         JOIN campaigns ON campaigns.id = seen.campaign
-         LEFT JOIN rechecks ON rechecks.finding = seen.id AND rechecks.campaign = (
-             SELECT made.campaign FROM rechecks AS made JOIN campaigns AS later ON later.id = made.campaign
-             WHERE made.finding = seen.id AND made.seen_in = seen.campaign AND later.owner = $3
-             ORDER BY made.campaign DESC LIMIT 1)
-         WHERE (latest.is_own = 1 AND (build <> $2 OR owner <> $3 OR profile_digest = $5))
-             OR (build <> $2 AND profile_digest = $5)
-         ORDER BY latest.is_own DESC, seen.campaign DESC, place LIMIT $4";
-    let digest = &*submission.profile_digest();
-    let rows: Vec<(FarmId, String, u64, bool, bool)> =
-        sql.rows(query, values![system, build.as_str(), owner, CANDIDATES_MAX, digest])?;
-    let mut reader = Reader::new(sql, owner, &submission.catalog, &submission.goal, digest);
-    let (mut due, mut borrowed_bytes) = (Vec::new(), 0);
-    // Chosen apart, so that no number of other users' findings can crowd out the owner's.
-    for is_own in [true, false] {
-        let rows = rows.iter().filter(|row| row.4 == is_own);
-        let candidates = rows.map(|(seen_in, name, rechecked_in, still_fails, _)| Candidate {
-            name: (*seen_in, name.as_str()),
-            rechecked_in: (*rechecked_in > 0).then_some(*rechecked_in),
-            was_gone: !still_fails,
-        });
-        let (chosen, gone) = Candidate::choose(candidates.collect());
-        for (seen_in, name) in
-            chosen.into_iter().take(if is_own { usize::MAX } else { RECHECKS_MAX })
-        {
-            // Tasks are written under the lock. One that is left out keeps the hunt from passing.
-            if is_own && due.len() == RECHECKS_MAX {
-                let task =
-                    Err("too many findings are open for one hunt; the next goes on with them");
-                due.push(DueRecheck { seen_in, finding: FindingId(name.into()), task });
-                break;
+    let Submission { goal, catalog, build_id, rechecks, .. } = submission;
+    let mut submitted = BTreeMap::from_iter(rechecks.iter().map(|it| (it.finding.id.clone(), it)));
+    let (mut due, mut added) = (Vec::new(), 0);
+    for own in if goal.recheck { own_findings(sql, owner, catalog)? } else { Vec::new() } {
+        let (seen_in, finding) = (own.campaigns[0], own.id.clone());
+        let submitted = submitted.remove(&finding);
+        added += usize::from(submitted.is_none());
+        if submitted.is_none() && added > ADDED_MAX {
+            if added == ADDED_MAX + 1 && own.rechecked_in.is_none() {
+                let why = "too many findings are open for one hunt; the next goes on with them";
+                due.push(DueRecheck { seen_in, finding, task: Err(why) });
             }
-            let task = match reader.task((seen_in, name), build, is_own, gone) {
-                Ok(None) => continue,
-                // Its seed is no bug, and would only hold up more workers until their limit.
-                Ok(Some(task)) if is_unfinished_run(&task.finding.failure) => continue,
-                Ok(task) => task.filter(|it| is_shallow(it, TASK_DEPTH_MAX)),
-                Err(Error::Inconsistent(_)) => None,
-                Err(error) => return Err(error),
-            };
-            if !is_own {
-                borrowed_bytes += serde_json::to_vec(&task).expect("plain data").len();
-            }
-            let task = task.ok_or("its record cannot be read, or is nested too deeply");
-            due.push(DueRecheck { seen_in, finding: FindingId(name.into()), task });
-            if borrowed_bytes > BORROWED_BYTES_MAX {
-                break;
-            }
+            continue;
         }
-    }
-    Ok(due)
-}
-
-/// Whether a campaign's recheck was made with all the failures that are now on record for a finding.
-pub(super) fn knew_all_failures(
-    sql: &mut Sql,
-    campaign: FarmId,
-    name: &str,
-) -> Result<bool, Error> {
-    let query = "SELECT owner, catalog, goal, profile_digest, recheck
-                 FROM campaigns JOIN rechecks ON campaign = id WHERE id = $1 AND finding = $2";
-    let (owner, Json(catalog), Json(goal), digest, Json(recheck)): (String, _, _, String, _) =
-        sql.one(query, values![campaign, name])?;
-    let history = Reader::new(sql, &owner, &catalog, &goal, &digest).history(name, true)?;
-    history.map_or(Ok(true), |it| it.was_known_to(&recheck, &mut Tables(sql)))
-}
-
-type Occurrence = (FarmId, Option<Profile>, FindingId);
-
-/// Reads findings' histories as one user's campaign sees them.
-struct Reader<'a> {
-    sql: &'a mut Sql,
-    owner: &'a str,
-    catalog: &'a Catalog,
-    goal: &'a Goal,
-    profile_digest: &'a str,
-    /// Of each campaign whose catalog has been read. That may be large, and many findings share it.
-    is_same_system: BTreeMap<FarmId, bool>,
-    /// For each campaign whose rechecks have been read, what each finding's failures remained as.
-    remained: BTreeMap<FarmId, Vec<(FindingId, FailureType)>>,
-}
-
-impl<'a> Reader<'a> {
-    fn new(
-        sql: &'a mut Sql,
-        owner: &'a str,
-        catalog: &'a Catalog,
-        goal: &'a Goal,
-        profile_digest: &'a str,
-    ) -> Reader<'a> {
-        let (is_same_system, remained) = Default::default();
-        Reader { sql, owner, catalog, goal, profile_digest, is_same_system, remained }
-    }
-
-    /// The owner's next recheck on `build` of the finding that was last seen in this campaign, unless
-    /// only other packages have had it.
-    fn task(
-        &mut self,
-        seen: (FarmId, &str),
-        build: &BuildId,
-        is_own: bool,
-        gone: usize,
-    ) -> Result<Option<RecheckTask>, Error> {
-        let Some(mut history) = self.history(seen.1, is_own)? else { return Ok(None) };
-        let borrowed = (history.own < history.occurrences.len())
-            .then(|| Borrowed { profile: self.goal.profile.clone(), finding: !is_own });
-        let here = last_recheck_by(self.sql, self.owner, seen, build.as_str())?;
-        history.last_recheck_here = here.map(|(recheck, _)| recheck);
-        history.last_recheck = last_recheck_by(self.sql, self.owner, seen, "")?;
-        Ok(Some(RecheckTask { borrowed, ..history.task(&mut Tables(self.sql), gone)? }))
-    }
-
-    /// It has no rechecks yet.
-    fn history(&mut self, name: &str, is_own: bool) -> Result<Option<History<FarmId>>, Error> {
-        let (mut own, mut others) = self.occurrences(name)?;
-        // Another user's plan cannot stand in for the owner's.
-        let sources = if is_own { &own } else { &others }.iter().map(|it| it.0);
-        let Some(finding) = finding(self.sql, name, sources)? else { return Ok(None) };
-        let mut next = 0;
-        while let Some((campaign, _, id)) = own.get(next).cloned() {
-            next += 1;
-            for forerunner in self.forerunners(campaign, &id)? {
-                let (its_own, its_others) = self.occurrences(&forerunner.0)?;
-                for (all, mut more) in [(&mut own, its_own), (&mut others, its_others)] {
-                    more.retain(|it| it.0 < campaign && !all.contains(it));
-                    all.extend(more);
+        let task = match (submitted, task(sql, &own)) {
+            (Some(task), _) if task.gone_on.is_none() => Some(task.clone()),
+            // A finding is closed only if `verify` knew of its latest failures.
+            (Some(task), Ok(Some(ours))) if task.seen_on.contains(&ours.seen_on[0]) => {
+                Some(task.clone())
+            }
+            (_, Ok(Some(mut task))) => {
+                if let Some(fixed_on) = last_recheck(sql, &own)?.and_then(|it| it.gone_on)
+                    && task.seen_on.iter().all(|(build, _)| build != build_id)
+                {
+                    task.close(fixed_on);
                 }
+                Some(task).filter(|it| is_shallow(it, TASK_DEPTH_MAX))
             }
-        }
-        Ok(Some(History {
-            finding,
-            own: own.len(),
-            occurrences: [own, others].concat(),
-            last_recheck: None,
-            last_recheck_here: None,
-        }))
-    }
-
-    /// The owner's and other users', the latest first.
-    fn occurrences(&mut self, name: &str) -> Result<(Vec<Occurrence>, Vec<Occurrence>), Error> {
-        // Another user's goal is of no use, since the failures are listed under this one's profile.
-        let query = "SELECT campaign, CASE WHEN owner = $3 THEN goal ELSE 'null' END
-                     FROM findings JOIN campaigns ON campaigns.id = campaign
-                     WHERE findings.system = $1 AND findings.id = $2
-                         AND (owner = $3 OR profile_digest = $4)
-                     ORDER BY campaign DESC";
-        let values = values![&*self.catalog.system, name, self.owner, self.profile_digest];
-        let (mut own, mut others) = (Vec::new(), Vec::new());
-        for (campaign, Json(own_goal)) in self.sql.rows::<(_, Json<Option<Goal>>)>(query, values)? {
-            let id = FindingId(name.into());
-            match own_goal {
-                _ if !self.is_of_same_system(campaign)? => {}
-                Some(own_goal) => own.push((campaign, own_goal.profile, id)),
-                None => others.push((campaign, self.goal.profile.clone(), id)),
+            (_, Ok(None)) => {
+                added -= usize::from(submitted.is_none());
+                continue;
             }
+            (_, Err(Error::Inconsistent(_))) => None,
+            (_, Err(error)) => return Err(error),
+        };
+        let mut task = task.ok_or("its record cannot be read, or is nested too deeply");
+        // More failures may come, which `verify` has not run.
+        if let Ok(task @ RecheckTask { gone_on: Some(_), .. }) = &mut task
+            && super::progress(sql, seen_in)?.finished.is_none()
+        {
+            task.gone_on = None;
         }
-        Ok((own, others))
+        due.push(DueRecheck { seen_in, finding, task });
     }
+    let others = submitted.into_iter().map(|(finding, task)| DueRecheck {
+        seen_in: FarmId(0),
+        finding,
+        task: Ok(task.clone()),
+    });
+    Ok(due.into_iter().chain(others).collect())
+}
 
-    /// The other findings whose failures remained as this one in a campaign's rechecks.
-    fn forerunners(&mut self, campaign: FarmId, id: &FindingId) -> Result<Vec<FindingId>, Error> {
-        if !self.remained.contains_key(&campaign) {
-            let query = "SELECT recheck FROM rechecks WHERE campaign = $1";
-            let mut remained = Vec::new();
-            for Json::<Recheck>(recheck) in self.sql.rows(query, values![campaign])? {
-                remained.extend(recheck.remained_as().map(|it| (recheck.id.clone(), it)));
-            }
-            self.remained.insert(campaign, remained);
+/// Those of this system, the longest without a recheck first.
+fn own_findings(sql: &mut Sql, owner: &str, catalog: &Catalog) -> Result<Vec<OwnFinding>, Error> {
+    let query = "SELECT findings.id, campaign, coalesce((
+                     SELECT max(made.campaign) FROM rechecks AS made
+                     JOIN campaigns AS later ON later.id = made.campaign
+                     WHERE made.finding = findings.id AND seen_in = findings.campaign
+                         AND later.owner = $2 AND recheck LIKE '%\"error\":null}'), 0)
+                 FROM findings JOIN campaigns ON campaigns.id = campaign
+                 WHERE findings.system = $1 AND owner = $2 ORDER BY campaign DESC";
+    let rows: Vec<(String, FarmId, FarmId)> = sql.rows(query, values![&*catalog.system, owner])?;
+    let (mut findings, mut is_same_system) = (BTreeMap::<_, OwnFinding>::new(), BTreeMap::new());
+    for (name, campaign, rechecked_in) in rows {
+        if findings.get(&name).is_some_and(|it| it.campaigns.len() == OCCURRENCES_MAX) {
+            continue;
         }
-        let others = Vec::from_iter(self.remained[&campaign].iter().filter(|it| it.0 != *id));
-        if others.is_empty() {
-            return Ok(Vec::new());
-        }
-        let query = "SELECT failure_type FROM findings WHERE campaign = $1 AND id = $2";
-        let Json::<FailureType>(own) = self.sql.one(query, values![campaign, &*id.0])?;
-        Ok(others.into_iter().filter(|it| it.1 == own).map(|it| it.0.clone()).collect())
-    }
-
-    fn is_of_same_system(&mut self, campaign: FarmId) -> Result<bool, Error> {
-        if !self.is_same_system.contains_key(&campaign) {
+        // A catalog may be large, and many findings share it.
+        if let Entry::Vacant(vacant) = is_same_system.entry(campaign) {
             let query = "SELECT catalog FROM campaigns WHERE id = $1";
-            let Json::<Catalog>(other) = self.sql.one(query, values![campaign])?;
-            self.is_same_system.insert(campaign, other.is_of_same_system(self.catalog));
+            let Json::<Catalog>(other) = sql.one(query, values![campaign])?;
+            vacant.insert(other.is_of_same_system(catalog));
         }
-        Ok(self.is_same_system[&campaign])
-    }
-}
-
-/// Its occurrence in the first of these campaigns, with a shrunk plan if it has lately had one.
-fn finding(
-    sql: &mut Sql,
-    name: &str,
-    campaigns: impl Iterator<Item = FarmId>,
-) -> Result<Option<Finding>, Error> {
-    let (query, mut found) = ("SELECT finding FROM findings WHERE campaign = $1 AND id = $2", None);
-    for campaign in campaigns.take(20) {
-        let Json::<Finding>(earlier) = sql.one(query, values![campaign, name])?;
-        let is_shrunk = earlier.shrunk;
-        found = Some(match found {
-            Some(latest) => Finding::with_shrunk_plan(latest, [earlier].into_iter()),
-            None => earlier,
-        });
-        if is_shrunk {
-            break;
+        if is_same_system[&campaign] {
+            let rechecked_in = Some(rechecked_in).filter(|it| it.0 > 0);
+            let new = OwnFinding { id: FindingId(name.clone()), campaigns: vec![], rechecked_in };
+            findings.entry(name).or_insert(new).campaigns.push(campaign);
         }
     }
-    Ok(found)
+    let mut findings = Vec::from_iter(findings.into_values());
+    findings.sort_by_key(|it| it.rechecked_in);
+    Ok(findings)
 }
 
-/// A user's latest recheck of an occurrence, on this build or, if that is empty, on any.
-fn last_recheck_by(
-    sql: &mut Sql,
-    owner: &str,
-    (seen_in, name): (FarmId, &str),
-    build: &str,
-) -> Result<Option<(Recheck, BuildId)>, Error> {
-    let query = "SELECT recheck, build FROM rechecks JOIN campaigns ON campaigns.id = campaign
-                 WHERE finding = $1 AND seen_in = $2 AND owner = $3 AND $4 IN (build, '')
-                 ORDER BY campaign DESC LIMIT 1";
-    let row: Option<(Json<Recheck>, String)> =
-        sql.maybe(query, values![name, seen_in, owner, build])?;
-    Ok(row.and_then(|(Json(recheck), build)| Some((recheck, build.parse().ok()?))))
-}
-
-struct Tables<'a>(&'a mut Sql);
-
-impl Records for Tables<'_> {
-    type Campaign = FarmId;
-    type Error = Error;
-    /// A task is stored, and is sent in one reply.
-    const TASK_SIZE: TaskSize = TaskSize { failures: 10_000, plans: 256, plan_bytes: 2 << 20 };
-
-    fn failures(&mut self, campaign: FarmId, finding: &FindingId) -> Result<Vec<Seed>, Error> {
-        let query = "SELECT members FROM findings WHERE campaign = $1 AND id = $2";
-        let Packed(gaps) = self.0.one(query, values![campaign, &*finding.0])?;
-        Ok(from_gaps(gaps))
+fn task(sql: &mut Sql, own: &OwnFinding) -> Result<Option<RecheckTask>, Error> {
+    let query =
+        "SELECT build, goal, finding FROM findings JOIN campaigns ON campaigns.id = campaign
+                 WHERE campaign = $1 AND findings.id = $2";
+    let mut history = Vec::new();
+    for &campaign in &own.campaigns {
+        let (build, Json(Goal { profile, .. }), Json(finding)): (String, _, _) =
+            sql.one(query, values![campaign, &*own.id.0])?;
+        let build_id = build.parse().map_err(|_| Error::Inconsistent(format!("build {build}")))?;
+        history.push(Occurrence { campaign, build_id, profile, finding });
     }
-
-    fn plans(&mut self, campaign: FarmId, failures: &[Seed]) -> Result<Vec<(Seed, Plan)>, Error> {
+    RecheckTask::of(&history, |campaign, seeds| {
         let query = "SELECT seed, plan FROM plans WHERE seed = ANY($1) AND campaign = $2";
-        let keys = Vec::from_iter(failures.iter().map(|seed| seed.0.cast_signed()));
-        let plans = self.0.rows(query, values![keys, campaign])?;
-        Ok(plans.into_iter().map(|(seed, Json(plan))| (seed, plan)).collect())
-    }
+        let keys = Vec::from_iter(seeds.iter().map(|seed| seed.0.cast_signed()));
+        let rows: Vec<(Seed, Json<Plan>)> = sql.rows(query, values![keys, campaign])?;
+        let mut plans = BTreeMap::from_iter(rows.into_iter().map(|(seed, Json(it))| (seed, it)));
+        Ok(seeds.iter().map(|seed| (*seed, plans.remove(seed))).collect())
+    })
+}
 
-    fn plan_sizes(
-        &mut self,
-        campaign: FarmId,
-        failures: &[Seed],
-    ) -> Result<Vec<(Seed, usize)>, Error> {
-        let query = "SELECT seed, CAST(octet_length(plan) AS BIGINT) FROM plans
-                     WHERE seed = ANY($1) AND campaign = $2";
-        let keys = Vec::from_iter(failures.iter().map(|seed| seed.0.cast_signed()));
-        self.0.rows(query, values![keys, campaign])
-    }
+fn last_recheck(sql: &mut Sql, own: &OwnFinding) -> Result<Option<Recheck>, Error> {
+    let Some(campaign) = own.rechecked_in else { return Ok(None) };
+    let query = "SELECT recheck FROM rechecks WHERE campaign = $1 AND finding = $2";
+    sql.one(query, values![campaign, &*own.id.0]).map(|Json(recheck)| Some(recheck))
 }

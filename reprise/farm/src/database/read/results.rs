@@ -35,18 +35,18 @@ impl Database {
             for Json(finding) in sql.rows::<Json<Finding>>(query, values![id])? {
                 findings.push(view(sql, id, finding.label, finding)?);
             }
-            let query = "SELECT seen_in, recheck, findings.finding FROM rechecks
-                         JOIN findings ON findings.campaign = seen_in AND id = rechecks.finding
-                         WHERE rechecks.campaign = $1 ORDER BY seen_in DESC, place";
+            let query = "SELECT seen_in, recheck, coalesce(findings.finding, '') FROM rechecks
+                         LEFT JOIN findings ON findings.campaign = seen_in AND id = rechecks.finding
+                         WHERE rechecks.campaign = $1 ORDER BY seen_in DESC, place, rechecks.finding";
             let earlier: Vec<(FarmId, Json<Recheck>, String)> = sql.rows(query, values![id])?;
             let mut rechecks = Vec::new();
             for (seen_in, Json(recheck), finding) in earlier {
                 let is_listed = findings.iter().any(|view| view.finding.is_called(&recheck.id));
-                // An earlier version stored plans that are too deep to be read.
-                if let Some(label) = recheck.label().filter(|_| recheck.is_news() && !is_listed)
+                // The farm may never have had the finding, or have a plan too deep to be read.
+                if recheck.is_news() && recheck.error.is_none() && !is_listed
                     && let Ok(finding) = serde_json::from_str(&finding)
                 {
-                    findings.push(view(sql, seen_in, label, finding)?);
+                    findings.push(view(sql, seen_in, recheck.label(), finding)?);
                 }
                 rechecks.push(recheck);
             }
@@ -59,8 +59,8 @@ impl Database {
         let query = "SELECT CAST(coalesce(sum(bytes), 0) AS BIGINT) FROM (
                  SELECT octet_length(finding) AS bytes FROM findings WHERE campaign = $1
                  UNION ALL SELECT octet_length(example) FROM failure_types WHERE campaign = $1
-                 UNION ALL SELECT octet_length(recheck) + octet_length(findings.finding) FROM rechecks
-                     JOIN findings ON findings.campaign = seen_in AND id = rechecks.finding
+                 UNION ALL SELECT octet_length(recheck) + coalesce(octet_length(findings.finding), 0)
+                     FROM rechecks LEFT JOIN findings ON findings.campaign = seen_in AND id = rechecks.finding
                      WHERE rechecks.campaign = $1) AS parts";
         self.pool.ask(|sql| sql.one(query, values![id]))
     }

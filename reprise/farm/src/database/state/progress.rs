@@ -123,9 +123,6 @@ pub struct Progress {
     pub symptoms: usize,
     #[serde(default)]
     pub example_bytes: usize,
-    /// How many of those an earlier version recorded, whose symptoms said less.
-    #[serde(default)]
-    pub old_symptoms: usize,
     /// The failure types all of whose seeds, the example too, have since ended in another way.
     #[serde(default)]
     pub without_example: BTreeSet<usize>,
@@ -212,7 +209,6 @@ impl Progress {
             used: 0,
             symptoms: 0,
             example_bytes: 0,
-            old_symptoms: 0,
             without_example: BTreeSet::new(),
             dictionary: FeatureDictionary::default(),
             revisions: 0,

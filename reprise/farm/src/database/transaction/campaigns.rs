@@ -18,8 +18,8 @@ impl Database {
             sql.maybe::<FarmId>(query, values![owner, &*submission.key.0])
         };
         let rechecks = self.pool.read(|sql| match started(sql)? {
-            None if submission.goal.recheck => read::due_rechecks(sql, owner, submission),
-            _ => Ok(Vec::new()),
+            None => read::due_rechecks(sql, owner, submission),
+            Some(_) => Ok(Vec::new()),
         })?;
         self.transaction(|tx| {
             if let Some(id) = started(tx.sql)? {
@@ -71,10 +71,10 @@ impl Transaction<'_> {
         self.farm.campaigns += 1;
         let id = FarmId(self.farm.campaigns);
         self.campaigns.insert(id, progress);
-        let (build, digest) = (build_id.as_str(), submission.profile_digest());
+        let build = build_id.as_str();
         self.sql.change(
-            "INSERT INTO campaigns VALUES ($1, $2, $3, $4, $5, $6, $7, $8)",
-            values![id, owner, &*key.0, build, system, Json(goal), Json(catalog), &*digest],
+            "INSERT INTO campaigns VALUES ($1, $2, $3, $4, $5, $6, $7)",
+            values![id, owner, &*key.0, build, system, Json(goal), Json(catalog)],
         );
         tracing::info!(campaign = %id, owner, build = %build_id, seeds = %goal.seeds, "submitted");
         Ok(id)

@@ -40,10 +40,6 @@ impl Transaction<'_> {
         if let Some(number) = self.find_failure_type(campaign, sample.digest)? {
             return Ok(number);
         }
-        if let Some(number) = self.old_failure_type(campaign, &sample.failure_type())? {
-            self.failure_types.insert((campaign, sample.digest), Some(number));
-            return Ok(number);
-        }
         let Sample { example, plan, digest, .. } = sample;
         let (progress, failure_type) = (self.campaigns.row(campaign), sample.failure_type());
         let (number, seed) = (progress.symptoms, example.seed);
@@ -56,21 +52,6 @@ impl Transaction<'_> {
         self.failure_types.insert((campaign, *digest), Some(number));
         self.ask_for_plan(campaign, number, sample);
         Ok(number)
-    }
-
-    /// A campaign that runs across an upgrade keeps the types that it had, or else each of its bugs
-    /// would become two findings.
-    fn old_failure_type(
-        &mut self,
-        campaign: FarmId,
-        failure_type: &FailureType,
-    ) -> Result<Option<usize>, Error> {
-        let count @ 1.. = self.campaigns[&campaign].old_symptoms else { return Ok(None) };
-        let query =
-            "SELECT number, failure_type FROM failure_types WHERE campaign = $1 AND number < $2";
-        let old: Vec<(usize, Json<FailureType>)> =
-            self.sql.rows(query, values![campaign, count])?;
-        Ok(old.into_iter().find(|(_, Json(it))| it.covers(failure_type)).map(|(number, _)| number))
     }
 
     pub(super) fn example(&mut self, campaign: FarmId, number: usize) -> Result<Rc<Sample>, Error> {

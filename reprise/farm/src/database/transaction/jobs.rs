@@ -7,7 +7,7 @@ use crate::database::sql::{Json, Packed, values};
 use crate::database::state::{
     FAILURE_PENALTY, Job, JobKind, Mismatch, Origin, PENALTY_MAX, Worker,
 };
-use reprise_campaign::Analysis;
+use reprise_campaign::{Analysis, Recheck};
 use serde::Serialize;
 
 impl Transaction<'_> {
@@ -121,7 +121,7 @@ impl Transaction<'_> {
                 }
                 JobKind::Locate(mismatch) => self.record_mismatch(campaign, &mismatch),
                 JobKind::Recheck(seen_in, finding) => {
-                    self.give_up_recheck(campaign, seen_in, finding, why)?
+                    self.end_recheck(campaign, seen_in, &Recheck::given_up(finding, why))?
                 }
                 _ => {}
             }

@@ -149,7 +149,7 @@ impl Transaction<'_> {
                 self.record_confirmation(campaign, (failure, first), repetition, worker);
             }
             (Some(JobKind::Recheck(seen_in, finding)), _, [recheck]) if recheck.id == finding => {
-                self.take_late_recheck(campaign, seen_in, recheck)?;
+                self.record_recheck(campaign, seen_in, recheck)?;
             }
             _ => {}
         }

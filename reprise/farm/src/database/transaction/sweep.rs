@@ -145,7 +145,7 @@ impl Transaction<'_> {
             goal: Goal { shrink: false, ..Goal::new(SeedRange::new(0, 1).expect("it has a seed")) },
             priority: Priority::Canary,
             corpus: None,
-            profile_digest: None,
+            rechecks: Vec::new(),
         };
         self.farm.canary_running = Some(self.start("(canary)", &submission)?);
         Ok(())

@@ -77,19 +77,19 @@ fn recheck(
     task: &RecheckTask,
     report: &mut Report,
 ) -> Result<(), LeaseError> {
-    let (began, mut sent) = (Instant::now(), Ok(()));
-    let mut recheck = task.run(runner, |cpu| {
+    let mut sent = Ok(());
+    let mut recheck = task.run(goal, runner, |cpu| {
         report.charge(cpu);
         sent = report.send_if_due();
-        sent.is_ok() && began.elapsed() < SHRINKING_MAX
+        sent.is_ok()
     })?;
+    sent?;
     for remaining in &mut recheck.remaining {
-        // A coordinator does not read the profile, and makes a finding of whatever has a plan.
-        remaining.plan.take_if(|_| !goal.selects(&remaining.failure));
+        remaining.shrunk.iter_mut().for_each(|it| abridge(&mut it.failure));
         abridge(&mut remaining.failure);
     }
     report.update.batch.rechecks.push(recheck);
-    sent
+    Ok(())
 }
 
 fn charge_shrinking(report: &mut Report, cpu: Duration) {

@@ -33,9 +33,13 @@ fn a_rare_bug_beside_a_common_one_gets_its_own_finding_and_minimal_plan() {
         assert_eq!(again["findings"].each("id"), [ids["unique"]]);
         assert_eq!(again["findings"].each("label"), ["known"]);
         let fixed = t.reprise(0, format!("hunt {clean} --seeds=0..50 -j2"));
-        for (later, mended) in [(again, "ownership"), (fixed, "unique")] {
-            let gone = later["earlier_findings"].list().iter().filter(|it| it["label"] == "gone");
-            assert_eq!(Vec::from_iter(gone.map(|it| it["id"].text())), [ids[mended]]);
+        for (later, mended) in [(again, &["ownership"][..]), (fixed, &["ownership", "unique"])] {
+            let passing = later["earlier_findings"]
+                .list()
+                .iter()
+                .filter(|it| it["label"] == "not_reproduced");
+            let mended = BTreeSet::from_iter(mended.iter().map(|it| ids[it]));
+            assert_eq!(BTreeSet::from_iter(passing.map(|it| it["id"].text())), mended);
         }
     });
 }

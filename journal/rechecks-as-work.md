@@ -1,0 +1,41 @@
+# A campaign's own runs decide its verdict
+
+## The problem
+
+Three places chose which findings to run again: the state directory, the farm, and the client after a farm's hunt. A recheck could fail a hunt without being
+in any finding, so the verdict read other campaigns. Two false passes came of that. `report` passed a detached hunt while a local finding still failed
+(review-481), and a finding of another profile was not mentioned (review-334). A cursor in a ring of up to two million failures, for each build, decided `gone`
+by other rules than `verify` decides `fixed`.
+
+## The design
+
+A finding's task is its shrunk plan, its variations and up to 32 recorded failures. One function makes it, for a state directory and for a farm. A farm's hunt
+submits the local tasks with the campaign. Whatever fails becomes a finding, and the verdict reads only findings. `verify` alone closes a finding.
+
+| Question | Options | Choice |
+|---|---|---|
+| Is a recheck's failure a row in `failures`, like a short run? | That was the first plan, and needs no table of rechecks. | No. `--seeds A..B` must list exactly those seeds' failures, and a second hunt of them would have listed more. It is a finding with no seeds. |
+| Only the plan and the sample? | The variations cost about a second. | They stay. A shrunk plan often passes after any edit, and a finding would lose its ID. |
+| Another profile's finding | Failing the hunt was tried in the last round, and failed a hunt that had no faults. | It runs as it is. A failure counts if it survives being fitted to this profile, and is otherwise listed apart. The same rule covers a profile that an edit has narrowed. |
+| Colleagues' findings | Fitting and timing their plans took `Borrowed`, and three fixes. | They are not run unless the user has copied them with `report`. One bug can therefore have an ID for each user, which is only a cost. |
+| The owner's findings on the farm | Leave it all to the client. | The farm adds up to 64, since a state directory in CI starts empty. If one that was never rechecked is left over, the hunt does not pass. |
+| A closed finding | Never run it again. | Its shrunk plan still runs, since a fix on one branch says nothing of another. |
+| The sample's limit | It was 8 s of CPU time. | 12 million events, so that no verdict depends on the machine. |
+
+## What it costs
+
+An open finding costs every hunt up to about 9 core-seconds, by those limits, until somebody verifies its fix. Before, that ended by itself at `gone`.
+A second bug that is in none of the 32 sampled failures now waits for `verify` or for the search.
+The variations of a closed finding are not run, so a bug that comes back after an edit may wait for the search too.
+
+## Names, and frozen hunts
+
+A farm's campaign is now `farm-12-09f3a1c2`, with its nonce, so a name means one campaign in any state directory after any restore (review-320). The short
+form still means whichever has the number now. The client compares the nonce; the HTTP API accepts it in a path, but does not compare it.
+
+A hunt no longer sends signals to another that is frozen inside a save. It times out, and names that process.
+
+## Old records
+
+The migrations add a finding for each failure that only a recheck had, so old campaigns keep their verdicts, and turn `gone` into a closed finding. A layout 7
+campaign that is still running lists a crash twice if its symptom has since gained a site. That replaces a count in every campaign's progress.

@@ -1,0 +1,260 @@
+//! Makes the runs of one recheck.
+//!
+//! Two bugs can have one symptom, so the symptom alone does not show that a finding's bug is still
+//! there. Its shrunk plan, or enough of its variations, must fail in the same way.
+
+use super::{Recheck, RecheckTask, Remaining};
+use crate::guided::failure_id;
+use crate::{Finding, Goal, Profile};
+use reprise_driver::runner::{Input, Run, RunError, Runner};
+use reprise_driver::triage::{Difference, FailureType, ShrunkFailure};
+use reprise_plan::{Catalog, Failure, FailureKind, Plan, Seed};
+use std::time::Duration;
+
+/// No more of the sample is begun after so many simulated events, which take some seconds. Unlike CPU
+/// time, they are the same on every machine.
+const SAMPLE_EVENTS_MAX: u64 = 12_000_000;
+
+impl RecheckTask {
+    /// Makes the runs, for a campaign with this goal. `charge` is told each run's CPU time, and says
+    /// whether to go on. The result is of no use once it has said no.
+    pub fn run(
+        &self,
+        goal: &Goal,
+        runner: &mut Runner,
+        charge: impl FnMut(Duration) -> bool,
+    ) -> Result<Recheck, RunError> {
+        let (id, gone_on) = (self.finding.id.clone(), self.gone_on.clone());
+        let mut runs = Runs {
+            task: self,
+            goal,
+            catalog: runner.catalog()?,
+            runner,
+            charge,
+            events: 0,
+            stopped: false,
+            recheck: Recheck { gone_on, ..Recheck::new(id) },
+            recurred_as: None,
+        };
+        let mut is_there = runs.run_its_plan()? || runs.run_variations()?;
+        if !is_there {
+            // Where the variations cannot tell, as for a hang, the failures themselves decide.
+            is_there = runs.run_sample()? && !self.finding.variations.is_decisive();
+        }
+        Ok(Recheck { reproduced_as: runs.recurred_as.filter(|_| is_there), ..runs.recheck })
+    }
+
+    fn has_its_symptom(&self, failure: &Failure) -> bool {
+        self.finding.failure_type.covers(&FailureType::of(failure))
+    }
+}
+
+struct Runs<'a, Charge> {
+    task: &'a RecheckTask,
+    goal: &'a Goal,
+    runner: &'a mut Runner,
+    catalog: Catalog,
+    charge: Charge,
+    events: u64,
+    stopped: bool,
+    recheck: Recheck,
+    /// The first failure that was the same as the finding's in more than its symptom.
+    recurred_as: Option<FailureType>,
+}
+
+/// Which of a finding's plans a run is of.
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    Own,
+    Variation,
+    /// With its seed, if that means the same in this campaign.
+    Sample(Option<Seed>),
+}
+
+impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
+    /// Says whether it shows the bug.
+    fn run_its_plan(&mut self) -> Result<bool, RunError> {
+        self.try_plan(self.task.finding.plan.clone(), &self.task.profile, Source::Own)?;
+        Ok(self.recurred_as.is_some())
+    }
+
+    /// Says whether they show the bug.
+    fn run_variations(&mut self) -> Result<bool, RunError> {
+        let (variations, catalog) = (&self.task.finding.variations, self.catalog.clone());
+        let mut alike = 0;
+        for plan in variations.plans(&catalog) {
+            if self.stopped || self.recheck.gone_on.is_some() {
+                break;
+            }
+            alike += usize::from(self.try_plan(plan, &self.task.profile, Source::Variation)?);
+            // One bug's wording may vary, so it is enough that some failure has the finding's.
+            if self.recurred_as.is_some() && alike >= variations.failures_needed() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Says whether most of it has the finding's symptom.
+    fn run_sample(&mut self) -> Result<bool, RunError> {
+        let (limit, mut alike) = (self.events.saturating_add(SAMPLE_EVENTS_MAX), 0);
+        for (seed, plan, profile) in self.task.failures() {
+            // A hang takes long but has few events.
+            let hangs =
+                self.recheck.remaining.iter().any(|it| it.failure.kind == FailureKind::Hang);
+            if self.stopped || self.events >= limit || hangs {
+                break;
+            }
+            let expand = || self.runner.expand(seed, Profile::text(profile));
+            match plan.cloned().map_or_else(expand, Ok) {
+                Err(RunError::Invalid(_)) => self.recheck.refused += 1,
+                expanded => {
+                    let seed = Some(seed).filter(|_| plan.is_none() && self.is_own(profile));
+                    alike += u64::from(self.try_plan(expanded?, profile, Source::Sample(seed))?);
+                }
+            }
+        }
+        Ok(2 * alike > self.recheck.rerun)
+    }
+
+    fn is_own(&self, profile: &Option<Profile>) -> bool {
+        Profile::digest(profile) == Profile::digest(&self.goal.profile)
+    }
+
+    /// Runs a plan that was made under `profile`, and says whether it failed with the finding's
+    /// symptom in a way that counts.
+    fn try_plan(
+        &mut self,
+        mut plan: Plan,
+        profile: &Option<Profile>,
+        mut source: Source,
+    ) -> Result<bool, RunError> {
+        self.choose_reports(&mut plan);
+        let mut run = self.run(&plan, source)?;
+        let first = run.as_ref().and_then(|it| it.failure.clone());
+        let has_its_symptom = first.as_ref().is_some_and(|it| self.task.has_its_symptom(it));
+        self.recheck.gone_on.take_if(|_| has_its_symptom);
+
+        // A correct system may fail if it gets more than its profile allows, and an edit may have
+        // narrowed the profile.
+        let is_doubtful = first.is_some() && !(has_its_symptom && self.is_own(profile));
+        if is_doubtful || run.is_none() {
+            match self.fitted(&plan)? {
+                Some(fitted) if fitted == plan => {}
+                Some(fitted) => {
+                    (run, plan) = (self.run(&fitted, source)?, fitted);
+                    source = match source {
+                        Source::Sample(_) => Source::Sample(None),
+                        Source::Own | Source::Variation => Source::Variation,
+                    };
+                }
+                None => run = None,
+            }
+        }
+        if run.is_none() && first.is_none() {
+            self.recheck.refused += 1;
+            return Ok(false);
+        }
+        let failure = first.or_else(|| run.as_ref()?.failure.clone());
+        if let Source::Sample(_) = source {
+            self.recheck.rerun += 1;
+            self.recheck.passed += u64::from(failure.is_none());
+        }
+        match run.filter(|run| run.failure.as_ref().is_some_and(|it| self.goal.selects(it))) {
+            Some(run) => Ok(self.keep(plan, &run, source)),
+            None => {
+                let outside = self.recheck.outside.take();
+                self.recheck.outside = outside.or(failure.as_ref().map(FailureType::of));
+                Ok(false)
+            }
+        }
+    }
+
+    /// Has the run go past whatever this campaign leaves out, except the finding itself.
+    fn choose_reports(&self, plan: &mut Plan) {
+        let FailureType { property, symptom, .. } = &self.task.finding.failure_type;
+        let wanted = Profile::reporting(&self.goal.profile);
+        for ignored in wanted.ignore {
+            plan.report.stop_ignoring(&ignored.property, &ignored.symptom);
+            plan.report.ignore.push(ignored);
+        }
+        if wanted.properties.contains(property) {
+            plan.report.properties = wanted.properties;
+        }
+        plan.report.stop_ignoring(property, symptom);
+    }
+
+    /// The plan within this campaign's profile, unless that refuses it.
+    fn fitted(&mut self, plan: &Plan) -> Result<Option<Plan>, RunError> {
+        let fitted = match self.runner.fit(plan, Profile::text(&self.goal.profile)) {
+            Err(RunError::Invalid(_)) => return Ok(None),
+            fitted => fitted?,
+        };
+        let is_same = (&fitted.faults, &fitted.settings, &fitted.workload)
+            == (&plan.faults, &plan.settings, &plan.workload)
+            && fitted.calm_for <= plan.calm_for;
+        let (report, calm_for) = (plan.report.clone(), plan.calm_for.max(fitted.calm_for));
+        Ok(Some(if is_same { plan.clone() } else { Plan { report, calm_for, ..fitted } }))
+    }
+
+    /// `None` if the build refuses the plan.
+    fn run(&mut self, plan: &Plan, source: Source) -> Result<Option<Run>, RunError> {
+        let former = &self.task.finding.failure;
+        let run = match (source, former.kind) {
+            (Source::Own, _) => self.runner.check_again(plan, Some(former)),
+            // It takes two runs to differ.
+            (_, FailureKind::Nondeterminism) => self.runner.check(&Input::Plan(plan)),
+            _ => self.runner.run(&Input::Plan(plan)),
+        };
+        let run = match run {
+            Err(RunError::Invalid(_)) => return Ok(None),
+            run => run?,
+        };
+        self.events = self.events.saturating_add(run.events);
+        self.stopped |= !(self.charge)(run.cpu);
+        Ok(Some(run))
+    }
+
+    /// Keeps a run's failure, and says whether it has the finding's symptom.
+    fn keep(&mut self, mut plan: Plan, run: &Run, source: Source) -> bool {
+        let Finding { failure: former, variations, faults_before, shrunk, minimal, .. } =
+            &self.task.finding;
+        let failure = run.failure.clone().expect("it failed");
+        let (failure_type, is_own) =
+            (FailureType::of(&failure), self.task.has_its_symptom(&failure));
+        let has_recurred = is_own
+            && !variations.lacks_a_probe(&self.catalog, run)
+            && Difference::between(former, &failure).is_none();
+        if has_recurred {
+            self.recurred_as.get_or_insert(failure_type.clone());
+        }
+
+        self.runner.record(&mut plan, run);
+        let shrunk = (*shrunk && has_recurred && source == Source::Own).then(|| {
+            Box::new(ShrunkFailure {
+                plan: plan.clone(),
+                failure: failure.clone(),
+                variations: variations.clone(),
+                faults_before: *faults_before,
+                minimal: *minimal,
+            })
+        });
+        let seed = if let Source::Sample(Some(seed)) = source { seed } else { failure_id(&plan) };
+        let count = u64::from(matches!(source, Source::Sample(_)));
+        let this = Remaining { count, variations: 1 - count, seed, failure, plan, shrunk };
+        let remaining = &mut self.recheck.remaining;
+        let has_room = is_own || remaining.len() < Recheck::SYMPTOMS_MAX;
+        match remaining.iter_mut().find(|it| FailureType::of(&it.failure) == failure_type) {
+            // A recorded failure is the better example, since the user can name it.
+            Some(alike) if alike.count < this.count && alike.shrunk.is_none() => {
+                *alike = Remaining { variations: alike.variations, ..this };
+            }
+            Some(alike) => {
+                alike.count += this.count;
+                alike.variations += this.variations;
+            }
+            None => remaining.extend(has_room.then_some(this)),
+        }
+        is_own
+    }
+}
