@@ -10,7 +10,7 @@ use crate::storage::{self, Store};
 use crate::streams::backup_of;
 use crate::{BootId, CheckEvent, Config, Member, Message, Role};
 use alloc::string::String;
-use reprise_host::{DiskError, Event, Host, Node, NodeId, buggify, emit, sometimes};
+use reprise_host::{ConnId, DiskError, Event, Host, Node, NodeId, buggify, emit, sometimes};
 
 /// A chainkv node.
 pub struct Replica {
@@ -153,22 +153,44 @@ impl Replica {
             }
             Event::JobDone(output) => protocol.job_done(io, JobOutput::unbox(output))?,
         }
-        loop {
-            protocol.advance(io)?;
-            gateway.follow(io, protocol.route);
-            let Some(message) = io.outbox.to_self.pop_front() else { return Ok(()) };
-            deliver(io, gateway, protocol, io.me, message)?;
+        advance(io, gateway, protocol)
+    }
+
+    fn stop_on_error(&mut self, host: &mut dyn Host, result: Result<(), StorageError>) {
+        let Err(error) = result else { return };
+        if error == StorageError::Disk(DiskError::Full) {
+            self.protocol.make_room(host);
         }
+        Replica::stop(host, &error);
     }
 }
 
 impl Node for Replica {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
-        let Err(error) = self.try_handle(host, event) else { return };
-        if error == StorageError::Disk(DiskError::Full) {
-            self.protocol.make_room(host);
-        }
-        Replica::stop(host, &error);
+        let result = self.try_handle(host, event);
+        self.stop_on_error(host, result);
+    }
+
+    fn drained(&mut self, host: &mut dyn Host, conn: ConnId) {
+        let Replica { gateway, protocol, outbox } = self;
+        let io = &mut Io { host, me: protocol.me.node, outbox };
+        gateway.drained(io, protocol, conn);
+        let result = advance(io, gateway, protocol);
+        self.stop_on_error(host, result);
+    }
+}
+
+/// Does all that an event has made possible.
+fn advance(
+    io: &mut Io<'_>,
+    gateway: &mut Gateway,
+    protocol: &mut Protocol,
+) -> Result<(), StorageError> {
+    loop {
+        protocol.advance(io)?;
+        gateway.follow(io, protocol.route);
+        let Some(message) = io.outbox.to_self.pop_front() else { return Ok(()) };
+        deliver(io, gateway, protocol, io.me, message)?;
     }
 }
 

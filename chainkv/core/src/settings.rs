@@ -115,6 +115,10 @@ settings! {
     connections_max = 4_096, 1, 1_000_000;
     /// Memory for clients' unanswered commands. Pushing back begins at a quarter of it.
     client_bytes = 128 * MIB, 8 * MIB, 64 * GIB;
+    /// Unread replies at which a connection's commands wait, while it can borrow from the shared pool.
+    unread_bytes = 16 * MIB, 1, 64 * MIB;
+    /// The part of those that is its own, whatever other clients leave unread.
+    unread_own_bytes = 64 << 10, 1, MIB;
     /// The silence after which a peer is taken for dead.
     silence_ms = 1_250, 750, 10_000;
     /// How long a chain may go without committing what it holds.

@@ -47,6 +47,7 @@ enum Pending {
 #[derive(Default)]
 struct Client {
     output: Vec<u8>,
+    is_watched: bool,
     is_paused: bool,
     is_closed: bool,
 }
@@ -145,7 +146,14 @@ impl Rig {
 
     /// Takes what the node has written.
     pub fn hear(&mut self, conn: ConnId) -> Vec<u8> {
-        std::mem::take(&mut self.world.client(conn).output)
+        let client = self.world.client(conn);
+        let output = std::mem::take(&mut client.output);
+        if std::mem::take(&mut client.is_watched) && !client.is_closed {
+            self.world.node = 0;
+            self.replicas[0].drained(&mut self.world, conn);
+            self.deliver_pending();
+        }
+        output
     }
 
     /// Sends, and hears whatever comes at once.
@@ -213,9 +221,13 @@ impl Rig {
 
     /// Delivers an event, and all that follows from it.
     pub(crate) fn handle(&mut self, node: usize, event: Event<'_>) {
+        self.world.node = node;
+        self.replicas[node].handle(&mut self.world, event);
+        self.deliver_pending();
+    }
+
+    fn deliver_pending(&mut self) {
         let Rig { replicas, world } = self;
-        world.node = node;
-        replicas[node].handle(world, event);
         while let Some((node, pending)) = world.pending.pop_front() {
             world.node = node;
             match pending {
@@ -267,6 +279,10 @@ impl Host for World {
 
     fn unsent(&mut self, conn: ConnId) -> usize {
         self.client(conn).output.len()
+    }
+
+    fn watch_unsent(&mut self, conn: ConnId, _bytes: usize) {
+        self.client(conn).is_watched = true;
     }
 
     fn is_short_of_unsent_room(&mut self) -> bool {

@@ -1,7 +1,7 @@
 //! Admission control: limits on the connections, memory and time that all clients together can use.
 
 use super::Gateway;
-use super::connection::Connection;
+use super::connection::{Connection, Eviction, Step};
 use crate::io::{Io, Timer};
 use crate::protocol::Protocol;
 use alloc::vec::Vec;
@@ -17,17 +17,6 @@ const ANONYMOUS_MAX: usize = 4096;
 /// How many connections that used up their turn get another in one handler.
 const RESUMED_MAX: usize = 16;
 
-/// Why a client is disconnected. It gets this as the answer to its next command.
-#[derive(Clone, Copy, Debug, thiserror::Error)]
-pub(super) enum Eviction {
-    #[error("ERR max number of clients reached")]
-    Full,
-    #[error("UNAVAILABLE the login or request took too long to arrive; it had no effect")]
-    Slow,
-    #[error("UNAVAILABLE the node is overloaded; this command and all after it had no effect")]
-    Overload,
-}
-
 impl Gateway {
     /// Whether another connection fits. If need be, a connection that has not logged in is
     /// closed, so that idle unauthenticated connections cannot lock clients out.
@@ -36,7 +25,7 @@ impl Gateway {
             return true;
         }
         let next = self.anonymous.next_to_go(io.host);
-        next.map(|(conn, _)| self.evict(io, protocol, conn, Eviction::Full)).is_some()
+        next.map(|(conn, _)| self.evict(io, protocol, conn, Step::CutOff, Eviction::Full)).is_some()
     }
 
     fn has_room(&self) -> bool {
@@ -59,7 +48,7 @@ impl Gateway {
     pub(crate) fn resume(&mut self, io: &mut Io<'_>, protocol: &mut Protocol) {
         for _ in 0..self.deferred.len().min(RESUMED_MAX) {
             let conn = self.deferred.pop_front().expect("they were counted");
-            self.serve(io, protocol, conn, |connection, _| connection.is_deferred = false);
+            self.serve(io, protocol, conn, |_, connection, _| connection.is_deferred = false);
         }
         if !self.deferred.is_empty() {
             io.set_timer(Timer::Resume, Span::ZERO);
@@ -78,27 +67,39 @@ impl Gateway {
         while self.metrics.held_bytes > self.settings.client_bytes {
             let sizes = self.connections.iter().map(|(&conn, it)| (it.input_bytes(), conn));
             let Some((1.., conn)) = sizes.max() else { return };
-            self.evict(io, protocol, conn, Eviction::Overload);
+            // What refusals leave is an unfinished request.
+            let is_refused = self.connections[&conn].has_reached(Step::Refuse);
+            let step = if is_refused { Step::CutOff } else { Step::Refuse };
+            self.evict(io, protocol, conn, step, Eviction::Overload);
         }
     }
 
-    /// Resumes clients that have caught up on reading their replies, and disconnects those that
-    /// timed out.
+    /// Attends to the clients whose time is up.
     pub(super) fn check_clients(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, now: Instant) {
-        let due = self.connections.iter().filter(|(_, connection)| connection.needs_ticks());
+        let due = self.connections.iter().filter(|(_, connection)| connection.is_due(now));
         for conn in due.map(|(&conn, _)| conn).collect::<Vec<_>>() {
-            self.serve(io, protocol, conn, |_, _| {});
+            self.serve(io, protocol, conn, |_, _, _| {});
         }
         let is_slow = |(&conn, connection): (&ConnId, &mut Connection)| {
             (connection.idle_for(now) >= REQUEST_ARRIVAL_TIMEOUT).then_some(conn)
         };
         for conn in self.connections.iter_mut().filter_map(is_slow).collect::<Vec<_>>() {
-            self.evict(io, protocol, conn, Eviction::Slow);
+            self.evict(io, protocol, conn, Step::CutOff, Eviction::Slow);
         }
     }
 
-    fn evict(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, conn: ConnId, why: Eviction) {
-        self.metrics.evictions[why as usize] += 1;
-        self.serve(io, protocol, conn, |connection, _| connection.evict(why));
+    fn evict(
+        &mut self,
+        io: &mut Io<'_>,
+        protocol: &mut Protocol,
+        conn: ConnId,
+        step: Step,
+        why: Eviction,
+    ) {
+        let is_counted = self.connections[&conn].has_reached(Step::Refuse);
+        self.metrics.evictions[why as usize] += u64::from(!is_counted);
+        self.serve(io, protocol, conn, |io, connection, _| {
+            connection.end(step, why, io.host.now())
+        });
     }
 }

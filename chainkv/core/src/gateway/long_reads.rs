@@ -4,9 +4,7 @@ use super::Gateway;
 use super::lanes::{Batch, InFlight, Lanes, Path};
 use crate::Command;
 use crate::command::LONG_BYTES;
-use crate::io::Io;
 use alloc::vec::Vec;
-use reprise_host::ConnId;
 
 /// How long reads go one at a time after a long answer.
 const ONE_AT_A_TIME_TICKS: u8 = 20;
@@ -90,13 +88,5 @@ impl Gateway {
         sources.retain(|source| source.count > 0);
         in_flight.sources = sources;
         untouched.into_iter().rev().for_each(|batch| lanes.queue.push_front(batch));
-    }
-
-    /// The rest of a batch that was answered in part waits for its client to read, as a new one would.
-    pub(super) fn pause_if_clogged(&mut self, io: &mut Io<'_>, conn: ConnId) {
-        let Some(connection) = self.connections.get_mut(&conn) else { return };
-        if connection.check_clogged(io) {
-            connection.paused = self.paths.iter_mut().find_map(|lanes| lanes.take_queued(conn));
-        }
     }
 }

@@ -65,7 +65,7 @@ const EVICTIONS: [&str; 3] = ["full", "slow", "overload"];
 pub(crate) struct Metrics {
     /// By [`Outcome`].
     pub(super) commands: [u64; OUTCOMES.len()],
-    /// By [`Eviction`](super::admission::Eviction).
+    /// By [`Eviction`](super::connection::Eviction).
     pub(super) evictions: [u64; EVICTIONS.len()],
     pub(super) connections: u64,
     /// Clients' commands that have yet to be answered.

@@ -32,11 +32,10 @@ use crate::{
     Route, Settings, codec,
 };
 use abandoned::Abandoned;
-use admission::Eviction;
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 use anonymous::Anonymous;
-use connection::{Connection, Context};
+use connection::{Connection, Context, Eviction};
 use cursors::Cursors;
 use lanes::{Batch, Gathered, InFlight, Lanes, Path, Source, gather, time_left_ms};
 use long_reads::Throttle;
@@ -150,8 +149,13 @@ impl Gateway {
         conn: ConnId,
         bytes: &[u8],
     ) {
-        self.serve(io, protocol, conn, |connection, _| connection.receive(bytes));
+        let is_low = self.is_low_on_memory();
+        self.serve(io, protocol, conn, |io, connection, _| connection.receive(io, bytes, is_low));
         self.shed(io, protocol);
+    }
+
+    pub(crate) fn drained(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, conn: ConnId) {
+        self.serve(io, protocol, conn, |_, _, _| {});
     }
 
     pub(crate) fn closed(&mut self, io: &mut Io<'_>, conn: ConnId) {
@@ -181,15 +185,16 @@ impl Gateway {
         io: &mut Io<'_>,
         protocol: &mut Protocol,
         conn: ConnId,
-        update: impl FnOnce(&mut Connection, &mut Vec<u8>),
+        update: impl FnOnce(&mut Io<'_>, &mut Connection, &mut Vec<u8>),
     ) {
-        let (is_low_on_memory, is_draining) = (self.is_low_on_memory(), self.is_draining());
+        let is_low_on_memory = self.is_low_on_memory();
         let Gateway { connections, settings, secrets, metrics, cursors, stop, output, .. } = self;
         let Some(connection) = connections.get_mut(&conn) else { return };
         let held_before = connection.held_bytes();
         output.clear();
-        update(connection, output);
-        connection.drop_excess(is_low_on_memory);
+        update(io, connection, output);
+        let unsent = io.host.unsent(conn);
+        connection.check_clogged(io, settings, unsent.saturating_add(output.len()));
         if let Some(batch) = connection.unpause(io, settings) {
             enqueue(&mut self.paths, connection, batch);
         }
@@ -197,7 +202,7 @@ impl Gateway {
         let was_deferred = connection.is_deferred;
         if connection.waiting.is_none()
             && !was_deferred
-            && !connection.check_clogged(io)
+            && !connection.is_clogged()
             && let Some(batch) = connection.next_batch(io, context, output)
         {
             sometimes!(io.host, batch.source.count > 1, "client.pipelined");
@@ -220,11 +225,16 @@ impl Gateway {
             self.anonymous.remove(conn);
         }
         metrics.held_bytes = metrics.held_bytes - held_before + connection.held_bytes();
+        if connection.is_over(unsent, || io.host.now()) {
+            self.forget(conn);
+            return io.host.close(conn);
+        }
         connection.push_back(io, is_low_on_memory);
         io.host.set_answering(conn, connection.is_held_up());
-        if connection.finished || (is_draining && connection.is_settled(io)) {
-            self.forget(conn);
-            io.host.close(conn);
+        if let (unsent @ 1.., true) =
+            (unsent.saturating_add(output.len()), connection.awaits_drain())
+        {
+            io.host.watch_unsent(conn, unsent - 1);
         }
     }
 
@@ -617,15 +627,19 @@ impl Gateway {
         write: impl FnOnce(&mut Writer<'_>, bool),
     ) {
         let mut has_rest = false;
-        self.serve(io, protocol, source.conn, |connection, output| {
+        self.serve(io, protocol, source.conn, |_, connection, output| {
             let batch = connection.waiting.as_mut().expect("a command is answered once");
             write(&mut Writer { output, dialect: connection.dialect }, batch.is_id_queued);
             batch.unanswered -= source.count;
             has_rest = connection.waiting.take_if(|batch| batch.unanswered == 0).is_none();
             connection.heard_long_answer = output.len() >= LONG_BYTES;
         });
-        if has_rest {
-            self.pause_if_clogged(io, source.conn);
+        // The rest of a batch that was answered in part waits for its client to read, as a new one would.
+        if has_rest
+            && let Some(connection) = self.connections.get_mut(&source.conn)
+            && connection.is_clogged()
+        {
+            connection.paused = self.paths.iter_mut().find_map(|it| it.take_queued(source.conn));
         }
     }
 }

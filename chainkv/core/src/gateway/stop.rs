@@ -2,6 +2,7 @@
 //! another node fails. It then answers what its own clients have sent, and closes their
 //! connections.
 
+use super::connection::{Eviction, Step};
 use super::lanes::Path;
 use super::{Failure, Gateway, enqueue};
 use crate::CheckEvent;
@@ -14,12 +15,11 @@ use reprise_host::{Instant, Span, emit, sometimes};
 /// connections all the same.
 const HANDOVER_TIMEOUT: Span = Span::secs(4);
 /// When whatever is still unanswered fails, for a node that has been replaced and for one that has
-/// not. The process ends up to two ticks later, and so within 10 s and 5 s.
-const DEADLINE: Span = Span::secs(9);
+/// not. The second ends up to two ticks later, and so within 5 s.
+const DEADLINE: Span = Span::millis(8_500);
 const DEADLINE_WITHOUT_HANDOVER: Span = Span::millis(4_500);
-
-/// The most queued batches that are failed then, so that long pipelines cannot delay the end.
-const FAILED_MAX: usize = 50_000;
+/// Until when the first delivers its refusals. It ends up to a tick later, and so within 10 s.
+const LAST_DELIVERY: Span = Span::millis(9_250);
 
 pub(super) struct Stop {
     since: Instant,
@@ -57,14 +57,14 @@ impl Gateway {
         self.stop.as_ref().is_some_and(|stop| stop.phase == Phase::Done)
     }
 
-    /// Whether each connection is closed as soon as it has been answered.
+    /// Whether all connections are being ended.
     pub(super) fn is_draining(&self) -> bool {
         self.stop.as_ref().is_some_and(|stop| stop.phase != Phase::HandingOver)
     }
 
     /// Whether nothing more may be sent to the chain.
     pub(super) fn is_out_of_time(&self) -> bool {
-        self.stop.as_ref().is_some_and(|stop| stop.phase == Phase::Closing)
+        self.stop.as_ref().is_some_and(|stop| matches!(stop.phase, Phase::Closing | Phase::Done))
     }
 
     pub(super) fn tick_stop(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, now: Instant) {
@@ -76,7 +76,11 @@ impl Gateway {
         }
         let deadline = if stop.has_handed_over { DEADLINE } else { DEADLINE_WITHOUT_HANDOVER };
         let is_drained = self.connections.is_empty() && !io.host.is_delivering();
+        let before = stop.phase;
         stop.phase = match stop.phase {
+            Phase::Closing if stop.has_handed_over && !is_drained && waited < LAST_DELIVERY => {
+                Phase::Closing
+            }
             Phase::Closing | Phase::Done => Phase::Done,
             Phase::Draining if stop.has_handed_over && is_drained => Phase::Done,
             _ if waited >= deadline => {
@@ -94,41 +98,36 @@ impl Gateway {
         if stop.phase == Phase::Done && stop.restarts {
             io.host.exit(format_args!("an operator asked for a restart"));
         }
-        let is_over = self.is_out_of_time();
-        if is_over {
+        let phase = stop.phase;
+        if phase == before {
+            return;
+        }
+        for conn in self.connections.keys().copied().collect::<Vec<_>>() {
+            self.serve(io, protocol, conn, |_, connection, _| match phase {
+                Phase::Done => connection.finished = true,
+                Phase::Closing => connection.end(Step::Refuse, Eviction::Stop, now),
+                _ => connection.end(Step::WindDown, Eviction::Stop, now),
+            });
+        }
+        if phase == Phase::Closing {
             self.fail_all(io, protocol, now);
         }
-        if self.is_draining() {
-            for conn in self.connections.keys().copied().collect::<Vec<_>>() {
-                // Once time is up, the rest of an unfinished command is no longer waited for.
-                self.serve(io, protocol, conn, |connection, _| connection.finished |= is_over);
-            }
-        }
     }
 
-    /// Queues the commands that wait for replies to be read, so that they are failed with the rest.
-    fn release_clogged(&mut self, io: &mut Io<'_>, protocol: &mut Protocol) {
-        let mut clogged = Vec::new();
-        for (&conn, connection) in &mut self.connections {
-            if let Some(batch) = connection.run_out_of_time() {
-                enqueue(&mut self.paths, connection, batch);
-            } else if connection.has_unread_replies() {
-                clogged.push(conn);
-            }
-        }
-        clogged.into_iter().for_each(|conn| self.serve(io, protocol, conn, |_, _| {}));
-    }
-
-    /// Fails what is in flight, what is queued, and the commands that were waiting behind those.
+    /// Fails the batch that each connection has begun, wherever it waits.
     fn fail_all(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, now: Instant) {
-        self.release_clogged(io, protocol);
+        for connection in self.connections.values_mut() {
+            if let Some(batch) = connection.paused.take() {
+                enqueue(&mut self.paths, connection, batch);
+            }
+        }
         for path in Path::ALL {
             while let Some(in_flight) = self.paths[path.index()].take_in_flight(now, |_| true) {
                 self.give_up(io, protocol, &in_flight);
             }
         }
         let end_of_time = Instant(Span::micros(u64::MAX));
-        for _ in 0..FAILED_MAX {
+        loop {
             let queued = self.paths.iter_mut().find_map(|lanes| lanes.pop_late(end_of_time));
             let Some(batch) = queued.or_else(|| self.abandoned.pop_late(end_of_time)) else {
                 return;

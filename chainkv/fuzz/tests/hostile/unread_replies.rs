@@ -113,9 +113,7 @@ fn a_planned_stop_answers_every_command_though_others_leave_replies_unread() {
     }
 }
 
-/// The known issue review-471.
 #[test]
-#[should_panic(expected = "it was held up")]
 fn a_fast_reader_is_not_slowed_by_others_that_leave_replies_unread() {
     let (mut rig, conn) = crowded_pipeline(200);
     let replies = read_every(&mut rig, conn, Span::millis(1), 1_000);

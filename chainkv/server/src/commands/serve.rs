@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use chainkv_core::engine::StorageError;
 use chainkv_core::{Config, Replica, is_half_restored};
 use reprise_host::os::{Log, Setup};
-use reprise_host::{Event, Host, Level, Node, NodeId};
+use reprise_host::{ConnId, Event, Host, Level, Node, NodeId};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use signal_hook::consts::SIGTERM;
 use std::path::{Path, PathBuf};
@@ -98,6 +98,10 @@ impl Node for Server {
             Log::flush();
             std::process::exit(0);
         }
+    }
+
+    fn drained(&mut self, host: &mut dyn Host, conn: ConnId) {
+        self.replica.drained(host, conn);
     }
 }
 

@@ -151,6 +151,10 @@ impl<S: InjectedBug> Node for BuggyNode<S> {
             replica.handle(&mut InterceptingHost { host, bug }, event);
         }
     }
+
+    fn drained(&mut self, host: &mut dyn Host, conn: ConnId) {
+        self.replica.drained(&mut InterceptingHost { host, bug: &mut self.bug }, conn);
+    }
 }
 
 /// For the checks' eyes: it is of no chain's lineage, so a replica would drop it.

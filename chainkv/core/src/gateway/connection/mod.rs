@@ -1,10 +1,12 @@
 //! One client. Its commands take effect in order, so it has one batch of them in flight at a time.
 
+mod ending;
 mod local;
 mod unread;
 
+pub(super) use ending::{Eviction, Step};
+
 use super::access::{Denied, Rights, Secrets};
-use super::admission::Eviction;
 use super::cursors::Cursors;
 use super::lanes::{Batch, Path};
 use super::metrics;
@@ -17,8 +19,9 @@ use crate::io::Io;
 use crate::protocol::Protocol;
 use crate::{Command, ReadMode, Reply, Settings};
 use alloc::vec::Vec;
+use ending::Ending;
 use reprise_host::{ConnId, Instant, Span, buggify, sometimes};
-use unread::{UNREAD_BYTES_MAX, Unread};
+use unread::Clog;
 
 /// Before it has logged in, a client may send this many commands, and this many bytes.
 const ANONYMOUS_COMMANDS_MAX: u64 = 16;
@@ -27,9 +30,6 @@ const ANONYMOUS_BYTES_MAX: usize = 4 << 10;
 /// A connection's turn ends once the commands that need no chain, and their replies, come to this
 /// much. Otherwise a long pipeline of them would hold up the event loop.
 const TURN_BYTES: usize = 32 << 10;
-
-/// About as many refusals fill a turn.
-const TURN_REFUSALS: u64 = 400;
 
 /// This many of the longest values come to half a megabyte, which keeps an entry's replies under
 /// one.
@@ -63,7 +63,9 @@ pub(super) struct Connection {
     /// What is left of that batch, while it waits for the client to read the first part's replies.
     pub(super) paused: Option<Batch>,
     reading: bool,
-    unread: Unread,
+    clog: Option<Clog>,
+    /// Its next commands wait until it is quiet.
+    is_held: bool,
     /// Its next commands wait for another turn.
     pub(super) is_deferred: bool,
     /// Whether its last reply was long.
@@ -71,9 +73,8 @@ pub(super) struct Connection {
     transaction: Option<Transaction>,
     /// Since when the node has been waiting for its login, or for the rest of a request.
     idle_since: Option<Instant>,
-    /// It will be disconnected once the batch in flight is answered.
-    eviction: Option<Eviction>,
-    /// Set once the connection should be closed.
+    ending: Option<Ending>,
+    /// Set once the connection should be closed without waiting for more.
     pub(super) finished: bool,
 }
 
@@ -100,25 +101,32 @@ impl Connection {
             waiting: None,
             paused: None,
             reading: true,
-            unread: Unread::default(),
+            clog: None,
+            is_held: false,
             is_deferred: false,
             heard_long_answer: false,
             transaction: None,
             idle_since: None,
-            eviction: None,
+            ending: None,
             finished: false,
         }
     }
 
-    pub(super) fn receive(&mut self, bytes: &[u8]) {
+    pub(super) fn receive(&mut self, io: &mut Io<'_>, bytes: &[u8], is_low_on_memory: bool) {
+        if self.has_reached(Step::CutOff) {
+            return;
+        }
         if self.consumed >= self.input.len() / 2 {
             self.input.drain(..self.consumed);
             self.consumed = 0;
         }
         self.bytes_received = self.bytes_received.saturating_add(bytes.len());
-        if self.eviction.is_none() {
-            self.input.extend_from_slice(bytes);
-            self.unread.received(bytes.len());
+        self.input.extend_from_slice(bytes);
+        self.ending.iter_mut().for_each(|ending| ending.heard(io.host.now(), bytes.len()));
+        if self.has_reached(Step::Refuse) {
+            self.drop_commands();
+        } else if is_low_on_memory && self.clog.is_some_and(|clog| clog.is_stuck(true)) {
+            self.end(Step::Refuse, Eviction::Overload, io.host.now());
         }
     }
 
@@ -144,52 +152,46 @@ impl Connection {
 
     /// Whether it has whole commands that have yet to be answered.
     pub(super) fn is_held_up(&self) -> bool {
-        self.waiting.is_some() || self.has_unread_replies() || self.is_deferred
-    }
-
-    /// Whether all that the client has sent is answered. Behind much unread output, it may still
-    /// be sending. A stranger is owed nothing.
-    pub(super) fn is_settled(&self, io: &mut Io<'_>) -> bool {
-        let has_more = self.backlog() > 0 || io.host.unsent(self.id) >= UNREAD_BYTES_MAX;
-        self.is_anonymous() || !(self.is_held_up() || has_more)
+        self.waiting.is_some() || self.is_clogged() || self.is_deferred || self.is_held
     }
 
     /// Whether its next commands wait until it has read more of its replies.
-    pub(super) fn has_unread_replies(&self) -> bool {
-        self.unread.is_clogged()
+    pub(super) fn is_clogged(&self) -> bool {
+        self.clog.is_some()
     }
 
-    /// Whether it has to be served at each tick, since no event may come for it.
-    pub(super) fn needs_ticks(&self) -> bool {
-        self.has_unread_replies() || self.unread.is_refusing()
+    /// Whether it has to be served when some of its output drains.
+    pub(super) fn awaits_drain(&self) -> bool {
+        self.is_clogged() || self.ending.is_some()
     }
 
-    pub(super) fn check_clogged(&mut self, io: &mut Io<'_>) -> bool {
-        let has_commands =
-            self.waiting.is_some() || self.backlog() > 0 || self.unread.has_dropped();
-        self.unread.check(io, self.id, has_commands)
+    /// Whether it has to be served at this tick, because time alone may have changed something.
+    pub(super) fn is_due(&self, now: Instant) -> bool {
+        self.clog.map_or(self.ending.is_some(), |clog| clog.is_due(now))
+    }
+
+    pub(super) fn check_clogged(&mut self, io: &mut Io<'_>, settings: &Settings, unsent: usize) {
+        // All output must be delivered before a stop ends, so less may pile up. But the last
+        // refusals cannot wait.
+        let is_stopping = self.ending.is_some_and(|ending| ending.why == Eviction::Stop);
+        let can_wait = match self.ending {
+            Some(ending) if ending.refusals > 0 => ending.step == Step::Refuse && !is_stopping,
+            _ => self.backlog() > 0,
+        };
+        self.clog = match can_wait || self.waiting.is_some() {
+            true => Clog::check(self.clog, io, settings, unsent, !is_stopping),
+            false => None,
+        };
     }
 
     /// Gives the paused batch, once the client has read enough. Its timeout begins again.
     pub(super) fn unpause(&mut self, io: &mut Io<'_>, settings: &Settings) -> Option<Batch> {
-        if self.paused.is_none() || self.check_clogged(io) {
+        if self.paused.is_none() || self.is_clogged() {
             return None;
         }
         let deadline = io.host.now() + Span::millis(settings.request_timeout_ms);
         self.waiting.as_mut().expect("a paused batch is unanswered").deadline = deadline;
         self.paused.take().map(|batch| Batch { deadline, ..batch })
-    }
-
-    /// For the end of a planned stop: its commands no longer wait for other clients to read. Gives the
-    /// paused batch.
-    pub(super) fn run_out_of_time(&mut self) -> Option<Batch> {
-        self.unread.is_out_of_time = true;
-        self.paused.take()
-    }
-
-    /// Drops the commands that a stuck client has just sent, if there is no room for them.
-    pub(super) fn drop_excess(&mut self, is_low_on_memory: bool) {
-        self.unread.split(&mut self.input, self.consumed, is_low_on_memory);
     }
 
     /// To be asked at each tick.
@@ -199,19 +201,15 @@ impl Connection {
         self.idle_since.map_or(Span::ZERO, |since| now.since(since))
     }
 
-    pub(super) fn evict(&mut self, why: Eviction) {
-        (self.input, self.consumed, self.transaction) = (Vec::new(), 0, None);
-        (self.unread, self.eviction) = (Unread::default(), Some(why));
-    }
-
     /// Stops reading from a client that is a whole request's worth ahead of its replies, or, while
     /// the node `is_low_on_memory` for memory, ahead at all.
     pub(super) fn push_back(&mut self, io: &mut Io<'_>, is_low_on_memory: bool) {
         let backlog = self.backlog();
         let is_far_ahead = backlog >= REQUEST_BYTES_MAX
             || (backlog > 0 && (is_low_on_memory || buggify!(io.host, "client.push_back")));
-        let reading =
-            !(self.is_held_up() && is_far_ahead) || self.unread.must_read_on(is_low_on_memory);
+        let reading = !(self.is_held_up() && is_far_ahead)
+            || self.has_reached(Step::Refuse)
+            || self.clog.is_some_and(|clog| clog.is_stuck(is_low_on_memory));
         if reading != self.reading {
             self.reading = reading;
             io.host.set_reading(self.id, reading);
@@ -225,17 +223,14 @@ impl Connection {
         context: &mut Context<'_>,
         output: &mut Vec<u8>,
     ) -> Option<Batch> {
-        if let Some(why) = self.eviction {
-            Writer { output, dialect: self.dialect }.error(why);
-            self.finished = true;
-        }
-        if let count @ 1.. = self.unread.take_dropped(self.backlog(), TURN_REFUSALS) {
-            let mut writer = Writer { output, dialect: self.dialect };
-            (0..count).for_each(|_| writer.error(Eviction::Overload));
-            (self.is_deferred, self.idle_since) = (self.unread.has_dropped(), None);
+        self.is_held = false;
+        if self.has_reached(Step::Refuse) {
+            self.refuse(&mut Writer { output, dialect: self.dialect });
+            return None;
+        } else if self.backlog() > 0 && self.ending.is_some_and(|it| it.holds(io.host.now())) {
+            self.is_held = true;
             return None;
         }
-        self.finished |= self.unread.has_refused_all(io, self.id);
         let (input, settings) = (core::mem::take(&mut self.input), context.settings);
         let (mut batch, mut words): (Option<Batch>, _) = (None, resp::Words::new());
         let mut executed: Option<Transaction> = None;
@@ -323,8 +318,6 @@ impl Connection {
             self.idle_since.take_if(|_| self.rights != Rights::None);
         }
         drop(words);
-        // No further event may come to start the refusals.
-        self.is_deferred |= batch.is_none() && self.unread.has_dropped();
         if self.is_anonymous() && !self.finished && self.bytes_received > ANONYMOUS_BYTES_MAX {
             Writer { output, dialect: self.dialect }.error(Denied::Anonymous);
             self.finished = true;

@@ -1,0 +1,165 @@
+//! How the node ends a connection that its client would keep.
+//!
+//! A library repeats a pipeline whose connection breaks, even the part that was answered. So the
+//! node answers every command, if only with a refusal, and closes once no more is on its way.
+//! There are three steps, and it may begin at any: to wind down, to refuse and to cut off.
+
+use super::Connection;
+use crate::gateway::resp::{self, Writer};
+use reprise_host::{Instant, Span};
+
+/// A client that has sent nothing for this long has sent all of its pipeline.
+const QUIET: Span = Span::millis(200);
+/// The same for one whose pipeline did not fit, when there is no hurry.
+const QUIET_AFTER_OVERLOAD: Span = Span::secs(2);
+/// A client that sends again as soon as it is answered is quiet only while it waits. So for this long
+/// into a stop, commands wait for that quiet.
+const HOLD: Span = Span::millis(450);
+/// A connection that many callers share is never quiet. But their commands come one by one, where
+/// a pipeline fills its packets. So two arrivals in a row that are this short count as quiet too.
+const SHORT_BYTES: usize = 512;
+/// A connection that is neither is closed this long after its client first read all refusals.
+const REFUSING_MAX: Span = Span::secs(30);
+/// About as many refusals fill a turn.
+const TURN_REFUSALS: u64 = 400;
+
+/// Why a connection ends, as its refused commands are told. The first three index the metrics.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(in crate::gateway) enum Eviction {
+    #[error("ERR max number of clients reached")]
+    Full,
+    #[error("UNAVAILABLE the login or request took too long to arrive; it had no effect")]
+    Slow,
+    #[error("UNAVAILABLE the node is overloaded; this command and all after it had no effect")]
+    Overload,
+    #[error("UNAVAILABLE the node is stopping; this command and all after it had no effect")]
+    Stop,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::gateway) enum Step {
+    /// Commands are still executed.
+    WindDown,
+    /// Those that have not begun are only counted, to be refused in their turn.
+    Refuse,
+    /// So is an unfinished one, after which no input can be understood.
+    CutOff,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Ending {
+    pub(super) step: Step,
+    pub(super) why: Eviction,
+    since: Instant,
+    /// When the client last sent something, or may have been kept from it.
+    heard_at: Instant,
+    /// How many of the latest arrivals were short.
+    short_arrivals: u8,
+    /// When the client first had no refusal left to read.
+    caught_up_at: Option<Instant>,
+    /// Commands that have yet to get their refusal.
+    pub(super) refusals: u64,
+}
+
+impl Ending {
+    pub(super) fn heard(&mut self, now: Instant, bytes: usize) {
+        self.heard_at = now;
+        self.short_arrivals =
+            if bytes < SHORT_BYTES { self.short_arrivals.saturating_add(1) } else { 0 };
+    }
+
+    fn is_quiet(self, now: Instant) -> bool {
+        now.since(self.heard_at)
+            >= if self.why == Eviction::Stop { QUIET } else { QUIET_AFTER_OVERLOAD }
+    }
+
+    /// Whether commands wait for the client to be quiet.
+    pub(super) fn holds(self, now: Instant) -> bool {
+        now.since(self.since) < HOLD && !self.is_quiet(now)
+    }
+
+    fn has_heard_all(self, now: Instant) -> bool {
+        self.is_quiet(now) || (self.short_arrivals >= 2 && !self.holds(now))
+    }
+}
+
+impl Connection {
+    pub(in crate::gateway) fn end(&mut self, step: Step, why: Eviction, now: Instant) {
+        let ending = self.ending.get_or_insert(Ending {
+            step,
+            why,
+            since: now,
+            heard_at: now,
+            short_arrivals: 0,
+            caught_up_at: None,
+            refusals: 0,
+        });
+        if step >= ending.step {
+            (ending.step, ending.why) = (step, why);
+        }
+        if step >= Step::Refuse {
+            self.transaction = None;
+            self.drop_commands();
+        }
+    }
+
+    pub(in crate::gateway) fn has_reached(&self, step: Step) -> bool {
+        self.ending.is_some_and(|ending| ending.step >= step)
+    }
+
+    /// Keeps only the number of the commands that have arrived.
+    pub(super) fn drop_commands(&mut self) {
+        let ending = self.ending.as_mut().expect("it is being refused");
+        let (mut rest, mut words) = (&self.input[self.consumed..], resp::Words::new());
+        let is_malformed = loop {
+            match resp::parse(rest, &mut words) {
+                Ok(Some(size)) => rest = &rest[size..],
+                other => break other.is_err(),
+            }
+            ending.refusals += u64::from(!words.is_empty());
+        };
+        drop(words);
+        if is_malformed || ending.step == Step::CutOff {
+            // Even a client that has asked nothing is told why.
+            ending.refusals = (ending.refusals + u64::from(!rest.is_empty())).max(1);
+            (ending.step, rest) = (Step::CutOff, &[]);
+        }
+        (self.input, self.consumed) = (rest.into(), 0);
+    }
+
+    /// Writes a turn's worth of the refusals that are owed.
+    pub(super) fn refuse(&mut self, writer: &mut Writer<'_>) {
+        let ending = self.ending.as_mut().expect("it is being refused");
+        for _ in 0..ending.refusals.min(TURN_REFUSALS) {
+            writer.error(ending.why);
+            (ending.refusals, self.idle_since) = (ending.refusals - 1, None);
+        }
+        self.is_deferred = ending.refusals > 0;
+    }
+
+    /// Whether to close it, given how much of its earlier output is unsent.
+    pub(in crate::gateway) fn is_over(
+        &mut self,
+        unsent: usize,
+        now: impl FnOnce() -> Instant,
+    ) -> bool {
+        let (is_held_up, is_anonymous) = (self.is_held_up(), self.is_anonymous());
+        let is_between_commands = self.backlog() == 0;
+        let Some(ending) = self.ending.as_mut().filter(|_| !self.finished) else {
+            return self.finished;
+        };
+        if is_anonymous || ending.step == Step::CutOff {
+            return is_anonymous || !is_held_up;
+        }
+        let (now, is_refusing) = (now(), ending.step == Step::Refuse);
+        // A client that has yet to read may be pausing within its pipeline.
+        if !self.reading || (is_refusing && unsent > 0) {
+            ending.heard(now, usize::MAX);
+        }
+        if is_held_up || unsent > 0 {
+            return false;
+        }
+        (is_between_commands && ending.has_heard_all(now))
+            || (is_refusing && now.since(*ending.caught_up_at.get_or_insert(now)) >= REFUSING_MAX)
+    }
+}
