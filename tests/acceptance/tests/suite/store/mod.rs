@@ -3,6 +3,7 @@
 mod clients;
 mod cluster;
 mod hardware;
+mod libraries;
 mod operator;
 mod schedule;
 mod slow_disks;
