@@ -7,6 +7,7 @@
 use crate::numbers::{counted, grouped};
 use crate::{CampaignStatus, Profile, Report, Totals};
 use reprise_driver::triage::FindingId;
+use reprise_plan::Catalog;
 
 /// A campaign passes only if at least one run in so many came to its final checks.
 const RUNS_PER_WHOLE_RUN_MAX: u64 = 10;
@@ -87,6 +88,10 @@ impl Report {
                      checks; fix that first, or use a profile that avoids it"
                 )
             }
+            CampaignStatus::Finished if let Some(names) = self.missed_assertions() => format!(
+                "had no run in which {names} was reached and true; hunt for longer, change the \
+                 workload, or exempt it with `may_not_reach`"
+            ),
             CampaignStatus::Finished => {
                 let is_ignored = |id: &FindingId| goal.ignore.iter().any(|it| it.id == *id);
                 let mut wanted = self.rechecks.iter().filter(|it| !is_ignored(&it.id));
@@ -94,6 +99,23 @@ impl Report {
                 format!("could not recheck {id}: {why}")
             }
         })
+    }
+
+    /// Names the assertions that must be hit, and that no run has hit. A failure that counts may be
+    /// what kept the runs from them, so it is left to speak for itself.
+    fn missed_assertions(&self) -> Option<String> {
+        if self.findings.iter().any(|it| !it.finding.ignored) {
+            return None;
+        }
+        let (catalog, totals) = (&self.campaign.catalog, &self.totals);
+        let declared = (catalog.probes.iter().enumerate())
+            .filter(|(_, probe)| catalog.required_probes.contains(&probe.name))
+            .map(|(index, probe)| (probe.name.as_str(), totals.probes.get(index)));
+        let late = (totals.stats.iter())
+            .filter_map(|(name, hits)| Some((name.strip_prefix(Catalog::LATE_PROBE)?, Some(hits))));
+        let missed = declared.chain(late).filter(|(_, hits)| hits.is_none_or(|it| it.total == 0));
+        let names: Vec<String> = missed.map(|(name, _)| format!("`{name}`")).collect();
+        (!names.is_empty()).then(|| format!("the assertion {}", names.join(" or ")))
     }
 
     /// No run gets past a crash, a hang or a failed assertion, even if that is ignored. This names

@@ -22,6 +22,9 @@ pub struct Catalog {
     pub settings: Vec<Setting>,
     /// The `sometimes!` sites.
     pub probes: Vec<SiteInfo>,
+    /// The names of those probes that some run must hit for a hunt to pass.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub required_probes: Vec<String>,
     /// The `buggify!` sites.
     pub buggify_sites: Vec<SiteInfo>,
     /// The kinds of fault that are turned on: in a build's answer by the reference profile, and in
@@ -34,6 +37,10 @@ pub struct Catalog {
 }
 
 impl Catalog {
+    /// A required probe that a run comes across, and that the catalog lacks, is counted as a
+    /// statistic whose name has this before its own.
+    pub const LATE_PROBE: &str = "assertion: ";
+
     /// Whether both may describe one system. Two packages can give theirs the same name.
     pub fn is_of_same_system(&self, other: &Catalog) -> bool {
         let packages = self.package.as_ref().zip(other.package.as_ref());

@@ -27,6 +27,8 @@ pub struct Description {
     pub ready_within: Span,
     /// The longest that the calm may become.
     pub recover_within: Span,
+    /// The messages of SDK assertions that a hunt need not hit.
+    pub may_not_reach: Vec<String>,
     /// The programs' own settings, which each plan may give other values.
     pub settings: Vec<reprise::Setting>,
     /// The reference profile, as TOML.

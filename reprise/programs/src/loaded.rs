@@ -20,6 +20,7 @@ pub struct Loaded {
     pub client_ports: Vec<u16>,
     /// In order of name.
     pub probes: Vec<Site>,
+    pub required_probes: Vec<String>,
 }
 
 pub fn load(bundle: Bundle<&'static [u8]>) -> Result<(), PackError> {
@@ -46,11 +47,14 @@ pub fn load(bundle: Bundle<&'static [u8]>) -> Result<(), PackError> {
         file: file.clone().leak(),
         line: *line,
     };
+    let required =
+        description.trial.probes.keys().filter(|it| !description.may_not_reach.contains(it));
     let loaded = Loaded {
         image,
         initial_files: description.machines.iter().map(initial_files).collect(),
         client_ports: (0..description.nodes).map(client_port).collect(),
         probes: description.trial.probes.iter().map(probe).collect(),
+        required_probes: required.cloned().collect(),
         description,
     };
     assert!(LOADED.set(loaded).is_ok(), "a process loads one bundle");

@@ -15,6 +15,7 @@ use reprise::{
     PlanError, Rng, Setting, Setup, Span, Spec, Survival, System, Violation,
 };
 use reprise_linux::{Report, Stream};
+use reprise_plan::Catalog;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -34,6 +35,8 @@ pub struct Programs {
     redis: Option<RegisterClients>,
     settings: BTreeMap<String, u64>,
     log_lines: u64,
+    /// The hits of required assertions that the trial run did not declare, as statistics.
+    late_probes: BTreeMap<String, u64>,
 }
 
 impl System for Programs {
@@ -75,6 +78,7 @@ impl System for Programs {
             warm_up: Span::ZERO,
             has_machine_clock: true,
             probes: &loaded.probes,
+            required_probes: &loaded.required_probes,
         }
     }
 
@@ -94,6 +98,7 @@ impl System for Programs {
             redis,
             settings: setup.settings.clone(),
             log_lines: 0,
+            late_probes: BTreeMap::new(),
         })
     }
 
@@ -169,6 +174,7 @@ impl System for Programs {
             redis.stats(stats);
         }
         self.history.stats(stats);
+        stats.extend(self.late_probes.clone());
         stats.insert("log_lines".into(), self.log_lines);
     }
 
@@ -278,9 +284,15 @@ impl Programs {
         let Some(assertion) = assertions::read(world, node, text, is_whole)? else { return Ok(()) };
         let has_received = self.liveness.received.contains_key(&node);
         self.liveness.asserted.extend((assertion.hit && has_received).then_some(node));
-        let probe = assertions::check(world, node, assertion)?;
-        let site = probe.and_then(|name| loaded().probe(&name));
-        self.pending.borrow_mut().probes.entry(node).or_default().extend(site);
+        assertions::check(world, node, &assertion)?;
+        let name = &assertion.message;
+        if let Some(site) = loaded().probe(name) {
+            let hit = assertion.is_met().then_some(site);
+            self.pending.borrow_mut().probes.entry(node).or_default().extend(hit);
+        } else if assertion.is_probe() && !loaded().description.may_not_reach.contains(name) {
+            let statistic = format!("{}{name}", Catalog::LATE_PROBE);
+            *self.late_probes.entry(statistic).or_default() += u64::from(assertion.is_met());
+        }
         Ok(())
     }
 

@@ -25,6 +25,7 @@ pub fn catalog<S: System>() -> Catalog {
             .collect(),
         settings: all_settings(&spec),
         probes: sites_by_name(SiteKind::Probe, machines.probes),
+        required_probes: machines.required_probes.to_vec(),
         buggify_sites: sites_by_name(SiteKind::Buggify, &[]),
         faults: None,
         package: None,

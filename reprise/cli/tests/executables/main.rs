@@ -4,6 +4,7 @@
 #[allow(dead_code, reason = "the driver's other tests use the rest")]
 mod workdir;
 
+mod assertions;
 mod exits;
 mod phases;
 mod saved_data;
@@ -110,13 +111,18 @@ fn a_lost_write_is_shrunk_replayed_without_the_program_and_verified_after_its_fi
     assert_eq!(run(&workdir, 0, &format!("verify {id}"))["verdict"], "fixed");
 }
 
-/// Hunts some seeds here and on a farm, and gives the property of the farm's first finding.
-fn hunt_here_and_on_a_farm(bug: &str, seeds: &str, status: i32) -> Value {
-    let workdir = workdir_with(&format!("env.BUG = \"{bug}\""));
+/// A farm with one worker, and its address and token.
+fn start_farm(workdir: &Workdir) -> (Running, Value) {
     let mut up = workdir.start(&format!("farm up --workers 1 --listen {} --json", own_address()));
     let mut ready = String::new();
     BufReader::new(up.0.as_mut().unwrap().stdout.take().unwrap()).read_line(&mut ready).unwrap();
-    let farm: Value = serde_json::from_str(&ready).unwrap();
+    (up, serde_json::from_str(&ready).unwrap())
+}
+
+/// Hunts some seeds here and on a farm, and gives the property of the farm's first finding.
+fn hunt_here_and_on_a_farm(bug: &str, seeds: &str, status: i32) -> Value {
+    let workdir = workdir_with(&format!("env.BUG = \"{bug}\""));
+    let (_up, farm) = start_farm(&workdir);
 
     let here = run(&workdir, status, &format!("hunt --seeds {seeds} --jobs 1 --no-shrink"));
     let (build, url) = (text(&here["build_id"]), text(&farm["url"]));

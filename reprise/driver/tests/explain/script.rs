@@ -37,6 +37,7 @@ impl Script {
             properties: vec![("freshness".into(), "A read sees every finished write.".into())],
             settings: vec![Setting { name: "lease_ms".into(), default: 1000, min: 1, max: 9000 }],
             probes: vec![site],
+            required_probes: Vec::new(),
             buggify_sites: Vec::new(),
         };
         let workload = json!({"clients": 2, "mix": {"get": 1, "set": 1}, "keys": 1, "key_skew": 1,

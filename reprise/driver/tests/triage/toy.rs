@@ -75,6 +75,7 @@ impl Toy {
             properties: Vec::new(),
             settings: Vec::new(),
             probes: PROBES.map(site).into(),
+            required_probes: Vec::new(),
             buggify_sites: Vec::new(),
         };
         Toy {

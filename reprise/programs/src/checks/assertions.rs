@@ -56,6 +56,11 @@ impl Assertion {
         self.must_hit
     }
 
+    /// Whether it has been reached and found true.
+    pub fn is_met(&self) -> bool {
+        self.hit && (self.condition || matches!(self.assert_type, Kind::Reachability))
+    }
+
     fn is_broken(&self) -> bool {
         match self.assert_type {
             Kind::Always => self.hit && !self.condition,
@@ -112,19 +117,14 @@ pub fn read(
     }
 }
 
-/// Reports a broken assertion, or else gives the name of the probe that it hits, if any.
-pub fn check(
-    world: &dyn Inspector,
-    node: NodeId,
-    assertion: Assertion,
-) -> Result<Option<String>, Violation> {
+/// Reports a broken assertion.
+pub fn check(world: &dyn Inspector, node: NodeId, assertion: &Assertion) -> Result<(), Violation> {
     if !assertion.is_broken() {
-        let is_true = assertion.condition || matches!(assertion.assert_type, Kind::Reachability);
-        return Ok((assertion.hit && is_true).then_some(assertion.message));
+        return Ok(());
     }
     let Assertion { message, location: Location { file, begin_line }, details, .. } = assertion;
     let summary = format!("{node} broke the assertion `{message}` at {file}:{begin_line}.");
-    let mut violation = Violation::new(&message, Violation::FAILED_ASSERTION, summary);
+    let mut violation = Violation::new(message, Violation::FAILED_ASSERTION, summary);
     violation.evidence.extend((!details.is_null()).then(|| format!("details: {details}")));
     Err(violation_on(world, node, violation))
 }

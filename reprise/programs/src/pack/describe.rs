@@ -69,6 +69,7 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
         profile: profile(&file, versions > 1),
         redis: file.redis,
         damaged_disks: file.damaged_disks,
+        may_not_reach: file.may_not_reach,
         warm_up: file.warm_up,
         setup_complete: file.setup_complete,
         ready_within: file.ready_within,

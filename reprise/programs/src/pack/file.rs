@@ -41,6 +41,9 @@ pub struct SystemFile {
     pub recover_within: Span,
     #[serde(default)]
     pub settings: BTreeMap<String, VariedSetting>,
+    /// The messages of SDK assertions that a hunt need not hit.
+    #[serde(default)]
+    pub may_not_reach: Vec<String>,
     /// Words that stand in braces for the program's own purposes.
     #[serde(default)]
     pub not_placeholders: Vec<String>,

@@ -28,6 +28,8 @@ pub struct Machines {
     pub has_machine_clock: bool,
     /// Probes that no macro marks, since they are only known once the program runs.
     pub probes: &'static [Site],
+    /// The names of the probes that some run must hit for a hunt to pass.
+    pub required_probes: &'static [String],
 }
 
 /// A file or directory that exists, durably, before the first boot. So do the directories above it.
