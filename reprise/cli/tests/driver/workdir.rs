@@ -1,5 +1,7 @@
 //! An empty directory in which to run `reprise`, with no cargo on the path and no source near.
 
+use reprise_driver::runner::Build;
+use reprise_fixtures as fixtures;
 use serde_json::Value;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
@@ -8,30 +10,17 @@ use std::time::{Duration, Instant};
 
 pub const REPRISE: &str = env!("CARGO_BIN_EXE_reprise");
 
-/// The executable of the correct testbed.
-pub static CLEAN: LazyLock<String> = LazyLock::new(|| compile(&[]));
-/// That of the testbed in which a follower always believes a late copy.
-pub static BUGGY: LazyLock<String> =
-    LazyLock::new(|| compile(&["--patch", "tests/patches/late-copy.patch"]));
-/// That of the testbed which hands out no tickets.
-pub static STUCK: LazyLock<String> =
-    LazyLock::new(|| compile(&["--patch", "tests/patches/no-tickets.patch"]));
-/// That of the testbed whose bugs [`Workdir::plant`] chooses.
-static LOTTERY: LazyLock<String> =
-    LazyLock::new(|| compile(&["--patch", "tests/patches/lottery.patch"]));
+// The paths of the fixtures, as they stand on a command line.
+pub static CLEAN: LazyLock<String> = LazyLock::new(|| path_of(&fixtures::TESTBED));
+pub static BUGGY: LazyLock<String> = LazyLock::new(|| path_of(&fixtures::LATE_COPY));
+pub static STUCK: LazyLock<String> = LazyLock::new(|| path_of(&fixtures::NO_TICKETS));
+/// [`Workdir::plant`] chooses its bugs.
+static LOTTERY: LazyLock<String> = LazyLock::new(|| path_of(&fixtures::LOTTERY));
+pub static RAFT_REPLIES_EARLY: LazyLock<String> =
+    LazyLock::new(|| path_of(&fixtures::RAFT_REPLIES_EARLY));
 
-/// That of the raft example, acknowledging entries before it has synced them.
-pub static RAFT_REPLIES_EARLY: LazyLock<String> = LazyLock::new(|| {
-    let patch = "../../examples/raft/zoo/reply-before-sync.patch";
-    let mut command = Command::new(REPRISE);
-    command.args(["build", "--package", "raft-example", "--json", "--patch", patch, "--state"]);
-    let state = Path::new(env!("CARGO_TARGET_TMPDIR")).join("driver");
-    text(&Reply(command.arg(state).output().unwrap()).json(0)["path"]).into()
-});
-
-fn compile(patch: &[&str]) -> String {
-    let state = Path::new(env!("CARGO_TARGET_TMPDIR")).join("driver");
-    text(&in_workspace(&state, "build", patch).json(0)["path"]).into()
+pub fn path_of(build: &Build) -> String {
+    build.path().to_str().unwrap().into()
 }
 
 /// Runs a command that compiles the testbed, and so needs cargo and the source.

@@ -18,13 +18,7 @@ use std::process::Command;
 use std::sync::LazyLock;
 use workdir::{REPRISE, Running, Workdir, list, number, text};
 
-static RUNTIME: LazyLock<String> = LazyLock::new(|| {
-    let state = Path::new(env!("CARGO_TARGET_TMPDIR")).join("executables");
-    let mut build = Command::new(REPRISE);
-    build.args(["build", "--package", "reprise-programs", "--json", "--state"]).arg(state);
-    text(&Running::start(build.stdout(std::process::Stdio::piped())).finish().json(0)["path"])
-        .into()
-});
+static RUNTIME: LazyLock<String> = LazyLock::new(|| workdir::path_of(&reprise_fixtures::RUNTIME));
 
 const NODE: &str = r#"
 [[node]]

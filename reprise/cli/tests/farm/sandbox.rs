@@ -173,13 +173,7 @@ fn traces_are_byte_identical_inside_and_outside() {
 
 #[test]
 fn every_nondeterminism_and_crash_is_the_same_failure_inside_and_outside() {
-    let source = Source {
-        package: Some("reprise-testbed".into()),
-        patches: vec!["../driver/tests/patches/unsafe-defects.patch".into()],
-        ..Source::new(".")
-    };
-    let cache = BuildCache::new(Path::new(env!("CARGO_TARGET_TMPDIR")).join("driver"));
-    let build = cache.make(&source).unwrap();
+    let build = reprise_fixtures::UNSAFE.clone();
     let limits = Limits { handler_cpu_ms: 1_000, memory_bytes: 64 << 20, ..Limits::default() };
     let plan = Runner::new(&build).expand(Seed(1), None).unwrap();
     let settings = Runner::new(&build).catalog().unwrap().settings;

@@ -11,19 +11,10 @@ mod patches;
 mod replay;
 mod tree;
 
-use reprise_driver::runner::{Build, BuildCache, Failure, Input, Limits, Run, Runner, Source};
+use reprise_driver::runner::{Build, Failure, Input, Limits, Run, Runner, Source};
+use reprise_fixtures::{TESTBED, UNSAFE, cache};
 use reprise_plan::{Plan, Seed, TraceEvent, TraceOptions};
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
-
-static TESTBED: LazyLock<Build> = LazyLock::new(|| cache().make(&source(&[])).unwrap());
-/// The testbed, with the defects that need `unsafe`.
-static UNSAFE: LazyLock<Build> =
-    LazyLock::new(|| cache().make(&source(&["unsafe-defects"])).unwrap());
-
-fn cache() -> BuildCache {
-    BuildCache::new(Path::new(env!("CARGO_TARGET_TMPDIR")).join("supervision"))
-}
 
 fn patch(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/patches/{name}.patch"))

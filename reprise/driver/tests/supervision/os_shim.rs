@@ -2,10 +2,9 @@
 
 use super::nondeterminism::TRAPPED;
 use super::*;
+use reprise_fixtures::ANSWERED;
 use reprise_plan::{Effect, Window};
 use std::collections::BTreeSet;
-
-static ANSWERED: LazyLock<Build> = LazyLock::new(|| cache().make(&source(&["answered"])).unwrap());
 
 const DRAWS: [&str; 7] = [
     "draw_hash_order",

@@ -25,14 +25,6 @@ fn urls(caller: &str) -> String {
     ports(caller).map(|port| format!("http://127.0.0.1:{port}")).join(",")
 }
 
-/// A build whose seeds are quick, and often fail.
-fn testbed(t: &Case) -> String {
-    once("testbed", |path| {
-        let words = "build --optimised --package=reprise-testbed --patch=reprise/cli/tests/patches/late-copy.patch";
-        fs::copy(t.start_reprise("-C \"$ROOT\"", words).answer(0)["path"].text(), path).unwrap();
-    })
-}
-
 struct Farm<'a> {
     t: &'a Case,
     /// Those of the admin and of the workers.
@@ -56,7 +48,7 @@ impl<'a> Farm<'a> {
             .insert("proxy", t.start(format!("farm-audit tap {}{routes}", t.file("record", ""))));
         COORDINATORS.into_iter().for_each(|port| farm.serve(port));
         WORKERS.into_iter().for_each(|name| farm.work(name));
-        let build = format!("--build={}", testbed(t));
+        let build = format!("--build={}", t.build_path(Build::Testbed));
         let repeated = format!("shrinking {build} {SEEDS}\nplain {build} {SEEDS} --no-shrink\n");
         let endless = format!("cancelling {build} --seeds=0..1000000000 --no-shrink");
         let searching = format!("searching {build} --budget=1000000 --no-shrink\n");
@@ -155,7 +147,7 @@ impl<'a> Farm<'a> {
         const ILLEGAL_INSTRUCTION: [u8; 2] = [0x0f, 0x0b];
         let hex =
             |text: &str| u64::from_str_radix(text.split([' ', '-']).next().unwrap(), 16).unwrap();
-        let symbols = self.t.run(format!("nm -C {}", testbed(self.t)));
+        let symbols = self.t.run(format!("nm -C {}", self.t.build_path(Build::Testbed)));
         let is_handler =
             |it: &&str| it.to_lowercase().contains(" t ") && it.contains("reprise_testbed::node");
         for pid in descendants(self.processes[name].pid) {
@@ -197,7 +189,7 @@ impl<'a> Farm<'a> {
         let t = self.t;
         self.processes.values().for_each(kill_tree);
         let local = once("testbed.hunt", |path| {
-            let hunt = t.reprise(1, format!("hunt --build={} {SEEDS} --no-shrink -j4", testbed(t)));
+            let hunt = t.reprise(1, format!("hunt --build={} {SEEDS} --no-shrink -j4", t.build_path(Build::Testbed)));
             t.file(path, format!("{hunt}\n{}\n", t.reprise(0, "seeds")));
         });
         let judge = t.start(format!("{JUDGE} record --local={local}"));
@@ -208,7 +200,7 @@ impl<'a> Farm<'a> {
 /// After the faults, the farm must recover, and must have kept every promise throughout.
 fn survives(faults: impl FnOnce(&mut Farm, [&Member; 3])) {
     isolated(|t| {
-        testbed(t);
+        t.build_path(Build::Testbed);
         let members = Member::start_all(t);
         let primary_first = settle(&members);
         let mut farm = Farm::open(t, 1000);
@@ -303,7 +295,7 @@ fn the_primarys_disk_fills() {
 #[test]
 fn a_failure_that_never_repeats_is_kept_although_its_lease_has_expired() {
     isolated(|t| {
-        testbed(t);
+        t.build_path(Build::Testbed);
         let members = Member::start_all(t);
         settle(&members);
         let farm = Farm::open(t, 0);
@@ -338,7 +330,7 @@ fn a_failure_that_never_repeats_is_kept_although_its_lease_has_expired() {
 #[test]
 fn the_judge_notices_when_every_disk_goes_back_in_time() {
     isolated(|t| {
-        testbed(t);
+        t.build_path(Build::Testbed);
         let members = Member::start_all(t);
         let members = settle(&members);
         let farm = Farm::open(t, 1000);

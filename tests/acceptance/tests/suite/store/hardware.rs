@@ -75,12 +75,7 @@ fn a_node_whose_disk_is_frozen_serves_through_the_others_or_answers_with_an_erro
 #[test]
 fn a_lease_read_is_refused_while_two_clocks_are_over_500_ms_apart() {
     isolated(|t| {
-        // The store reads its clocks without the C library, unless it is compiled like this.
-        let target = "target/acceptance/libc-clocks";
-        t.run(format!(
-            "-C \"$ROOT\" RUSTFLAGS='--cfg rustix_use_libc' nice cargo build --release \
-             --package=chainkv --target-dir={target}"
-        ));
+        let program = t.store_with_libc_clocks();
         let set_clocks = |seconds: [f64; 5]| {
             t.record(&format!("clocks: {seconds:?}"));
             (0..5).for_each(|node| {
@@ -91,7 +86,7 @@ fn a_lease_read_is_refused_while_two_clocks_are_over_500_ms_apart() {
         let mut five = Machines::init(t, SMALL);
         five.programs = std::array::from_fn(|node| {
             let clock = format!("FAKETIME_NO_CACHE=1 FAKETIME_TIMESTAMP_FILE=$PWD/clock{node}");
-            format!("{FAKETIME} {clock} \"$ROOT/{target}/release/chainkv\"")
+            format!("{FAKETIME} {clock} {program}")
         });
         let _nodes = five.recover(0..5);
         let (mut plain, mut leased) = (five.client(0), five.client(1));

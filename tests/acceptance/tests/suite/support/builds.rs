@@ -19,7 +19,12 @@ pub enum Build {
     ChainkvLongLease,
     /// A high-water mark outlives a run. It soon settles, and then all processes agree.
     ChainkvLeak,
+    /// Its seeds are quick, and often fail.
+    Testbed,
 }
+
+/// In seconds. It only ends a compiler that is stuck.
+pub const COMPILING: u64 = 2 * 3600;
 
 pub const SYNC: &str = "disk.sync()\n";
 
@@ -30,7 +35,7 @@ impl Build {
         let lease = "chainkv/core/src/protocol/lease.rs";
         let unsynced = (SYNC, "Ok(())\n".into());
         match self {
-            Build::Clean | Build::Chainkv => ("", vec![]),
+            Build::Clean | Build::Chainkv | Build::Testbed => ("", vec![]),
             Build::Common => (node, vec![unsynced]),
             Build::Two => (node, vec![unsynced, (owner, format!("{owner} + self.boots / 9"))]),
             Build::HalfFixed => {
@@ -49,8 +54,8 @@ impl Build {
         }
     }
 
-    fn is_chainkv(self) -> bool {
-        matches!(self, Build::Chainkv | Build::ChainkvLongLease | Build::ChainkvLeak)
+    fn is_tickets(self) -> bool {
+        matches!(self, Build::Clean | Build::Common | Build::Two | Build::HalfFixed)
     }
 }
 
@@ -60,11 +65,44 @@ fn shared() -> String {
     format!("{}/reprise-acceptance-{checkout:x}", std::env::temp_dir().display())
 }
 
-/// An earlier run's builds may be of other source. What Cargo has compiled stays.
-pub fn forget_builds() {
+/// Compiles the programs, once in a run of the suite, whose tests may each be a process. An earlier
+/// run's builds may be of other source, so they go. What Cargo has compiled for them stays.
+pub fn prepare_run() {
+    let run = std::env::var("NEXTEST_RUN_ID").unwrap_or_else(|_| std::process::id().to_string());
+    let record = format!("{}.run", shared());
+    let lock = fs::File::options().create(true).append(true).open(&record).unwrap();
+    lock.lock().unwrap();
+    if read(&record) == run {
+        return;
+    }
+    acceptance::support::build_programs().unwrap();
     fs::create_dir_all(shared()).unwrap();
     let all_but_compiled = "-name target -prune -o ! -type d -exec rm {} +".split(' ');
     assert!(as_root().args(["find", &shared()]).args(all_but_compiled).status().unwrap().success());
+    fs::write(record, run).unwrap();
+}
+
+/// `.config/nextest.toml` runs this first and alone, so that no time limit has to cover a compiler.
+#[test]
+fn every_fixture_compiles() {
+    use Build::*;
+    isolated(|t| {
+        // Each group shares compiled dependencies, if its builds are made one after another.
+        let groups: [&[Build]; 6] = [
+            &[Clean],
+            &[Common, Two, HalfFixed],
+            &[Chainkv],
+            &[ChainkvLongLease],
+            &[ChainkvLeak],
+            &[Testbed],
+        ];
+        std::thread::scope(|scope| {
+            scope.spawn(|| t.store_with_libc_clocks());
+            let ids = together(groups, |group| Vec::from_iter(group.iter().map(|it| t.build_id(*it))));
+            let ids = ids.concat();
+            assert_eq!(BTreeSet::from_iter(ids.iter().map(Json::text)).len(), ids.len());
+        });
+    });
 }
 
 /// Has the first test that asks `make` the path. The others wait for it.
@@ -97,7 +135,7 @@ impl Case {
 
     pub fn patch(&self, build: Build) -> String {
         once(&format!("{build:?}.patch"), |path| {
-            let tree = if build.is_chainkv() { ROOT.into() } else { self.package("tickets") };
+            let tree = if build.is_tickets() { self.package("tickets") } else { ROOT.into() };
             let (file, edits) = build.edits();
             let mut text = read(format!("{tree}/{file}"));
             for (old, new) in edits {
@@ -115,12 +153,31 @@ impl Case {
     pub fn build_path(&self, build: Build) -> String {
         once(&format!("{build:?}"), |path| {
             let prefix =
-                if build.is_chainkv() { "-C \"$ROOT\"".into() } else { self.inside("tickets") };
-            let is_patched = !build.edits().1.is_empty();
-            let patch =
-                if is_patched { format!("--patch={}", self.patch(build)) } else { "".into() };
-            let words = format!("build --optimised {patch} --state={}/state", shared());
-            fs::copy(self.start_reprise(&prefix, words).answer(0)["path"].text(), path).unwrap();
+                if build.is_tickets() { self.inside("tickets") } else { "-C \"$ROOT\"".into() };
+            let choice = match build {
+                Build::Testbed => {
+                    "--package=reprise-testbed --patch=reprise/cli/tests/patches/late-copy.patch".into()
+                }
+                _ if build.edits().1.is_empty() => String::new(),
+                _ => format!("--patch={}", self.patch(build)),
+            };
+            let words = format!("build --optimised {choice} --state={}/state", shared());
+            let compiler = self.start_reprise(&prefix, words);
+            compiler.wait_within(COMPILING);
+            fs::copy(compiler.answer(0)["path"].text(), path).unwrap();
+        })
+    }
+
+    /// The store, compiled to read its clocks through the C library, where [`FAKETIME`] shifts them.
+    pub fn store_with_libc_clocks(&self) -> String {
+        once("chainkv", |path| {
+            let target = "target/acceptance/libc-clocks";
+            let cargo = self.start(format!(
+                "-C \"$ROOT\" RUSTFLAGS='--cfg rustix_use_libc' cargo build --release \
+                 --package=chainkv --target-dir={target}"
+            ));
+            assert_eq!(cargo.wait_within(COMPILING), 0, "{}", cargo.stderr());
+            fs::copy(format!("{ROOT}/{target}/release/chainkv"), path).unwrap();
         })
     }
 

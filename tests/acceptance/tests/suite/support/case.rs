@@ -5,7 +5,6 @@ use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::Once;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 /// Runs the test again as root in new namespaces, so that it may use any port, mount disks and
@@ -23,11 +22,7 @@ pub fn isolated(test: impl FnOnce(&Case)) {
         let history = fs::File::create("history").unwrap();
         return test(&Case { directory: directory.into(), history, started: 0.into() });
     }
-    static PREPARE: Once = Once::new();
-    PREPARE.call_once(|| {
-        acceptance::support::build_programs().unwrap();
-        forget_builds();
-    });
+    prepare_run();
     let name = std::thread::current().name().unwrap().to_owned();
     let directory = tempfile::Builder::new().prefix("acceptance-").tempdir().unwrap().keep();
     fs::set_permissions(&directory, fs::Permissions::from_mode(0o755)).unwrap();
@@ -48,7 +43,7 @@ pub fn isolated(test: impl FnOnce(&Case)) {
     command.args(["bash", "-c", script, "-"]);
     command.arg(std::env::current_exe().unwrap()).args(["--exact", &name, "--nocapture"]);
     let run = Process::start(&mut command, &directory.join("test")).unwrap();
-    run.wait_within(3 * TIMEOUT);
+    run.wait_within(if name.ends_with("every_fixture_compiles") { COMPILING } else { 3 * TIMEOUT });
     let passed = run.stdout().contains("ok. 1 passed");
     assert!(passed, "{}\nThe history and logs are in {}", run.stderr(), directory.display());
     print!("{}", run.stderr());
