@@ -244,15 +244,23 @@ fn run_with_script(tree: &Tree, command: &str) -> Result<String, BuildError> {
 }
 
 #[test]
-fn a_compilers_daemon_is_not_left_unable_to_read_the_real_tree() {
-    for setting in ["build.rustc-workspace-wrapper = 'env'", "env.HOST_CC = '/bin/sccache cc'"] {
-        let tree = Tree::empty();
-        project(&tree, "program", "library");
-        tree.restore("program/.cargo/config.toml", setting);
-        // What a daemon that was started here would do for a later build.
-        let read = format!("cat {:?} >&2", tree.path("program/src/main.rs"));
-        assert_eq!(run_with_script(&tree, &read).expect(setting), "planted one");
-    }
+fn a_daemon_that_a_patched_build_starts_can_read_the_real_tree_afterwards() {
+    let tree = Tree::empty();
+    project(&tree, "program", "library");
+    let [order, main, read] = ["order", "program/src/main.rs", "read"].map(|it| tree.path(it));
+    let daemon = format!("(cat {order:?}; cat {main:?} >{read:?}) >/dev/null 2>&1 &");
+    let script = format!("mkfifo {order:?} {read:?} || exit 0; {daemon}");
+    assert_eq!(run_with_script(&tree, &script).unwrap(), "planted one");
+    fs::write(order, "").unwrap();
+    assert_eq!(fs::read_to_string(read).unwrap(), MAIN);
+}
+
+#[test]
+fn a_build_script_gets_its_signals() {
+    let tree = Tree::empty();
+    project(&tree, "program", "library");
+    let script = "trap 'a=1' USR1; trap 'b=2' 40; kill -USR1 $$; kill -40 $$; test $a$b = 12";
+    assert_eq!(run_with_script(&tree, script).unwrap(), "planted one");
 }
 
 #[test]
@@ -267,46 +275,61 @@ fn a_build_script_can_read_a_file_that_it_has_made_in_a_folder_around_the_projec
 fn a_build_script_cannot_use_the_original_of_a_file_that_is_also_compiled() {
     let tree = Tree::empty();
     project(&tree, "program", "library");
-    let read = format!("cat {:?} >&2", tree.path("program/src/main.rs"));
-    for _ in 0..2 {
-        let error = run_with_script(&tree, &read).err().map(|it| it.to_string());
-        assert!(!has_landlock() || error.is_some_and(|it| it.contains("Permission denied")));
+    let (folder, link) = (tree.path("program/src"), tree.path("link"));
+    std::os::unix::fs::symlink(&folder, &link).unwrap();
+    for read in [
+        format!("cat {folder:?}/main.rs >&2"),
+        format!("cat {link:?}/main.rs >&2"),
+        format!("cd {folder:?}; wc -c main.rs"),
+        format!("test -s {folder:?}/../src/main.rs"),
+    ] {
+        for _ in 0..2 {
+            let result = run_with_script(&tree, &read);
+            assert!(matches!(result, Err(BuildError::Unpatched { .. })), "{read}: {result:?}");
+        }
     }
 }
 
-/// The known issue review-266.
+fn git(tree: &Tree, folder: &str, words: &str) {
+    let mut git = std::process::Command::new("git");
+    git.env_remove("GIT_DIR").env_remove("GIT_INDEX_FILE").env_remove("GIT_WORK_TREE");
+    git.args(["-c", "user.name=test", "-c", "user.email=test@example.com"]);
+    assert!(git.args(words.split(' ')).current_dir(tree.path(folder)).status().unwrap().success());
+}
+
 #[test]
-#[should_panic(expected = "is refused")]
 fn a_build_script_can_run_git_diff_while_a_patched_file_has_uncommitted_edits() {
     let tree = Tree::empty();
     project(&tree, "program", "library");
     tree.restore("program/src/main.rs", "an earlier version");
-    for words in [["init", "-q"], ["add", "src"]] {
-        let mut git = std::process::Command::new("git");
-        git.env_remove("GIT_DIR").env_remove("GIT_INDEX_FILE").env_remove("GIT_WORK_TREE");
-        assert!(git.args(words).current_dir(tree.path("program")).status().unwrap().success());
-    }
+    git(&tree, "program", "init -q");
+    git(&tree, "program", "add src");
     tree.restore("program/src/main.rs", MAIN);
-    let is_built = run_with_script(&tree, "git diff >/dev/null").is_ok();
-    // Without Landlock there is nothing to show.
-    assert!(is_built && has_landlock(), "a harmless script is refused");
+    assert_eq!(run_with_script(&tree, "git diff | grep planted").unwrap(), "planted one");
 }
 
-/// The known issue review-174.
 #[test]
-#[should_panic(expected = "has half the patch")]
+fn git_leads_a_build_script_to_the_patched_files_and_the_real_history() {
+    let tree = Tree::empty();
+    project(&tree, "program", "library");
+    for words in ["init -q", "add .", "commit -q --no-gpg-sign -m first", "tag release"] {
+        git(&tree, "", words);
+    }
+    let index = fs::read(tree.path(".git/index")).unwrap();
+    let script = "cd \"$(git rev-parse --show-toplevel)\"; grep planted program/src/main.rs; \
+                  grep WORD library/src/lib.rs; git describe --tags --dirty | grep release-dirty";
+    assert_eq!(run_with_script(&tree, script).unwrap(), "planted one");
+    assert_eq!(fs::read(tree.path(".git/index")).unwrap(), index);
+}
+
+#[test]
 fn a_macro_cannot_use_the_original_of_a_file_that_is_also_compiled() {
     let tree = Tree::empty();
     project_with_a_macro(&tree, &tree.path("program/word"));
     tree.edit("program/src/main.rs", "\"{}\",", "\"{} {}\", include_str!(\"../word\"),");
-    let printed = tree.run("program", &[tree.patch("word", "one", "two")]);
-    assert_ne!(printed.unwrap_or_default(), "two one", "the build has half the patch");
-}
-
-fn has_landlock() -> bool {
-    use landlock::{AccessFs, CompatLevel, Compatible, Ruleset, RulesetAttr};
-    let rules = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
-    rules.handle_access(AccessFs::Refer).is_ok()
+    assert_eq!(tree.run("program", &[tree.patch("other.rs", "a", "b")]).unwrap(), "one one");
+    let result = tree.run("program", &[tree.patch("word", "one", "two")]);
+    assert!(matches!(result, Err(BuildError::Unpatched { .. })), "{result:?}");
 }
 
 #[test]
@@ -344,9 +367,7 @@ fn a_patch_may_add_a_file_where_cargo_looks_for_targets() {
     }
 }
 
-/// The known issue review-174.
 #[test]
-#[should_panic(expected = "lacks the patch")]
 fn a_build_script_cannot_miss_an_added_file_by_asking_whether_it_exists() {
     let tree = Tree::empty();
     project(&tree, "program", "library");
@@ -355,6 +376,6 @@ fn a_build_script_cannot_miss_an_added_file_by_asking_whether_it_exists() {
     tree.restore("program/build.rs", &script);
     tree.restore("program/src/main.rs", "fn main() { print!(env!(\"FLAG\")) }");
     tree.restore("add.patch", "--- /dev/null\n+++ b/flag\n@@ -0,0 +1 @@\n+on\n");
-    let printed = tree.run("program", &[tree.path("add.patch")]);
-    assert_ne!(printed.unwrap_or_default(), "false", "the build lacks the patch");
+    let result = tree.run("program", &[tree.path("add.patch")]);
+    assert!(matches!(result, Err(BuildError::Unpatched { .. })), "{result:?}");
 }

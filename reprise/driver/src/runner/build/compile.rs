@@ -59,7 +59,7 @@ pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
     let mut cargo = cargo(source, &config, &workspace, &flags(&config, &names)?, &output_directory);
     let Profile(profile, _) = Profile::of(source.mode);
     let path = output_directory.join(TARGET).join(profile).join(&workspace.binary);
-    let begin_check = |copy| PatchCheck::begin(copy, &workspace, &config, &output_directory);
+    let begin_check = |copy| PatchCheck::begin(copy, &workspace, &output_directory);
     let mut check = copy.as_ref().map(begin_check).transpose()?;
 
     let mut attempt = 0;
@@ -75,8 +75,7 @@ pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
             if output.status.code().is_some() {
                 watch.end()?;
             }
-            let is_restricted = check.as_ref().is_some_and(PatchCheck::is_restricted);
-            return Err(does_not_compile(workspace.package.clone(), &output, is_restricted));
+            return Err(does_not_compile(workspace.package.clone(), &output));
         }
         // Read while the slot is still ours, since the next build overwrites it.
         let (mut executable, inputs) = (fs::read(&path).at(&path)?, sources::inputs(&path)?);
@@ -93,7 +92,7 @@ pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
         }
         match unsettled {
             None => {
-                if check.as_mut().map_or(Ok(true), |it| it.accepts(&slot, &path, &inputs))? {
+                if check.as_mut().map_or(Ok(true), |it| it.accepts(&path, &inputs))? {
                     break executable;
                 }
                 attempt = 0;
@@ -130,7 +129,8 @@ fn cargo(
     output_directory: &Path,
 ) -> Command {
     let Profile(profile, settings) = Profile::of(source.mode);
-    let mut cargo = Slot::command(std::env::var_os("CARGO").unwrap_or("cargo".into()));
+    let program = std::env::var_os("CARGO").unwrap_or("cargo".into());
+    let mut cargo = Slot::command(program, !source.patches.is_empty());
     cargo.current_dir(&workspace.root);
     // The user's configuration may send intermediate files to where no `Watch` would see them.
     // Cargo takes braces in this setting for variables, so such a path must rely on the default.
@@ -160,23 +160,15 @@ fn cargo(
     let wrap = |name| format!(",--undefined={name},--wrap={name}");
     let wraps: String = workspace.wrapped.iter().map(wrap).collect();
     cargo.arg("--").arg(format!("-Clink-arg=-Wl,--undefined=reprise_stop{wraps}"));
-    if source.show_progress {
-        cargo.stderr(Stdio::inherit());
-    }
+    cargo.stdout(Stdio::null());
+    cargo.stderr(if source.show_progress { Stdio::inherit() } else { Stdio::piped() });
     cargo
 }
 
-fn does_not_compile(package: String, cargo: &Output, is_restricted: bool) -> BuildError {
+fn does_not_compile(package: String, cargo: &Output) -> BuildError {
     let messages = String::from_utf8_lossy(&cargo.stderr);
     let is_progress = |line: &&str| line.trim_start().starts_with("Compiling ");
-    let mut messages: Vec<&str> = messages.lines().filter(|line| !is_progress(line)).collect();
-    if is_restricted {
-        messages.push(
-            "note: the original of a patched file was read, so build scripts ran again unable to \
-             read it, or new files in the folders around it; name the file by a path relative to \
-             its package, or set RUSTC_WRAPPER=env to lift that restriction",
-        );
-    }
+    let messages: Vec<&str> = messages.lines().filter(|line| !is_progress(line)).collect();
     BuildError::Compile { package, messages: messages.join("\n") }
 }
 

@@ -53,8 +53,14 @@ pub enum BuildError {
         /// The file, from the workspace's root.
         file: PathBuf,
         /// Why, and what to do.
-        reason: &'static str,
+        reason: String,
     },
+    /// A patched compilation could not be traced.
+    #[error(
+        "cannot trace the compilation, to see that the patch reaches all of it: {0}; allow ptrace \
+         of child processes and run under no other tracer, or apply the patch with `git apply`"
+    )]
+    Untraceable(io::Error),
     /// A source file changed during each of several compilations.
     #[error(
         "{0} keeps changing while it is compiled; try again when the edits are over, or have the \

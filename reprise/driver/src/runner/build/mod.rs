@@ -9,16 +9,16 @@ mod freshness;
 mod functions;
 mod generators;
 mod id;
-mod opened;
 mod patch_check;
 mod patched;
+mod repository;
 mod site;
 mod slot;
 mod sources;
 mod steps;
 mod symbols;
+mod tracer;
 pub(super) mod unportable;
-mod unreadable;
 mod workspace;
 
 pub use cache::{BuildCache, DEFAULT_STATE, Provenance};

@@ -1,32 +1,22 @@
 //! Makes sure that a patch reaches build scripts and procedural macros, which need not tell cargo
 //! what they read.
 //!
-//! Each patched file and its original are watched while cargo runs. If no original is opened, the
-//! build has the patch. A watch does not say who opened a file, so otherwise cargo runs again:
-//!
-//! - If only the original was read, with no other compilation beside it. If that keeps happening,
-//!   the build is refused.
-//! - If both were read, with build scripts unable to read the original.
-//!
-//! An added file has no original. It counts as missed if its folder is listed in the real tree, and
-//! the file is never opened in the copy.
+//! The compilation is traced. If any part of it learns something from the real tree that a patch
+//! changes, the build is refused. A step that cargo does not repeat cannot be traced, so after a
+//! compilation that used the real tree at all, the next one in that slot starts from scratch.
 
 use super::error::At;
-use super::opened::opened_during;
 use super::patched::PatchedCopy;
 use super::slot::Slot;
 use super::steps::{Kind, Step, steps};
-use super::unreadable::{may_start_a_daemon, without_reading};
+use super::tracer::Use;
 use super::workspace::Workspace;
 use super::{BuildError, is_of_tester};
-use cargo_config2::Config;
 use std::collections::BTreeSet;
 use std::fs;
+use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
-
-/// How often an original must be read in place of its copy. An editor may have done so once.
-const STRAY_READS_MAX: usize = 3;
 
 /// The check of one patched build, over however many runs of cargo that takes.
 pub struct PatchCheck<'a> {
@@ -37,17 +27,14 @@ pub struct PatchCheck<'a> {
     marker: PathBuf,
     /// Whether the workspace has been compiled from scratch, so that all its reads were seen.
     is_from_scratch: bool,
-    may_restrict: bool,
-    is_restricted: bool,
-    opened: BTreeSet<PathBuf>,
-    stray_reads: usize,
+    /// What the compilation used of the real tree, by paths from its root.
+    real_uses: Vec<Use>,
 }
 
 impl<'a> PatchCheck<'a> {
     pub fn begin(
         copy: &'a PatchedCopy,
         workspace: &'a Workspace,
-        config: &Config,
         output_directory: &'a Path,
     ) -> Result<PatchCheck<'a>, BuildError> {
         let mut check = PatchCheck {
@@ -56,10 +43,7 @@ impl<'a> PatchCheck<'a> {
             output_directory,
             marker: output_directory.with_file_name("unchecked"),
             is_from_scratch: false,
-            may_restrict: !workspace.scripted.is_empty() && !may_start_a_daemon(config),
-            is_restricted: false,
-            opened: BTreeSet::new(),
-            stray_reads: 0,
+            real_uses: Vec::new(),
         };
         if check.marker.exists() {
             check.start_from_scratch()?;
@@ -69,65 +53,64 @@ impl<'a> PatchCheck<'a> {
         Ok(check)
     }
 
+    /// Runs cargo, and refuses the build if it has used the original of anything that is patched.
     pub fn run(&mut self, slot: &mut Slot, cargo: &mut Command) -> Result<Output, BuildError> {
-        let originals = self.copy.originals();
-        if self.is_restricted {
-            // The usual folder may hold the tree, and new files in it could then not be read.
-            let temporary = slot.directory.join("tmp");
-            fs::create_dir_all(&temporary).at(&temporary)?;
-            return without_reading(&originals, || slot.run(cargo.env("TMPDIR", temporary)));
+        keep_work_in_sight(cargo, &slot.directory).at(&slot.directory)?;
+        let (output, uses) = slot.trace(cargo)?;
+        let own = slot.directory.canonicalize().at(&slot.directory)?;
+        for Use { path, is_listing, program } in uses {
+            for path in resolutions(&path) {
+                // Resolving a path in the slot passes through the folders around it.
+                let is_own = path.starts_with(&own) || (own.starts_with(&path) && !is_listing);
+                if let Ok(path) = path.strip_prefix(&self.copy.original)
+                    && !is_own
+                    && !path.starts_with(".git")
+                {
+                    self.real_uses.push(Use {
+                        path: path.into(),
+                        is_listing,
+                        program: program.clone(),
+                    });
+                }
+            }
         }
-        let copies = self.copy.changed().map(|file| self.copy.root.join(file));
-        let folders = self.copy.changed().map(|file| self.copy.counterpart(file));
-        let folders = folders.filter(|it| it.is_dir() && !is_listed_by_cargo(it));
-        let files =
-            Vec::from_iter(copies.filter(|it| it.is_file()).chain(originals).chain(folders));
-        let (output, opened) = opened_during(&files, || slot.run(cargo));
-        self.opened.extend(opened);
-        output
+        for real_use in &self.real_uses {
+            if let Some(file) = self.copy.changed().find(|file| self.is_misled(real_use, file)) {
+                let (program, path) = (&real_use.program, self.copy.original.join(&real_use.path));
+                let reason = format!(
+                    "{} uses {} in the real tree; have the build script or macro name it by a path \
+                     relative to its package",
+                    program.display(),
+                    path.display()
+                );
+                return Err(BuildError::Unpatched { file: file.into(), reason });
+            }
+        }
+        Ok(output)
     }
 
-    pub fn is_restricted(&self) -> bool {
-        self.is_restricted
+    /// Whether this use would have had another result in the copy, because `file` is patched.
+    fn is_misled(&self, real_use: &Use, file: &Path) -> bool {
+        let exists = |root: &Path, path: &Path| root.join(path).symlink_metadata().is_ok();
+        let is_in_one_tree =
+            |path: &&Path| exists(&self.copy.original, path) != exists(&self.copy.root, path);
+        let is_asked_about = |path: &&Path| match real_use.is_listing {
+            true => path.parent() == Some(&real_use.path),
+            false => *path == real_use.path,
+        };
+        real_use.path == file
+            || file.ancestors().filter(is_asked_about).any(|it| is_in_one_tree(&it))
     }
 
     /// Whether this executable, with cargo's list of its `inputs`, has the patches. If that is not
     /// known yet, cargo must run again.
-    pub fn accepts(
-        &mut self,
-        slot: &Slot,
-        executable: &Path,
-        inputs: &[PathBuf],
-    ) -> Result<bool, BuildError> {
+    pub fn accepts(&mut self, executable: &Path, inputs: &[PathBuf]) -> Result<bool, BuildError> {
         let unlisted = self.unlisted(executable, inputs);
         if !unlisted.is_empty() && !self.is_from_scratch {
             self.start_from_scratch()?;
             return Ok(false);
         }
-        let is_opened = |root: &Path, file: &Path| self.opened.contains(&root.join(file));
-        let is_stray = |file: &&&Path| {
-            self.opened.contains(&self.copy.counterpart(file)) && !is_opened(&self.copy.root, file)
-        };
-        if let Some(file) = unlisted.iter().find(is_stray) {
-            self.stray_reads += 1;
-            if self.stray_reads == STRAY_READS_MAX {
-                let reason = "that file or its folder is read in the real tree, and the file \
-                              never in the copy; have the \
-                              build script or macro name it by a path relative to its \
-                              package, or leave it out of the patch if the build does not use it";
-                return Err(BuildError::Unpatched { file: file.into(), reason });
-            }
-            slot.exclude_others()?;
-            self.start_from_scratch()?;
-            return Ok(false);
-        }
-        let has_read_both = self.copy.changed().any(|file| is_opened(&self.copy.original, file));
-        if has_read_both && self.may_restrict && !self.is_restricted {
-            self.is_restricted = true;
-            self.repeat(|step| step.kind != Kind::Compilation)?;
-            return Ok(false);
-        }
-        if unlisted.is_empty() {
+        if unlisted.is_empty() && self.real_uses.is_empty() {
             fs::remove_file(&self.marker).at(&self.marker)?;
         }
         Ok(true)
@@ -153,24 +136,33 @@ impl<'a> PatchCheck<'a> {
     /// Downloaded packages and the tester's own read nothing of the user's.
     fn start_from_scratch(&mut self) -> Result<(), BuildError> {
         self.is_from_scratch = true;
-        self.opened.clear();
-        self.repeat(|step| {
+        let is_the_users = |step: &&Step| {
             step.inputs.first().is_some_and(|it| !is_of_tester(&it.to_string_lossy()))
-        })
-    }
-
-    fn repeat(&self, is_chosen: impl Fn(&&Step) -> bool) -> Result<(), BuildError> {
+        };
         let steps = steps(self.workspace, self.output_directory);
-        steps.iter().filter(is_chosen).try_for_each(Step::delete_outputs)
+        steps.iter().filter(is_the_users).try_for_each(Step::delete_outputs)
     }
 }
 
-/// Cargo looks for targets in such a folder of the real tree too, when it seeks the copy's workspace.
-fn is_listed_by_cargo(folder: &Path) -> bool {
-    let mut packages = folder.ancestors().filter(|it| it.join("Cargo.toml").is_file());
-    packages.any(|it| {
-        ["tests", "examples", "benches", "src/bin"].iter().any(|name| it.join(name) == folder)
-    })
+/// A compiler's cache hands work to a daemon, which is not traced if it is running already.
+///
+/// Cargo takes a `rustc-wrapper` to change no output, and the slot keeps what it has compiled, so
+/// that is left out. A C compiler that runs through sccache starts a short-lived daemon of its own.
+fn keep_work_in_sight(cargo: &mut Command, slot: &Path) -> std::io::Result<()> {
+    cargo.env("RUSTC_WRAPPER", "");
+    let free_port = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?.port();
+    cargo.env("SCCACHE_SERVER_PORT", free_port.to_string()).env_remove("SCCACHE_SERVER_UDS");
+    cargo.env("SCCACHE_DIR", slot.join("sccache")).env("SCCACHE_IDLE_TIMEOUT", "60");
+    Ok(())
+}
+
+/// What an absolute path names if its last link is followed, and if it is not.
+fn resolutions(path: &Path) -> BTreeSet<PathBuf> {
+    let resolve_up_to = |skipped: usize| {
+        let mut ancestors = path.ancestors().skip(skipped);
+        ancestors.find_map(|it| Some(it.canonicalize().ok()?.join(path.strip_prefix(it).ok()?)))
+    };
+    [0, 1].into_iter().filter_map(resolve_up_to).collect()
 }
 
 fn real<'a>(files: impl Iterator<Item = &'a PathBuf>) -> BTreeSet<PathBuf> {

@@ -1,8 +1,8 @@
 //! Patched copies of a workspace. The user's own tree is only read.
 
-use super::BuildError;
 use super::error::At;
 use super::workspace::Workspace;
+use super::{BuildError, repository};
 use ignore::WalkBuilder;
 use std::collections::BTreeSet;
 use std::fs;
@@ -15,8 +15,6 @@ use std::process::Command;
 const CONFIGURATION: [&str; 4] =
     [".cargo/config", ".cargo/config.toml", "rust-toolchain", "rust-toolchain.toml"];
 
-/// Cargo reads these in the folders around the copy too, to find its workspace and its files.
-const READ_BY_CARGO: [&str; 2] = ["Cargo.toml", ".gitignore"];
 /// The file in a slot that says what the patches change.
 pub const CHANGES: &str = "changes";
 
@@ -56,10 +54,11 @@ impl PatchedCopy {
             |file: &&PathBuf| CONFIGURATION.iter().any(|it| *file == Path::new(it));
         if let Some(file) = copy.changed.iter().find(is_configuration) {
             let reason = "cargo is configured by the real tree; make that change there";
-            return Err(BuildError::Unpatched { file: file.clone(), reason });
+            return Err(BuildError::Unpatched { file: file.clone(), reason: reason.into() });
         }
         copy.redirect_links(&scratch).at(&scratch)?;
         synchronise(&scratch, &all_files(&scratch), &copy.root)?;
+        repository::imitate(&workspace.root, slot).at(slot)?;
         for neighbour in &workspace.neighbours {
             link_neighbour(&workspace.root, neighbour, slot).at(neighbour)?;
         }
@@ -77,29 +76,15 @@ impl PatchedCopy {
             if let Some(file) = self.changed.iter().find(|file| file.starts_with(input)) {
                 let reason = "a path leads from the copy back to the real tree; name that file, \
                               or its package, by a relative path within the workspace";
-                return Err(BuildError::Unpatched { file: file.clone(), reason });
+                return Err(BuildError::Unpatched { file: file.clone(), reason: reason.into() });
             }
         }
         Ok(())
     }
 
-    /// The files that the patches add, change or delete, but for those that cargo itself reads.
+    /// The files that the patches add, change or delete.
     pub fn changed(&self) -> impl Iterator<Item = &Path> {
-        let is_for_cargo = |file: &Path| READ_BY_CARGO.iter().any(|name| file.ends_with(name));
-        self.changed.iter().map(PathBuf::as_path).filter(move |file| !is_for_cargo(file))
-    }
-
-    /// Those of them that the real tree has, and that a compilation need not read there.
-    pub fn originals(&self) -> Vec<PathBuf> {
-        let files = self.changed().map(|file| self.original.join(file));
-        files.filter(|file| file.symlink_metadata().is_ok_and(|it| it.is_file())).collect()
-    }
-
-    /// What a program opens to look for a patched file in the real tree. For one that is added, that
-    /// is the nearest folder there.
-    pub fn counterpart(&self, file: &Path) -> PathBuf {
-        let path = self.original.join(file);
-        path.ancestors().find(|it| it.exists()).unwrap_or(&self.original).into()
+        self.changed.iter().map(PathBuf::as_path)
     }
 
     /// Makes links that lead into the real tree lead into the copy.

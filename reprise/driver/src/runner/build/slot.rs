@@ -2,8 +2,10 @@
 //! compiled dependencies: some for the working tree, and a few for patched copies.
 
 use super::error::At;
+use super::tracer::{Use, trace};
 use super::workspace::Workspace;
 use super::{BuildError, Mode, Source};
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::path::PathBuf;
@@ -20,8 +22,6 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub struct Slot {
     pub directory: PathBuf,
     lock: File,
-    /// A lock that all the slots in use share.
-    common: File,
     may_have_orphans: bool,
 }
 
@@ -45,11 +45,7 @@ impl Slot {
                 fs::create_dir_all(&directory).at(&directory)?;
                 let lock = File::create(directory.join("lock")).at(&directory)?;
                 match lock.try_lock() {
-                    Ok(()) => {
-                        let common = File::create(slots.join("lock")).at(&slots)?;
-                        common.lock_shared().at(&slots)?;
-                        return Ok(Slot { directory, lock, common, may_have_orphans: false });
-                    }
+                    Ok(()) => return Ok(Slot { directory, lock, may_have_orphans: false }),
                     Err(fs::TryLockError::WouldBlock) => {}
                     Err(fs::TryLockError::Error(error)) => return Err(error).at(&directory),
                 }
@@ -62,17 +58,13 @@ impl Slot {
         }
     }
 
-    /// Waits until no other slot is in use, and keeps it so.
-    pub fn exclude_others(&self) -> Result<(), BuildError> {
-        // Two slots that kept their shares would wait for each other.
-        self.common.unlock().and_then(|()| self.common.lock()).at(&self.directory)
-    }
-
     /// A command for [`Slot::run`]. It moves its standard input to a descriptor that all of its
     /// descendants inherit, and that no other child of the driver does.
-    pub fn command(program: OsString) -> Command {
-        let mut shell = Command::new("sh");
-        shell.args(["-c", r#"exec "$@" 9<&0 </dev/null"#, "sh"]).arg(program);
+    ///
+    /// One for [`Slot::trace`] first stops, until its tracer is attached.
+    pub fn command(program: OsString, is_traced: bool) -> Command {
+        let (mut shell, stop) = (Command::new("sh"), if is_traced { "kill -STOP $$;" } else { "" });
+        shell.args(["-c", &format!(r#"{stop} exec "$@" 9<&0 </dev/null"#), "sh"]).arg(program);
         shell
     }
 
@@ -82,12 +74,19 @@ impl Slot {
         self.may_have_orphans = output.status.code().is_none();
         Ok(output)
     }
+
+    /// The same, and lists the paths that it uses.
+    pub fn trace(&mut self, command: &mut Command) -> Result<(Output, BTreeSet<Use>), BuildError> {
+        command.stdin(self.lock.try_clone().at(&self.directory)?);
+        let (output, uses) = trace(command).map_err(BuildError::Untraceable)?;
+        self.may_have_orphans = output.status.code().is_none();
+        Ok((output, uses))
+    }
 }
 
 impl Drop for Slot {
     /// Cargo may have started a daemon, such as a compiler's cache, which must not keep the lock.
     fn drop(&mut self) {
-        let _ = self.common.unlock();
         if !self.may_have_orphans {
             let _ = self.lock.unlock();
         }
