@@ -13,10 +13,9 @@ mod verdicts;
 use reprise_farm::fixtures::own_address;
 use serde_json::Value;
 use std::io::{BufRead, BufReader};
-use std::path::Path;
 use std::process::Command;
 use std::sync::LazyLock;
-use workdir::{REPRISE, Running, Workdir, list, number, text};
+use workdir::{Running, Workdir, list, number, text};
 
 static RUNTIME: LazyLock<String> = LazyLock::new(|| workdir::path_of(&reprise_fixtures::RUNTIME));
 

@@ -2,7 +2,7 @@
 
 use crate::hostile;
 use crate::workdir::{CLEAN, REPRISE};
-use reprise_driver::runner::{Build, BuildCache, BuildId, Input, Limits, Runner, Source};
+use reprise_driver::runner::{Build, BuildCache, BuildId, Input, Limits, Runner};
 use reprise_farm::sandbox::{Sandbox, Timeouts};
 use reprise_plan::{Seed, TraceOptions};
 use std::net::TcpListener;

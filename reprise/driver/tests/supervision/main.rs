@@ -11,7 +11,7 @@ mod patches;
 mod replay;
 mod tree;
 
-use reprise_driver::runner::{Build, Failure, Input, Limits, Run, Runner, Source};
+use reprise_driver::runner::{Build, BuildCache, Failure, Input, Limits, Run, Runner, Source};
 use reprise_fixtures::{TESTBED, UNSAFE, cache};
 use reprise_plan::{Plan, Seed, TraceEvent, TraceOptions};
 use std::path::{Path, PathBuf};

@@ -189,7 +189,10 @@ impl<'a> Farm<'a> {
         let t = self.t;
         self.processes.values().for_each(kill_tree);
         let local = once("testbed.hunt", |path| {
-            let hunt = t.reprise(1, format!("hunt --build={} {SEEDS} --no-shrink -j4", t.build_path(Build::Testbed)));
+            let hunt = t.reprise(
+                1,
+                format!("hunt --build={} {SEEDS} --no-shrink -j4", t.build_path(Build::Testbed)),
+            );
             t.file(path, format!("{hunt}\n{}\n", t.reprise(0, "seeds")));
         });
         let judge = t.start(format!("{JUDGE} record --local={local}"));

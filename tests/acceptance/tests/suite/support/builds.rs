@@ -98,7 +98,8 @@ fn every_fixture_compiles() {
         ];
         std::thread::scope(|scope| {
             scope.spawn(|| t.store_with_libc_clocks());
-            let ids = together(groups, |group| Vec::from_iter(group.iter().map(|it| t.build_id(*it))));
+            let ids =
+                together(groups, |group| Vec::from_iter(group.iter().map(|it| t.build_id(*it))));
             let ids = ids.concat();
             assert_eq!(BTreeSet::from_iter(ids.iter().map(Json::text)).len(), ids.len());
         });
@@ -156,7 +157,8 @@ impl Case {
                 if build.is_tickets() { self.inside("tickets") } else { "-C \"$ROOT\"".into() };
             let choice = match build {
                 Build::Testbed => {
-                    "--package=reprise-testbed --patch=reprise/cli/tests/patches/late-copy.patch".into()
+                    "--package=reprise-testbed --patch=reprise/cli/tests/patches/late-copy.patch"
+                        .into()
                 }
                 _ if build.edits().1.is_empty() => String::new(),
                 _ => format!("--patch={}", self.patch(build)),
