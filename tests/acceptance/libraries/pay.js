@@ -8,16 +8,14 @@ const { setTimeout } = require("node:timers/promises");
 const Redis = require("ioredis");
 
 const CALLERS = 8;
-const store = new Redis(Number(process.argv[2]), "127.0.0.1");
-store.on("error", () => {});
 const totals = [];
 const counts = {};
 
-async function transfer(payment) {
+async function transfer(store, payment) {
   assert.equal(await store.call("TRANSFER", "bank", "node:transfer", 1, "ID", payment), 1);
 }
 
-async function transaction(payment) {
+async function transaction(store, payment) {
   const multi = store.multi().call("ID", payment).decrby("bank", 1);
   const replies = await multi.incrby("node:transaction", 1).get("node:transaction").exec();
   const [, , [, total], [, read]] = replies;
@@ -25,11 +23,11 @@ async function transaction(payment) {
   totals.push(total);
 }
 
-async function bare() {
+async function bare(store) {
   if ((await store.incrby("node:bare", 1)) > counts["node:bare"]) writeFileSync("node.doubled", "");
 }
 
-async function keepPaying(pay) {
+async function keepPaying(store, pay) {
   const key = `node:${pay.name}`;
   let payment;
   let isSettled = true;
@@ -40,7 +38,7 @@ async function keepPaying(pay) {
     }
     isSettled = false;
     try {
-      await pay(payment);
+      await pay(store, payment);
       isSettled = true;
     } catch (error) {
       const isBroken = ["AbortError", "MaxRetriesPerRequestError"].includes(error.name);
@@ -50,10 +48,16 @@ async function keepPaying(pay) {
   }
 }
 
-const callers = [transfer, transaction, bare].flatMap((pay) => Array(CALLERS).fill(pay));
-Promise.all(callers.map(keepPaying)).then(() => {
+// A connection has one batch under way, so each kind needs its own for a fault to meet them all.
+async function share(pay) {
+  const store = new Redis(Number(process.argv[2]), "127.0.0.1");
+  store.on("error", () => {});
+  await Promise.all(Array.from({ length: CALLERS }, () => keepPaying(store, pay)));
+  store.disconnect();
+}
+
+Promise.all([transfer, transaction, bare].map(share)).then(() => {
   totals.sort((a, b) => a - b);
   assert(totals.every((total, at) => total === at + 1), "a retry did not get the first reply");
   console.log(JSON.stringify(counts));
-  store.disconnect();
 });
