@@ -54,7 +54,7 @@ struct Client {
 
 /// The configuration of one of a rig's nodes.
 pub fn config(node: usize, settings: Settings) -> Config {
-    let [password, metrics_token] = [PASSWORD, TOKEN].map(|text| Some(text.as_bytes().into()));
+    let [password, metrics_token] = [PASSWORD, TOKEN].map(|text| vec![text.as_bytes().into()]);
     let (node, secrets) = (
         NodeId(node as u8),
         Secrets { operator_password: password.clone(), password, metrics_token },

@@ -123,8 +123,10 @@ impl NodeFile {
         let load = || {
             let (file, folder) = (NodeFile::read(path)?, path.parent().unwrap_or(Path::new("")));
             let secret = |name: &Option<PathBuf>| {
-                let secret = name.as_ref().map(|name| credentials::read_secret(&folder.join(name)));
-                anyhow::Ok(secret.transpose()?.map(|secret| secret.as_bytes().into()))
+                let secret =
+                    name.as_ref().map(|name| credentials::read_accepted(&folder.join(name)));
+                let values = secret.transpose()?.unwrap_or_default();
+                anyhow::Ok(values.iter().map(|value| value.as_bytes().into()).collect())
             };
             let secrets = Secrets {
                 password: secret(&file.password_file)?,

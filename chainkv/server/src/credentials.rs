@@ -8,7 +8,7 @@ use rcgen::{
 use rustix::rand::{GetRandomFlags, getrandom};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// The names of the files that `chainkv init` writes.
 pub const AUTHORITY: &str = "authority.crt";
@@ -52,6 +52,21 @@ pub fn read_secret(path: &Path) -> Result<String> {
         path.display()
     );
     Ok(secret)
+}
+
+/// The file that holds a secret's second value, while one is replacing the other.
+pub fn second_of(path: &Path) -> PathBuf {
+    path.with_added_extension("second")
+}
+
+/// The values that a node accepts for the secret in this file. An empty second file holds none, so
+/// that copying a folder over a node's is enough to withdraw one.
+pub fn read_accepted(path: &Path) -> Result<Vec<String>> {
+    let (mut values, second) = (vec![read_secret(path)?], second_of(path));
+    if second.try_exists()? && second.metadata()?.len() > 0 {
+        values.push(read_secret(&second)?);
+    }
+    Ok(values)
 }
 
 /// Writes a file durably, for its owner's eyes only.

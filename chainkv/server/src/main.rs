@@ -8,7 +8,7 @@ mod report;
 mod supervisor;
 
 use clap::Parser;
-use commands::{backup, cluster, convert, init, recover, relocate, serve, status};
+use commands::{backup, cluster, convert, init, recover, relocate, rotate, serve, status};
 use std::process::ExitCode;
 
 /// The engine's cache is filled by many threads. glibc's allocator keeps an arena for each, and so
@@ -29,6 +29,7 @@ enum Command {
     Status(status::Arguments),
     Recover(recover::Arguments),
     Relocate(relocate::Arguments),
+    Rotate(rotate::Arguments),
     Backup(backup::BackupArguments),
     Restore(backup::RestoreArguments),
     Inspect(convert::InspectArguments),
@@ -50,6 +51,7 @@ fn main() -> ExitCode {
         Command::Cluster(arguments) => cluster::run(&arguments),
         Command::Init(arguments) => init::run(&arguments),
         Command::Relocate(arguments) => relocate::run(&arguments),
+        Command::Rotate(arguments) => rotate::run(&arguments),
         Command::Serve(arguments) => serve::run(&arguments),
         Command::Status(arguments) => status::run(&arguments),
         Command::Recover(arguments) => recover::run(&arguments),

@@ -128,9 +128,12 @@ impl System for ChainKv {
         let password = is_on("password").then_some(PASSWORD);
         let options = ClientOptions { password, transactions: is_on("transactions") };
         let secrets = Secrets {
-            password: password.map(|it| it.as_bytes().into()),
-            operator_password: password.map(|_| OPERATOR_PASSWORD.as_bytes().into()),
-            metrics_token: None,
+            password: password.iter().map(|it| it.as_bytes().into()).collect(),
+            operator_password: password
+                .iter()
+                .map(|_| OPERATOR_PASSWORD.as_bytes().into())
+                .collect(),
+            metrics_token: Vec::new(),
         };
         let config = Config {
             node: NodeId(0),

@@ -1,18 +1,20 @@
 //! Passwords, and what each one allows.
 
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 use core::fmt;
 use subtle::ConstantTimeEq;
 
-/// What clients must know. Without any password, everyone may do everything.
+/// What clients must know. Without any password, everyone may do everything. Each secret has two
+/// values while one is replacing the other.
 #[derive(Clone, Default)]
 pub struct Secrets {
     /// Opens the clients' commands, and the metrics.
-    pub password: Option<Arc<[u8]>>,
+    pub password: Vec<Arc<[u8]>>,
     /// Opens those and the operators' commands, for the user `operator`.
-    pub operator_password: Option<Arc<[u8]>>,
+    pub operator_password: Vec<Arc<[u8]>>,
     /// Opens the metrics alone.
-    pub metrics_token: Option<Arc<[u8]>>,
+    pub metrics_token: Vec<Arc<[u8]>>,
 }
 
 /// What a client offers, in `AUTH` or `HELLO`.
@@ -53,7 +55,7 @@ pub(super) enum Denied {
 impl Secrets {
     /// The rights of a connection that has not logged in.
     pub(super) fn initial_rights(&self) -> Rights {
-        match (&self.password, &self.operator_password) {
+        match (self.password.first(), self.operator_password.first()) {
             (Some(_), _) => Rights::None,
             (None, Some(_)) => Rights::Client,
             (None, None) => Rights::Operator,
@@ -61,9 +63,8 @@ impl Secrets {
     }
 
     pub(super) fn check(&self, login: Login<'_>) -> Result<Rights, Denied> {
-        let is_given = |secret: &Option<Arc<[u8]>>| {
-            secret.as_ref().is_some_and(|secret| same(secret, login.password))
-        };
+        let is_given =
+            |values: &[Arc<[u8]>]| values.iter().any(|secret| same(secret, login.password));
         match login.user {
             USER if is_given(&self.password) => Ok(Rights::Client),
             OPERATOR if is_given(&self.operator_password) => Ok(Rights::Operator),

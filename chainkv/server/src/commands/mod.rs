@@ -6,5 +6,6 @@ pub mod convert;
 pub mod init;
 pub mod recover;
 pub mod relocate;
+pub mod rotate;
 pub mod serve;
 pub mod status;

@@ -97,6 +97,59 @@ fn copy(from: &Path, to: &Path, names: &[&str]) {
 }
 
 #[test]
+fn all_credentials_are_replaced_while_the_cluster_serves() {
+    let mut cluster = Secured::serving();
+    let dir = cluster.path("");
+    let rotate =
+        |step| feed(chainkv().args(["rotate", step, "--dir"]).arg(&dir), "").status.success();
+    // A client's own copy of what it was given.
+    let keep = |from: &str, names: &[&str]| {
+        let kept = TempDir::new().unwrap();
+        copy(&dir.join(from), kept.path(), names);
+        kept
+    };
+    let ports = cluster.ports;
+    let count = |node: usize, authority: &Path, password: &Path| {
+        let mut client = redis_cli(ports[node]);
+        client.args(["--tls", "--cacert"]).arg(authority.join("authority.crt"));
+        client.env(
+            "REDISCLI_AUTH",
+            std::fs::read_to_string(password.join("password")).unwrap().trim(),
+        );
+        text(&feed(client.args(["INCR", "count"]), ""))
+    };
+    let old =
+        keep("node4", &["authority.crt", "password", "operator-password", "node.crt", "node.key"]);
+    let (mut client, mut counted) = (keep("client", &["authority.crt", "password"]), 0);
+    for (step, premature) in [("prepare", "switch"), ("switch", "finish"), ("finish", "prepare")] {
+        assert!(!rotate(premature) && rotate(step));
+        for node in 0..5 {
+            eventually("all five serve", || cluster.operate(&["status"]).status.success());
+            signal(cluster.nodes[node].0.id(), Signal::TERM);
+            assert!(cluster.nodes[node].0.wait().unwrap().success());
+            cluster.nodes[node] = cluster.start(node);
+            eventually("it has rejoined", || cluster.operate(&["status"]).status.success());
+            for node in 0..5 {
+                counted += 1;
+                assert_eq!(count(node, client.path(), client.path()), counted.to_string());
+            }
+            assert_eq!(rotate(step), step != "finish", "a step may be repeated");
+        }
+        client = keep("client", &["authority.crt", "password"]);
+    }
+
+    assert!(count(0, client.path(), old.path()).contains("WRONGPASS"));
+    assert!(count(0, old.path(), client.path()).contains("verify failed"));
+    let operator_password = std::fs::read_to_string(old.path().join("operator-password")).unwrap();
+    let login = cluster.redis(0, &format!("AUTH operator {}", operator_password.trim()));
+    assert!(login.starts_with("WRONGPASS"), "{login}");
+    copy(old.path(), &dir.join("node4"), &["node.crt", "node.key"]);
+    cluster.nodes.pop();
+    let _thief = cluster.start(4);
+    cluster.await_logged(0, "certificate");
+}
+
+#[test]
 fn only_a_client_with_tls_and_the_password_is_served() {
     let cluster = Secured::serving();
     let password = cluster.file("client/password");
