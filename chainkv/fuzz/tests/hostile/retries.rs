@@ -1,7 +1,8 @@
 //! Writes that a client sends more than once, and IDs that it gets wrong.
 
 use chainkv_core::Settings;
-use chainkv_fuzz::Rig;
+use chainkv_fuzz::{Memory, Rig, unpack};
+use reprise_host::Span;
 
 /// Sends each line's commands, and compares the first words of their replies with those after `>`.
 #[track_caller]
@@ -74,4 +75,19 @@ fn a_transaction_with_an_id_reads_at_most_64_kib_and_still_writes() {
         MULTI ID x; GET long; GET founded; INCR n; EXEC; DEL long > +OK *3 {long} -ERR :1 :1
         MULTI ID x; GET long; GET founded; INCR n; EXEC > +OK *3 {long} -ERR :1"
     ));
+}
+
+#[test]
+fn transfers_that_format_2_logged_without_ids_replay_with_the_same_results() {
+    let disks = unpack("format-2-transfers.tar.gz", "data").map(Memory::of);
+    for disk in &disks {
+        chainkv_old_formats::upgrade(&**disk, &mut || 7).unwrap();
+    }
+    let mut rig = Rig::boot(disks, Settings::default()).unwrap();
+    assert!(rig.status(0).contains("checkpoint_index:0\r"), "there is nothing to replay");
+    rig.wait(Span::secs(10));
+    let conn = rig.log_in();
+    assert_eq!(rig.ask(conn, "TRANSFER bob carol 2 ID rent\n"), ":1\r\n");
+    let balances = rig.ask(conn, "MGET alice bob carol\n");
+    assert_eq!(balances, "*3\r\n$2\r\n40\r\n$2\r\n51\r\n$1\r\n9\r\n");
 }
