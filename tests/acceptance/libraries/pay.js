@@ -43,6 +43,8 @@ async function keepPaying(store, pay) {
     } catch (error) {
       const isBroken = ["AbortError", "MaxRetriesPerRequestError"].includes(error.name);
       if (!isBroken && !/^(UNKNOWN|UNAVAILABLE)/.test(error.message)) throw error;
+      // A call that had no effect would hide one that had two.
+      if (pay === bare && error.message.startsWith("UNAVAILABLE")) counts[key] -= 1;
       await setTimeout(100);
     }
   }

@@ -48,6 +48,8 @@ def keep_paying(pay: Callable[[str], None]) -> Counter[str]:
             time.sleep(0.1)
         except redis.ResponseError as error:
             assert str(error).startswith(("UNKNOWN", "UNAVAILABLE")), error
+            # A call that had no effect would hide one that had two.
+            calls -= pay is bare and str(error).startswith("UNAVAILABLE")
     return Counter({f"python:{pay.__name__}": calls})
 
 

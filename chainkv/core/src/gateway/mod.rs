@@ -194,6 +194,7 @@ impl Gateway {
         output.clear();
         update(io, connection, output);
         let unsent = io.host.unsent(conn);
+        connection.look_for_boundary(unsent, || io.host.now());
         connection.check_clogged(io, settings, unsent.saturating_add(output.len()));
         if let Some(batch) = connection.unpause(io, settings) {
             enqueue(&mut self.paths, connection, batch);

@@ -86,3 +86,20 @@ fn a_stop_that_runs_out_of_time_refuses_all_the_rest_of_a_pipeline() {
         assert!(heard.ends_with('-'), "it did not run out of time");
     }
 }
+
+/// The replies to long reads come a few at a time, and each caller sends again at once.
+#[test]
+fn a_shared_connection_that_always_has_commands_waiting_does_not_delay_a_stop() {
+    let mut rig = Rig::serving(Settings::default());
+    let (conn, mut waiting) = (rig.log_in(), 0);
+    rig.ask(conn, &format!("SET long {}\n", "v".repeat(60_000)));
+    rig.begin_stop();
+    for _ in 0..200 {
+        while waiting < 8 && rig.send(conn, b"MULTI\nGET long\nINCR count\nEXEC\n") {
+            waiting += 1;
+        }
+        rig.wait(Span::millis(10));
+        waiting -= rig.ask(conn, "").matches(':').count();
+    }
+    assert!(rig.has_stopped());
+}

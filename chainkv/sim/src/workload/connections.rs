@@ -57,6 +57,8 @@ struct Connection {
     partial: Vec<u8>,
     /// Whether its node has been counted as failing the lane.
     blamed: bool,
+    /// Whether its node has refused a command that needs no chain, and so must refuse all the rest.
+    is_refused: bool,
 }
 
 pub struct Connections {
@@ -176,6 +178,7 @@ impl Connections {
             heard_at: now,
             partial: Vec::new(),
             blamed: false,
+            is_refused: false,
         }));
         if let Some(password) = self.options.password {
             resp::encode_text(&format!("AUTH {password}"), &mut self.buffer);
@@ -212,7 +215,13 @@ impl Connections {
                 Err(NoFrame::Incomplete) => break,
                 Err(NoFrame::Malformed) => return Err(replies::malformed(node, unread)),
             };
+            let is_refusal =
+                matches!(frame, Frame::Error(text) if text.starts_with(b"UNAVAILABLE"));
             match record.commands(conn).get(connection.answered) {
+                _ if connection.is_refused && !is_refusal => {
+                    return Err(replies::unasked(node, unread));
+                }
+                Some(None) if is_refusal => connection.is_refused = true,
                 Some(&Some(op)) => {
                     let outcome = replies::interpret(record, op, frame)?;
                     match outcome {

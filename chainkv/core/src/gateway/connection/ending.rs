@@ -1,7 +1,7 @@
 //! How the node ends a connection that its client would keep.
 //!
 //! A library repeats a pipeline whose connection breaks, even the part that was answered. So the
-//! node answers every command, if only with a refusal, and closes once no more is on its way.
+//! node closes only between pipelines, and answers all before that, if only with refusals.
 //! There are three steps, and it may begin at any: to wind down, to refuse and to cut off.
 
 use super::Connection;
@@ -12,9 +12,10 @@ use reprise_host::{Instant, Span};
 const QUIET: Span = Span::millis(200);
 /// The same for one whose pipeline did not fit, when there is no hurry.
 const QUIET_AFTER_OVERLOAD: Span = Span::secs(2);
-/// A client that sends again as soon as it is answered is quiet only while it waits. So for this long
-/// into a stop, commands wait for that quiet.
+/// A client that sends again as soon as it is answered is quiet only while it waits. So commands wait
+/// for that quiet, for this long in each period.
 const HOLD: Span = Span::millis(450);
+const HOLD_PERIOD: Span = Span::secs(2);
 /// A connection that many callers share is never quiet. But their commands come one by one, where
 /// a pipeline fills its packets. So two arrivals in a row that are this short count as quiet too.
 const SHORT_BYTES: usize = 512;
@@ -55,6 +56,8 @@ pub(super) struct Ending {
     heard_at: Instant,
     /// How many of the latest arrivals were short.
     short_arrivals: u8,
+    /// How many bytes the client had sent when it was last seen to be between pipelines.
+    boundary: Option<usize>,
     /// When the client first had no refusal left to read.
     caught_up_at: Option<Instant>,
     /// Commands that have yet to get their refusal.
@@ -73,13 +76,8 @@ impl Ending {
             >= if self.why == Eviction::Stop { QUIET } else { QUIET_AFTER_OVERLOAD }
     }
 
-    /// Whether commands wait for the client to be quiet.
-    pub(super) fn holds(self, now: Instant) -> bool {
-        now.since(self.since) < HOLD && !self.is_quiet(now)
-    }
-
-    fn has_heard_all(self, now: Instant) -> bool {
-        self.is_quiet(now) || (self.short_arrivals >= 2 && !self.holds(now))
+    fn is_hold_time(self, now: Instant) -> bool {
+        now.since(self.since).as_micros() % HOLD_PERIOD.as_micros() < HOLD.as_micros()
     }
 }
 
@@ -91,6 +89,7 @@ impl Connection {
             since: now,
             heard_at: now,
             short_arrivals: 0,
+            boundary: None,
             caught_up_at: None,
             refusals: 0,
         });
@@ -105,6 +104,36 @@ impl Connection {
 
     pub(in crate::gateway) fn has_reached(&self, step: Step) -> bool {
         self.ending.is_some_and(|ending| ending.step >= step)
+    }
+
+    /// Notes whether all that has arrived ends a pipeline, given how much output is unsent.
+    pub(in crate::gateway) fn look_for_boundary(
+        &mut self,
+        unsent: usize,
+        now: impl FnOnce() -> Instant,
+    ) {
+        let taken = self.bytes_received - self.backlog();
+        let Some(ending) = &mut self.ending else { return };
+        let now = now();
+        // A client that has yet to read its refusals may be pausing within its pipeline.
+        if !self.reading || (ending.step == Step::Refuse && unsent > 0) {
+            ending.heard(now, usize::MAX);
+        }
+        // One that has been passed was within a command, or is among the refused.
+        ending.boundary.take_if(|boundary| *boundary < taken);
+        let is_shared = ending.short_arrivals >= 2 && !ending.is_hold_time(now);
+        if ending.is_quiet(now) || (is_shared && ending.boundary.is_none()) {
+            ending.boundary = Some(self.bytes_received);
+        }
+        self.is_held = ending.step == Step::WindDown
+            && ending.boundary.is_none()
+            && taken < self.bytes_received
+            && ending.is_hold_time(now);
+    }
+
+    /// Whether the last `backlog` bytes begin a pipeline that must not be begun. It is safe to repeat.
+    pub(super) fn is_at_boundary(&self, backlog: usize) -> bool {
+        self.ending.is_some_and(|ending| ending.boundary == Some(self.bytes_received - backlog))
     }
 
     /// Keeps only the number of the commands that have arrived.
@@ -144,22 +173,18 @@ impl Connection {
         now: impl FnOnce() -> Instant,
     ) -> bool {
         let (is_held_up, is_anonymous) = (self.is_held_up(), self.is_anonymous());
-        let is_between_commands = self.backlog() == 0;
+        let is_at_boundary = self.is_at_boundary(self.backlog());
         let Some(ending) = self.ending.as_mut().filter(|_| !self.finished) else {
             return self.finished;
         };
         if is_anonymous || ending.step == Step::CutOff {
             return is_anonymous || !is_held_up;
         }
-        let (now, is_refusing) = (now(), ending.step == Step::Refuse);
-        // A client that has yet to read may be pausing within its pipeline.
-        if !self.reading || (is_refusing && unsent > 0) {
-            ending.heard(now, usize::MAX);
-        }
         if is_held_up || unsent > 0 {
             return false;
         }
-        (is_between_commands && ending.has_heard_all(now))
+        let (now, is_refusing) = (now(), ending.step == Step::Refuse);
+        is_at_boundary
             || (is_refusing && now.since(*ending.caught_up_at.get_or_insert(now)) >= REFUSING_MAX)
     }
 }

@@ -223,12 +223,10 @@ impl Connection {
         context: &mut Context<'_>,
         output: &mut Vec<u8>,
     ) -> Option<Batch> {
-        self.is_held = false;
         if self.has_reached(Step::Refuse) {
             self.refuse(&mut Writer { output, dialect: self.dialect });
             return None;
-        } else if self.backlog() > 0 && self.ending.is_some_and(|it| it.holds(io.host.now())) {
-            self.is_held = true;
+        } else if self.is_held {
             return None;
         }
         let (input, settings) = (core::mem::take(&mut self.input), context.settings);
@@ -237,7 +235,9 @@ impl Connection {
         let turn_ends = self.consumed + output.len() + TURN_BYTES;
         let mut batched_bytes = 0;
         while !self.finished && executed.is_none() && self.consumed < input.len() {
-            if self.consumed + output.len() >= turn_ends + batched_bytes {
+            if self.is_at_boundary(input.len() - self.consumed) {
+                break;
+            } else if self.consumed + output.len() >= turn_ends + batched_bytes {
                 self.is_deferred = batch.is_none();
                 break;
             }

@@ -33,8 +33,7 @@ fn every_balance_is_exact_although_libraries_repeat_their_commands() {
             await_payments(&cluster, &payers);
             payers.iter().all(|(name, _)| fs::exists(format!("{name}.doubled")).unwrap())
         });
-        let extra = settle(&cluster, payers);
-        assert!(extra.iter().all(|&extra| extra > 0), "the libraries repeated only {extra:?}");
+        settle(&cluster, payers);
     });
 }
 
@@ -51,6 +50,7 @@ fn planned_stops_make_no_library_repeat_a_write() {
             strike(&cluster, Signal::TERM);
         }
         assert_eq!(settle(&cluster, payers), [0, 0]);
+        assert_eq!(t.run("find . -maxdepth 1 -name '*.doubled'"), "");
     });
 }
 
