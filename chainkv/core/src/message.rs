@@ -306,12 +306,9 @@ impl Message {
         "snapshot_chunk",
         "snapshot_keep",
         "synced",
-        "probe",
-        "probed",
+        "link_probe",
+        "link_probed",
     ];
-
-    /// How many of the first [`Message::KINDS`] occur where no link is ever full.
-    pub const KINDS_WITHOUT_PROBES: usize = 22;
 
     /// An encoded message's index in [`Message::KINDS`], without decoding or checking it.
     pub fn kind(bytes: &[u8]) -> Option<usize> {

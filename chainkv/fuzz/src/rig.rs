@@ -321,6 +321,44 @@ impl Host for World {
     fn exit(&mut self, reason: fmt::Arguments<'_>) {
         panic!("node {} exits: {reason}", self.node);
     }
+
+    fn send_expedited(&mut self, to: NodeId, bytes: &[u8]) {
+        self.send(to, bytes);
+    }
+
+    fn backlog(&mut self, _: NodeId) -> usize {
+        0
+    }
+
+    fn connect(&mut self, _: NodeId) -> Option<ConnId> {
+        None
+    }
+
+    fn peer(&mut self, _: ConnId) -> Option<NodeId> {
+        None
+    }
+
+    fn raise_unsent_max(&mut self, _: usize) {}
+
+    fn set_answering(&mut self, _: ConnId, _: bool) {}
+
+    fn set_accepting(&mut self, _: bool) {}
+
+    fn is_silent(&mut self, _: ConnId) -> bool {
+        false
+    }
+
+    fn is_delivering(&mut self) -> bool {
+        false
+    }
+
+    fn spawn_io(&mut self, job: Job) {
+        self.spawn(job);
+    }
+
+    fn machine(&mut self) -> Option<&mut dyn reprise_host::Machine> {
+        None
+    }
 }
 
 impl JobHost for World {

@@ -97,7 +97,7 @@ impl System for ChainKv {
             name: "chainkv",
             nodes: NODES as u8,
             roles: &ROLES,
-            message_kinds: &Message::KINDS[..Message::KINDS_WITHOUT_PROBES],
+            message_kinds: &Message::KINDS,
             operations: OPERATIONS,
             properties: checks::PROPERTIES,
             settings: settings

@@ -76,7 +76,7 @@ fn a_story_fires_when_it_says() {
 
 #[test]
 fn a_failing_story_shrinks_to_the_steps_that_matter() {
-    let echo = Action::Duplicate(Pick { per_million: Chance(1_000), to: None, kind: None });
+    let echo = Action::Duplicate(Pick { per_million: Chance(1_000), ..Pick::ALL });
     let story = Story::new().wait("1s").pause(2).wait("200ms").resume(2);
     let story = story.inject(1, echo).wait("1s").repair(1);
     let story = story.when("leader.handed_out").cut_power(Target::All).wait("1s");

@@ -9,8 +9,20 @@ use core::fmt;
 /// The longest message that [`Host::send`] delivers.
 pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
 
+/// How many [unsent](Host::unsent) bytes all connections together may have, unless the node raises it.
+pub const UNSENT_BYTES_MAX: usize = 128 << 20;
+
+/// A client that takes none of its output for this long is cut off.
+pub const UNREAD_TIMEOUT: Span = Span::secs(30);
+
+/// A half-close looks like a close. A client whose input ends this soon after it has sent something
+/// may be waiting for replies. One that ends later has given up, and its commands had better not run.
+pub const HALF_CLOSE_WITHIN: Span = Span::millis(250);
+
 /// A node's only access to the outside world. In simulation, the process may be paused or killed at
 /// any of these calls.
+///
+/// No method has a default, so none can be added without its simulation.
 pub trait Host: Instruments {
     /// The monotonic clock. It never goes back, but may run up to 1% fast or slow.
     fn now(&mut self) -> Instant;
@@ -32,15 +44,10 @@ pub trait Host: Instruments {
 
     /// Like [`Host::send`], but the message overtakes the [backlog](Host::backlog). It is for short
     /// messages that must be on time when the link is full, such as heartbeats.
-    fn send_expedited(&mut self, to: NodeId, bytes: &[u8]) {
-        self.send(to, bytes);
-    }
+    fn send_expedited(&mut self, to: NodeId, bytes: &[u8]);
 
     /// About how many bytes from [`Host::send`] are waiting because the link to this peer is full.
-    /// Always zero in simulation, where links have no limit.
-    fn backlog(&mut self, _to: NodeId) -> usize {
-        0
-    }
+    fn backlog(&mut self, to: NodeId) -> usize;
 
     /// Opens a TCP connection to a peer, which can be written to at once. The peer gets
     /// [`Event::Opened`](crate::Event::Opened), and from then on both ends use it like a client's.
@@ -48,64 +55,50 @@ pub trait Host: Instruments {
     /// end that sends nothing may never learn that the other machine lost power.
     ///
     /// `None` means that this host has no such connections.
-    fn connect(&mut self, _to: NodeId) -> Option<ConnId> {
-        None
-    }
+    fn connect(&mut self, to: NodeId) -> Option<ConnId>;
 
     /// The node at the other end of an open connection, or `None` if that is a client.
-    fn peer(&mut self, _conn: ConnId) -> Option<NodeId> {
-        None
-    }
+    fn peer(&mut self, conn: ConnId) -> Option<NodeId>;
 
     /// Queues bytes on a connection. Ignored if the connection is gone.
     fn write(&mut self, conn: ConnId, bytes: &[u8]);
 
-    /// How many written bytes are still queued on a connection. Always zero in simulation, where
-    /// clients read at once. The answer for a closed connection is unspecified.
-    fn unsent(&mut self, _conn: ConnId) -> usize {
-        0
-    }
+    /// How many written bytes are still queued on a connection. The answer for a closed connection
+    /// is unspecified.
+    fn unsent(&mut self, conn: ConnId) -> usize;
 
     /// Asks for one call of [`Node::drained`](crate::Node::drained), once at most this many bytes
     /// are [unsent](Host::unsent), even if that is so already. This replaces any earlier request for
     /// the connection, and lapses when that is closed.
-    fn watch_unsent(&mut self, _conn: ConnId, _bytes: usize) {}
+    fn watch_unsent(&mut self, conn: ConnId, bytes: usize);
 
     /// Lets all connections together have this many [unsent](Host::unsent) bytes, if that is over
     /// 128 MiB. Beyond the limit, the one that has most is cut off.
-    fn raise_unsent_max(&mut self, _bytes: usize) {}
+    fn raise_unsent_max(&mut self, bytes: usize);
 
     /// Whether over half of that limit is used, so that the node should write less to clients that
-    /// are behind. Never in simulation.
-    fn is_short_of_unsent_room(&mut self) -> bool {
-        false
-    }
+    /// are behind.
+    fn is_short_of_unsent_room(&mut self) -> bool;
 
     /// Says whether a client is owed replies. If it half-closes straight after sending, it is not
-    /// reported as [closed](crate::Event::Closed) while it is. Simulated clients never half-close.
-    fn set_answering(&mut self, _conn: ConnId, _answering: bool) {}
+    /// reported as [closed](crate::Event::Closed) while it is.
+    fn set_answering(&mut self, conn: ConnId, answering: bool);
 
     /// Stops or resumes the flow of [`Event::Received`](crate::Event::Received), to push back on
     /// a client that sends faster than it can be served.
     fn set_reading(&mut self, conn: ConnId, reading: bool);
 
-    /// Stops or resumes the flow of new clients, who wait meanwhile. The simulator lets them all in.
-    fn set_accepting(&mut self, _accepting: bool) {}
+    /// Stops or resumes the flow of new clients, who wait meanwhile.
+    fn set_accepting(&mut self, accepting: bool);
 
-    /// Whether a client has sent nothing yet, not even the start of a TLS handshake. The simulator
-    /// never says so.
-    fn is_silent(&mut self, _conn: ConnId) -> bool {
-        false
-    }
+    /// Whether a client has sent nothing yet, not even the start of a TLS handshake.
+    fn is_silent(&mut self, conn: ConnId) -> bool;
 
     /// Closes a connection once its queued bytes are sent. No more events arrive for it.
     fn close(&mut self, conn: ConnId);
 
-    /// Whether a closed connection could lose bytes if the process ended now. Never in simulation,
-    /// where clients read at once.
-    fn is_delivering(&mut self) -> bool {
-        false
-    }
+    /// Whether a closed connection could lose bytes if the process ended now.
+    fn is_delivering(&mut self) -> bool;
 
     /// The data directory.
     fn disk(&mut self) -> Arc<dyn Disk>;
@@ -124,14 +117,10 @@ pub trait Host: Instruments {
     /// Runs an *IO task*: a job that makes a few disk calls on a handler's behalf and computes
     /// little. Unlike [`Host::spawn`], it takes only as long as those calls do, and never queues
     /// behind other jobs.
-    fn spawn_io(&mut self, job: Job) {
-        self.spawn(job);
-    }
+    fn spawn_io(&mut self, job: Job);
 
     /// Sockets and nested directories, which only the simulator offers.
-    fn machine(&mut self) -> Option<&mut dyn Machine> {
-        None
-    }
+    fn machine(&mut self) -> Option<&mut dyn Machine>;
 
     /// Ends the process on purpose, to be restarted by its supervisor. The handler runs on, but
     /// nothing that it does from here has any effect.

@@ -25,7 +25,10 @@ mod unportable;
 pub mod wire;
 
 pub use disk::{Disk, DiskError, File};
-pub use host::{Host, Instruments, Job, JobHost, Level, MESSAGE_BYTES_MAX};
+pub use host::{
+    HALF_CLOSE_WITHIN, Host, Instruments, Job, JobHost, Level, MESSAGE_BYTES_MAX, UNREAD_TIMEOUT,
+    UNSENT_BYTES_MAX,
+};
 pub use machine::{
     Attributes, FileTree, Machine, Metadata, Party, PathError, SocketError, SocketId, SocketState,
     address_of, node_at,

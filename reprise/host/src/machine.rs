@@ -113,6 +113,9 @@ pub trait Machine: crate::Scheduling {
     /// Ends the run with the finding that the node took too much memory.
     fn run_out_of_memory(&mut self) -> !;
 
+    /// Whether a process may have a descriptor of this number, which a fault may forbid.
+    fn allows_descriptor(&mut self, number: usize) -> bool;
+
     /// The machine's disk.
     fn files(&mut self) -> Arc<dyn FileTree>;
 
@@ -226,6 +229,9 @@ pub trait FileTree: Send + Sync {
 
     /// The same as part of another call, so it is not traced, and no fault can strike.
     fn peek(&self, path: &str) -> Option<Metadata>;
+
+    /// The room that is left, if the run reports that.
+    fn free_bytes(&self) -> Option<u64>;
 
     /// Changes the attributes of an inode that is named or open, also as part of another call.
     fn change_attributes(&self, inode: u64, change: &dyn Fn(&mut Attributes));

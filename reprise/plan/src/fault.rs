@@ -148,6 +148,39 @@ pub struct Pick {
     /// Only messages of this kind, as the system names it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kind: Option<String>,
+    /// Only messages of more bytes than this, as on a path with a wrong MTU.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub longer_than: Option<u32>,
+}
+
+impl Pick {
+    /// Every message.
+    pub const ALL: Pick =
+        Pick { per_million: Chance::CERTAIN, to: None, kind: None, longer_than: None };
+
+    /// Whether a message of this length may be picked.
+    pub fn covers_length(&self, bytes: usize) -> bool {
+        self.longer_than.is_none_or(|limit| bytes > limit as usize)
+    }
+}
+
+/// A limit on the bandwidth between nodes. What exceeds it waits in a queue.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Throttle {
+    /// The limit.
+    pub bytes_per_second: u64,
+    /// Only the links to these nodes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub to: Option<Target>,
+    /// The limit is on the target's network card: all that it sends shares one queue, and all that
+    /// it receives another. Otherwise each link from the target has the limit to itself.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub whole_machine: bool,
+    /// A message that finds this much waiting on its link is lost. TCP only waits. By default it is
+    /// the 64 MiB that the real host queues.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub queue_bytes: Option<u32>,
 }
 
 /// What a fault does.
@@ -186,6 +219,17 @@ pub enum Action {
         /// The longest stop.
         by: Span,
     },
+    /// The target is short of processor time, so that its events queue up.
+    CpuSlow {
+        /// How long each event takes, and each 16 KiB that it delivers.
+        by: Span,
+    },
+    /// The target's process can open only a few more descriptors than it has. An executable gets
+    /// `EMFILE`. A handler node's opens fail and its new clients wait, each counted apart.
+    FewDescriptors {
+        /// How many more.
+        spare: u32,
+    },
 
     /// Messages between the target and `from` are lost.
     Partition {
@@ -218,12 +262,32 @@ pub enum Action {
     Swizzle,
     /// The target's connections, to peers and clients, break and lose what is in flight.
     BreakConnections,
+    /// The target's links to other nodes carry only so many bytes a second.
+    Throttle(Throttle),
+    /// Some of the target's clients read slowly, so that its output to them backs up.
+    ThrottleClients {
+        /// What each of their connections takes.
+        bytes_per_second: u64,
+        /// The chance that a client is one of them.
+        per_million: Chance,
+    },
 
     /// The target's disk completes no sync, and no job runs.
     DiskStall,
     /// The target's disk works, but slowly.
     DiskSlow {
         /// How much longer each sync takes.
+        by: Span,
+    },
+    /// The target's disk moves only so many bytes a second. Syncs wait for all that was written
+    /// before them, and reads that miss the page cache wait in the same queue.
+    ThrottleDisk {
+        /// The limit.
+        bytes_per_second: u64,
+    },
+    /// The target's page cache is of no use, and its disk is slow to read.
+    ReadSlow {
+        /// How much longer each read takes.
         by: Span,
     },
     /// None of the target's jobs starts, though its disk works: its background threads are starved.
@@ -238,6 +302,11 @@ pub enum Action {
     WriteError,
     /// Calls that would grow the target's disk fail.
     DiskFull,
+    /// The target's disk has only a little room beyond what it holds when the fault strikes.
+    DiskNearlyFull {
+        /// That room, as a percentage of what it holds.
+        room_percent: u32,
+    },
     /// A bit flips in the target's durable data.
     BitRot,
     /// The target's next write lands in the wrong place.
@@ -301,10 +370,21 @@ impl Action {
         pick_in!(self)
     }
 
+    /// Its limit on bytes a second, if it has one.
+    pub fn rate_mut(&mut self) -> Option<&mut u64> {
+        match self {
+            Action::Throttle(Throttle { bytes_per_second, .. })
+            | Action::ThrottleClients { bytes_per_second, .. }
+            | Action::ThrottleDisk { bytes_per_second } => Some(bytes_per_second),
+            _ => None,
+        }
+    }
+
     /// The far end of the links that it affects, if it names one.
     pub fn far_side(&self) -> Option<&Target> {
         match self {
             Action::Partition { from, .. } => from.as_ref(),
+            Action::Throttle(throttle) => throttle.to.as_ref(),
             _ => self.pick()?.to.as_ref(),
         }
     }
@@ -313,6 +393,7 @@ impl Action {
     pub fn far_side_mut(&mut self) -> Option<&mut Option<Target>> {
         match self {
             Action::Partition { from, .. } => Some(from),
+            Action::Throttle(throttle) => Some(&mut throttle.to),
             _ => self.pick_mut().map(|pick| &mut pick.to),
         }
     }

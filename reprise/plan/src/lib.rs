@@ -23,7 +23,7 @@ mod workload;
 
 pub use catalog::{Catalog, FaultChoice, Setting, SiteInfo};
 pub use failure::{Failure, FailureKind, HandlerInfo};
-pub use fault::{Action, Chance, CrashPoint, Fate, Fault, Pick, Target, Trigger};
+pub use fault::{Action, Chance, CrashPoint, Fate, Fault, Pick, Target, Throttle, Trigger};
 pub use fault_kind::{FaultKind, UnknownFaultKind};
 pub use guided::{Fingerprint, GuidedRun, RunPoint, SearchStep, Shares};
 pub use outcome::{FaultEffect, Outcome, TraceHash, Violation};

@@ -75,7 +75,6 @@ impl System for Programs {
             initial_files: &loaded.initial_files,
             upgrades: upgrades.max().unwrap_or_default() as u8,
             finish_upgrades: description.finish_upgrades,
-            warm_up: Span::ZERO,
             has_machine_clock: true,
             probes: &loaded.probes,
             required_probes: &loaded.required_probes,

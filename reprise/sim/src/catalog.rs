@@ -12,7 +12,7 @@ pub fn catalog<S: System>() -> Catalog {
     let machines = S::machines();
     assert!(spec.nodes + machines.client_machines <= 16, "a system has at most 16 machines");
     let owned = |names: &[&str]| names.iter().map(|&name| name.into()).collect();
-    Catalog {
+    let catalog = Catalog {
         system: spec.name.into(),
         nodes: spec.nodes,
         roles: owned(spec.roles),
@@ -29,7 +29,15 @@ pub fn catalog<S: System>() -> Catalog {
         buggify_sites: sites_by_name(SiteKind::Buggify, &[]),
         faults: None,
         package: None,
+    };
+    let sites = catalog.probes.iter().chain(&catalog.buggify_sites).map(|site| &site.name);
+    let settings = catalog.settings.iter().map(|setting| &setting.name);
+    for name in catalog.roles.iter().chain(&catalog.message_kinds).chain(sites).chain(settings) {
+        // A search would use it as it is, and a replay would rename it.
+        let is_old = S::RENAMED.iter().any(|(old, _)| old == name);
+        assert!(!is_old, "`{name}` is in use, so it cannot be an old name in `System::RENAMED`");
     }
+    catalog
 }
 
 /// Sorted, so that nothing depends on the linker's order. Sites that share a name count as one.

@@ -37,6 +37,7 @@ mod disk;
 mod expand;
 mod explore;
 mod kit;
+mod limits;
 pub mod linearizability;
 mod luck;
 mod profile;

@@ -8,7 +8,7 @@ use reprise_plan::Setting;
 use std::collections::BTreeMap;
 
 /// Name, default, least and greatest.
-const SETTINGS: [(&str, u64, u64, u64); 16] = [
+const SETTINGS: [(&str, u64, u64, u64); 18] = [
     ("network_latency_us", 250, 1, 10_000_000),
     ("network_tail_us", 50_000, 0, 60_000_000),
     // Finds code that relies on the order of messages. Off so that a plan has it only if it says
@@ -30,6 +30,10 @@ const SETTINGS: [(&str, u64, u64, u64); 16] = [
     // yours promises to fit in. The gain was not measured. See
     // journal/bug-store-6-outdated-data-fills-the-disk.md.
     ("disk_bytes", 0, 0, 1 << 40),
+    // Runs the code that watches a disk fill up. Off likewise, and on in 50% of seeds. Raise that if
+    // the system acts on the answer. See journal/rates-and-resources.md.
+    ("reports_free_space", 0, 0, 1),
+    ("unsent_bytes_max", reprise_host::UNSENT_BYTES_MAX as u64, 1, 1 << 30),
     ("tear_bytes", 1, 1, 1 << 30),
     ("tears_leave_garbage", 1, 0, 1),
     // Drops findings that need a torn append. Off because it hides bugs on other file systems. Turn
@@ -63,6 +67,8 @@ pub(crate) struct SimSettings {
     pub stalls_block_writes: bool,
     /// `None` if a disk has no limit.
     pub disk_bytes: Option<u64>,
+    pub reports_free_space: bool,
+    pub unsent_bytes_max: usize,
     pub disk_promises: DiskPromises,
     pub job: Latency,
     pub skew_bound: i64,
@@ -85,6 +91,8 @@ impl SimSettings {
                 .then(|| settings["page_cache_bytes"]),
             stalls_block_writes: settings["stalls_block_writes"] != 0,
             disk_bytes: Some(settings["disk_bytes"]).filter(|&bytes| bytes > 0),
+            reports_free_space: settings["reports_free_space"] != 0,
+            unsent_bytes_max: settings["unsent_bytes_max"] as usize,
             disk_promises: DiskPromises {
                 tear_bytes: settings["tear_bytes"] as usize,
                 no_garbage: settings["tears_leave_garbage"] == 0,

@@ -14,6 +14,7 @@ pub(crate) const MAX_KEYS: u32 = 100_000_000;
 pub(crate) const MAX_KEY_SKEW: u32 = 16;
 pub(crate) const MAX_VALUE_BYTES: u32 = 16 << 20;
 pub(crate) const MAX_RATE: u32 = 1_000_000;
+pub(crate) const MAX_BANDWIDTH: u64 = 1 << 40;
 pub(crate) const MAX_DRIFT: i32 = 10_000;
 pub(crate) const MAX_ARRIVALS: u64 = 1_000_000_000;
 const MAX_DIRECTED_KEYS: u32 = 10_000;
@@ -101,6 +102,10 @@ fn span(field: impl Display, value: Span) -> Checked {
     within(field, value, Span::ZERO, MAX_SPAN)
 }
 
+fn bandwidth(bytes_per_second: u64) -> Checked {
+    within("bytes_per_second", bytes_per_second, 1, MAX_BANDWIDTH)
+}
+
 fn chance(field: impl Display, value: Chance) -> Checked {
     within(field, value.0, 0, Chance::CERTAIN.0)
 }
@@ -186,7 +191,18 @@ impl FaultCheck<'_> {
             | Action::Corrupt(pick)
             | Action::Clog(pick) => self.pick("", pick),
             Action::Reorder { pick, by } => self.pick("pick.", pick).and(span("by", *by)),
-            Action::Rollback { by } | Action::DiskSlow { by } => span("by", *by),
+            Action::Rollback { by }
+            | Action::DiskSlow { by }
+            | Action::ReadSlow { by }
+            | Action::CpuSlow { by } => span("by", *by),
+            Action::Throttle(throttle) => {
+                bandwidth(throttle.bytes_per_second)?;
+                throttle.to.iter().try_for_each(|to| self.target("to", to))
+            }
+            Action::ThrottleClients { bytes_per_second, per_million } => {
+                bandwidth(*bytes_per_second).and(chance("per_million", *per_million))
+            }
+            Action::ThrottleDisk { bytes_per_second } => bandwidth(*bytes_per_second),
             Action::ClockOffset { micros } | Action::ClockBreak { micros } => {
                 let limit = MAX_SPAN.as_micros() as i64;
                 within("micros", *micros, -limit, limit)
@@ -219,6 +235,8 @@ impl FaultCheck<'_> {
             | Action::ReadError
             | Action::WriteError
             | Action::DiskFull
+            | Action::DiskNearlyFull { .. }
+            | Action::FewDescriptors { .. }
             | Action::BitRot
             | Action::MisdirectedWrite
             | Action::Wipe => Ok(()),

@@ -536,6 +536,38 @@ impl Host for World {
         self.log(Level::Warn, format_args!("exiting: {reason}"));
         self.has_exited = true;
     }
+
+    fn connect(&mut self, _: NodeId) -> Option<ConnId> {
+        None
+    }
+
+    fn peer(&mut self, _: ConnId) -> Option<NodeId> {
+        None
+    }
+
+    fn watch_unsent(&mut self, _: ConnId, _: usize) {}
+
+    fn raise_unsent_max(&mut self, _: usize) {}
+
+    fn is_short_of_unsent_room(&mut self) -> bool {
+        false
+    }
+
+    fn set_answering(&mut self, _: ConnId, _: bool) {}
+
+    fn set_accepting(&mut self, _: bool) {}
+
+    fn is_silent(&mut self, _: ConnId) -> bool {
+        false
+    }
+
+    fn is_delivering(&mut self) -> bool {
+        false
+    }
+
+    fn machine(&mut self) -> Option<&mut dyn reprise_host::Machine> {
+        None
+    }
 }
 
 impl JobHost for World {

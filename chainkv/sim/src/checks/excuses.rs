@@ -123,8 +123,14 @@ pub fn may_silence(world: &dyn Inspector, node: NodeId, since: Span) -> bool {
         Action::Partition { clients, .. } => *clients,
         Action::Pause | Action::Suspend | Action::Freeze | Action::BreakConnections => true,
         Action::Upgrade | Action::Downgrade | Action::Terminate => true,
+        Action::CpuSlow { .. } | Action::ThrottleClients { .. } | Action::FewDescriptors { .. } => {
+            true
+        }
         // A process that has found damage waits for the disk before it exits.
-        Action::DiskStall | Action::DiskSlow { .. } => true,
+        Action::DiskStall
+        | Action::DiskSlow { .. }
+        | Action::ThrottleDisk { .. }
+        | Action::ReadSlow { .. } => true,
         action => kills(action),
     };
     faults_since(world, since).iter().any(|it| it.nodes.contains(&node) && silences(it.action))

@@ -1,7 +1,8 @@
 //! Verifies that a running process goes on sending heartbeats, whatever its disk does. They come
 //! from the tick, which also answers the clients whose time is up.
 //!
-//! It does not check a process that has not finished booting, or was paused.
+//! It does not check a process that has not finished booting, was paused, or was short of processor
+//! time.
 
 use super::availability::PROPERTY;
 use super::excuses::has_fired;
@@ -35,8 +36,10 @@ impl Silence {
         let last = self.last_heartbeat[node.index()].replace(now);
         let Some(since) = last.filter(|&last| now > last + self.gap_max) else { return Ok(()) };
         let stopped_it = |fired: &FiredFault<'_>| {
-            matches!(fired.action, Action::Pause | Action::Suspend | Action::Freeze)
-                && fired.nodes.contains(&node)
+            matches!(
+                fired.action,
+                Action::Pause | Action::Suspend | Action::Freeze | Action::CpuSlow { .. }
+            ) && fired.nodes.contains(&node)
                 && fired.until + self.gap_max >= since
         };
         if world.fired_faults().iter().any(stopped_it) || has_fired(world, "heartbeat.skip", since)

@@ -155,9 +155,7 @@ fn only_victim(view: &View<'_>, faults: &[FiredFault<'_>]) -> Option<(NodeId, Sp
         | Action::Suspend
         | Action::Freeze => true,
         Action::DiskStall | Action::JobStall | Action::Partition { from: None, .. } => true,
-        Action::Reorder { pick, .. } => {
-            matches!(pick, Pick { per_million: Chance::CERTAIN, to: None, kind: None })
-        }
+        Action::Reorder { pick, .. } => *pick == Pick::ALL,
         _ => false,
     };
     let chain = view.chains.at(began).filter(|chain| chain.members.len() == NODES)?;

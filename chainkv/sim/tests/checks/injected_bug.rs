@@ -174,6 +174,14 @@ struct InterceptingHost<'a, S> {
     bug: &'a mut S,
 }
 
+impl<S: InjectedBug> InterceptingHost<'_, S> {
+    /// What the bug sends when the node sends this message.
+    fn in_place_of(&mut self, bytes: &[u8]) -> Vec<Vec<u8>> {
+        let message = self.bug.send(Message::decode(bytes).unwrap());
+        message.map_or(Vec::new(), |it| vec![encoded_like(bytes, &it); self.bug.copies(&it)])
+    }
+}
+
 impl<S: InjectedBug> Host for InterceptingHost<'_, S> {
     fn now(&mut self) -> Instant {
         Instant(self.host.now().0 * self.bug.clock_percents().0 / 100)
@@ -192,10 +200,11 @@ impl<S: InjectedBug> Host for InterceptingHost<'_, S> {
     }
 
     fn send(&mut self, to: NodeId, bytes: &[u8]) {
-        if let Some(message) = self.bug.send(Message::decode(bytes).unwrap()) {
-            (0..self.bug.copies(&message))
-                .for_each(|_| self.host.send(to, &encoded_like(bytes, &message)));
-        }
+        self.in_place_of(bytes).iter().for_each(|bytes| self.host.send(to, bytes));
+    }
+
+    fn send_expedited(&mut self, to: NodeId, bytes: &[u8]) {
+        self.in_place_of(bytes).iter().for_each(|bytes| self.host.send_expedited(to, bytes));
     }
 
     fn write(&mut self, conn: ConnId, bytes: &[u8]) {
@@ -241,6 +250,54 @@ impl<S: InjectedBug> Host for InterceptingHost<'_, S> {
 
     fn exit(&mut self, reason: fmt::Arguments<'_>) {
         self.host.exit(reason);
+    }
+
+    fn backlog(&mut self, to: NodeId) -> usize {
+        self.host.backlog(to)
+    }
+
+    fn connect(&mut self, to: NodeId) -> Option<ConnId> {
+        self.host.connect(to)
+    }
+
+    fn peer(&mut self, conn: ConnId) -> Option<NodeId> {
+        self.host.peer(conn)
+    }
+
+    fn unsent(&mut self, conn: ConnId) -> usize {
+        self.host.unsent(conn)
+    }
+
+    fn watch_unsent(&mut self, conn: ConnId, bytes: usize) {
+        self.host.watch_unsent(conn, bytes);
+    }
+
+    fn raise_unsent_max(&mut self, bytes: usize) {
+        self.host.raise_unsent_max(bytes);
+    }
+
+    fn is_short_of_unsent_room(&mut self) -> bool {
+        self.host.is_short_of_unsent_room()
+    }
+
+    fn set_answering(&mut self, conn: ConnId, answering: bool) {
+        self.host.set_answering(conn, answering);
+    }
+
+    fn set_accepting(&mut self, accepting: bool) {
+        self.host.set_accepting(accepting);
+    }
+
+    fn is_silent(&mut self, conn: ConnId) -> bool {
+        self.host.is_silent(conn)
+    }
+
+    fn is_delivering(&mut self) -> bool {
+        self.host.is_delivering()
+    }
+
+    fn machine(&mut self) -> Option<&mut dyn reprise::Machine> {
+        self.host.machine()
     }
 }
 

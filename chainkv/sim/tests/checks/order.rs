@@ -10,7 +10,7 @@ fn play_late_requests(mix: &str) {
         "workload = {{ mix = {mix}, clients = 20, keys = 2, rate = 60 }}
         settings = {{ request_timeout_ms = 500, retry_ms = 2000, lanes = 4 }}"
     );
-    let pick = Pick { per_million: Chance(300_000), to: None, kind: Some("submit".into()) };
+    let pick = Pick { per_million: Chance(300_000), kind: Some("submit".into()), ..Pick::ALL };
     let late = Action::Reorder { pick, by: Span::millis(1_500) };
     let story = Story::new().wait("5s").inject(Target::All, late).wait("20s");
     let story = story.reaches("client.held_after_unknown").reaches("gateway.sends_empty_request");

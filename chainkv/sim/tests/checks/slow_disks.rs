@@ -1,7 +1,7 @@
 //! What clients see when disks or links are slow, on one node or on all.
 
 use reprise::Span;
-use reprise::plan::{Chance, Pick};
+use reprise::plan::Pick;
 use reprise::test::{Action, Outcome, Simulation, Story, Target};
 
 /// The store as it is shipped, on machines that are otherwise quick.
@@ -79,7 +79,7 @@ fn a_member_whose_disk_gets_slower_step_by_step_is_dropped_all_the_same() {
 /// Its own clients still wait for the link, so throughput is not checked.
 #[test]
 fn a_member_with_a_slow_link_is_dropped_and_stays_out_until_that_recovers() {
-    let pick = Pick { per_million: Chance::CERTAIN, to: None, kind: None };
+    let pick = Pick::ALL;
     let slow = Action::Reorder { pick, by: Span::millis(400) };
     for role in ["head", "middle", "tail"] {
         let story = Story::new().wait("3s").inject(role, slow.clone()).wait("30s");

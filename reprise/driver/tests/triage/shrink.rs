@@ -1,6 +1,6 @@
 use crate::toy::{Bug, Toy, fault, loss, plan, wipe_then_crash};
 use reprise_driver::triage::{TriageError, shrink};
-use reprise_plan::{Action, Chance, FailureKind, Pick, Plan, Span};
+use reprise_plan::{Action, FailureKind, Pick, Plan, Span};
 use std::sync::atomic::Ordering;
 
 fn kinds(plan: &Plan) -> Vec<&str> {
@@ -92,7 +92,7 @@ fn corruption_that_is_noticed_minutes_later_is_noticed_soon_after_it_in_the_shru
 #[test]
 fn a_storm_is_shrunk_without_being_waited_out_and_still_breaks_the_real_limit() {
     let toy = Toy::with(&[Bug::Storm]);
-    let everything = Pick { per_million: Chance::CERTAIN, to: None, kind: None };
+    let everything = Pick::ALL;
     let shrunk = shrink(&toy, &plan(6, [fault(300, 1, Action::Duplicate(everything))])).unwrap();
     assert!(toy.storms.load(Ordering::SeqCst) <= 2);
     assert_eq!((kinds(&shrunk.plan), shrunk.minimal), (vec!["duplicate"], true));

@@ -332,7 +332,7 @@ pub fn fault(at_secs: u64, node: u8, action: Action) -> Fault {
 }
 
 pub fn loss(per_million: u32) -> Action {
-    Action::Loss(Pick { per_million: Chance(per_million), to: None, kind: None })
+    Action::Loss(Pick { per_million: Chance(per_million), ..Pick::ALL })
 }
 
 /// Ten minutes of load and thirty everyday faults, and then the `extra` ones.

@@ -6,7 +6,9 @@ use crate::os::log::Log;
 use crate::os::peers::{Outbound, PeerStream};
 use crate::os::socket::{Listener, Source, Stream};
 use crate::os::{Setup, Tls, clock};
-use crate::{ConnId, Event, Instant, NodeId, Span};
+use crate::{
+    ConnId, Event, HALF_CLOSE_WITHIN, Instant, NodeId, Span, UNREAD_TIMEOUT, UNSENT_BYTES_MAX,
+};
 use bytes::BytesMut;
 use mio::{Interest, Registry};
 use socket2::{SockRef, TcpKeepalive};
@@ -16,19 +18,12 @@ use std::time::Duration;
 /// A peer's stream with this much unsent output is not read from. For a client the node decides,
 /// because some send a whole pipeline before they read any of it.
 const PAUSE_BYTES: usize = 16 << 20;
-/// Beyond this much unsent output in all, the client with the most is cut off. The node may raise it.
-const TOTAL_BYTES: usize = 128 << 20;
-/// A client that takes none of its output for this long is cut off.
-const STALL: Span = Span::secs(30);
 /// The kernel reports room only once a third of its buffer is free, which may be a megabyte. Until
 /// then a slow reader would look like one that is stuck, so waiting output is also tried this often.
 const RETRY_GAP: Span = Span::millis(100);
 /// How long the input of a closed connection is drained. Closing a socket that has unread input
 /// resets it, and the client could lose the last reply.
 const LINGER: Span = Span::secs(2);
-/// A half-close looks like a close. A client whose input ends this soon after it has sent something
-/// may be waiting for replies. One that ends later has given up, and its commands had better not run.
-const HALF_CLOSE_WITHIN: Span = Span::millis(250);
 /// Beyond this many connections that are being drained, each newcomer displaces one.
 const LINGERING_MAX: usize = 4096;
 /// The silence after which the kernel checks that a client's machine is still there.
@@ -123,7 +118,7 @@ impl Clients {
             lingering: BTreeSet::new(),
             retried_at: clock::now(),
             output_bytes: 0,
-            output_bytes_max: TOTAL_BYTES,
+            output_bytes_max: UNSENT_BYTES_MAX,
         }
     }
 
@@ -388,7 +383,7 @@ impl Clients {
             false if client.peer.is_some() && !client.closed && !client.stream.is_handshaking() => {
                 false
             }
-            false => now.since(client.progress_at) > STALL,
+            false => now.since(client.progress_at) > UNREAD_TIMEOUT,
         };
         let open = self.open.iter().filter(|(_, client)| overdue(client));
         for conn in open.map(|(&conn, _)| conn).collect::<Vec<_>>() {

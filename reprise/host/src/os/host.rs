@@ -169,6 +169,14 @@ impl Host for RealHost {
         Log::flush();
         std::process::exit(EXIT_TO_RESTART);
     }
+
+    fn spawn_io(&mut self, job: Job) {
+        self.spawn(job);
+    }
+
+    fn machine(&mut self) -> Option<&mut dyn crate::Machine> {
+        None
+    }
 }
 
 impl Instruments for RealHost {

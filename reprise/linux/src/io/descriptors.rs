@@ -73,6 +73,20 @@ impl Kernel {
 }
 
 impl Running<'_> {
+    /// Linux takes a descriptor's number first, so a call that gets none has no other effect.
+    #[inline]
+    pub fn reserve_descriptor(&mut self, call: syscalls::x86_64::Sysno) -> Result<()> {
+        use syscalls::x86_64::Sysno::*;
+        let lowest = match call {
+            open | openat | creat | socket | accept | accept4 | dup | epoll_create
+            | epoll_create1 | eventfd | eventfd2 | timerfd_create | memfd_create => 0,
+            pipe | pipe2 | socketpair => self.process().descriptors.first_free(0) + 1,
+            _ => return Ok(()),
+        };
+        let number = self.process().descriptors.first_free(lowest);
+        if self.machine().allows_descriptor(number) { Ok(()) } else { Err(EMFILE) }
+    }
+
     pub fn close(&mut self, descriptor: i32) -> Answer {
         let object =
             self.process_mut().descriptors.remove(descriptor as usize).ok_or(EBADF)?.object;

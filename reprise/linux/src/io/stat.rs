@@ -170,7 +170,8 @@ impl Kernel {
         const EXT4: u64 = 0xef53;
         self.status_unless_null(directory, pointer)?;
         let (blocks, inodes) = (DISK_BYTES / BLOCK_BYTES, 1 << 24);
-        let free = blocks / 8 * 7;
+        let free =
+            (self.io.tree.free_bytes().unwrap_or(u64::MAX) / BLOCK_BYTES).min(blocks / 8 * 7);
         self.memory().write(
             out,
             [

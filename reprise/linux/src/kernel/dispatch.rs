@@ -174,6 +174,7 @@ impl Running<'_> {
         let [i, j, k, l] = [a, b, c, d].map(|it| it as i32);
         let (one, many) = (Buffers::One(b, c), Buffers::Many(b, c));
         super::arguments::check(call, arguments)?;
+        self.reserve_descriptor(call)?;
         match call {
             // Descriptors.
             read => self.read(i, one, Transfer::default()),

@@ -393,7 +393,12 @@ impl Exits {
             || world.fired_faults().iter().any(|fired| {
                 matches!(
                     fired.action,
-                    Action::SyncFailure | Action::ReadError | Action::WriteError | Action::DiskFull
+                    Action::SyncFailure
+                        | Action::ReadError
+                        | Action::WriteError
+                        | Action::DiskFull
+                        | Action::DiskNearlyFull { .. }
+                        | Action::FewDescriptors { .. }
                 ) && fired.nodes.contains(&node)
                     && fired.last_effect.is_some_and(|at| at >= booted_at)
             })

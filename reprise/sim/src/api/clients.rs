@@ -88,6 +88,16 @@ pub trait Clients: Inspector {
     /// Sends bytes. Ignored if the connection is gone.
     fn write(&mut self, conn: ConnId, bytes: &[u8]);
 
+    /// How many written bytes wait because the node does not read them. A client that blocks in its
+    /// writes does nothing else until this is zero.
+    fn unsent(&mut self, conn: ConnId) -> usize;
+
+    /// Stops or resumes the flow of [`ClientEvent::Received`]. Meanwhile the node's output backs up.
+    fn set_reading(&mut self, conn: ConnId, reading: bool);
+
+    /// Sends no more, but goes on receiving: a half-close.
+    fn shut_down(&mut self, conn: ConnId);
+
     /// Closes a connection. Bytes already written may still arrive; no more events do.
     fn close(&mut self, conn: ConnId);
 

@@ -1,6 +1,6 @@
 //! How the machines are set up, for a system whose nodes use sockets and nested directories.
 
-use reprise_host::{Site, Span};
+use reprise_host::Site;
 use std::collections::BTreeMap;
 
 /// A system's answer to [`System::machines`](crate::System::machines). The default suits ordinary
@@ -20,8 +20,6 @@ pub struct Machines {
     /// When faults stop, restart every node on the latest version that any has, as an operator
     /// would. Otherwise the system must recover with its versions mixed.
     pub finish_upgrades: bool,
-    /// Faults that are due this soon after the start are left out, so that a system can be set up.
-    pub warm_up: Span,
     /// Whether the monotonic clock is the machine's, and so starts afresh only after a power loss.
     /// Otherwise each process has its own. Such a node's timers also fire early after a suspension
     /// or a step forwards, since it may be waiting on another clock.

@@ -9,6 +9,7 @@ use super::inode::InodeKind;
 use super::page_cache::PageCache;
 use super::{FileSystem, StrayWrite};
 use crate::annotate::Annotator;
+use crate::limits::Limit;
 use crate::luck::{Draws, Latency, mix};
 use reprise_host::DiskError;
 use reprise_plan::Effect;
@@ -45,13 +46,13 @@ pub(crate) struct DeviceFaults {
     pub page_cache: PageCache,
     /// The fault, and when it ends.
     pub stall: Option<(usize, u64)>,
-    pub slowdowns: Vec<Slowdown>,
+    pub limits: super::limits::DriveLimits,
     pub stalls_block_writes: bool,
     /// Whether a sync in the directory tree makes the synced file's own path durable too.
     pub sync_keeps_name: bool,
     /// The most that its files may hold, if there is a limit.
     pub capacity: Option<u64>,
-    pub full: Option<Full>,
+    pub full: Option<Limit>,
     pub failing_sync: Option<usize>,
     pub failing_read: Option<usize>,
     pub failing_write: Option<usize>,
@@ -60,20 +61,6 @@ pub(crate) struct DeviceFaults {
     pub misdirecting: Option<usize>,
     /// Whether a watcher wants [`Report::points`].
     pub reports_points: bool,
-}
-
-#[derive(Clone, Copy)]
-pub(crate) struct Slowdown {
-    fault: usize,
-    until: u64,
-    by: u64,
-}
-
-#[derive(Clone, Copy)]
-pub(crate) struct Full {
-    fault: usize,
-    until: u64,
-    capacity: usize,
 }
 
 #[derive(Default)]
@@ -203,18 +190,6 @@ impl Drive {
         self.device_faults.stall.filter(|&(_, until)| now < until)
     }
 
-    pub fn slow_down(&mut self, fault: usize, until: u64, by: u64) {
-        self.device_faults.slowdowns.push(Slowdown { fault, until, by });
-    }
-
-    /// How much longer than usual a sync takes that begins now, and which fault is to blame. The
-    /// worst slowdown alone counts, and holds nothing up beyond its own end.
-    #[inline]
-    pub fn sync_slowdown(&self, now: u64) -> Option<(u64, usize)> {
-        let in_force = self.device_faults.slowdowns.iter().filter(|it| now < it.until);
-        in_force.map(|it| (it.by.min(it.until - now), it.fault)).max()
-    }
-
     /// On some disks a stall blocks even a change that only goes to the cache, as when a file
     /// system is frozen or its journal is full. Waits for such a stall to end, and returns the time
     /// afterwards.
@@ -232,7 +207,7 @@ impl Drive {
         }
         let DeviceFaults { luck, latency, draws, .. } = &mut self.device_faults;
         let mut takes = latency.draw(draws.next(*luck, now));
-        if let Some((longer, fault)) = self.sync_slowdown(now) {
+        if let Some((longer, fault)) = self.device_faults.limits.begin_sync(now) {
             takes += longer;
             self.report.effects.push((fault, "a sync was slow"));
         }
@@ -242,11 +217,22 @@ impl Drive {
     /// Waits for any of these bytes that are not in memory, and returns the time afterwards.
     #[inline]
     pub(super) fn fetch(&mut self, ino: Ino, bytes: Range<u64>, now: u64) -> u64 {
-        if self.is_cut() || self.device_faults.page_cache.touch(ino, bytes) {
+        if self.is_cut() {
             return now;
         }
-        let DeviceFaults { luck, read_latency, read_draws, .. } = &mut self.device_faults;
-        let takes = read_latency.draw(read_draws.next(mix(*luck, 1), now));
+        let DeviceFaults { luck, read_latency, read_draws, page_cache, limits, .. } =
+            &mut self.device_faults;
+        let missing =
+            if page_cache.touch(ino, bytes.clone()) { 0 } else { bytes.end - bytes.start };
+        let mut takes =
+            if missing > 0 { read_latency.draw(read_draws.next(mix(*luck, 1), now)) } else { 0 };
+        if let Some((longer, fault)) = limits.begin_read(missing as usize, now) {
+            takes += longer;
+            self.report.effects.push((fault, "a read was slow"));
+        }
+        if takes == 0 {
+            return now;
+        }
         self.wait(now, takes, "a read stalled")
     }
 
@@ -310,7 +296,8 @@ impl Drive {
     /// Makes the disk full: files can grow only into space that the system frees from now on.
     pub fn fill(&mut self, fault: usize, until: u64) {
         let until = self.device_faults.full.map_or(until, |full| full.until.max(until));
-        self.device_faults.full = Some(Full { fault, until, capacity: self.files.bytes_used() });
+        self.device_faults.full =
+            Some(Limit { fault, until, amount: self.files.bytes_used() as u64 });
     }
 
     /// Refuses if the disk cannot take `growth` more bytes.
@@ -319,9 +306,10 @@ impl Drive {
         if self.device_faults.capacity.is_some_and(overflows) && !self.is_cut() {
             return Err(DiskError::Full);
         }
+        self.keep_within_room(growth, now)?;
         match self.device_faults.full {
             Some(full) if growth > 0 && now < full.until && !self.is_cut() => {
-                if growth <= full.capacity.saturating_sub(self.files.bytes_used()) as u64 {
+                if growth <= full.amount.saturating_sub(self.files.bytes_used() as u64) {
                     return Ok(());
                 }
                 self.report.effects.push((full.fault, "the disk was full"));
@@ -359,7 +347,7 @@ impl Drive {
             self.view().inode(ino).write(offset as usize, &bytes[..fits]);
             return room;
         }
-        self.put(ino, offset, bytes, false);
+        self.put(ino, offset, bytes, false, now);
         Ok(())
     }
 
@@ -380,7 +368,7 @@ impl Drive {
                 Err(_) => {}
             }
         }
-        self.put(ino, offset, &bytes[..count], false);
+        self.put(ino, offset, &bytes[..count], false, now);
         Ok(count)
     }
 
@@ -390,7 +378,7 @@ impl Drive {
     }
 
     /// Makes a write for which there is room.
-    pub(super) fn put(&mut self, ino: Ino, offset: u64, bytes: &[u8], is_mapped: bool) {
+    pub(super) fn put(&mut self, ino: Ino, offset: u64, bytes: &[u8], is_mapped: bool, now: u64) {
         let offset = offset as usize;
         if !self.is_cut()
             && let Some(fault) = self.device_faults.misdirecting.take()
@@ -400,6 +388,7 @@ impl Drive {
                 Some((fault, StrayWrite { ino, offset, old, new: bytes.into() }));
         }
         if !self.is_cut() {
+            self.device_faults.limits.wrote(bytes.len(), now);
             self.device_faults.page_cache.touch(ino, offset as u64..(offset + bytes.len()) as u64);
         }
         self.view().inode(ino).put(offset, bytes, is_mapped);

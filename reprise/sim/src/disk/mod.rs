@@ -14,6 +14,7 @@ mod errors;
 mod filesystem;
 mod image;
 mod inode;
+mod limits;
 mod mount;
 mod names;
 mod page_cache;

@@ -207,6 +207,7 @@ impl Disk for Directory {
             || format!("create {name}"),
             |drive, content| {
                 content.add(hash_bytes(name.as_bytes()));
+                drive.take_descriptor(self.0.now())?;
                 drive.make_room(1, self.0.now())?;
                 let ino = drive.view().create(name);
                 Ok(self.0.handle(drive, ino, name))
@@ -220,6 +221,7 @@ impl Disk for Directory {
             || format!("open {name}"),
             |drive, content| {
                 content.add(hash_bytes(name.as_bytes()));
+                drive.take_descriptor(self.0.now())?;
                 let ino = drive.view().find(name)?;
                 Ok(self.0.handle(drive, ino, name))
             },
@@ -274,6 +276,11 @@ impl Disk for Directory {
                 Ok(())
             },
         )
+    }
+
+    /// Asking is not a point at which faults fall.
+    fn free_bytes(&self) -> Option<u64> {
+        self.0.inspect().free_bytes(self.0.now())
     }
 }
 
@@ -367,7 +374,7 @@ impl File for Handle {
             content.add(self.key ^ offset);
             content.add(hash_bytes(bytes));
             drive.note_bytes(bytes);
-            drive.put(self.ino, offset, bytes, true);
+            drive.put(self.ino, offset, bytes, true, self.mount.now());
             Ok::<(), std::convert::Infallible>(())
         };
         let mount = &*self.mount;

@@ -59,6 +59,10 @@ impl FileTree for TreeMount {
         files.resolve(path).ok().map(|ino| files.metadata(ino))
     }
 
+    fn free_bytes(&self) -> Option<u64> {
+        self.0.inspect().free_bytes(self.0.now())
+    }
+
     fn change_attributes(&self, inode: u64, change: &dyn Fn(&mut Attributes)) {
         change(self.0.inspect().view().attributes(inode));
     }

@@ -3,7 +3,7 @@
 use super::Expansion;
 use crate::Rng;
 use crate::profile::{FaultRule, Range};
-use reprise_plan::{Action, Chance, CrashPoint, FaultKind, NodeId, Pick, Span, Target};
+use reprise_plan::{Action, Chance, CrashPoint, FaultKind, NodeId, Pick, Span, Target, Throttle};
 
 impl Expansion<'_> {
     /// A fault of this kind that concerns `victim`, and perhaps other nodes too.
@@ -53,6 +53,26 @@ impl Expansion<'_> {
             FaultKind::BreakConnections => (20, Action::BreakConnections),
             FaultKind::DiskStall => (5, Action::DiskStall),
             FaultKind::DiskSlow => (35, slow_disk(rule, rng)),
+            FaultKind::Throttle => return self.throttle(rule, victim, rng),
+            FaultKind::ThrottleClients => {
+                let per_million = Chance(rule.per_million.often_high(30, rng));
+                (40, Action::ThrottleClients { bytes_per_second: rate(rule, rng), per_million })
+            }
+            FaultKind::ThrottleDisk => {
+                (25, Action::ThrottleDisk { bytes_per_second: rate(rule, rng) })
+            }
+            FaultKind::ReadSlow => {
+                (15, Action::ReadSlow { by: super::rounded(rule.by.log_uniform(rng)) })
+            }
+            FaultKind::CpuSlow => {
+                (10, Action::CpuSlow { by: super::rounded(rule.by.log_uniform(rng)) })
+            }
+            FaultKind::FewDescriptors => {
+                (15, Action::FewDescriptors { spare: rule.spare.log_uniform(rng) })
+            }
+            FaultKind::DiskNearlyFull => {
+                (25, Action::DiskNearlyFull { room_percent: rule.room_percent.log_uniform(rng) })
+            }
             FaultKind::JobStall => (15, Action::JobStall),
             FaultKind::SyncFailure => (5, Action::SyncFailure),
             FaultKind::ReadError => (5, Action::ReadError),
@@ -146,7 +166,28 @@ impl Expansion<'_> {
             6 => (victim, Some(self.one_node(rng))),
             _ => (Target::All, None),
         };
-        (from, action(Pick { per_million: Chance(chance), to, kind }))
+        let mut pick = Pick { per_million: Chance(chance), to, kind, longer_than: None };
+        // A generator of its own, so that a profile's lengths change nothing else in its seeds.
+        let rng = &mut Rng::new(rng.clone().next_u64());
+        if pick.kind.is_none() && rule.longer_than.high > 0 && rng.percent(35) {
+            pick.longer_than = Some(rule.longer_than.log_uniform(rng));
+            pick.per_million = Chance(rule.per_million.often_high(70, rng));
+        }
+        (from, action(pick))
+    }
+
+    /// One narrow machine, one narrow link, a machine that is narrow one way, or a thin network.
+    fn throttle(&self, rule: &FaultRule, victim: Target, rng: &mut Rng) -> (Target, Action) {
+        let (from, to, whole_machine) = match rng.below(10) {
+            0..=3 => (victim, None, true),
+            4 => (victim, Some(self.one_node(rng)), false),
+            5 => (victim, None, false),
+            6 => (Target::All, Some(victim), false),
+            _ => (Target::All, None, rng.percent(30)),
+        };
+        let queue_bytes = rng.percent(25).then(|| rng.log_uniform(4 << 10, 1 << 20) as u32);
+        let bytes_per_second = rate(rule, rng);
+        (from, Action::Throttle(Throttle { bytes_per_second, to, whole_machine, queue_bytes }))
     }
 }
 
@@ -154,6 +195,10 @@ impl Expansion<'_> {
 pub(crate) fn later_call(rng: &mut Rng) -> CrashPoint {
     let most = if rng.percent(75) { 8 } else { 2_000 };
     CrashPoint::after_calls(rng.log_uniform(0, most) as u32)
+}
+
+fn rate(rule: &FaultRule, rng: &mut Rng) -> u64 {
+    rule.bytes_per_second.expect("the defaults give every throttle a range").log_uniform(rng)
 }
 
 pub(super) fn slow_disk(rule: &FaultRule, rng: &mut Rng) -> Action {

@@ -2,7 +2,7 @@
 
 use super::{Expansion, rounded};
 use crate::profile::Range;
-use reprise_plan::{Action, Burst, Fault, Span, Workload};
+use reprise_plan::{Action, Burst, Fault, FaultKind, Span, Workload};
 use std::collections::BTreeMap;
 
 fn ends_process(fault: &Fault) -> bool {
@@ -14,6 +14,15 @@ fn ends_process(fault: &Fault) -> bool {
             | Action::PowerLoss
             | Action::Wipe
             | Action::Rollback { .. }
+    )
+}
+
+/// Whether it limits something that an idle system hardly uses.
+pub(super) fn needs_load(action: &Action) -> bool {
+    use FaultKind::*;
+    matches!(
+        action.kind(),
+        Throttle | ThrottleClients | ThrottleDisk | ReadSlow | CpuSlow | DiskNearlyFull
     )
 }
 
@@ -79,11 +88,14 @@ impl Expansion<'_> {
         let (rules, mut rng) = (&self.rules.bursts, self.rng("bursts", ""));
         let mut marks: Vec<&Fault> = faults.iter().filter(|fault| fault.on.is_none()).collect();
         rng.shuffle(&mut marks);
-        marks.sort_by_key(|fault| ends_process(fault));
+        marks.sort_by_key(|fault| ends_process(fault) || needs_load(&fault.action));
         let duration = self.rules.duration.as_micros();
         let place = |_| {
             let lasts = rules.lasts.log_uniform(&mut rng);
             let at = match marks.pop_if(|_| rng.percent(rules.aimed_percent)) {
+                Some(fault) if needs_load(&fault.action) => {
+                    fault.at + rounded(fault.lasts * rng.below(50) / 100)
+                }
                 Some(fault) => fault.at.saturating_sub(lasts * rng.between(10, 100) / 100),
                 None => rounded(Span::micros(rng.between(duration / 100, duration))),
             };

@@ -3,8 +3,8 @@
 use super::{FaultRule, Range, Rules};
 use crate::expand::reaction_time;
 use crate::validate::{
-    MAX_ARRIVALS, MAX_CLIENTS, MAX_DRIFT, MAX_KEY_SKEW, MAX_KEYS, MAX_RATE, MAX_SPAN,
-    MAX_VALUE_BYTES, named, one_of, reporting, setting, site, within,
+    MAX_ARRIVALS, MAX_BANDWIDTH, MAX_CLIENTS, MAX_DRIFT, MAX_KEY_SKEW, MAX_KEYS, MAX_RATE,
+    MAX_SPAN, MAX_VALUE_BYTES, named, one_of, reporting, setting, site, within,
 };
 use reprise_plan::{Catalog, Chance, FaultKind, PlanError, Span};
 use std::fmt::Display;
@@ -147,6 +147,9 @@ fn fault(kind: FaultKind, rule: &FaultRule, duration: Span) -> Checked {
     rule.every.check(format_args!("faults.{kind}.every"), shortest, MAX_SPAN)?;
     span(format_args!("faults.{kind}.lasts"), rule.lasts)?;
     span(format_args!("faults.{kind}.by"), rule.by)?;
+    if let Some(range) = rule.bytes_per_second {
+        range.check(format_args!("faults.{kind}.bytes_per_second"), 1, MAX_BANDWIDTH)?;
+    }
     let most = if kind == FaultKind::ClockDrift { MAX_DRIFT as u32 } else { Chance::CERTAIN.0 };
     rule.per_million.check(format_args!("faults.{kind}.per_million"), 0, most)
 }

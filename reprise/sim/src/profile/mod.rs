@@ -221,7 +221,7 @@ impl BuggifyRules {
     }
 }
 
-/// A kind has only those of the last three fields that `defaults.toml` gives it.
+/// A kind has only those of the optional fields that `defaults.toml` gives it.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct FaultRule {
@@ -233,6 +233,13 @@ pub(crate) struct FaultRule {
     pub per_million: Range<u32>,
     #[serde(default)]
     pub by: Range<Span>,
+    pub bytes_per_second: Option<Range<u64>>,
+    #[serde(default)]
+    pub longer_than: Range<u32>,
+    #[serde(default)]
+    pub spare: Range<u32>,
+    #[serde(default)]
+    pub room_percent: Range<u32>,
 }
 
 impl FaultRule {
@@ -240,15 +247,29 @@ impl FaultRule {
     pub fn conform(&self, action: &mut Action) {
         if let Some(pick) = action.pick_mut() {
             pick.per_million.0 = self.per_million.clamp(pick.per_million.0);
+            let length = pick.longer_than.filter(|_| self.longer_than.high > 0);
+            pick.longer_than = length.map(|bytes| self.longer_than.clamp(bytes));
         }
-        if let Action::Preempt { per_million } | Action::ThreadStall { per_million, .. } = action {
+        if let Some((rate, range)) = action.rate_mut().zip(self.bytes_per_second) {
+            *rate = range.clamp(*rate);
+        }
+        if let Action::Preempt { per_million }
+        | Action::ThreadStall { per_million, .. }
+        | Action::ThrottleClients { per_million, .. } = action
+        {
             per_million.0 = self.per_million.clamp(per_million.0);
         }
         match action {
             Action::Reorder { by, .. }
             | Action::Rollback { by }
             | Action::DiskSlow { by }
+            | Action::ReadSlow { by }
+            | Action::CpuSlow { by }
             | Action::ThreadStall { by, .. } => *by = self.by.clamp(*by),
+            Action::FewDescriptors { spare } => *spare = self.spare.clamp(*spare),
+            Action::DiskNearlyFull { room_percent } => {
+                *room_percent = self.room_percent.clamp(*room_percent);
+            }
             Action::ClockOffset { micros } | Action::ClockBreak { micros } => {
                 let size = self.by.clamp(Span::micros(micros.unsigned_abs())).as_micros() as i64;
                 *micros = if *micros < 0 { -size } else { size };

@@ -108,6 +108,15 @@ impl Simulation<'_, '_> {
 
     #[inline]
     fn deliver_to_process(&mut self, node: NodeId, input: Input, queued: &mut QueuedEvent) {
+        let events = self.world.recorder.events;
+        self.handle_input(node, input, queued);
+        if self.world.recorder.events > events {
+            self.world.charge_for_event(node, queued.bytes.len());
+        }
+    }
+
+    #[inline]
+    fn handle_input(&mut self, node: NodeId, input: Input, queued: &mut QueuedEvent) {
         let (actor, cause) = (Actor::Node(node), Some(queued.cause));
         match input {
             Input::Message { from, kind, .. } => {
@@ -151,7 +160,8 @@ impl Simulation<'_, '_> {
                     Flow::Bytes | Flow::Backlog => {
                         self.handle(node, || Event::Received { conn, bytes })
                     }
-                    Flow::Close | Flow::Room => self.handle(node, || Event::Closed(conn)),
+                    Flow::Room => self.tell_drained(node, conn),
+                    Flow::Close => self.handle(node, || Event::Closed(conn)),
                 }
             }
             Input::Socket { socket, flow } => self.tell_process(node, socket, flow, queued),

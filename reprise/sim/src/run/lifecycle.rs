@@ -229,6 +229,7 @@ impl Simulation<'_, '_> {
         self.world.machine(node).discard_process(now);
         self.world.cancel_countdowns(node);
         self.world.orphan_connections(node);
+        self.world.forget_backlogs(node);
         self.processes.kill(node);
     }
 

@@ -170,7 +170,7 @@ impl Simulation<'_, '_> {
                 Due::SocketChanged(socket) => self.tell_owner(socket, Flow::Close, &mut queued),
                 Due::Arrival { source } => self.arrive(source),
                 Due::Downstream { client, conn, flow } => {
-                    self.deliver_to_client(client, conn, flow, &queued)
+                    self.deliver_to_client(client, conn, flow, &mut queued)
                 }
                 Due::ClientTimer(token) => {
                     self.begin(
@@ -205,7 +205,7 @@ impl Simulation<'_, '_> {
         match queued.due {
             Due::Luck(luck) => self.world.set_luck(luck),
             Due::Departure(from, outgoing) => {
-                if matches!(outgoing, Outgoing::Message(to) if self.world.link_is_faulty(from, to))
+                if matches!(outgoing, Outgoing::Message { to, .. } if self.world.link_is_faulty(from, to))
                 {
                     self.begin(
                         Actor::World,
@@ -245,6 +245,7 @@ impl Simulation<'_, '_> {
             }
             Due::Directed(step) => self.arrive_directed(step, queued.cause),
             Due::Boot(node) => self.boot(node, queued.cause),
+            Due::Output { conn, .. } => self.move_output(conn, queued.cause),
             Due::Keepalive(socket) => self.world.probe(socket),
             Due::Wake(node) => self.wake(node),
             _ => {}
@@ -321,8 +322,8 @@ impl Simulation<'_, '_> {
         self.schedule_arrival(source);
     }
 
-    fn deliver_to_client(&mut self, client: u32, conn: u32, flow: Flow, queued: &QueuedEvent) {
-        let Some(node) = self.world.reaches_client(conn, flow) else { return };
+    fn deliver_to_client(&mut self, client: u32, conn: u32, flow: Flow, queued: &mut QueuedEvent) {
+        let Some((node, flow)) = self.world.reaches_client(conn, flow, queued) else { return };
         let (conn, bytes) = (ConnId(conn.into()), &*queued.bytes);
         self.begin(
             Actor::Client(client),

@@ -4,7 +4,7 @@ use super::Simulation;
 use crate::ClientEvent;
 use crate::digest::hash_bytes;
 use crate::world::{Context, Delivery, Due, Flow, Input, QueuedEvent, Task, conn_of};
-use reprise_host::{Event, NodeId, SocketId};
+use reprise_host::{ConnId, Event, NodeId, SocketId};
 use reprise_plan::{Actor, EventKind};
 
 impl Simulation<'_, '_> {
@@ -64,11 +64,29 @@ impl Simulation<'_, '_> {
         } else if let Some(flow) = self.world.next_socket_event(socket, &mut queued.bytes) {
             self.begin_socket_event(Actor::Node(node), socket, flow, queued);
             let (conn, bytes) = (conn_of(socket), &*queued.bytes);
+            if flow == Flow::Room {
+                return self.tell_drained(node, conn);
+            }
             self.handle(node, || match flow {
                 Flow::Open => Event::Opened(conn),
                 Flow::Close => Event::Closed(conn),
                 _ => Event::Received { conn, bytes },
             });
+        }
+    }
+
+    pub(super) fn tell_drained(&mut self, node: NodeId, conn: ConnId) {
+        let mut host = Context::enter(&mut self.world, self.checks, node, Task::Handler);
+        self.processes.running(node).drained(&mut host, conn);
+        host.leave();
+        self.watch_roles(node, false);
+        self.trace_state(node);
+    }
+
+    pub(super) fn move_output(&mut self, conn: u32, cause: u64) {
+        if let Some(fault) = self.world.move_output(conn) {
+            self.begin_fault(Actor::World, fault, Some(cause));
+            self.world.took_effect(fault, || "a client read slowly".into());
         }
     }
 

@@ -27,11 +27,41 @@ impl Clients for World<'_> {
         if let Some(socket) = socket_of(conn) {
             return self.write_traced(socket, bytes);
         }
-        let Some(node) = self.node_of(conn.0).filter(|_| !bytes.is_empty()) else { return };
+        let Some(node) = self.node_of(conn.0) else { return };
+        if bytes.is_empty() || self.is_half_closed(conn.0 as u32) {
+            return;
+        }
         let digest = hash_bytes(bytes);
         self.note_stream(Actor::Node(node), conn, digest, bytes);
         let cause = self.recorder.current();
         self.carry(conn.0 as u32, Direction::ToNode, Flow::Bytes, cause, digest, bytes);
+    }
+
+    fn unsent(&mut self, conn: ConnId) -> usize {
+        match socket_of(conn) {
+            Some(socket) => self.unsent_bytes(socket),
+            None => self.node_of(conn.0).map_or(0, |_| self.unsent_by_client(conn.0 as u32)),
+        }
+    }
+
+    fn set_reading(&mut self, conn: ConnId, reading: bool) {
+        let verb = if reading { "resume" } else { "stop" };
+        let word = conn.0 << 1 | u64::from(reading);
+        self.recorder.call(b'p', word, || format!("{verb} reading connection {}", conn.0));
+        if let Some(socket) = socket_of(conn) {
+            self.set_socket_reading(socket, reading);
+        } else if self.node_of(conn.0).is_some() {
+            self.set_client_reading(conn.0 as u32, reading);
+        }
+    }
+
+    fn shut_down(&mut self, conn: ConnId) {
+        self.recorder.call(b'h', conn.0, || format!("stop sending on connection {}", conn.0));
+        if let Some(socket) = socket_of(conn) {
+            self.finish_output(socket);
+        } else if self.node_of(conn.0).is_some() {
+            self.half_close(conn.0 as u32);
+        }
     }
 
     fn close(&mut self, conn: ConnId) {

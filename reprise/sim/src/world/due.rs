@@ -73,6 +73,11 @@ pub(crate) enum Due {
     },
     Directed(super::Step),
     ClientTimer(u64),
+    /// A slow client takes more of its output, or has taken none for too long.
+    Output {
+        client: u32,
+        conn: u32,
+    },
     /// Something reaches a client.
     Downstream {
         client: u32,
@@ -101,16 +106,16 @@ pub(crate) enum Input {
 pub(crate) enum Flow {
     Open,
     Bytes,
-    /// The node reads again, and takes the next of what it had left unread.
+    /// An end reads again, and takes the next of what it had left unread.
     Backlog,
     Close,
-    /// A TCP peer has room for more, after it had none.
+    /// A TCP peer has room for more after it had none, or output has drained as far as was asked.
     Room,
 }
 
 #[derive(Clone, Copy)]
 pub(crate) enum Outgoing {
-    Message(NodeId),
+    Message { to: NodeId, is_expedited: bool },
     Stream { conn: u32, flow: Flow },
 }
 
@@ -133,7 +138,7 @@ impl Due {
             Due::Inbound(node, input) => (10, u32::from(node.0) << 12 | input.source()),
             Due::Segment { lane, .. } => (9, 256 + u32::from(lane)),
             Due::SocketChanged(_) | Due::Keepalive(_) => (9, 255),
-            Due::Downstream { client, .. } => (11, client & 0xffff),
+            Due::Output { client, .. } | Due::Downstream { client, .. } => (11, client & 0xffff),
             Due::Arrival { source } => (12, source as u32 & 0xffff),
             Due::Directed(_) => (12, 0xffff),
             Due::ClientTimer(_) => (13, 0),

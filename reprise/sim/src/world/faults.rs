@@ -6,6 +6,7 @@ use crate::Rng;
 use crate::catalog::site_number;
 use crate::digest::hash_bytes;
 use crate::disk::{AwaitedCall, FileSystem};
+use crate::limits::Limit;
 use crate::luck::{Purpose, mix};
 use reprise_host::NodeId;
 use reprise_plan::{Action, Catalog, CrashPoint, Effect, Fault, FaultEffect, FaultKind, Span};
@@ -32,6 +33,8 @@ pub(crate) struct FaultState<'a> {
     pub(super) until: u64,
     /// For a rollback, the disks of the past.
     pub remembered: Vec<FileSystem>,
+    /// For a throttle, its queues.
+    pub(super) queues: super::bandwidth::Queues,
     pub effect: FaultEffect,
 }
 
@@ -62,6 +65,7 @@ impl<'a> FaultState<'a> {
             from: 0,
             until: 0,
             remembered: Vec::new(),
+            queues: Default::default(),
             effect: FaultEffect {
                 kind,
                 struck: None,
@@ -107,7 +111,7 @@ impl World<'_> {
     }
 
     fn is_in_time(&self, fault: &Fault) -> bool {
-        (self.plan.starts_at + self.hooks.machines.warm_up..self.plan.calm_at).contains(&fault.at)
+        (self.plan.starts_at..self.plan.calm_at).contains(&fault.at)
     }
 
     /// Works out when each node is next to be killed. The plan tells of the commonest kills, which
@@ -233,6 +237,7 @@ impl World<'_> {
                 _ => {}
             }
         }
+        let limit = |amount| Limit { fault: index, until, amount };
         match fault.action {
             Action::Crash
             | Action::PowerLoss
@@ -255,7 +260,27 @@ impl World<'_> {
                     drive.device_faults.stall = Some((index, until));
                 }
             }
-            Action::DiskSlow { by } => mount.drive().slow_down(index, until, by.as_micros()),
+            Action::DiskSlow { by } => {
+                mount.drive().device_faults.limits.slow_syncs.add(limit(by.as_micros()))
+            }
+            Action::ReadSlow { by } => {
+                mount.drive().device_faults.limits.slow_reads.add(limit(by.as_micros()))
+            }
+            Action::ThrottleDisk { bytes_per_second } => {
+                mount.drive().device_faults.limits.throttles.add(limit(bytes_per_second))
+            }
+            Action::FewDescriptors { spare } => {
+                mount.drive().device_faults.limits.descriptors.add(limit(spare.into()))
+            }
+            Action::DiskNearlyFull { room_percent } => {
+                mount.drive().nearly_fill(limit(room_percent.into()))
+            }
+            Action::CpuSlow { by } => {
+                self.machine(node).processor.slowdowns.add(limit(by.as_micros()))
+            }
+            Action::ThrottleClients { bytes_per_second, .. } => {
+                self.throttle_clients(node, limit(bytes_per_second))
+            }
             Action::JobStall => {
                 let stall = &mut self.machine(node).job_stall;
                 *stall = Some(stall.filter(|it| it.1 > until).unwrap_or((index, until)));
@@ -287,6 +312,7 @@ impl World<'_> {
             | Action::Reorder { .. }
             | Action::Corrupt(_)
             | Action::Clog(_)
+            | Action::Throttle(_)
             | Action::Swizzle => {}
         }
     }
@@ -347,6 +373,7 @@ impl World<'_> {
                 Action::Preempt { .. } | Action::ThreadStall { .. } => {
                     self.end_preempting(index, node)
                 }
+                Action::FewDescriptors { .. } => self.admit_next(node),
                 Action::Buggify { .. } => self.sites.disable(site, node, index),
                 _ => {}
             }
@@ -376,6 +403,8 @@ fn lasts_a_while(action: &Action) -> bool {
         Partition | Loss | Duplicate | Reorder | Corrupt | Clog | Swizzle | DiskStall
         | DiskSlow | JobStall | Preempt | ThreadStall | DiskFull | ClockOffset | ClockDrift
         | ClockBreak | Buggify => true,
+        Throttle | ThrottleClients | ThrottleDisk | ReadSlow | CpuSlow | FewDescriptors
+        | DiskNearlyFull => true,
         // A kill or a pause schedules its own end, since it may take effect after it has fired.
         Crash | PowerLoss | Pause | Suspend | Freeze | Upgrade | Downgrade | Wipe | Rollback => {
             false

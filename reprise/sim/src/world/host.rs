@@ -127,7 +127,7 @@ impl<'c, 'a> Context<'c, 'a> {
         let (point, life) = (machine.mount.begin_sync(&**file), machine.life);
         let mut ends = now + world.sim_settings.sync.draw(machine.sync_draws.next(key, now));
         machine.disk_work.syncing_since = Some(Span::micros(now));
-        let sync_slowdown = machine.mount.inspect().sync_slowdown(now);
+        let sync_slowdown = machine.mount.inspect().device_faults.limits.begin_sync(now);
         world.recorder.digest.add(token ^ point.digest());
         world.recorder.note(|| {
             Effect::Disk(format!("begin to sync {}", machine.mount.drive().name_of(point)))
@@ -165,9 +165,51 @@ impl<'c, 'a> Context<'c, 'a> {
         self.world.machines[self.node.index()].dead_connections.get(&conn)
     }
 
+    #[inline]
+    fn send_message(&mut self, to: NodeId, bytes: &[u8], is_expedited: bool) {
+        if !self.step() {
+            self.world.machine(self.node).dead_backlog += bytes.len();
+            return;
+        }
+        let (from, world) = (self.node, &mut *self.world);
+        assert!(to != from && to.index() < world.machines.len(), "{from} cannot send to {to}");
+        let (digest, kind) = (hash_bytes(bytes), world.hooks.kind_of(bytes));
+        world.recorder.digest.add(digest ^ u64::from(to.0));
+        let hostless = world.suspend_hostless();
+        world.recorder.sent(Actor::Node(to), bytes, || {
+            (world.hooks.label(kind), (world.hooks.describe_message)(bytes))
+        });
+        world.resume_hostless(hostless);
+        self.observe(Observation::Sent { from, to, bytes });
+        let fits = bytes.len() <= reprise_host::MESSAGE_BYTES_MAX;
+        if fits && !self.postpone(Outgoing::Message { to, is_expedited }, digest, bytes) {
+            let cause = self.world.recorder.current();
+            self.world.transmit(OutgoingMessage {
+                from,
+                to,
+                kind,
+                is_expedited,
+                cause,
+                digest,
+                bytes,
+            });
+        }
+    }
+
+    /// A client's connection that the process has open, if it lives.
+    ///
+    /// The calls that use this only look at the host's own buffers and flags. They make no system
+    /// call for real, so no fault falls at them.
+    #[inline]
+    fn own_client(&self, conn: ConnId) -> Option<u32> {
+        self.world.client_of(conn.0, self.node).filter(|_| self.is_running()).map(|_| conn.0 as u32)
+    }
+
     fn send_to_client(&mut self, conn: ConnId, flow: Flow, digest: u64, bytes: &[u8]) {
         let conn = conn.0 as u32;
-        if !self.postpone(Outgoing::Stream { conn, flow }, digest, bytes) {
+        if !self.world.hold_output(conn, flow, self.local_time(), bytes)
+            && !self.postpone(Outgoing::Stream { conn, flow }, digest, bytes)
+        {
             let cause = self.world.recorder.current();
             self.world.carry(conn, Direction::ToClient, flow, cause, digest, bytes);
         }
@@ -201,9 +243,17 @@ impl World<'_> {
     pub fn depart(&mut self, from: NodeId, outgoing: Outgoing, queued: &QueuedEvent) {
         let (cause, digest, bytes) = (queued.cause, queued.digest, &*queued.bytes);
         match outgoing {
-            Outgoing::Message(to) => {
+            Outgoing::Message { to, is_expedited } => {
                 let kind = self.hooks.kind_of(bytes);
-                self.transmit(OutgoingMessage { from, to, kind, cause, digest, bytes });
+                self.transmit(OutgoingMessage {
+                    from,
+                    to,
+                    kind,
+                    is_expedited,
+                    cause,
+                    digest,
+                    bytes,
+                });
             }
             Outgoing::Stream { conn, flow } => {
                 self.carry(conn, Direction::ToClient, flow, cause, digest, bytes);
@@ -212,6 +262,7 @@ impl World<'_> {
     }
 }
 
+#[deny(clippy::missing_trait_methods)]
 impl Host for Context<'_, '_> {
     fn now(&mut self) -> Instant {
         let alive = self.step();
@@ -253,24 +304,16 @@ impl Host for Context<'_, '_> {
     }
 
     fn send(&mut self, to: NodeId, bytes: &[u8]) {
-        if !self.step() {
-            return;
-        }
-        let (from, world) = (self.node, &mut *self.world);
-        assert!(to != from && to.index() < world.machines.len(), "{from} cannot send to {to}");
-        let (digest, kind) = (hash_bytes(bytes), world.hooks.kind_of(bytes));
-        world.recorder.digest.add(digest ^ u64::from(to.0));
-        let hostless = world.suspend_hostless();
-        world.recorder.sent(Actor::Node(to), bytes, || {
-            (world.hooks.label(kind), (world.hooks.describe_message)(bytes))
-        });
-        world.resume_hostless(hostless);
-        self.observe(Observation::Sent { from, to, bytes });
-        let fits = bytes.len() <= reprise_host::MESSAGE_BYTES_MAX;
-        if fits && !self.postpone(Outgoing::Message(to), digest, bytes) {
-            let cause = self.world.recorder.current();
-            self.world.transmit(OutgoingMessage { from, to, kind, cause, digest, bytes });
-        }
+        self.send_message(to, bytes, false);
+    }
+
+    fn send_expedited(&mut self, to: NodeId, bytes: &[u8]) {
+        self.send_message(to, bytes, true);
+    }
+
+    /// Nothing leaves a killed handler, so a loop that sends until the link is full must end.
+    fn backlog(&mut self, to: NodeId) -> usize {
+        self.world.backlog(self.node, to) + self.world.machine(self.node).dead_backlog
     }
 
     fn connect(&mut self, to: NodeId) -> Option<ConnId> {
@@ -297,10 +340,45 @@ impl Host for Context<'_, '_> {
     }
 
     fn unsent(&mut self, conn: ConnId) -> usize {
-        match self.dead_connection(conn) {
-            Some(dead) => dead.unsent,
-            None => self.own_socket(conn).map_or(0, |socket| self.world.unsent_bytes(socket)),
+        match (self.dead_connection(conn), self.own_client(conn)) {
+            (Some(dead), _) => dead.unsent,
+            (_, Some(conn)) => self.world.unsent_to_client(conn),
+            _ => self.own_socket(conn).map_or(0, |socket| self.world.unsent_bytes(socket)),
         }
+    }
+
+    fn watch_unsent(&mut self, conn: ConnId, bytes: usize) {
+        if let Some(conn) = self.own_client(conn) {
+            self.world.watch_unsent(conn, bytes);
+        } else if let Some(socket) = self.own_socket(conn) {
+            self.world.watch_socket(socket, bytes);
+        }
+    }
+
+    fn raise_unsent_max(&mut self, bytes: usize) {
+        self.world.raise_unsent_max(self.node, bytes);
+    }
+
+    fn is_short_of_unsent_room(&mut self) -> bool {
+        self.world.is_short_of_unsent_room(self.node)
+    }
+
+    fn set_answering(&mut self, conn: ConnId, answering: bool) {
+        if let Some(conn) = self.own_client(conn) {
+            self.world.set_answering(conn, answering);
+        }
+    }
+
+    fn set_accepting(&mut self, accepting: bool) {
+        self.world.set_accepting(self.node, accepting);
+    }
+
+    fn is_silent(&mut self, conn: ConnId) -> bool {
+        self.own_client(conn).is_some_and(|conn| self.world.is_silent(conn))
+    }
+
+    fn is_delivering(&mut self) -> bool {
+        self.world.is_delivering(self.node)
     }
 
     fn machine(&mut self) -> Option<&mut dyn Machine> {

@@ -41,6 +41,10 @@ impl Machine for Context<'_, '_> {
         crate::build::run_out_of_memory()
     }
 
+    fn allows_descriptor(&mut self, number: usize) -> bool {
+        self.world.allows_descriptor(self.node, crate::limits::Pool::Program, number)
+    }
+
     fn files(&mut self) -> Arc<dyn FileTree> {
         self.world.machine(self.node).mount.tree()
     }

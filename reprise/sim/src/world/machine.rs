@@ -67,6 +67,7 @@ pub(crate) struct Machine {
     pub wall: WallClock,
     pub time_sync: super::time_sync::TimeSync,
     pub timers: Vec<Timer>,
+    pub processor: super::resources::Processor,
     pub threads: super::scheduling::Threads,
 
     pub mount: Arc<Mount>,
@@ -93,6 +94,8 @@ pub(crate) struct Machine {
     pub job_stall: Option<(usize, u64)>,
     /// The connections that the rest of a killed handler has opened or written to.
     pub dead_connections: BTreeMap<ConnId, DeadConnection>,
+    /// What it has sent to peers.
+    pub dead_backlog: usize,
 }
 
 #[derive(Default)]
@@ -132,6 +135,7 @@ impl Machine {
             wall: WallClock::default(),
             time_sync: Default::default(),
             timers: Vec::new(),
+            processor: Default::default(),
             threads: Default::default(),
             directory: mount.directory(),
             mount,
@@ -149,6 +153,7 @@ impl Machine {
             job_draws: Draws::default(),
             io_task_draws: Draws::default(),
             job_stall: None,
+            dead_backlog: 0,
             dead_connections: BTreeMap::new(),
         }
     }
@@ -171,6 +176,7 @@ impl Machine {
         self.jobs.clear();
         self.unfinished_jobs.clear();
         self.dead_connections.clear();
+        self.dead_backlog = 0;
         self.outputs.clear();
         (self.disk_work, self.job_calls) = (DiskWork::default(), 0);
         self.monotonic.resume(now);

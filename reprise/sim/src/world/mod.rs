@@ -3,6 +3,7 @@
 //!
 //! Nothing here is generic, so an edit to a system does not recompile this module.
 
+mod bandwidth;
 mod clients;
 mod connections;
 mod directed;
@@ -18,6 +19,7 @@ mod network;
 mod os_calls;
 mod queue;
 mod recorder;
+mod resources;
 mod roles;
 mod sampling;
 mod scheduling;
@@ -251,11 +253,18 @@ impl<'a> World<'a> {
         for node in self.machine_ids() {
             let luck = self.key(Purpose::Sync, node.0.into());
             let SimSettings {
-                sync, read, page_cache_bytes, stalls_block_writes, disk_bytes, ..
+                sync,
+                read,
+                page_cache_bytes,
+                stalls_block_writes,
+                disk_bytes,
+                reports_free_space,
+                ..
             } = self.sim_settings;
             let condition = &mut self.machine(node).mount.drive().device_faults;
             (condition.luck, condition.latency, condition.read_latency) = (luck, sync, read);
             condition.capacity = disk_bytes;
+            condition.limits.reports_free_space = reports_free_space;
             condition.stalls_block_writes = stalls_block_writes;
             condition.sync_keeps_name = sync_keeps_name;
             condition.page_cache.resize(page_cache_bytes);

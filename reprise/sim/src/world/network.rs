@@ -12,6 +12,7 @@ use reprise_plan::{Action, Span};
 pub(super) struct Link {
     draws: Draws,
     last_arrival: u64,
+    pub backlog: super::bandwidth::Backlog,
     /// The faults in force on it.
     faults: Vec<usize>,
     /// How often it has broken, and the fault that last broke it.
@@ -31,6 +32,7 @@ pub(crate) struct OutgoingMessage<'b> {
     pub from: NodeId,
     pub to: NodeId,
     pub kind: u16,
+    pub is_expedited: bool,
     pub cause: u64,
     pub digest: u64,
     pub bytes: &'b [u8],
@@ -38,7 +40,7 @@ pub(crate) struct OutgoingMessage<'b> {
 
 impl World<'_> {
     #[inline]
-    fn link(&mut self, from: NodeId, to: NodeId) -> &mut Link {
+    pub(super) fn link(&mut self, from: NodeId, to: NodeId) -> &mut Link {
         &mut self.links[from.index() * self.machines.len() + to.index()]
     }
 
@@ -61,6 +63,7 @@ impl World<'_> {
             }
             Action::Partition { one_way, .. } => (far_side, !one_way),
             Action::Swizzle => (far_side, true),
+            Action::Throttle(throttle) => (far_side, throttle.whole_machine),
             _ if action.pick().is_some() => (far_side, false),
             _ => return,
         };
@@ -112,7 +115,7 @@ impl World<'_> {
 
     #[inline]
     fn post(&mut self, at: u64, message: OutgoingMessage<'_>) {
-        let OutgoingMessage { from, to, kind, cause, digest, bytes } = message;
+        let OutgoingMessage { from, to, kind, cause, digest, bytes, .. } = message;
         let input = Input::Message { from, kind, breaks: self.link(from, to).breaks };
         self.queue.push_bytes(at, Due::Inbound(to, input), cause, digest, bytes);
     }
@@ -124,6 +127,8 @@ impl World<'_> {
         message: OutgoingMessage<'_>,
     ) {
         let OutgoingMessage { from, to, .. } = message;
+        let Some(earliest) = self.pass_throttles(message) else { return };
+        arrival = arrival.max(earliest);
         let (mut damaged, mut copy_after) = (None, None);
         for place in 0..self.link(from, to).faults.len() {
             let index = self.link(from, to).faults[place];
@@ -131,10 +136,12 @@ impl World<'_> {
             let (fault, mut rng) = (state.fault, state.rng_for(bits));
             let picked = fault.action.pick().is_none_or(|pick| {
                 state.message_kind.is_none_or(|kind| kind == message.kind)
+                    && pick.covers_length(message.bytes.len())
                     && rng.per_million(pick.per_million.0)
             });
             let held_until = match fault.action {
                 _ if !picked => continue,
+                Action::Throttle(_) => continue,
                 Action::Partition { .. } | Action::Loss(_) => {
                     return self.took_effect(index, || "lost".into());
                 }

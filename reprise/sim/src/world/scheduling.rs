@@ -33,7 +33,7 @@ impl World<'_> {
 impl Context<'_, '_> {
     /// For calls that are made only when somebody watches. They must not settle, because that
     /// changes how disk calls are grouped in the hash.
-    fn is_running(&self) -> bool {
+    pub(super) fn is_running(&self) -> bool {
         self.world.machines[self.node.index()].power == Power::Running
     }
 }

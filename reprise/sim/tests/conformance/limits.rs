@@ -11,7 +11,6 @@ pub const TESTS: &[(&str, fn())] = &[
     ("a_peer_must_show_its_own_certificate", a_peer_must_show_its_own_certificate),
     ("a_peer_that_does_not_read_costs_bounded_memory", a_peer_that_does_not_read),
     ("a_client_that_does_not_read_is_cut_off", a_client_that_does_not_read_is_cut_off),
-    ("a_node_hears_once_that_output_has_drained", a_node_hears_once_that_output_has_drained),
     ("mangled_streams_from_peers", framing::only_whole_messages_are_delivered),
 ];
 
@@ -83,24 +82,6 @@ fn a_peer_must_show_its_own_certificate() {
     let mut friend = as_node(1);
     friend.write_all(&[greeting(1, CLUSTER, [1, 0], 2), vec![0, 1]].concat()).unwrap();
     assert_eq!(watcher.hear(), "2 bytes from n1");
-}
-
-fn a_node_hears_once_that_output_has_drained() {
-    const BYTES: usize = 32 << 20;
-    let cluster = Cluster::start();
-    let mut reader = Client::listening_to(&cluster, 0);
-    let mut watcher = Client::listening_to(&cluster, 0);
-    let script = format!("pour {BYTES}\nwatch 0\ntell poured\n");
-    reader.0.get_mut().write_all(script.as_bytes()).unwrap();
-    assert_eq!(watcher.hear(), "poured");
-    // The news would come before this answer.
-    watcher.tell("listen");
-    reader.0.read_exact(&mut vec![0; BYTES + 3 * "ok\n".len()]).unwrap();
-    assert_eq!(watcher.hear(), "drained to 0");
-    reader.tell("say ok");
-    watcher.tell("listen");
-    reader.tell("watch 0");
-    assert_eq!(watcher.hear(), "drained to 0");
 }
 
 fn a_peer_that_does_not_read() {

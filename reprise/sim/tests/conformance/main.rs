@@ -27,13 +27,35 @@ fn trial(name: String, test: impl FnOnce() + Send + 'static) -> Trial {
     })
 }
 
+/// A method with a default could be a stub in one host, and one that no story calls could differ.
+fn every_method_is_required_and_played() {
+    let source = include_str!("../../../host/src/host.rs");
+    let (_, rest) = source.split_once("pub trait Host").unwrap();
+    let (methods, _) = rest.split_once("\n}").unwrap();
+    let methods: Vec<&str> = methods.split("\n    fn ").skip(1).collect();
+    assert!(methods.len() > 20);
+    for method in methods {
+        let (name, _) = method.split_once('(').unwrap();
+        let ending = method.chars().find(|it| matches!(it, ';' | '{'));
+        assert_eq!(ending, Some(';'), "`Host::{name}` must not have a default");
+        let call = format!("host.{name}(");
+        assert!(
+            include_str!("node.rs").contains(&call) || name == "machine",
+            "no story calls `Host::{name}`"
+        );
+    }
+}
+
 fn main() {
     if let [_, flag, node, host, directory] = &std::env::args().collect::<Vec<_>>()[..]
         && flag == real::AS_NODE
     {
         real::be_a_node(node, host, directory);
     }
-    let mut trials = Vec::new();
+    let mut trials = vec![trial(
+        "every_method_is_required_and_played".into(),
+        every_method_is_required_and_played,
+    )];
     for (host, play) in [
         ("real", real::play as fn(&Script)),
         ("tls", real::play_with_tls),

@@ -7,6 +7,9 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
 
+const ACCEPT_AGAIN: TimerId = TimerId(8);
+const AWAIT_DELIVERY: TimerId = TimerId(9);
+
 #[derive(Default)]
 pub struct ScriptedNode {
     /// Each open connection's unfinished line.
@@ -14,6 +17,10 @@ pub struct ScriptedNode {
     /// The connection that last said `listen`, which hears of events.
     listener: Option<ConnId>,
     muted: Vec<ConnId>,
+    /// Whether new connections are news.
+    greets: bool,
+    /// The connection that is owed a reply.
+    creditor: Option<ConnId>,
     /// The connection that it last opened to a peer.
     to_peer: Option<ConnId>,
     files: BTreeMap<String, Arc<dyn File>>,
@@ -27,7 +34,12 @@ pub fn pattern(length: usize) -> Vec<u8> {
 impl Node for ScriptedNode {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
         match event {
-            Event::Opened(conn) => assert!(self.input.insert(conn, Vec::new()).is_none()),
+            Event::Opened(conn) => {
+                assert!(self.input.insert(conn, Vec::new()).is_none());
+                if self.greets {
+                    self.tell(host, "opened");
+                }
+            }
             Event::Received { conn, bytes } => {
                 assert!(!bytes.is_empty() && !self.muted.contains(&conn));
                 self.input.get_mut(&conn).expect("an open connection").extend(bytes);
@@ -44,6 +56,14 @@ impl Node for ScriptedNode {
                 let kind = if bytes == pattern(bytes.len()) { "bytes" } else { "strange bytes" };
                 self.tell(host, format!("{} {kind} from {from}", bytes.len()));
             }
+            Event::Timer(ACCEPT_AGAIN) => {
+                self.tell(host, "accepting");
+                host.set_accepting(true);
+            }
+            Event::Timer(AWAIT_DELIVERY) if host.is_delivering() => {
+                host.set_timer(AWAIT_DELIVERY, Span::millis(10));
+            }
+            Event::Timer(AWAIT_DELIVERY) => self.tell(host, "delivered"),
             Event::Timer(TimerId(timer)) => {
                 assert!(host.now() >= self.timers_due.remove(&timer).expect("a timer that is set"));
                 self.tell(host, format!("timer {timer}"));
@@ -83,6 +103,37 @@ impl ScriptedNode {
             ["tell", word] => self.tell(host, word),
             ["pour", length] => host.write(conn, &pattern(number(length))),
             ["watch", bytes] => host.watch_unsent(conn, number(bytes)),
+            ["room", bytes] => host.raise_unsent_max(number(bytes)),
+            ["short"] => answer = host.is_short_of_unsent_room().to_string(),
+            ["delivering"] => answer = host.is_delivering().to_string(),
+            ["silent"] => {
+                answer = self.input.keys().filter(|&&it| host.is_silent(it)).count().to_string()
+            }
+            ["greet"] => self.greets = true,
+            ["shut-out"] => {
+                host.set_accepting(false);
+                host.set_timer(ACCEPT_AGAIN, Span::millis(300));
+            }
+            ["dismiss"] => {
+                let creditor = self.creditor.take().unwrap();
+                self.input.remove(&creditor);
+                host.close(creditor);
+                host.set_timer(AWAIT_DELIVERY, Span::ZERO);
+            }
+            ["owe"] => {
+                self.creditor = Some(conn);
+                host.set_answering(conn, true);
+            }
+            ["pay"] => {
+                let creditor = self.creditor.take().unwrap();
+                host.write(creditor, b"paid\n");
+                host.set_answering(creditor, false);
+            }
+            ["overtake", to, length] => {
+                host.send(NodeId(number(to)), &pattern(number(length)));
+                host.send_expedited(NodeId(number(to)), &pattern(5));
+            }
+            ["backlog", to] => answer = host.backlog(NodeId(number(to))).to_string(),
             ["mute"] => {
                 self.muted.push(conn);
                 host.set_reading(conn, false);

@@ -141,7 +141,8 @@ fn play_on(mut cluster: Cluster, script: &Script) {
             }
             Step::Expect(conn, bytes) => receive(&mut streams[conn.0], bytes.len(), bytes),
             Step::ExpectEnd(conn) => receive(&mut streams[conn.0], 1, b""),
-            Step::Close(conn) => streams[conn.0].stop_sending(),
+            Step::StopReading(_) => {}
+            Step::Close(conn) | Step::HalfClose(conn) => streams[conn.0].stop_sending(),
             Step::Wait(span) => std::thread::sleep(Duration::from_micros(span.as_micros())),
             Step::Restart(node) => {
                 let status = cluster.processes[node.index()].wait().unwrap();

@@ -18,6 +18,10 @@ pub enum Step {
     /// The connection must end, with no more bytes.
     ExpectEnd(Conn),
     Close(Conn),
+    /// The client sends no more, but goes on reading.
+    HalfClose(Conn),
+    /// The client reads nothing until it next expects something.
+    StopReading(Conn),
     Wait(Span),
     /// A node that has exited starts again.
     Restart(NodeId),
@@ -26,6 +30,8 @@ pub enum Step {
 #[derive(Clone, Default)]
 pub struct Script {
     pub steps: Vec<Step>,
+    /// Real links always can. Simulated ones have no limit unless the plan sets one.
+    pub needs_links_that_fill: bool,
     connections: usize,
 }
 

@@ -1,4 +1,4 @@
-//! Plays a script in the simulator, with no faults.
+//! Plays a script in the simulator, on links with no limit and on links as fast as loopback.
 
 use crate::node::ScriptedNode;
 use crate::script::{NODES, Script, Step, mismatch};
@@ -8,7 +8,9 @@ use reprise_plan::{Plan, PlanError, Violation};
 use std::cell::RefCell;
 
 const PLAN: &str = r#"{
-    "luck": "0", "calm_at": "0s", "calm_for": "100s", "faults": [],
+    "luck": "0", "calm_at": "100s", "calm_for": "0s",
+    "faults": [{ "at": "0s", "lasts": "100s", "target": "all",
+                 "do": { "throttle": { "bytes_per_second": 1000000000 } } }],
     "workload": { "clients": 1, "mix": { "none": 1 }, "keys": 1, "key_skew": 1, "rate": 0,
                   "value_bytes_min": 1, "value_bytes_max": 1 }
 }"#;
@@ -22,9 +24,10 @@ thread_local! {
 }
 
 pub fn play(script: &Script) {
-    for luck in 0..3 {
+    for luck in 0..6 {
         SCRIPT.set(script.clone());
-        let plan = Plan::from_json(&PLAN.replace(r#""0""#, &format!(r#""{luck}""#))).unwrap();
+        let mut plan = Plan::from_json(&PLAN.replace(r#""0""#, &format!(r#""{luck}""#))).unwrap();
+        plan.faults.retain(|_| luck >= 3 || script.needs_links_that_fill);
         let outcome = reprise::run::<Player>(&plan, &mut ()).unwrap();
         assert!(outcome.violation.is_none(), "{:?}", outcome.violation);
     }
@@ -54,7 +57,10 @@ impl Player {
             }
             Step::Send(conn, bytes) => clients.write(ConnId(conn.0 as u64), bytes),
             Step::Close(conn) => clients.close(ConnId(conn.0 as u64)),
+            Step::HalfClose(conn) => clients.shut_down(ConnId(conn.0 as u64)),
+            Step::StopReading(conn) => clients.set_reading(ConnId(conn.0 as u64), false),
             Step::Expect(conn, bytes) => {
+                clients.set_reading(ConnId(conn.0 as u64), true);
                 let Connection { received, ended } = &mut self.connections[conn.0];
                 if received.len() < bytes.len() && !*ended {
                     return false;

@@ -1,7 +1,7 @@
 //! The behaviour that both hosts must have.
 
 use crate::node::pattern;
-use crate::script::{Script, Step};
+use crate::script::{Conn, Script, Step};
 use reprise_host::{NodeId, Span};
 
 pub type Story = fn(&mut Script);
@@ -21,6 +21,13 @@ pub const STORIES: &[(&str, Story)] = stories![
     a_muted_connection_waits_and_loses_nothing,
     closing_sends_what_was_queued_and_no_more,
     a_client_that_leaves_is_reported_after_its_last_bytes,
+    a_node_hears_once_that_output_has_drained,
+    unread_output_uses_up_the_room_for_it_and_its_client_is_cut_off,
+    a_closed_connection_is_delivering_until_its_client_has_read,
+    a_client_that_half_closes_gets_what_it_is_owed,
+    new_clients_wait_while_none_is_accepted,
+    a_client_is_silent_until_it_sends,
+    an_expedited_message_passes_the_backlog,
     an_exit_keeps_the_disk_and_nothing_else,
     peers_talk_over_a_connection_and_hear_of_its_end,
 ];
@@ -207,4 +214,100 @@ fn peers_talk_over_a_connection_and_hear_of_its_end(s: &mut Script) {
     s.hear(at_0, "closed after ``");
     s.send(c, "connect 1\n");
     s.hear(at_0, "closed after ``");
+}
+
+/// Has the node write to a client that reads nothing, and then do what the last line says.
+fn pour_unread(s: &mut Script, watcher: Conn, reader: Conn, bytes: usize, last_line: &str) {
+    s.then(Step::StopReading(reader));
+    s.send(reader, &format!("pour {bytes}\ntell poured\n{last_line}\n"));
+    s.hear(watcher, "poured");
+}
+
+fn a_node_hears_once_that_output_has_drained(s: &mut Script) {
+    let (watcher, reader) = (s.listen(0), s.connect(0));
+    pour_unread(s, watcher, reader, 32 << 20, "watch 0\ntell watching");
+    s.hear(watcher, "watching");
+    // The news would come before this answer.
+    s.tell(watcher, "listen");
+    s.then(Step::Expect(reader, pattern(32 << 20)));
+    s.hear(reader, "ok\nok\nok\nok");
+    s.hear(watcher, "drained to 0");
+    s.tell(reader, "say ok");
+    s.tell(watcher, "listen");
+    s.tell(reader, "watch 0");
+    s.hear(watcher, "drained to 0");
+
+    let at_peer = s.listen(1);
+    s.send(reader, "connect 1\nrelay watch 0\n");
+    s.hear(at_peer, "drained to 0");
+}
+
+fn unread_output_uses_up_the_room_for_it_and_its_client_is_cut_off(s: &mut Script) {
+    let (watcher, reader) = (s.listen(0), s.connect(0));
+    s.ask(watcher, "short", "false");
+    pour_unread(s, watcher, reader, 80 << 20, "say ok");
+    s.ask(watcher, "short", "true");
+    s.tell(watcher, &format!("room {}", 162 << 20));
+    s.ask(watcher, "short", "false");
+    s.send(reader, &format!("pour {}\n", 100 << 20));
+    s.hear(watcher, "closed after ``");
+    s.ask(watcher, "short", "false");
+}
+
+fn a_closed_connection_is_delivering_until_its_client_has_read(s: &mut Script) {
+    let (watcher, reader) = (s.listen(0), s.connect(0));
+    pour_unread(s, watcher, reader, 32 << 20, "owe\ntell owing");
+    s.hear(watcher, "owing");
+    s.ask(watcher, "delivering", "false");
+    s.tell(watcher, "dismiss");
+    s.ask(watcher, "delivering", "true");
+    s.then(Step::Expect(reader, pattern(32 << 20)));
+    s.hear(reader, "ok\nok\nok\nok");
+    s.then(Step::ExpectEnd(reader));
+    s.then(Step::Close(reader));
+    s.hear(watcher, "delivered");
+}
+
+fn a_client_that_half_closes_gets_what_it_is_owed(s: &mut Script) {
+    let (watcher, c) = (s.listen(0), s.connect(0));
+    s.tell(c, "owe");
+    // Muted, so that the end of its input is prompt however slow this machine is.
+    s.tell(c, "mute");
+    s.then(Step::HalfClose(c));
+    s.then(Step::Wait(Span::millis(300)));
+    s.tell(watcher, "unmute");
+    s.ask(watcher, "say open", "open");
+    s.tell(watcher, "pay");
+    s.hear(watcher, "closed after ``");
+    s.hear(c, "paid");
+    s.then(Step::ExpectEnd(c));
+}
+
+fn new_clients_wait_while_none_is_accepted(s: &mut Script) {
+    let watcher = s.listen(0);
+    s.tell(watcher, "shut-out");
+    // With TLS this waits for the handshake, so only the node itself can let it in.
+    let late = s.connect(0);
+    s.send(late, "tell second\n");
+    s.hear(watcher, "accepting");
+    s.hear(watcher, "second");
+    s.hear(late, "ok");
+}
+
+fn a_client_is_silent_until_it_sends(s: &mut Script) {
+    let watcher = s.listen(0);
+    s.tell(watcher, "greet");
+    let c = s.connect(0);
+    s.hear(watcher, "opened");
+    s.ask(watcher, "silent", "1");
+    s.ask(c, "silent", "0");
+}
+
+fn an_expedited_message_passes_the_backlog(s: &mut Script) {
+    s.needs_links_that_fill = true;
+    let (c, peer) = (s.listen(0), s.listen(1));
+    s.tell(c, "overtake 1 30000000");
+    s.hear(peer, "5 bytes from n0");
+    s.hear(peer, "30000000 bytes from n0");
+    s.ask(c, "backlog 1", "0");
 }

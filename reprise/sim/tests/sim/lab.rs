@@ -23,6 +23,7 @@ faults.freeze.percent = 50
 faults.terminate.percent = 50
 faults.read_error.percent = 50
 faults.write_error.percent = 50
+faults.few_descriptors.percent = 50
 faults.preempt.percent = 50
 faults.thread_stall.percent = 50
 faults.upgrade.percent = 50

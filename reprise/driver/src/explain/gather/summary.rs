@@ -71,7 +71,7 @@ pub struct FaultTrack {
 
 impl FaultTrack {
     fn new(fault: &Fault) -> FaultTrack {
-        use Action::{Clog, Corrupt, Duplicate, Loss, Partition, Reorder, Swizzle};
+        use Action::{Clog, Corrupt, Duplicate, Loss, Partition, Reorder, Swizzle, Throttle};
         let hits_messages = matches!(
             fault.action,
             Partition { .. }
@@ -81,6 +81,7 @@ impl FaultTrack {
                 | Corrupt(_)
                 | Clog(_)
                 | Swizzle
+                | Throttle(_)
         );
         FaultTrack { hits_messages, ..FaultTrack::default() }
     }

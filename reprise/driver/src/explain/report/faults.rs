@@ -4,7 +4,9 @@ use crate::explain::Case;
 use crate::explain::experiments::Experiments;
 use crate::explain::gather::{FaultTrack, Summary};
 use crate::explain::words::{self, count, fault_name, join, roughly};
-use reprise_plan::{Action, Chance, CrashPoint, Fate, Fault, NodeId, Pick, SiteInfo, Span, Target};
+use reprise_plan::{
+    Action, Chance, CrashPoint, Fate, Fault, NodeId, Pick, SiteInfo, Span, Target, Throttle,
+};
 use serde::Serialize;
 
 /// One fault.
@@ -190,6 +192,37 @@ fn action(case: &Case<'_>, fault: &Fault, who: &str, lasts: Span) -> String {
         Action::DiskSlow { by } => {
             format!("each sync of {who} takes {} longer {during}", roughly(*by))
         }
+        Action::Throttle(Throttle { bytes_per_second, to, whole_machine, queue_bytes }) => {
+            let (rate, others) =
+                (rate(*bytes_per_second), to.as_ref().map_or("the other nodes".into(), target));
+            let queue =
+                queue_bytes.map_or(String::new(), |it| format!(", and queues {it} bytes at most"));
+            match whole_machine {
+                true => format!(
+                    "all traffic between {who} and {others} shares {rate} each way {during}{queue}"
+                ),
+                false => format!("each link from {who} to {others} carries {rate} {during}{queue}"),
+            }
+        }
+        Action::ThrottleClients { bytes_per_second, per_million } => {
+            let (share, rate) = (share(*per_million), rate(*bytes_per_second));
+            format!("{share} clients of {who} read only {rate} {during}")
+        }
+        Action::ThrottleDisk { bytes_per_second } => {
+            format!("disk of {who} moves only {} {during}", rate(*bytes_per_second))
+        }
+        Action::ReadSlow { by } => {
+            format!("each read of {who} takes {} longer {during}", roughly(*by))
+        }
+        Action::CpuSlow { by } => {
+            format!("processor of {who} takes {} for each event {during}", roughly(*by))
+        }
+        Action::FewDescriptors { spare } => {
+            format!("{who} left with {} {during}", count(*spare as usize, "spare descriptor"))
+        }
+        Action::DiskNearlyFull { room_percent } => {
+            format!("disk of {who} has room for only {room_percent}% more {during}")
+        }
         Action::JobStall => format!("jobs of {who} stalled {during}"),
         Action::SyncFailure => {
             format!("{} of {who} fails and drops its dirty pages", call("sync", "sync"))
@@ -238,14 +271,27 @@ fn failed_call(fault: &Fault, next: &str, any: &str) -> String {
     }
 }
 
-fn messages(pick: &Pick, who: &str) -> String {
-    let share = match pick.per_million {
+fn rate(bytes_per_second: u64) -> String {
+    match bytes_per_second {
+        ..10_000 => format!("{bytes_per_second} B/s"),
+        10_000..10_000_000 => format!("{} kB/s", bytes_per_second / 1_000),
+        _ => format!("{} MB/s", bytes_per_second / 1_000_000),
+    }
+}
+
+fn share(chance: Chance) -> String {
+    match chance {
         Chance::CERTAIN => "all".into(),
         Chance(chance) => format!("{} of", percent(chance)),
-    };
+    }
+}
+
+fn messages(pick: &Pick, who: &str) -> String {
+    let share = share(pick.per_million);
+    let length = pick.longer_than.map_or(String::new(), |bytes| format!(" of over {bytes} bytes"));
     let kind = pick.kind.as_ref().map_or(String::new(), |kind| format!("{kind} "));
     let to = pick.to.as_ref().map_or(String::new(), |to| format!(" to {}", target(to)));
-    format!("{share} {kind}messages from {who}{to}")
+    format!("{share} {kind}messages{length} from {who}{to}")
 }
 
 fn target(whom: &Target) -> String {

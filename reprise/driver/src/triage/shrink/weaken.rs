@@ -42,6 +42,7 @@ pub(super) fn narrow_faults(search: &mut Search<'_>) -> Result<(), TriageError> 
             try_versions(search, index, certain)?;
         }
         while try_versions(search, index, fewer_links)? {}
+        while try_versions(search, index, looser_limits)? {}
         let lengths = round_spans(Span::millis(1)..search.plan().faults[index].lasts);
         search.lower(&lengths, |plan, lasts| plan.faults[index].lasts = lasts)?;
         let strengths = round_numbers(1_000..strength(&search.plan().faults[index].action));
@@ -124,8 +125,11 @@ fn plainer_actions(struck: &FiredFault<'_>) -> Vec<Fault> {
         | Action::MisdirectedWrite => {
             vec![Action::Crash]
         }
+        Action::DiskNearlyFull { .. } | Action::FewDescriptors { .. } => vec![Action::Crash],
         Action::Freeze => vec![Action::Crash, partition, Action::Pause, Action::Suspend],
-        Action::Suspend | Action::DiskStall => vec![Action::Crash, partition, Action::Pause],
+        Action::Suspend | Action::DiskStall | Action::CpuSlow { .. } => {
+            vec![Action::Crash, partition, Action::Pause]
+        }
         Action::Corrupt(pick) => vec![Action::Crash, partition, Action::Loss(pick.clone())],
         &Action::ClockBreak { micros } => vec![Action::ClockOffset { micros }],
         _ => vec![Action::Crash, partition],
@@ -243,11 +247,45 @@ fn certain(struck: &FiredFault<'_>) -> Vec<Fault> {
     if struck.count <= 2 { vec![version] } else { Vec::new() }
 }
 
+/// The fault with more bandwidth, room or descriptors, or without a detail that it does not need.
+fn looser_limits(struck: &FiredFault<'_>) -> Vec<Fault> {
+    const LOOSEST: u64 = 1_000_000_000;
+    let loosened = |amount: u64, set: fn(&mut Action, u64)| {
+        let amounts = round_numbers(amount + 1..(amount.max(1) * 11).min(LOOSEST));
+        amounts.into_iter().rev().map(move |it| struck.with(|fault| set(&mut fault.action, it)))
+    };
+    let mut versions = Vec::new();
+    let mut action = struck.fault.action.clone();
+    if let Some(&mut rate) = action.rate_mut() {
+        versions.extend(loosened(rate, |action, it| *action.rate_mut().expect("it has one") = it));
+    }
+    match &mut action {
+        Action::FewDescriptors { spare } => {
+            versions.extend(loosened((*spare).into(), |action, it| {
+                *action = Action::FewDescriptors { spare: it as u32 };
+            }))
+        }
+        Action::DiskNearlyFull { room_percent } => {
+            versions.extend(loosened((*room_percent).into(), |action, it| {
+                *action = Action::DiskNearlyFull { room_percent: it as u32 };
+            }))
+        }
+        Action::Throttle(throttle) => throttle.queue_bytes = None,
+        action => action.pick_mut().into_iter().for_each(|pick| pick.longer_than = None),
+    }
+    if action != struck.fault.action {
+        versions.insert(0, struck.with(|fault| fault.action = action));
+    }
+    versions
+}
+
 fn strength(action: &Action) -> u64 {
     match action {
         Action::Reorder { by, .. }
         | Action::Rollback { by }
         | Action::DiskSlow { by }
+        | Action::ReadSlow { by }
+        | Action::CpuSlow { by }
         | Action::ThreadStall { by, .. } => by.as_micros(),
         Action::ClockOffset { micros } | Action::ClockBreak { micros } => micros.unsigned_abs(),
         Action::ClockDrift { per_million } => per_million.unsigned_abs().into(),
@@ -261,6 +299,8 @@ fn set_strength(action: &mut Action, strength: u64) {
         Action::Reorder { by, .. }
         | Action::Rollback { by }
         | Action::DiskSlow { by }
+        | Action::ReadSlow { by }
+        | Action::CpuSlow { by }
         | Action::ThreadStall { by, .. } => *by = Span::micros(strength),
         Action::ClockOffset { micros } | Action::ClockBreak { micros } => {
             *micros = micros.signum() * strength as i64;

@@ -166,11 +166,13 @@ impl<'a> Mutator<'a> {
             FaultKind::Partition => {
                 Action::Partition { from: None, one_way: false, clients: false }
             }
-            kind => {
-                let rule = &self.swarm.rules.faults[&kind];
-                self.swarm.action(kind, rule, Target::All, &mut self.rng).1
-            }
+            kind => self.of_kind(kind, Target::All).1,
         })
+    }
+
+    /// A fault of this kind that concerns `victims`.
+    pub fn of_kind(&mut self, kind: FaultKind, victims: Target) -> (Target, Action) {
+        self.swarm.action(kind, &self.swarm.rules.faults[&kind], victims, &mut self.rng)
     }
 
     /// Usually makes a rollback go back to the time of an earlier fault, so that the node forgets
@@ -202,7 +204,7 @@ impl<'a> Mutator<'a> {
             ticket = rest.unwrap_or(0);
             rest.is_none()
         })?;
-        let (target, action) = self.swarm.action(kind, &rules[&kind], victims, &mut self.rng);
+        let (target, action) = self.of_kind(kind, victims);
         Some((self.lasts(kind), target, action))
     }
 

@@ -2,8 +2,9 @@
 //! which independent faults would take millions of tries to form.
 
 use super::{Moment, Mutator, is_event};
+use crate::expand::load::needs_load;
 use crate::expand::rounded;
-use reprise_plan::{Action, Chance, Fault, FaultKind, NodeId, Pick, Span, Target};
+use reprise_plan::{Action, Fault, FaultKind, NodeId, Pick, Span, Target};
 
 /// Each pattern is tried in turn with its chance. What is left over makes an episode.
 const DELAYED_MESSAGES_PERCENT: u32 = 25;
@@ -95,7 +96,7 @@ impl Mutator<'_> {
             1 | 2 => (node.clone(), None),
             _ => (Target::All, Some(node.clone())),
         };
-        let pick = Pick { per_million: Chance::CERTAIN, to, kind: kind.cloned() };
+        let pick = Pick { to, kind: kind.cloned(), ..Pick::ALL };
         let Some(action) = self.on_messages(pick) else { return moment.at };
         let (at, lasts) =
             (moment.at.saturating_sub(self.reaction_times(1, 10)), self.reaction_times(5, 200));
@@ -185,6 +186,10 @@ impl Mutator<'_> {
             let victims = if on_prober { Target::Prober } else { self.target(moment) };
             let Some((lasts, target, mut action)) = self.any_fault(victims) else { break };
             self.aim_rollback(&mut action, at);
+            if needs_load(&action) {
+                let inside = at + self.share_of(lasts, 5, 50);
+                self.add_load(inside, 4);
+            }
             self.add_on(at, on.clone(), lasts, target, action);
         }
         at

@@ -7,7 +7,7 @@ use super::Context;
 use crate::expand::{Moment, Mutator};
 use crate::explore::features::Detail;
 use crate::profile::Signal;
-use reprise_plan::{FaultKind, Action, Chance, NodeId, Pick, Plan, Span, Target};
+use reprise_plan::{FaultKind, Action, NodeId, Pick, Plan, Span, Target};
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let entry = match context.rng.percent(50) {
@@ -24,7 +24,7 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
         1 => (Target::Nodes(vec![from]), None),
         _ => (Target::Nodes(vec![from]), Some(Target::Nodes(vec![to]))),
     };
-    let pick = Pick { per_million: Chance::CERTAIN, to: receivers, kind };
+    let pick = Pick { to: receivers, kind, ..Pick::ALL };
     let changed_at = change_cluster(&mut mutator, &entry.moment, [from, to]);
     // The message should arrive just as the change is complete, while requests are still pending.
     let delay = changed_at.saturating_sub(sent_at) + mutator.reaction_times(0, 60);

@@ -3,7 +3,7 @@
 
 use super::Context;
 use crate::expand::{Moment, Mutator};
-use reprise_plan::{FaultKind, Chance, NodeId, Pick, Plan, Span, Target, Trigger};
+use reprise_plan::{FaultKind, NodeId, Pick, Plan, Span, Target, Trigger};
 
 /// The share of plans in which the reader is cut off as a failover begins for some other reason.
 /// Its lease is then as fresh as it can be, where one that causes the failover has had time to
@@ -96,7 +96,7 @@ fn mislead(mutator: &mut Mutator<'_>, reader: NodeId, moment: &Moment, lasts: Sp
             mutator.add(from, lasts * 2, target, action);
         }
         2 => {
-            let pick = Pick { per_million: Chance::CERTAIN, to: Some(only_reader), kind: None };
+            let pick = Pick { to: Some(only_reader), ..Pick::ALL };
             let Some(action) = mutator.on_messages(pick) else { return };
             let held_for = at - before + mutator.share_of(lasts, 0, 120);
             mutator.add(before, held_for, Target::All, action);

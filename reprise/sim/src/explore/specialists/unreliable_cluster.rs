@@ -34,7 +34,7 @@ fn bad_condition(mutator: &mut Mutator<'_>, kinds: &[String]) -> Option<Action> 
     let kind = mutator.rng.pick(kinds).filter(|_| mutator.rng.percent(30)).cloned();
     let highest = if kind.is_some() { 900_000 } else { 450_000 };
     let per_million = Chance(mutator.rng.between(100_000, highest) as u32);
-    let (pick, by) = (Pick { per_million, to: None, kind }, mutator.reaction_times(5, 100));
+    let (pick, by) = (Pick { per_million, kind, ..Pick::ALL }, mutator.reaction_times(5, 100));
     Some(
         match mutator.one_of(&[FaultKind::Loss, FaultKind::Loss, FaultKind::Reorder, FaultKind::Reorder, FaultKind::Duplicate, FaultKind::DiskSlow])? {
             FaultKind::Loss => Action::Loss(pick),

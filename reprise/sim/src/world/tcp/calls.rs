@@ -164,13 +164,11 @@ impl World<'_> {
         let socket = &self.tcp.sockets[id.0 as usize];
         let (failed, unread) = (socket.error.is_some(), socket.input.len() + socket.waiting.len());
         let has_room = socket.remote.is_some() && !socket.connecting && socket.window > 0;
-        let length =
-            |it: &Segment| if let Payload::Bytes(bytes) = &it.payload { bytes.len() } else { 0 };
         SocketState {
             readable: unread > 0 || socket.input_ended || failed,
             writable: has_room || socket.output_ended || failed,
             unread,
-            undelivered: socket.in_flight.iter().map(length).sum(),
+            undelivered: socket.in_flight.iter().map(Segment::length).sum(),
             connecting: socket.connecting,
             input_ended: socket.input_ended || failed,
             output_ended: socket.output_ended || failed,

@@ -3,7 +3,7 @@
 //! TCP hides duplicated and corrupted packets, so those faults do nothing here. Lost ones cost a
 //! retransmission, and reordered ones a wait.
 
-use super::{CONNECT_TIMEOUT, PEER_PORT, Payload, Socket, Style};
+use super::{CONNECT_TIMEOUT, PEER_PORT, Payload, Segment, Socket, Style};
 use crate::luck::mix;
 use crate::world::{Flow, Power, World};
 use reprise_host::{NodeId, Party, SocketError, SocketId};
@@ -17,6 +17,9 @@ const RETRANSMIT_DOUBLINGS_MAX: u32 = 4;
 const BACKLOG: usize = 4096;
 /// Linux gives up after nine unanswered probes, here taken to be one idle period apart.
 const KEEPALIVE_PROBES: u64 = 9;
+
+/// A throttled connection delivers at most this much at once.
+const SLICE_BYTES: usize = 4 << 10;
 
 /// What came of an attempt to deliver a socket's first segment.
 pub(crate) enum Delivery {
@@ -51,8 +54,14 @@ impl World<'_> {
         let (from, (to, port)) = (socket.owner, socket.remote.expect("it has sent something"));
         let (luck, sent_at) = (mix(first.luck, first.losses.into()), first.sent_at);
         let is_connect = first.payload == Payload::Connect;
+        if !first.has_queued
+            && let Some(fault) = self.throttle_segment(id, from, to)
+        {
+            return Delivery::Held(fault);
+        }
 
-        match self.obstacle(from, to, luck, sent_at) {
+        let length = self.socket(id).in_flight[0].length();
+        match self.obstacle(from, to, luck, sent_at, length) {
             Some((fault, Some(until))) => {
                 self.socket(id).in_flight[0].arrives_at = until;
                 self.schedule_first_segment(id);
@@ -82,6 +91,40 @@ impl World<'_> {
         listener.is_some_and(|id| self.tcp.sockets[id.0 as usize].waiting.len() >= BACKLOG)
     }
 
+    /// The party's machine, unless it is a client or runs one.
+    fn as_server(&self, party: Party) -> Option<NodeId> {
+        match party {
+            Party::Node(node) if node.0 < self.node_count => Some(node),
+            _ => None,
+        }
+    }
+
+    /// Makes a slice of the first segment wait for a throttle, if there is one, and returns that. A
+    /// connection has only one slice in a queue at a time, so those on one link share it fairly.
+    fn throttle_segment(&mut self, id: SocketId, from: Party, to: Party) -> Option<usize> {
+        let length = self.socket(id).in_flight[0].length().min(SLICE_BYTES);
+        let from = self.as_server(from).filter(|_| length > 0 && from != to)?;
+        let (arrives_at, limit) = match self.as_server(to) {
+            Some(to) => self.enqueue((from, to), length, false)?,
+            None => {
+                let limit = self.client_throttle(from, super::entity(to))?;
+                (limit.moved_by(self.now, length), limit)
+            }
+        };
+        let in_flight = &mut self.socket(id).in_flight;
+        let first = &mut in_flight[0];
+        if let Payload::Bytes(bytes) = &mut first.payload
+            && bytes.len() > length
+        {
+            let slice =
+                Segment { payload: Payload::Bytes(bytes.drain(..length).collect()), ..*first };
+            in_flight.push_front(slice);
+        }
+        (in_flight[0].arrives_at, in_flight[0].has_queued) = (arrives_at, true);
+        self.schedule_first_segment(id);
+        Some(limit.fault)
+    }
+
     /// The fault that stops a segment now, with the time until which it is held, unless it is lost.
     fn obstacle(
         &mut self,
@@ -89,12 +132,9 @@ impl World<'_> {
         to: Party,
         luck: u64,
         sent_at: u64,
+        length: usize,
     ) -> Option<(usize, Option<u64>)> {
-        let node_of = |party| match party {
-            Party::Node(node) if node.0 < self.node_count => Some(node),
-            _ => None,
-        };
-        let (from, to) = match (node_of(from), node_of(to)) {
+        let (from, to) = match (self.as_server(from), self.as_server(to)) {
             (Some(from), Some(to)) if from != to => (from, to),
             (Some(node), None) | (None, Some(node)) => {
                 return self.cut_off_from_clients(node).map(|fault| (fault, None));
@@ -106,7 +146,9 @@ impl World<'_> {
             let mut rng = state.rng_for(luck);
             // A stream has no kinds of message, so a fault that names one leaves it alone.
             let pick = state.fault.action.pick();
-            if pick.is_some_and(|it| it.kind.is_some() || !rng.per_million(it.per_million.0)) {
+            if pick.is_some_and(|it| {
+                it.kind.is_some() || !it.covers_length(length) || !rng.per_million(it.per_million.0)
+            }) {
                 return None;
             }
             let until = match state.fault.action {

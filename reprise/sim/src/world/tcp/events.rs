@@ -38,7 +38,7 @@ impl World<'_> {
 
     pub fn write_socket(&mut self, id: SocketId, bytes: &[u8]) {
         let socket = self.socket(id);
-        if socket.error.is_none() {
+        if socket.error.is_none() && !socket.is_finishing {
             socket.unsent.extend(bytes);
             self.flush(id);
         }
@@ -46,6 +46,23 @@ impl World<'_> {
 
     pub fn unsent_bytes(&self, id: SocketId) -> usize {
         self.tcp.sockets[id.0 as usize].unsent.len()
+    }
+
+    pub fn has_closed_socket_with_output(&self, node: NodeId) -> bool {
+        let mut sockets =
+            self.sockets_on(node).into_iter().map(|id| &self.tcp.sockets[id.0 as usize]);
+        sockets.any(|socket| socket.closed && !socket.unsent.is_empty())
+    }
+
+    pub fn watch_socket(&mut self, id: SocketId, bytes: usize) {
+        self.socket(id).watched = Some(bytes);
+        self.notify_soon(id);
+    }
+
+    /// Ends the output after all that has been written.
+    pub fn finish_output(&mut self, id: SocketId) {
+        self.socket(id).is_finishing = true;
+        self.flush(id);
     }
 
     /// Sends what has been written, as far as there is room, and then the end if it is closed.
@@ -56,7 +73,10 @@ impl World<'_> {
         }
         let bytes: Vec<u8> =
             socket.unsent.drain(..socket.unsent.len().min(socket.window)).collect();
-        let is_finished = socket.closed && socket.unsent.is_empty();
+        let is_finished = (socket.closed || socket.is_finishing) && socket.unsent.is_empty();
+        if socket.watched.is_some_and(|bytes| socket.unsent.len() <= bytes) {
+            self.notify_soon(id);
+        }
         self.transmit_bytes(id, &bytes);
         if is_finished {
             self.shut_down(id);
@@ -85,6 +105,10 @@ impl World<'_> {
         let has_ended = socket.input_ended || socket.error.is_some();
         let flow = if !std::mem::replace(opened, true) {
             Flow::Open
+        } else if socket.error.is_none()
+            && socket.watched.take_if(|it| socket.unsent.len() <= *it).is_some()
+        {
+            Flow::Room
         } else if *reading && !socket.input.is_empty() {
             bytes.clear();
             bytes.extend(&socket.input);

@@ -80,6 +80,10 @@ struct Socket {
     window: usize,
     /// What an owner of the `Events` style has written beyond that.
     unsent: VecDeque<u8>,
+    /// That owner is to be told once `unsent` is this short.
+    watched: Option<usize>,
+    /// Its output ends after `unsent`.
+    is_finishing: bool,
     output_ended: bool,
     in_flight: VecDeque<Segment>,
     /// When the first segment is next tried. Any other entry in the event queue is out of date.
@@ -94,9 +98,17 @@ struct Segment {
     arrives_at: u64,
     /// How often it has been lost.
     losses: u32,
+    /// Whether it has waited for its share of a throttled link.
+    has_queued: bool,
     /// Its own random bits.
     luck: u64,
     cause: u64,
+}
+
+impl Segment {
+    fn length(&self) -> usize {
+        if let Payload::Bytes(bytes) = &self.payload { bytes.len() } else { 0 }
+    }
 }
 
 #[derive(PartialEq)]
@@ -147,6 +159,8 @@ impl World<'_> {
             consumed: 0,
             window: self.sim_settings.tcp_buffer_bytes,
             unsent: VecDeque::new(),
+            watched: None,
+            is_finishing: false,
             output_ended: false,
             in_flight: VecDeque::new(),
             next_attempt: 0,
@@ -182,7 +196,8 @@ impl World<'_> {
         let socket = self.socket(id);
         let was_idle = socket.in_flight.is_empty();
         let mut push = |payload, arrives_at| {
-            let segment = Segment { payload, sent_at, arrives_at, losses: 0, luck, cause };
+            let segment =
+                Segment { payload, sent_at, arrives_at, losses: 0, has_queued: false, luck, cause };
             socket.in_flight.push_back(segment);
         };
         match payload {

@@ -1,12 +1,21 @@
 //! Connections between clients and nodes. They are ordered byte streams, which can break but never
 //! skip bytes.
+//!
+//! - `listener` lets new connections in, or has them wait.
+//! - `output` holds what a node has written to a client that is slow to read it.
+//! - `client_end` is what a client does with its end.
+
+mod client_end;
+mod listener;
+mod output;
 
 use super::clients::LUCK_SLOTS;
-use super::{Due, Flow, Input, Power, World};
+use super::{Due, Flow, Input, World};
 use crate::Rng;
 use crate::digest::hash_bytes;
+use crate::limits::Limits;
 use crate::luck::{Draws, Purpose};
-use reprise_host::NodeId;
+use reprise_host::{HALF_CLOSE_WITHIN, NodeId};
 use reprise_plan::Span;
 use std::collections::VecDeque;
 
@@ -27,6 +36,17 @@ struct Port {
     open: Vec<u32>,
     /// The fault that cuts the node off from its clients, and until when.
     cut_off: (usize, u64),
+    /// The faults that make some of its clients read slowly.
+    throttles: Limits,
+    /// The connections that have output waiting.
+    sending: Vec<u32>,
+    /// What its process has raised the limit on unsent bytes to.
+    unsent_max: usize,
+    /// The connections that wait to be accepted, oldest first.
+    waiting: VecDeque<u32>,
+    has_stopped_accepting: bool,
+    /// How many connections its process has open.
+    accepted: usize,
 }
 
 struct Connection {
@@ -42,6 +62,21 @@ struct Connection {
     backlog: VecDeque<u8>,
     /// The client's close waits behind the backlog.
     close_waits: bool,
+    /// What the client has written, and the process has not been given.
+    unread: usize,
+    /// When the process was last given input or let it in again, if it has been given any.
+    received_at: Option<u64>,
+    is_answering: bool,
+    /// The client has ended its input, and the process is told so once it owes no more replies.
+    end_is_withheld: bool,
+    output: Option<Box<output::Output>>,
+    /// The process is to be told once no more than this is unsent.
+    watched: Option<usize>,
+    was_cut_off: bool,
+    /// Present while the client does not read, and until it has caught up.
+    inbox: Option<Box<client_end::Inbox>>,
+    /// The client has stopped sending.
+    is_half_closed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -72,6 +107,11 @@ impl World<'_> {
         &mut self.connections.all[conn as usize]
     }
 
+    #[inline]
+    fn port(&mut self, node: NodeId) -> &mut Port {
+        &mut self.connections.ports[node.index()]
+    }
+
     pub(super) fn open_connection(&mut self, client: u32, node: NodeId) -> u32 {
         assert!(node.index() < self.machines.len(), "there is no node {node}");
         let conn = u32::try_from(self.connections.all.len()).expect("too many connections");
@@ -85,6 +125,15 @@ impl World<'_> {
             last_arrival: [0; 2],
             backlog: VecDeque::new(),
             close_waits: false,
+            unread: 0,
+            received_at: None,
+            is_answering: false,
+            end_is_withheld: false,
+            output: None,
+            watched: None,
+            was_cut_off: false,
+            inbox: None,
+            is_half_closed: false,
         });
         self.signal(conn, Direction::ToNode, Flow::Open);
         conn
@@ -104,17 +153,20 @@ impl World<'_> {
         (connection.node == node && connection.server == Server::Open).then_some(connection.client)
     }
 
-    pub(super) fn close_by_client(&mut self, conn: u32) {
-        self.connection(conn).client_listens = false;
-        self.signal(conn, Direction::ToNode, Flow::Close);
-    }
-
     /// The node hears no more of it. Telling the client is a separate matter.
     pub(super) fn close_at_node(&mut self, conn: u32) {
         let connection = self.connection(conn);
         (connection.server, connection.backlog) = (Server::Gone, VecDeque::new());
         let node = connection.node;
         self.connections.ports[node.index()].open.retain(|&other| other != conn);
+        self.port(node).accepted -= 1;
+        self.admit_next(node);
+    }
+
+    /// Has the process look at a connection again, as soon as it is free.
+    fn remind_node(&mut self, conn: u32, flow: Flow) {
+        let Connection { node, client, .. } = *self.connection(conn);
+        self.schedule(self.now, Due::Inbound(node, Input::Upstream { client, conn, flow }));
     }
 
     fn signal(&mut self, conn: u32, direction: Direction, flow: Flow) {
@@ -124,6 +176,24 @@ impl World<'_> {
     /// Sends something along a connection, behind all that went before.
     #[inline]
     pub fn carry(
+        &mut self,
+        conn: u32,
+        direction: Direction,
+        flow: Flow,
+        cause: u64,
+        digest: u64,
+        bytes: &[u8],
+    ) {
+        if direction == Direction::ToNode {
+            self.connection(conn).unread += bytes.len();
+        } else if self.hold_output(conn, flow, self.now, bytes) {
+            return;
+        }
+        self.put_on_wire(conn, direction, flow, cause, digest, bytes);
+    }
+
+    #[inline]
+    fn put_on_wire(
         &mut self,
         conn: u32,
         direction: Direction,
@@ -163,40 +233,31 @@ impl World<'_> {
         self.connection(conn).last_arrival[direction as usize] = arrival;
     }
 
-    /// What the machine does with a new connection, whether or not the process is running. Says
-    /// whether the process should hear of it.
-    pub fn accept(&mut self, conn: u32) -> bool {
-        let node = self.connection(conn).node;
-        self.connections.ports[node.index()].open.push(conn);
-        let accepted = self.machine(node).has_process();
-        self.connection(conn).server = if accepted { Server::Accepted } else { Server::Gone };
-        if self.machine(node).power == Power::Idle {
-            self.reset_connections(node);
-        }
-        accepted
-    }
-
     /// Returns whether the process is to be told of `flow`. For a backlog, fills `bytes` first.
     #[inline]
     pub fn reaches_process(&mut self, conn: u32, flow: Flow, bytes: &mut Vec<u8>) -> Option<Flow> {
-        let connection = self.connection(conn);
+        let (now, connection) = (self.now, self.connection(conn));
         let ready = connection.reading && connection.backlog.is_empty();
         match (connection.server, flow) {
-            (Server::Accepted, Flow::Open) => {
-                connection.server = Server::Open;
-                Some(Flow::Open)
-            }
+            (Server::Accepted, Flow::Open) => self.admit(conn).then_some(Flow::Open),
             (Server::Open, Flow::Close) if ready || connection.broken => {
-                self.close_at_node(conn);
-                Some(Flow::Close)
+                self.end_input(conn).then_some(Flow::Close)
             }
             (Server::Open, _) if connection.broken => None,
-            (Server::Open, Flow::Bytes) if ready => Some(Flow::Bytes),
-            (Server::Open, Flow::Bytes) => {
+            (Server::Open, Flow::Bytes) if ready => {
+                connection.unread -= bytes.len();
+                connection.received_at = Some(now);
+                Some(Flow::Bytes)
+            }
+            (Server::Open, Flow::Room) if connection.has_drained() => {
+                connection.watched = None;
+                Some(Flow::Room)
+            }
+            (Server::Accepted | Server::Open, Flow::Bytes) => {
                 connection.backlog.extend(bytes.iter());
                 None
             }
-            (Server::Open, Flow::Close) => {
+            (Server::Accepted | Server::Open, Flow::Close) => {
                 connection.close_waits = true;
                 None
             }
@@ -205,8 +266,39 @@ impl World<'_> {
         }
     }
 
-    fn read_backlog(&mut self, conn: u32, bytes: &mut Vec<u8>) -> Option<Flow> {
+    /// Takes the end of a client's input, and returns whether the process is to be told now.
+    fn end_input(&mut self, conn: u32) -> bool {
+        let (now, connection) = (self.now, self.connection(conn));
+        let awaits_replies = connection.client_listens && !connection.broken;
+        let is_prompt =
+            connection.received_at.is_some_and(|at| now < at + HALF_CLOSE_WITHIN.as_micros());
+        connection.end_is_withheld =
+            awaits_replies && connection.is_answering && (is_prompt || connection.end_is_withheld);
+        if connection.end_is_withheld {
+            return false;
+        }
+        self.close_at_node(conn);
+        if awaits_replies {
+            self.signal(conn, Direction::ToClient, Flow::Close);
+        }
+        true
+    }
+
+    pub(super) fn set_answering(&mut self, conn: u32, is_answering: bool) {
         let connection = self.connection(conn);
+        connection.is_answering = is_answering;
+        if !is_answering && connection.end_is_withheld {
+            self.remind_node(conn, Flow::Close);
+        }
+    }
+
+    pub(super) fn is_silent(&mut self, conn: u32) -> bool {
+        let connection = self.connection(conn);
+        connection.received_at.is_none() && connection.backlog.is_empty() && !connection.close_waits
+    }
+
+    fn read_backlog(&mut self, conn: u32, bytes: &mut Vec<u8>) -> Option<Flow> {
+        let (now, connection) = (self.now, self.connection(conn));
         if connection.backlog.is_empty() {
             return connection
                 .close_waits
@@ -215,12 +307,17 @@ impl World<'_> {
         let count = connection.backlog.len().min(READ_BYTES);
         bytes.extend_from_slice(&connection.backlog.make_contiguous()[..count]);
         connection.backlog.drain(..count);
+        connection.unread -= count;
+        connection.received_at = Some(now);
         self.set_reading(conn, true, self.now);
         Some(Flow::Backlog)
     }
 
     pub(super) fn set_reading(&mut self, conn: u32, reading: bool, at: u64) {
         let connection = self.connection(conn);
+        if reading && !connection.reading {
+            connection.received_at = connection.received_at.and(Some(at));
+        }
         connection.reading = reading;
         if reading && (!connection.backlog.is_empty() || connection.close_waits) {
             let (node, client) = (connection.node, connection.client);
@@ -231,17 +328,12 @@ impl World<'_> {
         }
     }
 
-    /// The node that sent `flow`, if the client is to be told of it.
-    #[inline]
-    pub fn reaches_client(&mut self, conn: u32, flow: Flow) -> Option<NodeId> {
-        let connection = self.connection(conn);
-        let told = connection.client_listens && (flow == Flow::Close || !connection.broken);
-        connection.client_listens &= flow != Flow::Close;
-        told.then_some(connection.node)
-    }
-
     /// The process is gone. Its clients learn of that from [`World::reset_connections`].
     pub fn orphan_connections(&mut self, node: NodeId) {
+        let port = self.port(node);
+        (port.waiting, port.has_stopped_accepting, port.accepted, port.unsent_max) =
+            Default::default();
+        self.lose_unsent(node);
         for &conn in &self.connections.ports[node.index()].open {
             let connection = &mut self.connections.all[conn as usize];
             (connection.server, connection.backlog) = (Server::Gone, VecDeque::new());
@@ -271,12 +363,18 @@ impl World<'_> {
         self.break_links(fault, node);
         self.break_sockets(fault, node);
         for conn in self.connections.ports[node.index()].open.clone() {
-            if !std::mem::replace(&mut self.connection(conn).broken, true) {
+            if !self.connection(conn).broken {
                 let client = self.connection(conn).client;
                 self.took_effect(fault, || format!("c{client}'s connection to {node} broke"));
-                self.signal(conn, Direction::ToNode, Flow::Close);
-                self.signal(conn, Direction::ToClient, Flow::Close);
+                self.break_connection(conn);
             }
         }
+    }
+
+    fn break_connection(&mut self, conn: u32) {
+        self.connection(conn).broken = true;
+        self.drop_output(conn);
+        self.signal(conn, Direction::ToNode, Flow::Close);
+        self.signal(conn, Direction::ToClient, Flow::Close);
     }
 }
