@@ -1,6 +1,6 @@
 # review-310: a transfer with chosen arguments passed for a retry of another
 
-Found by a tester of the store's clients.
+Found by a tester of the store's clients. What is left is a limit: [IDs for every write](ids-for-every-write.md) says why.
 
 ## How it showed
 A second transfer reused an ID, with another payee and amount. It got `1`, and not `ERR`, although nothing was paid. The pair of names took 36 core-seconds to find, and needs no fault.

@@ -1,6 +1,6 @@
 # review-313: small answers that differed from the documents, or from Redis
 
-Found by a tester of the store's clients. One part is still open.
+Found by a tester of the store's clients. The transaction's limit was fixed later, with [IDs for transactions](ids-for-every-write.md).
 
 ## How it showed
 1. `SCAN 0 MATCH [c-a]` omitted the key `b`.

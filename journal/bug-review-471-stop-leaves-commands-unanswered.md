@@ -1,6 +1,6 @@
 # review-471: while others left replies unread, a planned stop closed a pipeline with commands unanswered
 
-The unanswered commands are fixed, but for those of [review-490](bug-review-490-stop-closes-long-pipeline.md). That a fast reader is slowed meanwhile is open.
+What this entry leaves open has since been fixed: see [how a connection ends](ending-a-connection.md).
 
 ## How it showed
 Found by the reviewer of review-441. The fixes of that and of review-360 caused it. Six clients left 300 long replies unread. A seventh sent an `INCR` and 5,000 `GET` of 60 KB, and read at once.

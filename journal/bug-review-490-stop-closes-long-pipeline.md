@@ -1,6 +1,6 @@
 # review-490: while others leave replies unread, a planned stop can still close a pipeline with commands unanswered
 
-Open. No data is lost, and no answer is wrong, but a library may repeat the pipeline, with the writes in it that were answered.
+Since fixed: see [how a connection ends](ending-a-connection.md). As it was recorded: no data is lost, and no answer is wrong, but a library may repeat the pipeline, with the writes in it that were answered.
 
 ## How it showed
 Found by the reviewer of review-471, at 7f09209b. Six clients left 300 long replies unread. A seventh sent an `INCR`, 3,000 `GET` of 60 KB and 50 `SET` of 60 KB, and read at once.
