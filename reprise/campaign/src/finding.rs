@@ -3,7 +3,7 @@
 
 use crate::{CampaignId, Profile};
 use reprise_driver::runner::{BuildId, RunHash};
-use reprise_driver::triage::{FailureType, FindingId, Variations};
+use reprise_driver::triage::{FailureType, FindingId, KnownBug, Variations};
 use reprise_plan::{Failure, Plan, Seed, Span};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -20,6 +20,9 @@ pub struct Finding {
     pub label: Label,
     /// Whether the campaign was told to ignore it.
     pub ignored: bool,
+    /// What tells it from the ignored findings that have its symptom, if any have.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub set_apart: Option<String>,
     /// The symptom.
     #[serde(rename = "class")]
     pub failure_type: FailureType,
@@ -49,6 +52,14 @@ pub struct Finding {
 }
 
 impl Finding {
+    /// The failure type under which its failures are on record.
+    pub fn recorded_type(&self) -> FailureType {
+        match self.set_apart {
+            Some(_) => crate::ignoring::marked(&self.failure_type),
+            None => self.failure_type.clone(),
+        }
+    }
+
     /// Whether this is its name, or was.
     pub fn is_called(&self, id: &FindingId) -> bool {
         self.id == *id || self.aliases.contains(id)
@@ -136,9 +147,17 @@ pub struct IgnoredFinding {
     /// False if an earlier version began the campaign, since its symptoms said less.
     #[serde(default)]
     pub is_exact: bool,
+    /// What tells its failures from those of another bug with that symptom.
+    #[serde(default)]
+    pub bug: KnownBug,
 }
 
 impl IgnoredFinding {
+    /// One of which nothing else is known.
+    pub fn by_symptom(id: FindingId, failure_type: FailureType) -> IgnoredFinding {
+        IgnoredFinding { id, failure_type, is_exact: true, bug: KnownBug::default() }
+    }
+
     /// Whether failures of this type are the ones to ignore.
     pub(crate) fn matches(&self, failure_type: &FailureType) -> bool {
         self.failure_type == *failure_type

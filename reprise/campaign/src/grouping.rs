@@ -1,10 +1,12 @@
 //! Sorts a campaign's failures into findings, by two rules.
 //!
 //! 1. There is one finding for each symptom. A bug with three symptoms is listed three times, which
-//!    costs its reader some time; to merge them could hide another bug.
+//!    costs its reader some time; to merge them could hide another bug. An ignored symptom has a
+//!    second finding for the failures that were [set apart](crate::ignoring).
 //! 2. A finding is known, and keeps its name, if this very build has shown its symptom before, or
 //!    if a [`Recheck`] finds the earlier finding's bug in this build. Otherwise it is new.
 
+use crate::ignoring::unmark;
 use crate::{Batch, EarlierFinding, Example, Finding, Goal, Label, Recheck};
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::{
@@ -56,8 +58,6 @@ struct Symptom {
     example: Example,
     /// Empty if the symptom was seen only by a recheck.
     failures: BTreeMap<Seed, Option<FailureFeatures>>,
-    /// What an earlier campaign shrank, if that is the example.
-    shrunk: Option<Box<ShrunkFailure>>,
 }
 
 enum Attempt {
@@ -91,7 +91,7 @@ impl Grouping {
             if self.symptoms.get(&failure_type).is_none_or(|symptom| symptom.failures.is_empty()) {
                 notices.push(Notice::Failing(Box::new(example.clone())));
                 self.plans.remove(&example.seed);
-                self.symptoms.insert(failure_type, Symptom::new(example, None));
+                self.symptoms.insert(failure_type, Symptom { example, failures: BTreeMap::new() });
             }
         }
         for (seed, signature) in failures {
@@ -132,7 +132,7 @@ impl Grouping {
             }
             let example =
                 Example { seed, failure: remaining.failure.clone(), replayed: true, hash: None };
-            self.symptoms.insert(failure_type, Symptom::new(example, remaining.shrunk.clone()));
+            self.symptoms.insert(failure_type, Symptom { example, failures: BTreeMap::new() });
             self.plans.insert(seed, remaining.plan.clone());
             self.changed = true;
         }
@@ -154,6 +154,7 @@ impl Grouping {
         let mut waiting: Vec<_> = (self.symptoms.iter())
             .filter(|(failure_type, _)| failure_type.kind != FailureKind::Nondeterminism)
             .filter(|(failure_type, _)| !self.goal.first || self.goal.looks_for(failure_type))
+            .filter(|(failure_type, _)| self.kept_plan(failure_type).is_none())
             .filter(|(_, symptom)| self.needs_shrinking(symptom))
             .collect();
         waiting.sort_by_key(|(failure_type, _)| self.goal.ignores(failure_type));
@@ -170,11 +171,23 @@ impl Grouping {
         self.attempts.entry(seed).or_insert(Attempt::UnderWay);
     }
 
+    /// An earlier finding's shrunk plan, if that still fails and there is no call for another. An
+    /// ignored finding keeps its own, since a seed that only looks like it may be another bug's.
+    fn kept_plan(&self, failure_type: &FailureType) -> Option<(Seed, &ShrunkFailure, bool)> {
+        if !self.symptoms[failure_type].failures.is_empty() && !self.goal.ignores(failure_type) {
+            return None;
+        }
+        let ignored = self.goal.ignore.iter().find(|it| it.matches(failure_type));
+        let rechecks =
+            self.rechecks.values().filter(|it| ignored.is_none_or(|own| own.id == it.id));
+        let remaining = rechecks.flat_map(|recheck| &recheck.remaining);
+        let mut alike = remaining.filter(|it| FailureType::of(&it.failure) == *failure_type);
+        alike.find_map(|it| Some((it.seed, it.shrunk.as_deref()?, true)))
+    }
+
     fn needs_shrinking(&self, symptom: &Symptom) -> bool {
         let attempts = self.attempts_that_count(symptom);
-        symptom.shrunk.is_none()
-            && attempts.len() < ATTEMPTS_MAX
-            && attempts.iter().all(|(_, it)| it.has_fallen_short())
+        attempts.len() < ATTEMPTS_MAX && attempts.iter().all(|(_, it)| it.has_fallen_short())
     }
 
     /// With `lowest_only`, the attempts that a hunt with a single job would have made.
@@ -243,16 +256,18 @@ impl Grouping {
         symptom: &Symptom,
         taken: &mut BTreeSet<FindingId>,
     ) -> Finding {
-        let (label, id, aliases) = self.name(failure_type, taken);
-        let Example { seed, failure, replayed, hash } = symptom.example.clone();
+        let Example { seed, mut failure, replayed, hash } = symptom.example.clone();
+        let (set_apart, plain) = (unmark(&mut failure), FailureType::of(&failure));
+        let (label, id, aliases) = self.name(failure_type, &plain, taken);
         let mut plan = self.plans[&seed].clone();
-        plan.report.stop_ignoring(&failure_type.property, &failure_type.symptom);
+        plan.report.stop_ignoring(&plain.property, &plain.symptom);
         let unshrunk = Finding {
             id,
             aliases,
             label,
             ignored: self.goal.ignores(failure_type),
-            failure_type: failure_type.clone(),
+            set_apart,
+            failure_type: plain,
             seeds: symptom.failures.len() as u64,
             sample: varied_sample(
                 symptom
@@ -271,9 +286,10 @@ impl Grouping {
             variations: Default::default(),
         };
         // Any other attempt will do while the lowest seed is still being shrunk.
-        let best = best_of(self.attempts_that_count(symptom))
-            .or_else(|| best_of(self.attempts_at(symptom)))
-            .or_else(|| Some((seed, symptom.shrunk.as_deref()?, replayed)));
+        let best = self
+            .kept_plan(failure_type)
+            .or_else(|| best_of(self.attempts_that_count(symptom)))
+            .or_else(|| best_of(self.attempts_at(symptom)));
         let Some((example_seed, shrunk, replayed)) = best else { return unshrunk };
         let ShrunkFailure { plan, failure, variations, faults_before, minimal } = shrunk.clone();
         Finding {
@@ -295,13 +311,18 @@ impl Grouping {
     fn name(
         &self,
         failure_type: &FailureType,
+        plain: &FailureType,
         taken: &mut BTreeSet<FindingId>,
     ) -> (Label, FindingId, Vec<FindingId>) {
+        let is_free = |id: &FindingId| {
+            let mut ignored = self.goal.ignore.iter().filter(|it| it.id == *id);
+            !taken.contains(id) && ignored.all(|it| it.matches(failure_type))
+        };
         let is_anothers = |id: &FindingId| {
-            self.earlier.iter().any(|it| it.id == *id && it.failure_type != *failure_type)
+            self.earlier.iter().any(|it| it.id == *id && it.failure_type != *plain)
         };
         let own = FindingId::candidates(failure_type, &self.build)
-            .find(|id| !is_anothers(id) && !taken.contains(id))
+            .find(|id| !is_anothers(id) && is_free(id))
             .expect("names do not run out");
         let reproduced_as = |id| self.rechecks.get(id).and_then(|it| it.reproduced_as.as_ref());
         // A panic with no site covers several failure types, and only one can have its name.
@@ -311,7 +332,10 @@ impl Grouping {
         });
         // A farm knows a state directory's finding only by its recheck.
         let submitted = self.rechecks.keys().filter(|id| reproduced_as(id) == Some(failure_type));
-        let recognised = earlier.map(|it| &it.id).chain(submitted).filter(|id| !taken.contains(id));
+        let ignored =
+            self.goal.ignore.iter().filter(|it| it.matches(failure_type)).map(|it| &it.id);
+        let recognised =
+            ignored.chain(earlier.map(|it| &it.id)).chain(submitted).filter(|id| is_free(id));
         let label = if recognised.clone().next().is_some() { Label::Known } else { Label::New };
         let mut seen = BTreeSet::new();
         let mut names = recognised.chain([&own]).filter(|&id| seen.insert(id));
@@ -347,10 +371,6 @@ impl Attempt {
 }
 
 impl Symptom {
-    fn new(example: Example, shrunk: Option<Box<ShrunkFailure>>) -> Symptom {
-        Symptom { example, failures: BTreeMap::new(), shrunk }
-    }
-
     fn has(&self, seed: Seed) -> bool {
         self.failures.contains_key(&seed)
     }

@@ -106,20 +106,25 @@ fn listed(
     let seeds = |it: &FailureType| totals.also_showing(it).0;
     let mut listed = findings.to_vec();
     for IgnoredFinding { id, failure_type, .. } in &campaign.goal.ignore {
-        let is_listed = listed.iter().any(|it| it.finding.failure_type == *failure_type);
+        let is_listed = listed.iter().any(|it| it.finding.recorded_type() == *failure_type);
         if is_listed || seeds(failure_type) == 0 {
             continue;
         }
         // It never came first here, so it keeps the example of an earlier campaign.
         let earlier = state.history(id)?.into_iter().find(|it| it.campaign < campaign.id);
         listed.extend(earlier.map(|earlier| {
-            let finding =
-                Finding { label: Label::Known, ignored: true, seeds: 0, ..earlier.finding };
+            let finding = Finding {
+                label: Label::Known,
+                ignored: true,
+                set_apart: None,
+                seeds: 0,
+                ..earlier.finding
+            };
             StoredFinding { finding, ..earlier }
         }));
     }
     for StoredFinding { finding, .. } in &mut listed {
-        finding.seeds += seeds(&finding.failure_type);
+        finding.seeds += seeds(&finding.recorded_type());
     }
     Ok(listed)
 }

@@ -40,6 +40,12 @@ pub struct Totals {
     /// Which those are, up to [`Totals::ALSO_IGNORED_SEEDS_MAX`] in all.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub also_ignored_seeds: BTreeMap<String, Vec<Seed>>,
+    /// The failures with an ignored finding's symptom that were examined, and are like its bug.
+    #[serde(default)]
+    pub ignored_alike: u64,
+    /// Those of which that could not be told.
+    #[serde(default)]
+    pub ignored_undecided: u64,
     /// All CPU time: checking, shrinking and the driver's own.
     pub cpu: Duration,
     /// The part spent on shrinking.
@@ -277,6 +283,8 @@ impl Totals {
         self.seeds_cut_short = self.seeds_cut_short.saturating_add(other.seeds_cut_short);
         add_by_name(&mut self.also_ignored, &other.also_ignored, |sum, seeds| *sum += seeds);
         self.add_also_ignored_seeds(&other.also_ignored_seeds);
+        self.ignored_alike = self.ignored_alike.saturating_add(other.ignored_alike);
+        self.ignored_undecided = self.ignored_undecided.saturating_add(other.ignored_undecided);
         self.cpu += other.cpu;
         self.shrink_cpu += other.shrink_cpu;
         self.elapsed += other.elapsed;

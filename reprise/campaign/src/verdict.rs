@@ -62,7 +62,7 @@ impl Report {
         let (goal, totals) = (&self.campaign.goal, &self.totals);
         let done = if goal.checks_seeds() { totals.seeds_checked } else { totals.guided.seeds };
         let has_limit = goal.budget.is_some() || goal.time_limit.is_some();
-        let has_found = self.findings.iter().any(|it| goal.looks_for(&it.finding.failure_type));
+        let has_found = self.findings.iter().any(|it| goal.looks_for(&it.finding.recorded_type()));
         Some(match self.status {
             CampaignStatus::Running => "is still running".into(),
             CampaignStatus::Stopped if totals.guided.has_too_many_failures() => {

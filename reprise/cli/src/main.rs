@@ -9,6 +9,7 @@ mod campaign_choice;
 mod commands;
 mod context;
 mod farm;
+mod ignored;
 mod jobs;
 mod profile;
 mod recorded_failures;

@@ -27,7 +27,7 @@ impl<'a> RecordedFailures<'a> {
         for (occurrence, stored) in history.iter().enumerate() {
             let mut seeds = state.seeds_of(stored.campaign, &stored.finding.id)?;
             seeds.extend(
-                state.totals(stored.campaign)?.also_showing(&stored.finding.failure_type).1,
+                state.totals(stored.campaign)?.also_showing(&stored.finding.recorded_type()).1,
             );
             seeds.retain(|&seed| seen.insert((Profile::text(&stored.profile), seed)));
             seeds.sort_by_cached_key(|seed| !stored.finding.sample.contains(seed));

@@ -8,7 +8,7 @@ use reprise_driver::runner::{
     BuildId, Input, Run, RunError, Runner, SPIN, SearchProcess, StepEnd, StepResult,
     unrepeated_in_search,
 };
-use reprise_driver::triage::FailureType;
+use reprise_driver::triage::{FailureType, KnownBug};
 use reprise_plan::{
     Actor, Catalog, Failure, FailureKind, GuidedRun, HandlerInfo, NodeId, Plan, RunPoint,
     SearchStep, Seed, TraceHash,
@@ -273,6 +273,9 @@ impl Searcher {
         if let Some(violation) = run.violation.take() {
             return self.check_failure(runner, parse(&plan)?, violation.into(), batch);
         }
+        if run.ignored {
+            self.set_apart(runner, &parse(&plan)?, KnownBug::can_learn, batch)?;
+        }
         match source {
             Source::Replay(entry) => self.take_replay(runner, entry, &plan, &run, batch),
             _ if self.offer(runner, &plan, &run) => Ok(()),
@@ -451,6 +454,7 @@ impl Searcher {
             return Ok(());
         }
         let failure_type = FailureType::of(&seen);
+        self.set_apart(runner, &plan, |it| *it == failure_type, batch)?;
         let earlier = self.shared().failures.get(&failure_type).copied().unwrap_or(0);
         let checked_per_failure_type = self.shared().checked_per_failure_type;
         if self.rng.u64(0..=earlier) >= checked_per_failure_type {
@@ -496,6 +500,23 @@ impl Searcher {
             (run.failure, run.outcome, run.replayed) = (otherwise, None, false);
         }
         self.record(plan, run, batch);
+        Ok(())
+    }
+
+    /// Records the failures of a plan that have an ignored finding's symptom, but not its bug.
+    fn set_apart(
+        &mut self,
+        runner: &mut Runner,
+        plan: &Plan,
+        may_show: impl Fn(&FailureType) -> bool,
+        batch: &mut Batch,
+    ) -> Result<(), RunError> {
+        // The search shortens the calm, and a correct system may need all of it to recover.
+        let plan = Plan { calm_for: self.reference_plan(runner)?.calm_for, ..plan.clone() };
+        let totals = &mut batch.tally.totals;
+        for other in self.goal.other_bugs(runner, &self.catalog, &plan, may_show, totals)? {
+            self.record(other.plan, other.run, batch);
+        }
         Ok(())
     }
 

@@ -8,7 +8,7 @@ mod corpus;
 mod pool;
 mod search;
 
-use crate::{Campaign, CampaignId, Error, Grouping, Mode, Notice, RecheckTask, State, Throttle};
+use crate::{Campaign, CampaignId, Error, Grouping, Notice, RecheckTask, State, Throttle};
 use corpus::HuntCorpus;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
@@ -148,7 +148,7 @@ fn plan_of(
     seed: Seed,
 ) -> Result<Plan, Error> {
     match state.guided_plan(seed)? {
-        Some((_, plan)) if campaign.goal.mode != Mode::Blind => Ok(plan),
+        Some((_, plan)) if state.is_short_run(campaign.id, seed)? => Ok(plan),
         _ => campaign.goal.plan(runner, seed).map_err(|error| Error::Seed(seed, error)),
     }
 }

@@ -212,8 +212,9 @@ impl ThreadPool {
                 }
             }
             let run = goal.check(&mut runner, seed).map_err(|error| Error::Seed(seed, error))?;
-            let (mut results, cpu) = (Batch::default(), run.cpu);
-            results.add(catalog, seed, run);
+            let cpu = run.cpu;
+            let results = (goal.results_of(&mut runner, catalog, seed, run))
+                .map_err(|error| Error::Seed(seed, error))?;
             self.pool_state().search.finish_seed();
             self.pool_state().add(results);
             drop(core);

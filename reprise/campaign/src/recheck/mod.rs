@@ -126,7 +126,7 @@ impl Recheck {
     pub fn describe<'a>(&self, listed: impl Iterator<Item = &'a Finding> + Clone) -> String {
         let name = |failure| {
             let failure_type = FailureType::of(failure);
-            match listed.clone().find(|finding| finding.failure_type == failure_type) {
+            match listed.clone().find(|finding| finding.recorded_type() == failure_type) {
                 Some(Finding { id, label: Label::New, .. }) => format!("the new finding {id}"),
                 Some(finding) => finding.id.to_string(),
                 None => failure_type.to_string(),

@@ -5,7 +5,7 @@
 
 use super::{Recheck, RecheckTask, Remaining};
 use crate::guided::failure_id;
-use crate::{Finding, Goal, Profile};
+use crate::{Finding, Goal, Profile, Totals, plain_type};
 use reprise_driver::runner::{Input, Run, RunError, Runner};
 use reprise_driver::triage::{Difference, FailureType, ShrunkFailure};
 use reprise_plan::{Catalog, Failure, FailureKind, Plan, Seed};
@@ -37,15 +37,16 @@ impl RecheckTask {
             recurred_as: None,
         };
         let mut is_there = runs.run_its_plan()? || runs.run_variations()?;
-        if !is_there {
+        // Those of an ignored finding may be where a second bug has been hiding.
+        if !is_there || goal.ignore.iter().any(|it| it.id == self.finding.id) {
             // Where the variations cannot tell, as for a hang, the failures themselves decide.
-            is_there = runs.run_sample()? && !self.finding.variations.is_decisive();
+            is_there |= runs.run_sample()? && !self.finding.variations.is_decisive();
         }
         Ok(Recheck { reproduced_as: runs.recurred_as.filter(|_| is_there), ..runs.recheck })
     }
 
     fn has_its_symptom(&self, failure: &Failure) -> bool {
-        self.finding.failure_type.covers(&FailureType::of(failure))
+        self.finding.failure_type.covers(&plain_type(failure))
     }
 }
 
@@ -161,7 +162,7 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
             self.recheck.passed += u64::from(failure.is_none());
         }
         match run.filter(|run| run.failure.as_ref().is_some_and(|it| self.goal.selects(it))) {
-            Some(run) => Ok(self.keep(plan, &run, source)),
+            Some(run) => self.examine_and_keep(plan, run, source),
             None => {
                 let outside = self.recheck.outside.take();
                 self.recheck.outside = outside.or(failure.as_ref().map(FailureType::of));
@@ -215,6 +216,28 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
         Ok(Some(run))
     }
 
+    /// As [`Runs::keep`], but a failure with an ignored finding's symptom may be set apart first.
+    fn examine_and_keep(
+        &mut self,
+        plan: Plan,
+        mut run: Run,
+        source: Source,
+    ) -> Result<bool, RunError> {
+        let (mut totals, shown) = (Totals::default(), run.failure.as_ref().map(FailureType::of));
+        let is_shown = |it: &FailureType| shown.as_ref() == Some(it);
+        for other in
+            self.goal.other_bugs(self.runner, &self.catalog, &plan, is_shown, &mut totals)?
+        {
+            if other.plan.faults == plan.faults {
+                run = other.run;
+            } else {
+                self.keep(other.plan, &other.run, Source::Variation);
+            }
+        }
+        self.stopped |= !(self.charge)(totals.cpu);
+        Ok(self.keep(plan, &run, source))
+    }
+
     /// Keeps a run's failure, and says whether it has the finding's symptom.
     fn keep(&mut self, mut plan: Plan, run: &Run, source: Source) -> bool {
         let Finding { failure: former, variations, faults_before, shrunk, minimal, .. } =
@@ -222,9 +245,10 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
         let failure = run.failure.clone().expect("it failed");
         let (failure_type, is_own) =
             (FailureType::of(&failure), self.task.has_its_symptom(&failure));
+        let plain = Failure { symptom: plain_type(&failure).symptom, ..failure.clone() };
         let has_recurred = is_own
             && !variations.lacks_a_probe(&self.catalog, run)
-            && Difference::between(former, &failure).is_none();
+            && Difference::between(former, &plain).is_none();
         if has_recurred {
             self.recurred_as.get_or_insert(failure_type.clone());
         }

@@ -53,7 +53,8 @@ impl RecheckTask {
         history: &[Occurrence<Campaign>],
         mut with_plans: impl FnMut(Campaign, &[Seed]) -> Result<Vec<(Seed, Option<Plan>)>, E>,
     ) -> Result<Option<RecheckTask>, E> {
-        let best = history.iter().find(|it| it.finding.shrunk).or(history.first());
+        // A hunt that ignores a finding must not change which bug that stands for.
+        let best = history.iter().min_by_key(|it| (it.finding.ignored, !it.finding.shrunk));
         let Some(best) = best.filter(|it| it.finding.failure.kind.is_bug()) else {
             return Ok(None);
         };

@@ -111,6 +111,7 @@ impl Recheck {
                 aliases: Vec::new(),
                 label: if is_known { Label::Known } else { Label::New },
                 ignored: false,
+                set_apart: None,
                 failure_type,
                 seeds: 0,
                 sample: Vec::new(),

@@ -3,7 +3,7 @@
 use super::column::{Json, json, wide};
 use super::{State, replace_file};
 use crate::{Campaign, CampaignId, EarlierFinding, Error, Finding, Goal, StoredFinding};
-use reprise_driver::triage::{FailureType, FindingId};
+use reprise_driver::triage::FindingId;
 use reprise_plan::Seed;
 use rusqlite::Params;
 use std::fs;
@@ -68,7 +68,8 @@ impl State {
     ) -> Result<Vec<EarlierFinding>, Error> {
         let query = "SELECT findings.id, finding -> 'class', build
                      FROM findings JOIN campaigns ON campaigns.id = campaign
-                     WHERE campaign < ? AND catalog ->> 'system' = ? ORDER BY campaign DESC";
+                     WHERE campaign < ? AND catalog ->> 'system' = ?
+                     ORDER BY campaign DESC, length(seeds) DESC";
         self.rows(query, (campaign.id, &campaign.catalog.system), |row| {
             Ok(EarlierFinding {
                 id: json(row, 0)?,
@@ -80,20 +81,22 @@ impl State {
 
     /// The seeds that failed for one finding, in order. None, if the campaign did not see it.
     pub fn seeds_of(&self, campaign: CampaignId, id: &FindingId) -> Result<Vec<Seed>, Error> {
-        let query = "SELECT seeds, finding -> 'class' FROM findings
+        let query = "SELECT seeds, finding FROM findings
                      WHERE campaign = ?1 AND (finding ->> 'id' = ?2
                      OR ?2 IN (SELECT value FROM json_each(finding, '$.aliases')))";
-        let listed: Vec<(Vec<u8>, FailureType)> =
+        let listed: Vec<(Vec<u8>, Finding)> =
             self.rows(query, (campaign, &id.0), |row| Ok((row.get(0)?, json(row, 1)?)))?;
         let mut seeds = Vec::new();
-        for (blob, failure_type) in listed {
+        for (blob, finding) in listed {
             seeds.extend(blob.as_chunks().0.iter().map(|&bytes| Seed(u64::from_le_bytes(bytes))));
             // Findings lag behind failures in a campaign that is running or was killed.
             let query = "SELECT seed FROM failures WHERE campaign = ?1
                          AND class = (SELECT id FROM classes WHERE campaign = ?1 AND class = ?2)
                          AND NOT (SELECT finished FROM campaigns WHERE id = ?1)";
             let recorded: Vec<_> =
-                self.rows(query, (campaign, Json(failure_type)), |row| wide(row, 0).map(Seed))?;
+                self.rows(query, (campaign, Json(finding.recorded_type())), |row| {
+                    wide(row, 0).map(Seed)
+                })?;
             seeds.extend(recorded);
         }
         seeds.sort_unstable();

@@ -85,7 +85,7 @@ impl State {
         for (finding, seeds) in findings.iter().filter(|(_, seeds)| !seeds.is_empty()) {
             // Signatures serve only for grouping, which has been done.
             let signature = Signature {
-                failure_type: finding.failure_type.clone(),
+                failure_type: finding.recorded_type(),
                 features: FailureFeatures::default(),
             };
             let (seed, replayed) = (finding.example_seed, finding.replayed);

@@ -122,7 +122,7 @@ impl State {
                          AND recheck -> 'remaining' <> '[]'";
             let mut rechecks: Vec<Recheck> =
                 self.rows(query, (campaign, Json(&finding.id)), |row| json(row, 0))?;
-            rechecks.retain(|it| it.remained_as().any(|it| it == finding.failure_type));
+            rechecks.retain(|it| it.remained_as().any(|it| it == finding.recorded_type()));
             for id in rechecks.iter().map(|it| &it.id).chain(&finding.aliases) {
                 for earlier in self.history(id)?.into_iter().filter(|it| it.campaign < campaign) {
                     let key = |it: &StoredFinding| (it.campaign, it.finding.id.clone());

@@ -3,6 +3,7 @@
 use crate::build_choice::BuildChoice;
 use crate::campaign_choice::{campaign_name, find_local};
 use crate::farm::{self, Farm, FarmChoice, Follower, FollowerRole};
+use crate::ignored::ignored_findings;
 use crate::jobs::{Jobs, interrupted};
 use crate::profile::{self, ProfileChoice};
 use crate::search_choice::SearchChoice;
@@ -11,7 +12,6 @@ use crate::{Answer, Context, subject};
 use anyhow::{Context as _, Result, bail};
 use reprise_campaign::{
     Campaign, Goal, IgnoredFinding, Mode, Origin, Profile, Report, Resources, SeedRange, State,
-    StoredFinding,
 };
 use reprise_driver::runner::{Build, Runner};
 use reprise_farm::api::{Client, Key, Priority, Submission};
@@ -40,8 +40,8 @@ pub struct Args {
     // journal/waiting-for-the-first-finding.md.
     #[arg(long)]
     first: bool,
-    /// Ignore this finding: its failures are counted and listed, but end no run and no search, and
-    /// alone give exit status 0; may be repeated
+    /// Ignore this finding's bug: its failures are counted and listed, but end no run and no search,
+    /// and alone give exit status 0. Another bug with its symptom is still reported; may be repeated
     #[arg(long, value_name = "FINDING", value_delimiter = ',')]
     ignore: Vec<String>,
     /// After the summary, explain the first finding
@@ -196,7 +196,7 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
     let optimised = args.build.optimised || args.farm.farm.is_some() || is_long(args);
     let build = BuildChoice { optimised, ..args.build.clone() }.get(cx)?;
 
-    let ignore = still_there(cx, &to_ignore, &build)?;
+    let ignore = ignored_findings(cx, &to_ignore, &build, args.jobs)?;
     let symptom = |IgnoredFinding { failure_type, .. }: &IgnoredFinding| IgnoredSymptom {
         property: failure_type.property.clone(),
         symptom: failure_type.symptom.clone(),
@@ -228,39 +228,6 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
     catalog.faults = catalog.faults.map(|reference| Profile::faults(&goal.profile, reference));
     catalog.package = build.package();
     Ok((goal, build, catalog))
-}
-
-/// Those of the findings whose bugs this build has. The symptom of any other would be another bug,
-/// and must not be ignored. It is settled before the hunt, since a run cannot report later what it
-/// was told to ignore, and here, since a farm does not know this state directory's findings.
-fn still_there(
-    cx: &Context,
-    findings: &[StoredFinding],
-    build: &Build,
-) -> Result<Vec<IgnoredFinding>> {
-    let (state, mut runner, mut present) = (cx.state()?, Runner::new(build), Vec::new());
-    for stored in findings {
-        let id = stored.finding.id.clone();
-        let _spinner = show::spinner("Rechecking", id.to_string());
-        let history = state.history(&id)?;
-        let reproduced = match state.recheck_task(&history)? {
-            Some(task) => {
-                let goal = Goal { profile: task.profile.clone(), ..Goal::new(fresh_seeds()?) };
-                task.run(&goal, &mut runner, |_| true)?.reproduced_as
-            }
-            // Runs that the simulator cannot finish have no bug to mistake for another.
-            None => Some(stored.finding.failure_type.clone()),
-        };
-        let was_seen_here = history.iter().any(|it| it.build_id == *build.id());
-        let recorded = was_seen_here.then(|| stored.finding.failure_type.clone());
-        match reproduced.or(recorded) {
-            Some(failure_type) => present.push(IgnoredFinding { id, failure_type, is_exact: true }),
-            None => note(format_args!(
-                "note: this build does not show {id}, so its symptom would be another bug, and is not ignored"
-            )),
-        }
-    }
-    Ok(present)
 }
 
 /// Whether cheaper runs would repay an optimised build, which costs a few core-minutes.

@@ -44,6 +44,7 @@ pub fn finding_text(
     let (labelled, what) = (label(finding.label), headline(&finding.failure));
     let mut text = format!("{}  {labelled}{ignored}  {what}\n", style(id).bold());
     text += &paragraph(&finding.failure.summary);
+    text.extend(finding.set_apart.as_deref().map(paragraph));
 
     // Short runs are chosen for being likely to fail, so only reference seeds have a rate.
     let share =
@@ -124,7 +125,7 @@ pub fn recheck_json(report: &Report, recheck: &Recheck) -> Value {
     let remaining = recheck.remaining.iter().map(|remaining| {
         let failure_type = FailureType::of(&remaining.failure);
         let finding =
-            listed(report).find(|finding| finding.failure_type == failure_type).map(|it| &it.id);
+            listed(report).find(|finding| finding.recorded_type() == failure_type).map(|it| &it.id);
         json!({
             "finding": finding,
             "property": failure_type.property,
@@ -153,6 +154,7 @@ pub fn finding_json(state: &State, stored: &StoredFinding, label: Label) -> Valu
         "aliases": finding.aliases,
         "label": label,
         "ignored": finding.ignored,
+        "set_apart": finding.set_apart,
         "kind": kind,
         "property": property,
         "symptom": symptom,

@@ -130,8 +130,12 @@ fn overview(state: &State, Report { campaign, totals, coverage, .. }: &Report) -
         let warning = format!("the guided search crashed {times} while making a plan. The first:");
         text += &(line("warning", &style(warning).yellow().to_string()) + &line("", first));
     }
-    for IgnoredFinding { id, failure_type, .. } in &campaign.goal.ignore {
+    for IgnoredFinding { id, failure_type, bug, .. } in &campaign.goal.ignore {
         text += &line("ignoring", &format!("{id}, {failure_type}"));
+        text += &line("", &reprise_driver::explain::printable(&format!("known by {bug}")));
+    }
+    if let Some(warning) = undecided(totals) {
+        text += &line("warning", &style(warning).yellow().to_string());
     }
     for (symptom, &seeds) in &totals.also_ignored {
         let seeds = counted(seeds, "seed");
@@ -149,6 +153,16 @@ fn overview(state: &State, Report { campaign, totals, coverage, .. }: &Report) -
         }
     }
     text
+}
+
+/// What to say if some failures were ignored on no more than their looks.
+pub(super) fn undecided(totals: &Totals) -> Option<String> {
+    let failures = counted(totals.ignored_undecided, "ignored failure");
+    (totals.ignored_undecided > 0).then(|| {
+        format!(
+            "{failures} may be of another bug, since no fault or probe is known to tell them by"
+        )
+    })
 }
 
 fn corpus_changes(guided: &GuidedTotals) -> String {
@@ -296,6 +310,8 @@ fn to_json(state: &State, report: &Report, verdict: &Verdict) -> Value {
         "seeds_failed": totals.seeds_failed,
         "ignoring": campaign.goal.ignore.iter().map(|it| &it.id).collect::<Vec<_>>(),
         "seeds_ignored": seeds_ignored(report),
+        "ignored_alike": totals.ignored_alike,
+        "ignored_undecided": totals.ignored_undecided,
         "also_ignored": totals.also_ignored,
         "runs_cut_short": totals.seeds_cut_short.saturating_add(totals.guided.cut_short),
         "elapsed_seconds": totals.elapsed.as_secs_f64(),

@@ -6,6 +6,7 @@ mod explaining;
 mod findings;
 mod guided;
 mod hunting;
+mod ignoring;
 mod rechecks;
 mod replaying;
 mod starting;

@@ -17,6 +17,7 @@ mod cluster;
 mod dashboard;
 mod hostile;
 mod hunting;
+mod ignoring;
 mod mirrors;
 mod one_machine;
 mod outages;

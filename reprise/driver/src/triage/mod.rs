@@ -1,6 +1,7 @@
 //! Turns many failing seeds into a few findings, and decides whether a fix holds.
 //!
 //! - [`Difference::between`] says whether two failures are the same bug.
+//! - [`KnownBug::examine`] makes runs to tell that, for any failure with a known symptom.
 //! - [`shrink`] reduces a failing plan to the few faults that matter.
 //! - [`analyse`] does that, and finds [`Variations`] by which a later build is tested for the bug.
 //! - [`varied_sample`] picks the failures of a finding that are most likely to be another bug's.
@@ -18,6 +19,7 @@ mod failed_run;
 mod failure_probability;
 mod finding_id;
 mod harden;
+mod known_bug;
 mod oracle;
 mod parallel;
 mod sample;
@@ -36,6 +38,7 @@ pub use failure_probability::failure_probability;
 pub use finding_id::{FindingId, ParseFindingIdError};
 pub(crate) use harden::with_luck;
 pub use harden::{Hardened, harden, try_lucks};
+pub use known_bug::{KnownBug, Likeness, Witness};
 pub use oracle::{BuildOracle, Oracle, TriageError};
 pub use sample::{SAMPLE_MAX, varied_sample};
 pub use shrink::{Shrunk, shrink};

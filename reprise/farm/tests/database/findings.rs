@@ -251,8 +251,7 @@ fn an_ignored_finding_is_counted_and_does_not_end_a_search_for_the_first_failure
     let id = farm.submit_with("ann", "0..100000", |it| {
         let failure_type = FailureType::of(&fake::failure("common"));
         it.goal.first = true;
-        it.goal.ignore =
-            vec![IgnoredFinding { id: FindingId("F-1".into()), failure_type, is_exact: true }];
+        it.goal.ignore = vec![IgnoredFinding::by_symptom(FindingId("F-1".into()), failure_type)];
     });
     let symptom = |seed: Seed| Some(if seed.0 == 300 { "rare" } else { "common" }.into());
     let status = farm.finish(id, &mut fake_workers(2, symptom));

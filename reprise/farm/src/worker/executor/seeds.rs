@@ -97,7 +97,7 @@ fn check_reference(
         None => report.update.spot_check = Some(SpotCheck { seed, trace_hash: run.trace_hash }),
     }
     let cpu = run.cpu;
-    report.update.batch.add(catalog, seed, run);
+    report.update.batch.append(goal.results_of(runner, catalog, seed, run)?);
     report.send_if_due()?;
     Ok(cpu)
 }

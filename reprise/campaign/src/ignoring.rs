@@ -1,0 +1,113 @@
+//! `--ignore` leaves out a bug, and not its symptom. So each failure that has an ignored finding's
+//! symptom is examined where it happens, on this machine or on a farm's worker.
+//!
+//! One that shows another bug is *set apart*: it is recorded with a mark on its symptom. From there on
+//! it is a failure like any other, and its finding has the plain symptom again.
+
+use crate::guided::failure_id;
+use crate::{Batch, Goal, Totals};
+use reprise_driver::runner::{Input, Run, RunError, Runner};
+use reprise_driver::triage::{FailureType, KnownBug, Likeness, Witness};
+use reprise_plan::{Catalog, Failure, FailureKind, Plan, Seed};
+use std::collections::BTreeSet;
+
+const MARK: &str = ", of another bug than the ignored one";
+
+/// The failure type under which such failures are recorded if they are set apart.
+pub(crate) fn marked(failure_type: &FailureType) -> FailureType {
+    FailureType { symptom: format!("{}{MARK}", failure_type.symptom), ..failure_type.clone() }
+}
+
+/// Gives a failure its plain symptom again. If it was set apart, this returns the reason.
+pub(crate) fn unmark(failure: &mut Failure) -> Option<String> {
+    failure.symptom = failure.symptom.strip_suffix(MARK)?.into();
+    Some(failure.evidence.first().cloned().unwrap_or_default())
+}
+
+/// The failure type that a replay of this failure has.
+pub fn plain_type(failure: &Failure) -> FailureType {
+    let symptom = failure.symptom.strip_suffix(MARK).unwrap_or(&failure.symptom).into();
+    FailureType { symptom, ..FailureType::of(failure) }
+}
+
+impl Goal {
+    /// The results of a reference seed that [`Goal::check`] has run.
+    pub fn results_of(
+        &self,
+        runner: &mut Runner,
+        catalog: &Catalog,
+        seed: Seed,
+        mut run: Run,
+    ) -> Result<Batch, RunError> {
+        let (mut batch, first) = (Batch::default(), run.failure.as_ref().map(FailureType::of));
+        let later = run.outcome.as_ref().map_or(Vec::new(), |it| it.also_ignored.clone());
+        let is_shown = |it: &FailureType| {
+            first.as_ref() == Some(it)
+                || later.iter().any(|own| own.property == it.property && own.symptom == it.symptom)
+        };
+        let is_ignored =
+            |run: &Run| run.failure.iter().any(|it| self.ignores(&FailureType::of(it)));
+        if is_ignored(&run) && !self.ignore.is_empty() {
+            let plan = self.plan(runner, seed)?;
+            for other in
+                self.other_bugs(runner, catalog, &plan, is_shown, &mut batch.tally.totals)?
+            {
+                if other.plan.faults == plan.faults && is_ignored(&run) {
+                    run.failure = other.run.failure;
+                } else {
+                    let id = failure_id(&other.plan);
+                    batch.add_guided_failure(catalog, id, other.plan, other.run);
+                }
+            }
+        }
+        batch.add(catalog, seed, run);
+        Ok(batch)
+    }
+
+    /// Examines a plan for each ignored finding's symptom that it `may_show`, and gives the failures
+    /// that are set apart. The cost, and the count of the others, go in `totals`.
+    pub(crate) fn other_bugs(
+        &self,
+        runner: &mut Runner,
+        catalog: &Catalog,
+        plan: &Plan,
+        may_show: impl Fn(&FailureType) -> bool,
+        totals: &mut Totals,
+    ) -> Result<Vec<Witness>, RunError> {
+        let failure_types = BTreeSet::from_iter(self.ignore.iter().map(|it| &it.failure_type));
+        let mut others = Vec::new();
+        for failure_type in failure_types.into_iter().filter(|it| may_show(it)) {
+            let ignored = self.ignore.iter().filter(|it| it.failure_type == *failure_type);
+            let known = Vec::from_iter(ignored.clone().map(|it| &it.bug));
+            if failure_type.kind != FailureKind::Violation && known.contains(&&KnownBug::default())
+            {
+                totals.ignored_undecided += 1;
+                continue;
+            }
+            let run =
+                |plan: &Plan| runner.run(&Input::Plan(plan)).inspect(|it| totals.cpu += it.cpu);
+            let mut other = match KnownBug::examine(&known, (plan, failure_type), catalog, run)? {
+                Likeness::Other(other) => *other,
+                likeness => {
+                    totals.ignored_alike += u64::from(matches!(likeness, Likeness::Same));
+                    totals.ignored_undecided += u64::from(matches!(likeness, Likeness::Undecided));
+                    continue;
+                }
+            };
+            // It is to be a finding's example, so it gets its second run as any other does.
+            let checked = runner.check(&Input::Plan(&other.plan))?;
+            totals.cpu += checked.cpu;
+            if checked.failure.is_some() {
+                other.run = checked;
+            }
+            let failure = other.run.failure.as_mut().expect("it failed");
+            if FailureType::of(failure) == *failure_type {
+                let names = Vec::from_iter(ignored.map(|it| it.id.to_string())).join(" and ");
+                failure.evidence.insert(0, format!("unlike {names}, {}", other.difference));
+                failure.symptom += MARK;
+            }
+            others.push(other);
+        }
+        Ok(others)
+    }
+}

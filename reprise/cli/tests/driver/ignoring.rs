@@ -1,0 +1,101 @@
+//! `--ignore` leaves out one bug, and no other that has its symptom.
+
+use crate::workdir::{Workdir, list, number, text};
+use serde_json::Value;
+
+/// Either of these gives a stale peek. The second does so about ten times as often.
+const LATE_COPY: &str = "bug_late_copy";
+const UNSYNCED: &str = "bug_unsynced_directory";
+const HUNT: &str = "hunt --build CLEAN --profile bugs.toml --properties fresh_reads -j2";
+
+/// Finds the bug that a setting turns on, and gives the option that ignores it.
+fn find_and_ignore(workdir: &Workdir, bug: &str, options: &str) -> String {
+    workdir.profile("bugs.toml", &[bug]);
+    let found = workdir.json(1, &format!("{HUNT} --seeds 0..200 {options}"));
+    format!("--ignore {}", text(&found["findings"][0]["id"]))
+}
+
+fn fails_with(workdir: &Workdir, finding: &Value, bug: &str) -> bool {
+    let mut plan: Value = serde_json::from_str(&workdir.read(text(&finding["plan"]))).unwrap();
+    for setting in [LATE_COPY, UNSYNCED] {
+        plan["settings"][setting] = u64::from(setting == bug).into();
+    }
+    workdir.write("one.json", &plan.to_string());
+    !workdir.run("replay one.json --build CLEAN").succeeded()
+}
+
+#[test]
+fn a_second_bug_with_the_ignored_symptom_is_a_finding_and_the_first_alone_passes() {
+    for (known, other, options) in [(UNSYNCED, LATE_COPY, ""), (LATE_COPY, UNSYNCED, "--no-shrink")]
+    {
+        for search in ["--seeds 200..400", "--seeds 200..203 --guided --isolated"] {
+            let workdir = Workdir::new();
+            let hunt = format!("{HUNT} {search} {}", find_and_ignore(&workdir, known, options));
+            let hunt = hunt.replace("-j2", "-j1");
+            let alone = workdir.json(0, &hunt);
+            assert!(number(&alone["ignored_alike"]) > 0 && alone["ignored_undecided"] == 0);
+
+            workdir.profile("bugs.toml", &[known, other]);
+            let both = workdir.json(1, &hunt);
+            let new = &both["findings"][0];
+            assert!(new["label"] == "new" && new["symptom"] == "stale peek", "{new:#}");
+            assert!(new["shrunk"] == true && new["set_apart"].is_string(), "{new:#}");
+            assert!(fails_with(&workdir, new, other) && !fails_with(&workdir, new, known));
+            workdir.json(0, &format!("{hunt} --ignore {}", text(&new["id"])));
+        }
+    }
+}
+
+#[test]
+fn a_rare_bug_is_found_although_the_ignored_one_fails_most_seeds() {
+    let workdir = Workdir::new();
+    let flood = "[faults]\npower_loss = { percent = 100, every = ['200ms', '400ms'] }";
+    workdir.profile("bugs.toml", &[UNSYNCED]);
+    workdir.write("bugs.toml", &format!("{}{flood}", workdir.read("bugs.toml")));
+    let hunt = format!("{HUNT} --seeds 0..300");
+    let found = workdir.json(1, &hunt);
+    assert!(number(&found["seeds_failed"]) > 200, "{found:#}");
+    let id = text(&found["findings"][0]["id"]);
+    workdir.json(0, &format!("{hunt} --ignore {id}"));
+
+    let hunt = hunt.replace("CLEAN", "BUGGY");
+    let both = workdir.json(1, &format!("{hunt} --ignore {id}"));
+    let [rare, ignored] = list(&both["findings"]) else { panic!("{both:#}") };
+    assert!(ignored["id"] == id && ignored["ignored"] == true, "{ignored:#}");
+    workdir.json(1, &format!("replay {} --build BUGGY", text(&rare["plan"])));
+    workdir.json(0, &format!("replay {} --build CLEAN", text(&rare["plan"])));
+
+    // It is now an open finding like any other, which a hunt need not meet again.
+    let again = workdir.json(1, &format!("{} --ignore {id}", hunt.replace("0..300", "0..1")));
+    assert!(again["findings"][0]["id"] == rare["id"] && again["findings"][0]["label"] == "known");
+}
+
+#[test]
+fn other_words_are_another_bug_and_a_hunt_says_when_it_had_only_words_to_go_by() {
+    let workdir = Workdir::new();
+    let known = "0..5000/1/fresh_reads/stale/A cached reply was trusted.";
+    let other = "5000..10000/1/fresh_reads/stale/Recovery skipped one segment.";
+    let hunt = format!("hunt {} --seeds 0..20 -j2", workdir.plant("one", &[known]));
+    let hunt = format!("{hunt} --ignore {}", text(&workdir.json(1, &hunt)["findings"][0]["id"]));
+    let alone = workdir.json(0, &format!("{hunt} --junit report.xml"));
+    assert!(number(&alone["ignored_undecided"]) >= number(&alone["seeds_failed"]));
+    for report in [workdir.run("report").text(0), workdir.read("report.xml")] {
+        assert!(report.contains("may be of another bug"), "{report}");
+    }
+
+    workdir.plant("two", &[known, other]);
+    let both = workdir.json(1, &hunt.replace("./one", "./two"));
+    assert_eq!(both["findings"][0]["summary"], "Recovery skipped one segment.");
+    assert_eq!(both["seeds_ignored"], alone["seeds_failed"]);
+    assert_eq!(number(&both["findings"][0]["seeds"]), 20 - number(&alone["seeds_failed"]));
+}
+
+#[test]
+fn a_bug_that_several_families_of_fault_reach_is_ignored_whole() {
+    let workdir = Workdir::new();
+    workdir.profile("bug.toml", &["bug_no_resend"]);
+    let hunt = "hunt --build CLEAN --profile bug.toml --seeds 0..200 -j2";
+    let id = workdir.json(1, hunt)["findings"][0]["id"].take();
+    let past = workdir.json(0, &format!("{hunt} --ignore {}", text(&id)));
+    assert!(number(&past["ignored_alike"]) > 50, "{past:#}");
+}
