@@ -160,7 +160,7 @@ pub(super) fn undecided(totals: &Totals) -> Option<String> {
     let failures = counted(totals.ignored_undecided, "ignored failure");
     (totals.ignored_undecided > 0).then(|| {
         format!(
-            "{failures} may be of another bug, since no fault or probe is known to tell them by"
+            "{failures} may be of another bug, since no experiment could tell; fix the ignored one to be sure"
         )
     })
 }

@@ -33,7 +33,8 @@ pub struct KnownBug {
     wordings: Vec<Wording>,
     /// The faults that it needs.
     faults: BTreeSet<FaultFamily>,
-    /// The probes that it always reaches, and that most runs which pass do not.
+    /// The probes that it always reaches, and that a run without faults does not. Some belong only to
+    /// one way of reaching it, so a failure that misses them is doubtful, but may be no other bug.
     probes: BTreeSet<String>,
 }
 
@@ -56,7 +57,7 @@ pub enum Likeness {
     NotShown,
     /// Nothing tells its failure from the known bug's.
     Same,
-    /// Too little is known of the bug to tell.
+    /// Too little is known of the bug to tell, or the failure misses most of its probes.
     Undecided,
     /// It shows another bug, as it is or with fewer faults.
     Other(Box<Witness>),
@@ -81,7 +82,7 @@ impl KnownBug {
             return Ok(KnownBug::default());
         }
         let plans = [known.plan.clone()].into_iter().chain(known.variations.plans(catalog));
-        let Trials { failing, passing, .. } = Trials::run(oracle, plans.collect(), &failure_type)?;
+        let Trials { failing, .. } = Trials::run(oracle, plans.collect(), &failure_type)?;
         let (plans, runs): (Vec<_>, Vec<_>) = failing.into_iter().unzip();
 
         let mut bug = KnownBug::default();
@@ -111,10 +112,6 @@ impl KnownBug {
         {
             let common = runs.iter().map(|run| probes(catalog, run)).reduce(|a, b| &a & &b);
             bug.probes = &common.unwrap_or_default() - &probes(catalog, &usual);
-            // What most of the passing variations reach too belongs to the faults, and not to the bug.
-            let passing = Vec::from_iter(passing.iter().map(|run| probes(catalog, run)));
-            let passes = |probe: &String| passing.iter().filter(|hit| hit.contains(probe)).count();
-            bug.probes.retain(|probe| 2 * passes(probe) <= passing.len());
         }
         Ok(bug)
     }
@@ -177,38 +174,41 @@ impl KnownBug {
         if !has_symptom(&last, failure_type) {
             return Ok(Likeness::NotShown);
         }
+        let is_like = |bug: &&KnownBug| {
+            bug.difference(&plan, &last).is_none() && bug.is_borne_out_by(catalog, &last)
+        };
+        let otherwise =
+            if known.iter().any(is_like) { Likeness::Same } else { Likeness::Undecided };
         loop {
-            let differences = known.iter().map(|bug| bug.difference(catalog, &plan, &last));
+            let differences = known.iter().map(|bug| bug.difference(&plan, &last));
             if let Some(mut differences) = differences.collect::<Option<Vec<_>>>() {
                 differences.dedup();
                 let difference = differences.join(", and ");
                 return Ok(Likeness::Other(Box::new(Witness { plan, run: last, difference })));
             }
-            let mut alike =
-                known.iter().filter(|it| it.difference(catalog, &plan, &last).is_none());
-            let Some(bug) = alike.clone().find(|bug| !bug.faults.is_empty()) else {
-                let has_probes = alike.any(|bug| !bug.probes.is_empty());
-                return Ok(if has_probes { Likeness::Same } else { Likeness::Undecided });
-            };
-            let families = bug.faults.clone();
-            plan.faults.retain(|fault| !families.contains(&FaultFamily::of(fault.action.kind())));
+            let mut alike = known.iter().filter(|it| it.difference(&plan, &last).is_none());
+            let Some(bug) = alike.find(|bug| !bug.faults.is_empty()) else { return Ok(otherwise) };
+            plan.faults.retain(|fault| !bug.faults.contains(&FaultFamily::of(fault.action.kind())));
             last = run(&plan)?;
             if !has_symptom(&last, failure_type) {
-                return Ok(Likeness::Same);
+                return Ok(otherwise);
             }
         }
     }
 
+    /// Whether more is known of it than its wording, and a failing run reaches most of its probes.
+    fn is_borne_out_by(&self, catalog: &Catalog, run: &Run) -> bool {
+        // A run that crashed does not say which probes it hit.
+        let missed =
+            if run.outcome.is_some() { (&self.probes - &probes(catalog, run)).len() } else { 0 };
+        !(self.faults.is_empty() && self.probes.is_empty()) && 2 * missed <= self.probes.len()
+    }
+
     /// What shows that this bug did not cause a failure with its symptom, if anything does.
-    fn difference(&self, catalog: &Catalog, plan: &Plan, run: &Run) -> Option<String> {
+    fn difference(&self, plan: &Plan, run: &Run) -> Option<String> {
         let wording = Wording::of(run.failure.as_ref()?);
         if !self.wordings.is_empty() && self.wordings.iter().all(|it| it.differs_from(&wording)) {
             return Some("it is reported in other words".into());
-        }
-        // A run that crashed does not say which probes it hit.
-        let missed = &self.probes - &probes(catalog, run);
-        if run.outcome.is_some() && 2 * missed.len() > self.probes.len() {
-            return Some(format!("it does not reach {}", listed(&missed, " or ")));
         }
         (!self.faults.is_empty() && self.faults.is_disjoint(&FaultFamily::all_in(plan)))
             .then(|| format!("it needs no {}", listed(&self.faults, " or ")))
@@ -238,7 +238,6 @@ fn listed(items: &BTreeSet<impl ToString>, separator: &str) -> String {
 struct Trials {
     /// Those that have the symptom.
     failing: Vec<(Plan, Run)>,
-    passing: Vec<Run>,
     /// The events of all.
     events: u64,
 }
@@ -255,8 +254,6 @@ impl Trials {
             trials.events += run.events;
             if has_symptom(&run, failure_type) {
                 trials.failing.push((plan, run));
-            } else if run.failure.is_none() {
-                trials.passing.push(run);
             }
         }
         Ok(trials)
