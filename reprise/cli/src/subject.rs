@@ -313,7 +313,8 @@ pub fn build_of_plan(cx: &Context, plan: &Plan) -> Option<Build> {
 }
 
 /// A finding's latest occurrence, or its latest on `build` if it has one there. Among those
-/// on one build, a shrunk one is preferred.
+/// on one build, a shrunk one is preferred. One that was ignored comes last, since its example may be
+/// another bug's.
 pub fn find(cx: &Context, id: &str, build: Option<&str>) -> Result<StoredFinding> {
     let state = cx.state()?;
     let history = match id.parse() {
@@ -322,10 +323,10 @@ pub fn find(cx: &Context, id: &str, build: Option<&str>) -> Result<StoredFinding
     };
     let on_build =
         |seen: &&StoredFinding| build.is_some_and(|b| seen.build_id.as_str().starts_with(b));
-    let best = history.iter().find(on_build).or(history.first()).map(|latest| {
-        let shrunk =
-            |seen: &&StoredFinding| seen.finding.shrunk && seen.build_id == latest.build_id;
-        history.iter().find(shrunk).unwrap_or(latest)
+    let reported = history.iter().find(|seen| !seen.finding.ignored);
+    let best = history.iter().find(on_build).or(reported).or(history.first()).and_then(|latest| {
+        let there = history.iter().filter(|seen| seen.build_id == latest.build_id);
+        there.min_by_key(|seen| (seen.finding.ignored, !seen.finding.shrunk))
     });
     best.cloned().with_context(|| {
         format!(

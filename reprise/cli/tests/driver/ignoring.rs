@@ -40,7 +40,9 @@ fn a_second_bug_with_the_ignored_symptom_is_a_finding_and_the_first_alone_passes
             let new = &both["findings"][0];
             assert!(new["label"] == "new" && new["symptom"] == "stale peek", "{new:#}");
             assert!(new["shrunk"] == true && new["set_apart"].is_string(), "{new:#}");
-            assert!(fails_with(&workdir, new, other) && !fails_with(&workdir, new, known));
+            let plan = workdir.read(text(&new["plan"]));
+            assert_eq!(plan.contains("power_loss"), other == UNSYNCED, "{plan}");
+            assert!(new["replayed"] == true && !fails_with(&workdir, new, known), "{plan}");
             workdir.json(0, &format!("{hunt} --ignore {}", text(&new["id"])));
         }
     }
