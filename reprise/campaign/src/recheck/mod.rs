@@ -32,6 +32,9 @@ pub struct Recheck {
     pub passed: u64,
     /// How many of its plans the build refused.
     pub refused: u64,
+    /// How many of its failures were ignored, though they may be of another bug.
+    #[serde(default)]
+    pub undecided: u64,
     /// The runs that failed, by the symptom that they have now.
     pub remaining: Vec<Remaining>,
     /// A failure that does not count, since the campaign's profile does not allow what it needs, or
@@ -72,6 +75,7 @@ impl Recheck {
             rerun: 0,
             passed: 0,
             refused: 0,
+            undecided: 0,
             remaining: Vec::new(),
             outside: None,
             gone_on: None,
@@ -154,6 +158,10 @@ impl Recheck {
         }
         if self.refused > 0 {
             parts.push(format!("this build refuses {} of its plans", grouped(self.refused)));
+        }
+        if self.undecided > 0 {
+            let ignored = counted(self.undecided, "ignored failure");
+            parts.push(format!("{ignored} may be of another bug"));
         }
         parts.join("; ")
     }

@@ -234,6 +234,7 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
                 self.keep(other.plan, &other.run, Source::Variation);
             }
         }
+        self.recheck.undecided += totals.ignored_undecided;
         self.stopped |= !(self.charge)(totals.cpu);
         Ok(self.keep(plan, &run, source))
     }

@@ -137,6 +137,7 @@ pub fn recheck_json(report: &Report, recheck: &Recheck) -> Value {
     json!({
         "id": recheck.id,
         "label": recheck.label(),
+        "ignored_undecided": recheck.undecided,
         "refused": recheck.refused,
         "rerun": recheck.rerun,
         "passed": recheck.passed,

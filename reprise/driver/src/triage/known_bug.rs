@@ -270,12 +270,11 @@ impl FaultFamily {
         match kind {
             // Most nodes exit when a call to their disk fails, and are started again.
             Crash | PowerLoss | Terminate | Upgrade | Downgrade | SyncFailure | ReadError
-            | WriteError | DiskFull => FaultFamily::Restart,
-            Pause | Suspend | Freeze | Preempt | ThreadStall | DiskStall | DiskSlow | JobStall => {
-                FaultFamily::Stall
-            }
+            | WriteError | DiskFull | DiskNearlyFull | FewDescriptors => FaultFamily::Restart,
+            Pause | Suspend | Freeze | Preempt | ThreadStall | DiskStall | DiskSlow | JobStall
+            | CpuSlow | ThrottleDisk | ReadSlow => FaultFamily::Stall,
             Partition | Loss | Duplicate | Reorder | Corrupt | Clog | Swizzle
-            | BreakConnections => FaultFamily::Network,
+            | BreakConnections | Throttle | ThrottleClients => FaultFamily::Network,
             BitRot | MisdirectedWrite | Wipe | Rollback => FaultFamily::Storage,
             ClockOffset | ClockDrift | ClockBreak => FaultFamily::Clock,
             Buggify => FaultFamily::Buggify,

@@ -1,0 +1,51 @@
+# Ignoring a bug, and not its symptom
+
+## The problem
+
+`--ignore` wrote a symptom into the plan. With the testbed's two bugs that give a stale peek, ignoring either passed a hunt that had both.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Shrink a sample of the ignored failures, and compare the results | Not built. A shrink costs tens of core-seconds, and [the sample does not favour a second bug](one-finding-for-each-symptom.md), so one that is 100 times rarer would be missed. |
+| Compare each failure's features with the finding's | Not built. A long run has most faults and probes by chance, as [the laws of a flood](laws-of-a-flood.md) found. |
+| **Run every ignored failure again, without the faults that the known bug needs** | Chosen. It costs two more runs for each, needs no sample, and is the same code on a worker. A run without those faults is also a fresh trial for a rare bug that the flood would have come before. |
+
+Kinds of fault go by family, since [one bug is reached by duplication and by reordering](grouping-by-cause.md). What is known of a bug is a `KnownBug`: a few wordings,
+families and probes, with no plan. So it fits in a campaign's goal, and a system could declare one.
+
+## What failed
+
+- **The shrunk plan's families alone.** `bug_no_resend` is reached by a restart or by a lost message, and 364 of its 552 failures were called another bug. So were 6 of about 90 of
+  `read-without-quorum`, which a pause reaches as a partition does. The hunt now first puts a crash, a pause and a partition in the place of the finding's faults, in up to 128 runs each, and adds a
+  family that fails twice. Both counts fell to 0. The risk is a second bug so common that it fails two of those runs: it is then taken for the first, and only the summary's list of families shows that.
+- **Missing most of the bug's probes as proof of another bug,** which is `verify`'s measure of likeness. With only `boot-trusts-page-cache` behind its symptom, both hunts raised a false alarm. Its variations all reach
+  `gateway.retried` and five more, which belong to the outage and not to the bug. Dropping the probes that most passing variations reach too removed none of the six. Such a failure is now counted as undecided.
+  That gave up a split of raft's stale reads (`read-without-quorum` with `reply-before-sync`), which rested on one probe, and which we had not shown to be right.
+- **Shrinking an ignored finding again.** Its example became a seed of the second bug, so the next `--ignore` left out that one instead. An ignored occurrence no longer says which bug a finding stands for.
+
+## Results
+
+One hunt found the findings. A second ignored them all, on twice as many new seeds, and a third made 600 short runs.
+The rules were made on these same bugs; none was held out. All but the first table's chainkv row were measured before one or both of the first two changes above, which only make splits rarer.
+
+| One bug behind each symptom | Failures examined | Called another bug |
+|---|--:|--:|
+| Testbed: `late_copy`, `no_resend` | 1,039 | 0 |
+| Testbed: `unsynced_directory`, `early_reply` | 1,149 | 0 |
+| raft: `read-without-quorum` | 91 | 0 |
+| raft: `reply-before-sync`, `rename-not-synced` | 338 | 0 |
+| omnipaxos: three bugs | 1,129 | 0 |
+| chainkv: `boot-trusts-page-cache` | 19 | 0 |
+
+| Two bugs | Set apart in seeds, and in short runs | By |
+|---|--:|---|
+| `unsynced_directory`, and `late_copy`, which is about ten times rarer | 27, 16 | No restart |
+| `snapshot-rename-unsynced` and `boot-trusts-page-cache` | 24, 27 | Wording; no damaged disk |
+| `lease-ignores-suspension` and `silent-tail-not-waited-for`, in the same build | 1, 0 | No stall or network fault. We did not find out which bug that failure was. |
+
+## What it cannot do
+
+Two bugs with one wording that need the same family of faults, such as `early_reply` and `unsynced_directory`, look like one until either is fixed.
+A second bug that needs one of the known bug's families among others is missed in the same way. Hangs and nondeterminism are not examined, and the hunt says so.
