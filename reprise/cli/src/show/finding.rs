@@ -137,6 +137,12 @@ pub fn recheck_json(report: &Report, recheck: &Recheck) -> Value {
     json!({
         "id": recheck.id,
         "label": recheck.label(),
+        "bug": match recheck.label() {
+            Label::Known => "present",
+            Label::NotReproduced | Label::Gone if recheck.refused == 0 => "absent",
+            _ => "unknown",
+        },
+        "gone": recheck.label() == Label::Gone,
         "ignored_undecided": recheck.undecided,
         "refused": recheck.refused,
         "rerun": recheck.rerun,

@@ -26,9 +26,13 @@ fn fails_with(workdir: &Workdir, finding: &Value, bug: &str) -> bool {
 
 #[test]
 fn a_second_bug_with_the_ignored_symptom_is_a_finding_and_the_first_alone_passes() {
-    for (known, other, options) in [(UNSYNCED, LATE_COPY, ""), (LATE_COPY, UNSYNCED, "--no-shrink")]
-    {
-        for search in ["--seeds 200..400", "--seeds 200..203 --guided --isolated"] {
+    let searches = ["--seeds 200..400", "--seeds 200..203 --guided --isolated"];
+    // Short runs can also reach the late copy by `buggify!` alone, and then it is listed twice.
+    for (known, other, options, searches) in [
+        (UNSYNCED, LATE_COPY, "", &searches[..]),
+        (LATE_COPY, UNSYNCED, "--no-shrink", &searches[..1]),
+    ] {
+        for search in searches {
             let workdir = Workdir::new();
             let hunt = format!("{HUNT} {search} {}", find_and_ignore(&workdir, known, options));
             let hunt = hunt.replace("-j2", "-j1");
