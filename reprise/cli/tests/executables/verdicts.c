@@ -234,6 +234,7 @@ int main(int count, char **arguments) {
     if (IS("gives_up")) return puts("history: 1 read k"), 0;
     if (IS("late_client")) sleep(2), patient_client();
     if (strstr(name, "threads")) pthread_create(&(pthread_t){0}, NULL, work, "reader"), work("writer");
+    if (IS("slow_redis")) sleep(20);
     if (strstr(name, "redis")) redis();
     if (strstr(name, "closed_library")) close_library(), stay();
     if (strstr(name, "child")) run_child();

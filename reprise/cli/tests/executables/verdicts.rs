@@ -87,6 +87,15 @@ fn a_redis_server_that_stops_answering_during_the_calm_is_not_live() {
 }
 
 #[test]
+fn the_load_of_the_redis_clients_waits_for_a_slow_server() {
+    let profile = format!("{NO_FAULTS}\nsettings.wait_for_service = 1");
+    let workdir = system(&(machine("node", &["slow_redis"]) + "[redis]"), &profile);
+    let replay = run(&workdir, 0, "replay 1");
+    assert_eq!(replay["simulated_seconds"], 12.0);
+    assert!(replay["stats"]["ops_ok"].as_u64() >= replay["stats"]["arrivals"].as_u64(), "{replay}");
+}
+
+#[test]
 fn a_malformed_redis_reply_is_a_wrong_answer() {
     let found = finding(&(machine("node", &["redis_wrong_length"]) + "[redis]"), 1);
     assert_eq!(found["property"], "linearizability");
