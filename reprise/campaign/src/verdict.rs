@@ -113,8 +113,14 @@ impl Report {
             .map(|(index, probe)| (probe.name.as_str(), totals.probes.get(index)));
         let late = (totals.stats.iter())
             .filter_map(|(name, hits)| Some((name.strip_prefix(Catalog::LATE_PROBE)?, Some(hits))));
-        let missed = declared.chain(late).filter(|(_, hits)| hits.is_none_or(|it| it.total == 0));
-        let names: Vec<String> = missed.map(|(name, _)| format!("`{name}`")).collect();
+        let (missed, hit): (Vec<_>, Vec<_>) =
+            declared.chain(late).partition(|(_, hits)| hits.is_none_or(|it| it.total == 0));
+        // A search for the first failure asks for no coverage, but it must have checked something.
+        // See journal/unreached-assertions.md.
+        if self.campaign.goal.first && !hit.is_empty() {
+            return None;
+        }
+        let names: Vec<String> = missed.iter().map(|(name, _)| format!("`{name}`")).collect();
         (!names.is_empty()).then(|| format!("the assertion {}", names.join(" or ")))
     }
 

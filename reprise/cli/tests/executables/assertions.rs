@@ -54,6 +54,16 @@ fn an_assertion_that_only_a_fault_brings_to_light_must_be_hit_too() {
 }
 
 #[test]
+fn only_a_search_for_the_first_failure_is_content_with_one_assertion_of_two() {
+    let [declared, met] = [false, true].map(|it| line("always", true, it, it));
+    let (first, other) = (format!("{HUNT} --first"), met.replace("it adds up", "another"));
+    run(&system("", &declared, &other), 2, HUNT);
+    let hunt = run(&system("", &declared, &other), 0, &first);
+    assert_eq!(hunt["never_fired"]["probes"], json!(["it adds up"]));
+    run(&system("", &declared, ":"), 2, &first);
+}
+
+#[test]
 fn junit_and_a_farm_agree_on_whether_an_assertion_was_hit() {
     let [declared, met] = [false, true].map(|it| line("always", true, it, it));
     for (second, status) in [(":", 2), (&met, 0)] {
