@@ -1,0 +1,49 @@
+# Faults count from readiness, and a slow recovery gets a longer calm
+
+## The problems
+
+- A fault could strike before an SDK's `setup_complete`, and so fail a set-up that has no retries.
+- `warm_up` dropped the faults before it, and a slow start wasted them. A planted lost write failed 478 of 969 short runs with no wait, 45 with a start of 8 s, and 182 with a `warm_up` of 8 s.
+- MinIO failed `liveness` with a calm of 15 s, and passed with one of 150 s.
+
+## Two clocks
+
+Readiness differs from run to run. The shrinker, the search and `explain` compare a plan's times with a run's in some hundred places.
+
+| Option | Why not |
+|---|---|
+| Generate faults after the trial run's readiness | A slower run still gets a fault too early, and the shrinker would move faults there. |
+| Run to readiness, then start again with a shifted plan | It pays for every boot twice: 9 s of CPU for ZooKeeper. |
+| Report true times with an offset | Every one of those places must subtract it, and a run that dies has no outcome to carry it. |
+| **Stop the plan's clock during the set-up** | Chosen. |
+
+The world takes a delayed copy of the plan at readiness, and times are converted where they leave it. The driver did not change.
+The cost is that a trace shows the whole set-up at one instant. The test for a standstill and the allowance of events use true time.
+
+## What readiness is by default
+
+Waiting for the first successful call needs no configuration, but it would hide the bugs of a first start, such as fjall's and redb's during creation.
+So stated conditions always hold, and otherwise nine runs in ten wait, and only if the trial run's start took over half a second.
+The choice is a setting whose default is off, so a saved plan keeps its meaning, and a quick system runs as before.
+
+| Start | Short runs that show the lost write |
+|---|--:|
+| None | 400 of 778 |
+| 8 s | 332 of 783 |
+
+That loses 18% of the hits, where it lost 91%. The runs that do not wait account for about half of that.
+
+## The calm
+
+Raising every calm to 150 s would make each passing run five times as long. `last_progress` needs a measure of progress, which an unknown program lacks.
+So a run that would fail `liveness` has its calm doubled, up to `recover_within`. The limit is absolute, so the verdict does not depend on a calm that the search has shortened.
+The search counts a lengthened calm as a retry. Otherwise its short calm would shrink to nothing, and leave no time to read a lost write.
+
+Moving the check's windows alone would have made false passes: a stuck call became old enough to be excused, and a client that ran out of attempts
+counted as finished. Excuses are therefore judged by the first deadline.
+
+A stuck run now simulates nine times as long. One such seed of MinIO, whose drives were never formatted again after power cuts, made a hunt of three seeds cost 719 s of CPU. Shrinking such a finding is as much dearer. `recover_within` bounds it.
+
+## Not built: quiet periods
+
+Ending faults early is hard, since held packets, pauses and stalls have already been scheduled. A simpler design is for the command to stop new faults and to return only once those in force have ended.
