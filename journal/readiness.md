@@ -42,6 +42,8 @@ The search counts a lengthened calm as a retry. Otherwise its short calm would s
 Moving the check's windows alone would have made false passes: a stuck call became old enough to be excused, and a client that ran out of attempts
 counted as finished. Excuses are therefore judged by the first deadline.
 
+A small program that recovers after 20 s or 150 s now passes. MinIO's slow recovery did not come up again in 14 seeds, so the remedy was not seen to work on it.
+
 A stuck run now simulates nine times as long. One such seed of MinIO, whose drives were never formatted again after power cuts, made a hunt of three seeds cost 719 s of CPU. Shrinking such a finding is as much dearer. `recover_within` bounds it.
 
 ## Not built: quiet periods

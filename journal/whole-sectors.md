@@ -26,9 +26,9 @@ Failing seeds, from seed 0 on. The harsher disk is `tear_bytes = 1`.
 
 All ten plans in `examples/published` fail with the same symptom on the new default disk, redb's included, and sled fails 8 seeds of 10.
 The three rows there that have no plan were not seen again in short hunts: LMDB's in 718 short runs, canopydb's in 2,401 and 124 seeds, and redb's length in 1,004.
-They were found in hunts over a hundred times as long, so that proves little.
+They were found in hunts about a hundred times as long, so that proves little.
 
 ## LMDB can still fail, rightly
 
-The small LMDB program no longer fails to start, but one short run in 1,675 showed a stale read. It is Redis's: a kill between the write of the meta page and its sync, a read
+The small LMDB program no longer fails to start, but both of two default hunts found a stale read, after 1,675 and 889 short runs. Its cause is that of Redis's: a kill between the write of the meta page and its sync, a read
 of that commit, and a power loss. We first suspected the new disk. With `mdb_env_sync` after opening, a profile that showed it in 3 of 79 short runs shows it in none of 929.
