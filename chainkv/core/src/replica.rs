@@ -148,8 +148,10 @@ impl Replica {
             },
             Event::Synced { result, .. } => {
                 sometimes!(io.host, result.is_err(), "log.sync_failed");
-                result?;
-                protocol.log_synced(io);
+                match result {
+                    Ok(()) => protocol.log_synced(io),
+                    Err(error) => protocol.on_log_error(io, error)?,
+                }
             }
             Event::JobDone(output) => protocol.job_done(io, JobOutput::unbox(output))?,
         }

@@ -35,7 +35,7 @@ use reads::{Read, Reads};
 use reconfiguration::Reconfiguration;
 use replication::Membership;
 use reprise_host::{DiskError, Instant, NodeId, Span, buggify, sometimes};
-use room::Room;
+use room::{LogRoom, Room};
 use timeouts::SHORT_SILENCE;
 
 pub(crate) struct Protocol {
@@ -56,6 +56,7 @@ pub(crate) struct Protocol {
     reconfiguration: Reconfiguration,
     catch_up: CatchUp,
     room: Room,
+    log_room: LogRoom,
     sender: Sender,
     health: Health,
     ticks: u64,
@@ -80,6 +81,7 @@ impl Protocol {
             settings,
             catch_up: CatchUp::new(io, &store),
             room: Room::default(),
+            log_room: LogRoom::Enough,
             store,
             voted_in: None,
             processes: Processes::default(),
@@ -188,6 +190,7 @@ impl Protocol {
         self.tick_replication(io);
         self.tick_reads(io);
         self.store.free_space.tick(io.host);
+        self.make_room_for_log(io);
         self.tick_reconfiguration(io, now);
         self.catch_up.wait_for_busy_source(&self.health, self.me.node, now);
         self.catch_up.tick(io, &self.store, self.membership.is_some(), now);
@@ -267,6 +270,7 @@ impl Protocol {
 
     pub(crate) fn log_synced(&mut self, io: &mut Io<'_>) {
         self.store.log.synced();
+        self.log_room = LogRoom::Enough;
         self.store.finish_deletion(io.host);
         self.health.syncs.stop(io.host.now());
     }
@@ -281,7 +285,8 @@ impl Protocol {
             store.view_released();
         }
         match output {
-            JobOutput::SegmentCreated(file) => store.log.segment_created(io.host, file?),
+            JobOutput::SegmentCreated(Ok(file)) => store.log.segment_created(io.host, file),
+            JobOutput::SegmentCreated(Err(error)) => self.on_log_error(io, error)?,
             JobOutput::SegmentsRemoved(removed) | JobOutput::RestoreForgotten(removed) => removed?,
             JobOutput::FreeSpace(bytes) => store.free_space.measured(bytes),
             JobOutput::DiskProbed => {

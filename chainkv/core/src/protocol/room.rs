@@ -2,13 +2,14 @@
 //!
 //! That data is not intact, but may be of use to an operator. So it is deleted only for a chain that
 //! serves, or that is waiting for this node's copy. The process runs on meanwhile, since a quorum may
-//! need its vote.
+//! need its vote. For the same reason, a voter's log takes back the room that a snapshot has used.
 
 use super::Protocol;
 use super::catch_up::Need;
 use crate::Position;
 use crate::engine::StorageError;
 use crate::io::{Io, warning};
+use crate::job::{self, JobOutput};
 use crate::storage::{self, Incoming};
 use alloc::boxed::Box;
 use reprise_host::{DiskError, Host, sometimes};
@@ -24,7 +25,63 @@ pub(super) enum Room {
     Making(Position, Option<Box<Incoming>>),
 }
 
+/// What became of the batch that the log is writing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum LogRoom {
+    Enough,
+    /// It found the disk full.
+    Lacking,
+    /// It did, and is being written again.
+    Trying,
+}
+
 impl Protocol {
+    /// An error of the log ends the process, and with it the vote. But a voter waits out a full disk
+    /// if a copy may be what has filled it, or if the next chain may need that vote. To its peers the
+    /// disk is only stuck meanwhile.
+    pub(crate) fn on_log_error(
+        &mut self,
+        io: &mut Io<'_>,
+        error: DiskError,
+    ) -> Result<(), DiskError> {
+        let log = &self.store.log;
+        let may_be_needed = match self.membership {
+            // Entries must not wait. Without any, it may have been cut off and be testing its disk.
+            Some(_) => log.durable_index() == log.last().index,
+            None => !self.is_serving(),
+        };
+        let has_reason = may_be_needed || !self.catch_up.snapshot.is_empty();
+        // These free their room only once the log is settled, so the next process must do that.
+        let is_deleting = matches!(self.room, Room::Making(_, Some(_))) || self.store.is_deleting();
+        if error != DiskError::Full || self.voted_in.is_none() || !has_reason || is_deleting {
+            return Err(error);
+        }
+        if core::mem::replace(&mut self.log_room, LogRoom::Lacking) == LogRoom::Enough {
+            warning!(io.host, "the disk is full; make room, and the node will go on by itself");
+        }
+        Ok(())
+    }
+
+    pub(super) fn make_room_for_log(&mut self, io: &mut Io<'_>) {
+        if self.log_room != LogRoom::Lacking {
+            return;
+        }
+        if self.is_copy_needed() {
+            job::spawn_io(io.host, |host| {
+                storage::remove_set_aside(&*host.disk(), host);
+                JobOutput::FreeSpace(host.disk().free_bytes())
+            });
+        }
+        if self.catch_up.snapshot.is_empty() || matches!(self.room, Room::Making(_, Some(_))) {
+            sometimes!(io.host, "log.written_again");
+            self.log_room = LogRoom::Trying;
+            self.store.log.write_again(io.host);
+        } else {
+            self.catch_up.stop();
+            self.catch_up.snapshot.discard(io);
+        }
+    }
+
     /// The write of a snapshot has found the disk full. It harmed no other file.
     pub(super) fn on_no_room(&mut self, io: &mut Io<'_>) -> Result<(), StorageError> {
         let snapshot = self.outdated_by().ok_or(DiskError::Full)?;

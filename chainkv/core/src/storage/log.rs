@@ -307,6 +307,12 @@ impl Log {
         self.segments.created(host, file);
     }
 
+    /// Tries again to write the batch that found the disk full.
+    pub(crate) fn write_again(&mut self, host: &mut dyn Host) {
+        assert!(self.syncing.is_some());
+        self.segments.write_again(host);
+    }
+
     /// Has the disk sync a batch even if nothing has changed, to see how long that takes.
     pub(crate) fn touch(&mut self) {
         self.dirty |= !self.is_syncing();

@@ -27,6 +27,11 @@ impl Store {
         self.log.set_blank();
     }
 
+    /// Whether the files stay only until a batch has voided the log.
+    pub(crate) fn is_deleting(&self) -> bool {
+        self.deleted.is_some()
+    }
+
     /// Removes the files, if the batch that was just synced has voided the log.
     pub(crate) fn finish_deletion(&mut self, host: &mut dyn Host) {
         let Some(deleted) = self.deleted.take() else { return };

@@ -168,6 +168,10 @@ impl Segments {
         let format = SegmentFormat::keyed(number, [host.random(), host.random()]);
         self.segments.push_back(Segment { format, size: HEADER_BYTES as u64 });
         self.bytes += HEADER_BYTES as u64;
+        self.create_file(host, format);
+    }
+
+    fn create_file(&mut self, host: &mut dyn Host, format: SegmentFormat) {
         let previous = self.open.take();
         job::spawn_io(host, move |host| {
             drop(previous);
@@ -186,6 +190,15 @@ impl Segments {
         host.write_and_sync(file, segment.size, &self.buffer, segment.size);
         segment.size += self.buffer.len() as u64;
         self.bytes += self.buffer.len() as u64;
+    }
+
+    /// Repeats the step that found the disk full. The same bytes go to the same place, so whatever
+    /// part of them was written does no harm.
+    pub(super) fn write_again(&mut self, host: &mut dyn Host) {
+        let Segment { format, size } = *self.segments.back().expect("one has been begun");
+        let Some(file) = &self.open else { return self.create_file(host, format) };
+        let offset = size - self.buffer.len() as u64;
+        host.write_and_sync(file, offset, &self.buffer, offset);
     }
 
     /// Records that a batch is durable.

@@ -212,9 +212,8 @@ fn an_outdated_node_with_room_for_one_copy_completes_a_majority() {
     (1..4).for_each(|seed| await_chain_that_needs_the_outdated_node(with_outdated_voter(seed, 25)));
 }
 
-/// The known issue review-340. The disk is full at the moment of a promise, and has room afterwards.
+/// The disk is full at the moment of a promise, and has room afterwards.
 #[test]
-#[should_panic(expected = "no chain of")]
 fn a_voter_whose_log_finds_the_disk_full_completes_a_majority_once_there_is_room() {
     let mut lab = with_outdated_voter(1, 0);
     lab.lose(|_, _, kind| kind == "snapshot_offer");
@@ -223,6 +222,25 @@ fn a_voter_whose_log_finds_the_disk_full_completes_a_majority_once_there_is_room
     lab.leave_room(4, 200);
     lab.lose(|_, _, _| false);
     lab.await_chain(&[0, 1, 4]);
+}
+
+/// Nobody makes room. The promise comes at each stage of the copy, just as that has filled the disk.
+#[test]
+fn a_copy_that_takes_the_last_byte_does_not_cost_a_node_its_vote() {
+    for (seed, copied) in (1..).zip([100_000, 200_000, 300_000, 400_000]) {
+        let mut lab = with_outdated_voter(seed, 200);
+        lab.split(&[&[0, 4]]);
+        lab.until(|lab| lab.field(4, "rebuild_bytes").parse::<u64>().unwrap() > copied);
+        lab.lose(|_, _, kind| kind == "snapshot_chunk");
+        lab.wait(Span::secs(1));
+        lab.leave_room(4, 0);
+        let promised = lab.field(4, "promised");
+        lab.split(&[&ALL]);
+        lab.until(|lab| lab.field(4, "promised") != promised);
+        lab.wait(Span::millis(10));
+        lab.lose(|_, _, _| false);
+        await_chain_that_needs_the_outdated_node(lab);
+    }
 }
 
 #[test]

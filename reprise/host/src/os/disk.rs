@@ -148,9 +148,11 @@ impl File for RealFile {
 
     fn sync(&self) -> Result<(), DiskError> {
         let mut synced = self.synced.lock().expect("a sync does not panic");
-        if synced.is_ok() {
-            *synced = self.file.sync_data().map_err(disk_error);
+        if let Err(error) = &*synced {
+            // Never `Full`, since making room would not help.
+            return Err(DiskError::Io(format!("an earlier sync of this file failed: {error}")));
         }
+        *synced = self.file.sync_data().map_err(disk_error);
         synced.clone()
     }
 
