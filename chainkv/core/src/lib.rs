@@ -46,7 +46,7 @@ pub use message::{
     Delays, Message, Rates, ReadId, ReadMode, Refusal, Slowness, Status, WIRE_VERSION,
 };
 pub use processes::Processes;
-pub use protocol::Role;
+pub use protocol::{Role, Wait};
 pub use replica::Replica;
 pub use settings::{Config, SettingError, SettingInfo, Settings};
 pub use storage::{

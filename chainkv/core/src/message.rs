@@ -125,7 +125,8 @@ pub struct Status {
     pub voted_in: Option<Epoch>,
     /// Its disk is new, was found damaged or gave its data up, and has been in no chain since.
     pub blank: bool,
-    /// Its data came from a backup, and no voter has used it since.
+    /// An operator has picked its data, as a backup or as one side of a split, and must also order
+    /// the chain that goes on from it.
     pub restored: bool,
     /// It holds something that came from clients, or part of a snapshot.
     pub has_data: bool,
@@ -179,6 +180,13 @@ layout!(struct Status {
     hears, hears_on_time, missed_from, healthy, proposing, caught_up, congested, slow, synced, committed,
     lacks_from, doubts_reads, delays, busy_links, rates, copy_rate, amplification, log_base, clocks,
 });
+
+impl Status {
+    /// Whether it is in a sound chain whose START has committed.
+    pub(crate) fn is_serving(&self) -> bool {
+        self.healthy && self.route.is_some_and(|it| it.epoch == self.promised)
+    }
+}
 
 /// How long things take on one node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -141,6 +141,12 @@ pub fn force_recovery(processes: &[Status]) -> Result<()> {
     call(&obeys.address, &format!("CHAINKV RECOVER {}", boot_ids.join(" "))).map(drop)
 }
 
+/// Tells this very process to go on in `lineage`. If its data does not fit that, it sets it aside.
+pub fn keep(process: &Status, lineage: &str) -> Result<()> {
+    call(&process.address, &format!("CHAINKV KEEP {lineage} {}", process.field("boot_id")))
+        .map(drop)
+}
+
 /// Whether a read through this node succeeds just now.
 pub fn can_read(address: &Address) -> bool {
     call(address, "EXISTS any").is_ok()

@@ -2,7 +2,7 @@
 
 use crate::admin::{Address, Status};
 use anyhow::Result;
-use chainkv_core::NODES;
+use chainkv_core::{NODES, Wait};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Each column's heading, and its field in a status.
@@ -46,32 +46,16 @@ pub fn table(addresses: &[Address], statuses: &[Result<Status>]) -> String {
 
 /// What is wrong with the cluster, in sentences. `members` nodes are in a chain that is serving.
 pub fn findings(answered: &[&Status], members: usize) -> Vec<String> {
-    let mut lines = Vec::new();
-    if members == 0 && answered.iter().any(|status| status.is("quorum")) {
-        lines.push("No chain is serving, but there is a quorum, so one should form soon.".into());
-    } else if members == 0 && !answered.is_empty() {
-        let voters = answered.iter().filter(|status| status.is("voter")).count();
-        lines.push(format!(
-            "NO QUORUM, so no node is serving. Nodes that answer: {}. Voters among them: {voters}.\n\
-             A chain needs three voters that hear each other, or all five nodes. Start any that are down.\n\
-             If the cluster is new, or nodes are lost for good, see `chainkv recover --help`.",
-            answered.len()
-        ));
-        lines.extend(too_many_blank(answered));
+    let mut lines = waits(answered, members > 0);
+    if members == 0 && lines.is_empty() && !answered.is_empty() {
+        lines.push(
+            "No chain is serving, but no node waits for you, so one should form soon.".into(),
+        );
     } else if (1..NODES).contains(&members) {
         lines.push(format!(
             "Only {members} nodes are in the chain. Take no other down until all are."
         ));
     }
-    let used: Vec<_> = answered.iter().copied().filter(|status| !status.is("blank")).collect();
-    if used.iter().any(|status| status.field("lineage") != used[0].field("lineage")) {
-        lines.push(format!(
-            "The nodes hold DIFFERENT HISTORIES ({}), and ignore those of another.\n\
-             A node whose data is not wanted joins once it is started on an empty directory.",
-            lineages(&used)
-        ));
-    }
-    lines.extend(answered.iter().filter_map(|status| stray_copy(status, &used)));
     let slow = answered.iter().flat_map(|status| status.field("slow_nodes").split(','));
     for node in slow.filter_map(|name| name.strip_prefix('n')).collect::<BTreeSet<_>>() {
         let own = answered.iter().find(|status| status.field("node") == node);
@@ -106,28 +90,64 @@ pub fn findings(answered: &[&Status], members: usize) -> Vec<String> {
     lines
 }
 
-/// What to do if starting nodes cannot help.
-fn too_many_blank(answered: &[&Status]) -> Option<String> {
-    let blank = answered.iter().filter(|status| status.is("blank")).count();
-    (answered.len() == NODES && blank > NODES / 2).then(|| {
-        format!(
-            "All five answer, but {blank} disks are BLANK: new, damaged, or emptied to copy the data afresh.\n\
-             They may have held later writes, so the cluster waits until you run `chainkv recover`."
-        )
-    })
-}
-
-/// What to do if a blank disk has a copy in a lineage that none of the `used` disks is of.
-fn stray_copy(status: &Status, used: &[&Status]) -> Option<String> {
-    let (node, lineage) = (status.field("node"), status.field("lineage"));
-    let has_copy = status.number("last_index") > 0 || status.number("rebuild_bytes") > 0;
-    let is_alone = !used.is_empty() && used.iter().all(|it| it.field("lineage") != lineage);
-    (has_copy && is_alone).then(|| {
-        format!(
-            "Node {node} is blank, and holds a copy of ANOTHER HISTORY (lineage {lineage}), as after a `recover`\n\
-             that did not finish. If no node of that history comes back, start it on an empty directory."
-        )
-    })
+/// Each wait that a node reports, with its remedy.
+fn waits(answered: &[&Status], is_serving: bool) -> Vec<String> {
+    // Nodes that hear different peers give different answers.
+    let mut reporters = BTreeMap::<_, Vec<_>>::new();
+    for status in answered {
+        if let Some(wait) = Wait::named(status.field("wait")) {
+            reporters
+                .entry((wait, status.field("wait_nodes")))
+                .or_default()
+                .push(status.field("node"));
+        }
+    }
+    let explain = |((wait, nodes), reporters): ((Wait, &str), Vec<&str>)| {
+        let (nodes, reporters) = (nodes.replace('n', "").replace(',', ", "), reporters.join(", "));
+        let (cause, remedy) = match wait {
+            Wait::FullDisk => (
+                format!("The disk of node {nodes} is FULL."),
+                "Make room. Do not restart the node, since the next chain may need its vote.",
+            ),
+            Wait::AbsentNodes if is_serving => (
+                format!("Node {reporters} is CUT OFF from node {nodes}."),
+                "Mend the network, or check `peers` and the nodes' versions.",
+            ),
+            Wait::AbsentNodes => (
+                format!(
+                    "There is NO QUORUM: node {reporters} cannot reach node {nodes}.\n\
+                     A chain needs three voters that hear each other, or all five nodes."
+                ),
+                "Start those nodes, or mend the network. If they are lost for good, run `chainkv recover`.",
+            ),
+            Wait::Split => (
+                format!("The nodes hold DIFFERENT HISTORIES ({}).", lineages(answered)),
+                "Run `chainkv recover --keep NODE`, with a node of the history that you want.\n\
+                 The other nodes keep their data as `superseded.*`.",
+            ),
+            Wait::OnlyCopies => (
+                format!(
+                    "Every disk is BLANK, and node {nodes} may have copied only a part of the data."
+                ),
+                "Put a used disk back, or restore a backup. Then run `chainkv recover`.",
+            ),
+            Wait::BlankDisks => (
+                format!(
+                    "The disks of node {nodes} are BLANK or just restored, and may have held later writes.\n\
+                     One that was new, damaged or emptied stays blank until it has been in a chain, whatever it has copied."
+                ),
+                "Run `chainkv recover`. A new cluster needs that too.",
+            ),
+            Wait::ReplacedProcess => (
+                format!(
+                    "All five nodes are needed, and the process of node {nodes} was REPLACED while it hung."
+                ),
+                "Make sure that its replacement is stopped, and restart it.",
+            ),
+        };
+        format!("WAITING ({}). {cause}\n{remedy}", wait.name())
+    };
+    reporters.into_iter().map(explain).collect()
 }
 
 /// Which of these nodes has which lineage.
@@ -150,33 +170,28 @@ fn cell<'a>(status: &'a Status, field: &str) -> &'a str {
 }
 
 #[test]
-fn five_nodes_that_wait_for_an_order_say_so() {
-    let asks_for_order = |blanks: &[&str]| {
-        let status = |blank: &&str| Status {
-            address: Address::local(6379).remove(0),
-            fields: [("blank".into(), (*blank).into())].into(),
-        };
-        let nodes: Vec<_> = blanks.iter().map(status).collect();
-        findings(&Vec::from_iter(&nodes), 0).iter().any(|it| it.contains("until you run"))
+fn each_wait_is_named_once_with_its_remedy() {
+    let report = |wait: &str| {
+        let nodes = ["0", "3"].map(|node| {
+            let fields = [("node", node), ("wait", wait), ("wait_nodes", "n1,n2,n4")];
+            let fields = fields.map(|(name, value)| (name.into(), value.into())).into();
+            Status { address: Address::local(6379).remove(0), fields }
+        });
+        findings(&nodes.each_ref(), 0)
     };
-    assert!(asks_for_order(&["0", "1", "1", "0", "1"]));
-    assert!(!asks_for_order(&["0", "1", "1", "0", "0"]) && !asks_for_order(&["0", "1", "1", "1"]));
-}
-
-#[test]
-fn a_blank_node_in_a_lineage_that_no_used_disk_has_is_explained() {
-    let status = |node, blank, lineage, last_index| {
-        let fields =
-            [("node", node), ("blank", blank), ("lineage", lineage), ("last_index", last_index)];
-        let fields = fields.map(|(name, value): (&str, &str)| (name.into(), value.into())).into();
-        Status { address: Address::local(6379).remove(0), fields }
-    };
-    let is_explained = |other: Status| {
-        let lines = findings(&[&status("0", "0", "aa", "9"), &other], 3);
-        lines.iter().any(|line| line.starts_with("Node 4") && line.contains("empty directory"))
-    };
-    assert!(is_explained(status("4", "1", "bb", "7")));
-    assert!(
-        !is_explained(status("4", "1", "aa", "7")) && !is_explained(status("4", "1", "00", "0"))
-    );
+    for (wait, remedy) in [
+        ("full_disk", "Make room"),
+        ("absent_nodes", "node 0, 3 cannot reach node 1, 2, 4"),
+        ("split", "`chainkv recover --keep NODE`"),
+        ("only_copies", "restore a backup"),
+        ("blank_disks", "Run `chainkv recover`"),
+        ("replaced_process", "restart it"),
+    ] {
+        let lines = report(wait);
+        assert!(
+            lines.len() == 1 && lines[0].contains(wait) && lines[0].contains(remedy),
+            "{lines:?}"
+        );
+    }
+    assert!(report("none")[0].contains("should form soon"));
 }

@@ -86,6 +86,7 @@ pub fn node(replica: &Replica) -> String {
         "cluster",
         "lineage",
         "other_lineages",
+        "wait_nodes",
         "boot_id",
         "serving",
         "role",

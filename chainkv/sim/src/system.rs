@@ -4,7 +4,7 @@ use crate::checks::{self, Checks};
 use crate::model::KeyValue;
 use crate::record::Record;
 use crate::stats::Stats;
-use crate::workload::{ClientOptions, OPERATIONS, OPERATOR_PASSWORD, SWEEP, ToEmpty, Workload};
+use crate::workload::{ClientOptions, OPERATIONS, OPERATOR_PASSWORD, SWEEP, Workload};
 use crate::{describe, fault_budget};
 use chainkv_core::{CheckEvent, Config, Message, NODES, Replica, Role, Secrets, Settings, Timer};
 use reprise::linearizability::History;
@@ -54,15 +54,6 @@ pub struct ChainKv {
 }
 
 impl ChainKv {
-    /// Lets this one boot the nodes of a run that `other` drives.
-    pub fn boot_for(&mut self, other: &ChainKv) {
-        self.workload.operator.splits.to_empty = other.to_empty().clone();
-    }
-
-    fn to_empty(&self) -> &ToEmpty {
-        &self.workload.operator.splits.to_empty
-    }
-
     /// What the clients have asked and been told so far.
     pub fn history(&self) -> &History<KeyValue> {
         &self.record.history
@@ -155,9 +146,7 @@ impl System for ChainKv {
 
     fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Replica> + 'static {
         let (config, percent) = (self.config.clone(), self.never_frozen_percent);
-        let to_empty = self.to_empty().clone();
         move |node, host| {
-            to_empty.before_boot(node, &*host.disk()).expect("faults have stopped");
             // A machine's clock starts at random. Asking the host for a number would alter boot IDs.
             let never_frozen = Rng::new(host.now().0.as_micros()).below(100) < percent;
             Replica::boot(host, Config { node, never_frozen, ..config.clone() })
@@ -216,6 +205,11 @@ impl System for ChainKv {
                 if matches!(event, CheckEvent::Ordered) && self.workload.has_forced() {
                     self.checks.excuse_delays(now);
                 }
+                if matches!(event, CheckEvent::Superseded)
+                    && self.workload.operator.superseded(node, now)
+                {
+                    self.checks.damaged(Damage { node, kind: DamageKind::Wipe, at: now });
+                }
                 self.checks.emitted(world, &self.record, node, event)
             }
             Observation::Sent { from, to, bytes } => {
@@ -223,7 +217,7 @@ impl System for ChainKv {
                 if operator.reads_heartbeats(&self.checks.chains, world.now())
                     && let Some(Message::Heartbeat(status)) = Message::decode(bytes)
                 {
-                    operator.splits.heard(from, Some(status));
+                    operator.waits.heard(from, Some(status));
                 }
                 self.checks.sent(world, (from, to), bytes)
             }
@@ -235,20 +229,14 @@ impl System for ChainKv {
                 if crashed {
                     self.stats.crashed(&self.record);
                 }
-                self.workload.operator.splits.heard(node, None);
+                self.workload.operator.waits.heard(node, None);
                 self.checks.down(world, &self.record, node)
             }
             Observation::Damaged(damage) => {
                 self.checks.damaged(damage);
                 Ok(())
             }
-            Observation::Booting(node) => {
-                if self.to_empty().contains(node) {
-                    self.workload.operator.emptied(node, world.now());
-                    self.checks.damaged(Damage { node, kind: DamageKind::Wipe, at: world.now() });
-                }
-                Ok(())
-            }
+            Observation::Booting(_) => Ok(()),
         }
     }
 

@@ -3,7 +3,7 @@
 use super::access::{Login, USER};
 use super::resp::{NOT_AN_INTEGER, OVERFLOW};
 use crate::command::{KEYS_MAX, integer};
-use crate::{BootId, Command, Condition, ReadMode};
+use crate::{BootId, Command, Condition, LineageId, ReadMode};
 use alloc::string::{String, ToString};
 use alloc::vec::Vec;
 
@@ -57,6 +57,7 @@ pub(super) enum Local<'a> {
     CommandCount,
     CommandList,
     Recover(Vec<BootId>),
+    Keep(LineageId, BootId),
     Restart,
     Quit,
     /// A command that client libraries send when they connect, and that only needs an `OK`.
@@ -229,6 +230,11 @@ fn local_command<'a>(name: &[u8], arguments: &[&'a [u8]]) -> Result<Option<Local
         (b"INFO", b"REPLICATION", [_]) => Local::Replication,
         (b"INFO", ..) | (b"CHAINKV", b"STATUS", [_]) => Local::Status,
         (b"CHAINKV", b"RESTART", [_]) => Local::Restart,
+        (b"CHAINKV", b"KEEP", [_, lineage, boot]) => {
+            let ids = boot_id(lineage).zip(boot_id(boot));
+            let (BootId(lineage), boot) = ids.ok_or(BadRequest::Syntax("IDs in hexadecimal"))?;
+            Local::Keep(LineageId(lineage), boot)
+        }
         (b"CHAINKV", b"RECOVER", [_, ids @ ..]) => {
             let boots = ids.iter().map(|id| boot_id(id)).collect::<Option<_>>();
             Local::Recover(boots.ok_or(BadRequest::Syntax("boot IDs in hexadecimal"))?)

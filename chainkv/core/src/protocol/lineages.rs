@@ -12,7 +12,7 @@ use alloc::format;
 use reprise_host::{Instant, NodeId, Span, emit, sometimes};
 
 /// By this many ticks after its boot, a node has heard every peer that it can.
-const TICKS_TO_LISTEN: u64 = 4;
+pub(super) const TICKS_TO_LISTEN: u64 = 4;
 
 /// Each peer's latest heartbeat, whatever its lineage, and when it came.
 #[derive(Default)]
@@ -80,11 +80,24 @@ impl Protocol {
         other: &Lineage,
         now: Instant,
     ) -> Result<(), StorageError> {
+        // The chain that the operator then orders begins a child of the kept lineage.
+        let is_next = |kept| {
+            kept == self.lineage().id
+                && self.store.log.promised() == other.epoch
+                && self.membership.is_some()
+        };
+        if self.kept(now).is_some_and(|kept| kept != other.id && !is_next(kept)) {
+            return Ok(());
+        }
+        let is_ordered = self.kept(now) == Some(other.id);
         let may_give_up = if self.has_confirmed(other, now) {
-            false
+            is_ordered
         } else if self.knows_sound_chain(now) || self.health.verdict(now) == Some(Verdict::Healthy)
         {
             return Ok(());
+        } else if is_ordered {
+            sometimes!(io.host, "lineage.kept_by_order");
+            true
         } else if self.store.log.is_blank() && self.voted_in.is_none() {
             let (theirs, ours) = (self.claim(other.id, now), self.claim(self.lineage().id, now));
             if theirs <= ours || (!theirs.has_majority && self.ticks < TICKS_TO_LISTEN) {
@@ -243,7 +256,7 @@ impl Protocol {
         info!(io.host, "going on in lineage {}, after {}", lineage.id, self.lineage().id);
         self.store.log.set_lineage(lineage);
         io.outbox.lineage = lineage.id;
-        self.voted_in = None;
+        (self.voted_in, self.keep) = (None, None);
         self.heartbeat(io);
     }
 }

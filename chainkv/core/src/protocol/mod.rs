@@ -9,6 +9,7 @@ mod backlog;
 mod backup;
 mod catch_up;
 mod health;
+mod keep;
 mod lease;
 mod lineages;
 mod pace;
@@ -18,9 +19,11 @@ mod replication;
 mod report;
 mod room;
 mod timeouts;
+mod waits;
 
 pub use report::Role;
 pub(crate) use timeouts::TICK;
+pub use waits::Wait;
 
 use crate::chain::all_nodes;
 use crate::engine::StorageError;
@@ -30,6 +33,7 @@ use crate::storage::{self, Incoming, Store};
 use crate::{Epoch, Member, Message, Processes, Route, Settings, Status};
 use catch_up::{CatchUp, Fetched, Need, Sender};
 use health::{Health, Sample, Verdict};
+use keep::Keep;
 use lineages::Lineages;
 use reads::{Read, Reads};
 use reconfiguration::Reconfiguration;
@@ -48,6 +52,7 @@ pub(crate) struct Protocol {
     voted_in: Option<Epoch>,
     processes: Processes,
     lineages: Lineages,
+    keep: Option<Keep>,
     /// This node's part in the epoch that it has promised, if it has confirmed one.
     membership: Option<Membership>,
     /// When this process last answered a renewal, or else when it booted. It outlives each epoch.
@@ -86,6 +91,7 @@ impl Protocol {
             voted_in: None,
             processes: Processes::default(),
             lineages: Lineages::default(),
+            keep: None,
             membership: None,
             renewed_at: io.host.now(),
             reads: Reads::default(),
@@ -376,7 +382,7 @@ impl Protocol {
             last_position: log.last_position(),
             voted_in: self.voted_in,
             blank: log.is_blank(),
-            restored: self.store.is_restored,
+            restored: self.store.is_restored || self.kept(now) == Some(log.lineage().id),
             has_data: self.has_data(),
             forcing: self.reconfiguration.is_forcing(),
             route: self.route,

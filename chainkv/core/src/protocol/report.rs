@@ -1,7 +1,7 @@
 //! How a node describes itself, to operators and to the simulator.
 
 use super::Protocol;
-use crate::{Slowness, WIRE_VERSION};
+use crate::{Slowness, WIRE_VERSION, Wait};
 use alloc::format;
 use alloc::string::{String, ToString};
 use alloc::vec::Vec;
@@ -77,6 +77,9 @@ impl Protocol {
             .collect();
         let others: Vec<_> =
             self.of_other_lineages(now).map(|(node, _)| node.to_string()).collect();
+        let (wait, wait_nodes) = self.wait(now).unzip();
+        let wait_nodes: Vec<_> =
+            wait_nodes.unwrap_or_default().iter().map(|it| it.to_string()).collect();
         let delays = self.health.delays(now);
         let flag = |flag: bool| u8::from(flag).to_string();
         let lines = [
@@ -100,6 +103,8 @@ impl Protocol {
             ("checkpoint_index", store.checkpoint().index.to_string()),
             ("log_base_index", log.base().index.to_string()),
             ("quorum", flag(self.sees_quorum(now))),
+            ("wait", wait.map_or("none", Wait::name).into()),
+            ("wait_nodes", wait_nodes.join(",")),
             ("slow", self.health.slow().map_or("no".into(), |cause| cause.to_string())),
             ("slow_nodes", slow.join(",")),
             ("sync_ms", delays.sync_ms.to_string()),

@@ -1,6 +1,7 @@
 //! Disks that cannot hold a snapshot beside their own data.
 
 use crate::lab::{ALL, Lab};
+use crate::waits::assert_waits;
 use chainkv_fuzz::Memory;
 use reprise_host::Span;
 use std::sync::Arc;
@@ -139,6 +140,23 @@ fn that_disk_counts_again_once_it_holds_more_than_it_deleted() {
     lab.wipe(&[0, 1]);
     lab.start(&[0, 1, 2, 3]);
     assert_nothing_is_lost(&mut lab);
+}
+
+#[test]
+fn until_then_status_names_that_disk_and_one_order_ends_the_wait() {
+    let mut lab = after_deletion();
+    lab.split(&[&ALL]);
+    lab.until(|lab| lab.field(4, "checkpoint_index") != "0");
+    lab.wipe(&[0, 1]);
+    lab.start(&[0, 1, 2, 3]);
+    assert_waits(&mut lab, &ALL, "blank_disks n0,n1,n4");
+    lab.recover(&ALL);
+    assert_nothing_is_lost(&mut lab);
+}
+
+#[test]
+fn a_voter_that_waits_for_room_says_so() {
+    assert_waits(&mut with_outdated_voter(1, 0), &[4], "full_disk n4");
 }
 
 #[test]

@@ -362,6 +362,7 @@ impl Lab {
         self.wait(PATIENCE);
         assert_eq!(self.persist(0, "DBSIZE"), None, "it serves without an order");
         assert_eq!(ALL.map(|it| self.field(it, "quorum")), ["0"; NODES]);
+        assert!(ALL.iter().all(|&it| self.field(it, "wait") != "none"));
         assert!(ALL.into_iter().filter(|&it| self.field(it, "blank") == "1").count() >= 3);
     }
 

@@ -515,29 +515,6 @@ fn a_recovery_whose_start_is_on_no_disk_needs_no_second_order() {
     assert_eq!((lab.get(4, "key"), lab.exits()), ("acknowledged".into(), &[][..]));
 }
 
-/// The known issue review-341.
-#[test]
-#[should_panic(expected = "no chain of")]
-fn a_write_that_never_committed_does_not_keep_its_disks_from_a_recovery_whose_start_is_lost() {
-    let mut lab = Lab::founded(1);
-    let [head, second, named @ ..] = lab.order_of_chain();
-    lab.set(head, "key", "acknowledged");
-    lab.kill(&named);
-    lab.send(head, "SET key unacknowledged");
-    lab.wait(Span::millis(100));
-    lab.kill(&[head, second]);
-    lab.start(&named);
-    let old = lab.field(named[1], "lineage");
-    lab.lose(|_, _, kind| kind == "append");
-    assert_eq!(lab.force(&named), "+OK");
-    lab.until(|lab| named[1..].iter().all(|&it| lab.field(it, "lineage") != old));
-    lab.wait(Span::millis(100));
-    lab.wipe(&named[..1]);
-    lab.lose(|_, _, _| false);
-    lab.start(&ALL);
-    lab.await_chain(&ALL);
-}
-
 /// The answer names a later epoch than the recovered chain's, which would end a chain of its own lineage.
 #[test]
 fn a_late_answer_to_a_fetch_does_not_end_the_recovered_chain() {

@@ -20,3 +20,4 @@ mod scans;
 mod short_of_cpu;
 mod slow_links;
 mod slow_reads;
+mod waits;

@@ -17,10 +17,16 @@ const CONFIRMATION: &str = "recover";
 /// or more disks are blank. This command tells those that answer, three at least, to go on from
 /// the best of their own disks. It shows what they hold, and asks first. It starts a cluster
 /// with no data only if all five answer.
+///
+/// Nodes also wait if their disks hold different histories. `--keep` chooses between those.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     nodes: Nodes,
+    /// Keep this node's history. A node with another renames its files to `superseded.*`, for which
+    /// it exits and must be restarted, and then copies this one
+    #[arg(long, value_name = "NODE", value_parser = clap::value_parser!(u64).range(0..NODES as u64))]
+    keep: Option<u64>,
     /// Do not ask
     // Lets a script recover. Off because a recovery drops what only the absent disks hold, so a
     // person should see the disks first. Use it to start a new cluster, or once that is checked.
@@ -36,22 +42,36 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     let addresses = arguments.nodes.addresses()?;
     let statuses = Status::of_each(&addresses);
     println!("{}", report::table(&addresses, &statuses));
-    let present: Vec<Status> = statuses.into_iter().flatten().collect();
+    let mut present: Vec<Status> = statuses.into_iter().flatten().collect();
     check(&present)?;
-    println!("{}\n", warning(&present));
+    let kept = arguments.keep.map(|node| lineage_to_keep(&present, node)).transpose()?;
+    let is_serving = check_histories(&present, kept.as_deref())?;
+    kept.iter().for_each(|kept| print!("{}", warning_of_split(&present, kept)));
+    if !is_serving {
+        println!("{}\n", warning(&present));
+    }
     if !arguments.yes {
         eprint!("Type `{CONFIRMATION}` to go on: ");
         let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
         ensure!(answer.trim() == CONFIRMATION, "not confirmed, so nothing was done");
     }
+    let wait = Duration::from_secs(arguments.wait);
+    if let Some(kept) = &kept {
+        present = unite(&present, kept, wait)
+            .context("the split may not have ended; see `chainkv status`, and run this again")?;
+        if present.iter().any(works) {
+            println!("The cluster is serving. The other nodes join once they have caught up.");
+            return Ok(ExitCode::SUCCESS);
+        }
+    }
     match admin::force_recovery(&present) {
         Ok(()) => {}
-        Err(error) if error.is::<Refusal>() => {
+        Err(error) if error.is::<Refusal>() && kept.is_none() => {
             return Err(error.context("the node refused, so nothing was done"));
         }
         Err(error) => eprintln!("The order may have arrived, or may yet ({error:#}). Waiting."),
     }
-    await_chain(&present, Duration::from_secs(arguments.wait))
+    await_chain(&present, wait)
         .context("it is UNKNOWN whether the recovery has taken effect, or still will")?;
     println!("The cluster is serving.");
     Ok(ExitCode::SUCCESS)
@@ -82,15 +102,109 @@ fn check(present: &[Status]) -> Result<()> {
         "all of these disks are blank, and what they have copied may be only a part of the data; \
          restore a backup, or empty every directory to start with no data"
     );
-    let works = |node: &Status| node.is("serving") && admin::can_read(&node.address);
-    ensure!(!present.iter().any(works), "a chain is serving, so there is nothing to recover");
+    Ok(())
+}
+
+fn works(node: &Status) -> bool {
+    node.is("serving") && admin::can_read(&node.address)
+}
+
+fn lineage_to_keep(present: &[Status], node: u64) -> Result<String> {
+    let chosen = present.iter().find(|it| it.number("node") == node);
+    let chosen = chosen.with_context(|| format!("node {node} does not answer"))?;
+    ensure!(
+        !chosen.is("blank") && !is_empty(chosen),
+        "node {node} is blank, and may hold only a part of a copy; keep a node that is not"
+    );
+    Ok(chosen.field("lineage").into())
+}
+
+/// Returns whether a chain is serving, which it may only in the lineage to keep.
+fn check_histories(present: &[Status], kept: Option<&str>) -> Result<bool> {
+    let used: Vec<_> = present.iter().filter(|node| !node.is("blank")).collect();
+    let serving = present.iter().find(|node| works(node));
+    if let Some(kept) = kept.filter(|&kept| present.iter().any(|it| it.field("lineage") != kept)) {
+        if let Some(rival) = serving.filter(|it| it.field("lineage") != kept) {
+            bail!(
+                "node {} is serving another history. To give that up, first stop all of its nodes, \
+                 and move their directories away",
+                rival.field("node")
+            );
+        }
+        return Ok(serving.is_some());
+    }
+    ensure!(serving.is_none(), "a chain is serving, so there is nothing to recover");
     ensure!(
         used.iter().all(|node| node.field("lineage") == used[0].field("lineage")),
-        "these disks hold different histories, which cannot be compared ({}); stop the nodes whose \
-         history you do not want, or leave their addresses out",
+        "these disks hold different histories, which cannot be compared ({}); choose one with \
+         --keep NODE",
         report::lineages(&used)
     );
-    Ok(())
+    Ok(false)
+}
+
+fn warning_of_split(present: &[Status], kept: &str) -> String {
+    let others: Vec<_> = present.iter().filter(|it| it.field("lineage") != kept).collect();
+    if others.is_empty() {
+        return String::new();
+    }
+    format!(
+        "Only lineage {kept} is kept. These are GIVEN UP: {}.\n\
+         Writes that only they hold will not be served, and stay in their `superseded.*` files.\n\n",
+        report::lineages(&others)
+    )
+}
+
+/// Has every node that the operator saw enter the kept lineage, and gives their processes then.
+fn unite(confirmed: &[Status], kept: &str, wait: Duration) -> Result<Vec<Status>> {
+    let addresses: Vec<_> = confirmed.iter().map(|node| node.address.clone()).collect();
+    let (began, mut obstacles) = (Instant::now(), BTreeSet::new());
+    let mut note = |node: &Status, obstacle: String| {
+        let line = format!("Waiting for node {}: {obstacle}.", node.field("node"));
+        if obstacles.insert(line.clone()) {
+            eprintln!("{line}");
+        }
+    };
+    loop {
+        let mut present = Vec::new();
+        for (now, then) in Status::of_each(&addresses).into_iter().zip(confirmed) {
+            let Ok(now) = now else {
+                note(then, "start it again, if nothing else does".into());
+                continue;
+            };
+            let is_same = |field| now.field(field) == then.field(field);
+            let is_expected = is_same("lineage") || now.field("lineage") == kept || now.is("blank");
+            ensure!(
+                is_same("cluster") && is_same("node") && is_expected,
+                "{} has other data than was shown",
+                then.address
+            );
+            present.push(now);
+        }
+        // The others must give nothing up unless the kept disks are there, and will not follow them.
+        let mut is_kept_safe = true;
+        for then in confirmed.iter().filter(|it| it.field("lineage") == kept && !it.is("blank")) {
+            match admin::keep(then, kept) {
+                Err(error) if error.is::<Refusal>() => {
+                    return Err(error.context(then.address.to_string()));
+                }
+                told => is_kept_safe &= told.is_ok(),
+            }
+        }
+        for node in present.iter().filter(|_| is_kept_safe) {
+            if let Err(error) = admin::keep(node, kept)
+                && error.is::<Refusal>()
+            {
+                note(node, error.to_string());
+            }
+        }
+        let united = present.iter().filter(|it| it.field("lineage") == kept).count();
+        if is_kept_safe && united == confirmed.len() {
+            return Ok(present);
+        }
+        ensure!(began.elapsed() < wait, "some nodes have not entered the kept lineage");
+        std::thread::sleep(POLL_GAP);
+    }
 }
 
 /// A blank disk may hold a copy, and an earlier program left a disk used when it gave its data up.

@@ -127,6 +127,45 @@ fn a_directory_of_an_earlier_cluster_is_reported_and_never_recovered_from_by_acc
 }
 
 #[test]
+fn status_names_a_split_and_keeping_one_node_ends_it() {
+    let mut nodes = Nodes::founded();
+    nodes.lose_the_quorum();
+    nodes.recover();
+    nodes.set(0, "late");
+    nodes.wipe(&[1, 2]);
+    nodes.kill(&[0]);
+    nodes.start(&[0, 1, 2, 3, 4]);
+    eventually("the wait is named", || {
+        text(&on_ports("status", nodes.port, "")).contains("recover --keep NODE")
+    });
+    let port = nodes.port.to_string();
+    let keep = |node| {
+        let mut command = chainkv();
+        command.args(["recover", "--port", &port, "--keep", node]);
+        command
+    };
+    assert_unable(&feed(&mut keep("1"), "recover\n"), "node 1 is blank");
+    assert_unable(&feed(&mut keep("3"), "no\n"), "GIVEN UP");
+
+    let mut order = Process(keep("3").arg("--yes").stdout(Stdio::null()).spawn().unwrap());
+    eventually("the order is carried out", || {
+        for node in 0..5 {
+            let process = nodes.processes[usize::from(node)].as_mut().unwrap();
+            if process.0.try_wait().unwrap().is_some() {
+                *process = Process(
+                    serve(nodes.folder.path(), "orders", node, nodes.port).spawn().unwrap(),
+                );
+            }
+        }
+        order.0.try_wait().unwrap().is_some()
+    });
+    assert!(order.0.wait().unwrap().success());
+    nodes.await_all_five();
+    assert_eq!(read(nodes.port, "GET key"), "middle");
+    assert!(nodes.data(0).join("superseded.0.state").exists());
+}
+
+#[test]
 fn blank_disks_that_hold_a_copy_are_not_recovered_from() {
     let mut nodes = Nodes::founded();
     nodes.set(0, "early");

@@ -121,8 +121,11 @@ impl Chains {
     }
 
     /// Whether a forced recovery may have left nodes in lineages that only an operator can unite.
+    /// One that went well may too, if a disk has lost data since it last served. Damage can lie unseen
+    /// from before the recovery, and a rollback can go back past it.
     pub fn may_be_split(&self) -> bool {
         !matches!(self.recovery, Recovery::FirstBoot | Recovery::Serving | Recovery::Over)
+            || self.machines.iter().any(|it| it.may_be_blank)
     }
 
     /// Whether a process of the node has been running since then.

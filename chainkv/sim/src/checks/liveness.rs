@@ -9,7 +9,7 @@
 //! It does not check progress while faults last. A command that the plan's own delays leave no time
 //! for need only be answered. A store that has lost every copy of its data must wait for a person,
 //! and its nodes need only run and give their status. Any other must recover, if need be after the
-//! simulated operator has taken a step that the documents ask for.
+//! simulated operator has ended a wait that the nodes report and that `waits.rs` allows.
 
 use super::{Chains, Pace};
 use crate::record::Record;
@@ -74,7 +74,10 @@ pub fn check_recovered(
         Goal::WholeChain => "a node never rejoins the chain".into(),
         Goal::ReadBack(_) => "keys cannot be read back".into(),
     };
-    let summary = format!("by the deadline, {symptom}; {}", chains.describe());
+    let mut summary = format!("by the deadline, {symptom}; {}", chains.describe());
+    if let Some(wait) = workload.operator.reported_wait() {
+        summary += &format!("; the nodes wait for a person ({})", wait.name());
+    }
     let attempts: Vec<OpId> =
         unmet.iter().filter_map(|(_, attempt)| *attempt).take(NODES).collect();
     let mut violation = record.cite(&attempts, Violation::new(PROPERTY.0, &symptom, summary));

@@ -32,11 +32,13 @@ mod seen_requests;
 mod silence;
 mod single_fault;
 mod storms;
+mod waits;
 
 pub use chains::Chains;
 pub use durable_log::logged_command;
 pub use excuses::{has_low_latency, may_silence};
 pub use pace::Pace;
+pub use waits::Waits;
 
 use crate::record::Record;
 use crate::workload::{RESTING_CLIENTS, Workload};

@@ -2,7 +2,7 @@
 //!
 //! It names only nodes whose disks have never been harmed. Any three of those include an intact
 //! member of every chain, so no acknowledged write may be lost, and every check of safety applies.
-//! An interrupted recovery may leave nodes in a lineage that came to nothing. `splits.rs` deals
+//! An interrupted recovery may leave nodes in a lineage that came to nothing. `operator.rs` deals
 //! with those.
 
 use super::operator::log_in;

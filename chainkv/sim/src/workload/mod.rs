@@ -9,13 +9,11 @@ mod operator;
 mod recovery_client;
 pub mod resp;
 mod scanner;
-mod splits;
 mod status_client;
 
 pub use generator::{FUNDS, OPERATIONS};
 pub use operator::OPERATOR_PASSWORD;
 pub use recovery_client::{Goal, RESTING_CLIENTS, RecoveryClient};
-pub use splits::ToEmpty;
 
 use crate::checks::{Chains, Pace, has_low_latency};
 use crate::record::Record;

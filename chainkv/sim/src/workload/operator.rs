@@ -4,16 +4,15 @@
 //! for an operator to say that they are new.
 //!
 //! The operator forces recovery until it has seen every node vote. No operation is sent before
-//! that, so forcing can lose nothing. Once faults have stopped, it forces again if three disks were
-//! lost. It always names all five nodes, and does nothing unless one is intact, or no chain has
-//! formed: forcing would then found a second cluster. Before that it empties the directories that
-//! `splits.rs` names.
+//! that, so forcing can lose nothing. Once faults have stopped, it applies the remedy of whatever wait
+//! the nodes report, if `checks/waits.rs` finds that wait documented. It always names all five nodes,
+//! and does nothing unless one is intact, or no chain has formed: forcing would then found a second
+//! cluster.
 
 use super::resp::{Frame, Frames, NoFrame, say};
-use super::splits::Splits;
-use crate::checks::{Chains, replies};
+use crate::checks::{Chains, Waits, replies};
 use crate::record::FIRST_OWN_CLIENT;
-use chainkv_core::NODES;
+use chainkv_core::{NODES, Wait};
 use reprise::plan::Violation;
 use reprise::{Clients, ConnId, NodeId, Span};
 
@@ -22,6 +21,8 @@ pub const OPERATOR_PASSWORD: &str = "abracadabra";
 
 /// Polls after which connections are opened afresh, and recovery may be forced again.
 const POLLS_PER_ATTEMPT: u32 = 16;
+/// The operator chooses a history only once a split has been reported for this long.
+const PATIENCE: Span = Span::secs(3);
 
 #[derive(Default)]
 pub struct Operator {
@@ -31,7 +32,15 @@ pub struct Operator {
     heard: [bool; NODES],
     /// Which nodes last said that their disks are blank.
     are_blank: [bool; NODES],
-    pub splits: Splits,
+    pub waits: Waits,
+    /// What all five nodes last said that they wait for, and since when.
+    reported: (Option<Wait>, Span),
+    /// The lineage that it has chosen to keep. One choice must end any split, so it makes no other.
+    kept: Option<String>,
+    /// The nodes that it has told to give another lineage up.
+    told_to_yield: [bool; NODES],
+    /// Whether all five have since been seen in the kept lineage.
+    is_united: bool,
     polls: u32,
     restarts: usize,
     /// Whether this attempt has forced recovery.
@@ -54,8 +63,8 @@ struct Watched {
     /// The latest, or empty.
     status: String,
     has_voted: bool,
-    /// Whether it has been told to, on this connection.
-    is_restarting: bool,
+    /// Whether the operator has yet to act on that status.
+    is_fresh: bool,
 }
 
 impl Operator {
@@ -65,7 +74,12 @@ impl Operator {
 
     /// Whether it needs to know each node's lineage, and how far its log goes.
     pub fn reads_heartbeats(&self, chains: &Chains, now: Span) -> bool {
-        now >= self.calm_at && chains.may_be_split() && !self.saw_whole_chain
+        now >= self.calm_at && !self.saw_whole_chain && chains.may_be_split()
+    }
+
+    /// What the nodes last said that they wait for.
+    pub fn reported_wait(&self) -> Option<Wait> {
+        self.reported.0
     }
 
     pub fn sees_only_blank_disks(&self) -> bool {
@@ -137,17 +151,8 @@ impl Operator {
             self.heard[at] |= clients.now() >= self.calm_at;
         }
         if is_recovering {
-            self.mend_split(clients, chains);
             self.follow_recovery(at, clients.now());
-            let blank = self.nodes.iter().filter(|node| node.field("blank:") == Some("1"));
-            if chains.may_lack_disks() && blank.count() > NODES / 2 {
-                // Any node of a used disk's lineage will do, so it picks the one with most to fetch.
-                let used = self.nodes.iter().find(|node| node.field("blank:") == Some("0"));
-                let lineage = used.and_then(|node| node.field("lineage:"));
-                let fit = self.nodes.iter().filter(|node| node.field("lineage:") == lineage);
-                let emptiest = fit.min_by_key(|node| node.number("last_index:"));
-                self.force(clients, chains, emptiest.and_then(|node| node.conn).unwrap_or(conn));
-            }
+            self.end_wait(clients, chains, at);
         } else if self.is_done() {
             clients.log(format_args!("first boot is over: every node has voted"));
             self.hang_up(clients);
@@ -157,25 +162,81 @@ impl Operator {
         Ok(())
     }
 
-    fn mend_split(&mut self, clients: &mut dyn Clients, chains: &Chains) {
+    /// Does what `chainkv status` tells a person to do. Node `at` has just answered.
+    fn end_wait(&mut self, clients: &mut dyn Clients, chains: &Chains, at: usize) {
         let now = clients.now();
-        if self.reads_heartbeats(chains, now) && self.splits.decide(chains, now) {
-            self.progress_at = Some(now);
+        if self.nodes.iter().any(|node| node.status.is_empty())
+            || !std::mem::take(&mut self.nodes[at].is_fresh)
+        {
+            return;
         }
-        for (node, watched) in (0..).map(NodeId).zip(&mut self.nodes) {
-            if self.splits.to_empty.contains(node)
-                && let Some(conn) = watched.conn.filter(|_| !watched.is_restarting)
-            {
-                clients.log(format_args!("{node} stays out, so its directory will be emptied"));
-                say(clients, conn, "CHAINKV RESTART");
-                watched.is_restarting = true;
+        let wait = self.common("wait:").and_then(Wait::named);
+        if wait != self.reported.0 {
+            self.reported = (wait, now);
+        }
+        let wait = wait.filter(|&wait| self.waits.is_documented(wait, chains));
+        if wait == Some(Wait::Split) && self.kept.is_none() && now >= self.reported.1 + PATIENCE {
+            self.choose_history(clients, chains);
+        }
+        if let Some(kept) = self.kept.as_deref().filter(|_| !self.is_united) {
+            let node = &self.nodes[at];
+            if let Some((conn, boot)) = node.conn.zip(node.field("boot_id:")) {
+                say(clients, conn, &format!("CHAINKV KEEP {kept} {boot}"));
             }
+            if self.common("lineage:") == Some(kept) {
+                (self.is_united, self.forced, self.progress_at) = (true, false, Some(now));
+                self.recover(clients, chains);
+            }
+        } else if wait == Some(Wait::BlankDisks)
+            || (self.is_united && self.reported.0 == Some(Wait::BlankDisks))
+        {
+            self.recover(clients, chains);
         }
     }
 
-    /// The node starts on an empty directory, and has all to copy again.
-    pub fn emptied(&mut self, node: NodeId, now: Span) {
-        (self.furthest[node.index()], self.progress_at) = ((0, 0), Some(now));
+    /// A field on which all five nodes agree.
+    fn common(&self, name: &str) -> Option<&str> {
+        self.nodes[0]
+            .field(name)
+            .filter(|&first| self.nodes.iter().all(|it| it.field(name) == Some(first)))
+    }
+
+    /// An intact disk holds every acknowledged write, so the operator loses none.
+    fn choose_history(&mut self, clients: &mut dyn Clients, chains: &Chains) {
+        let intact = chains.intact().map(|node| &self.nodes[node.index()]);
+        let support = |node: &&Watched| {
+            let allies =
+                self.nodes.iter().filter(|it| it.field("lineage:") == node.field("lineage:"));
+            (node.field("serving:") == Some("1"), allies.count())
+        };
+        let chosen = intact.filter(|node| node.field("blank:") == Some("0")).max_by_key(support);
+        if let Some(lineage) = chosen.and_then(|node| node.field("lineage:")) {
+            clients
+                .log(format_args!("the nodes are split, so the operator keeps lineage {lineage}"));
+            self.told_to_yield =
+                self.nodes.each_ref().map(|it| it.field("lineage:") != Some(lineage));
+            (self.kept, self.progress_at) = (Some(lineage.into()), Some(clients.now()));
+        }
+    }
+
+    /// The node has set its data aside. Returns whether it was told to, and so has all to copy again.
+    pub fn superseded(&mut self, node: NodeId, now: Span) -> bool {
+        let was_told = std::mem::take(&mut self.told_to_yield[node.index()]) && !self.is_united;
+        if was_told {
+            (self.furthest[node.index()], self.progress_at) = ((0, 0), Some(now));
+        }
+        was_told
+    }
+
+    fn recover(&mut self, clients: &mut dyn Clients, chains: &Chains) {
+        // Any node of a used disk's lineage will do, so it picks the one with most to fetch.
+        let used = self.nodes.iter().find(|node| node.field("blank:") == Some("0"));
+        let lineage = used.unwrap_or(&self.nodes[0]).field("lineage:");
+        let fit = self.nodes.iter().filter(|node| node.field("lineage:") == lineage);
+        if let Some(conn) = fit.min_by_key(|node| node.number("last_index:")).and_then(|it| it.conn)
+        {
+            self.force(clients, chains, conn);
+        }
     }
 
     fn force(&mut self, clients: &mut dyn Clients, chains: &Chains, conn: ConnId) {
@@ -230,6 +291,7 @@ impl Watched {
             match frames.take() {
                 Ok(Frame::Bulk(status)) => {
                     self.status = String::from_utf8_lossy(status).into();
+                    self.is_fresh = true;
                     replies::check_status(node, |name| self.field(name))?;
                     self.has_voted |= self.field("voter:") == Some("1");
                 }

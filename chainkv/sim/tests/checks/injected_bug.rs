@@ -77,9 +77,8 @@ impl<S: InjectedBug> System for WithBug<S> {
     fn new(setup: &Setup<'_>) -> Result<Self, PlanError> {
         let mut settings = setup.settings.clone();
         settings.extend(S::SETTINGS.iter().map(|&(name, value)| (name.into(), value)));
-        let mut booted = ChainKv::new(&Setup { settings: &settings, ..*setup })?;
+        let booted = ChainKv::new(&Setup { settings: &settings, ..*setup })?;
         let checked = ChainKv::new(setup)?;
-        booted.boot_for(&checked);
         Ok(WithBug(checked, booted, PhantomData))
     }
 

@@ -46,11 +46,17 @@ impl Connection {
                 writer.reply(Reply::Array(COMMAND_NAMES.split(' ').count() as u32));
                 COMMAND_NAMES.split(' ').for_each(|name| writer.bulk(name.as_bytes()));
             }
-            Local::Recover(_) | Local::Restart if self.rights < Rights::Operator => {
+            Local::Recover(_) | Local::Keep(..) | Local::Restart
+                if self.rights < Rights::Operator =>
+            {
                 context.metrics.denials += 1;
                 writer.error(Denied::NotOperator)
             }
             Local::Recover(boots) => match context.protocol.force(io, boots) {
+                Ok(()) => writer.reply(Reply::Ok),
+                Err(error) => writer.error(format_args!("ERR {error}")),
+            },
+            Local::Keep(lineage, boot) => match context.protocol.keep(io, lineage, boot) {
                 Ok(()) => writer.reply(Reply::Ok),
                 Err(error) => writer.error(format_args!("ERR {error}")),
             },

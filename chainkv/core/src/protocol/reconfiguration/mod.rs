@@ -4,7 +4,7 @@
 mod acceptor;
 mod patience;
 mod proposer;
-mod quorum;
+pub(super) mod quorum;
 mod selection;
 
 use super::Protocol;
@@ -195,7 +195,7 @@ impl Protocol {
 
     /// The same, if that very chain's START has committed.
     pub(super) fn knows_serving_chain(&self, now: Instant) -> bool {
-        self.knows_member(now, |member| member.route.is_some_and(|it| it.epoch == member.promised))
+        self.knows_member(now, Status::is_serving)
     }
 
     fn knows_member(&self, now: Instant, holds: impl Fn(&Status) -> bool) -> bool {

@@ -10,19 +10,27 @@ pub(super) fn is_quorum<'a>(
     nodes: impl Iterator<Item = (NodeId, &'a Status)>,
     processes: &Processes,
 ) -> bool {
-    // Such a process has forgotten nothing, but chains may have counted on its replacement.
-    let is_replaced = |&(node, status): &(NodeId, &Status)| {
-        let process = Member { node, boot: status.boot };
-        status.voted_in.is_some_and(|epoch| processes.is_replaced(process, epoch))
-    };
     let (mut present, mut voters, mut used) = (0, 0, 0);
-    for (_, node) in nodes.filter(|node| !is_replaced(node)) {
+    for (_, node) in nodes.filter(|&node| !is_replaced(node, processes)) {
         present += 1;
         voters += usize::from(node.voted_in.is_some());
-        used += usize::from(is_used(node) && !node.restored);
+        used += usize::from(counts_among_five(node));
     }
     // With three blank or restored disks, a whole newer chain could have lived on them.
     voters >= MAJORITY || (present == NODES && used >= MAJORITY)
+}
+
+/// Such a process has forgotten nothing, but chains may have counted on its replacement.
+pub(in crate::protocol) fn is_replaced(
+    (node, status): (NodeId, &Status),
+    processes: &Processes,
+) -> bool {
+    let process = Member { node, boot: status.boot };
+    status.voted_in.is_some_and(|epoch| processes.is_replaced(process, epoch))
+}
+
+pub(in crate::protocol) fn counts_among_five(node: &Status) -> bool {
+    is_used(node) && !node.restored
 }
 
 /// Earlier programs did not make a disk blank when it gave its data up.
@@ -31,7 +39,9 @@ fn is_used(node: &Status) -> bool {
 }
 
 /// An operator may waive that rule, but blank disks alone can only found a cluster with no data.
-pub(super) fn can_be_forced<'a>(nodes: impl Iterator<Item = &'a Status>) -> Result<(), ForceError> {
+pub(in crate::protocol) fn can_be_forced<'a>(
+    nodes: impl Iterator<Item = &'a Status>,
+) -> Result<(), ForceError> {
     let (mut present, mut has_data) = (0, false);
     for node in nodes {
         if is_used(node) {

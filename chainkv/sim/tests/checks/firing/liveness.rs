@@ -182,7 +182,7 @@ fn liveness_catches_a_split_that_needs_no_operator() {
 }
 
 #[test]
-fn a_store_must_recover_once_a_disk_of_another_recovery_is_emptied() {
+fn a_store_must_recover_once_a_disk_of_another_recovery_is_set_aside() {
     /// Copies nothing to a blank disk.
     #[derive(Default)]
     struct StaysBlank(bool);
@@ -202,6 +202,22 @@ fn a_store_must_recover_once_a_disk_of_another_recovery_is_emptied() {
     plan.calm_at = Span::secs(30);
     let plan = with(plan, &[("force_every_ms", 7_000), ("recover_every_ms", 0)]);
     fires::<StaysBlank>(&plan, "liveness", "a node never rejoins the chain");
+}
+
+#[test]
+fn liveness_catches_a_wait_that_status_does_not_name_or_names_falsely() {
+    edits_replies!(NamesNone, |bytes| super::replace(
+        bytes,
+        "wait:blank_disks",
+        "idle:blank_disks"
+    ));
+    edits_replies!(NamesAnother, |bytes| super::replace(
+        bytes,
+        "wait:blank_disks",
+        "wait:only_copies"
+    ));
+    fires::<NamesNone>(&wipes(&["10s"; 3]), "liveness", "writes fail");
+    fires::<NamesAnother>(&wipes(&["10s"; 3]), "liveness", "writes fail");
 }
 
 #[test]

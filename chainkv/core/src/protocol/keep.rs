@@ -1,0 +1,63 @@
+//! An operator's order to keep one lineage, which ends any split between them.
+//!
+//! A node of another lineage follows it as it would by any rule of `lineages.rs`: in place if its log
+//! fits, and otherwise after setting its data aside. A node of the kept one follows no other, and
+//! counts as restored. So the next chain takes an order too, and begins a lineage, against which
+//! no disk of the abandoned side has a claim.
+
+use super::Protocol;
+use super::timeouts::FORCE_STANDS;
+use crate::io::{Io, warning};
+use crate::{BootId, LineageId};
+use reprise_host::Instant;
+
+#[derive(Clone, Copy)]
+pub(super) struct Keep {
+    lineage: LineageId,
+    until: Instant,
+}
+
+/// Why `CHAINKV KEEP` was refused.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum KeepError {
+    #[error("that is not this node's boot ID; it may have restarted")]
+    NotNamed,
+    #[error("a chain is serving in this node's lineage, which is therefore not given up")]
+    Serving,
+    #[error("this node hears no used disk of that lineage")]
+    NotHeard,
+}
+
+impl Protocol {
+    /// The order is only for the process that the operator saw, so a late one does no harm.
+    pub(crate) fn keep(
+        &mut self,
+        io: &mut Io<'_>,
+        lineage: LineageId,
+        boot: BootId,
+    ) -> Result<(), KeepError> {
+        let now = io.host.now();
+        let is_own = lineage == self.lineage().id;
+        if boot != self.me.boot {
+            return Err(KeepError::NotNamed);
+        } else if !is_own && self.knows_sound_chain(now) {
+            return Err(KeepError::Serving);
+        } else if !is_own
+            && !self.of_other_lineages(now).any(|(_, peer)| peer.lineage.id == lineage)
+        {
+            return Err(KeepError::NotHeard);
+        }
+        let is_news = self.kept(now) != Some(lineage);
+        self.keep = Some(Keep { lineage, until: now + FORCE_STANDS });
+        if is_news {
+            warning!(io.host, "an operator keeps lineage {lineage}");
+            self.heartbeat(io);
+        }
+        Ok(())
+    }
+
+    /// The lineage of the order that stands, if one does.
+    pub(super) fn kept(&self, now: Instant) -> Option<LineageId> {
+        self.keep.filter(|order| now < order.until).map(|order| order.lineage)
+    }
+}

@@ -1,0 +1,57 @@
+//! The cases in which the store may wait for a person, as "What is promised" in
+//! `docs/chainkv/protocol.md` lists them. This is a part of `liveness`.
+//!
+//! The store says what it waits for. The simulated operator helps only if that is one of these
+//! cases, so a store that waits in any other misses its deadline.
+
+use super::Chains;
+use chainkv_core::{NODES, Status, Wait};
+use reprise::NodeId;
+
+/// Each running process's latest heartbeat since faults stopped, for what its disk holds.
+#[derive(Default)]
+pub struct Waits([Option<Status>; NODES]);
+
+impl Waits {
+    pub fn heard(&mut self, node: NodeId, status: Option<Status>) {
+        self.0[node.index()] = status;
+    }
+
+    pub fn is_documented(&self, wait: Wait, chains: &Chains) -> bool {
+        let disks: Vec<_> = self.0.iter().flatten().collect();
+        let lacks_disks =
+            chains.may_lack_disks() && disks.iter().filter(|it| it.blank).count() > NODES / 2;
+        match wait {
+            _ if disks.len() < NODES => false,
+            Wait::BlankDisks => lacks_disks,
+            Wait::Split => {
+                // If they wait for an order anyway, it makes no difference what blank disks have copied.
+                let mut used = disks.iter().filter(|it| !it.blank).map(|it| it.lineage.id);
+                let is_among_copies = used.next().is_some_and(|first| used.all(|it| it == first));
+                (lacks_disks && is_among_copies)
+                    || (chains.may_be_split() && is_undecidable(&disks))
+            }
+            // Every node runs, is the only one of its number and has room, and one disk is intact.
+            Wait::AbsentNodes | Wait::ReplacedProcess | Wait::FullDisk | Wait::OnlyCopies => false,
+        }
+    }
+}
+
+fn is_undecidable(disks: &[&Status]) -> bool {
+    let used = || disks.iter().filter(|it| !it.blank);
+    let is_latest = |disk: &&&Status| used().all(|it| it.lineage.kept_of(&disk.lineage).is_none());
+    let Some(latest) = used().find(is_latest).map(|it| it.lineage) else { return false };
+    let was_dropped =
+        |it: &&Status| latest.kept_of(&it.lineage).is_some_and(|kept| it.last_position > kept);
+    let has_served = |it: &&&Status| {
+        it.lineage.id == latest.id && it.last_position.index > latest.fork.index + 1
+    };
+    let (recovered, dropped) =
+        (used().filter(has_served).count(), used().copied().filter(was_dropped).count());
+
+    let are_unrelated = used().filter(is_latest).any(|it| it.lineage.id != latest.id);
+    let are_both_sides = disks.iter().any(was_dropped) && (recovered < 2 || dropped > 2);
+    let is_stray_copy =
+        |it: &&Status| it.blank && it.has_data && it.lineage.kept_of(&latest).is_some();
+    are_unrelated || are_both_sides || disks.iter().any(is_stray_copy)
+}
