@@ -56,6 +56,13 @@ pub fn findings(answered: &[&Status], members: usize) -> Vec<String> {
             "Only {members} nodes are in the chain. Take no other down until all are."
         ));
     }
+    // Until the chain has changed or the absent nodes are back, no node can tell if that needs a person.
+    let used: Vec<_> = answered.iter().copied().filter(|status| !status.is("blank")).collect();
+    if used.iter().any(|status| status.field("lineage") != used[0].field("lineage"))
+        && answered.iter().all(|status| status.field("wait") != Wait::Split.name())
+    {
+        lines.push(format!("The nodes hold DIFFERENT HISTORIES ({}).", lineages(&used)));
+    }
     let slow = answered.iter().flat_map(|status| status.field("slow_nodes").split(','));
     for node in slow.filter_map(|name| name.strip_prefix('n')).collect::<BTreeSet<_>>() {
         let own = answered.iter().find(|status| status.field("node") == node);
@@ -194,4 +201,13 @@ fn each_wait_is_named_once_with_its_remedy() {
         );
     }
     assert!(report("none")[0].contains("should form soon"));
+}
+
+#[test]
+fn different_histories_are_shown_while_the_chain_is_changing() {
+    let nodes = ["aa", "bb"].map(|lineage| Status {
+        address: Address::local(6379).remove(0),
+        fields: [("lineage".into(), lineage.into()), ("wait".into(), "none".into())].into(),
+    });
+    assert!(findings(&nodes.each_ref(), 0).iter().any(|it| it.contains("DIFFERENT HISTORIES")));
 }
