@@ -1,6 +1,6 @@
 # review-340: a log write that finds the disk full costs the node's vote
 
-This bug is open. It is what is left of [STORE-6](bug-store-6-outdated-data-fills-the-disk.md).
+This was [fixed later](full-log-is-written-again.md). It was what is left of [STORE-6](bug-store-6-outdated-data-fills-the-disk.md).
 
 ## How it showed
 Found by the author of STORE-6's fix, by reading. An outdated voter is needed for a quorum, since two other nodes are down. Its disk is full at the moment when it logs a promise,

@@ -1,6 +1,6 @@
 # review-341: an uncommitted entry keeps its disk out of a recovery whose START is lost
 
-This bug is open. It is what is left of [the lost START](bug-review-lost-start-splits-the-nodes.md).
+This wait was later [given a name and a remedy](waits-for-a-person.md). It is what is left of [the lost START](bug-review-lost-start-splits-the-nodes.md).
 
 ## How it showed
 Found by the reviewer of that fix. Two absent nodes hold a write that never committed. The other three are recovered, and two of them enter the new lineage before the head loses its disk and the START.

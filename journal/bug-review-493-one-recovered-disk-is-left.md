@@ -1,4 +1,4 @@
-# review-493: no chain forms when one recovered disk is left beside two absent ones (open)
+# review-493: no chain forms when one recovered disk is left beside two absent ones
 
 Found by a guided hunt of the clean store, on c5e7e733.
 
@@ -11,10 +11,10 @@ A used disk gives its data up only for two disks that show that the recovery ser
 The protocol lists this among the cases that wait for a person. The simulated operator is meant to empty such directories, and did not here; why was not traced.
 
 ## Fix
-None was tried.
+See [the waits](waits-for-a-person.md), which also has the cause.
 
 ## Test
-`a_chain_forms_though_only_one_recovered_disk_is_left` in `chainkv/sim/tests/checks/regressions.rs`, which is expected to fail. Its plan is in `chainkv/sim/known-issues`.
+Its plan is `one-recovered-disk-is-left.json` in `chainkv/sim/regressions`.
 
 ## Cost
 None.
