@@ -105,9 +105,10 @@ fn rechecks_text(report: &Report, title: &str, rechecks: &[&Recheck]) -> String 
     text
 }
 
-/// Earlier findings that were open, and that a campaign does not list itself.
+/// Earlier findings that were open, and that none of a campaign's seeds met.
 pub fn unlisted(report: &Report) -> impl Iterator<Item = (Label, &StoredFinding)> {
-    let is_listed = |recheck: &Recheck| listed(report).any(|it| it.is_called(&recheck.id));
+    let is_listed =
+        |recheck: &Recheck| listed(report).any(|it| it.seeds > 0 && it.is_called(&recheck.id));
     let unlisted = report.earlier.iter().filter(move |(it, _)| it.is_news() && !is_listed(it));
     unlisted.map(|(recheck, stored)| (recheck.label(), stored))
 }
