@@ -10,8 +10,8 @@ use chainkv_core::{CheckEvent, Config, Message, NODES, Replica, Role, Secrets, S
 use reprise::linearizability::History;
 use reprise::plan::{PlanError, Setting, Violation};
 use reprise::{
-    ClientEvent, Clients, Damage, DamageKind, Host, Inspector, NodeId, Observation, Rng, Setup,
-    Span, Spec, Survival, System, TimerId,
+    ClientEvent, Clients, Damage, DamageKind, Host, Inspector, Machines, NodeId, Observation, Rng,
+    Setup, Span, Spec, Survival, System, TimerId,
 };
 use std::collections::BTreeMap;
 
@@ -35,6 +35,10 @@ const SMALL_DEFAULTS: [(&str, u64); 5] = [
     ("cache_bytes", 256 << 10),
     ("chunk_bytes", 4 << 10),
 ];
+
+/// Nodes may differ in others too, but the checks take those from the plan.
+const NODE_SETTINGS: &[&str] =
+    &["cache_bytes", "join_lag_entries", "lanes", "request_keys", "unread_own_bytes"];
 
 /// With fewer, the workload's idle connections could lock out the liveness check's own.
 const CONNECTIONS_MIN: u64 = 1_024;
@@ -108,6 +112,10 @@ impl System for ChainKv {
         }
     }
 
+    fn machines() -> Machines {
+        Machines { node_settings: NODE_SETTINGS, ..Machines::default() }
+    }
+
     fn new(setup: &Setup<'_>) -> Result<ChainKv, PlanError> {
         let mut settings = Settings::default();
         for name in Settings::ALL.iter().map(|info| info.name) {
@@ -149,7 +157,12 @@ impl System for ChainKv {
         move |node, host| {
             // A machine's clock starts at random. Asking the host for a number would alter boot IDs.
             let never_frozen = Rng::new(host.now().0.as_micros()).below(100) < percent;
-            Replica::boot(host, Config { node, never_frozen, ..config.clone() })
+            let mut config = Config { node, never_frozen, ..config.clone() };
+            let machine = host.machine().expect("the simulator offers machines");
+            for name in NODE_SETTINGS {
+                config.settings.set(name, machine.setting(name)).expect("the plan is valid");
+            }
+            Replica::boot(host, config)
         }
     }
 
@@ -238,6 +251,20 @@ impl System for ChainKv {
             }
             Observation::Booting(_) => Ok(()),
         }
+    }
+
+    /// The clients' history is checked with hints of where each command was applied, by whomever.
+    fn observe_replaced(
+        &mut self,
+        world: &dyn Inspector,
+        seen: Observation<'_>,
+    ) -> Result<(), Violation> {
+        if let Observation::Emitted { event, .. } = seen
+            && let Some(event) = event.downcast_ref()
+        {
+            self.record.learn(event, world.now());
+        }
+        Ok(())
     }
 
     fn last_progress(&self) -> Option<Span> {

@@ -4,8 +4,8 @@ use crate::node::{Applied, Decided, NODES, Replica};
 use crate::session::{Envelope, KINDS};
 use reprise::registers::{self, RegisterClients, Request};
 use reprise::{
-    Agreement, ClientEvent, Clients, Host, Inspector, NodeId, Observation, OsCalls, PlanError,
-    Setting, Setup, Spec, System, TimerId, Violation, decode,
+    Agreement, ClientEvent, Clients, Host, Inspector, Machines, NodeId, Observation, OsCalls,
+    PlanError, Setting, Setup, Spec, System, TimerId, Violation, decode,
 };
 use std::collections::BTreeMap;
 
@@ -13,7 +13,6 @@ const AGREEMENT: (&str, &str) = ("agreement", "Every node applies the same entry
 const DURABILITY: (&str, &str) = ("durability", "A node's decided log never gets shorter.");
 
 pub struct Store {
-    batch_size: usize,
     clients: RegisterClients,
     applied: Agreement<usize, Request>,
     /// The longest decided log that each node has had, and the event in which it grew to that.
@@ -54,9 +53,12 @@ impl System for Store {
         }
     }
 
+    fn machines() -> Machines {
+        Machines { node_settings: &["batch_size"], ..Machines::default() }
+    }
+
     fn new(setup: &Setup<'_>) -> Result<Store, PlanError> {
         Ok(Store {
-            batch_size: setup.settings["batch_size"] as usize,
             clients: RegisterClients::new(setup, NODES),
             applied: Agreement::new(AGREEMENT.0, |index| format!("the request at index {index}")),
             decided: Default::default(),
@@ -64,8 +66,11 @@ impl System for Store {
     }
 
     fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Replica> + 'static {
-        let batch_size = self.batch_size;
-        move |id, host| Replica::boot(id, host, batch_size)
+        |id, host| {
+            let machine = host.machine().expect("the simulator offers machines");
+            let batch_size = machine.setting("batch_size") as usize;
+            Replica::boot(id, host, batch_size)
+        }
     }
 
     fn drive(&mut self, clients: &mut dyn Clients, event: ClientEvent) -> Result<(), Violation> {

@@ -6,8 +6,8 @@ use crate::node::{NODES, Replica};
 use raft::{Config, StateRole};
 use reprise::registers::{self, RegisterClients};
 use reprise::{
-    ClientEvent, Clients, Host, Inspector, NodeId, Observation, OsCalls, PlanError, Setting, Setup,
-    Spec, System, TimerId, Violation,
+    ClientEvent, Clients, Host, Inspector, Machines, NodeId, Observation, OsCalls, PlanError,
+    Setting, Setup, Spec, System, TimerId, Violation,
 };
 use std::collections::BTreeMap;
 
@@ -16,9 +16,11 @@ const PROPERTIES: &[(&str, &str)] = {
     &[registers::LINEARIZABILITY, registers::LIVENESS, a, b, c, d, e]
 };
 
+/// The settings in which nodes may differ.
+const NODE_SETTINGS: [&str; 2] = ["message_bytes_max", "snapshot_every"];
+
 pub struct Store {
     config: Config,
-    snapshot_every: u64,
     clients: RegisterClients,
     invariants: Invariants,
 }
@@ -49,26 +51,33 @@ impl System for Store {
         }
     }
 
+    fn machines() -> Machines {
+        Machines { node_settings: &NODE_SETTINGS, ..Machines::default() }
+    }
+
     fn new(setup: &Setup<'_>) -> Result<Store, PlanError> {
         let config = Config {
             heartbeat_tick: 2,
             election_tick: 10,
             pre_vote: setup.settings["pre_vote"] == 1,
             check_quorum: setup.settings["check_quorum"] == 1,
-            max_size_per_msg: setup.settings["message_bytes_max"],
             ..Config::default()
         };
         Ok(Store {
             config,
-            snapshot_every: setup.settings["snapshot_every"],
             clients: RegisterClients::new(setup, NODES),
             invariants: Invariants::new(),
         })
     }
 
     fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Replica> + 'static {
-        let (config, snapshot_every) = (self.config.clone(), self.snapshot_every);
-        move |id, host| Replica::boot(id, host, &config, snapshot_every)
+        let config = self.config.clone();
+        move |id, host| {
+            let machine = host.machine().expect("the simulator offers machines");
+            let [max_size_per_msg, snapshot_every] =
+                NODE_SETTINGS.map(|name| machine.setting(name));
+            Replica::boot(id, host, &Config { max_size_per_msg, ..config.clone() }, snapshot_every)
+        }
     }
 
     fn drive(&mut self, clients: &mut dyn Clients, event: ClientEvent) -> Result<(), Violation> {

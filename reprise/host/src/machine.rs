@@ -107,6 +107,9 @@ pub trait Machine: crate::Scheduling {
     /// Which version of its program the machine has installed. It is zero until an `upgrade` fault.
     fn version(&self) -> u8;
 
+    /// This machine's value of one of the plan's settings, which a `reconfigure` fault changes.
+    fn setting(&self, name: &str) -> u64;
+
     /// Lets the simulator's process hold this much during the run. Past that, the run is unsupported.
     fn allow_resident_bytes(&mut self, bytes: u64);
 

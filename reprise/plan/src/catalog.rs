@@ -20,6 +20,9 @@ pub struct Catalog {
     pub properties: Vec<(String, String)>,
     /// The simulator's settings and the system's.
     pub settings: Vec<Setting>,
+    /// Those of them in which nodes may differ.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub node_settings: Vec<String>,
     /// The `sometimes!` sites.
     pub probes: Vec<SiteInfo>,
     /// The names of those probes that some run must hit for a hunt to pass.

@@ -2,6 +2,7 @@
 
 use crate::{NodeId, Span};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// One entry of a plan's schedule.
 ///
@@ -125,6 +126,8 @@ pub enum Target {
     AnyOf(Vec<Target>),
     /// Every node that this does not name.
     AllBut(Box<Target>),
+    /// The old machines of nodes that a `spare` has replaced. Only faults on links strike them.
+    Replaced,
 }
 
 /// A probability, in parts per million.
@@ -204,6 +207,20 @@ pub enum Action {
     Upgrade,
     /// Likewise, but on the version before.
     Downgrade,
+    /// The process is killed as by a crash, and from then on starts with settings of its own.
+    Reconfigure(BTreeMap<String, u64>),
+    /// The target's machine hangs, and a spare with an empty disk starts as the same node. The old
+    /// machine keeps its connections, may wake, and is switched off when the fault ends.
+    Spare {
+        /// How long the old machine hangs, while its clocks run on.
+        hangs_for: Span,
+        /// The peers that still take the old machine for the node. By default, none does.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        stale_peers: Option<Target>,
+        /// Half of the clients do so too.
+        #[serde(default, skip_serializing_if = "is_default")]
+        stale_clients: bool,
+    },
     /// The process is asked to shut down, with SIGTERM. If it exits, its supervisor restarts it.
     Terminate,
     /// A thread of an executable lets another runnable thread go first. This can happen at any
@@ -318,6 +335,10 @@ pub enum Action {
         /// How much older.
         by: Span,
     },
+    /// What the target has synced is copied to the image with this name, for `load_disk`.
+    SaveDisk(String),
+    /// The target loses power, and returns with its disk from this image, if that has one.
+    LoadDisk(String),
 
     /// The target's wall clock is off by this much. Time synchronisation keeps the sum of such
     /// offsets and drift within the skew bound of every other clock.
@@ -383,7 +404,9 @@ impl Action {
     /// The far end of the links that it affects, if it names one.
     pub fn far_side(&self) -> Option<&Target> {
         match self {
-            Action::Partition { from, .. } => from.as_ref(),
+            Action::Partition { from, .. } | Action::Spare { stale_peers: from, .. } => {
+                from.as_ref()
+            }
             Action::Throttle(throttle) => throttle.to.as_ref(),
             _ => self.pick()?.to.as_ref(),
         }
@@ -392,7 +415,7 @@ impl Action {
     /// The field that names the far end, if it has one.
     pub fn far_side_mut(&mut self) -> Option<&mut Option<Target>> {
         match self {
-            Action::Partition { from, .. } => Some(from),
+            Action::Partition { from, .. } | Action::Spare { stale_peers: from, .. } => Some(from),
             Action::Throttle(throttle) => Some(&mut throttle.to),
             _ => self.pick_mut().map(|pick| &mut pick.to),
         }

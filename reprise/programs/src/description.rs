@@ -31,6 +31,8 @@ pub struct Description {
     pub may_not_reach: Vec<String>,
     /// The programs' own settings, which each plan may give other values.
     pub settings: Vec<reprise::Setting>,
+    /// Those of them in which nodes may differ.
+    pub node_settings: Vec<String>,
     /// The reference profile, as TOML.
     pub profile: String,
     pub trial: Trial,

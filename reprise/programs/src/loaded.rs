@@ -18,6 +18,7 @@ pub struct Loaded {
     pub image: Image,
     pub initial_files: Vec<Vec<InitialEntry>>,
     pub client_ports: Vec<u16>,
+    pub node_settings: Vec<&'static str>,
     /// In order of name.
     pub probes: Vec<Site>,
     pub required_probes: Vec<String>,
@@ -54,6 +55,7 @@ pub fn load(bundle: Bundle<&'static [u8]>) -> Result<(), PackError> {
         initial_files: description.machines.iter().map(initial_files).collect(),
         client_ports: (0..description.nodes).map(client_port).collect(),
         probes: description.trial.probes.iter().map(probe).collect(),
+        node_settings: description.node_settings.iter().map(|it| &*it.clone().leak()).collect(),
         required_probes: required.cloned().collect(),
         description,
     };

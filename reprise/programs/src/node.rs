@@ -39,8 +39,11 @@ impl ProgramNode {
             return booted;
         }
         let machine = &loaded().description.machines[node.index()];
-        let version = host.machine().expect("the simulator offers machines").version();
-        let fill = |text: &String| reprise::fill_in_settings(text, settings);
+        let installed = host.machine().expect("the simulator offers machines");
+        let (version, mut settings) = (installed.version(), settings.clone());
+        settings
+            .extend(loaded().node_settings.iter().map(|&it| (it.into(), installed.setting(it))));
+        let fill = |text: &String| reprise::fill_in_settings(text, &settings);
         let command = Command {
             program: machine.programs[usize::from(version)].clone(),
             arguments: machine.arguments.iter().map(fill).collect(),

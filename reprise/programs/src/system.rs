@@ -75,6 +75,7 @@ impl System for Programs {
             initial_files: &loaded.initial_files,
             upgrades: upgrades.max().unwrap_or_default() as u8,
             finish_upgrades: description.finish_upgrades,
+            node_settings: &loaded.node_settings,
             has_machine_clock: true,
             probes: &loaded.probes,
             required_probes: &loaded.required_probes,
@@ -149,6 +150,15 @@ impl System for Programs {
         // What has gone wrong already is a bug, even if the run cannot be finished.
         bug_first(Err(violation), || self.check_so_far(world))
             .map_err(|violation| self.with_disk_model(world, violation))
+    }
+
+    /// A crash or a failed assertion is a bug on whichever machine it happens.
+    fn observe_replaced(
+        &mut self,
+        world: &dyn Inspector,
+        seen: Observation<'_>,
+    ) -> Result<(), Violation> {
+        self.observe(world, seen)
     }
 
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {

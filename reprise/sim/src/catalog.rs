@@ -24,6 +24,7 @@ pub fn catalog<S: System>() -> Catalog {
             .map(|&(name, text)| (name.into(), text.into()))
             .collect(),
         settings: all_settings(&spec),
+        node_settings: owned(machines.node_settings),
         probes: sites_by_name(SiteKind::Probe, machines.probes),
         required_probes: machines.required_probes.to_vec(),
         buggify_sites: sites_by_name(SiteKind::Buggify, &[]),

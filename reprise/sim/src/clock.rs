@@ -12,7 +12,7 @@ pub(crate) fn true_wall_time(now: u64) -> WallTime {
     WallTime(EPOCH + now as i64)
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct MonotonicClock {
     /// It reads `base` until `from`, and runs on from there, `drift` parts per million fast.
     base: u64,
@@ -72,6 +72,7 @@ impl MonotonicClock {
 }
 
 /// A wall clock's error through time, kept whole so that checks can ask about the past.
+#[derive(Clone)]
 pub(crate) struct WallClock {
     /// In order of time, from zero. The last may lie in the future.
     stretches: Vec<Stretch>,

@@ -37,6 +37,9 @@ impl Renamed {
             if let Some(kind) = fault.action.pick_mut().and_then(|pick| pick.kind.as_mut()) {
                 self.update(kind);
             }
+            if let Action::Reconfigure(settings) = &mut fault.action {
+                self.update_keys(settings);
+            }
             if let Action::Buggify { site, .. } = &mut fault.action {
                 self.update(site);
             }
@@ -48,7 +51,7 @@ impl Renamed {
             Target::Role(role) => self.update(role),
             Target::AnyOf(targets) => targets.iter_mut().for_each(|it| self.update_target(it)),
             Target::AllBut(target) => self.update_target(target),
-            Target::All | Target::Nodes(_) | Target::Prober => {}
+            Target::All | Target::Nodes(_) | Target::Prober | Target::Replaced => {}
         }
     }
 }

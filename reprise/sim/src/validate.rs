@@ -195,6 +195,15 @@ impl FaultCheck<'_> {
             | Action::DiskSlow { by }
             | Action::ReadSlow { by }
             | Action::CpuSlow { by } => span("by", *by),
+            Action::Spare { hangs_for, stale_peers, .. } => {
+                span("hangs_for", *hangs_for)?;
+                stale_peers.iter().try_for_each(|peers| self.target("stale_peers", peers))
+            }
+            Action::Reconfigure(settings) => settings.iter().try_for_each(|(name, &value)| {
+                named(name, name, &self.catalog.node_settings)?;
+                let limits = setting(name, self.catalog)?;
+                within(name, value, limits.min, limits.max)
+            }),
             Action::Throttle(throttle) => {
                 bandwidth(throttle.bytes_per_second)?;
                 throttle.to.iter().try_for_each(|to| self.target("to", to))
@@ -238,6 +247,8 @@ impl FaultCheck<'_> {
             | Action::DiskNearlyFull { .. }
             | Action::FewDescriptors { .. }
             | Action::BitRot
+            | Action::SaveDisk(_)
+            | Action::LoadDisk(_)
             | Action::MisdirectedWrite
             | Action::Wipe => Ok(()),
         }
@@ -256,7 +267,7 @@ impl FaultCheck<'_> {
             Target::Prober if self.fault.on.is_none() => {
                 Err(PlanError::new(field, "`prober` needs a trigger; add `on`, or name a node"))
             }
-            Target::All | Target::Prober => Ok(()),
+            Target::All | Target::Prober | Target::Replaced => Ok(()),
             Target::Nodes(nodes) => {
                 nodes.iter().try_for_each(|node| within(field, node.0, 0, self.catalog.nodes - 1))
             }

@@ -122,7 +122,7 @@ pub fn may_silence(world: &dyn Inspector, node: NodeId, since: Span) -> bool {
     let silences = |action: &Action| match action {
         Action::Partition { clients, .. } => *clients,
         Action::Pause | Action::Suspend | Action::Freeze | Action::BreakConnections => true,
-        Action::Upgrade | Action::Downgrade | Action::Terminate => true,
+        Action::Upgrade | Action::Downgrade | Action::Terminate | Action::Spare { .. } => true,
         Action::CpuSlow { .. } | Action::ThrottleClients { .. } | Action::FewDescriptors { .. } => {
             true
         }
@@ -137,7 +137,15 @@ pub fn may_silence(world: &dyn Inspector, node: NodeId, since: Span) -> bool {
 }
 
 fn kills(action: &Action) -> bool {
-    matches!(action, Action::Crash | Action::PowerLoss | Action::Wipe | Action::Rollback { .. })
+    matches!(
+        action,
+        Action::Crash
+            | Action::PowerLoss
+            | Action::Wipe
+            | Action::Rollback { .. }
+            | Action::LoadDisk(_)
+            | Action::Reconfigure(_)
+    )
 }
 
 fn matters(fired: &FiredFault<'_>, since: Span) -> bool {
@@ -150,6 +158,7 @@ fn matters(fired: &FiredFault<'_>, since: Span) -> bool {
             return !is_harmless
                 && fired.last_effect.is_some_and(|at| at + RESIDUAL_DELAY >= since);
         }
+        Action::SaveDisk(_) => return false,
         Action::Reorder { by, .. } => *by,
         Action::Duplicate(_) => fired.until.saturating_sub(fired.from),
         _ => Span::ZERO,

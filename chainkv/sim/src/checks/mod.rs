@@ -57,7 +57,7 @@ use membership::Membership;
 use rebuild::Rebuilds;
 use reprise::linearizability::OpId;
 use reprise::plan::Violation;
-use reprise::{Damage, Inspector, NodeId, Setup, Span};
+use reprise::{Damage, DamageKind, Inspector, NodeId, Setup, Span};
 use silence::Silence;
 use single_fault::SingleFault;
 use std::collections::BTreeMap;
@@ -79,8 +79,8 @@ pub const PROPERTIES: &[(&str, &str)] = &[
 
 pub struct Checks {
     pub chains: Chains,
-    /// False if the plan reports only properties that the clients' own history decides. The checks
-    /// of disks, messages and check events are then not run at all.
+    /// False if the plan reports only properties that the clients' own history decides, and once a
+    /// node has two machines. The checks of disks, messages and check events are then not run at all.
     watches_nodes: bool,
     durability: Durability,
     agreement: Agreement,
@@ -233,6 +233,7 @@ impl Checks {
         if !is_read {
             let called = record.details(op).called.at;
             self.chains.acknowledged(called);
+            self.single_fault.acknowledged(world.now());
             self.end_excuse(called, world.now());
         }
         if !self.watches_nodes {
@@ -250,7 +251,6 @@ impl Checks {
             }
             self.durability.acknowledged(&Context { world, record, chains: &self.chains }, op)?;
             self.has_served = true;
-            self.single_fault.acknowledged(world.now());
             self.availability.acknowledged(view!(self, world, record), op);
             self.defer(world, self.files.check_window(view!(self, world, record)));
             Ok(())
@@ -444,7 +444,12 @@ impl Checks {
         self.durability.down(&Context { world, record, chains: &self.chains }, node)
     }
 
-    pub fn damaged(&mut self, damage: Damage) {
+    pub fn damaged(&mut self, mut damage: Damage) {
+        if damage.kind == DamageKind::Spare {
+            // Those checks follow one process and one disk for each node.
+            self.watches_nodes = false;
+            damage.kind = DamageKind::Wipe;
+        }
         self.chains.damaged(damage);
         self.rebuilds.forget(damage.node);
         self.durability.damaged(damage.node);

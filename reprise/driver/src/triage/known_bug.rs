@@ -269,13 +269,17 @@ impl FaultFamily {
         use FaultKind::*;
         match kind {
             // Most nodes exit when a call to their disk fails, and are started again.
-            Crash | PowerLoss | Terminate | Upgrade | Downgrade | SyncFailure | ReadError
-            | WriteError | DiskFull | DiskNearlyFull | FewDescriptors => FaultFamily::Restart,
+            Crash | PowerLoss | Terminate | Upgrade | Downgrade | Reconfigure | SyncFailure
+            | ReadError | WriteError | DiskFull | DiskNearlyFull | FewDescriptors => {
+                FaultFamily::Restart
+            }
             Pause | Suspend | Freeze | Preempt | ThreadStall | DiskStall | DiskSlow | JobStall
             | CpuSlow | ThrottleDisk | ReadSlow => FaultFamily::Stall,
             Partition | Loss | Duplicate | Reorder | Corrupt | Clog | Swizzle
             | BreakConnections | Throttle | ThrottleClients => FaultFamily::Network,
-            BitRot | MisdirectedWrite | Wipe | Rollback => FaultFamily::Storage,
+            BitRot | MisdirectedWrite | Wipe | Rollback | Spare | SaveDisk | LoadDisk => {
+                FaultFamily::Storage
+            }
             ClockOffset | ClockDrift | ClockBreak => FaultFamily::Clock,
             Buggify => FaultFamily::Buggify,
         }

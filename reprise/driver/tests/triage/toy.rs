@@ -70,6 +70,7 @@ impl Toy {
             system: "toy".into(),
             nodes: 3,
             roles: Vec::new(),
+            node_settings: Vec::new(),
             message_kinds: vec!["append".into(), "ack".into()],
             operations: vec!["get".into(), "set".into()],
             properties: Vec::new(),

@@ -66,6 +66,12 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
         nodes: nodes as u8,
         read_only: gatherer.read_only,
         settings,
+        node_settings: file
+            .settings
+            .iter()
+            .filter(|it| it.1.per_node)
+            .map(|it| it.0.clone())
+            .collect(),
         profile: profile(&file, versions > 1),
         redis: file.redis,
         damaged_disks: file.damaged_disks,
@@ -171,6 +177,12 @@ fn settings(file: &SystemFile) -> Result<Vec<Setting>, PackError> {
                 "settings.{name} is never used; write {{{name}}} in `args`, `env` or `text_files`"
             )));
         }
+        let mut files = file.node.iter().flat_map(|it| it.text_files.values());
+        if setting.per_node && files.any(|text| text.contains(&format!("{{{name}}}"))) {
+            return Err(PackError::Invalid(format!(
+                "settings.{name} is `per_node`, but `text_files` are written only once; pass it in `args` or `env`"
+            )));
+        }
         let VariedSetting { default, range: [low, high], .. } = *setting;
         Ok(Setting { name: name.clone(), default, min: low.min(default), max: high.max(default) })
     };
@@ -228,6 +240,9 @@ fn profile(file: &SystemFile, has_upgrades: bool) -> String {
     }
     if has_upgrades {
         overlay(&mut profile, table("faults.upgrade.percent = 90"));
+    }
+    if file.settings.values().any(|setting| setting.per_node) {
+        overlay(&mut profile, table("faults.reconfigure.percent = 50"));
     }
     for (name, VariedSetting { range: [low, high], percent, .. }) in &file.settings {
         let name = Value::from(name.as_str());

@@ -60,6 +60,9 @@ pub struct VariedSetting {
     /// The share of seeds that take a value from the range. The others keep the default.
     #[serde(default = "most")]
     pub percent: u32,
+    /// Whether the system claims to work with nodes that differ in it.
+    #[serde(default)]
+    pub per_node: bool,
 }
 
 fn most() -> u32 {

@@ -182,6 +182,8 @@ pub enum DamageKind {
     Wipe,
     /// The disk went back to an older state.
     Rollback,
+    /// A spare with an empty disk took over, while the old machine and its disk may still be in use.
+    Spare,
     /// Bit rot or a misdirected write.
     Corruption,
 }

@@ -20,6 +20,9 @@ pub struct Machines {
     /// When faults stop, restart every node on the latest version that any has, as an operator
     /// would. Otherwise the system must recover with its versions mixed.
     pub finish_upgrades: bool,
+    /// The settings in which the system claims that nodes may differ, for `reconfigure` faults. A
+    /// node must read them through [`Machine::setting`](reprise_host::Machine::setting) as it boots.
+    pub node_settings: &'static [&'static str],
     /// Whether the monotonic clock is the machine's, and so starts afresh only after a power loss.
     /// Otherwise each process has its own. Such a node's timers also fire early after a suspension
     /// or a step forwards, since it may be waiting on another clock.

@@ -44,6 +44,16 @@ pub trait System: Sized {
         Ok(())
     }
 
+    /// The same for a process on a machine that a spare has replaced. It goes by its node's number,
+    /// but all that `world` says of that node is about the spare.
+    fn observe_replaced(
+        &mut self,
+        _world: &dyn Inspector,
+        _seen: Observation<'_>,
+    ) -> Result<(), Violation> {
+        Ok(())
+    }
+
     /// Whether the system has been set up, asked after each event until it has. Until then there
     /// are no faults and no arrivals, and the plan's clock stands still, so that its times count
     /// from readiness. A system that may never get ready must set a timer, and fail when it fires.

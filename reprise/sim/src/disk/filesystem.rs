@@ -146,6 +146,11 @@ impl FileSystem {
 
     /// Replaces the whole contents, for a wipe or a rollback.
     pub fn replace_with(&mut self, other: FileSystem) {
-        *self = FileSystem { generation: self.generation + 1, ..other };
+        *self = self.successor(other);
+    }
+
+    /// `other`, made fit to take this one's place before checks that have been following this one.
+    pub fn successor(&self, other: FileSystem) -> FileSystem {
+        FileSystem { generation: self.generation + 1, ..other }
     }
 }

@@ -47,6 +47,10 @@ impl Expansion<'_> {
             }
             FaultKind::Upgrade => (5, Action::Upgrade),
             FaultKind::Downgrade => (5, Action::Downgrade),
+            FaultKind::Reconfigure => (10, self.reconfigure(rng)),
+            FaultKind::Spare => return (victim, self.spare(rule, rng)),
+            FaultKind::LoadDisk => (2, Action::LoadDisk(image(rng))),
+            FaultKind::SaveDisk => (70, Action::SaveDisk(image(rng))),
             FaultKind::Pause => (2, Action::Pause),
             FaultKind::Suspend => (2, Action::Suspend),
             FaultKind::Freeze => (2, Action::Freeze),
@@ -195,6 +199,11 @@ impl Expansion<'_> {
 pub(crate) fn later_call(rng: &mut Rng) -> CrashPoint {
     let most = if rng.percent(75) { 8 } else { 2_000 };
     CrashPoint::after_calls(rng.log_uniform(0, most) as u32)
+}
+
+/// There are few names, so that faults often share an image.
+fn image(rng: &mut Rng) -> String {
+    if rng.percent(70) { "a" } else { "b" }.into()
 }
 
 fn rate(rule: &FaultRule, rng: &mut Rng) -> u64 {

@@ -13,6 +13,9 @@ fn ends_process(fault: &Fault) -> bool {
             | Action::Downgrade
             | Action::PowerLoss
             | Action::Wipe
+            | Action::Reconfigure(_)
+            | Action::Spare { .. }
+            | Action::LoadDisk(_)
             | Action::Rollback { .. }
     )
 }

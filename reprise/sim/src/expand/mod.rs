@@ -6,6 +6,7 @@
 mod actions;
 mod load;
 mod long_fault;
+mod machines;
 mod mutate;
 mod schedule;
 

@@ -59,7 +59,9 @@ impl Expansion<'_> {
             episode.push(EarlierFault { at, lasts, victim });
             let salt = 1 + rng.below(9_999) as u32;
             let crash_point = self.call_to_fail(kind, salt);
-            faults.push(Fault { on, salt, crash_point, ..Fault::timed(at, lasts, target, action) });
+            let fault = Fault { on, salt, crash_point, ..Fault::timed(at, lasts, target, action) };
+            faults.extend(self.companion(&fault, &faults));
+            faults.push(fault);
         }
         faults
     }

@@ -59,13 +59,17 @@ pub(super) fn cap(plan: &mut Plan, rules: &Rules, catalog: &Catalog) -> Result<b
 }
 
 fn allows(rules: &Rules, fault: &Fault) -> bool {
-    let kind = fault.action.kind();
-    match (&rules.only_faults, &fault.action) {
-        (_, Action::Buggify { site, .. }) if rules.buggify.chances(site).high == 0 => false,
-        (Some(kinds), _) => kinds.contains(&kind),
-        (None, Action::Buggify { .. }) => rules.buggify.percent > 0,
-        (None, _) => rules.faults.get(&kind).is_some_and(|rule| rule.percent > 0),
-    }
+    rules.allows(fault.action.kind())
+        && match &fault.action {
+            Action::Buggify { site, .. } => rules.buggify.chances(site).high > 0,
+            Action::Reconfigure(settings) => settings.iter().all(|(name, &value)| {
+                rules
+                    .settings
+                    .get(name)
+                    .is_some_and(|it| it.percent != Some(0) && it.range.clamp(value) == value)
+            }),
+            _ => true,
+        }
 }
 
 fn repair_settings(plan: &mut Plan, rules: &Rules) {

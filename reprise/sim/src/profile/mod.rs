@@ -185,11 +185,17 @@ impl Rules {
 
     /// The faults that the driver might add to a plan, but that no seed has.
     pub fn forbidden_faults(&self) -> Vec<FaultKind> {
-        let is_forbidden = |kind: &FaultKind| match &self.only_faults {
-            Some(kinds) => !kinds.contains(kind),
-            None => self.faults.get(kind).is_none_or(|rule| rule.percent == 0),
-        };
-        reprise_plan::Plan::PLAIN_FAULTS.into_iter().filter(is_forbidden).collect()
+        reprise_plan::Plan::PLAIN_FAULTS.into_iter().filter(|&kind| !self.allows(kind)).collect()
+    }
+
+    /// Whether any run may have this kind of fault.
+    pub fn allows(&self, kind: FaultKind) -> bool {
+        match (&self.only_faults, kind) {
+            (_, FaultKind::SaveDisk) if self.allows(FaultKind::LoadDisk) => true,
+            (Some(kinds), _) => kinds.contains(&kind),
+            (None, FaultKind::Buggify) => self.buggify.percent > 0,
+            (None, _) => self.faults[&kind].percent > 0,
+        }
     }
 }
 
@@ -265,6 +271,7 @@ impl FaultRule {
             | Action::DiskSlow { by }
             | Action::ReadSlow { by }
             | Action::CpuSlow { by }
+            | Action::Spare { hangs_for: by, .. }
             | Action::ThreadStall { by, .. } => *by = self.by.clamp(*by),
             Action::FewDescriptors { spare } => *spare = self.spare.clamp(*spare),
             Action::DiskNearlyFull { room_percent } => {

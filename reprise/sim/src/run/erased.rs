@@ -10,6 +10,11 @@ pub(crate) trait Checks {
     fn drive(&mut self, clients: &mut dyn Clients, event: ClientEvent<'_>)
     -> Result<(), Violation>;
     fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation>;
+    fn observe_replaced(
+        &mut self,
+        world: &dyn Inspector,
+        seen: Observation<'_>,
+    ) -> Result<(), Violation>;
     fn is_ready(&self) -> bool;
     fn last_progress(&self) -> Option<Span>;
     fn lengthen_calm(&mut self, world: &dyn Inspector) -> Option<Span>;
@@ -27,6 +32,14 @@ impl<S: System> Checks for S {
 
     fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
         System::observe(self, world, seen)
+    }
+
+    fn observe_replaced(
+        &mut self,
+        world: &dyn Inspector,
+        seen: Observation<'_>,
+    ) -> Result<(), Violation> {
+        System::observe_replaced(self, world, seen)
     }
 
     fn is_ready(&self) -> bool {
@@ -48,8 +61,9 @@ impl<S: System> Checks for S {
 
 /// The nodes' processes.
 pub(super) trait Processes {
-    /// Returns whether a process started.
-    fn boot(&mut self, node: NodeId, host: &mut dyn Host) -> bool;
+    fn swap(&mut self, one: NodeId, other: NodeId);
+    /// Returns whether a process started as `node`.
+    fn boot(&mut self, machine: NodeId, node: NodeId, host: &mut dyn Host) -> bool;
     fn running(&mut self, node: NodeId) -> &mut dyn Node;
     fn kill(&mut self, node: NodeId);
     fn is_never_frozen(&self, node: NodeId) -> bool;
@@ -71,9 +85,13 @@ impl<S: System, B> ProcessTable<S, B> {
 }
 
 impl<S: System, B: Fn(NodeId, &mut dyn Host) -> Option<S::Node>> Processes for ProcessTable<S, B> {
-    fn boot(&mut self, node: NodeId, host: &mut dyn Host) -> bool {
-        self.processes[node.index()] = (self.booter)(node, host);
-        self.processes[node.index()].is_some()
+    fn swap(&mut self, one: NodeId, other: NodeId) {
+        self.processes.swap(one.index(), other.index());
+    }
+
+    fn boot(&mut self, machine: NodeId, node: NodeId, host: &mut dyn Host) -> bool {
+        self.processes[machine.index()] = (self.booter)(node, host);
+        self.processes[machine.index()].is_some()
     }
 
     fn running(&mut self, node: NodeId) -> &mut dyn Node {

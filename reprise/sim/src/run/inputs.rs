@@ -133,7 +133,8 @@ impl Simulation<'_, '_> {
                     event.from = Some(Actor::Node(from));
                     event.detail = describe(bytes);
                 });
-                if !self.observe(Observation::Delivered { from, to: node, bytes }) {
+                let from = self.world.identity(from);
+                if !self.observe_on(node, |to| Observation::Delivered { from, to, bytes }) {
                     return;
                 }
                 self.handle(node, || Event::Message { from, bytes });
@@ -303,7 +304,10 @@ impl Simulation<'_, '_> {
     pub(super) fn watch_roles(&mut self, node: NodeId, has_restarted: bool) {
         // Neither a fault nor directed load follows a change of role once the calm has begun.
         let is_needed = self.world.roles.is_needed && self.world.now < self.world.calm_at;
-        if is_needed && self.world.machine(node).power == Power::Running {
+        if is_needed
+            && !self.world.is_replaced(node)
+            && self.world.machine(node).power == Power::Running
+        {
             let held = self.processes.roles(node, self.world.hooks.spec.roles);
             self.world.note_roles(node, held, has_restarted);
         }

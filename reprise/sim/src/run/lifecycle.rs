@@ -32,11 +32,12 @@ impl Simulation<'_, '_> {
         self.world.counts.boots += 1;
         self.world.sample_soon();
         self.world.reset_connections(node);
-        if !self.observe(Observation::Booting(node)) {
+        if !self.observe_on(node, Observation::Booting) {
             return;
         }
+        let identity = self.world.identity(node);
         let mut host = Context::enter(&mut self.world, self.checks, node, Task::Handler);
-        if !self.processes.boot(node, &mut host) {
+        if !self.processes.boot(node, identity, &mut host) {
             host.exit(format_args!("it did not start"));
         }
         host.leave();
@@ -84,7 +85,7 @@ impl Simulation<'_, '_> {
         machine.quick_exits = if quick { (machine.quick_exits + 1).min(MAX_DOUBLINGS) } else { 0 };
         let restart_at = now + (RESTART_DELAY << machine.quick_exits);
         self.restart_at(node, restart_at);
-        self.observe(Observation::Down { node, crashed: false });
+        self.observe_on(node, |node| Observation::Down { node, crashed: false });
     }
 
     fn kill_by_fault(&mut self, node: NodeId, index: usize, held: &[UnfinishedJob], cause: u64) {
@@ -102,10 +103,12 @@ impl Simulation<'_, '_> {
             self.world.counts.crashes_mid_task += u64::from(power == Power::Dying);
             self.discard_process(node);
         }
-        let what = if matches!(action, Action::Crash | Action::Upgrade | Action::Downgrade) {
+        let what = if matches!(
+            action,
+            Action::Crash | Action::Upgrade | Action::Downgrade | Action::Reconfigure(_)
+        ) {
             self.world.machine(node).power = if had_process { Power::Idle } else { power };
-            self.change_version(node, action)
-                .or_else(|| had_process.then(|| format!("{node} was killed")))
+            self.install(node, action).or_else(|| had_process.then(|| format!("{node} was killed")))
         } else {
             self.cut_power(node, index, had_process)
         };
@@ -133,8 +136,12 @@ impl Simulation<'_, '_> {
         }
     }
 
-    /// Installs another version of the program if the action asks for one that exists, and says so.
-    fn change_version(&mut self, node: NodeId, action: &Action) -> Option<String> {
+    /// Installs the settings or the version that the action asks for, if that exists, and says so.
+    fn install(&mut self, node: NodeId, action: &Action) -> Option<String> {
+        if let Action::Reconfigure(settings) = action {
+            self.world.machine(node).settings.extend(settings.clone());
+            return Some(format!("{node} was stopped, and given other settings"));
+        }
         let newest = self.world.hooks.machines.upgrades;
         let version = &mut self.world.machine(node).version;
         *version = match action {
@@ -178,6 +185,10 @@ impl Simulation<'_, '_> {
                 files.replace_with(std::mem::take(&mut state.remembered[node.index()]));
                 let then = state.fault.at.saturating_sub(by).saturating_sub(delay);
                 Some(format!("{node} lost power, and its disk went back to how it was at {then}"))
+            }
+            Action::LoadDisk(ref image) => {
+                files.replace_with(self.world.images[&(&**image, node)].clone());
+                Some(format!("{node} lost power, and got its disk from the image `{image}`"))
             }
             _ => {
                 let chosen = state.fault.crash_point.as_ref().map_or(&[][..], |it| &it.unsynced);
@@ -224,7 +235,7 @@ impl Simulation<'_, '_> {
     }
 
     /// The process is dropped last, when nothing that its destructors do can reach the disk.
-    fn discard_process(&mut self, node: NodeId) {
+    pub(super) fn discard_process(&mut self, node: NodeId) {
         let now = self.world.now;
         self.world.machine(node).discard_process(now);
         self.world.cancel_countdowns(node);
@@ -270,12 +281,12 @@ impl Simulation<'_, '_> {
     }
 
     /// What the system would claim to survive if this damage were added.
-    fn fault_budget(&self, node: NodeId, kind: DamageKind) -> Survival {
+    pub(super) fn fault_budget(&self, node: NodeId, kind: DamageKind) -> Survival {
         let damage = Damage { node, kind, at: self.world.plan_time(self.world.now) };
         (self.world.hooks.survives)(&[&self.world.damage[..], &[damage]].concat())
     }
 
-    fn record_damage(&mut self, node: NodeId, kind: DamageKind) {
+    pub(super) fn record_damage(&mut self, node: NodeId, kind: DamageKind) {
         let damage = Damage { node, kind, at: self.world.plan_time(self.world.now) };
         self.world.survival = self.fault_budget(node, kind);
         self.world.damage.push(damage);
@@ -287,7 +298,7 @@ impl Simulation<'_, '_> {
 fn damage_by(action: &Action) -> Option<DamageKind> {
     match action {
         Action::Wipe => Some(DamageKind::Wipe),
-        Action::Rollback { .. } => Some(DamageKind::Rollback),
+        Action::Rollback { .. } | Action::LoadDisk(_) => Some(DamageKind::Rollback),
         _ => None,
     }
 }

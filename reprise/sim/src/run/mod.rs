@@ -7,6 +7,7 @@ mod inputs;
 mod lifecycle;
 mod phases;
 mod sockets;
+mod spares;
 
 pub(crate) use erased::Checks;
 
@@ -95,12 +96,11 @@ fn run_valid<S: System>(
         calm_at: plan.calm_at,
         ends_at: plan.calm_at + plan.calm_for,
     })?;
-    let mut processes =
-        ProcessTable::<S, _>::new(system.booter(), catalog.nodes + S::machines().client_machines);
     let hooks = SystemHooks::of::<S>();
     let delayed_plan = OnceCell::new();
     let mut world = World::new(plan, catalog, settings, hooks, watcher, std::mem::take(foresight));
     world.recorder.os_calls = os_calls;
+    let mut processes = ProcessTable::<S, _>::new(system.booter(), world.machines.len() as u8);
     let mut outcome = simulate(world, &delayed_plan, &mut system, &mut processes, foresight);
     outcome.iter_mut().for_each(|outcome| system.stats(&mut outcome.stats));
     Ok(outcome)
@@ -227,8 +227,10 @@ impl Simulation<'_, '_> {
             Due::Lift { fault } => {
                 self.begin_fault(Actor::World, fault, Some(queued.cause));
                 self.world.lift(fault);
+                self.switch_off_replaced(fault);
             }
             Due::Kill { node, fault } => self.kill(node, fault, queued.cause),
+            Due::Replace { fault, node } => self.replace(node, fault, queued.cause),
             Due::Foreseen(node) => self.world.confirm_foreseen_kill(node),
             Due::Damage { fault, node } if !calm => self.damage(fault, node, queued.cause),
             Due::AdjustClocks(node) => {
@@ -291,6 +293,19 @@ impl Simulation<'_, '_> {
     #[inline]
     fn observe(&mut self, seen: Observation<'_>) -> bool {
         if let Err(violation) = self.world.reported(self.checks.observe(&self.world, seen)) {
+            self.world.fail(violation);
+        }
+        !self.world.stopped
+    }
+
+    /// The same for what happens on a machine that a spare may have replaced. `seen` is given its node.
+    #[inline]
+    fn observe_on<'o>(
+        &mut self,
+        machine: NodeId,
+        seen: impl FnOnce(NodeId) -> Observation<'o>,
+    ) -> bool {
+        if let Err(violation) = self.world.show(self.checks, machine, seen) {
             self.world.fail(violation);
         }
         !self.world.stopped

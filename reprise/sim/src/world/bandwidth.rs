@@ -6,7 +6,7 @@
 use super::World;
 use super::network::OutgoingMessage;
 use crate::limits::Limit;
-use reprise_host::{MESSAGE_BYTES_MAX, NodeId};
+use reprise_host::{MESSAGE_BYTES_MAX, NodeId, Party};
 use reprise_plan::{Action, Throttle};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -61,7 +61,7 @@ impl Backlog {
 
 impl<'a> World<'a> {
     pub(super) fn backlog(&mut self, from: NodeId, to: NodeId) -> usize {
-        let now = self.now;
+        let (now, to) = (self.now, self.route(Party::Node(from), to));
         self.link(from, to).backlog.bytes_at(now).saturating_sub(KERNEL_BYTES)
     }
 

@@ -78,7 +78,7 @@ impl World<'_> {
             }
             _ => {}
         }
-        let nodes: Vec<NodeId> = nodes.iter().collect();
+        let nodes: Vec<NodeId> = self.nodes_among(nodes).iter().collect();
         if let Some(&node) = self.directed_rng().pick(&nodes) {
             self.write_through(node);
         }
@@ -88,7 +88,7 @@ impl World<'_> {
     pub(super) fn direct_after_lift(&mut self, index: usize) {
         let state = &self.faults[index];
         if self.director.is_some() && !matches!(state.fault.action, Action::Buggify { .. }) {
-            for node in state.nodes.iter() {
+            for node in self.nodes_among(state.nodes).iter() {
                 self.read_through(node);
             }
             self.keep_writing();
@@ -155,7 +155,8 @@ impl World<'_> {
     fn cut_off_minorities(&self) -> NodeSet {
         let partitions = (self.faults.iter())
             .filter(|it| it.active && matches!(it.fault.action, Action::Partition { .. }));
-        let sides = partitions.map(|it| [it.nodes, it.far_side.without(it.nodes)]);
+        let sides = partitions
+            .map(|it| [it.nodes, it.far_side.without(it.nodes)].map(|side| self.nodes_among(side)));
         let smaller = sides.filter_map(|it| it.into_iter().min_by_key(|side| side.iter().count()));
         smaller.flat_map(NodeSet::iter).collect()
     }

@@ -35,6 +35,11 @@ pub(crate) enum Due {
         node: NodeId,
         fault: Option<usize>,
     },
+    /// A spare takes the node's place.
+    Replace {
+        fault: usize,
+        node: NodeId,
+    },
     /// A foreseen kill of this node should have come by now.
     Foreseen(NodeId),
     Damage {
@@ -127,7 +132,9 @@ impl Due {
         let (class, party) = match *self {
             Due::Luck(_) => (0, 0),
             Due::Departure(node, _) => (1, node.0.into()),
-            Due::Kill { node, .. } | Due::Damage { node, .. } => (2, node.0.into()),
+            Due::Kill { node, .. } | Due::Damage { node, .. } | Due::Replace { node, .. } => {
+                (2, node.0.into())
+            }
             Due::Lift { .. } => (3, 0),
             Due::Remember { .. } | Due::Arm { .. } | Due::Fire { .. } | Due::Land { .. } => (4, 0),
             Due::AdjustClocks(node) => (5, node.0.into()),

@@ -139,7 +139,13 @@ impl World<'_> {
         if mentions_role(fault) {
             return NodeSet::default();
         }
-        Aim { everyone: self.nodes().collect(), prober, role: &|_| None }.resolve(&fault.target)
+        Aim {
+            everyone: self.nodes().collect(),
+            replaced: NodeSet::default(),
+            prober,
+            role: &|_| None,
+        }
+        .resolve(&fault.target)
     }
 
     /// A fault's own luck for what it does to one node. `aspect` tells its decisions apart.
@@ -187,12 +193,14 @@ impl World<'_> {
         let preference = |node: &NodeId| self.fault_rng(index, *node, 0).next_u64();
         let aim = Aim {
             everyone: self.nodes().collect(),
+            replaced: self.all_replaced(),
             prober: self.faults[index].prober,
             role: &|role| holders(role).iter().max_by_key(preference),
         };
-        let nodes = aim.resolve(&fault.target);
-        let far_side = fault.action.far_side().map_or(aim.everyone, |side| aim.resolve(side));
-        if nodes == NodeSet::default() {
+        let machines = aim.resolve(&fault.target);
+        let nodes = machines.without(aim.replaced);
+        let far_side = fault.action.far_side().map_or(self.servers(), |side| aim.resolve(side));
+        if machines == NodeSet::default() {
             return;
         }
 
@@ -200,7 +208,7 @@ impl World<'_> {
         let has = |role: &&&str| nodes.only().is_some_and(|node| holders(role).contains(node));
         let roles = self.hooks.spec.roles.iter().filter(has).map(|&role| role.into()).collect();
         let state = &mut self.faults[index];
-        (state.nodes, state.from, state.until) = (nodes, now, until);
+        (state.nodes, state.from, state.until) = (machines, now, until);
         state.effect.struck = Some(Span::micros(now));
         state.effect.nodes = nodes.iter().collect();
         state.effect.roles = roles;
@@ -213,7 +221,9 @@ impl World<'_> {
         if state.active {
             self.schedule(until, Due::Lift { fault: index });
         }
-        self.apply_to_links(index, far_side);
+        if !self.apply_to_links(index, far_side) {
+            self.faults[index].nodes = nodes;
+        }
         for node in nodes.without(self.faults[index].done).iter() {
             self.strike_node(index, node);
         }
@@ -249,9 +259,20 @@ impl World<'_> {
                     self.land(index, node);
                 }
             }
-            Action::Wipe | Action::Rollback { .. } | Action::Upgrade | Action::Downgrade => {
+            Action::Wipe
+            | Action::Rollback { .. }
+            | Action::Upgrade
+            | Action::Downgrade
+            | Action::Reconfigure(_) => self.land(index, node),
+            Action::Spare { .. } => self.schedule(self.now, Due::Replace { fault: index, node }),
+            Action::SaveDisk(ref image) => {
+                self.images.insert((image, node), mount.drive().files.durable_copy());
+                self.took_effect(index, || format!("{node}'s disk was saved"));
+            }
+            Action::LoadDisk(ref image) if self.images.contains_key(&(image, node)) => {
                 self.land(index, node)
             }
+            Action::LoadDisk(_) => self.withhold(index, node),
             Action::Partition { clients: true, .. } => self.cut_off_clients(index, node),
             Action::BreakConnections => self.break_connections(index, node),
             Action::DiskStall => {
@@ -405,6 +426,8 @@ fn lasts_a_while(action: &Action) -> bool {
         | ClockBreak | Buggify => true,
         Throttle | ThrottleClients | ThrottleDisk | ReadSlow | CpuSlow | FewDescriptors
         | DiskNearlyFull => true,
+        Spare => true,
+        Reconfigure | SaveDisk | LoadDisk => false,
         // A kill or a pause schedules its own end, since it may take effect after it has fired.
         Crash | PowerLoss | Pause | Suspend | Freeze | Upgrade | Downgrade | Wipe | Rollback => {
             false

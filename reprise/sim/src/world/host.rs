@@ -9,7 +9,7 @@ use super::{Due, Flow, Input, Outgoing, Power, QueuedEvent, Task, World};
 use crate::digest::hash_bytes;
 use crate::luck::{Latency, Purpose};
 use crate::run::Checks;
-use crate::{Inspector as _, Observation, Rng};
+use crate::{Observation, Rng};
 use reprise_host::{
     ConnId, Disk, DiskError, File, Host, Instant, Instruments, Job, JobHost, Level, Machine,
     NodeId, Party, Site, SocketId, Span, TimerId, WallTime,
@@ -172,7 +172,7 @@ impl<'c, 'a> Context<'c, 'a> {
             return;
         }
         let (from, world) = (self.node, &mut *self.world);
-        assert!(to != from && to.index() < world.machines.len(), "{from} cannot send to {to}");
+        assert!(to != from && to.0 < world.first_replaced, "{from} cannot send to {to}");
         let (digest, kind) = (hash_bytes(bytes), world.hooks.kind_of(bytes));
         world.recorder.digest.add(digest ^ u64::from(to.0));
         let hostless = world.suspend_hostless();
@@ -180,7 +180,7 @@ impl<'c, 'a> Context<'c, 'a> {
             (world.hooks.label(kind), (world.hooks.describe_message)(bytes))
         });
         world.resume_hostless(hostless);
-        self.observe(Observation::Sent { from, to, bytes });
+        self.observe(|from| Observation::Sent { from, to, bytes });
         let fits = bytes.len() <= reprise_host::MESSAGE_BYTES_MAX;
         if fits && !self.postpone(Outgoing::Message { to, is_expedited }, digest, bytes) {
             let cause = self.world.recorder.current();
@@ -216,9 +216,9 @@ impl<'c, 'a> Context<'c, 'a> {
     }
 
     #[inline]
-    fn observe(&mut self, seen: Observation<'_>) {
+    fn observe<'o>(&mut self, seen: impl FnOnce(NodeId) -> Observation<'o>) {
         let hostless = self.world.suspend_hostless();
-        if let Err(violation) = self.world.reported(self.checks.observe(self.world, seen)) {
+        if let Err(violation) = self.world.show(self.checks, self.node, seen) {
             self.stop(violation);
         }
         self.world.resume_hostless(hostless);
@@ -334,7 +334,7 @@ impl Host for Context<'_, '_> {
             return Some(peer);
         }
         match self.world.parties(self.own_socket(conn)?) {
-            (_, Some(Actor::Node(peer))) => Some(peer),
+            (_, Some(Actor::Node(peer))) => Some(self.world.identity(peer)),
             _ => None,
         }
     }
@@ -522,7 +522,7 @@ impl Instruments for Context<'_, '_> {
     /// Not a point at which faults fall either: an event belongs to the moment of the call before.
     fn emit(&mut self, event: &dyn Any) {
         if self.settle(Boundary::None) {
-            self.observe(Observation::Emitted { node: self.node, event });
+            self.observe(|node| Observation::Emitted { node, event });
         }
     }
 
@@ -539,7 +539,7 @@ impl Instruments for Context<'_, '_> {
             let (node, file, line) = (self.node, place.file(), place.line());
             let summary = format!("{node} broke the invariant `{invariant}` at {file}:{line}.");
             self.stop(Violation {
-                nodes: vec![self.node],
+                nodes: vec![self.world.identity(node)],
                 events: vec![self.world.recorder.current()],
                 ..Violation::new(invariant, Violation::FAILED_ASSERTION, summary)
             });

@@ -26,11 +26,17 @@ impl Machine for Context<'_, '_> {
     }
 
     fn machines(&self) -> usize {
-        self.world.machines.len()
+        self.world.first_replaced.into()
     }
 
     fn version(&self) -> u8 {
         self.world.machines[self.node.index()].version
+    }
+
+    fn setting(&self, name: &str) -> u64 {
+        let own = self.world.machines[self.node.index()].settings.get(name);
+        *own.or(self.world.settings.get(name))
+            .unwrap_or_else(|| panic!("no setting is called `{name}`"))
     }
 
     fn allow_resident_bytes(&mut self, bytes: u64) {

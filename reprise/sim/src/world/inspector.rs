@@ -72,7 +72,7 @@ impl Inspector for World<'_> {
             .map(|state| FiredFault {
                 action: &state.fault.action,
                 nodes: &state.effect.nodes,
-                far_side: state.far_side.iter().collect(),
+                far_side: self.nodes_among(state.far_side).iter().collect(),
                 from: self.plan_time(state.from),
                 until: self.plan_time(state.until),
                 last_effect: state.effect.between.map(|(_, last)| last),

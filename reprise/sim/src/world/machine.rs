@@ -45,6 +45,8 @@ pub(crate) struct Machine {
     pub life: u32,
     /// Which version of the program is installed.
     pub version: u8,
+    /// The settings in which it differs from the plan.
+    pub settings: BTreeMap<String, u64>,
     pub booted_at: u64,
     pub restart_at: u64,
     /// How many processes in a row exited soon after they started.
@@ -120,6 +122,7 @@ impl Machine {
             power: Power::Idle,
             life: 0,
             version: 0,
+            settings: BTreeMap::new(),
             booted_at: 0,
             restart_at: 0,
             quick_exits: 0,

@@ -25,6 +25,7 @@ mod sampling;
 mod scheduling;
 mod set_up;
 mod sites;
+mod spares;
 mod targets;
 mod tcp;
 mod time_sync;
@@ -74,9 +75,14 @@ pub(crate) struct World<'a> {
     /// Present if the plan asks for reads after writes.
     pub director: Option<Box<Director>>,
 
-    /// The nodes, which faults strike, and after them the machines of client programs.
+    /// The nodes, which faults strike, then the machines of client programs, and then places for
+    /// those that spares replace.
     pub machines: Vec<machine::Machine>,
     pub node_count: u8,
+    first_replaced: u8,
+    replaced: Vec<spares::Replaced>,
+    /// What `save_disk` has saved, by image and node.
+    pub images: BTreeMap<(&'a str, NodeId), FileSystem>,
     links: Vec<network::Link>,
     connections: connections::Connections,
     tcp: tcp::Tcp,
@@ -175,7 +181,10 @@ impl<'a> World<'a> {
         foresight: Foresight,
     ) -> World<'a> {
         let machines = hooks.machines;
-        let nodes = usize::from(catalog.nodes + machines.client_machines);
+        let first_replaced = catalog.nodes + machines.client_machines;
+        let has_spares =
+            plan.faults.iter().any(|it| it.action.kind() == reprise_plan::FaultKind::Spare);
+        let nodes = if has_spares { 16 } else { usize::from(first_replaced) };
         let mut world = World {
             plan,
             settings,
@@ -193,6 +202,9 @@ impl<'a> World<'a> {
             running: None,
             machines: (0..nodes).map(|_| machine::Machine::new()).collect(),
             node_count: catalog.nodes,
+            first_replaced,
+            replaced: Vec::new(),
+            images: BTreeMap::new(),
             tcp: tcp::Tcp::default(),
             links: vec![network::Link::default(); nodes * nodes],
             connections: connections::Connections::new(),
@@ -216,7 +228,7 @@ impl<'a> World<'a> {
         };
         world.set_luck(plan.luck.0);
         world.schedule_foreseen_kills();
-        for node in world.machine_ids() {
+        for node in (0..first_replaced).map(NodeId) {
             world.machine(node).mount.inspect().files = world.initial_disk(node);
             world.schedule(world.now, Due::Boot(node));
         }

@@ -4,7 +4,7 @@ use super::{Due, Input, NodeSet, World};
 use crate::Rng;
 use crate::digest::hash_bytes;
 use crate::luck::{Draws, Purpose};
-use reprise_host::NodeId;
+use reprise_host::{NodeId, Party};
 use reprise_plan::{Action, Span};
 
 /// One direction between two nodes.
@@ -52,32 +52,42 @@ impl World<'_> {
         !self.link(from, to).faults.is_empty()
     }
 
-    /// Puts a fault on the links that it concerns, if it is a network fault.
-    pub(super) fn apply_to_links(&mut self, index: usize, far_side: NodeSet) {
+    /// Puts a fault on the links that it concerns, and returns whether it is a network fault.
+    pub(super) fn apply_to_links(&mut self, index: usize, far_side: NodeSet) -> bool {
         let (action, nodes) = (&self.faults[index].fault.action, self.faults[index].nodes);
         let (far_side, both_ways) = match action {
             Action::Partition { from: None, one_way, .. } => {
                 // With everyone as the target, each is cut off from all the others.
                 let rest = far_side.without(nodes);
-                (if rest == NodeSet::default() { far_side } else { rest }, !one_way)
+                (
+                    if self.nodes_among(rest) == NodeSet::default() { far_side } else { rest },
+                    !one_way,
+                )
             }
             Action::Partition { one_way, .. } => (far_side, !one_way),
             Action::Swizzle => (far_side, true),
             Action::Throttle(throttle) => (far_side, throttle.whole_machine),
             _ if action.pick().is_some() => (far_side, false),
-            _ => return,
+            Action::Spare { stale_peers: Some(_), .. } => {
+                self.faults[index].far_side = far_side;
+                return false;
+            }
+            _ => return false,
         };
         self.faults[index].far_side = far_side;
         let joins = |from, to| nodes.contains(from) && far_side.contains(to);
-        for from in self.nodes() {
-            for to in self.nodes().filter(|&to| joins(from, to) || both_ways && joins(to, from)) {
+        for from in self.servers().iter() {
+            for to in
+                self.servers().iter().filter(|&to| joins(from, to) || both_ways && joins(to, from))
+            {
                 self.link(from, to).faults.push(index);
             }
         }
+        true
     }
 
     pub(super) fn break_links(&mut self, fault: usize, node: NodeId) {
-        for peer in self.nodes() {
+        for peer in self.servers().iter() {
             for (from, to) in [(node, peer), (peer, node)] {
                 let link = self.link(from, to);
                 (link.breaks, link.broken_by) = (link.breaks + 1, fault);
@@ -93,7 +103,8 @@ impl World<'_> {
     }
 
     #[inline]
-    pub fn transmit(&mut self, message: OutgoingMessage<'_>) {
+    pub fn transmit(&mut self, mut message: OutgoingMessage<'_>) {
+        message.to = self.route(Party::Node(message.from), message.to);
         let OutgoingMessage { from, to, .. } = message;
         let (now, latency, reorders) =
             (self.now, self.sim_settings.network, self.sim_settings.network_reorders);

@@ -81,6 +81,11 @@ impl Queue {
         self.slots.len() - 1
     }
 
+    /// Every pending event, and some that are over. Changing one does not change its place.
+    pub fn pending(&mut self) -> impl Iterator<Item = &mut Due> {
+        self.slots.iter_mut().map(|queued| &mut queued.due)
+    }
+
     /// Moves the next event into `queued`, and returns its time.
     #[inline]
     pub fn pop(&mut self, queued: &mut QueuedEvent) -> u64 {

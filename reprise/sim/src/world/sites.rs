@@ -105,7 +105,7 @@ impl World<'_> {
         if self.next_sample != NEVER && self.recorder.watcher.probed(node, number) {
             self.next_sample = 0;
         }
-        if !probe.waiting.is_empty() {
+        if !probe.waiting.is_empty() && !self.is_replaced(node) {
             self.trigger(number, node, task);
         }
     }

@@ -41,6 +41,7 @@ impl FromIterator<NodeId> for NodeSet {
 /// The nodes that `all`, `prober` and each role stand for at one moment.
 pub(super) struct Aim<'a> {
     pub everyone: NodeSet,
+    pub replaced: NodeSet,
     pub prober: Option<NodeId>,
     pub role: &'a dyn Fn(&str) -> Option<NodeId>,
 }
@@ -52,6 +53,7 @@ impl Aim<'_> {
             Target::Nodes(nodes) => nodes.iter().copied().collect(),
             Target::Role(role) => (self.role)(role).into_iter().collect(),
             Target::Prober => self.prober.into_iter().collect(),
+            Target::Replaced => self.replaced,
             Target::AnyOf(targets) => {
                 targets.iter().flat_map(|one| self.resolve(one).iter()).collect()
             }
@@ -67,7 +69,7 @@ pub(super) fn mentions_role(fault: &Fault) -> bool {
             Target::Role(_) => true,
             Target::AnyOf(targets) => targets.iter().any(mentions),
             Target::AllBut(target) => mentions(target),
-            Target::All | Target::Nodes(_) | Target::Prober => false,
+            Target::All | Target::Nodes(_) | Target::Prober | Target::Replaced => false,
         }
     }
     mentions(&fault.target) || fault.action.far_side().is_some_and(mentions)

@@ -10,7 +10,7 @@ use reprise_plan::{Action, Span};
 const STEADY_MARGIN: u64 = 2_000_000;
 
 /// What time synchronisation knows of one clock.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct TimeSync {
     /// The least and greatest error that the clock will have until it is next retuned, leaving
     /// out breaks.

@@ -24,6 +24,9 @@ faults.terminate.percent = 50
 faults.read_error.percent = 50
 faults.write_error.percent = 50
 faults.few_descriptors.percent = 50
+faults.spare.percent = 30
+faults.load_disk.percent = 30
+faults.reconfigure.percent = 30
 faults.preempt.percent = 50
 faults.thread_stall.percent = 50
 faults.upgrade.percent = 50
@@ -68,7 +71,7 @@ impl<T: Toy> System for Lab<T> {
     }
 
     fn machines() -> reprise::Machines {
-        reprise::Machines { upgrades: 1, ..Default::default() }
+        reprise::Machines { upgrades: 1, node_settings: &["width"], ..Default::default() }
     }
 
     fn new(_: &Setup<'_>) -> Result<Self, PlanError> {
@@ -89,6 +92,14 @@ impl<T: Toy> System for Lab<T> {
     }
 
     fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
+        T::observe(world, seen)
+    }
+
+    fn observe_replaced(
+        &mut self,
+        world: &dyn Inspector,
+        seen: Observation<'_>,
+    ) -> Result<(), Violation> {
         T::observe(world, seen)
     }
 

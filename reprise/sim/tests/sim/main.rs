@@ -8,6 +8,7 @@ mod disks;
 mod inputs;
 mod io_errors;
 mod lab;
+mod machines;
 mod network;
 mod processes;
 mod rates;

@@ -247,7 +247,8 @@ impl Chore for Appender {
     }
 
     /// These can shorten the file while the disk is full, which leaves a little room too.
-    const EXCUSES: &[FaultKind] = &[FaultKind::PowerLoss, FaultKind::Wipe, FaultKind::Rollback];
+    const EXCUSES: &[FaultKind] =
+        &[FaultKind::PowerLoss, FaultKind::Wipe, FaultKind::Rollback, FaultKind::LoadDisk];
 }
 
 #[test]

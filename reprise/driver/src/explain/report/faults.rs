@@ -73,6 +73,12 @@ fn describe(case: &Case<'_>, index: usize, fault: &Fault, track: &FaultTrack) ->
             if nodes.len() == 2 { " and " } else { ", " },
         ),
     };
+    let who = match &fault.target {
+        Target::AnyOf(all) if all.contains(&Target::Replaced) && !nodes.is_empty() => {
+            format!("{who} and {}", target(&Target::Replaced))
+        }
+        _ => who,
+    };
     let start = at.unwrap_or(fault.at);
     let until = track.ended.unwrap_or((start + fault.lasts).min(case.plan.calm_at.max(start)));
     let lasts = roughly(until.saturating_sub(start));
@@ -168,6 +174,24 @@ fn action(case: &Case<'_>, fault: &Fault, who: &str, lasts: Span) -> String {
         ),
         Action::Upgrade => format!("upgrade of {who}; {back} on the next version"),
         Action::Downgrade => format!("downgrade of {who}; {back} on the version before"),
+        Action::Reconfigure(settings) => {
+            let settings = settings.iter().map(|(name, value)| format!("{name} = {value}"));
+            format!("crash of {who}; {back} with {}", join(settings, ", "))
+        }
+        Action::Spare { hangs_for, stale_peers, stale_clients } => {
+            let stale =
+                stale_peers.iter().map(target).chain(stale_clients.then(|| "some clients".into()));
+            let stale = Some(join(stale, " and ")).filter(|it| !it.is_empty());
+            let stale = stale.map_or(String::new(), |it| format!(", and is still used by {it}"));
+            let hangs_for = roughly(*hangs_for).min(lasts);
+            format!(
+                "a spare replaces {who}; the old machine hangs for {hangs_for}, stays on {during}{stale}"
+            )
+        }
+        Action::SaveDisk(image) => format!("disk of {who} saved as `{image}`"),
+        Action::LoadDisk(image) => {
+            format!("power cut on {who}; {back} with its disk as saved in `{image}`")
+        }
         Action::Pause => format!("pause of {who} {during}, clocks running on"),
         Action::Suspend => format!("suspension of {who} {during}, monotonic clock stopped"),
         Action::Freeze => format!("freeze of {who} {during}, both clocks stopped"),
@@ -300,6 +324,7 @@ fn target(whom: &Target) -> String {
         Target::Nodes(nodes) => join(nodes, ", "),
         Target::Role(role) => format!("the {role}"),
         Target::Prober => "the node that hit the probe".into(),
+        Target::Replaced => "each replaced machine".into(),
         Target::AnyOf(targets) => join(targets.iter().map(target), " and "),
         Target::AllBut(spared) => format!("all but {}", target(spared)),
     }

@@ -115,8 +115,12 @@ fn plainer_actions(struck: &FiredFault<'_>) -> Vec<Fault> {
         &Action::ThreadStall { per_million, .. } => vec![Action::Preempt { per_million }],
         Action::Terminate => vec![Action::Crash],
         Action::PowerLoss | Action::Partition { .. } => vec![Action::Crash],
-        Action::Upgrade | Action::Downgrade => vec![Action::Crash],
-        Action::Wipe | Action::Rollback { .. } => vec![Action::Crash, Action::PowerLoss],
+        Action::SaveDisk(_) => vec![],
+        Action::Spare { .. } => vec![Action::Crash, Action::Pause, Action::Wipe],
+        Action::Upgrade | Action::Downgrade | Action::Reconfigure(_) => vec![Action::Crash],
+        Action::Wipe | Action::Rollback { .. } | Action::LoadDisk(_) => {
+            vec![Action::Crash, Action::PowerLoss]
+        }
         Action::SyncFailure
         | Action::ReadError
         | Action::WriteError
@@ -188,10 +192,21 @@ fn fewer_links(struck: &FiredFault<'_>) -> Vec<Fault> {
             struck.with(|fault| fault.action = action)
         }));
     }
+    if let Action::Spare { hangs_for, stale_peers, stale_clients } = struck.fault.action.clone() {
+        versions.extend([(None, stale_clients), (stale_peers, false)].map(
+            |(stale_peers, stale_clients)| {
+                struck.with(|fault| {
+                    fault.action = Action::Spare { hangs_for, stale_peers, stale_clients }
+                })
+            },
+        ));
+    }
     let everyone = (0..struck.search.catalog().nodes).map(NodeId);
     let far_ends = match struck.fault.action.clone().far_side_mut() {
         Some(Some(Target::Nodes(nodes))) => smaller_sets(nodes),
-        Some(None) => everyone.map(|node| vec![node]).collect(),
+        Some(None) if !matches!(struck.fault.action, Action::Spare { .. }) => {
+            everyone.map(|node| vec![node]).collect()
+        }
         _ => Vec::new(),
     };
     versions.extend(far_ends.into_iter().map(|nodes| {
@@ -270,6 +285,13 @@ fn looser_limits(struck: &FiredFault<'_>) -> Vec<Fault> {
                 *action = Action::DiskNearlyFull { room_percent: it as u32 };
             }))
         }
+        Action::Reconfigure(settings) if settings.len() > 1 => {
+            versions.extend(settings.keys().map(|name| {
+                let mut fewer = settings.clone();
+                fewer.remove(name);
+                struck.with(|fault| fault.action = Action::Reconfigure(fewer))
+            }));
+        }
         Action::Throttle(throttle) => throttle.queue_bytes = None,
         action => action.pick_mut().into_iter().for_each(|pick| pick.longer_than = None),
     }
@@ -286,6 +308,7 @@ fn strength(action: &Action) -> u64 {
         | Action::DiskSlow { by }
         | Action::ReadSlow { by }
         | Action::CpuSlow { by }
+        | Action::Spare { hangs_for: by, .. }
         | Action::ThreadStall { by, .. } => by.as_micros(),
         Action::ClockOffset { micros } | Action::ClockBreak { micros } => micros.unsigned_abs(),
         Action::ClockDrift { per_million } => per_million.unsigned_abs().into(),
@@ -301,6 +324,7 @@ fn set_strength(action: &mut Action, strength: u64) {
         | Action::DiskSlow { by }
         | Action::ReadSlow { by }
         | Action::CpuSlow { by }
+        | Action::Spare { hangs_for: by, .. }
         | Action::ThreadStall { by, .. } => *by = Span::micros(strength),
         Action::ClockOffset { micros } | Action::ClockBreak { micros } => {
             *micros = micros.signum() * strength as i64;

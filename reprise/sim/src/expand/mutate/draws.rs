@@ -42,12 +42,9 @@ impl<'a> Mutator<'a> {
         }
         let salt = self.salt();
         let crash_point = self.swarm.call_to_fail(action.kind(), salt);
-        self.plan.faults.push(Fault {
-            on,
-            salt,
-            crash_point,
-            ..Fault::timed(at, lasts, target, action)
-        });
+        let fault = Fault { on, salt, crash_point, ..Fault::timed(at, lasts, target, action) };
+        self.plan.faults.extend(self.swarm.companion(&fault, &self.plan.faults));
+        self.plan.faults.push(fault);
     }
 
     /// Adds a crash, a power loss or an I/O error that strikes at an exact point.

@@ -215,7 +215,8 @@ impl<'a> Expansion<'a> {
     }
 }
 
-/// A buggify window changes how code behaves for a long time, and is not an event in the run.
+/// A buggify window changes how code behaves for a long time, and saving a disk changes nothing. So
+/// neither is an event in the run.
 pub(crate) fn is_event(fault: &Fault) -> bool {
-    !matches!(fault.action, Action::Buggify { .. })
+    !matches!(fault.action, Action::Buggify { .. } | Action::SaveDisk(_))
 }

@@ -36,7 +36,7 @@ specialists! {
     near_misses: 7,
     crash_points: 6,
     lost_writes: 12,
-    shortages: 6,
+    long_faults: 8,
 }
 
 pub(crate) struct Specialist {

@@ -113,7 +113,8 @@ impl World<'_> {
     }
 
     pub(super) fn open_connection(&mut self, client: u32, node: NodeId) -> u32 {
-        assert!(node.index() < self.machines.len(), "there is no node {node}");
+        assert!(node.0 < self.first_replaced, "there is no node {node}");
+        let node = self.route(reprise_host::Party::Client(client), node);
         let conn = u32::try_from(self.connections.all.len()).expect("too many connections");
         self.connections.all.push(Connection {
             client,
@@ -338,6 +339,15 @@ impl World<'_> {
             let connection = &mut self.connections.all[conn as usize];
             (connection.server, connection.backlog) = (Server::Gone, VecDeque::new());
         }
+    }
+
+    /// Follows a machine to its new number. The faults on its node's clients stay with the node.
+    pub(super) fn move_connections(&mut self, from: NodeId, to: NodeId) {
+        let mut port = std::mem::take(self.port(from));
+        self.port(from).cut_off = port.cut_off;
+        self.port(from).throttles = std::mem::take(&mut port.throttles);
+        *self.port(to) = port;
+        self.connections.all.iter_mut().filter(|it| it.node == from).for_each(|it| it.node = to);
     }
 
     pub fn reset_connections(&mut self, node: NodeId) {

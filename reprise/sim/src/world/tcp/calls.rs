@@ -26,6 +26,7 @@ impl World<'_> {
         to: NodeId,
         port: u16,
     ) -> SocketId {
+        let to = self.route(from, to);
         let local = (from, own_port.unwrap_or_else(|| self.free_port(from)));
         let id = self.new_socket(local, Style::Polled, Some((Party::Node(to), port)));
         self.socket(id).connecting = true;
@@ -174,7 +175,10 @@ impl World<'_> {
             output_ended: socket.output_ended || failed,
             error: socket.error,
             local_port: socket.port,
-            peer: socket.remote,
+            peer: socket.remote.map(|(party, port)| match party {
+                Party::Node(machine) => (Party::Node(self.identity(machine)), port),
+                client => (client, port),
+            }),
         }
     }
 }

@@ -249,6 +249,23 @@ impl World<'_> {
         self.tcp.in_use.range(range).map(|&(_, id)| id).collect()
     }
 
+    /// Follows a machine to its new number.
+    pub(super) fn move_sockets(&mut self, from: NodeId, to: NodeId) {
+        let (tcp, moved) = (&mut self.tcp, |node| if node == from { to } else { node });
+        for Socket { owner, remote, .. } in &mut tcp.sockets {
+            for party in remote.iter_mut().map(|it| &mut it.0).chain([owner]) {
+                if let Party::Node(node) = party {
+                    *node = moved(*node);
+                }
+            }
+        }
+        tcp.in_use = tcp.in_use.iter().map(|&(node, id)| (moved(node), id)).collect();
+        tcp.listeners =
+            tcp.listeners.iter().map(|(&(node, port), &id)| ((moved(node), port), id)).collect();
+        tcp.time_waits =
+            tcp.time_waits.iter().map(|(&(node, port), &end)| ((moved(node), port), end)).collect();
+    }
+
     /// What a machine's kernel does when its process dies.
     pub fn close_sockets(&mut self, node: NodeId) {
         for id in self.sockets_on(node) {

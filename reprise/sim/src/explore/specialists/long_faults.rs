@@ -1,13 +1,16 @@
-//! Keeps one thing scarce for a long time, under load: bandwidth, processor time, room, descriptors
-//! or the length of a message. A queue takes time to build up, and other plans end too soon for that.
+//! Keeps one fault going for a long time, under load: a shortage of something, or a node with two
+//! machines. Queues and splits take time to build up, and other plans end too soon for that.
 
 use super::Context;
 use crate::expand::Moment;
 use reprise_plan::{Chance, FaultKind, Plan};
 
-const KINDS: [FaultKind; 9] = {
+const KINDS: [FaultKind; 11] = {
     use FaultKind::*;
-    [Throttle, Throttle, ThrottleClients, ThrottleDisk, ReadSlow, CpuSlow, DiskNearlyFull, FewDescriptors, Loss]
+    [
+        Throttle, Throttle, ThrottleClients, ThrottleDisk, ReadSlow, CpuSlow, DiskNearlyFull,
+        FewDescriptors, Loss, Spare, Spare,
+    ]
 };
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
@@ -23,7 +26,8 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     mutator.keep_until(moment.at);
 
     let (kind, victims) = (mutator.one_of(&KINDS)?, mutator.target(&moment));
-    let (rule, (target, mut action)) = (&mutator.rules().faults[&kind], mutator.of_kind(kind, victims));
+    let rule = &mutator.rules().faults[&kind];
+    let (target, mut action) = mutator.of_kind(kind, victims);
     if let Some(pick) = action.pick_mut() {
         let length = rule.longer_than.log_uniform(&mut mutator.rng);
         (pick.per_million, pick.kind, pick.longer_than) = (Chance::CERTAIN, None, Some(length));

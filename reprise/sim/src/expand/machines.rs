@@ -1,0 +1,65 @@
+//! Draws the faults that set a machine apart from its node, and the faults that must go with them.
+
+use super::{Expansion, rounded};
+use crate::Rng;
+use crate::profile::FaultRule;
+use reprise_plan::{Action, Fault, FaultKind, NodeId, Span, Target};
+
+impl Expansion<'_> {
+    /// New values for some of the settings in which nodes may differ.
+    pub(super) fn reconfigure(&self, rng: &mut Rng) -> Action {
+        let varied = self.rules.settings.iter().filter(|(_, rule)| rule.percent != Some(0));
+        let mut rules: Vec<_> =
+            varied.filter(|(name, _)| self.catalog.node_settings.contains(name)).collect();
+        rng.shuffle(&mut rules);
+        rules.truncate(1 + rng.below(rules.len() as u64) as usize);
+        let values = rules.into_iter().map(|(name, rule)| {
+            (
+                name.clone(),
+                if rng.percent(25) { rule.range.low } else { rule.range.often_high(33, rng) },
+            )
+        });
+        Action::Reconfigure(values.collect())
+    }
+
+    /// Often about half of the peers stay with the old machine, so that each side may have a quorum.
+    pub(super) fn spare(&self, rule: &FaultRule, rng: &mut Rng) -> Action {
+        let mut peers: Vec<NodeId> = (0..self.catalog.nodes).map(NodeId).collect();
+        rng.shuffle(&mut peers);
+        let count = if rng.percent(70) {
+            peers.len() / 2
+        } else {
+            rng.below(peers.len() as u64 + 1) as usize
+        };
+        peers.truncate(count);
+        peers.sort();
+        Action::Spare {
+            hangs_for: rounded(self.length(rule.by, rng)),
+            stale_peers: (count > 0 && rng.percent(70)).then_some(Target::Nodes(peers)),
+            stale_clients: rng.percent(70),
+        }
+    }
+
+    /// The fault that makes the most of this one, given the plan's others: a disk must have been
+    /// saved to be loaded, and two machines of one node do most harm on two sides of a partition.
+    pub(super) fn companion(&self, fault: &Fault, others: &[Fault]) -> Option<Fault> {
+        let rng = || self.rng("companion", &fault.salt.to_string());
+        match &fault.action {
+            Action::LoadDisk(image) => {
+                let save = Action::SaveDisk(image.clone());
+                let ages = self.rules.faults[&FaultKind::LoadDisk].by;
+                let at = fault.at - rounded(ages.log_uniform(&mut rng())).min(fault.at * 2 / 3);
+                let is_saved = others.iter().any(|it| it.action == save && it.at < fault.at);
+                (!is_saved).then(|| Fault::timed(at, Span::ZERO, Target::All, save))
+            }
+            Action::Spare { stale_peers: Some(peers), .. } if fault.on.is_none() => {
+                let side = Target::AnyOf(vec![peers.clone(), Target::Replaced]);
+                let cut = Action::Partition { from: None, one_way: false, clients: false };
+                let lasts = self.rules.faults[&FaultKind::Partition].lasts.clamp(fault.lasts);
+                (self.rules.allows(FaultKind::Partition) && rng().percent(60))
+                    .then(|| Fault::timed(fault.at + Span::micros(1), lasts, side, cut))
+            }
+            _ => None,
+        }
+    }
+}
