@@ -41,3 +41,10 @@ run.
 
 **Review.** A copied call could overwrite its own target ([review-220](bug-review-machine-220-rewriting-breaks-correct-code.md)). A Node script that sorts, hashes and throws gave the right result,
 but its replay took 165 s at 4a9db68b, and 31 s at ed49ed1e, with optimised runtimes on a busy machine. A profile showed mostly the handling of faults.
+
+## Computed jumps
+Now that [every byte of a patch traps](patches-that-are-safe-when-wrong.md), the instruction around each hidden opcode is moved to a stub, and a jump to the opcode is `unsupported`.
+The test is the case `computed_jump_into_an_instruction` of `what_is_not_emulated_is_never_ignored`.
+
+The rest is a limit of any tool that runs code on the real processor. An opcode must stay if its bytes may be read as data or copied, or if there are no five bytes to patch. No processor can be made to trap `rcpps`,
+and none lets a process trap `rdrand`. So only emulating every instruction would close the gap. It gives no wrong verdict: such a program really does vary, and is reported as a mismatch, or as a replay that differs.

@@ -12,7 +12,7 @@ What is left of the fix of [review-223](bug-review-machine-223-computed-label.md
 [review-476](bug-review-476-loops-trap-at-each-turn.md) kept that as a cost. `names_a_label` in `loader/targets.rs` also takes the function's own start for a label. Calls of the C library's functions from there do not trap.
 
 ## Fix
-A trap takes no simulated time. How an instruction was rewritten is the simulator's business, and must not show in a run.
+A trap takes no simulated time, except in a loop that only waits. How an instruction was rewritten is the simulator's business, and must not show in a run.
 
 ## Test
 `with_inline_calls` in `a_compiled_loop_beside_a_computed_jump_meets_its_deadline`.

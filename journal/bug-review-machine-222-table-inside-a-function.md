@@ -1,4 +1,4 @@
-# review-222: a table inside a function was rewritten, if only other code or a pointer named it (partly fixed)
+# review-222: a table inside a function was rewritten, if only other code or a pointer named it
 
 ## How it showed
 A review of executables-27 put a table within the bounds of a function in assembly, and read it through a pointer. Its bytes had changed. Found by the reviewer of executables-27.
@@ -30,3 +30,5 @@ One more pass over each function when a file is loaded; [review-221](bug-review-
 **Review.** At ce98b6ef, compiled code at a fixed address was taken for tables: the cold cases of a `switch` (review-390), and C++ `catch` blocks (review-392).
 Races there that bba2e3ed finds in 27 and 12 of 30 seeds passed all 30, correct waits were `unsupported`, and an `rdrand` ran for real. Position-independent builds of the same programs were right.
 The original script holds. Its case is now in the conformance test, which is as strict, and the changed script shows a harder one.
+
+**Since then.** A failure that such a table causes is `unsupported`: see [patches that are safe when wrong](patches-that-are-safe-when-wrong.md). The tests are in `reprise/cli/tests/executables/rewriting.rs`.

@@ -1,4 +1,4 @@
-# review-223: the jump to a stub could cover a computed label (partly fixed)
+# review-223: the jump to a stub could cover a computed label
 
 ## How it showed
 The review that found review-220 entered a spin loop, in assembly, at a label that it computed from another. The program crashed, as it does on ed49ed1e. Found by the reviewer of executables-16.
@@ -33,3 +33,5 @@ With these three fixes, the trace hashes of Redis and RocksDB change. The six pl
 **Review.** At ce98b6ef, a compiled function at a fixed address that ends by calling through a pointer was thought to hide labels. A loop of short instructions there lost its count of turns,
 so a correct program that bba2e3ed runs was `unsupported` (review-391). The interpreters of Python, Ruby, Perl, PHP and Lua still ran.
 The original script held then. Its case is now `label_in_a_waiting_loop`, which is as strict, and since review-476 was fixed it passes only by luck, as it runs the bytes of a jump's distance. The changed script shows a harder one.
+
+**Since then.** Every byte of a patch traps, and the rules above are deleted: see [patches that are safe when wrong](patches-that-are-safe-when-wrong.md). All the cases pass.

@@ -32,3 +32,9 @@ A system that executes such an instruction now fails even if the result does not
 
 **Review.** A system that links `ring`, `blake3`, `sha2`, `zstd` and `crc32fast` builds, and passes 20 seeds.
 With instructions trapped, those libraries still run, and so do 32 mathematical functions of `f32` and `f64`, and some of the C library's and of `libm`. A `HashMap` is still `entropy`.
+
+## Why the rest is a limit
+A handler shares its process with the simulator, and may jump to any byte or write new code. No processor can be made to trap `rcpps`, so a tool would have to emulate every instruction to see one there.
+Counted runs, which only copy the code, already take three to five times as long. Forbidding generated code would fail every system that embeds a compiler, though few of those use such an instruction.
+
+No verdict is wrong for it. The run is a true run on that processor, `rdrand` shows as a mismatch, and a replay on another processor says that it differs and exits with 2.

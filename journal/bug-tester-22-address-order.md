@@ -39,3 +39,12 @@ A run of handlers that changes a static variable for the first time is now repea
 where the C library remaps it. It would also take most of the 3 GiB of addresses that a farm's worker allows. So it was not kept. Replacing C's `malloc` was not tried.
 
 **Review.** Of the lazy static variable: a system with a `LazyLock`, 4,096 `OnceLock`s that fill over many seeds, a cache in a static and a buffer in a thread-local had no false `nondeterminism` in 1,891 seeds and 16,815 short runs. Its planted panic had the same finding and count as with bba2e3ed's driver, and a static counter that changes a run was still named.
+
+## C's blocks and large heaps
+The arena is now 4 GiB of addresses, of which only the 32 MiB segments in use are mapped, so a farm's limit on addresses is no obstacle. A large block that grows is still copied, but counts once towards the limit on memory.
+Mapping each block that did not fit by itself was considered, but would have cost two system calls for every block of a large heap.
+During a run, `malloc` and its relatives are sent to the same allocator (`build/sys/c_heap.rs`). So C's blocks also get garbage, and count exactly towards the limit.
+The tests are `an_order_of_addresses_is_caught_in_a_large_heap_and_in_blocks_from_c`, and its control `blocks_from_c_keep_their_contents_and_a_growing_block_counts_once`.
+
+What is left is a limit of comparing two runs. They show every comparison of two heap blocks, but not every function of addresses: one that is true for one address in a million is false in both.
+Static variables, and memory that a library maps for itself or aligns to more than a page, keep their order.

@@ -30,8 +30,8 @@ pub use host::{
     UNSENT_BYTES_MAX,
 };
 pub use machine::{
-    Attributes, FileTree, Machine, Metadata, Party, PathError, SocketError, SocketId, SocketState,
-    address_of, node_at,
+    Attributes, FileTree, Machine, Metadata, Party, Patches, PathError, SocketError, SocketId,
+    SocketState, address_of, node_at,
 };
 pub use node::{ConnId, Event, Node, NodeId, TimerId};
 pub use scheduling::{Interest, Scheduling};

@@ -24,6 +24,20 @@ pub const fn node_at(address: Ipv4Addr) -> Option<NodeId> {
     }
 }
 
+/// Which of the simulator's patches to an executable's code are in place. A program that fails with
+/// all of them, and not without those that never ran, has read them as data.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Patches {
+    /// All of them.
+    #[default]
+    All,
+    /// All of them, and each is noted when it runs. The process can then make only the next kind of run.
+    Noting,
+    /// Those that were noted.
+    Noted,
+}
+
 /// A listening socket, or one end of a connection. No ID is used twice in a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SocketId(pub u32);
@@ -112,6 +126,12 @@ pub trait Machine: crate::Scheduling {
 
     /// Lets the simulator's process hold this much during the run. Past that, the run is unsupported.
     fn allow_resident_bytes(&mut self, bytes: u64);
+
+    /// Says that this event is part of a long computation, so that the limit on those applies.
+    fn note_long_computation(&mut self);
+
+    /// Which patches this run's executables are to have.
+    fn patches(&self) -> Patches;
 
     /// Ends the run with the finding that the node took too much memory.
     fn run_out_of_memory(&mut self) -> !;

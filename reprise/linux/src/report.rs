@@ -52,8 +52,13 @@ pub enum Report {
         /// The threads that wait.
         stacks: Vec<Stack>,
     },
-    /// A thread stayed in a loop that has no way out, or used up its CPU time without a system call
-    /// or an atomic instruction.
+    /// A thread has computed for as long as the simulator allows, and nothing shows whether it
+    /// would stop. The run is neither a pass nor a bug.
+    StillComputing {
+        /// That thread.
+        stack: Stack,
+    },
+    /// A thread is in a loop that has no way out, or that only repeats itself.
     Hung {
         /// That thread.
         stack: Stack,

@@ -8,6 +8,9 @@
 use crate::{Catalog, GuidedRun, Outcome, Plan, PlanError, SearchStep, Seed, Shares, TraceOptions};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
+use std::time::Duration;
+
+pub use reprise_host::Patches;
 
 /// Raised whenever older drivers could no longer understand a build.
 pub const VERSION: u32 = 2;
@@ -158,19 +161,35 @@ pub struct Limits {
     pub handler_cpu_ms: u64,
     /// The share of the events that the build allows a plan of this length and load.
     pub events_percent: u64,
-    /// What an earlier run showed of the limit on CPU time.
+    /// What the counted run showed, with [`Counting::Done`].
     #[serde(default)]
     pub precedent: Precedent,
-    /// How that limit is applied.
+    /// How the limit on work is applied.
     #[serde(default)]
     pub counting: Counting,
+    /// Which patches executables have.
+    #[serde(default)]
+    pub patches: Patches,
+}
+
+impl Limits {
+    /// The CPU time after which a run is given up, if it goes on one counted handler or on
+    /// executables' long computations.
+    pub fn computing_cpu_max(&self) -> Duration {
+        Duration::from_millis(self.handler_cpu_ms.saturating_mul(48).max(60_000))
+    }
+
+    /// The same for one event whose work is not being counted.
+    pub fn event_cpu_max(&self) -> Duration {
+        self.computing_cpu_max() / 4
+    }
 }
 
 /// Whether a handler's work is counted, which gives the same verdict on every machine.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Counting {
-    /// It is estimated from CPU time and the speed of the machine, as older builds always do.
+    /// CPU time stands for it, so a [`Cause::Spin`] is only a suspicion.
     #[default]
     Never,
     /// A handler that may be near the limit ends the run with [`Cause::Slow`].
@@ -184,8 +203,7 @@ pub enum Counting {
     },
 }
 
-/// How a plan has run before on this build. CPU time is never the same twice, so a run that repeats
-/// another is given a wide margin on the side of that one's verdict.
+/// The verdict of a plan's counted run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Precedent {
@@ -207,6 +225,7 @@ impl Default for Limits {
             events_percent: 100,
             precedent: Precedent::None,
             counting: Counting::Never,
+            patches: Patches::All,
         }
     }
 }
@@ -306,6 +325,8 @@ pub enum Cause {
     Spin,
     /// A handler's work must be counted. This is no verdict; see [`Counting::OnDemand`].
     Slow,
+    /// It was given up for its CPU time, which shows no bug. See [`Limits::computing_cpu_max`].
+    OutOfTime,
     /// A handler waited for another thread, and there is none.
     Blocked,
     /// Events kept coming while simulated time stood still.

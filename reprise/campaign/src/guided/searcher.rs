@@ -472,8 +472,10 @@ impl Searcher {
                 return Ok(());
             }
         }
-        // The search goes by CPU time, which only suggests a `spin`.
-        let otherwise = (seen.property != SPIN).then(|| unrepeated_in_search(Some(&seen)));
+        // The search goes by CPU time, which only suggests a `spin`, or has a run given up.
+        let is_verdict =
+            seen.property != SPIN && seen.kind != reprise_plan::FailureKind::Unsupported;
+        let otherwise = is_verdict.then(|| unrepeated_in_search(Some(&seen)));
         self.check(runner, plan, otherwise, batch)
     }
 

@@ -7,6 +7,7 @@ mod workdir;
 mod assertions;
 mod exits;
 mod phases;
+mod rewriting;
 mod saved_data;
 mod verdicts;
 

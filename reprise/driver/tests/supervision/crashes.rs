@@ -187,12 +187,14 @@ fn an_endless_loop_is_a_spin_whatever_it_does() {
 }
 
 #[test]
-fn an_endless_loop_that_executes_few_instructions_is_stopped_in_time() {
+fn a_loop_that_is_too_slow_to_reach_the_count_is_named_in_time_but_not_blamed() {
     let limits = Limits { handler_cpu_ms: 1_200, ..Limits::default() };
     let mut runner = Runner::new(&TESTBED).with_limits(limits);
     let plan = plan_with(&mut runner, 7, "spin_on_page_faults");
-    let run = runner.run(&Input::Plan(&plan)).unwrap();
-    assert_eq!(run.failure.unwrap().property, "spin");
+    let run = runner.check(&Input::Plan(&plan)).unwrap();
+    let failure = run.failure.unwrap();
+    assert_eq!(failure.kind, FailureKind::Unsupported);
+    assert!(failure.symptom.contains("spin_on_page_faults"), "{failure:#?}");
     assert!(run.cpu < Duration::from_secs(150), "{:?}", run.cpu);
 }
 
@@ -202,25 +204,6 @@ fn a_handler_of_many_short_calls_is_not_overcharged() {
     let mut runner = Runner::new(&TESTBED).with_limits(limits);
     let plan = plan_with(&mut runner, 7, "compute_by_calls");
     assert_eq!(runner.run(&Input::Plan(&plan)).unwrap().failure, None);
-}
-
-#[test]
-fn an_estimate_of_work_leans_towards_a_recorded_verdict() {
-    let limited = |handler_cpu_ms| {
-        let limits = Limits { handler_cpu_ms, ..Limits::default() };
-        Runner::new(&TESTBED).without_counting().with_limits(limits)
-    };
-    let mut plan = plan_with(&mut limited(1_000), 7, "die_by_spin");
-    let spun = limited(200).run(&Input::Plan(&plan)).unwrap();
-    limited(200).record(&mut plan, &spun);
-    let replay = limited(8_000).run(&Input::Plan(&plan)).unwrap();
-    assert!(replay.cpu < Duration::from_secs(8), "{:?}", replay.cpu);
-    assert!(limited(200).compare_with_recorded(&plan, &replay).unwrap().is_some());
-
-    limited(200).record(&mut plan, &Run { failure: None, ..spun });
-    let replay = limited(200).run(&Input::Plan(&plan)).unwrap();
-    assert!(replay.cpu >= Duration::from_secs(2), "{:?}", replay.cpu);
-    assert!(limited(200).compare_with_recorded(&plan, &replay).is_err());
 }
 
 #[test]

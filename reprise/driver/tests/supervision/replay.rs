@@ -115,15 +115,6 @@ fn an_instruction_that_depends_on_the_processor_is_the_same_leak_everywhere() {
     }
 }
 
-/// The known issue SIM-5.
-#[test]
-#[should_panic(expected = "went unnoticed")]
-fn an_instruction_that_hides_inside_another_is_a_leak_too() {
-    let mut runner = runner(&UNSAFE);
-    let plan = plan_with(&mut runner, 7, "leak_approximation");
-    runner.check(&Input::Plan(&plan)).unwrap().failure.expect("it went unnoticed");
-}
-
 #[test]
 fn a_build_and_its_c_library_see_the_same_processor_everywhere() {
     let mut machines = [runner(&UNSAFE), Runner::new(&UNSAFE).under(OLD_PROCESSOR)];

@@ -80,8 +80,8 @@ impl Running<'_> {
         let program = executable(path)?;
         let interpreter = program.interpreter.as_deref().map(executable).transpose()?;
         let mut memory = AddressSpace::new(self.node.index())?;
-        let base = memory.load(program)?;
-        let interpreter_base = interpreter.map(|it| memory.load(it)).transpose()?;
+        let base = memory.load(program, self.patches)?;
+        let interpreter_base = interpreter.map(|it| memory.load(it, self.patches)).transpose()?;
 
         let mut random = [0; 16];
         self.fill_with_random(&mut random);

@@ -1,221 +1,218 @@
-//! A thread that only computes: whether to interrupt it, and if the watchdog has stopped it, which
-//! function holds its loop and whether that is a hang.
+//! Tells an endless loop from a long computation.
+//!
+//! No amount of work shows that a loop is endless, so a hang needs evidence: the code has no way
+//! out, or the whole process comes back to a state that it has been in. A thread is examined at
+//! fixed counts of its turns, so every machine finds the same. `journal/hangs-by-evidence.md` has the
+//! rules that were rejected.
 
-use super::{Kernel, NEVER, Running};
-use crate::sys::switch::Exit;
-use crate::sys::traps::LoopSearch;
+use super::scheduler::{ENDLESS_LOOP_MAX, TURNS_PER_SLICE};
+use super::{Kernel, NEVER, Running, Wait};
+use crate::loader::Landing;
+use crate::sys::switch::{Exit, Registers};
 use crate::{Report, Stack};
-use iced_x86::{FlowControl, Instruction, OpKind, Register};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-/// A function that has not returned after so many more of the watchdog's signals holds the loop.
-const SIGNALS_PER_FUNCTION: u32 = 8;
-/// The watchdog gives up on the whole simulator not long after so many.
-const SIGNALS_MAX: u32 = 32;
-/// Nothing is mapped here, so a return to it faults.
-const TRAP: u64 = 8;
-/// So many time slices take about one simulated second.
-const SLICES_ON_TRUST: u32 = 512;
-/// No more instructions of a loop are examined.
-const INSTRUCTIONS_MAX: usize = 100_000;
-/// `int3`.
-const BREAKPOINT: u8 = 0xcc;
+/// A thread is first watched turn by turn after so many time slices. One that is stuck is watched
+/// again after each such number.
+const SLICES_TO_WATCH: u32 = 64;
+/// A watched turn takes about a hundred times as long, so only one in so many is.
+const TURNS_PER_WATCHED_TURN: u64 = 1 << 10;
+const WATCHED_TURNS_MAX: u64 = 1 << 23;
+/// A loop that could be left only by a tail call through a pointer is a hang after so many turns.
+const TURNS_THROUGH_POINTERS_MAX: u64 = 1 << 33;
+/// After so many, a loop that may or may not end makes the run unsupported.
+const TURNS_MAX: u64 = 1 << 35;
 
-/// Indirect jumps, each as its address and a target.
-type Jumps = BTreeSet<(u64, u64)>;
+/// What a thread has computed since it last waited for something.
+#[derive(Default)]
+pub(super) struct Computation {
+    slices: u32,
+    /// When it was first found to be in a loop that it cannot end itself.
+    stuck_since: Option<u64>,
+}
 
-/// What runs after an instruction, if the instruction says so and any call returns.
-fn successors(instruction: &Instruction) -> Option<Vec<u64>> {
-    let (next, target) = (instruction.next_ip(), instruction.near_branch_target());
-    match instruction.flow_control() {
-        FlowControl::Next | FlowControl::Call | FlowControl::IndirectCall => Some(vec![next]),
-        FlowControl::ConditionalBranch => Some(vec![next, target]),
-        FlowControl::UnconditionalBranch => Some(vec![target]),
-        _ => None,
+impl Computation {
+    pub fn is_stuck(&self) -> bool {
+        self.stuck_since.is_some()
     }
 }
 
+/// What was seen of a thread that was stopped at every turn.
+#[derive(Default)]
+struct Watched {
+    /// Where its turns were counted, each place with its highest stack pointer there.
+    places: BTreeMap<u64, u64>,
+    /// Whether its registers and all of its process's memory came back to what they had been.
+    repeats: bool,
+}
+
+fn are_alike(a: &Registers, b: &Registers) -> bool {
+    (a.rip, a.by_number(), a.flags) == (b.rip, b.by_number(), b.flags)
+        && a.floats.portable().0 == b.floats.portable().0
+}
+
 impl Kernel {
-    /// Whether every path from an address comes back to it, if the functions that it calls return.
-    fn has_no_way_out(&self, start: u64) -> bool {
-        self.cycle_through(start, None).is_some()
+    fn other_threads(&self) -> impl Iterator<Item = &super::Thread> {
+        self.threads.iter().filter(|(id, _)| *id != self.current).map(|(_, it)| &**it)
     }
 
-    /// The instructions on the paths that lead from an address back to it. If some path does not,
-    /// there is no answer, unless it is known which indirect jumps the thread takes.
-    fn cycle_through(&self, start: u64, taken: Option<&Jumps>) -> Option<BTreeSet<u64>> {
-        let (start, skip_count) = (self.skip_count(start), |it| self.skip_count(it));
-        let (mut sources, mut unvisited) = (BTreeMap::from([(start, Vec::new())]), vec![start]);
-        while let Some(address) = unvisited.pop() {
-            let successors = match successors(&self.instruction_at(address)) {
-                _ if sources.len() > INSTRUCTIONS_MAX => return None,
-                Some(direct) => direct,
-                None => taken?.range((address, 0)..=(address, u64::MAX)).map(|it| it.1).collect(),
-            };
-            for successor in successors.into_iter().map(skip_count) {
-                unvisited.extend((!sources.contains_key(&successor)).then_some(successor));
-                sources.entry(successor).or_default().push(address);
-            }
-        }
-        let (mut returning, mut unvisited) = (BTreeSet::from([start]), vec![start]);
-        while let Some(address) = unvisited.pop() {
-            unvisited.extend(sources[&address].iter().filter(|&&it| returning.insert(it)));
-        }
-        (taken.is_some() || returning.len() == sources.len()).then_some(returning)
-    }
-
-    fn skip_count(&self, address: u64) -> u64 {
-        let module = self.memory().module_at(address);
-        module.map_or(address, |it| it.base + it.executable.skip_count(address - it.base))
-    }
-
-    /// Only running an indirect jump shows where it leads. So this runs the thread on, with a
-    /// breakpoint on each that can be reached from an address.
-    fn watch_indirect_jumps(&mut self, start: u64, search: &LoopSearch) -> Jumps {
-        let (mut taken, mut breakpoints) = (Jumps::new(), BTreeMap::new());
-        let (mut visited, mut unvisited) = (BTreeSet::new(), vec![start]);
-        let limit = search.signals() + SIGNALS_PER_FUNCTION;
-        while search.signals() < limit {
-            while let Some(address) = unvisited.pop().map(|it| self.skip_count(it)) {
-                if visited.len() < INSTRUCTIONS_MAX && visited.insert(address) {
-                    let instruction = self.instruction_at(address);
-                    unvisited.extend(successors(&instruction).unwrap_or_default());
-                    if instruction.is_jmp_near_indirect()
-                        && let Some(byte) = self.memory().replace_code(address, BREAKPOINT)
-                    {
-                        breakpoints.insert(address, (instruction, byte));
-                    }
-                }
-            }
-            if breakpoints.is_empty() {
-                break;
-            }
-            let exit = self.run_unscheduled();
-            let address = self.thread().registers.rip.wrapping_sub(1);
-            match exit {
-                Exit::Spinning => {}
-                Exit::Fault { signal: libc::SIGILL, .. } if self.enter_stub() => {}
-                Exit::Fault { signal: libc::SIGTRAP, .. }
-                    if let Some((jump, _)) = breakpoints.get(&address)
-                        && let Some(target) = self.target_of(jump) =>
-                {
-                    self.thread().registers.rip = target;
-                    taken.insert((address, target));
-                    unvisited.push(target);
-                }
-                _ => break,
-            }
-        }
-        // Later runs use the same pages.
-        for (address, (_, byte)) in breakpoints {
-            self.memory().replace_code(address, byte);
-        }
-        taken
-    }
-
-    /// Where an indirect jump would take the current thread.
-    fn target_of(&self, jump: &Instruction) -> Option<u64> {
-        let registers = &self.threads[self.current].registers;
-        let value = |register: Register| match register {
-            Register::FS => Some(registers.fs),
-            _ if register.is_segment_register() => Some(0),
-            _ => {
-                register.is_gpr().then(|| registers.by_number()[register.full_register().number()])
-            }
+    /// Whether other code of the node may run, without the current thread's doing.
+    fn may_be_interrupted(&self) -> bool {
+        let waits_for_ever = |it: &super::Thread| {
+            matches!(it.wait, Some(Wait::Futex { .. } | Wait::Child)) && it.wakes_at == NEVER
         };
-        match jump.op0_kind() {
-            OpKind::Register => value(jump.op0_register()),
-            _ => self.memory().read(jump.virtual_address(0, 0, |it, _, _| value(it))?).ok(),
+        !self.other_threads().all(waits_for_ever) || self.process().alarm.due.is_some()
+    }
+
+    /// The current thread's stack from the frame that holds a loop. Tail calls can spread a loop
+    /// over several functions, so it goes by the first of their names.
+    fn stack_of_loop(&self, depth: usize, instructions: &[u64]) -> Stack {
+        let mut stack = self.stack(self.current);
+        let depth = depth.min(stack.frames.len().saturating_sub(1));
+        stack.frames.drain(..depth);
+        let file = self.frames(self.current).nth(depth).map(|(module, _)| module.base);
+        let own = instructions
+            .iter()
+            .filter(|&&it| self.memory().module_at(it).map(|it| it.base) == file);
+        let first = own.filter_map(|&it| self.function_at(self.current, it)).min();
+        if let Some((frame, function)) = stack.frames.first_mut().zip(first) {
+            frame.function = function;
         }
+        stack
     }
 
-    /// Runs the current thread with no regard to its time slice.
-    fn run_unscheduled(&mut self) -> Exit {
-        let mut countdown = u64::MAX;
-        self.arena.processor.run(&mut self.threads[self.current].registers, &mut countdown)
-    }
-
-    /// Whether time alone would make some other code of the node run.
-    fn has_deadlines(&self) -> bool {
-        self.threads.iter().any(|(id, it)| id != self.current && it.wakes_at != NEVER)
-            || self.process().alarm.due.is_some()
-            || self.io.next_timer() != NEVER
-    }
-
-    /// Whether other code should run now, since it might end the current thread's loop. A loop that
-    /// goes on, and seems to be endless, is left to the watchdog.
-    pub(super) fn should_interrupt_loop(&self, another_is_runnable: bool) -> bool {
-        let thread = &self.threads[self.current];
-        if thread.busy_slices < SLICES_ON_TRUST {
-            return self.threads.iter().nth(1).is_some() || self.has_deadlines();
-        }
+    /// The loop that the current thread is in, if no path leads from there to a system call.
+    fn loop_with_no_way_out(&self) -> Option<Stack> {
         let returns = self.frames(self.current).skip(1).map(|(it, call)| it.base + call + 1);
-        (another_is_runnable || self.has_deadlines())
-            && !returns.chain([thread.registers.rip]).any(|it| self.has_no_way_out(it))
+        let rip = self.threads[self.current].registers.rip;
+        for (depth, address) in std::iter::once(rip).chain(returns).enumerate() {
+            let code = self.silent_code_from(address).filter(|it| !it.jumps_through_pointers)?;
+            if !code.may_return {
+                return Some(self.stack_of_loop(depth, &code.instructions));
+            }
+        }
+        None
     }
 
-    /// The watchdog stops a thread at no particular instruction, perhaps in a function that the loop
-    /// calls. So this runs it on until it is in a function that does not return, and gives the
-    /// stack, and an address there unless the loop goes through a `longjmp`. The thread is of no
-    /// use afterwards.
-    fn find_loop(&mut self) -> (Stack, Option<u64>) {
-        let (current, mut signals, mut left_by_a_jump) = (self.current, 0, 0);
-        self.arena.processor.allow_turns(u64::MAX);
-        'calls: loop {
-            let address = Some(self.thread().registers.rip).filter(|_| left_by_a_jump == 0);
-            let mut found = (self.stack(current), address);
-            let call = self.call_above(current, left_by_a_jump);
-            let call = call.filter(|it| self.memory().write(it.slot, TRAP).is_ok());
-            found.0.frames.drain(..call.map_or(0, |it| it.depth));
-            let limit =
-                SIGNALS_MAX.min(signals + if call.is_some() { SIGNALS_PER_FUNCTION } else { 1 });
-            while signals < limit {
-                match (self.run_unscheduled(), call) {
-                    // After a `longjmp`, later calls overwrite the trap.
-                    (Exit::Spinning, Some(call)) if self.memory().read(call.slot) != Ok(TRAP) => {
-                        (signals, left_by_a_jump) = (signals + 1, call.slot);
-                        continue 'calls;
-                    }
-                    (Exit::Spinning, _) => signals += 1,
-                    (Exit::Fault { .. }, Some(call)) if self.thread().registers.rip == TRAP => {
-                        self.thread().registers.rip = call.returns_to;
-                        break;
-                    }
-                    (Exit::Fault { signal: libc::SIGILL, .. }, _) if self.enter_stub() => {}
-                    _ => return found,
-                }
+    /// The outermost loop that was seen to turn. Also says whether its only ways out are tail calls
+    /// through pointers.
+    fn outermost_loop(&self, watched: &Watched) -> (Stack, bool) {
+        let top = watched.places.values().copied().max().unwrap_or(0);
+        let (mut instructions, mut is_closed) = (Vec::new(), top != 0);
+        for (&place, &stack_pointer) in &watched.places {
+            match self.silent_code_from(place) {
+                Some(_) if stack_pointer < top => {}
+                // A call into a library is counted on its way, which shows no loop there.
+                None if stack_pointer < top && self.only_jumps_at(place) => {}
+                Some(code) if !code.may_return => instructions.extend(code.instructions),
+                _ => is_closed = false,
             }
-            if signals == limit && (call.is_some() || limit == SIGNALS_MAX) {
-                return found;
-            }
+        }
+        (self.stack_of_loop(self.frames_below(self.current, top), &instructions), is_closed)
+    }
+
+    /// Where in its loop the current thread has just counted a turn, and its stack pointer there.
+    fn place_of_turn(&self) -> (u64, u64) {
+        let Registers { rip, rsp, .. } = self.threads[self.current].registers;
+        let module = self.memory().module_at(rip);
+        if module.is_some_and(|it| it.executable.is_count_in_call(rip - it.base)) {
+            (self.memory().read(rsp).unwrap_or(rip), rsp + 8)
+        } else {
+            (rip, rsp)
         }
     }
 }
 
 impl Running<'_> {
-    /// On Linux other threads would have had their turns by now, and might have ended the loop.
-    pub(super) fn report_spinning(&mut self, another_is_runnable: bool) {
-        let search = LoopSearch::begin();
-        let (mut stack, address) = self.find_loop();
-        let cycle = address.and_then(|it| {
-            let taken = self.watch_indirect_jumps(it, &search);
-            self.cycle_through(it, Some(&taken))
-        });
-        let cycle = cycle.unwrap_or_default();
-        // Tail calls can spread a loop over several functions, so it goes by the first of their names.
-        let first = cycle.iter().filter_map(|&it| self.function_at(self.current, it)).min();
-        if let Some((frame, function)) = stack.frames.first_mut().zip(first) {
-            frame.function = function;
+    /// Called when the current thread has made a time slice of turns. It may run the thread on, and
+    /// gives its latest exit.
+    #[cold]
+    pub(super) fn check_for_hang(&mut self) -> Exit {
+        let computation = &mut self.thread().computation;
+        computation.slices += 1;
+        let (slices, stuck_since) = (computation.slices, computation.stuck_since);
+        if slices >= SLICES_TO_WATCH {
+            self.machine().note_long_computation();
         }
-        if (another_is_runnable || self.has_deadlines())
-            && !address.is_some_and(|it| self.has_no_way_out(it))
-        {
-            self.halt_as_unsupported(
-                "a switch of threads in a loop that only computes".into(),
-                stack,
-            );
-        } else {
-            self.halt(&Report::Hung { stack });
+        let is_due = slices.is_power_of_two()
+            || stuck_since.is_some() && slices.is_multiple_of(SLICES_TO_WATCH);
+        if !is_due {
+            return Exit::Turns;
+        }
+        let (turns, now) = (u64::from(slices) * TURNS_PER_SLICE, self.clock.monotonic);
+        let is_overdue = stuck_since.is_some_and(|since| now >= since + ENDLESS_LOOP_MAX);
+        self.thread().computation.stuck_since.get_or_insert(now);
+
+        if let Some(stack) = self.loop_with_no_way_out() {
+            // A program may wait in such a loop for its alarm's handler.
+            if !self.may_be_interrupted() || is_overdue && self.process().alarm.due.is_none() {
+                self.halt(&Report::Hung { stack });
+            }
+            return Exit::Turns;
+        }
+        let to_watch = if slices < SLICES_TO_WATCH { 0 } else { turns / TURNS_PER_WATCHED_TURN };
+        let (watched, exit) = self.watch_turns(to_watch.min(WATCHED_TURNS_MAX));
+        if watched.repeats {
+            if is_overdue && !self.may_be_interrupted() {
+                self.halt(&Report::Hung { stack: self.outermost_loop(&watched).0 });
+            }
+            return exit;
+        }
+        self.thread().computation.stuck_since = None;
+        if turns >= TURNS_THROUGH_POINTERS_MAX {
+            let (stack, is_closed) = self.outermost_loop(&watched);
+            if is_closed && exit == Exit::Turns && !self.may_be_interrupted() {
+                self.halt(&Report::Hung { stack });
+            } else if turns >= TURNS_MAX {
+                self.halt(&Report::StillComputing { stack });
+            }
+        }
+        exit
+    }
+
+    /// Runs the current thread a turn at a time, until it repeats itself or has another exit.
+    fn watch_turns(&mut self, turns: u64) -> (Watched, Exit) {
+        let (mut watched, mut exit, mut turn) = (Watched::default(), Exit::Turns, 0);
+        // Brent's search for a cycle. Memory is slow to hash, so few states of the registers are
+        // tried, and it is hashed only at the first two returns to each.
+        let (mut earlier, mut hashes) = (self.thread().registers.clone(), Vec::new());
+        while turn < turns && !watched.repeats {
+            self.arena.processor.allow_turns(1);
+            exit = self.run_guest();
+            match exit {
+                Exit::Turns => turn += 1,
+                Exit::Fault { signal: libc::SIGILL, .. }
+                    if matches!(self.land_in_patch(), Some(Landing::GoOn(_))) =>
+                {
+                    continue;
+                }
+                _ => break,
+            }
+            let (place, stack_pointer) = self.place_of_turn();
+            let highest = watched.places.entry(place).or_default();
+            *highest = stack_pointer.max(*highest);
+            if hashes.len() < 2 && are_alike(&earlier, &self.thread().registers) {
+                hashes.push(self.memory().hash_of_data());
+                watched.repeats = matches!(hashes[..], [first, second] if first == second);
+            } else if turn.is_power_of_two() && turn.ilog2().is_multiple_of(4) {
+                (earlier, hashes) = (self.thread().registers.clone(), Vec::new());
+            }
+        }
+        self.arena.processor.allow_turns(TURNS_PER_SLICE);
+        (watched, exit)
+    }
+
+    /// The watchdog has stopped the current thread. That goes by CPU time, so it is no evidence.
+    pub(super) fn report_lack_of_time(&mut self) {
+        let stack = self.stack(self.current);
+        match self.loop_with_no_way_out() {
+            Some(stack) if self.process().alarm.due.is_none() => self.halt(&Report::Hung { stack }),
+            // On Linux other threads would have had their turns by now, and might have ended the loop.
+            _ if self.may_be_interrupted() && self.thread().computation.slices == 0 => {
+                let call = "a switch of threads in a loop that only computes";
+                self.halt_as_unsupported(call.into(), stack);
+            }
+            _ => self.halt(&Report::StillComputing { stack }),
         }
     }
 }

@@ -44,7 +44,8 @@ impl Running<'_> {
         if !has(MAP_ANONYMOUS)
             && let Some(library) = self.library_to_load(descriptor)?
         {
-            return Ok(self.process_mut().memory.load(&library)? + library.span.start);
+            let patches = self.patches;
+            return Ok(self.process_mut().memory.load(&library, patches)? + library.span.start);
         }
 
         let access = access_of(protection);

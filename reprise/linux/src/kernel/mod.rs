@@ -26,6 +26,7 @@ mod signals;
 mod stacks;
 mod system_info;
 mod time;
+mod ways_out;
 
 pub(crate) use cpuid::check_processor;
 pub(crate) use system_info::{MEMORY_BYTES, PROCESSORS, USER_ID};
@@ -38,7 +39,7 @@ use crate::memory::{AddressSpace, Arena};
 use crate::slab::Slab;
 use crate::sys::switch::Registers;
 use crate::{Image, Report, Stack};
-use reprise_host::{Host, Machine, NodeId};
+use reprise_host::{Host, Machine, NodeId, Patches};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
@@ -53,6 +54,7 @@ const MAIN: ProcessId = 0;
 
 pub(crate) struct Kernel {
     pub image: Image,
+    patches: Patches,
     pub node: NodeId,
     pub hostname: String,
     pub processes: Slab<GuestProcess>,
@@ -136,6 +138,7 @@ pub(crate) struct Thread {
     yields: u32,
     /// The simulated nanoseconds that it has spent in a loop with no way out.
     looping_nanos: u64,
+    computation: hangs::Computation,
 }
 
 impl Thread {
@@ -244,6 +247,7 @@ impl Kernel {
         machine(host).allow_resident_bytes(memory_limits::RESIDENT_BYTES_MAX);
         Kernel {
             image: image.clone(),
+            patches: machine(host).patches(),
             node,
             hostname: hostname.into(),
             processes: Slab::default(),

@@ -83,6 +83,7 @@ impl Kernel {
             busy_slices: 0,
             yields: 0,
             looping_nanos: 0,
+            computation: Default::default(),
         }));
         (self.next_tid, self.threads_started) = (self.next_tid + 1, self.threads_started + 1);
         self.wake(id);

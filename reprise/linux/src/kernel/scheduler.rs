@@ -2,9 +2,10 @@
 //!
 //! A thread runs until it waits, with two exceptions. A `preempt` or `thread_stall` fault can stop
 //! it at a *preemption point*: a system call, an atomic exchange or a turn of a spin loop. And
-//! computing takes no simulated time, so a busy thread could keep time from ever passing. It is
+//! an event takes no simulated time, so a busy thread could keep time from ever passing. It is
 //! therefore descheduled for a moment whenever the node has done a time slice of work in one event.
-//! Other loops have no preemption points, but their turns are counted, and a long run of them ends the slice.
+//! Other loops have no preemption points, but their turns are counted, and a long run of them ends
+//! the slice too. So a long computation takes simulated time in proportion to its turns.
 
 use super::{Answer, Kernel, NEVER, Running, Stop, ThreadId, Wait, machine};
 use crate::Report;
@@ -19,12 +20,12 @@ const SYSTEM_CALL_WORK: u64 = 16;
 const SLICE_COST: u64 = 200_000;
 const SLICE_COST_MAX: u64 = 20_000_000;
 const SLICES_PER_INCREASE: u64 = 32;
-/// So many turns of loops, with no other exit between them, are a time slice too.
-const TURNS_PER_SLICE: u64 = 1 << 18;
+/// So many turns of loops, with no system call between them, are a time slice too. Each then takes
+/// under a nanosecond, so that computing is seldom slower than on a real machine.
+pub(super) const TURNS_PER_SLICE: u64 = 1 << 18;
 
-/// An empty loop has a preemption point, so time passes and the watchdog never stops it. It is a
-/// hang after this many nanoseconds, in which another thread may yet end the process.
-const ENDLESS_LOOP_MAX: u64 = 1_000_000_000;
+/// An endless loop is a hang after this many nanoseconds, in which another thread may yet end the process.
+pub(super) const ENDLESS_LOOP_MAX: u64 = 1_000_000_000;
 
 #[derive(Default)]
 pub(super) struct Scheduler {
@@ -38,8 +39,6 @@ pub(super) struct Scheduler {
     pub interest: Interest,
     /// Whether the latest system call was `sched_yield`.
     yielded: bool,
-    /// Whether the thread is left to compute until the watchdog stops it.
-    ignores_turns: bool,
 }
 
 impl Kernel {
@@ -144,8 +143,10 @@ impl Running<'_> {
     /// Runs the current thread until it stops. Says whether it is still runnable.
     fn run_current(&mut self) -> bool {
         let mut in_call = self.thread().call.is_some();
+        self.arena.processor.allow_turns(TURNS_PER_SLICE);
         loop {
             if in_call {
+                self.arena.processor.allow_turns(TURNS_PER_SLICE);
                 let goes_on = self.system_call();
                 self.charge(SYSTEM_CALL_WORK);
                 if !goes_on || self.is_halted {
@@ -171,16 +172,22 @@ impl Running<'_> {
                 self.stop_in_debugger();
             }
             let mut exit = self.run_guest();
+            if exit == Exit::Turns {
+                exit = self.check_for_hang();
+                if self.is_halted {
+                    return false;
+                }
+            }
             if matches!(exit, Exit::Fault { .. }) {
                 exit = self.run_generated_code(exit);
             }
             in_call = exit == Exit::Syscall;
             match exit {
                 Exit::Syscall | Exit::Countdown => {}
-                Exit::Turns if self.should_interrupt_loop(!self.scheduler.runnable.is_empty()) => {
-                    self.scheduler.slice = 0;
+                Exit::Turns => {
+                    self.end_slice_of_turns();
+                    return false;
                 }
-                Exit::Turns => self.scheduler.ignores_turns = true,
                 Exit::Cpuid => super::cpuid::answer(&mut self.thread().registers),
                 Exit::Rdtsc | Exit::Rdtscp => {
                     self.read_cycle_counter(exit == Exit::Rdtscp);
@@ -205,7 +212,7 @@ impl Running<'_> {
                     }
                 }
                 Exit::Spinning => {
-                    self.report_spinning(!self.scheduler.runnable.is_empty());
+                    self.report_lack_of_time();
                     return false;
                 }
             }
@@ -220,8 +227,6 @@ impl Running<'_> {
         processes[thread.process].memory.activate();
         let allowed = scheduler.slice.min(scheduler.until_fault);
         let mut left = allowed;
-        let ignores_turns = std::mem::take(&mut scheduler.ignores_turns);
-        arena.processor.allow_turns(if ignores_turns { u64::MAX } else { TURNS_PER_SLICE });
         let exit = arena.processor.run(&mut thread.registers, &mut left);
         scheduler.slice -= allowed - left;
         scheduler.until_fault -= allowed - left;
@@ -249,13 +254,29 @@ impl Running<'_> {
     }
 
     fn end_time_slice(&mut self) {
-        self.scheduler.slice = TIME_SLICE;
+        let cost = self.growing_cost();
+        self.pay_for_slice(cost);
+        self.check_for_endless_loop(cost);
+    }
+
+    /// Real work must not grow dearer, or a long computation would miss its deadlines.
+    fn end_slice_of_turns(&mut self) {
+        self.leave_stub();
+        let is_stuck = self.thread().computation.is_stuck();
+        let cost = if is_stuck { self.growing_cost() } else { SLICE_COST };
+        self.pay_for_slice(cost);
+    }
+
+    fn growing_cost(&mut self) -> u64 {
         let busy = u64::from(self.thread().busy_slices);
         self.thread().busy_slices += 1;
-        let cost = (SLICE_COST * (1 + busy / SLICES_PER_INCREASE)).min(SLICE_COST_MAX);
+        (SLICE_COST * (1 + busy / SLICES_PER_INCREASE)).min(SLICE_COST_MAX)
+    }
+
+    fn pay_for_slice(&mut self, cost: u64) {
+        self.scheduler.slice = TIME_SLICE;
         self.clock.cpu_time += cost;
         self.deschedule(cost);
-        self.check_for_endless_loop(cost);
     }
 
     fn check_for_endless_loop(&mut self, slice_cost: u64) {
@@ -300,7 +321,7 @@ impl Running<'_> {
         let wakes_at = self.call().deadline.unwrap_or(NEVER);
         let thread = self.thread();
         (thread.wait, thread.wakes_at) = (Some(wait), wakes_at);
-        (thread.busy_slices, thread.yields) = (0, 0);
+        (thread.busy_slices, thread.yields, thread.computation) = Default::default();
         if matches!(wait, Wait::Futex { .. }) {
             self.check_for_lock_cycle();
         }

@@ -6,6 +6,8 @@ use super::signals::{Action, DEFAULT, UNBLOCKABLE, bit};
 use super::{Answer, Kernel, Running, Stop, fail, unsupported};
 use crate::errno::{EINVAL, ENOMEM, EPERM, Result};
 use crate::io::MappingFault;
+use crate::loader::{Landing, RELAY_OFFSET, is_patch};
+use crate::memory::Module;
 use crate::sys::switch::{Floats, Registers};
 
 const RED_ZONE: u64 = 128;
@@ -107,14 +109,32 @@ impl Kernel {
         Ok(())
     }
 
-    /// Sends the thread to its stub, if it is at a trap that stands for a moved instruction.
-    pub(super) fn enter_stub(&mut self) -> bool {
+    /// Deals with an illegal instruction, if it is part of a patch.
+    pub(super) fn land_in_patch(&mut self) -> Option<Landing> {
         let rip = self.thread().registers.rip;
-        let stub = self
-            .memory()
-            .module_at(rip)
-            .and_then(|it| Some(it.base + it.executable.stub_for_trap(rip - it.base)?));
-        stub.map(|stub| self.thread().registers.rip = stub).is_some()
+        let Module { base, executable } = self.memory().module_at(rip)?;
+        let (base, landing) = (*base, executable.land_in_patch(*base, rip - base)?);
+        if let Landing::GoOn(address) | Landing::GoOnWaiting(address) = landing {
+            self.thread().registers.rip = base + address;
+        }
+        Some(landing)
+    }
+
+    /// Moves the thread from a stub to the same instruction in its own code. Go and the JVM tell by
+    /// its address what a signal means.
+    pub(super) fn leave_stub(&mut self) {
+        let rip = self.thread().registers.rip;
+        if let Some(module) = self.memory().module_at(rip)
+            && let Some(address) = module.executable.moved_instruction(rip - module.base)
+        {
+            self.thread().registers.rip = module.base + address;
+        }
+    }
+
+    /// Whether the thread has looked for the relay of a patch that the program has copied elsewhere.
+    fn has_run_a_copied_patch(&mut self) -> bool {
+        let start = self.thread().registers.rip.wrapping_sub(RELAY_OFFSET);
+        self.memory().read(start).is_ok_and(is_patch)
     }
 
     pub(super) fn sigreturn(&mut self) -> Answer {
@@ -188,8 +208,21 @@ impl Running<'_> {
     /// Handles an instruction that the processor refused. Says whether the thread lives on.
     #[cold]
     pub(super) fn handle_fault(&mut self, signal: i32, code: i32, address: u64) -> bool {
-        if signal == libc::SIGILL && self.enter_stub() {
-            return true;
+        match (signal == libc::SIGILL).then(|| self.land_in_patch()).flatten() {
+            Some(Landing::GoOn(_)) => return true,
+            Some(Landing::GoOnWaiting(_)) => {
+                // A trap really takes as long as hundreds of preemption points. To charge that for
+                // work would make the program slow, but a wait ends at the same time anyway.
+                self.charge(256);
+                return true;
+            }
+            Some(Landing::InsideAnInstruction) => {
+                return self.cannot_run("a jump into the middle of an instruction");
+            }
+            None if self.has_run_a_copied_patch() => {
+                return self.cannot_run("a copy of its own code");
+            }
+            None => {}
         }
         let in_mapping =
             (signal == libc::SIGSEGV).then(|| self.fault_in_mapping(address)).flatten();
@@ -211,13 +244,7 @@ impl Running<'_> {
             }
             None => (signal, code),
         };
-        // Go and the JVM tell by its address what a fault means.
-        let rip = self.thread().registers.rip;
-        if let Some(module) = self.memory().module_at(rip)
-            && let Some(address) = module.executable.counted_instruction(rip - module.base)
-        {
-            self.thread().registers.rip = module.base + address;
-        }
+        self.leave_stub();
         let stack = self.detailed_stack(self.current);
         let signals = &mut self.process_mut().signals;
         signals.origin = Some((signal, stack));

@@ -17,16 +17,6 @@ const LIBRARY_SOURCES: &str = "/rustc/ /rust/deps/ /usr/include/ /deps/rustix- /
 const LIBRARY_NAMES: &str = "_ std:: core:: alloc:: rust_ rustix:: mio:: tokio:: parking_lot lock_api:: \
     pthread_ abort raise gsignal runtime. runtime/ syscall. internal/ os. sync. net. golang.org/x/sys";
 
-/// A call that has not returned yet.
-#[derive(Clone, Copy)]
-pub(super) struct Call {
-    /// How many frames lie inside its own.
-    pub depth: usize,
-    /// Where its return address is kept.
-    pub slot: u64,
-    pub returns_to: u64,
-}
-
 impl Kernel {
     /// Each frame of a thread's stack, innermost first, as an address in an executable.
     pub fn frames(&self, id: ThreadId) -> impl Iterator<Item = (&Module, u64)> {
@@ -51,25 +41,17 @@ impl Kernel {
         .take(FRAMES_MAX)
     }
 
-    /// A thread's innermost call whose return address lies above a place on its stack.
-    pub(super) fn call_above(&self, id: ThreadId, above: u64) -> Option<Call> {
-        let memory = &self.processes[self.threads[id].process].memory;
-        for (depth, (_, _, caller)) in self.unwind(id).enumerate() {
-            let Frame { rip: returns_to, rsp, .. } = caller?;
-            let slot = rsp.wrapping_sub(8);
-            if slot > above {
-                let call = Call { depth, slot, returns_to };
-                return (memory.read(slot) == Ok(returns_to)).then_some(call);
-            }
-        }
-        None
+    /// How many of a thread's frames lie wholly below a place on its stack.
+    pub(super) fn frames_below(&self, id: ThreadId, place: u64) -> usize {
+        self.unwind(id).take_while(|(.., caller)| caller.is_some_and(|it| it.rsp <= place)).count()
     }
 
     /// The function at an address in a thread's process.
     pub(super) fn function_at(&self, id: ThreadId, address: u64) -> Option<String> {
         let Module { executable, base, .. } =
             self.processes[self.threads[id].process].memory.module_at(address)?;
-        Some(executable.function_name(executable.original_address(address - base)))
+        let address = executable.original_address(address - base);
+        executable.has_function_at(address).then(|| executable.function_name(address))
     }
 
     pub fn thread_name(&self, id: ThreadId) -> String {

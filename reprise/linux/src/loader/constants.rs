@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// A longer gap between functions is taken for code.
-pub(super) const TABLE_BYTES_MAX: u64 = 16 << 10;
+const TABLE_BYTES_MAX: u64 = 16 << 10;
 
 /// Says for each instruction of a piece whether it may really be constants.
 pub(super) fn find(
@@ -111,7 +111,7 @@ fn unreached_tables(code: &[Instruction], length: usize, targets: &Targets) -> V
 }
 
 /// Says for each instruction whether direct jumps lead there from an entry of the piece.
-fn reached(code: &[Instruction], targets: &Targets) -> Vec<bool> {
+pub(super) fn reached(code: &[Instruction], targets: &Targets) -> Vec<bool> {
     let mut is_reached = vec![false; code.len()];
     let is_entry = |&at: &usize| at == 0 || targets.is_entered_from_outside(code[at].ip());
     let mut unvisited = Vec::from_iter((0..code.len()).filter(is_entry));

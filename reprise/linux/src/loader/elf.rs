@@ -3,7 +3,7 @@
 use super::LoadError;
 use crate::sys::{FIXED_END, PAGE};
 use object::read::elf::{Dyn, ElfFile64, FileHeader, ProgramHeader};
-use object::{LittleEndian as LE, Object, ObjectSection, SectionKind, elf};
+use object::{LittleEndian as LE, Object, ObjectSection, ObjectSegment, SectionKind, elf};
 use std::ops::Range;
 
 type Segment = elf::ProgramHeader64<LE>;
@@ -149,6 +149,13 @@ impl<'a> Elf<'a> {
     pub fn section(&self, name: &str) -> Option<(u64, &'a [u8])> {
         let section = self.file.section_by_name(name)?;
         Some((section.address(), section.data().ok()?))
+    }
+
+    /// The bytes that the file has for some addresses of one segment.
+    pub fn bytes_at(&self, range: &Range<u64>) -> Option<&'a [u8]> {
+        self.file
+            .segments()
+            .find_map(|it| it.data_range(range.start, range.end - range.start).ok()?)
     }
 
     /// Where its instructions are, in order.

@@ -5,7 +5,7 @@ use super::functions::Function;
 use iced_x86::{
     FlowControl, Instruction, InstructionInfoFactory, Mnemonic, OpAccess, OpKind, Register,
 };
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// The longest loop, in instructions, that is checked for doing nothing but wait.
@@ -13,6 +13,9 @@ const WAITING_LOOP_MAX: usize = 8;
 /// The longest that is checked for working until a flag is set.
 const WORKING_LOOP_MAX: usize = 256;
 pub(super) const GETTER_BYTES_MAX: u64 = 48;
+
+/// For the tests of flags that have been examined in one piece of code, the loops that they end.
+pub(super) type FlagLoops = BTreeMap<usize, Option<BTreeSet<usize>>>;
 
 /// Whether this is one of Rust's or C++'s loads of an atomic. Optimised code has them inline.
 pub(super) fn loads_an_atomic(function: &Function) -> bool {
@@ -143,11 +146,20 @@ pub(super) fn ends_polling_loop(
 
 /// Whether this is a backward branch of a loop that may do any work, and whose only ways out test a
 /// word that it does not write itself. Only its callees or another thread can end it.
-pub(super) fn ends_loop_until_flag(code: &[Instruction], index: usize) -> bool {
+pub(super) fn ends_loop_until_flag(
+    code: &[Instruction],
+    index: usize,
+    known: &mut FlagLoops,
+) -> bool {
     let Some(body) = loop_body(code, index, WORKING_LOOP_MAX) else { return false };
     let first = index - body.len();
     leaves_only_on_flags(&code[first..=index])
-        || (first..=index).any(|test| is_only_way_out(code, test, index))
+        || (first..=index)
+            .filter(|&test| code[test].is_jcc_short_or_near() && flag_load(&code[..test]).is_some())
+            .any(|test| {
+                let body = known.entry(test).or_insert_with(|| loop_left_only_by(code, test));
+                body.as_ref().is_some_and(|body| body.contains(&index))
+            })
 }
 
 /// For a loop that is in one piece.
@@ -171,17 +183,17 @@ fn leaves_only_on_flags(all: &[Instruction]) -> bool {
     has_way_out
 }
 
-/// Whether `test` tests a flag that is the only way out of a loop which includes `branch`. A compiler
+/// The loop, if any, whose only way out is the flag that `test` tests. A compiler
 /// may put the loop's arms anywhere, each with its own copy of the test, so this follows the jumps.
-fn is_only_way_out(code: &[Instruction], test: usize, branch: usize) -> bool {
+fn loop_left_only_by(code: &[Instruction], test: usize) -> Option<BTreeSet<usize>> {
     let load_for = |at: usize| code[at].is_jcc_short_or_near().then(|| flag_load(&code[..at]))?;
-    let Some(load) = load_for(test) else { return false };
+    let load = load_for(test)?;
     let is_test = |at: usize| load_for(at).is_some_and(|it| word(it) == word(load));
     let sides = [code[test].next_ip(), code[test].near_branch_target()];
     let ([Some(body), None] | [None, Some(body)]) = sides.map(|it| paths(code, it, is_test)) else {
-        return false;
+        return None;
     };
-    body.contains(&branch) && !body.iter().any(|&it| changes(&code[it], load))
+    (!body.iter().any(|&it| changes(&code[it], load))).then_some(body)
 }
 
 /// The indices of the instructions from an address to the ends, if they are few and no path leaves them.

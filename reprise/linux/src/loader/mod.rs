@@ -9,6 +9,7 @@ mod functions;
 mod lines;
 mod loops;
 pub(crate) mod owners;
+mod patches;
 mod rewrite;
 mod stubs;
 mod targets;
@@ -18,6 +19,7 @@ mod unwind;
 
 pub use elf::{Dependencies, dependencies};
 pub(crate) use lines::Lines;
+pub(crate) use patches::{Landing, RELAY_OFFSET, is_patch};
 pub(crate) use unportable::{OPCODE_BYTES_MAX, asks_the_processor, opcodes_in};
 pub(crate) use unwind::Frame;
 
@@ -44,6 +46,9 @@ pub enum LoadError {
     /// It is damaged or laid out in an unusual way.
     #[error("it is not a usable ELF file: {0}")]
     Malformed(String),
+    /// It leaves no room for what the rewriter adds.
+    #[error("its code reaches beyond the address 500 MiB, or its data beyond 1.5 GiB")]
+    TooLarge,
     /// This machine cannot run what the virtual processor offers to programs.
     #[error("this machine's processor lacks {0}, which the simulated processor has")]
     OldProcessor(&'static str),
@@ -78,6 +83,8 @@ pub(crate) struct Executable {
     /// All its pages, with the stubs at the end.
     pub span: Range<u64>,
     contents: Contents,
+    /// The relays of its patches, which lie far beyond the rest.
+    relays: Option<Contents>,
     /// The pages of code from which no real system call can be made.
     rewritten_pages: Vec<Range<u64>>,
     stub_pages: Range<u64>,
@@ -97,34 +104,53 @@ pub(crate) struct Executable {
     unwinder: unwind::Unwinder,
 }
 
-/// The bytes of an executable's pages.
-enum Contents {
+/// Some of an executable's pages.
+struct Contents {
+    pages: Range<u64>,
+    bytes: Bytes,
+}
+
+enum Bytes {
     /// In a file in memory, which all nodes map, so that they share the processor's caches.
     Shared(File),
     /// By address. Each node gets a copy, since a sandbox forbids files in memory.
-    Copied([(u64, Vec<u8>); 2]),
+    Copied(Vec<(u64, Vec<u8>)>),
 }
 
-fn share(span: &Range<u64>, parts: &[(u64, Vec<u8>)]) -> std::io::Result<File> {
-    let file = pages::memory_file()?;
-    file.set_len(span.end - span.start)?;
-    parts.iter().try_for_each(|(address, bytes)| file.write_all_at(bytes, address - span.start))?;
-    Ok(file)
-}
+impl Contents {
+    fn new(pages: Range<u64>, parts: Vec<(u64, Vec<u8>)>) -> Contents {
+        let share = || {
+            let file = pages::memory_file()?;
+            file.set_len(pages.end - pages.start)?;
+            parts.iter().try_for_each(|(at, bytes)| file.write_all_at(bytes, at - pages.start))?;
+            std::io::Result::Ok(file)
+        };
+        let bytes = share().map_or(Bytes::Copied(parts), Bytes::Shared);
+        Contents { pages, bytes }
+    }
 
-impl Executable {
-    /// Maps a private copy of all its pages.
-    pub fn map(&self, base: u64) {
-        let range = base + self.span.start..base + self.span.end;
-        match &self.contents {
-            Contents::Shared(file) => pages::map(range, Access::Read, Some(file)),
-            Contents::Copied(parts) => {
+    fn map(&self, base: u64) {
+        let range = base + self.pages.start..base + self.pages.end;
+        match &self.bytes {
+            Bytes::Shared(file) => pages::map(range, Access::Read, Some(file)),
+            Bytes::Copied(parts) => {
                 pages::map(range.clone(), Access::All, None);
                 parts.iter().for_each(|(address, bytes)| pages::write(base + address, bytes));
                 pages::protect(range, Access::Read);
             }
         }
+    }
+}
+
+impl Executable {
+    /// Maps a private copy of all its pages.
+    pub fn map(&self, base: u64) {
+        self.relays.iter().chain([&self.contents]).for_each(|it| it.map(base));
         self.let_code_run(base);
+    }
+
+    pub fn relay_pages(&self) -> Option<Range<u64>> {
+        self.relays.as_ref().map(|it| it.pages.clone())
     }
 
     /// Where there is no backstop, only rewritten pages may run.
@@ -141,6 +167,7 @@ impl Executable {
                 protect(&(pages.start.max(part.start).min(end)..end), Access::Code);
             }
         }
+        self.relays.iter().for_each(|it| protect(&it.pages, Access::Code));
         let doubtful = self.doubtful_pages.iter().filter(|page| !self.writable.contains(page));
         doubtful.for_each(|&page| protect(&(page..page + PAGE), Access::Read));
     }
@@ -158,12 +185,17 @@ impl Executable {
         let alignment = if elf.is_fixed { LARGE_PAGE } else { PAGE };
         let start = (elf.span.start / alignment * alignment).max(elf.span.start.min(0x1_0000));
         let span = start..(elf.span.end + code.len() as u64).next_multiple_of(alignment);
-        if span.end > FIXED_END {
-            return Err(LoadError::Malformed("its segments reach beyond 2 GiB".into()));
+        let relays = patches::relays(&stubs.patches).map(|(at, code)| {
+            let end = (at + code.len() as u64).next_multiple_of(alignment);
+            Contents::new(at / alignment * alignment..end, vec![(at, code)])
+        });
+        let beyond = relays.as_ref().map_or(FIXED_END..FIXED_END, |it| it.pages.clone());
+        if span.end > beyond.start || beyond.end > FIXED_END {
+            return Err(LoadError::TooLarge);
         }
         let data = memory.at(elf.writable.start).into();
-        let parts = [(memory.start, memory.bytes), (elf.span.end, code)];
-        let contents = share(&span, &parts).map_or(Contents::Copied(parts), Contents::Shared);
+        let parts = vec![(memory.start, memory.bytes), (elf.span.end, code)];
+        let contents = Contents::new(span.clone(), parts);
 
         Ok(Executable {
             name: name.into(),
@@ -176,6 +208,7 @@ impl Executable {
             stub_pages: elf.span.end..span.end,
             span,
             contents,
+            relays,
             rewritten_pages,
             executable_pages: elf.executable_pages().collect(),
             doubtful_pages,
@@ -189,11 +222,6 @@ impl Executable {
         })
     }
 
-    /// Where to run the instruction that was here, if it had no room for a jump or lies behind one.
-    pub fn stub_for_trap(&self, address: u64) -> Option<u64> {
-        self.stubs.traps.get(&address).copied().or_else(|| self.stubs.covered_instruction(address))
-    }
-
     /// The address that an instruction had before it was moved to a stub.
     pub fn original_address(&self, address: u64) -> u64 {
         self.stubs.original_address(address)
@@ -204,10 +232,26 @@ impl Executable {
         self.stubs.count_before(address).map_or(address, |count| count.end.max(address))
     }
 
-    /// If a stub counts a turn just before this instruction, where the instruction was. It can run again from there.
-    pub fn counted_instruction(&self, address: u64) -> Option<u64> {
-        let count = self.stubs.count_before(address).filter(|it| it.end == address)?;
-        Some(self.original_address(count.start))
+    /// If a stub is about to run a moved instruction here, where that was. It can run again from there.
+    pub fn moved_instruction(&self, address: u64) -> Option<u64> {
+        self.stubs.moved_instruction(address)
+    }
+
+    /// Whether this is the end of a count that a loop reaches by a call, on the way to the callee.
+    pub fn is_count_in_call(&self, address: u64) -> bool {
+        self.stubs.counts_in_calls.binary_search(&address).is_ok()
+    }
+
+    /// Whether the function at an original address can be left only by a jump.
+    pub fn only_jumps(&self, address: u64) -> bool {
+        let code = |function: &functions::Function| {
+            Elf::parse(self.original).ok()?.bytes_at(&function.range)
+        };
+        self.functions.at(address).and_then(code).is_some_and(|code| {
+            use iced_x86::FlowControl::{Call, IndirectCall, Return};
+            let mut instructions = iced_x86::Decoder::new(64, code, 0).into_iter();
+            !instructions.any(|it| matches!(it.flow_control(), Call | IndirectCall | Return))
+        })
     }
 
     /// Where to run the instruction that was at an address. A jump to a stub may cover that.
@@ -223,6 +267,10 @@ impl Executable {
     /// Whether an original address is in a loop that only a signal can end.
     pub fn is_in_endless_loop(&self, address: u64) -> bool {
         self.stubs.endless_loops.iter().any(|range| range.contains(&address))
+    }
+
+    pub fn has_function_at(&self, address: u64) -> bool {
+        self.functions.at(address).is_some()
     }
 
     /// The name of the function at an original address, or else its place in this file.

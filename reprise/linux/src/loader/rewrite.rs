@@ -1,25 +1,23 @@
 //! Finds the instructions that reach the world or that another thread could wait for, and replaces
 //! each with a jump to a stub.
 
-use super::constants::{self, TABLE_BYTES_MAX};
+use super::constants;
 use super::elf::{Elf, Layout};
 use super::functions::Functions;
 use super::loops::{
     self, endless_loop, ends_loop_until_flag, ends_polling_loop, ends_waiting_loop,
 };
 use super::owners;
+use super::patches::{JUMP_BYTES, Kind};
 use super::stubs::{Site, StubMap, Stubs, Surroundings};
-use super::targets::{Targets, may_hide_labels};
+use super::targets::Targets;
 use super::turns;
-use super::unportable::{asks_the_processor, is_unportable};
+use super::unportable::{asks_the_processor, is_unportable, opcodes_in};
 use crate::sys::PAGE;
-use iced_x86::{Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic, OpKind};
+use iced_x86::{Code, Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic, OpKind};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-pub(super) const JUMP_BYTES: u64 = 5;
-/// No instruction starts with this byte, so it raises SIGILL.
-const TRAP: u8 = 0x06;
 /// A signal's return stub.
 pub(super) const SIGRETURN: [u8; 9] = [0x48, 0xc7, 0xc0, 15, 0, 0, 0, 0x0f, 0x05];
 
@@ -51,12 +49,7 @@ pub(super) fn rewrite(
     pieces.retain(|piece| {
         code.clear();
         code.extend(decode(memory, piece));
-        // A long gap holds many functions, which are not judged as one.
-        let known_end = functions.at(piece.start).map_or(piece.start, |it| it.range.end);
-        let known = &code[..code.partition_point(|it| it.ip() < known_end)];
-        let is_gap_short = piece.end.saturating_sub(known_end) <= TABLE_BYTES_MAX;
         stubs.surroundings = Surroundings {
-            may_hide_labels: may_hide_labels(if is_gap_short { &code } else { known }),
             may_preempt: !code.iter().any(uses_wide_registers),
             takes_locks_by_exchange: functions.at(piece.start).is_some_and(owners::is_slow_path),
         };
@@ -65,22 +58,27 @@ pub(super) fn rewrite(
             .for_each(|range| stubs.add_endless_loop(range));
         let is_constant = constants::find(&code, piece, functions, &targets, memory);
         doubtful_pages.extend(doubtful(&code, &is_constant).map(|it| it.ip() / PAGE * PAGE));
-        let site = |index: usize| site(&code, index, &getters).filter(|_| !is_constant[index]);
+        let mut flag_loops = loops::FlagLoops::new();
+        let site = |index: usize| {
+            site(&code, index, &getters, &mut flag_loops).filter(|_| !is_constant[index])
+        };
         let mut sites = Vec::from_iter((0..code.len()).map(site));
         if functions.at(piece.start).is_some_and(loops::loads_an_atomic) {
             sites[0].get_or_insert(Site::AtomicLoad);
         }
-        let is_taken = rewrite_piece(&mut code, &sites, is_constant, &targets, &mut stubs, memory);
-        // Where an instruction was, there may now be a part of a jump that reads as a system call.
+        let mut is_taken =
+            rewrite_piece(&mut code, &sites, is_constant, &targets, &mut stubs, memory);
         let is_left = |it: &Instruction| is_system_call(memory.at(it.ip()));
         let has_call_left = code
             .iter()
             .filter(|it| matches!(it.mnemonic(), Mnemonic::Syscall | Mnemonic::Int))
             .any(is_left);
-        let function = functions.at(piece.start).filter(|it| it.stays_in_place);
-        if let Some(function) = function.filter(|_| stubs.surroundings.may_preempt) {
+        if let Some(function) = functions.at(piece.start).filter(|it| it.stays_in_place) {
             let code = &code[..code.partition_point(|it| it.ip() < function.range.end)];
-            turns::count(code, is_taken, &targets, &mut stubs, memory);
+            if stubs.surroundings.may_preempt {
+                turns::count(code, &mut is_taken, &targets, &mut stubs, memory);
+            }
+            move_hidden_opcodes(code, &mut is_taken, &targets, &mut stubs, memory);
         }
         !has_call_left
     });
@@ -89,7 +87,7 @@ pub(super) fn rewrite(
 }
 
 /// Whether these bytes start with `syscall` or `int 0x80`.
-fn is_system_call(bytes: &[u8]) -> bool {
+pub(super) fn is_system_call(bytes: &[u8]) -> bool {
     matches!(bytes, [0x0f, 0x05, ..] | [0xcd, 0x80, ..])
 }
 
@@ -192,6 +190,52 @@ fn pages_with_hidden_code(targets: &Targets, memory: &Layout) -> Vec<u64> {
     pages
 }
 
+/// Moves the instructions whose bytes hold the opcode of one that asks the processor. A jump that
+/// the program computes to that opcode then finds a trap.
+fn move_hidden_opcodes(
+    code: &[Instruction],
+    is_taken: &mut [bool],
+    targets: &Targets,
+    stubs: &mut Stubs,
+    memory: &mut Layout,
+) {
+    let Some(all) = code.first().zip(code.last()).map(|(a, b)| a.ip()..b.next_ip()) else { return };
+    let holder =
+        |offset: usize| code.partition_point(|it| it.next_ip() <= all.start + offset as u64);
+    for opcode in Vec::from_iter(opcodes_in(memory.get(&all))) {
+        let holders = holder(opcode.start)..holder(opcode.end - 1) + 1;
+        if is_taken[holders.clone()].contains(&true) {
+            continue;
+        }
+        let mut places = holders.filter_map(|at| match code[at].code() {
+            Code::Call_rel32_64 => Some(at..at + 1),
+            _ => window(code, at, 0, targets).filter(|_| can_move(&code[at])),
+        });
+        // A jump that is known to lead inside runs from a copy of the bytes as they are.
+        let is_free = |place: &Range<usize>| {
+            !is_taken[place.clone()].contains(&true)
+                && !targets.has_entry_in(code[place.start].ip() + 1..code[place.end - 1].next_ip())
+        };
+        let Some(place) = places.find(is_free) else { continue };
+        let moved = &code[place.clone()];
+        let kind = match moved {
+            [call] if call.is_call_near() => {
+                is_plain_call(call).then(|| Kind::Call(call.near_branch_target() as u32))
+            }
+            _ => stubs.add(moved, &vec![None; moved.len()]).map(|stub| Kind::Jump(stub as u32)),
+        };
+        if let Some(kind) = kind {
+            stubs.patch(memory, moved, kind);
+            is_taken[place].fill(true);
+        }
+    }
+}
+
+/// Whether a patch that calls would return to the same address as this instruction.
+pub(super) fn is_plain_call(instruction: &Instruction) -> bool {
+    instruction.code() == Code::Call_rel32_64 && instruction.len() as u64 == JUMP_BYTES
+}
+
 /// `is_taken` says which instructions must be left alone. It is returned with those that were moved.
 fn rewrite_piece(
     code: &mut [Instruction],
@@ -201,15 +245,8 @@ fn rewrite_piece(
     stubs: &mut Stubs,
     memory: &mut Layout,
 ) -> Vec<bool> {
-    remove_jumps_past_locks(code, &is_taken, memory);
-    // There is one real thread, so a lock only costs time. This prefix has no effect.
-    for (instruction, _) in
-        code.iter_mut().zip(&is_taken).filter(|it| it.0.has_lock_prefix() && !it.1)
-    {
-        let bytes = memory.get_mut(instruction.ip()..instruction.next_ip());
-        bytes.iter_mut().filter(|byte| **byte == 0xf0).take(1).for_each(|byte| *byte = 0x3e);
-        instruction.set_has_lock_prefix(false);
-    }
+    remove_jumps_past_locks(code, &is_taken, stubs, memory);
+    remove_locks(code, &is_taken, targets, memory);
 
     let mut done = 0;
     for (index, site) in sites.iter().enumerate() {
@@ -221,46 +258,66 @@ fn rewrite_piece(
         if window.is_none() && is_optional {
             continue;
         }
-        // A label behind the jump finds a trap, but one inside it would run a part of its distance.
-        // Only a system call traps to avoid that. Traps cost simulated time, and a loop may pass
-        // the other sites at every turn.
-        let must_spare_labels = stubs.surroundings.may_hide_labels && matches!(site, Site::Syscall);
-        let window =
-            window.filter(|it| !must_spare_labels || code[it.start].len() as u64 >= JUMP_BYTES);
         let moved = window.clone().unwrap_or(index..index + 1);
-        let (start, end) = (code[moved.start].ip(), code[moved.end - 1].next_ip());
         let Some(stub) = stubs.add(&code[moved.clone()], &sites[moved.clone()]) else { continue };
-        if window.is_some() {
-            jump_to_stub(memory, start..end, stub);
-        } else {
-            memory.get_mut(start..end).fill(TRAP);
-            stubs.add_trap(start, stub);
-        }
+        let kind = match (window, site) {
+            (Some(_), _) => Kind::Jump,
+            (None, Site::WaitingLoop | Site::Pause) => Kind::TrapWhileWaiting,
+            (None, _) => Kind::Trap,
+        };
+        stubs.patch(memory, &code[moved.clone()], kind(stub as u32));
         done = moved.end;
         is_taken[moved].fill(true);
     }
     is_taken
 }
 
+/// There is one real thread, so a lock only costs time. That is no reason to change what may be a table.
+fn remove_locks(
+    code: &mut [Instruction],
+    is_constant: &[bool],
+    targets: &Targets,
+    memory: &mut Layout,
+) {
+    let mut is_reached = None;
+    for index in 0..code.len() {
+        if code[index].has_lock_prefix() && !is_constant[index] {
+            code[index].set_has_lock_prefix(false);
+            if is_reached.get_or_insert_with(|| constants::reached(code, targets))[index] {
+                let bytes = memory.get_mut(code[index].ip()..code[index].next_ip());
+                // This prefix has no effect.
+                bytes
+                    .iter_mut()
+                    .filter(|byte| **byte == 0xf0)
+                    .take(1)
+                    .for_each(|byte| *byte = 0x3e);
+            }
+        }
+    }
+}
+
 /// The C library jumps past a `lock` prefix while it has one thread, and so into an instruction that may be moved.
-fn remove_jumps_past_locks(code: &mut [Instruction], is_constant: &[bool], memory: &mut Layout) {
+fn remove_jumps_past_locks(
+    code: &mut [Instruction],
+    is_constant: &[bool],
+    stubs: &mut Stubs,
+    memory: &mut Layout,
+) {
     for index in (1..code.len()).filter(|&it| !is_constant[it - 1]) {
         let at = code[index - 1].ip();
         if matches!(memory.at(at), [0x70..=0x7f, 1, 0xf0, ..]) {
-            memory.get_mut(at..at + 2).copy_from_slice(&[0x66, 0x90]); // nop
+            stubs.patch(memory, &code[index - 1..index], Kind::Nothing);
             code[index - 1] = decode(memory, &(at..at + 2)).decode();
         }
     }
 }
 
-pub(super) fn jump_to_stub(memory: &mut Layout, window: Range<u64>, stub: u64) {
-    let (distance, bytes) = ((stub - window.start - JUMP_BYTES) as u32, memory.get_mut(window));
-    bytes.fill(TRAP);
-    bytes[0] = 0xe9;
-    bytes[1..5].copy_from_slice(&distance.to_le_bytes());
-}
-
-fn site(code: &[Instruction], index: usize, getters: &BTreeSet<u64>) -> Option<Site> {
+fn site(
+    code: &[Instruction],
+    index: usize,
+    getters: &BTreeSet<u64>,
+    flag_loops: &mut loops::FlagLoops,
+) -> Option<Site> {
     let instruction = &code[index];
     match instruction.mnemonic() {
         Mnemonic::Syscall => Some(Site::Syscall),
@@ -273,30 +330,31 @@ fn site(code: &[Instruction], index: usize, getters: &BTreeSet<u64>) -> Option<S
         Mnemonic::Xchg if instruction.op0_kind() == OpKind::Memory => Some(Site::Exchange),
         // Locks and channels use these. The other atomics mostly count references.
         Mnemonic::Cmpxchg | Mnemonic::Xadd if instruction.has_lock_prefix() => Some(Site::Atomic),
-        _ => (ends_waiting_loop(code, index)
-            || ends_polling_loop(code, index, getters)
-            || ends_loop_until_flag(code, index))
-        .then_some(Site::WaitingLoop),
+        _ if ends_waiting_loop(code, index) || ends_polling_loop(code, index, getters) => {
+            Some(Site::WaitingLoop)
+        }
+        _ => ends_loop_until_flag(code, index, flag_loops).then_some(Site::WorkingLoop),
     }
 }
 
+fn can_move(it: &Instruction) -> bool {
+    use FlowControl::{ConditionalBranch, IndirectBranch, Next, Return, UnconditionalBranch};
+    let has_no_long_form = it.is_jcx_short() || it.is_loop() || it.is_loopcc();
+    it.mnemonic() == Mnemonic::Syscall
+        || !has_no_long_form
+            && matches!(
+                it.flow_control(),
+                Next | ConditionalBranch | UnconditionalBranch | IndirectBranch | Return
+            )
+}
+
 /// The instructions around `index` that make room for a jump, none of them before `earliest`.
-fn window(
+pub(super) fn window(
     code: &[Instruction],
     index: usize,
     earliest: usize,
     targets: &Targets,
 ) -> Option<Range<usize>> {
-    let can_move = |it: &Instruction| {
-        use FlowControl::{ConditionalBranch, IndirectBranch, Next, Return, UnconditionalBranch};
-        let has_no_long_form = it.is_jcx_short() || it.is_loop() || it.is_loopcc();
-        it.mnemonic() == Mnemonic::Syscall
-            || !has_no_long_form
-                && matches!(
-                    it.flow_control(),
-                    Next | ConditionalBranch | UnconditionalBranch | IndirectBranch | Return
-                )
-    };
     let (mut start, mut end) = (index, index + 1);
     while code[end - 1].next_ip() - code[start].ip() < JUMP_BYTES {
         if start > earliest && !targets.contains(code[start].ip()) && can_move(&code[start - 1]) {

@@ -1,9 +1,10 @@
 //! Assembles the stubs. A stub runs the instructions that its jump displaced, with each site among
 //! them replaced, and jumps back. It keeps the flags and never touches the stack.
 
+use super::elf::Layout;
+use super::patches::{Kind, Patch};
 use crate::sys::switch::{COUNTDOWN, GATE, REASON, Reason, SAVED, SPARE, SYSCALL_GATE, TURNS};
 use iced_x86::{Code, Encoder, Instruction, InstructionInfoFactory, OpKind, Register};
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// The length of the code that leaves the guest, once `rcx` is saved.
@@ -28,6 +29,8 @@ pub(super) enum Site {
     Exchange,
     /// The backward branch of a loop that only another thread can end.
     WaitingLoop,
+    /// That of a loop that works until a flag is set, perhaps by a function that it calls.
+    WorkingLoop,
     /// The start of a function that loads an atomic, which such a loop calls if it is not optimised.
     AtomicLoad,
 }
@@ -36,8 +39,6 @@ pub(super) enum Site {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Surroundings {
     pub may_preempt: bool,
-    /// Any of its instructions may be the target of a computed jump.
-    pub may_hide_labels: bool,
     /// Elsewhere `xchg` gives a Rust mutex up, and only `cmpxchg` takes one.
     pub takes_locks_by_exchange: bool,
 }
@@ -49,12 +50,14 @@ pub(super) struct StubMap {
     origins: Vec<(u32, u32)>,
     /// The addresses to which system calls return, in order.
     pub call_returns: Vec<u64>,
-    /// Sites that had no room for a jump and now trap, with their stubs.
-    pub traps: BTreeMap<u64, u64>,
+    /// In order.
+    pub patches: Vec<Patch>,
     /// The original addresses of loops that only a signal can end.
     pub endless_loops: Vec<Range<u64>>,
     /// The code that counts turns of loops, in order.
     counts: Vec<Range<u64>>,
+    /// The ends of those that are reached by a call, in order.
+    pub counts_in_calls: Vec<u64>,
     /// The addresses that lie inside the jumps to stubs, in order, with those of their instructions now.
     covered: Vec<(u32, u32)>,
 }
@@ -63,6 +66,11 @@ impl StubMap {
     pub fn original_address(&self, address: u64) -> u64 {
         let before = &self.origins[..self.origins.partition_point(|it| u64::from(it.0) <= address)];
         before.last().map_or(address, |it| it.1.into())
+    }
+
+    pub fn moved_instruction(&self, address: u64) -> Option<u64> {
+        let is_start = self.origins.binary_search_by_key(&address, |it| it.0.into()).is_ok();
+        is_start.then(|| self.original_address(address))
     }
 
     /// Where an instruction is now, if the jump to a stub covers it and starts before it.
@@ -99,11 +107,21 @@ impl Stubs {
 
     pub fn finish(mut self) -> (Vec<u8>, StubMap) {
         self.map.covered.sort_unstable();
+        self.map.patches.sort_by_key(|it| it.range().start);
+        // A jump may have been written over a patch that does nothing.
+        self.map.patches.dedup_by(|later, earlier| {
+            if later.range().start == earlier.range().start {
+                std::mem::swap(later, earlier);
+            }
+            later.range().start < earlier.range().end
+        });
         (self.code, self.map)
     }
 
-    pub fn add_trap(&mut self, site: u64, stub: u64) {
-        self.map.traps.insert(site, stub);
+    /// Writes a patch over some instructions.
+    pub fn patch(&mut self, memory: &mut Layout, code: &[Instruction], kind: Kind) {
+        let range = code[0].ip()..code[code.len() - 1].next_ip();
+        self.map.patches.push(Patch::write(memory, range, kind));
     }
 
     pub fn add_endless_loop(&mut self, addresses: Range<u64>) {
@@ -132,6 +150,7 @@ impl Stubs {
                     self.with_address(&[0x48, 0xff, 0x0c, 0x25], COUNTDOWN); // dec qword [COUNTDOWN]
                     self.code.extend([0x0f, 0x84, 0, 0, 0, 0]); // jz, to be filled in
                     countdowns.push((self.here(), instruction.ip()));
+                    self.stands_for(instruction.ip());
                     self.encode(instruction)?;
                 }
                 Some(Site::Exchange) => {
@@ -142,7 +161,9 @@ impl Stubs {
                     self.count_down_keeping_flags(None);
                     self.encode(instruction)?;
                 }
-                Some(Site::WaitingLoop) => self.count_down_on_branch(instruction)?,
+                Some(Site::WaitingLoop | Site::WorkingLoop) => {
+                    self.count_down_on_branch(instruction)?
+                }
             }
             if site.is_some() && self.notes_owner(instruction) {
                 self.note_owner(instruction)?;
@@ -163,23 +184,31 @@ impl Stubs {
         Some(stub)
     }
 
-    /// Starts a stub with the count of a loop's turn, and returns its address. A thread that is stopped
-    /// there resumes at `origin`, in its own code.
+    /// Starts a stub with the count of a loop's turn, just before `origin`, and returns its address.
     pub fn count_turn(&mut self, origin: u64, keeps_flags: bool) -> u64 {
         let start = self.here();
         self.stands_for(origin);
         if keeps_flags {
-            self.count_keeping_flags(TURNS, Reason::Turns, Some(origin));
+            self.count_keeping_flags(TURNS, Reason::Turns, None);
         } else {
             self.with_address(&[0x48, 0xff, 0x0c, 0x25], TURNS); // dec qword [TURNS]
             self.code.extend([0x75, 8 + LEAVE_BYTES]); // jnz past
-            self.leave(Reason::Turns, Some(origin));
+            self.leave(Reason::Turns, None);
         }
         self.map.counts.push(start..self.here());
         start
     }
 
-    pub fn jump(&mut self, target: u64) -> Option<()> {
+    /// Makes a stub that counts a turn and stands for a callee, and returns its address.
+    pub fn count_turn_in_call(&mut self, callee: u64) -> Option<u64> {
+        // Go keeps the flags across the calls that clear or copy a structure.
+        let stub = self.count_turn(callee, true);
+        self.map.counts_in_calls.push(self.here());
+        self.stands_for(callee);
+        self.jump(callee).map(|()| stub)
+    }
+
+    fn jump(&mut self, target: u64) -> Option<()> {
         self.encode(&Instruction::with_branch(Code::Jmp_rel32_64, target).ok()?)
     }
 

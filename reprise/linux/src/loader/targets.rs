@@ -1,42 +1,14 @@
-//! Every address that control may reach other than by falling through. A jump to a stub may cover
-//! several instructions, but only the first of them may be such an address.
+//! The addresses that control is likely to reach other than by falling through. A jump to a stub may
+//! cover several instructions, but only the first of them should be such an address.
 //!
-//! A false target only costs a slower stub, while a missed one crashes the program, so anything
-//! that looks like a target counts as one.
+//! A missed target costs a trap each time that it is jumped to, so anything that looks like a
+//! target counts as one.
 
 use super::elf::{Elf, Layout};
-use iced_x86::{Code, Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic, OpKind};
+use iced_x86::{Code, Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic};
 use object::{Object, ObjectSymbol, SymbolKind};
 use std::collections::BTreeSet;
 use std::ops::Range;
-
-/// Whether a function has as many computed jumps as an interpreter, with one for each of its handlers.
-pub(super) fn is_interpreter(code: &[Instruction]) -> bool {
-    const HANDLERS_MIN: usize = 8;
-    code.iter().filter(|it| it.is_jmp_near_indirect()).count() >= HANDLERS_MIN
-}
-
-/// Whether a function has a computed jump, and names an address inside itself, as it does for
-/// `goto *(&&base + offset)`.
-pub(super) fn names_a_label(code: &[Instruction]) -> bool {
-    let span = code.first().zip(code.last()).map_or(0..0, |(a, b)| a.ip()..b.next_ip());
-    let names_one = |it: &Instruction| {
-        let constant = it.try_immediate(1).ok();
-        let address =
-            it.op_kinds().any(|it| it == OpKind::Memory).then(|| it.memory_displacement64());
-        constant.into_iter().chain(address).any(|it| span.contains(&it))
-    };
-    code.iter().any(Instruction::is_jmp_near_indirect) && code.iter().any(names_one)
-}
-
-/// Whether a function may jump to a label that it computes from another, which it names or a call
-/// pushes. Any of its instructions may then be a target.
-pub(super) fn may_hide_labels(code: &[Instruction]) -> bool {
-    let pushes_its_address =
-        |it: &Instruction| it.is_call_near() && it.near_branch_target() == it.next_ip();
-    names_a_label(code)
-        || code.iter().any(Instruction::is_jmp_near_indirect) && code.iter().any(pushes_its_address)
-}
 
 pub(super) struct Targets {
     code: Range<u64>,

@@ -8,7 +8,7 @@
 use super::Module;
 use super::copies::{Copies, Origin};
 use super::fixed_code::FixedCode;
-use crate::loader::Executable;
+use crate::loader::{Executable, RELAY_OFFSET};
 use crate::sys::GUEST_RANGE;
 use crate::sys::pages::{self, Access};
 use crate::sys::switch::Processor;
@@ -22,7 +22,8 @@ pub const SLOT_BYTES: u64 = 256 << 30;
 /// How many different programs a node can run at once.
 const SLOTS_PER_NODE: usize = 8;
 const SLOTS: usize = 16 * SLOTS_PER_NODE;
-/// Offsets within a slot. Executables come first, and anonymous memory is mapped a chunk at a time.
+/// Offsets within a slot. Executables come first, and then their relays. Anonymous memory is mapped
+/// a chunk at a time.
 const FIXED_PARKING: u64 = 2 << 30;
 pub const ANONYMOUS: u64 = 4 << 30;
 const CHUNK: u64 = 1 << 30;
@@ -306,7 +307,7 @@ impl Arena {
             }
             return Some(0);
         }
-        let limit = slot_start(state.space(id).slot) + FIXED_PARKING;
+        let limit = slot_start(state.space(id).slot) + RELAY_OFFSET;
         let slot = state.slot_of(id);
         let base = Some(slot.next_base).filter(|base| base + span.end <= limit)?;
         let data = base + writable.start..base + writable.end;

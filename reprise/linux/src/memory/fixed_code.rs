@@ -28,7 +28,8 @@ impl FixedCode {
     /// Moves all of an executable but its writable pages from one base to another.
     fn relocate(&self, index: usize, from: u64, to: u64) {
         let Executable { span, writable, .. } = &*self.known[index];
-        for part in [span.start..writable.start, writable.end..span.end] {
+        let relays = self.known[index].relay_pages();
+        for part in [span.start..writable.start, writable.end..span.end].into_iter().chain(relays) {
             if !part.is_empty() {
                 pages::relocate(from + part.start..from + part.end, to + part.start);
             }

@@ -21,6 +21,7 @@ use arena::{ANONYMOUS, SLOT_BYTES, SpaceId, stagger};
 use bytemuck::Pod;
 use mappings::Mappings;
 use ranges::Ranges;
+use reprise_host::Patches;
 use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
@@ -151,8 +152,9 @@ impl AddressSpace {
     }
 
     /// Maps an executable, and returns its base.
-    pub fn load(&mut self, executable: &Arc<Executable>) -> Result<u64> {
+    pub fn load(&mut self, executable: &Arc<Executable>, patches: Patches) -> Result<u64> {
         let base = self.arena.place(self.id, executable).ok_or(ENOMEM)?;
+        executable.choose_patches(base, patches);
         self.takes_turns |= executable.is_fixed;
         for pages in &executable.executable_pages {
             self.marks.runnable.set(base + pages.start..base + pages.end, true);
@@ -422,17 +424,6 @@ impl AddressSpace {
         self.has_constants_in(&(page..page + PAGE)) && !self.is_doubtful(page)
     }
 
-    /// Changes a byte of a file's code, and returns what it was. Other code is left alone.
-    pub fn replace_code(&self, address: u64, byte: u8) -> Option<u8> {
-        let page = address / PAGE * PAGE;
-        let module = self.module_at(address).filter(|_| self.is_rewritten(page))?;
-        let old = self.read(address).ok()?;
-        pages::protect(page..page + PAGE, Access::All);
-        pages::write(address, &[byte]);
-        module.executable.let_code_run(module.base);
-        Some(old)
-    }
-
     /// Whether a page is known to hold code that must not run freely.
     pub fn is_doubtful(&self, page: u64) -> bool {
         let by_loader = |it: &Module| {
@@ -544,7 +535,8 @@ impl AddressSpace {
                 it.covers(
                     if writes { &it.executable.writable } else { &it.executable.span },
                     &range,
-                )
+                ) || !writes
+                    && it.executable.relay_pages().is_some_and(|pages| it.covers(&pages, &range))
             });
         let allows = |access| {
             matches!(access, Access::Tracked | Access::Guarded) || access == Access::Read && !writes

@@ -4,6 +4,7 @@
 //! those are counted.
 
 use super::{AddressSpace, Purpose};
+use crate::sys::PAGE;
 use crate::sys::pages::{self, Access};
 use std::ops::Range;
 
@@ -38,6 +39,21 @@ impl AddressSpace {
     /// Whether the program has stored anything in the anonymous mappings of a range.
     pub fn has_data_in(&self, range: &Range<u64>) -> bool {
         !self.filled_among(self.mappings.anonymous_in(range.clone())).is_empty()
+    }
+
+    /// A hash of all that the program can have stored.
+    pub fn hash_of_data(&self) -> u64 {
+        let (mut hash, mut bytes) = (0, [0; PAGE as usize]);
+        let statics = self
+            .modules
+            .iter()
+            .map(|it| it.base + it.executable.writable.start..it.base + it.executable.writable.end);
+        for page in statics.chain(self.filled()).flat_map(|it| it.step_by(PAGE as usize)) {
+            if self.read_bytes(page, &mut bytes).is_ok() {
+                hash = xxhash_rust::xxh3::xxh3_64_with_seed(&bytes, hash ^ page);
+            }
+        }
+        hash
     }
 
     /// Counts the bytes that it holds, apart from files' pages, which Linux could write out.

@@ -14,12 +14,12 @@ use libc::{SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP, c_int, siginfo_t, u
 use std::cell::Cell;
 use std::sync::Once;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 /// What the build's watchdog sends to a thread that has used up its CPU time.
 const SPINNING: c_int = libc::SIGUSR1;
 const FAULTS: [c_int; 6] = [SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGSYS];
-const WATCHDOG: [c_int; 4] = [SPINNING, libc::SIGUSR2, libc::SIGXFSZ, libc::SIGVTALRM];
+const WATCHDOG: [c_int; 3] = [SPINNING, libc::SIGUSR2, libc::SIGXFSZ];
 const RIP: usize = libc::REG_RIP as usize;
 
 /// Has the driver leave this build's own `cpuid` alone, since it must know the real processor.
@@ -36,30 +36,6 @@ static LACKS_BACKSTOP: AtomicBool = AtomicBool::new(false);
 /// Whether a system call in code that has not been rewritten is trapped. If not, it would be real.
 pub fn has_backstop() -> bool {
     !LACKS_BACKSTOP.load(Relaxed)
-}
-
-/// How many of the watchdog's signals have come during a [`LoopSearch`]. It is negative outside one.
-static SEARCH_SIGNALS: AtomicI32 = AtomicI32::new(-1);
-
-/// While it lasts, the watchdog's signals still stop a guest, but the simulator's own code is not
-/// blamed for the time that the guest has used.
-pub struct LoopSearch(());
-
-impl LoopSearch {
-    pub fn begin() -> LoopSearch {
-        SEARCH_SIGNALS.store(0, Relaxed);
-        LoopSearch(())
-    }
-
-    pub fn signals(&self) -> u32 {
-        SEARCH_SIGNALS.load(Relaxed) as u32
-    }
-}
-
-impl Drop for LoopSearch {
-    fn drop(&mut self) {
-        SEARCH_SIGNALS.store(-1, Relaxed);
-    }
 }
 
 /// Installs the handlers once for the process, and the backstops once for the calling thread.
@@ -190,10 +166,7 @@ extern "C" fn handle(signal: c_int, info: &siginfo_t, context: &mut ucontext_t) 
         }
         _ => {}
     }
-    let is_searching = SEARCH_SIGNALS.load(Relaxed) >= 0;
-    SEARCH_SIGNALS.fetch_add((is_searching && signal == SPINNING).into(), Relaxed);
     match signal {
-        SPINNING if is_searching && !in_guest => {}
         _ if !in_guest => pass_on(signal, info, context),
         SIGSYS if is_32_bit_call(info) => leave_guest(Reason::Syscall32, context),
         SIGSYS => leave_guest(Reason::Syscall, context),

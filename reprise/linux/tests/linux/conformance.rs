@@ -100,9 +100,7 @@ fn a_function_can_jump_to_a_computed_label_near_a_system_call() {
     compute_as_on_linux(&["label_before_a_call", "label_at_a_call", "pushed_label_before_a_call"]);
 }
 
-/// Known issue review-223. A case may pass by luck, since it runs the bytes of a jump's distance.
 #[test]
-#[should_panic(expected = "label_at_a_branch")]
 fn a_function_can_jump_to_a_computed_label_near_a_preemption_point() {
     compute_as_on_linux(&[
         "label_at_a_branch",
@@ -110,6 +108,7 @@ fn a_function_can_jump_to_a_computed_label_near_a_preemption_point() {
         "label_at_an_exchange",
         "label_after_a_pointer",
         "label_after_a_call",
+        "label_in_another_function",
     ]);
 }
 
@@ -119,16 +118,8 @@ fn a_table_inside_a_function_keeps_its_bytes_if_it_is_loaded_from_or_is_no_code(
         "table_beside_a_computed_jump",
         "table_of_another_function",
         "table_at_the_end",
+        "table_with_a_lock",
     ]);
-}
-
-/// Known issue review-222.
-#[test]
-#[should_panic(
-    expected = r#"["table_behind_a_pointer", "table_before_code", "table_at_an_offset"]"#
-)]
-fn a_table_inside_a_function_keeps_its_bytes_though_it_reads_as_code() {
-    compute_as_on_linux(&["table_behind_a_pointer", "table_before_code", "table_at_an_offset"]);
 }
 
 #[test]

@@ -174,6 +174,8 @@ fn what_is_not_emulated_is_never_ignored() {
         "generated_across_pages",
         "rdrand_among_constants",
         "foreign_address",
+        "computed_jump_into_an_instruction",
+        "copy_of_own_code",
     ] {
         let reports = plainly(&C, case).reports;
         assert!(matches!(reports[..], [Report::Unsupported { .. }]), "{case}: {reports:?}");

@@ -291,6 +291,18 @@ impl Exits {
                 let summary = format!("Threads of {node} wait for each other, {symptom}.");
                 (Violation::new(Violation::DEADLOCK, &symptom, summary), &stacks[..])
             }
+            Report::StillComputing { stack } => {
+                let symptom = format!("a computation that takes too long in {}", stack.culprit());
+                let summary = format!(
+                    "A thread of {node} was still computing, in {}, when the simulator gave up. It \
+                     may be in an endless loop, but that has a way out and does not repeat itself.",
+                    stack.culprit()
+                );
+                (
+                    Violation::new(Violation::UNSUPPORTED, &symptom, summary),
+                    std::slice::from_ref(stack),
+                )
+            }
             Report::Hung { stack } => {
                 let symptom = format!("in {}", stack.culprit());
                 let summary = format!("A thread of {node} never leaves a loop {symptom}.");

@@ -47,7 +47,7 @@ pub fn end_trial() -> ! {
 
 #[cold]
 pub fn die_spinning() -> ! {
-    die(Cause::Spin, format_args!("ran on without returning"))
+    die(watchdog::cause_of_spin(), format_args!("ran on without returning"))
 }
 
 /// Tells the driver why the run ends here, and exits. It may be called from a signal handler or
@@ -59,7 +59,7 @@ pub fn die(cause: Cause, detail: fmt::Arguments<'_>) -> ! {
     ARMED.set(false);
     sys::allow_memory(None);
     // The verdict came before the search, whose changes to the stack may have caused this.
-    if sys::is_searching_for_loop() && cause != Cause::Spin {
+    if sys::is_searching_for_loop() && cause != watchdog::cause_of_spin() {
         die_spinning();
     }
     let found = sys::end_search_for_loop();

@@ -14,7 +14,6 @@ mod logging;
 mod observer;
 mod os_shim;
 mod output;
-mod pace;
 mod recorder;
 mod serve;
 mod standalone;
@@ -25,9 +24,10 @@ mod watchdog;
 use crate::System;
 use std::process::exit;
 
+pub(crate) use serve::patches;
 pub use serve::run_supervised;
 pub use sys::Allocator;
-pub(crate) use watchdog::{allow_resident_bytes, run_out_of_memory};
+pub(crate) use watchdog::{allow_resident_bytes, note_long_computation, run_out_of_memory};
 
 /// Defines the `main` of a simulation's binary: `reprise::main!(MySystem);`.
 ///

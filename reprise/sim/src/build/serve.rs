@@ -6,9 +6,11 @@ use crate::build::sys::{self, Statics};
 use crate::build::{Status, channel, crash_report, output, system_calls, watchdog};
 use crate::renamed::Renamed;
 use crate::{Attempt, Profile, Search, System};
+use reprise_host::Patches;
 use reprise_plan::protocol::{Limits, Reply, Request, Subject, Tracing, Trial, VERSION, Variable};
 use reprise_plan::{Catalog, Outcome, Plan, PlanError, SearchStep};
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::fs::File;
 use std::hint::black_box;
 use std::io::{BufRead, BufReader};
@@ -17,6 +19,15 @@ use std::sync::mpsc;
 
 /// Fixed, so that the same recursion overflows on every machine.
 pub const STACK_BYTES: usize = 8 << 20;
+
+thread_local! {
+    static PATCHES: Cell<Patches> = const { Cell::new(Patches::All) };
+}
+
+/// Which patches the driver has asked for in this run's executables.
+pub fn patches() -> Patches {
+    PATCHES.get()
+}
 
 /// Processes of different variants lay out their memory differently.
 pub fn serve<S: System + 'static>(variant: &str) -> Status {
@@ -220,6 +231,7 @@ impl Server {
 fn supervised<T>(limits: Limits, work: impl FnOnce() -> T) -> T {
     output::allow(limits.output_bytes);
     watchdog::allow(limits);
+    PATCHES.set(limits.patches);
     sys::allow_memory(Some(limits.memory_bytes));
     crash_report::set_armed(true);
     let result = work();

@@ -1,11 +1,11 @@
 //! Stops a handler that never returns. It goes by the simulation thread's CPU time and state, and
 //! never by the wall clock, so a slow, starved or paused machine is not a hang.
 //!
-//! Where work can be [counted](super::counting), CPU time only decides when to do that.
+//! CPU time gives no verdict. It decides when a handler's work is [counted](super::counting), and
+//! when to give up on a run, which is then unsupported.
 
 use crate::build::counting::{SPEEDUP_MAX, WORK_PER_MS};
 use crate::build::crash_report::{armed, die, die_spinning};
-use crate::build::pace::{CpuTime, Pace};
 use crate::build::sys::{self, Thread};
 use reprise_plan::protocol::{Cause, Counting, Limits, Precedent};
 use std::fs::File;
@@ -17,16 +17,10 @@ const TICK_MS: u64 = 100;
 const BLOCKED_TICKS_MAX: u32 = 10;
 /// How often to interrupt a thread before concluding that it cannot report its own death.
 const INTERRUPTS_MAX: u32 = 50;
-/// A thread that used less in a tick is not sampled, or the samples would hide that it is blocked.
-const SAMPLED_MICROS_MIN: u64 = 5_000;
-/// A handler that has returned in time before gets so many times its limit.
+/// A handler that was counted and returned gets at least so many times what its counted run took.
 const MARGIN_IN_TIME: u64 = 10;
-/// One that has spun before gets its limit divided by this.
-const MARGIN_SPUN: u64 = 4;
-/// A loop that waits for memory or the kernel could take hours to reach the count. So a counted
-/// handler is also stopped after so many times its limit, but never within this time.
-const MARGIN_COUNTED: u64 = 12;
-const COUNTED_MICROS_MIN: u64 = 15_000_000;
+/// A program that has been stopped for computing too long gets this long to report that.
+const REPORTING_MICROS: u64 = 2_000_000;
 /// The search for the loop takes the limit divided by this, besides at most so long for each of its steps.
 const SEARCH_SHARE: u64 = 5;
 const STEP_MICROS_MAX: u64 = 100;
@@ -34,9 +28,15 @@ const STEP_MICROS_MAX: u64 = 100;
 static PROGRESS: AtomicU64 = AtomicU64::new(0);
 static WATCHING: AtomicBool = AtomicBool::new(false);
 static RESIDENT_BYTES_MAX: AtomicU64 = AtomicU64::new(u64::MAX);
-static LIMIT_IS_CAPACITY: AtomicBool = AtomicBool::new(false);
+static RUNS_EXECUTABLES: AtomicBool = AtomicBool::new(false);
 static HANDLER_CPU_MS: AtomicU64 = AtomicU64::new(0);
-static HAS_PRECEDENT: AtomicBool = AtomicBool::new(false);
+/// The CPU time after which one event is stopped, and all of a run's long computations.
+static EVENT_MICROS_MAX: AtomicU64 = AtomicU64::new(0);
+static COMPUTING_MICROS_MAX: AtomicU64 = AtomicU64::new(0);
+static COMPUTING_MICROS: AtomicU64 = AtomicU64::new(0);
+static IS_COMPUTING: AtomicBool = AtomicBool::new(false);
+static IS_OUT_OF_TIME: AtomicBool = AtomicBool::new(false);
+static NEVER_COUNTS: AtomicBool = AtomicBool::new(false);
 static COUNTS_ON_DEMAND: AtomicBool = AtomicBool::new(false);
 static WAS_COUNTED: AtomicBool = AtomicBool::new(false);
 static COUNTED_CPU_MS: AtomicU64 = AtomicU64::new(0);
@@ -67,7 +67,10 @@ pub fn progress() -> u64 {
 
 pub fn allow(limits: Limits) {
     HANDLER_CPU_MS.store(limits.handler_cpu_ms, Relaxed);
-    HAS_PRECEDENT.store(limits.precedent != Precedent::None, Relaxed);
+    EVENT_MICROS_MAX.store(limits.event_cpu_max().as_micros() as u64, Relaxed);
+    COMPUTING_MICROS_MAX.store(limits.computing_cpu_max().as_micros() as u64, Relaxed);
+    COMPUTING_MICROS.store(0, Relaxed);
+    NEVER_COUNTS.store(limits.counting == Counting::Never, Relaxed);
     let spun_at = if let Precedent::SpunAt(event) = limits.precedent { event } else { u64::MAX };
     SPUN_AT.store(spun_at, Relaxed);
     EVENT.store(0, Relaxed);
@@ -84,12 +87,25 @@ pub fn allow(limits: Limits) {
     }
 }
 
-/// How the present handler ends the run if it is merely slow, since it is the count that judges it.
+/// How the present handler ends the run when it is stopped, if its loop need not be searched for.
 pub fn cause_if_slow() -> Option<Cause> {
+    if RUNS_EXECUTABLES.load(Relaxed) {
+        return Some(Cause::OutOfTime);
+    }
     if COUNTS_ON_DEMAND.load(Relaxed) {
         return Some(Cause::Slow);
     }
     (WAS_COUNTED.load(Relaxed) && has_spun_here()).then_some(Cause::Spin)
+}
+
+/// How a handler ends the run after the search for its loop.
+pub fn cause_of_spin() -> Cause {
+    if IS_OUT_OF_TIME.load(Relaxed) { Cause::OutOfTime } else { Cause::Spin }
+}
+
+/// An executable's long computation is many short events, which must be added up.
+pub fn note_long_computation() {
+    IS_COMPUTING.store(true, Relaxed);
 }
 
 fn has_spun_here() -> bool {
@@ -99,7 +115,7 @@ fn has_spun_here() -> bool {
 /// Executables count their own memory, so for them the limit is only the simulator's capacity.
 pub fn allow_resident_bytes(bytes: u64) {
     RESIDENT_BYTES_MAX.store(bytes, Relaxed);
-    LIMIT_IS_CAPACITY.store(true, Relaxed);
+    RUNS_EXECUTABLES.store(true, Relaxed);
 }
 
 pub fn run_out_of_memory() -> ! {
@@ -109,7 +125,7 @@ pub fn run_out_of_memory() -> ! {
 
 /// Ends the run because the process holds too much.
 pub fn stop_for_resident_size() -> ! {
-    if LIMIT_IS_CAPACITY.load(Relaxed) {
+    if RUNS_EXECUTABLES.load(Relaxed) {
         die(Cause::Capacity, format_args!("more than 3 GiB of memory in use"));
     }
     run_out_of_memory()
@@ -123,47 +139,34 @@ pub fn set_watching(watching: bool) {
 /// What the watchdog has measured since the simulation thread last made progress.
 #[derive(Default)]
 struct Silence {
-    /// The CPU time since work was last counted, and before that.
-    used: CpuTime,
-    counted: CpuTime,
-    pace: Option<Pace>,
+    used: u64,
     /// The CPU time that is left to the search for the loop, once it has begun.
     search_left: Option<u64>,
     blocked_ticks: u32,
     interrupts: u32,
 }
 
-impl Silence {
-    fn is_over_limit(&mut self, limit_micros: u64) -> bool {
-        let allowed = limit_micros.saturating_mul(MARGIN_COUNTED).max(COUNTED_MICROS_MIN);
-        if self.is_more_on_reference(self.counted, allowed) {
-            return true;
-        }
-        if self.used.total() == 0 {
-            return false;
-        }
-        if cause_if_slow().is_some() {
-            return self.used.total() >= limit_micros / SPEEDUP_MAX;
-        }
-        if has_spun_here() {
-            return self.used.total() >= limit_micros / MARGIN_SPUN;
-        }
-        let margin = if HAS_PRECEDENT.load(Relaxed) { MARGIN_IN_TIME } else { 1 };
-        let counted_micros = COUNTED_CPU_MS.load(Relaxed).saturating_mul(1_000);
-        let allowed = limit_micros.max(counted_micros).saturating_mul(margin);
-        self.is_more_on_reference(self.used, allowed)
-    }
-
-    fn is_more_on_reference(&mut self, time: CpuTime, allowed_micros: u64) -> bool {
-        time.total() >= allowed_micros
-            && self.pace.get_or_insert_with(Pace::measure).on_reference(time) >= allowed_micros
+/// The CPU time that the present event may take, and whether the run is then given up.
+fn allowed_micros() -> (u64, bool) {
+    let limit = HANDLER_CPU_MS.load(Relaxed).saturating_mul(1_000);
+    if RUNS_EXECUTABLES.load(Relaxed) {
+        (EVENT_MICROS_MAX.load(Relaxed), true)
+    } else if cause_if_slow().is_some() {
+        (limit / SPEEDUP_MAX, false)
+    } else if NEVER_COUNTS.load(Relaxed) {
+        (limit, false)
+    } else if WAS_COUNTED.load(Relaxed) {
+        let counted = COUNTED_CPU_MS.load(Relaxed).saturating_mul(1_000 * MARGIN_IN_TIME);
+        (EVENT_MICROS_MAX.load(Relaxed).max(counted), true)
+    } else {
+        (COMPUTING_MICROS_MAX.load(Relaxed), true)
     }
 }
 
 /// Watches `thread` until the driver closes `socket` or dies, and then exits.
 pub fn watch(thread: &Thread, socket: &File) -> ! {
     let (mut progress, mut cpu_micros, mut silence) = (0, 0, Silence::default());
-    let mut counter = 0;
+    let mut is_computing = false;
     // In a sandbox this is a peak, which starts at that of the process that started this one.
     let inherited_bytes = sys::resident_bytes();
     while !sys::wait_for_hangup(socket, TICK_MS) && silence.interrupts < INTERRUPTS_MAX {
@@ -172,24 +175,24 @@ pub fn watch(thread: &Thread, socket: &File) -> ! {
         }
         let progress_before = std::mem::replace(&mut progress, PROGRESS.load(Relaxed));
         let cpu_before = std::mem::replace(&mut cpu_micros, thread.cpu_micros());
-        if progress != progress_before || !WATCHING.load(Relaxed) {
+        // The time for which a virtual machine was frozen may be charged to the running thread.
+        let used = cpu_micros.saturating_sub(cpu_before).min(2 * TICK_MS * 1_000);
+        let has_progressed = progress != progress_before || !WATCHING.load(Relaxed);
+        is_computing = IS_COMPUTING.swap(false, Relaxed) || is_computing && !has_progressed;
+        if is_computing
+            && COMPUTING_MICROS.fetch_add(used, Relaxed) > COMPUTING_MICROS_MAX.load(Relaxed)
+        {
+            COMPUTING_MICROS_MAX.fetch_add(REPORTING_MICROS, Relaxed);
+            thread.interrupt(sys::SPINNING);
+        }
+        if has_progressed {
             silence = Silence::default();
             continue;
         }
-
-        // The time for which a virtual machine was frozen may be charged to the running thread.
-        let used = cpu_micros.saturating_sub(cpu_before).min(2 * TICK_MS * 1_000);
-        let CpuTime { ordinary, floating } = &mut silence.used;
-        *(if sys::sampled_floating_point() { floating } else { ordinary }) += used;
+        silence.used += used;
         silence.blocked_ticks = if used == 0 { silence.blocked_ticks + 1 } else { 0 };
 
-        // The usual limit on time does not hold while work is being counted.
-        if std::mem::replace(&mut counter, sys::counter()) != counter {
-            let CpuTime { ordinary, floating } = std::mem::take(&mut silence.used);
-            silence.counted.ordinary += ordinary;
-            silence.counted.floating += floating;
-        }
-
+        let (allowed, gives_up) = allowed_micros();
         let limit_micros = HANDLER_CPU_MS.load(Relaxed).saturating_mul(1_000);
         // The count begins the search by itself.
         if sys::is_searching_for_loop() {
@@ -204,9 +207,10 @@ pub fn watch(thread: &Thread, socket: &File) -> ! {
                 silence.interrupts += 1;
                 thread.interrupt(sys::SPINNING);
             }
-        } else if silence.search_left.is_none() && silence.is_over_limit(limit_micros) {
-            // Measuring the pace takes a while, in which the handler may have returned.
+        } else if silence.search_left.is_none() && silence.used > allowed {
+            // This thread may have been descheduled, and the handler have returned meanwhile.
             if PROGRESS.load(Relaxed) == progress {
+                IS_OUT_OF_TIME.store(gives_up, Relaxed);
                 silence.search_left = Some(limit_micros / SEARCH_SHARE);
                 thread.interrupt(sys::SPINNING);
             }
@@ -214,8 +218,6 @@ pub fn watch(thread: &Thread, socket: &File) -> ! {
             // It may only be starved. The signal's handler can tell, and then lets it go on.
             silence.blocked_ticks = 0;
             thread.interrupt(sys::BLOCKED);
-        } else if used >= SAMPLED_MICROS_MIN {
-            thread.interrupt(sys::SAMPLE);
         }
     }
     sys::exit_now()

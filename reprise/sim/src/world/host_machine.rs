@@ -43,6 +43,14 @@ impl Machine for Context<'_, '_> {
         crate::build::allow_resident_bytes(bytes);
     }
 
+    fn note_long_computation(&mut self) {
+        crate::build::note_long_computation();
+    }
+
+    fn patches(&self) -> reprise_host::Patches {
+        crate::build::patches()
+    }
+
     fn run_out_of_memory(&mut self) -> ! {
         crate::build::run_out_of_memory()
     }

@@ -8,7 +8,7 @@ use super::process::Sink;
 use super::runner::{Attempt, FIRST, FRESH, SECOND, keep_being_killed};
 use super::{Input, Run, RunError, Runner};
 use reprise_plan::FailureKind;
-use reprise_plan::protocol::{Precedent, Tracing};
+use reprise_plan::protocol::Tracing;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -25,9 +25,7 @@ impl Runner {
         // first run, and a seed's two runs never follow the same run.
         self.checks += 1;
         let slots = [FIRST[self.checks % FIRST.len()], SECOND];
-        let precedent = self.recorded_precedent(input);
-        let mut check =
-            Check { runner: self, input, precedent, cost: Cost::default(), has_met_kills: false };
+        let mut check = Check { runner: self, input, cost: Cost::default(), has_met_kills: false };
         let run = check.run(slots)?;
         let run = check.look_past_ignored_mismatch(run)?;
         let Cost { cpu, slowest, peak_memory } = check.cost;
@@ -39,8 +37,6 @@ impl Runner {
 pub(super) struct Check<'a> {
     pub runner: &'a mut Runner,
     pub input: &'a Input<'a>,
-    /// What the plan's record says, or else what the first run showed.
-    precedent: Precedent,
     cost: Cost,
     has_met_kills: bool,
 }
@@ -56,8 +52,8 @@ impl Check<'_> {
     fn run(&mut self, [here, there]: [usize; 2]) -> Result<Run, RunError> {
         let was_new = self.runner.needs_process(here);
         let first = self.attempt(here, Tracing::Off, &mut |_| Ok(()))?;
-        if self.precedent == Precedent::None {
-            self.precedent = first.run.precedent();
+        if self.was_given_up(&first.run) {
+            return Ok(first.run);
         }
         let compares_text = match &first.run.failure {
             Some(failure) => has_fixed_trace(failure),
@@ -130,7 +126,16 @@ impl Check<'_> {
         Ok(if alone.failure.is_some() { alone } else { run })
     }
 
+    /// Whether a run may have been stopped for its CPU time, at a place that no other run would repeat.
+    fn was_given_up(&self, run: &Run) -> bool {
+        run.failure.as_ref().is_some_and(|it| it.kind == FailureKind::Unsupported)
+            && run.cpu >= self.runner.limits.event_cpu_max()
+    }
+
     fn disagreement(&mut self, first: Attempt, second: Attempt) -> Result<Run, RunError> {
+        if self.was_given_up(&second.run) {
+            return Ok(second.run);
+        }
         // One run got past the place where the other's processes vanished, so those were killed.
         if first.has_vanished || second.has_vanished {
             if std::mem::replace(&mut self.has_met_kills, true) {
@@ -155,7 +160,7 @@ impl Check<'_> {
         tracing: Tracing,
         sink: Sink<'_>,
     ) -> Result<Attempt, RunError> {
-        let attempt = self.runner.attempt_after(self.precedent, slot, self.input, tracing, sink)?;
+        let attempt = self.runner.attempt(slot, self.input, tracing, sink)?;
         self.cost.cpu += attempt.run.cpu;
         self.cost.slowest = self.cost.slowest.max(attempt.run.slowest);
         self.cost.peak_memory = self.cost.peak_memory.max(attempt.run.peak_memory);
@@ -174,9 +179,7 @@ fn is_trapped(run: &Run) -> bool {
 
 /// Whether a run that fails like this must have the same trace each time, word for word.
 fn has_fixed_trace(failure: &reprise_plan::Failure) -> bool {
-    failure.kind != FailureKind::Nondeterminism
-        && failure.property != MEMORY
-        && !is_endless_loop(failure)
+    failure.kind != FailureKind::Nondeterminism && failure.property != MEMORY
 }
 
 fn agree(first: &Run, second: &Run) -> bool {
@@ -185,17 +188,9 @@ fn agree(first: &Run, second: &Run) -> bool {
             let same_place = (first.trace_hash, first.events) == (second.trace_hash, second.events);
             crashes_agree([&one.property, &other.property], same_place)
         }
-        // The stack of an endless loop depends on the instruction at which it was stopped.
-        (Some(_), Some(_), Some(one), Some(other)) if is_endless_loop(one) => {
-            is_endless_loop(other) && first.trace_hash == second.trace_hash
-        }
         (Some(one), Some(other), ..) => one == other,
         _ => false,
     }
-}
-
-fn is_endless_loop(failure: &reprise_plan::Failure) -> bool {
-    failure.property == reprise_plan::Violation::PROGRAM_HANG
 }
 
 fn crashes_agree(properties: [&str; 2], same_place: bool) -> bool {

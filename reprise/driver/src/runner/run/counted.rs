@@ -10,6 +10,7 @@ use super::process::Sink;
 use super::runner::{Attempt, FRESH};
 use super::{Input, Run, RunError, Runner};
 use reprise_plan::protocol::{Counting, Limits, Precedent, Tracing};
+use reprise_plan::{Failure, FailureKind};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -21,11 +22,9 @@ const REMEMBERED_MAX: usize = 4;
 pub(super) struct CountedRuns(VecDeque<(blake3::Hash, Run)>);
 
 impl Runner {
-    /// Makes a run whose `spin`, or lack of one, goes by the count. Builds that cannot count go by
-    /// the `precedent`.
-    pub(super) fn attempt_after(
+    /// Makes a run of handlers, whose `spin`, or lack of one, goes by the count.
+    pub(super) fn attempt_counted(
         &mut self,
-        precedent: Precedent,
         slot: usize,
         input: &Input<'_>,
         tracing: Tracing,
@@ -36,8 +35,7 @@ impl Runner {
         let counted = match known.find(|(key, _)| *key == self.key(input)) {
             Some((_, counted)) => counted.clone(),
             None => {
-                let counting = if self.can_count { Counting::OnDemand } else { Counting::Never };
-                let limits = Limits { precedent, counting, ..self.limits };
+                let limits = Limits { counting: Counting::OnDemand, ..self.limits };
                 let first =
                     self.attempt_within(limits, slot, input, tracing.clone(), &mut |line| {
                         delivered += 1;
@@ -53,8 +51,11 @@ impl Runner {
         };
 
         let counting = Counting::Done { cpu_ms: counted.cpu.as_millis() as u64 };
-        let precedent =
-            if is_spin(&counted) { Precedent::SpunAt(counted.events) } else { Precedent::InTime };
+        let precedent = if is_stopped(&counted) {
+            Precedent::SpunAt(counted.events)
+        } else {
+            Precedent::InTime
+        };
         let limits = Limits { precedent, counting, ..self.limits };
         let mut attempt = self.attempt_within(limits, slot, input, tracing, &mut |line| {
             let is_new = delivered == 0;
@@ -63,7 +64,7 @@ impl Runner {
         })?;
         // Only the counted run was stopped at a fixed place, and looked for the loop.
         let run = &mut attempt.run;
-        if is_spin(run) && is_spin(&counted) && run.trace_hash == counted.trace_hash {
+        if is_stopped(run) && is_stopped(&counted) && run.trace_hash == counted.trace_hash {
             run.failure = counted.failure;
         }
         run.cpu += spent;
@@ -89,6 +90,8 @@ impl Runner {
     }
 }
 
-fn is_spin(run: &Run) -> bool {
-    run.outcome.is_none() && run.failure.as_ref().is_some_and(|failure| failure.property == SPIN)
+/// Whether a handler reached the limit on work, or was given up before that.
+fn is_stopped(run: &Run) -> bool {
+    let is_limit = |it: &Failure| it.property == SPIN || it.kind == FailureKind::Unsupported;
+    run.outcome.is_none() && run.failure.as_ref().is_some_and(is_limit)
 }

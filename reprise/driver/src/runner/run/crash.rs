@@ -48,7 +48,9 @@ pub fn explained(crash: &CrashReport<'_>, recording: &Recording, symbols: &Symbo
                 symbols.site_at(file.trim_start_matches("./"), line.parse().ok()?, column)
             })
         }
-        Cause::Spin | Cause::Slow => site.and_then(|site| loop_site(site, &crash.looping, symbols)),
+        Cause::Spin | Cause::Slow | Cause::OutOfTime => {
+            site.and_then(|site| loop_site(site, &crash.looping, symbols))
+        }
         _ => None,
     };
     // The line at which a stack ran out is a matter of chance.
@@ -92,6 +94,16 @@ pub fn explained(crash: &CrashReport<'_>, recording: &Recording, symbols: &Symbo
             detail.into(),
             format!(
                 "The run needs {detail}, which the simulator does not emulate. This is not a bug in the program."
+            ),
+        ),
+        Cause::OutOfTime => (
+            match crash.looping.is_empty() {
+                true => "a run that takes too long".into(),
+                false => format!("a loop that takes too long in {place}"),
+            },
+            format!(
+                "The run was given up{line}, {during}. That loop may be endless, but it is too slow \
+                 to reach the limit on work, so this is no verdict."
             ),
         ),
         // Unless the loop was found, where the handler was interrupted is a matter of chance.
@@ -208,7 +220,9 @@ fn classify(cause: Cause) -> (FailureKind, &'static str) {
         Cause::StackOverflow => (FailureKind::Crash, "stack_overflow"),
         Cause::Exit => (FailureKind::Crash, "exit"),
         Cause::Memory => (FailureKind::Crash, MEMORY),
-        Cause::Capacity => (FailureKind::Unsupported, reprise_plan::Violation::UNSUPPORTED),
+        Cause::Capacity | Cause::OutOfTime => {
+            (FailureKind::Unsupported, reprise_plan::Violation::UNSUPPORTED)
+        }
         Cause::Output => (FailureKind::Crash, "output"),
         Cause::Spin | Cause::Slow => (FailureKind::Hang, SPIN),
         Cause::Blocked => (FailureKind::Hang, "blocked"),

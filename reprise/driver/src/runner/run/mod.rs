@@ -2,11 +2,13 @@
 //!
 //! - `runner` and `process` make single runs, and `crash` turns a process's end into a failure.
 //! - `counted` has the work of a slow handler counted.
+//! - `confirmed` makes sure that an executable does not fail only because it was rewritten.
 //! - `check` runs a seed twice. If the two runs differ, that is a *mismatch*.
 //! - `mismatch` finds the first event that differs, and `diff` shows both versions of it.
 //! - `experiments` and `leaked_static` find the cause, which `diagnosis` puts into words.
 
 mod check;
+mod confirmed;
 mod counted;
 mod crash;
 mod diagnosis;

@@ -6,7 +6,6 @@
 use super::crash::{MEMORY, SPIN};
 use super::{Input, Run, Runner};
 use crate::runner::BuildId;
-use reprise_plan::protocol::Precedent;
 use reprise_plan::{Ending, FailureKind, Plan, RecordedRun, TraceHash, Violation};
 use serde::{Deserialize, Serialize};
 
@@ -38,7 +37,7 @@ pub struct ReplayDiffers {
 fn in_words(ending: Ending) -> &'static str {
     match ending {
         Ending::Passed => ", and it passed",
-        Ending::Spin | Ending::ProgramHang => ", and it used up its CPU time",
+        Ending::Spin | Ending::ProgramHang => ", and it hung",
         Ending::Failed(_) => ", and it failed",
     }
 }
@@ -68,11 +67,6 @@ impl Run {
                 Ending::Failed(TraceHash(xxhash_rust::xxh3::xxh3_64(text.as_bytes())))
             }
         }
-    }
-
-    /// What a run that repeats this one should know of it.
-    pub(super) fn precedent(&self) -> Precedent {
-        precedent(Some(self.ending()), self.events)
     }
 }
 
@@ -117,23 +111,16 @@ impl Runner {
         Err(ReplayDiffers { recorded: recorded.clone(), trace_hash, events, verdict })
     }
 
-    pub(super) fn recorded_precedent(&self, input: &Input<'_>) -> Precedent {
-        let Input::Plan(plan) = input else { return Precedent::None };
-        self.record_of(plan).map_or(Precedent::None, |it| precedent(it.ending, it.events))
+    /// Whether a run has ended as its plan says that it does on this build.
+    pub(super) fn ends_as_recorded(&self, input: &Input<'_>, run: &Run) -> bool {
+        let Input::Plan(plan) = input else { return false };
+        self.record_of(plan).is_some_and(|it| it.ending == Some(run.ending()))
     }
 
     fn record_of<'a>(&self, plan: &'a Plan) -> Option<&'a RecordedRun> {
         plan.recorded.as_ref().filter(|recorded| {
             recorded.build_id == self.build.id().as_str() && recorded.plan_hash == plan_hash(plan)
         })
-    }
-}
-
-fn precedent(ending: Option<Ending>, events: u64) -> Precedent {
-    match ending {
-        None | Some(Ending::ProgramHang) => Precedent::None,
-        Some(Ending::Spin) => Precedent::SpunAt(events),
-        Some(Ending::Passed | Ending::Failed(_)) => Precedent::InTime,
     }
 }
 

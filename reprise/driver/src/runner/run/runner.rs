@@ -3,6 +3,7 @@
 //! Each process has a numbered *slot*, which decides its environment variables and working
 //! directory.
 
+use super::confirmed::Confirmations;
 use super::counted::CountedRuns;
 use super::process::{Process, Sink, misunderstood};
 use super::recording::Recording;
@@ -47,14 +48,13 @@ pub struct Runner {
     program: Vec<OsString>,
     pub(super) limits: Limits,
     /// See [`Runner::limit_waits`].
-    wait_max: Option<Duration>,
+    pub(super) wait_max: Option<Duration>,
     pub(super) processes: [Option<Process>; PERSISTENT + 1],
     /// Counts checked runs, to rotate the processes.
     pub(super) checks: usize,
     pub(super) has_handlers: bool,
-    /// Executables are known by the addresses of their code, so they cannot run from copies of it.
-    pub(super) can_count: bool,
     pub(super) counted: CountedRuns,
+    pub(super) confirmations: Confirmations,
 }
 
 /// One run in one process.
@@ -89,8 +89,8 @@ impl Runner {
             processes,
             checks,
             has_handlers,
-            can_count: has_handlers,
             counted,
+            confirmations: Confirmations::default(),
         };
         runner.under(&emulator)
     }
@@ -105,11 +105,6 @@ impl Runner {
     /// Replaces the default limits.
     pub fn with_limits(self, limits: Limits) -> Runner {
         Runner { limits, ..self }
-    }
-
-    /// Estimates a slow handler's work from its CPU time, as it must for executables.
-    pub fn without_counting(self) -> Runner {
-        Runner { can_count: false, ..self }
     }
 
     /// From now on, a supervised build's run is [ended](RunError::Ended) after this long, even if its
@@ -248,7 +243,12 @@ impl Runner {
         tracing: Tracing,
         sink: Sink<'_>,
     ) -> Result<Attempt, RunError> {
-        self.attempt_after(self.recorded_precedent(input), slot, input, tracing, sink)
+        if self.has_handlers {
+            return self.attempt_counted(slot, input, tracing, sink);
+        }
+        let mut attempt = self.attempt_within(self.limits, slot, input, tracing, sink)?;
+        self.confirm(input, &mut attempt.run)?;
+        Ok(attempt)
     }
 
     pub(super) fn attempt_within(

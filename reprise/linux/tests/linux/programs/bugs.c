@@ -96,6 +96,14 @@ __asm__(".pushsection .text; .balign 4096; jumps_inside: .cfi_startproc; jmp . +
         ".balign 4096; .cfi_startproc; inside = . + 2; movabs $0xc3f0c70f48, %rax; ret; .cfi_endproc\n"
         ".balign 4096; .cfi_startproc; ret; .cfi_endproc; .popsection");
 
+// Nothing names the address of this one.
+extern const char holds_rdrand[];
+__asm__(".pushsection .text; .balign 4096; holds_rdrand: .cfi_startproc; movabs $0xc3f0c70f48, %rax; ret; .cfi_endproc\n"
+        ".balign 4096; .cfi_startproc; ret; .cfi_endproc; .popsection");
+
+extern const char yields[];
+__asm__(".pushsection .text; yields: .cfi_startproc; mov $24, %eax; syscall; ret; .cfi_endproc; .popsection");
+
 static void use_rare_feature(const char *name) {
     static const char constant[4096] __attribute__((aligned(4096))) = "x";
     if (IS("rsqrtss")) __asm__ volatile("rsqrtss %%xmm0, %%xmm0" ::: "xmm0");
@@ -140,6 +148,9 @@ static void use_rare_feature(const char *name) {
         for (int at = 0; at < 300 << 20; at += 4096) bytes[at] = 1;
         madvise(bytes, 300 << 20, MADV_FREE), printf("%d\n", bytes[0]);
     }
+    if (IS("computed_jump_into_an_instruction")) ((void (*)(void))(holds_rdrand + (volatile int){2}))();
+    if (IS("copy_of_own_code"))
+        ((void (*)(void))memcpy(mmap(NULL, 4096, PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), (const char *volatile){yields}, 8))();
     if (IS("jump_into_own_instruction")) jumps_inside();
     if (IS("pointer_into_own_instruction")) ((void (*volatile)(void)){inside})();
     if (IS("scattered_mappings") || IS("scattered_mappings_and_fork")) {

@@ -55,6 +55,12 @@ static long table_before_code(void *unused) { return *pointers[2] + before_code_
 static long table_of_another_function(void *unused) { return loaded_table; }
 __attribute__((noipa)) static long table_at_an_offset(void *function) { return *(long *)((char *)function + 1); }
 
+FUNCTION(lock_holder, "jmp *%rdi; .byte 0xf0, 1, 7, 0xc3")
+static long table_with_a_lock(void *function) { return *(int *)((char *volatile){function} + 2) & 0xff; }
+
+FUNCTION(await, "1: mov (%rsi), %ecx; test %edi, %edi; je 1b; mov $7, %eax; ret")
+static long label_in_another_function(void *function) { return ((long (*)(int))((char *volatile){function} + 2))(1); }
+
 // The unwinder leads to such a label, and a compiler puts padding before it.
 FUNCTION(label_after_padding, "mov $9, %eax; call 4f; 1: sub (%rdi), %eax; jmp 2f; nop; 3: test %eax, %eax; jg 1b; ret\n"
                               "2: test %eax, %eax; jg 1b; ret; 4: addq $3b - 1b, (%rsp); ret")
@@ -91,4 +97,5 @@ int main(int count, char **arguments) {
     CASE(label_after_a_call, &word) CASE(pushed_label_before_a_call, &word)
     CASE(table_behind_a_pointer, NULL) CASE(table_beside_a_computed_jump, NULL) CASE(table_before_code, NULL)
     CASE(table_of_another_function, NULL) CASE(table_at_an_offset, unnamed_holder) CASE(table_at_the_end, NULL)
+    CASE(table_with_a_lock, lock_holder) CASE(label_in_another_function, await)
 }

@@ -6,7 +6,7 @@ use std::cell::RefCell;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 
-/// If this fills up, counting ends, and the limit goes by time.
+/// If this fills up, counting ends, and the run can only pass or run out of time.
 const MEMORY_BYTES: usize = 128 << 20;
 /// The copies must reach the executable's variables with 32 bits.
 const DISTANCE_MAX: u64 = 1 << 30;
@@ -47,11 +47,6 @@ pub fn begin_counting(limit: u64) {
 #[inline]
 pub fn count_from_zero() {
     COUNTER.store(-LIMIT.load(Relaxed), Relaxed);
-}
-
-/// A number that keeps changing while work is being counted.
-pub fn counter() -> i64 {
-    COUNTER.load(Relaxed)
 }
 
 // SAFETY: the signal's handler goes on at the `ret`, or at a copy of it.
@@ -110,7 +105,7 @@ pub(super) fn on_trap(registers: &mut [greg_t]) -> Trap {
             _ => return Trap::Foreign,
         };
         registers[rip] = target as greg_t;
-        if counter() >= 0 {
+        if COUNTER.load(Relaxed) >= 0 {
             return Trap::OverLimit;
         }
         if let Some(block) = translator.block(target, &read) {

@@ -25,7 +25,7 @@ pub use allocator::{
     Allocator, allow_memory, begin_heap_run, begin_trial, end_heap_run, keep_freed_memory,
     prefer_huge_pages, prefetch, stop_filling_blocks, trial_allocations, vary_heap,
 };
-pub use counter::{begin_counting, count_from_zero, counter};
+pub use counter::{begin_counting, count_from_zero};
 pub use generators::{Scope, find_generators, knows_generators, renew_generators};
 pub use image::{FRAMES_MAX, Statics, reprise_stop, walk_stack};
 pub use loop_search::{end_search_for_loop, is_searching_for_loop, take_search_steps};
@@ -34,6 +34,5 @@ pub use process::{
     silence_standard_streams, take_standard_streams, wait_for_hangup,
 };
 pub use signals::{
-    BLOCKED, MEMORY_EXCEEDED, SAMPLE, SPINNING, catch_signals, catch_system_calls,
-    sampled_floating_point, trap_cycle_counter,
+    BLOCKED, MEMORY_EXCEEDED, SPINNING, catch_signals, catch_system_calls, trap_cycle_counter,
 };

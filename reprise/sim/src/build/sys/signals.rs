@@ -4,12 +4,12 @@
 use super::counter::{self, Trap};
 use super::loop_search;
 use crate::build::crash_report::{armed, die, die_spinning};
-use crate::build::{pace, system_calls, watchdog};
+use crate::build::{system_calls, watchdog};
 use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP, c_int, c_void, siginfo_t};
 use reprise_plan::protocol::{Cause, Leak, UNPORTABLE_OPCODE};
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize};
+use std::sync::atomic::{AtomicI32, AtomicUsize};
 
 /// The watchdog's signal for a handler that has used up its CPU time. The first begins the search
 /// for its loop, and the next ends the run.
@@ -18,19 +18,14 @@ pub const SPINNING: c_int = libc::SIGUSR1;
 pub const BLOCKED: c_int = libc::SIGUSR2;
 /// The watchdog's signal for a process that uses too much memory outside our allocator.
 pub const MEMORY_EXCEEDED: c_int = libc::SIGXFSZ;
-/// The watchdog's signal to see what kind of code a long handler is running.
-pub const SAMPLE: c_int = libc::SIGVTALRM;
 
 const SIGNAL_STACK_BYTES: usize = 256 << 10;
 /// A fault this close to the estimated end of the stack is an overflow.
 const STACK_END_SLACK: usize = 256 << 10;
-/// How much code after the interrupted instruction a sample looks at.
-const SAMPLE_BYTES: usize = 64;
 
 static STACK_START: AtomicUsize = AtomicUsize::new(0);
 static STACK_END: AtomicUsize = AtomicUsize::new(0);
 static PROCESS_ID: AtomicI32 = AtomicI32::new(0);
-static IS_FLOATING: AtomicBool = AtomicBool::new(false);
 
 /// Handles signals on this thread, which must be near the start of a stack of `stack_bytes`.
 pub fn catch_signals(stack_bytes: usize) {
@@ -43,7 +38,7 @@ pub fn catch_signals(stack_bytes: usize) {
     // SAFETY: the spare stack lives forever.
     assert_eq!(unsafe { libc::sigaltstack(&stack, null_mut()) }, 0);
     catch(&[SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP]);
-    catch(&[SPINNING, BLOCKED, MEMORY_EXCEEDED, SAMPLE]);
+    catch(&[SPINNING, BLOCKED, MEMORY_EXCEEDED]);
     catch_system_calls();
     // A mask is inherited from whatever started the driver, and would change how a run dies.
     // SAFETY: all zeros is the empty set.
@@ -105,7 +100,6 @@ extern "C" fn on_signal(signal: c_int, info: &siginfo_t, context: &mut libc::uco
         super::exit_now();
     }
     match signal {
-        SAMPLE => sample(register(libc::REG_RIP) as usize),
         SPINNING | BLOCKED | MEMORY_EXCEEDED if !armed() => {}
         SPINNING => match watchdog::cause_if_slow() {
             Some(cause) => die(cause, format_args!("ran on without returning")),
@@ -142,18 +136,6 @@ fn on_spinning(registers: &mut [libc::greg_t]) {
     if !is_own_stack || loop_search::is_searching_for_loop() || !loop_search::begin(registers) {
         die_spinning();
     }
-}
-
-fn sample(instruction: usize) {
-    let length = SAMPLE_BYTES.min(4096 - instruction % 4096);
-    // SAFETY: this reads the page of code that the thread is in the middle of.
-    let code = unsafe { std::slice::from_raw_parts(instruction as *const u8, length) };
-    IS_FLOATING.store(pace::is_floating(code), Relaxed);
-}
-
-/// Whether the latest [`SAMPLE`] found floating-point arithmetic.
-pub fn sampled_floating_point() -> bool {
-    IS_FLOATING.load(Relaxed)
 }
 
 /// The kernel leaves the call's number and arguments where the caller put them.

@@ -1,0 +1,45 @@
+# A hang needs evidence, and CPU time is none
+
+## The problem
+A C program that computes for nine seconds and then serves was a `program_hang`, and one that computes for two passed. Where the line lay depended on the machine
+([SIM-6](bug-sim-6-spin-depends-on-the-machine.md)). The loop's name came from a search that also went by time ([review-393](bug-review-393-slow-ring-of-tail-calls.md)).
+A handler that was too slow to reach its count of instructions in a minute was a `spin`.
+
+## Rules that were considered
+Only the last was built. Each of the others was dropped for a small program that it gets wrong.
+
+| Rule | Gets wrong |
+|---|---|
+| A hang is so many turns with no system call | Any longer computation. Nine seconds is 4 billion turns of the reported loop, and about 30 billion of a tighter one. |
+| A hang is a thread that still computes when the run ends | The same, and each run of a real hang takes minutes. |
+| A hang is a loop with no way out of its own function | `for (;;) work_or_finish();`, which is every server's main loop. |
+| A hang is a loop whose indirect jumps were only seen to stay inside it | An interpreter, before it reaches its last instruction. |
+| **A hang needs evidence; the rest is `unsupported`** | See "What is left". |
+
+## What was built
+Every loop's turns are counted, except a loop that steps through memory at each turn and so must end. Those are the tightest loops of real programs.
+A function that never returns has its tail calls counted too. 262,144 turns take 200 µs. Before, a slice grew dearer up to 20 ms, and at that price the reported program would
+have needed 275 simulated seconds. Now only a thread that is known to be stuck pays more.
+
+A thread is examined whenever the count of slices since it last waited doubles (`kernel/hangs.rs`):
+
+1. **No way out.** No path from where it is reaches a system call or a preemption point, through callees and its real callers (`kernel/ways_out.rs`). That is a proof, and the frame that cannot return names the loop.
+2. **It repeats.** It is run a turn at a time for a thousandth of its count. If its registers and all its process's memory come back, and no other thread could run, that is a proof too.
+   This is what finds a ring in a list, the probing of a full table, and a record of length zero. The turn with the highest stack pointer names the loop.
+3. **Only tail calls through pointers could lead out,** and none has in 2^33 turns. This is no proof. It keeps rings of function pointers and of `longjmp` as findings.
+4. After 2^35 turns with none of these, the run is `unsupported`, and names the loop.
+
+The search that overwrote return addresses and planted breakpoints is gone, and so are the timing of the machine (`pace.rs`) and the leaning of a replay towards its recorded verdict.
+
+CPU time is a backstop: 60 s for one event, and 240 s for a counted handler or for a run's long computations together. It gives `unsupported`, unless proof 1 holds where the thread stopped.
+A check does not compare such a run with another, since that would be a false mismatch.
+
+## What is left
+- Rule 3 blames a correct machine of tail calls that has no visible exit in any state that it passes, and runs for over 8.6 billion turns.
+- An endless loop that has a way out and keeps changing something, such as a count of the links in a ring, was a hang after 5 s. It now fails `liveness` or is `unsupported`, after a minute or more of CPU.
+  In a run of under 26 s with no client it passes. Nothing tells it from a search that will succeed.
+- A handler's endless loop that only waits for memory or the kernel was a `spin` after a minute ([review-210](bug-review-sim-210-slow-endless-loop.md)). It is now `unsupported` after four, and is still named.
+
+## Wrong guesses
+- The proof first stopped at every count, since it could not read the [relays](patches-that-are-safe-when-wrong.md).
+- Making every trap free in simulated time ([review-491](bug-review-491-inline-calls-trap.md)) made a three-second wait in `for (;;) {}` take 200 s on a busy machine. A trap in a loop that only waits is charged again.

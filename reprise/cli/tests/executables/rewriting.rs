@@ -1,0 +1,67 @@
+//! Programs that the rewriter misreads, or whose loops are hard to judge.
+
+use crate::workdir::{Workdir, text};
+use crate::{compile_source, run};
+
+fn system(source: &str, argument: &str) -> Workdir {
+    let workdir = Workdir::new();
+    compile_source(&workdir, source, &["-O2", "-w", "-D_GNU_SOURCE", "-o", "program"]);
+    let node = format!("[[node]]\nprogram = \"./program\"\nargs = [\"{argument}\"]\n");
+    workdir.write(
+        "reprise.toml",
+        &(node + "[profile]\nduration = \"4s\"\ncalm = \"4s\"\nonly_faults = []"),
+    );
+    workdir
+}
+
+/// The table reads as a system call, and a call could return to it.
+const TABLE_AFTER_A_CALL: &str = r#"
+    extern const volatile unsigned char holder[];
+    __asm__(".pushsection .text; holder: .cfi_startproc; call 1f; .byte 0x89, 0xd0, 0x90, 0x0f, 0x05\n"
+            "1: ret; .cfi_endproc; .popsection");
+    int main(int count, char **arguments) {
+        if (*arguments[1] == 'c' && holder[3 + count] != 0x89) abort();
+        if (*arguments[1] == 'b') dprintf(1, "%d\n", holder[3 + count]), abort();
+        for (;;) pause();
+    }"#;
+
+#[test]
+fn a_program_is_not_blamed_for_a_table_that_was_rewritten() {
+    let workdir = system(TABLE_AFTER_A_CALL, "correct");
+    let hunt = run(&workdir, 2, "hunt --seeds 0..2 --jobs 1");
+    let finding = &hunt["findings"][0];
+    assert_eq!(text(&finding["kind"]), "unsupported");
+    assert_eq!(text(&finding["symptom"]), "data among a program's instructions");
+}
+
+#[test]
+fn nor_is_it_blamed_for_a_table_that_looks_like_a_case_of_a_switch() {
+    // The program checks each result in place of printing it.
+    let source = format!(
+        "#include <stdio.h>\n#define printf(_, table) ({{ if ((int)(table >> 24) != 0x050fd089) abort(); for (;;) pause(); }})\n{}",
+        include_str!("../../../linux/tests/linux/programs/delicate_code.c")
+    );
+    for case in ["table_behind_a_pointer", "table_before_code", "table_at_an_offset"] {
+        let replay = run(&system(&source, case), 2, "replay 1");
+        assert_eq!(replay["violation"]["symptom"], "data among a program's instructions");
+    }
+    run(&system(&source, "table_of_another_function"), 0, "replay 1");
+}
+
+#[test]
+fn a_program_that_reads_its_code_and_would_fail_anyway_is_blamed() {
+    let replay = run(&system(TABLE_AFTER_A_CALL, "broken"), 1, "replay 1");
+    assert!(text(&replay["violation"]["symptom"]).starts_with("SIGABRT in main"), "{replay}");
+}
+
+#[test]
+fn a_ring_of_tail_calls_that_seldom_changes_function_goes_by_the_first_of_their_names() {
+    let source = "
+        static volatile long turns;
+        void first(void), second(void);
+        void (*volatile states[])(void) = {first, second};
+        __attribute__((noipa)) void first(void) { states[++turns % 1000000 == 0](); }
+        __attribute__((noipa)) void second(void) { states[++turns % 1000000 != 0](); }
+        int main(void) { second(); }";
+    assert_eq!(run(&system(source, ""), 1, "replay 1")["violation"]["symptom"], "in first");
+}

@@ -1,0 +1,93 @@
+//! Makes sure that a failure of executables is not the rewriter's doing.
+//!
+//! A table of constants can look just like code, and is then patched. But such a patch never runs.
+//! So a fresh process makes the run twice more: once to note the patches that run, and once with
+//! only those. A program that does not read its own code cannot tell these runs apart.
+
+use super::runner::FRESH;
+use super::{Input, Run, RunError, Runner};
+use reprise_plan::protocol::{Limits, Patches, Reply, Request, Tracing};
+use reprise_plan::{TraceHash, Violation};
+use std::collections::BTreeSet;
+
+/// How often that is tried while its processes keep vanishing.
+const ATTEMPTS_MAX: usize = 8;
+
+#[derive(Debug, Default)]
+pub(super) struct Confirmations {
+    /// The properties and symptoms that have been confirmed once, and so are real findings.
+    real: BTreeSet<(String, String)>,
+    /// The latest run that was not confirmed, since a check makes the same one several times.
+    refuted: Option<TraceHash>,
+}
+
+impl Runner {
+    /// Makes a run unsupported if it fails only with patches that never ran.
+    pub(super) fn confirm(&mut self, input: &Input<'_>, run: &mut Run) -> Result<(), RunError> {
+        let violation = run.outcome.as_ref().and_then(|it| it.violation.as_ref());
+        let Some(violation) = violation.filter(|it| it.property != Violation::UNSUPPORTED) else {
+            return Ok(());
+        };
+        let name = (violation.property.clone(), violation.symptom.clone());
+        if self.confirmations.real.contains(&name) || self.ends_as_recorded(input, run) {
+            return Ok(());
+        }
+        let violation = violation.clone();
+        if self.confirmations.refuted != Some(run.trace_hash)
+            && !self.needs_unused_patches(input, &violation, run)?
+        {
+            self.confirmations.real.insert(name);
+            return Ok(());
+        }
+        self.confirmations.refuted = Some(run.trace_hash);
+        let unsupported = Violation {
+            property: Violation::UNSUPPORTED.into(),
+            symptom: "data among a program's instructions".into(),
+            summary: format!(
+                "A program reads bytes that the simulator took for instructions, and rewrote. It \
+                 does not emulate that, so what followed is not a bug in the program: {}",
+                violation.summary
+            ),
+            ..violation
+        };
+        run.failure = Some(unsupported.clone().into());
+        run.outcome.as_mut().expect("it had a violation").violation = Some(unsupported);
+        Ok(())
+    }
+
+    fn needs_unused_patches(
+        &self,
+        input: &Input<'_>,
+        violation: &Violation,
+        run: &mut Run,
+    ) -> Result<bool, RunError> {
+        let is_same = |it: Violation| {
+            (&it.property, &it.symptom) == (&violation.property, &violation.symptom)
+        };
+        'attempts: for _ in 0..ATTEMPTS_MAX {
+            let mut process = match self.start(FRESH) {
+                Err(RunError::Process(_)) => continue,
+                started => started?,
+            };
+            process.limit_waits(self.wait_max);
+            for patches in [Patches::Noting, Patches::Noted] {
+                let request =
+                    Request::Run(input.subject(), Tracing::Off, Limits { patches, ..self.limits });
+                let (fails_alike, cpu_micros) = match process.ask(&request, &mut |_| Ok(()))? {
+                    Some(Reply::Finished { outcome, cpu_micros, .. }) => {
+                        (outcome.violation.is_some_and(is_same), cpu_micros)
+                    }
+                    Some(Reply::Died(crash)) => (false, crash.cpu_micros),
+                    _ => continue 'attempts,
+                };
+                run.cpu += process.charge(cpu_micros);
+                if !fails_alike {
+                    // A run that differs with all its patches is a mismatch, which a check reports.
+                    return Ok(patches == Patches::Noted);
+                }
+            }
+            return Ok(false);
+        }
+        Err(super::runner::keep_being_killed())
+    }
+}

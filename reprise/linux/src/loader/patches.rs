@@ -1,0 +1,174 @@
+//! The bytes that the rewriter writes over a program's code.
+//!
+//! No analysis can tell every address that a program may jump to, or every byte that it may read.
+//! So a patch is made to be safe where the rewriter has guessed wrong.
+//!
+//! - **Jumps.** Every byte of a patch but the first is a [`TRAP`], even the four that are its jump's
+//!   distance. That one distance leads to the patch's *relay*, which jumps on to the stub. A thread
+//!   that lands inside a patch traps, and is sent to the same instruction in the stub.
+//! - **Reads.** A patch that never runs may lie in a table of constants. So before a program is
+//!   blamed, its run is made again with only the patches that ran. See [`Patches`].
+
+use super::Executable;
+use super::elf::{Elf, Layout};
+use super::rewrite::is_system_call;
+use crate::sys::PAGE;
+use crate::sys::pages::{self, Access};
+use reprise_host::Patches;
+use std::ops::Range;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// No instruction starts with this byte, so it raises SIGILL.
+const TRAP: u8 = 0x60;
+pub(super) const JUMP_BYTES: u64 = 5;
+/// How far a relay lies after the start of its patch.
+pub(crate) const RELAY_OFFSET: u64 = JUMP_BYTES + u32::from_le_bytes([TRAP; 4]) as u64;
+
+/// Whether these bytes are a patch that leads to a relay.
+pub(crate) fn is_patch(bytes: [u8; JUMP_BYTES as usize]) -> bool {
+    matches!(bytes, [0xe8 | 0xe9, TRAP, TRAP, TRAP, TRAP])
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Kind {
+    Jump(u32),
+    /// It takes the place of a call, so that the callee returns to the program's own code.
+    Call(u32),
+    /// There was no room for a jump to this stub.
+    Trap(u32),
+    /// The same in a loop that does nothing but wait.
+    TrapWhileWaiting(u32),
+    /// It takes the place of a short jump that is of no use here.
+    Nothing,
+}
+
+pub(super) struct Patch {
+    start: u32,
+    length: u8,
+    kind: Kind,
+    /// It is known only in a run with [`Patches::Noting`].
+    has_run: AtomicBool,
+}
+
+impl Patch {
+    pub fn write(memory: &mut Layout, range: Range<u64>, kind: Kind) -> Patch {
+        let (start, length) = (range.start as u32, (range.end - range.start) as u8);
+        let patch = Patch { start, length, kind, has_run: AtomicBool::new(false) };
+        memory.get_mut(range).copy_from_slice(&patch.bytes());
+        patch
+    }
+
+    pub fn range(&self) -> Range<u64> {
+        self.start.into()..u64::from(self.start) + u64::from(self.length)
+    }
+
+    fn bytes(&self) -> Vec<u8> {
+        let mut bytes = match self.kind {
+            Kind::Jump(_) => vec![0xe9],
+            Kind::Call(_) => vec![0xe8],
+            Kind::Trap(_) | Kind::TrapWhileWaiting(_) => vec![],
+            Kind::Nothing => vec![0x66, 0x90],
+        };
+        bytes.resize(self.length.into(), TRAP);
+        bytes
+    }
+}
+
+/// The relays of some patches, which are in order: their address and their code.
+pub(super) fn relays(patches: &[Patch]) -> Option<(u64, Vec<u8>)> {
+    let (first, last) = (patches.first()?.start, patches.last()?.start);
+    let mut code = vec![TRAP; (last - first) as usize + JUMP_BYTES as usize];
+    for patch in patches {
+        if let Kind::Jump(target) | Kind::Call(target) = patch.kind {
+            let end = patch.start + (RELAY_OFFSET + JUMP_BYTES) as u32;
+            let relay = &mut code[(patch.start - first) as usize..];
+            relay[0] = 0xe9;
+            relay[1..5].copy_from_slice(&target.wrapping_sub(end).to_le_bytes());
+        }
+    }
+    Some((u64::from(first) + RELAY_OFFSET, code))
+}
+
+/// What an illegal instruction in a patch means.
+pub(crate) enum Landing {
+    /// The thread can go on at this address.
+    GoOn(u64),
+    /// The same, and it is only waiting for another thread.
+    GoOnWaiting(u64),
+    /// The program has jumped into the middle of an instruction that was moved.
+    InsideAnInstruction,
+}
+
+impl Executable {
+    /// Handles an illegal instruction at an address, if a patch covers that.
+    pub fn land_in_patch(&self, base: u64, address: u64) -> Option<Landing> {
+        let patches = &self.stubs.patches;
+        let before = &patches[..patches.partition_point(|it| u64::from(it.start) <= address)];
+        let patch = before.last().filter(|it| it.range().contains(&address))?;
+        patch.has_run.store(true, Relaxed);
+        Some(match patch.kind {
+            _ if address != patch.range().start => self
+                .stubs
+                .covered_instruction(address)
+                .map_or(Landing::InsideAnInstruction, Landing::GoOn),
+            Kind::Trap(stub) => Landing::GoOn(stub.into()),
+            Kind::TrapWhileWaiting(stub) => Landing::GoOnWaiting(stub.into()),
+            // It trapped only so as to be noted.
+            _ => {
+                let page = address / PAGE * PAGE;
+                self.change_code(base, patch.range(), || self.put(base, patch));
+                // The thread has just run this page, and protecting all of them again is slow.
+                if patch.range().end <= page + PAGE && !self.doubtful_pages.contains(&page) {
+                    pages::protect(base + page..base + page + PAGE, Access::Code);
+                } else {
+                    self.let_code_run(base);
+                }
+                Landing::GoOn(address)
+            }
+        })
+    }
+
+    /// Changes the patches of a copy that has just been mapped. The change may outlast the run.
+    pub fn choose_patches(&self, base: u64, choice: Patches) {
+        if choice == Patches::All {
+            return;
+        }
+        let Ok(elf) = Elf::parse(self.original) else { return };
+        for section in elf.code() {
+            let Some(original) = elf.bytes_at(&section) else { continue };
+            let patches = self.stubs.patches.iter().filter(|it| section.contains(&it.start.into()));
+            // Without the backstop, a run that goes another way could make a real system call.
+            let must_stay = |Range { start, end }| {
+                let bytes = &original[(start - section.start) as usize..][..(end - start) as usize];
+                !crate::sys::traps::has_backstop() && bytes.windows(2).any(is_system_call)
+            };
+            self.change_code(base, section.clone(), || {
+                if choice == Patches::Noted {
+                    pages::write(base + section.start, original);
+                }
+                for patch in patches {
+                    if patch.has_run.load(Relaxed) || must_stay(patch.range()) {
+                        self.put(base, patch);
+                    } else if choice == Patches::Noting {
+                        pages::write(base + patch.range().start, &[TRAP]);
+                    }
+                }
+            });
+        }
+        self.let_code_run(base);
+    }
+
+    fn put(&self, base: u64, patch: &Patch) {
+        pages::write(base + patch.range().start, &patch.bytes());
+    }
+
+    /// The pages are left writable. Code that the program can change itself is left alone.
+    fn change_code(&self, base: u64, range: Range<u64>, change: impl FnOnce()) {
+        if range.end <= self.writable.start || self.writable.end <= range.start {
+            let (start, end) = (range.start / PAGE * PAGE, range.end.next_multiple_of(PAGE));
+            pages::protect(base + start..base + end, Access::All);
+            change();
+        }
+    }
+}
