@@ -44,7 +44,7 @@ const ALL: &[(&str, Defect)] = by_name! {
 /// Handlers that test the simulator's limits. Under the default ones, those that return pass a hunt.
 const AT_THE_LIMITS: &[(&str, Defect)] = by_name! {
     compute_for_a_while compute_under_the_limit compute_over_the_limit compute_by_calls
-    spin_empty spin_politely spin_copying spin_unwinding spin_on_page_faults
+    spin_empty spin_politely spin_copying spin_unwinding
     leak_order_of_huge_blocks leak_order_after_a_lazy_static
     die_by_either_allocation spin_in_either_inner_loop
 };
@@ -224,17 +224,6 @@ fn spin_copying(_: &mut dyn Host, _: u32) -> u64 {
     let (from, mut to) = (vec![1u8; 100_000], vec![0; 100_000]);
     loop {
         black_box(&mut to).copy_from_slice(black_box(&from));
-    }
-}
-
-/// Nearly all of its time goes to the kernel, where nothing is counted.
-fn spin_on_page_faults(_: &mut dyn Host, _: u32) -> u64 {
-    loop {
-        let mut block = Vec::<u8>::with_capacity(300 << 20);
-        for page in block.spare_capacity_mut().chunks_mut(4096).take(1_000) {
-            page[0].write(1);
-        }
-        black_box(block);
     }
 }
 

@@ -151,9 +151,11 @@ fn allocating_without_end_is_a_crash() {
 fn allocating_without_end_from_the_c_library_is_a_crash() {
     let limits = Limits { memory_bytes: 16 << 20, handler_cpu_ms: 60_000, ..Limits::default() };
     let mut runner = Runner::new(&UNSAFE).with_limits(limits);
-    let plan = plan_with(&mut runner, 7, "die_by_c_memory");
-    let failure = runner.run(&Input::Plan(&plan)).unwrap().failure.unwrap();
-    assert_eq!((failure.kind, failure.property.as_str()), (Crash, "memory"));
+    for defect in ["die_by_c_memory", "die_by_mapped_memory"] {
+        let plan = plan_with(&mut runner, 7, defect);
+        let failure = runner.run(&Input::Plan(&plan)).unwrap().failure.unwrap();
+        assert_eq!((failure.kind, failure.property.as_str()), (Crash, "memory"));
+    }
 }
 
 #[test]
@@ -189,12 +191,12 @@ fn an_endless_loop_is_a_spin_whatever_it_does() {
 #[test]
 fn a_loop_that_is_too_slow_to_reach_the_count_is_named_in_time_but_not_blamed() {
     let limits = Limits { handler_cpu_ms: 1_200, ..Limits::default() };
-    let mut runner = Runner::new(&TESTBED).with_limits(limits);
-    let plan = plan_with(&mut runner, 7, "spin_on_page_faults");
+    let mut runner = Runner::new(&UNSAFE).with_limits(limits);
+    let plan = plan_with(&mut runner, 7, "spin_in_the_kernel");
     let run = runner.check(&Input::Plan(&plan)).unwrap();
     let failure = run.failure.unwrap();
     assert_eq!(failure.kind, FailureKind::Unsupported);
-    assert!(failure.symptom.contains("spin_on_page_faults"), "{failure:#?}");
+    assert!(failure.symptom.contains("spin_in_the_kernel"), "{failure:#?}");
     assert!(run.cpu < Duration::from_secs(150), "{:?}", run.cpu);
 }
 

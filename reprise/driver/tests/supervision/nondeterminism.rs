@@ -142,13 +142,23 @@ fn an_order_of_addresses_is_caught_although_only_one_process_has_yet_to_fill_a_l
     }
 }
 
-/// The known issue tester-22.
 #[test]
-#[should_panic(expected = "went unnoticed")]
-fn an_order_of_addresses_is_caught_in_a_heap_of_any_size() {
-    let mut runner = runner(&TESTBED);
-    let plan = plan_with(&mut runner, 7, "leak_order_of_huge_blocks");
-    runner.check(&Input::Plan(&plan)).unwrap().failure.expect("it went unnoticed");
+fn an_order_of_addresses_is_caught_in_a_large_heap_and_in_blocks_from_c() {
+    let mut runner = runner(&UNSAFE);
+    for defect in ["leak_order_of_huge_blocks", "leak_order_of_c_blocks"] {
+        let plan = plan_with(&mut runner, 7, defect);
+        let failure = runner.check(&Input::Plan(&plan)).unwrap().failure.expect(defect);
+        assert_eq!(failure.property, "mismatch", "{defect}");
+    }
+}
+
+#[test]
+fn blocks_from_c_keep_their_contents_and_a_growing_block_counts_once() {
+    let mut runner = Runner::new(&UNSAFE);
+    for switch in ["use_c_blocks", "grow_a_huge_block"] {
+        let plan = plan_with(&mut runner, 7, switch);
+        assert_eq!(runner.check(&Input::Plan(&plan)).unwrap().failure, None, "{switch}");
+    }
 }
 
 #[test]

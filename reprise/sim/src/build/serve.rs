@@ -18,7 +18,9 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::sync::mpsc;
 
 /// Fixed, so that the same recursion overflows on every machine.
-pub const STACK_BYTES: usize = 8 << 20;
+const STACK_BYTES: usize = 8 << 20;
+/// The C library takes a thread's variables out of its stack.
+pub const THREAD_BYTES: usize = STACK_BYTES + sys::HEAP_STATE_BYTES;
 
 thread_local! {
     static PATCHES: Cell<Patches> = const { Cell::new(Patches::All) };
@@ -70,7 +72,7 @@ pub fn run_supervised<S: System + 'static>(
 /// Does `work` on the simulation's thread, while this thread watches it. Then the process exits.
 fn under_watchdog(socket: &'static File, work: impl FnOnce() + Send + 'static) -> Status {
     let (introduce, introduction) = mpsc::channel();
-    let builder = std::thread::Builder::new().name("simulation".into()).stack_size(STACK_BYTES);
+    let builder = std::thread::Builder::new().name("simulation".into()).stack_size(THREAD_BYTES);
     builder.spawn(move || {
         introduce.send(sys::Thread::current()).expect("the watchdog is waiting");
         channel::open(socket);

@@ -1,6 +1,6 @@
 //! Running a plan file by hand or under a debugger.
 
-use crate::build::serve::STACK_BYTES;
+use crate::build::serve::THREAD_BYTES;
 use crate::build::{Status, os_shim, sys, system_calls};
 use crate::{Handler, OsCalls, OsShim, System, Watcher};
 use reprise_host::Node;
@@ -15,7 +15,7 @@ pub fn run<S: System + 'static>(path: &Path, stop_at: Option<&str>) -> Status {
         StopAt { event: stop_at, node_handle: <S::Node as Node>::handle as *const () as usize };
     let plan = Plan::from_json(&text)?;
     // A served run has the process's second thread, and some generators seed themselves from that.
-    let thread = std::thread::Builder::new().name("simulation".into()).stack_size(STACK_BYTES);
+    let thread = std::thread::Builder::new().name("simulation".into()).stack_size(THREAD_BYTES);
     let running = thread.spawn(move || {
         if S::OS_CALLS == OsCalls::Simulated {
             sys::find_generators();

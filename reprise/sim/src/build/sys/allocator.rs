@@ -11,6 +11,7 @@
 //! them made two runs differ.
 
 use super::arena::{Arena, CHUNK_ALIGN, CHUNK_BYTES, is_in_arena, lone_chunk};
+use super::c_heap::from_c_library;
 use crate::build::crash_report::{die, end_trial};
 use reprise_plan::protocol::{AT_ONCE, Cause, Limits, Trial};
 use std::alloc::{GlobalAlloc, Layout, System};
@@ -51,6 +52,9 @@ struct Heap {
     arena: Arena,
 }
 
+/// The size of each thread's bookkeeping.
+pub const HEAP_STATE_BYTES: usize = size_of::<Heap>();
+
 thread_local! {
     // With a constant initialiser and no destructor, using this never allocates.
     static HEAP: Heap = const {
@@ -79,7 +83,7 @@ pub fn allow_memory(bytes: Option<u64>) {
 /// Makes this thread's heap unlike that of any other variant.
 pub fn vary_heap(variant: u8) {
     HEAP.with(|heap| {
-        heap.arena.reserve();
+        heap.arena.place();
         heap.mirrored.set(variant % 2 == 1);
         heap.garbage.set(variant.wrapping_mul(0x5b));
     });
@@ -265,7 +269,7 @@ impl Heap {
         let own =
             fits.then(|| self.arena.take_large(layout.size(), !self.mirrored.get())).flatten();
         // SAFETY: the caller's promises are passed on.
-        own.unwrap_or_else(|| unsafe { System.alloc(layout) })
+        own.unwrap_or_else(|| from_c_library(|| unsafe { System.alloc(layout) }))
     }
 
     /// Counts one of a trial's allocations, and gives it its garbage.
@@ -342,9 +346,17 @@ unsafe impl GlobalAlloc for Allocator {
             // A trial always moves a block, so that the part which it gains holds garbage too.
             if classes.0 == classes.1 && has_room && HEAP.with(|heap| heap.trial.get().is_none()) {
                 HEAP.with(|heap| heap.charge(size as isize - old.size() as isize));
-                return if is_own { block } else { System.realloc(block, old, size) };
+                return if is_own {
+                    block
+                } else {
+                    from_c_library(|| System.realloc(block, old, size))
+                };
             }
+            // Other allocators grow a large block without copying it, so it must not count twice.
+            let moved = if classes.0.is_none() { old.size() as isize } else { 0 };
+            HEAP.with(|heap| heap.room.update(|room| room + moved));
             let new = self.alloc(Layout::from_size_align_unchecked(size, old.align()));
+            HEAP.with(|heap| heap.room.update(|room| room - moved));
             if !new.is_null() {
                 new.copy_from_nonoverlapping(block, old.size().min(size));
                 self.dealloc(block, old);

@@ -1,9 +1,11 @@
 //! The chunks that the allocator cuts into small blocks, or joins into large ones. They come from
-//! one reservation, so that their order is ours to choose.
+//! one range of addresses, so that their order is ours to choose. A sandbox limits how many
+//! addresses a process may have mapped, so only the *segments* of that range that are needed are.
 //!
 //! That order must not depend on what earlier runs left behind. So a run never reuses their chunks,
 //! and its large blocks, which would fit some gaps and not others, all go in the longest gap.
 
+use super::c_heap::from_c_library;
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::ops::Range;
@@ -12,9 +14,13 @@ use std::sync::OnceLock;
 
 pub const CHUNK_BYTES: usize = 32 << 10;
 pub const CHUNK_ALIGN: usize = 4096;
-const CHUNKS: usize = (256 << 20) / CHUNK_BYTES;
+const CHUNKS: usize = (4 << 30) / CHUNK_BYTES;
+const SEGMENT_BYTES: usize = 32 << 20;
+const SEGMENT_CHUNKS: usize = SEGMENT_BYTES / CHUNK_BYTES;
+/// Linux puts nothing here unasked, and nor do executables' guests.
+const UNUSED_ADDRESSES: Range<usize> = 0x6800_0000_0000..0x6900_0000_0000;
 
-/// The reservation's address, since any thread may be handed a block from it.
+/// The arena's address, since any thread may be handed a block from it.
 static START: OnceLock<usize> = OnceLock::new();
 
 pub struct Arena {
@@ -28,6 +34,7 @@ pub struct Arena {
     gap: Cell<(usize, usize)>,
     /// How many of each taken chunk's blocks have been given back.
     given_back: [Cell<u16>; CHUNKS],
+    is_mapped: [Cell<bool>; CHUNKS / SEGMENT_CHUNKS],
 }
 
 impl Arena {
@@ -38,20 +45,36 @@ impl Arena {
             inherited: [const { Cell::new(0) }; CHUNKS / 64],
             gap: Cell::new((0, CHUNKS)),
             given_back: [const { Cell::new(0) }; CHUNKS],
+            is_mapped: [const { Cell::new(false) }; CHUNKS / SEGMENT_CHUNKS],
         }
     }
 
-    /// Reserves the addresses. Only one thread may.
-    pub fn reserve(&self) {
-        self.start.set(allocate(CHUNKS));
-        if self.start.get().is_null() {
-            return;
+    /// Chooses the addresses. Only one thread may.
+    pub fn place(&self) {
+        // Its own address is random, so the blocks' are too.
+        let offset = std::ptr::from_ref(self).addr() % UNUSED_ADDRESSES.len();
+        let start = UNUSED_ADDRESSES.start + offset / CHUNK_ALIGN * CHUNK_ALIGN;
+        START.set(start).expect("a process has one arena");
+        self.start.set(std::ptr::with_exposed_provenance_mut(start));
+    }
+
+    fn segment(&self, index: usize) -> *mut libc::c_void {
+        self.start.get().wrapping_add(index * SEGMENT_BYTES).cast()
+    }
+
+    /// Says whether the segment is mapped now.
+    fn map(&self, index: usize) -> bool {
+        if !self.is_mapped[index].get() {
+            let (wanted, access) = (self.segment(index), libc::PROT_READ | libc::PROT_WRITE);
+            let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED_NOREPLACE;
+            // SAFETY: no mapping is replaced, and the advice changes no contents.
+            unsafe {
+                let mapped = libc::mmap(wanted, SEGMENT_BYTES, access, flags, -1, 0);
+                libc::madvise(mapped, SEGMENT_BYTES, libc::MADV_HUGEPAGE);
+                self.is_mapped[index].set(mapped == wanted);
+            }
         }
-        START.set(self.start.get().addr()).expect("a process has one arena");
-        // SAFETY: the advice changes no contents, and a refusal does no harm.
-        unsafe {
-            libc::madvise(self.start.get().cast(), CHUNKS * CHUNK_BYTES, libc::MADV_HUGEPAGE)
-        };
+        self.is_mapped[index].get()
     }
 
     pub fn begin_run(&self) {
@@ -119,6 +142,8 @@ impl Arena {
             first = if taken_in_a_row > 0 { next } else { first };
         }
         let lowest = if highest { CHUNKS - next } else { first };
+        let mut segments = lowest / SEGMENT_CHUNKS..(lowest + count).div_ceil(SEGMENT_CHUNKS);
+        segments.all(|index| self.map(index)).then_some(())?;
         for chunk in lowest..lowest + count {
             self.taken[chunk / 64].update(|word| word | 1 << (chunk % 64));
         }
@@ -131,6 +156,11 @@ impl Arena {
         let count = if self.start.get().is_null() { 0 } else { bytes.div_ceil(CHUNK_BYTES) };
         for chunk in lowest..lowest + count {
             self.taken[chunk / 64].update(|word| word & !(1 << (chunk % 64)));
+        }
+        for index in lowest.div_ceil(SEGMENT_CHUNKS)..(lowest + count) / SEGMENT_CHUNKS {
+            self.is_mapped[index].set(false);
+            // SAFETY: the segment lies wholly inside the block.
+            unsafe { libc::munmap(self.segment(index), SEGMENT_BYTES) };
         }
     }
 
@@ -153,23 +183,29 @@ pub fn is_in_arena(block: *mut u8) -> bool {
 
 /// A chunk from outside any arena, or null.
 pub fn lone_chunk() -> *mut u8 {
-    allocate(1)
+    let layout = Layout::from_size_align(CHUNK_BYTES, CHUNK_ALIGN);
+    // SAFETY: the size is not zero.
+    layout.map_or(null_mut(), |layout| from_c_library(|| unsafe { System.alloc(layout) }))
 }
 
-fn allocate(chunks: usize) -> *mut u8 {
-    let layout = Layout::from_size_align(chunks * CHUNK_BYTES, CHUNK_ALIGN);
-    // SAFETY: the size is not zero.
-    layout.map_or(null_mut(), |layout| unsafe { System.alloc(layout) })
+/// An arena with addresses of its own.
+#[cfg(test)]
+fn another_arena() -> (Box<Arena>, usize) {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    static NEXT: AtomicUsize = AtomicUsize::new(UNUSED_ADDRESSES.start);
+    let (arena, start) =
+        (Box::new(const { Arena::new() }), NEXT.fetch_add(CHUNKS * CHUNK_BYTES, Relaxed));
+    arena.start.set(std::ptr::without_provenance_mut(start));
+    (arena, start)
 }
 
 #[test]
 fn blocks_never_overlap_and_lie_mirrored_from_the_other_end() {
     let offsets = |highest: bool| {
-        let (arena, start) = (Box::new(Arena::new()), 1 << 40);
-        arena.start.set(std::ptr::without_provenance_mut(start));
+        let (arena, start) = another_arena();
         let (mut rng, mut live, mut seen) = (crate::Rng::new(1), Vec::new(), Vec::new());
         for _ in 0..3_000 {
-            let bytes = (1 + rng.below(150) as usize) * CHUNK_BYTES;
+            let bytes = (1 + rng.below(2_400) as usize) * CHUNK_BYTES;
             let block = arena.take_large(bytes, highest);
             if let Some(block) = block {
                 let (from, to) = (block.addr() - start, block.addr() - start + bytes);
@@ -194,8 +230,7 @@ fn blocks_never_overlap_and_lie_mirrored_from_the_other_end() {
 #[test]
 fn any_two_blocks_of_a_run_lie_mirrored_whatever_earlier_runs_left_behind() {
     let addresses = |highest: bool, history: u64| {
-        let arena = Box::new(Arena::new());
-        arena.start.set(std::ptr::without_provenance_mut(1 << 40));
+        let arena = another_arena().0;
         let take = |rng: &mut crate::Rng| match rng.below(12) as usize * CHUNK_BYTES {
             0..=CHUNK_BYTES => (arena.take_chunk(!highest).unwrap(), 0),
             bytes => (arena.take_large(bytes, highest).unwrap(), bytes),

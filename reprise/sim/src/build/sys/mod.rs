@@ -11,6 +11,7 @@ compile_error!("simulation builds run on x86-64 Linux only");
 
 mod allocator;
 mod arena;
+mod c_heap;
 mod counter;
 mod generators;
 mod image;
@@ -22,8 +23,9 @@ mod signals;
 mod wrappers;
 
 pub use allocator::{
-    Allocator, allow_memory, begin_heap_run, begin_trial, end_heap_run, keep_freed_memory,
-    prefer_huge_pages, prefetch, stop_filling_blocks, trial_allocations, vary_heap,
+    Allocator, HEAP_STATE_BYTES, allow_memory, begin_heap_run, begin_trial, end_heap_run,
+    keep_freed_memory, prefer_huge_pages, prefetch, stop_filling_blocks, trial_allocations,
+    vary_heap,
 };
 pub use counter::{begin_counting, count_from_zero};
 pub use generators::{Scope, find_generators, knows_generators, renew_generators};

@@ -140,5 +140,9 @@ fn the_manifest_names_every_wrapper() {
         cosh tanh expf exp2f logf log2f log10f powf sinf cosf tanf expm1f log1pf asinf acosf atanf \
         atan2f sinhf coshf tanhf sincos sincosf";
     let mathematics: Vec<&str> = mathematics.split(' ').collect();
-    assert_eq!(listed, [super::shimmed::SHIMMED, FORBIDDEN, &mathematics, &special].concat());
+    assert_eq!(
+        listed,
+        [super::shimmed::SHIMMED, FORBIDDEN, &mathematics, &special, super::c_heap::WRAPPED]
+            .concat()
+    );
 }
