@@ -8,7 +8,6 @@
 //!
 //! The unit of work is an instruction. A few slow ones count as several.
 
-mod decode;
 mod translate;
 
 pub use translate::{DIRECT_TRAP, INDIRECT_TRAP, Translator, Variables};

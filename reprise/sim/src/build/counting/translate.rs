@@ -5,7 +5,9 @@
 //! goes to an illegal instruction instead. None of that may change the flags, so the only
 //! conditional jump to be had is `jrcxz`.
 
-use super::decode::Instruction;
+use iced_x86::{
+    Code, Decoder, DecoderError, DecoderOptions, FlowControl, Instruction, Mnemonic, OpKind,
+};
 
 /// An illegal opcode that ends a branch. The branch's target follows it, and `rcx` has been saved.
 pub const DIRECT_TRAP: u8 = 0x07;
@@ -34,6 +36,9 @@ const SYSTEM_CALL: u32 = 500;
 /// overcharge an honest handler that makes many calls.
 const INDIRECT: u32 = 4;
 
+const INSTRUCTION_BYTES_MAX: usize = 15;
+const PAGE_BYTES: usize = 4096;
+
 const JUMP: u8 = 0xe9;
 const JRCXZ: u8 = 0xe3;
 const SAVE_RAX: [u8; 3] = [0x48, 0x89, 0x05];
@@ -52,6 +57,31 @@ pub struct Variables {
     pub rdx: u64,
 }
 
+/// An instruction with its encoding.
+#[derive(Clone, Copy)]
+struct Decoded {
+    instruction: Instruction,
+    bytes: [u8; INSTRUCTION_BYTES_MAX],
+    displacement_offset: usize,
+}
+
+/// Reads the next page only if the instruction reaches into it, since it may not be mapped.
+fn decode(at: u64, read: &impl Fn(u64) -> u8) -> Decoded {
+    let mut bytes = [0; INSTRUCTION_BYTES_MAX];
+    let mut length = bytes.len().min(PAGE_BYTES - at as usize % PAGE_BYTES);
+    loop {
+        (at..).zip(&mut bytes[..length]).for_each(|(address, byte)| *byte = read(address));
+        let mut decoder = Decoder::with_ip(64, &bytes[..length], at, DecoderOptions::NONE);
+        let instruction = decoder.decode();
+        if decoder.last_error() != DecoderError::NoMoreBytes || length == bytes.len() {
+            let displacement_offset =
+                decoder.get_constant_offsets(&instruction).displacement_offset();
+            return Decoded { instruction, bytes, displacement_offset };
+        }
+        length = bytes.len();
+    }
+}
+
 pub struct Translator<'a> {
     /// Executable, and within 2 GiB of the variables.
     memory: &'a mut [u8],
@@ -61,6 +91,8 @@ pub struct Translator<'a> {
 
 impl<'a> Translator<'a> {
     pub fn new(memory: &'a mut [u8], variables: Variables) -> Translator<'a> {
+        // The decoder allocates at its first use, which must not be in a signal handler.
+        std::hint::black_box(decode(0, &|_| JUMP));
         let mut translator = Translator { memory, used: 0, variables };
         let end_of_chain = translator.address(TABLE_BYTES);
         (0..TABLE_BYTES / 8).for_each(|_| translator.put(&end_of_chain.to_le_bytes()));
@@ -112,15 +144,16 @@ impl<'a> Translator<'a> {
     fn copy_path(&mut self, mut at: u64, read: &impl Fn(u64) -> u8) {
         let mut work = 0;
         for _ in 0..INSTRUCTIONS_MAX {
-            let Some(it) = Instruction::decode((at..).map(read)) else { return self.leave(at) };
-            let mut next = at + it.length as u64;
-            let target = next.wrapping_add_signed(it.distance());
-            work += work_of(&it);
-            match (it.opcode, it.extension()) {
-                (0x70..=0x7f | 0x0f80..=0x0f8f, _) => {
-                    let (taken, not_taken) =
-                        (0x70 | it.opcode as u8 & 15, 0x70 | (it.opcode as u8 & 15) ^ 1);
-                    if (-FOLLOWED_DISTANCE_MAX..0).contains(&it.distance()) {
+            let decoded = decode(at, read);
+            let it = &decoded.instruction;
+            let (mut next, target) = (it.next_ip(), it.near_branch_target());
+            let distance = target.wrapping_sub(next).cast_signed();
+            work += work_of(it);
+            match it.code() {
+                _ if it.is_jcc_short_or_near() => {
+                    let taken = 0x70 | (it.condition_code() as u8 - 1);
+                    let not_taken = taken ^ 1;
+                    if (-FOLLOWED_DISTANCE_MAX..0).contains(&distance) {
                         self.exit_unless(taken, next, work);
                         next = target;
                     } else {
@@ -128,39 +161,45 @@ impl<'a> Translator<'a> {
                     }
                 }
                 // `loop` and `jrcxz` have no opposites.
-                (0xe0..=0xe3, _) => {
-                    self.put(&it.bytes[..it.length - 1]);
+                _ if it.is_jcx_short() || it.is_loop() || it.is_loopcc() => {
+                    self.put(&decoded.bytes[..it.len() - 1]);
                     self.put(&[2]);
                     self.exit_unless(0xeb, target, work);
                 }
-                (0xe9 | 0xeb, _) if it.distance().abs() < FOLLOWED_DISTANCE_MAX => next = target,
-                (0xe9, _) => return self.exit(target, work),
-                (0xe8, _) => {
+                Code::Jmp_rel32_64 | Code::Jmp_rel8_64
+                    if distance.abs() < FOLLOWED_DISTANCE_MAX =>
+                {
+                    next = target
+                }
+                Code::Jmp_rel32_64 => return self.exit(target, work),
+                Code::Call_rel32_64 => {
                     self.push(next);
                     return self.exit(target, work);
                 }
-                (0xc3, _) => {
+                Code::Retnq => {
                     self.put_relative(&SAVE_RAX, self.variables.rax);
                     self.put(&[0x58]); // pop rax
                     return self.exit_to_rax(work);
                 }
-                (0xff, kind @ (2 | 4)) => {
+                Code::Call_rm64 | Code::Jmp_rm64 => {
                     self.put_relative(&SAVE_RAX, self.variables.rax);
-                    if self.load_target(&it, next).is_none() {
+                    if self.load_target(&decoded, next).is_none() {
                         return self.leave(at);
                     }
-                    if kind == 2 {
+                    if it.code() == Code::Call_rm64 {
                         self.push(next);
                     }
                     return self.exit_to_rax(work);
                 }
-                _ if is_pause(&it) => {}
-                (opcode, _) => {
-                    if matches!(opcode, 0xa4 | 0xa5 | 0xaa | 0xab) && it.prefixes().contains(&0xf3)
-                    {
-                        self.count_repeats(if it.is_wide() { 0 } else { 3 });
+                Code::Pause => {}
+                code if it.flow_control() != FlowControl::Next && code != Code::Syscall => {
+                    return self.leave(at);
+                }
+                _ => {
+                    if it.has_rep_prefix() && it.op0_kind() == OpKind::MemoryESRDI {
+                        self.count_repeats(if it.memory_size().size() == 8 { 0 } else { 3 });
                     }
-                    if self.copy(&it, next).is_none() {
+                    if self.copy(&decoded, next).is_none() {
                         return self.leave(at);
                     }
                 }
@@ -171,10 +210,11 @@ impl<'a> Translator<'a> {
     }
 
     /// Copies an instruction that ended at `next`, unless its operand is out of reach from here.
-    fn copy(&mut self, instruction: &Instruction, next: u64) -> Option<()> {
-        let Instruction { mut bytes, length, .. } = *instruction;
-        if let Some(at) = instruction.relative_operand() {
-            let displacement: &mut [u8; 4] = bytes[at..].first_chunk_mut()?;
+    fn copy(&mut self, decoded: &Decoded, next: u64) -> Option<()> {
+        let Decoded { instruction, mut bytes, displacement_offset } = *decoded;
+        let length = instruction.len();
+        if instruction.is_ip_rel_memory_operand() {
+            let displacement: &mut [u8; 4] = bytes[displacement_offset..].first_chunk_mut()?;
             let moved_by = (self.here() + length as u64).wrapping_sub(next).cast_signed();
             let new = i64::from(i32::from_le_bytes(*displacement)) - moved_by;
             *displacement = i32::try_from(new).ok()?.to_le_bytes();
@@ -184,11 +224,14 @@ impl<'a> Translator<'a> {
     }
 
     /// Turns a jump or call through an operand into `mov rax, OPERAND`.
-    fn load_target(&mut self, branch: &Instruction, next: u64) -> Option<()> {
-        let (modrm, rest) = branch.bytes[branch.modrm?..branch.length].split_first()?;
-        let prefixes = branch.prefixes().iter().filter(|it| matches!(it, 0x64 | 0x65 | 0x67));
-        let start = [0x48 | branch.rex & 3, 0x8b, modrm & 0xc7];
-        self.copy(&Instruction::decode(prefixes.chain(&start).chain(rest).copied())?, next)
+    fn load_target(&mut self, branch: &Decoded, next: u64) -> Option<()> {
+        let opcode = branch.bytes.iter().position(|&byte| byte == 0xff)?;
+        let (prefixes, [_, modrm, rest @ ..]) = branch.bytes.split_at(opcode) else { return None };
+        let rex = prefixes.last().filter(|&byte| byte & 0xf0 == 0x40).unwrap_or(&0);
+        let start = [0x48 | rex & 3, 0x8b, modrm & 0xc7];
+        let kept = prefixes.iter().filter(|it| matches!(it, 0x64 | 0x65 | 0x67));
+        let load = kept.chain(&start).chain(rest);
+        self.copy(&decode(0, &|at| *load.clone().nth(at as usize).unwrap_or(&0)), next)
     }
 
     /// Pushes a return address, as `call` would have.
@@ -280,19 +323,17 @@ impl<'a> Translator<'a> {
     }
 }
 
-fn is_pause(instruction: &Instruction) -> bool {
-    instruction.bytes[..instruction.length] == [0xf3, 0x90]
-}
-
 fn work_of(instruction: &Instruction) -> u32 {
-    let is_exchange_in_memory = |at: usize| instruction.bytes[at] < 0xc0;
-    match (instruction.opcode, instruction.extension()) {
-        (0x0f05, _) => SYSTEM_CALL,
-        (0xc3, _) | (0xff, 2 | 4) => INDIRECT,
-        // Divisions and square roots.
-        (0x0f51 | 0x0f5e, _) | (0xf6 | 0xf7, 6 | 7) => SLOW,
-        (0x86 | 0x87, _) if instruction.modrm.is_some_and(is_exchange_in_memory) => SLOW,
-        _ if is_pause(instruction) || instruction.prefixes().contains(&0xf0) => SLOW,
+    use Mnemonic::*;
+    match instruction.mnemonic() {
+        Syscall => SYSTEM_CALL,
+        Ret => INDIRECT,
+        _ if instruction.is_call_near_indirect() || instruction.is_jmp_near_indirect() => INDIRECT,
+        Div | Idiv | Divss | Divsd | Divps | Divpd | Sqrtss | Sqrtsd | Sqrtps | Sqrtpd | Pause => {
+            SLOW
+        }
+        Xchg if instruction.op0_kind() == OpKind::Memory => SLOW,
+        _ if instruction.has_lock_prefix() => SLOW,
         _ => 1,
     }
 }
