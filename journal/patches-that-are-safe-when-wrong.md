@@ -36,4 +36,4 @@ A `lock` prefix is now removed only where direct jumps lead, since that is done 
 - A program's data must end below 1.5 GiB, and its code below 500 MiB. It was 2 GiB for both.
 
 ## Cost
-COSTS
+Each patch takes one more jump. A replay holds 13 to 17 MB more for Redis, etcd and Python, and 35 MB more for Node.
