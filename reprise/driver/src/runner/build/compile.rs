@@ -25,6 +25,7 @@ const INCREMENTAL: Profile = Profile(
         "lto=false",
         "incremental=true",
         "package.reprise.incremental=false",
+        "package.reprise-history.incremental=false",
         "package.reprise-host.incremental=false",
         "package.reprise-plan.incremental=false",
     ],

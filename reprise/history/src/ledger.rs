@@ -1,0 +1,191 @@
+//! A ledger: the total stays the same, no account is overdrawn, and each transfer counts once.
+//!
+//! A balance must be the sum of the confirmed transfers and some of those in doubt. Choosing them
+//! is the subset-sum problem, so the check is incomplete in two ways. Each balance is explained by
+//! itself, perhaps with other choices than its neighbours. And with many transfers in doubt it is
+//! only held between bounds, which the report counts.
+
+use crate::grammar::Verb;
+use crate::history::{CallId, Moment, Word};
+use crate::promises::Ledger;
+use crate::report::{Checked, Failure, require};
+use crate::run::Run;
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
+
+/// With more transfers in doubt on one account, not every choice of them is tried.
+const IN_DOUBT_MAX: usize = 12;
+/// Evidence lists this many of an account's latest transfers.
+const SHOWN_MAX: usize = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Event {
+    /// From now on the transfer may have happened.
+    Sent,
+    /// From now on it must have.
+    Due,
+    ReadBegins,
+    ReadEnds,
+}
+
+#[derive(Default)]
+struct Account {
+    /// What the transfers that are due add up to.
+    change: i128,
+    /// Those transfers in order, each with its effect here.
+    due: Vec<(CallId, i128)>,
+    /// By name, the transfers that may or may not have happened.
+    in_doubt: BTreeMap<Word, (CallId, i128)>,
+    /// The sums of the debits and of the credits among them.
+    doubt: [i128; 2],
+    last_read: Option<CallId>,
+}
+
+pub fn check(run: &Run, ledger: &Ledger, only_bounded: &mut u64) -> Checked {
+    let history = run.history;
+    let opening = i128::from(ledger.opening_balance);
+    let reads = run.confirmed_calls(Verb::Balances);
+    reads.clone().try_for_each(|call| check_total(run, ledger, call))?;
+
+    let mut accounts = FxHashMap::<Word, Account>::default();
+    // For each open read and account, how many transfers were due when the read began.
+    let mut due_at_start = FxHashMap::default();
+    let mut is_tested = false;
+    for (_, event, call) in events(run, ledger) {
+        let words = history.arguments(call);
+        match (event, words) {
+            (Event::Sent | Event::Due, &[name, from, to, amount]) if from != to => {
+                let amount = history.amount(amount);
+                for (key, effect) in [(from, -amount), (to, amount)] {
+                    let account = accounts.entry(key).or_default();
+                    account.note(event, name, call, effect);
+                    if !ledger.may_overdraw && opening + account.change + account.doubt[1] < 0 {
+                        let summary =
+                            format!("`{}` paid more than it can have held.", history.text(key));
+                        return Err(account.anomaly(run, "overdraft", summary, call));
+                    }
+                }
+            }
+            (Event::Sent | Event::Due, _) => {}
+            (Event::ReadBegins, _) => {
+                let counts = words.iter().map(|&it| accounts.entry(it).or_default().due.len());
+                due_at_start.insert(call, Vec::from_iter(counts));
+            }
+            (Event::ReadEnds, _) => {
+                let counts = due_at_start.remove(&call).expect("a read begins before it ends");
+                for ((&key, &balance), settled) in
+                    words.iter().zip(history.output(call)).zip(counts)
+                {
+                    let account = accounts.entry(key).or_default();
+                    let (name, balance) = (history.text(key), history.amount(balance));
+                    let is_explained = account.explains(balance - opening, settled);
+                    *only_bounded += u64::from(is_explained.is_none());
+                    if is_explained == Some(false) {
+                        let summary = format!(
+                            "`{name}` holds {balance}, but its confirmed transfers leave {}, and \
+                             those in doubt do not explain the difference.",
+                            opening + account.change
+                        );
+                        return Err(account.anomaly(
+                            run,
+                            "lost or repeated transfer",
+                            summary,
+                            call,
+                        ));
+                    } else if balance < 0 && !ledger.may_overdraw {
+                        let summary = format!("`{name}` holds {balance}.");
+                        return Err(account.anomaly(run, "overdraft", summary, call));
+                    }
+                    account.last_read = Some(call);
+                    is_tested |= settled > 0 && words.len() == ledger.accounts;
+                }
+            }
+        }
+    }
+    require(
+        is_tested,
+        "no read of every account followed a transfer; name them all in one `balances`",
+    )
+}
+
+fn check_total(run: &Run, ledger: &Ledger, call: CallId) -> Checked {
+    let balances = run.history.output(call);
+    let total: i128 = balances.iter().map(|&it| run.history.amount(it)).sum();
+    let expected = i128::from(ledger.opening_balance) * balances.len() as i128;
+    if balances.len() == ledger.accounts && total != expected {
+        let summary = format!("The accounts hold {total} in all, and not {expected}.");
+        return Err(run.anomaly("wrong total", summary, [call]));
+    }
+    Ok(())
+}
+
+fn events(run: &Run, ledger: &Ledger) -> Vec<(Moment, Event, CallId)> {
+    let mut events = Vec::new();
+    for call in run.calls(Verb::Transfer) {
+        let due =
+            run.confirmed[call].map(|it| if ledger.stale_reads { run.converged(it) } else { it });
+        events.push((run.began(call), Event::Sent, call));
+        events.extend(due.map(|at| (at, Event::Due, call)));
+    }
+    for call in run.calls(Verb::Balances) {
+        let Some(ended) = run.confirmed[call] else { continue };
+        events.extend([(run.began(call), Event::ReadBegins, call), (ended, Event::ReadEnds, call)]);
+    }
+    events.sort_unstable();
+    // Of a transfer's attempts, only the first to be sent and the first to succeed matter.
+    let mut seen = rustc_hash::FxHashSet::default();
+    events.retain(|&(_, event, call)| {
+        event > Event::Due || seen.insert((run.subject(call), event == Event::Due))
+    });
+    events
+}
+
+impl Account {
+    fn note(&mut self, event: Event, name: Word, call: CallId, effect: i128) {
+        if event == Event::Sent {
+            self.in_doubt.insert(name, (call, effect));
+            self.doubt[usize::from(effect > 0)] += effect;
+        } else {
+            self.in_doubt.remove(&name);
+            self.doubt[usize::from(effect > 0)] -= effect;
+            self.change += effect;
+            self.due.push((call, effect));
+        }
+    }
+
+    /// Whether a read that ends now may show this change, if it began when `settled` transfers were
+    /// due. `None` if the change is within bounds, and there are too many choices to try.
+    fn explains(&self, change: i128, settled: usize) -> Option<bool> {
+        let overlapping = self.due[settled..].iter().map(|it| it.1);
+        let wanted = change - self.change + overlapping.clone().sum::<i128>();
+        let mut bounds = self.doubt;
+        overlapping.clone().for_each(|effect| bounds[usize::from(effect > 0)] += effect);
+        if overlapping.len() + self.in_doubt.len() > IN_DOUBT_MAX {
+            return (!(bounds[0]..=bounds[1]).contains(&wanted)).then_some(false);
+        }
+        let mut effects = Vec::from_iter(overlapping.chain(self.in_doubt.values().map(|it| it.1)));
+        effects.sort_unstable_by_key(|effect| effect.abs());
+        Some(has_subset(&effects, bounds, wanted))
+    }
+
+    fn anomaly(&self, run: &Run, name: &'static str, summary: String, call: CallId) -> Failure {
+        let due = self.due.iter().rev().take(SHOWN_MAX);
+        let transfers = due.chain(self.in_doubt.values().rev().take(SHOWN_MAX)).map(|it| it.0);
+        let names = Vec::from_iter(transfers.map(|it| run.subject(it)));
+        let attempts = run.calls(Verb::Transfer).filter(|&it| names.contains(&run.subject(it)));
+        let attempts =
+            Vec::from_iter(attempts.filter(|&it| Some(run.began(it)) < run.confirmed[call]));
+        let latest = attempts.into_iter().rev().take(2 * SHOWN_MAX);
+        run.anomaly(name, summary, latest.chain(self.last_read).chain([call]))
+    }
+}
+
+/// Whether some of the effects add up to `wanted`. `bounds` has their least and greatest sums.
+fn has_subset(effects: &[i128], mut bounds: [i128; 2], wanted: i128) -> bool {
+    if !(bounds[0]..=bounds[1]).contains(&wanted) {
+        return false;
+    }
+    let Some((&largest, rest)) = effects.split_last() else { return true };
+    bounds[usize::from(largest > 0)] -= largest;
+    has_subset(rest, bounds, wanted) || has_subset(rest, bounds, wanted - largest)
+}

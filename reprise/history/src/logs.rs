@@ -1,0 +1,248 @@
+//! Logs and watches, in which every reader gets every item.
+//!
+//! The check is exact for readers that start at the beginning. For one that starts with `watch`, it
+//! may miss a gap that only a chain of other readers proves, until the reader catches up in the calm.
+
+use crate::grammar::{Verb, WriteId};
+use crate::graph::Graph;
+use crate::history::{CallId, Moment, Word};
+use crate::promises::Delivery;
+use crate::report::{Checked, Failure, require};
+use crate::run::Run;
+use indexmap::IndexMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+struct Reader {
+    /// The call with which it joined, unless it reads from the beginning.
+    watch: Option<CallId>,
+    /// Its items in the order in which they first came, each with the call that brought it.
+    items: IndexMap<WriteId, CallId, FxBuildHasher>,
+    /// Its last call that brought nothing.
+    caught_up: Option<CallId>,
+}
+
+/// An item that is surely in a log.
+#[derive(Clone, Copy)]
+struct Item {
+    sent: Moment,
+    /// When it was first confirmed or delivered, and by which call.
+    known: (Moment, CallId),
+}
+
+#[derive(Default)]
+struct Log {
+    /// In order of sending.
+    items: IndexMap<WriteId, Item, FxBuildHasher>,
+    /// By client, life and name.
+    readers: BTreeMap<(Word, u32, Word), Reader>,
+}
+
+pub fn check(run: &Run, promised: &[Delivery]) -> Checked {
+    let logs = gather(run, promised.contains(&Delivery::AtMostOnce))?;
+    let is_ordered = promised.contains(&Delivery::Ordered);
+    let mut has_final_reads = true;
+    for log in logs.values().filter(|log| !log.items.is_empty()) {
+        if is_ordered {
+            log.check_order(run)?;
+        } else if promised.contains(&Delivery::OrderedBySender) {
+            log.readers.values().try_for_each(|reader| reader.check_order_by_sender(run))?;
+        }
+        if promised.contains(&Delivery::AtLeastOnce) {
+            has_final_reads &= log.check_nothing_is_lost(run, is_ordered)?;
+            if is_ordered {
+                log.check_readers_agree(run)?;
+            }
+        }
+    }
+    let mut readers = logs.values().flat_map(|log| log.readers.values());
+    require(
+        readers.any(|it| !it.items.is_empty()),
+        "no item was delivered; have a client call `poll`",
+    )?;
+    require(
+        has_final_reads,
+        "no reader of some log caught up in the calm; have readers go on polling, and print `ok` \
+         with no item when nothing comes",
+    )
+}
+
+fn gather(run: &Run, at_most_once: bool) -> Checked<BTreeMap<Word, Log>> {
+    let (history, mut logs) = (run.history, BTreeMap::<Word, Log>::new());
+    let name =
+        |id: CallId| (history.calls[id].client, history.calls[id].life, history.arguments(id)[1]);
+    for call in run.calls(Verb::Publish) {
+        logs.entry(run.subject(call)).or_default().note(run, run.item(call), call);
+    }
+    for (call, _) in history.calls.iter().enumerate().filter(|it| it.1.verb == Verb::Watch) {
+        let reader =
+            logs.entry(run.subject(call)).or_default().readers.entry(name(call)).or_default();
+        // Once a watch has succeeded, a later one only resumes it.
+        reader.watch = reader.watch.filter(|&it| history.calls[it].succeeded()).or(Some(call));
+    }
+    let mut polls = Vec::from_iter(run.calls(Verb::Poll));
+    polls.sort_by_key(|&call| history.calls[call].ended);
+    for call in polls {
+        let log = logs.entry(run.subject(call)).or_default();
+        if history.output(call).is_empty() && run.confirmed[call].is_some() {
+            log.readers.entry(name(call)).or_default().caught_up = Some(call);
+        }
+        for &item in history.output(call) {
+            let item = run.source(call, run.subject(call), item)?;
+            log.note(run, item, call);
+            let items = &mut log.readers.entry(name(call)).or_default().items;
+            if let Some(&first) = items.get(&item).filter(|_| at_most_once) {
+                let summary = format!("One reader got `{}` twice.", run.value(item));
+                return Err(run.anomaly(
+                    "duplicated item",
+                    summary,
+                    [run.writer(item), first, call],
+                ));
+            }
+            items.entry(item).or_insert(call);
+        }
+    }
+    for Log { items, readers } in logs.values_mut() {
+        items.sort_by(|_, a, _, b| a.sent.cmp(&b.sent));
+        readers.values_mut().for_each(|it| it.items.retain(|item, _| items.contains_key(item)));
+    }
+    Ok(logs)
+}
+
+impl Reader {
+    fn check_order_by_sender(&self, run: &Run) -> Checked {
+        let mut newest = FxHashMap::default();
+        for (&item, &poll) in &self.items {
+            let sender = run.writer(item);
+            let this = (run.began(sender), item, poll);
+            let newest = newest.entry(run.history.calls[sender].session).or_insert(this);
+            let (sent, other, other_poll) = *newest;
+            if run.confirmed[sender].is_some_and(|confirmed| confirmed < sent) {
+                let summary = format!("`{}` overtook `{}`.", run.value(other), run.value(item));
+                let calls = [sender, run.writer(other), other_poll, poll];
+                return Err(run.anomaly("reordered items", summary, calls));
+            }
+            *newest = this.max(*newest);
+        }
+        Ok(())
+    }
+}
+
+impl Log {
+    fn note(&mut self, run: &Run, item: WriteId, witness: CallId) {
+        let Some(at) = run.confirmed[witness] else { return };
+        let new = Item { sent: run.began(run.writer(item)), known: (at, witness) };
+        let item = self.items.entry(item).or_insert(new);
+        item.known = item.known.min(new.known);
+    }
+
+    /// One order must agree with every reader, and with real time.
+    fn check_order(&self, run: &Run) -> Checked {
+        let (count, items) = (self.items.len(), &self.items);
+        let mut graph = Graph::new(count);
+        let suffixes = graph.add_suffixes(0..count);
+        for (place, &Item { known: (known, witness), .. }) in items.values().enumerate() {
+            if let Some(&later) = suffixes.get(items.partition_point(|_, it| it.sent < known)) {
+                graph.add_edge(place, later, Some(witness));
+            }
+        }
+        let place = |item| items.get_index_of(item).expect("readers keep only sure items");
+        for reader in self.readers.values() {
+            for ((first, &first_poll), (next, &next_poll)) in
+                reader.items.iter().zip(reader.items.iter().skip(1))
+            {
+                let junction = graph.add_junction();
+                graph.add_edge(place(first), junction, Some(first_poll));
+                graph.add_edge(junction, place(next), Some(next_poll));
+            }
+        }
+        let Some(cycle) = graph.shortest_cycle() else { return Ok(()) };
+        let concerned = cycle.iter().map(|hop| items.keys()[hop.from]);
+        let names = Vec::from_iter(concerned.clone().map(|it| run.value(it))).join("`, `");
+        let summary =
+            format!("No order of `{names}` agrees with how they were sent and delivered.");
+        let calls = cycle.iter().flat_map(|hop| hop.labels.iter().copied());
+        Err(run.anomaly(
+            "reordered items",
+            summary,
+            calls.chain(concerned.map(|it| run.writer(it))),
+        ))
+    }
+
+    /// A reader must have each item that was due when it caught up, and in an ordered log each that
+    /// is older than one that it has. Says whether some reader has got as far as the calm.
+    fn check_nothing_is_lost(&self, run: &Run, is_ordered: bool) -> Checked<bool> {
+        // By place, the earliest that any item from there on was known. It ends each scan early.
+        let mut earliest = Vec::from_iter(self.items.values().map(|it| it.known.0));
+        (1..earliest.len())
+            .rev()
+            .for_each(|it| earliest[it - 1] = earliest[it - 1].min(earliest[it]));
+        let mut has_final_read = false;
+        for reader in self.readers.values() {
+            let start = match reader.watch.map(|watch| run.confirmed[watch]) {
+                None => 0,
+                Some(Some(joined)) => self.items.partition_point(|_, it| it.sent < joined),
+                Some(None) => self.items.len(),
+            };
+            let in_order = reader.items.iter().filter(|_| is_ordered);
+            // A watch that began with old items is owed those after them, once it has shown that.
+            let early =
+                in_order.clone().filter(|it| reader.caught_up.is_none_or(|poll| *it.1 < poll));
+            let oldest = early.map(|(item, _)| self.items[item].known.0).min();
+            let newest = in_order.map(|(item, &poll)| (self.items[item].sent, poll)).max();
+            let start = oldest
+                .map_or(start, |at| start.min(self.items.partition_point(|_, it| it.sent < at)));
+            let caught_up =
+                |known| reader.caught_up.filter(|&it| run.converged(known) < run.began(it));
+            let passed = |known| newest.filter(|it| known < it.0).map(|it| it.1);
+            let proof = |known| passed(known).or(caught_up(known));
+            let owed = self.items[start..].iter().zip(&earliest[start..]);
+            for ((&item, &Item { known, .. }), _) in owed.take_while(|it| proof(*it.1).is_some()) {
+                if let Some(poll) = proof(known.0).filter(|_| !reader.items.contains_key(&item)) {
+                    return Err(lost(run, item, reader.watch.into_iter().chain([known.1, poll])));
+                }
+                has_final_read |= caught_up(known.0).or(passed(run.converged(known.0))).is_some();
+            }
+        }
+        Ok(has_final_read)
+    }
+
+    /// With no gaps, an item has the same neighbours for every reader.
+    fn check_readers_agree(&self, run: &Run) -> Checked {
+        let (mut after, mut before) = (FxHashMap::default(), FxHashMap::default());
+        for reader in self.readers.values() {
+            // `None` is the beginning of the log.
+            let mut previous = reader.watch.is_none().then_some(None);
+            for (&item, &poll) in &reader.items {
+                let Some(previous) = previous.replace(Some(item)) else { continue };
+                for (neighbours, of, own) in
+                    [(&mut after, previous, Some(item)), (&mut before, Some(item), previous)]
+                {
+                    let (other, other_poll) = *neighbours.entry(of).or_insert((own, poll));
+                    if other != own {
+                        let items = [own, other].into_iter().flatten();
+                        let names =
+                            Vec::from_iter(items.clone().map(|it| run.value(it))).join("` or `");
+                        let summary = format!("One of two readers skipped `{names}`.");
+                        let calls = items.map(|it| run.writer(it)).chain([poll, other_poll]);
+                        return Err(run.anomaly("lost item", summary, calls));
+                    }
+                }
+            }
+        }
+        let skipped_at_start = |reader: &Reader| {
+            let (watch, (&first, &poll)) = (reader.watch?, reader.items.first()?);
+            let &(previous, other_poll) = before.get(&Some(first))?;
+            let joined = run.confirmed[watch]?;
+            let owed = previous.filter(|it| joined < self.items[it].sent)?;
+            Some(lost(run, owed, [watch, poll, other_poll].into_iter()))
+        };
+        self.readers.values().find_map(skipped_at_start).map_or(Ok(()), Err)
+    }
+}
+
+fn lost(run: &Run, item: WriteId, calls: impl Iterator<Item = CallId>) -> Failure {
+    let summary = format!("A reader never got `{}`.", run.value(item));
+    run.anomaly("lost item", summary, calls.chain([run.writer(item)]))
+}

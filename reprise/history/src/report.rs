@@ -1,0 +1,82 @@
+//! Making every check, and what comes of it.
+
+use crate::promises::{LEDGER, LOGS, QUEUES, REGISTERS, SETS, TRANSACTIONS};
+use crate::run::{Faults, Run};
+use crate::{CallId, History, ledger, logs, queues, registers, sets, transactions};
+
+/// The result of checking a history. It passes if both lists are empty.
+#[derive(Debug, Default)]
+pub struct Report {
+    /// For each broken property, its most basic anomaly.
+    pub anomalies: Vec<Anomaly>,
+    /// The promises that the history did not put to the test. More calls may still do so.
+    pub unchecked: Vec<Unchecked>,
+    /// How many balances were only checked against bounds, since too many transfers were in doubt.
+    pub balances_only_bounded: u64,
+}
+
+/// Something that a system which keeps its promises cannot do.
+#[derive(Debug)]
+pub struct Anomaly {
+    /// The name of the broken property.
+    pub property: &'static str,
+    /// Its kind, such as `write skew`, which is free of keys and times.
+    pub name: &'static str,
+    /// One sentence with the particulars.
+    pub summary: String,
+    /// The calls that prove it.
+    pub calls: Vec<CallId>,
+    /// Those calls in words, with any cycle between them.
+    pub evidence: Vec<String>,
+}
+
+/// A promise for which there was nothing to check.
+#[derive(Debug)]
+pub struct Unchecked {
+    /// The name of its property.
+    pub property: &'static str,
+    /// What is missing, and what the clients should do.
+    pub reason: &'static str,
+}
+
+/// Why one check did not pass.
+pub enum Failure {
+    /// Its property is filled in later, since checks share their parts.
+    Broken(Box<Anomaly>),
+    Unchecked(&'static str),
+}
+
+pub type Checked<T = ()> = Result<T, Failure>;
+
+/// Fails as unchecked unless the history has what a check needs.
+pub fn require(is_there: bool, reason: &'static str) -> Checked {
+    if is_there { Ok(()) } else { Err(Failure::Unchecked(reason)) }
+}
+
+impl History {
+    /// Checks every stated promise. Linearizability, the default for plain reads and writes, needs
+    /// a search that is not in this crate.
+    pub fn check(&self, faults: &Faults) -> Report {
+        let (run, promises) = (&Run::new(self, faults), &self.promises);
+        let mut report = Report::default();
+        let bounded = &mut report.balances_only_bounded;
+        let results = [
+            (TRANSACTIONS, promises.transactions.map(|it| transactions::check(run, it))),
+            (LEDGER, promises.ledger.as_ref().map(|it| ledger::check(run, it, bounded))),
+            (REGISTERS, promises.registers.as_ref().map(|it| registers::check(run, it))),
+            (SETS, promises.sets.as_ref().map(|it| sets::check(run, it))),
+            (QUEUES, promises.queues.as_ref().map(|it| queues::check(run, it))),
+            (LOGS, promises.logs.as_ref().map(|it| logs::check(run, it))),
+        ];
+        for ((property, _), result) in results {
+            match result.and_then(Result::err) {
+                Some(Failure::Broken(it)) => report.anomalies.push(Anomaly { property, ..*it }),
+                Some(Failure::Unchecked(reason)) => {
+                    report.unchecked.push(Unchecked { property, reason })
+                }
+                None => {}
+            }
+        }
+        report
+    }
+}

@@ -1,0 +1,91 @@
+//! Which transactions must come before which.
+
+use super::reads::{Key, Keys};
+use crate::grammar::WriteId;
+use crate::history::{CallId, Word};
+use crate::promises::Isolation;
+use crate::report::Checked;
+use crate::run::Run;
+use rustc_hash::FxHashMap;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    /// The later one wrote over, or appended after, the earlier one's write.
+    WriteWrite,
+    /// The later one read the earlier one's write.
+    WriteRead,
+    /// The earlier one did not see the later one's write.
+    ReadWrite,
+    /// The same, and it wrote that key too. Even snapshot isolation then keeps the two apart.
+    Conflict,
+    /// The earlier one ended before the later one began.
+    RealTime,
+}
+
+#[derive(Clone, Copy)]
+pub struct Reason {
+    pub kind: Kind,
+    pub key: Word,
+    /// The read that shows the order of two appends.
+    pub witness: Option<u32>,
+}
+
+/// A graph whose nodes are the calls, and then junctions. Edges out of junctions have no reason.
+pub struct Dependencies {
+    pub nodes: usize,
+    pub edges: Vec<(usize, usize, Option<Reason>)>,
+}
+
+pub fn infer(run: &Run, keys: &Keys, level: Isolation) -> Checked<Dependencies> {
+    let mut graph = Dependencies { nodes: run.history.calls.len(), edges: Vec::new() };
+    for (&name, key) in keys {
+        // This junction leads to the writes that come after all whose order is known.
+        let rest = graph.nodes;
+        graph.nodes += 1;
+        graph.edges.extend(key.unordered.iter().map(|&write| (rest, run.writer(write), None)));
+        let writer_at = |place: usize| key.order.get(place).map_or(rest, |&it| run.writer(it));
+        let mut add = |from, to, kind, witness: Option<CallId>| {
+            let reason = Reason { kind, key: name, witness: witness.map(|it| it as u32) };
+            graph.edges.extend((from != to).then_some((from, to, Some(reason))));
+        };
+        for place in 0..key.order.len() {
+            let shortest = key.reads.get(key.reads.partition_point(|it| it.length < place + 2));
+            let witness = shortest.map(|read| read.call).or(key.longest_read);
+            add(writer_at(place), writer_at(place + 1), Kind::WriteWrite, witness);
+        }
+        for read in &key.reads {
+            if let Some(version) = read.version {
+                add(run.writer(version), read.call, Kind::WriteRead, None);
+            }
+        }
+        if level == Isolation::ReadCommitted {
+            continue;
+        }
+        let updaters = updaters(run, name, key)?;
+        for read in &key.reads {
+            if key.is_list || read.version.is_none() {
+                add(read.call, writer_at(read.length), Kind::ReadWrite, None);
+                if read.is_update && writer_at(read.length) == rest {
+                    let others = key.unordered.iter().map(|&write| run.writer(write));
+                    others.for_each(|other| add(read.call, other, Kind::Conflict, None));
+                }
+            } else if let Some(&updater) = updaters.get(&read.version) {
+                add(read.call, updater, Kind::ReadWrite, None);
+            }
+        }
+    }
+    Ok(graph)
+}
+
+/// For each version, the one transaction that read it and wrote the next.
+fn updaters(run: &Run, name: Word, key: &Key) -> Checked<FxHashMap<Option<WriteId>, CallId>> {
+    let mut updaters = FxHashMap::default();
+    for read in key.reads.iter().filter(|read| read.is_update) {
+        if let Some(other) = updaters.insert(read.version, read.call) {
+            let reason = Reason { kind: Kind::ReadWrite, key: name, witness: None };
+            let cycle = [(other, reason), (read.call, reason)];
+            return Err(super::cycles::draw(run, "lost update", &cycle));
+        }
+    }
+    Ok(updaters)
+}

@@ -1,0 +1,55 @@
+//! Transactions over lists and registers, checked as Elle does: infer Adya's dependencies from what
+//! was read, and look for a cycle that the isolation level forbids.
+//!
+//! The check is exact if the history shows the order of each key's writes. A list shows it as far
+//! as it is read, and a register where a transaction that succeeds reads the key before writing it.
+//! Otherwise deciding is NP-complete, and above read committed the check is sound but incomplete.
+//! Over lists it then misses only this: under snapshot isolation, that two transactions overlapped
+//! although both appended to one list, if nobody read either append.
+
+mod cycles;
+mod dependencies;
+mod reads;
+
+use crate::history::Word;
+use crate::promises::{Guarantee, Isolation};
+use crate::registers::Versions;
+use crate::report::{Checked, Failure, require};
+use crate::run::Run;
+use reads::Key;
+
+pub fn check(run: &Run, level: Isolation) -> Checked {
+    let keys = reads::resolve(run, level)?;
+    cycles::check(run, &dependencies::infer(run, &keys, level)?, level)?;
+    if level == Isolation::StrictSerializable {
+        // Real time also orders a register's blind writes, which no dependency does.
+        let registers = keys.iter().filter(|(_, key)| !key.is_list);
+        if let broken @ Err(Failure::Broken(_)) =
+            versions(run, registers).check(&[Guarantee::Fresh])
+        {
+            return broken;
+        }
+    }
+    let guarantees = &run.history.promises.transaction_reads;
+    if !guarantees.is_empty() {
+        versions(run, keys.iter()).check(guarantees)?;
+    }
+    require(
+        keys.values().any(|key| key.reads.iter().any(|read| read.version.is_some())),
+        "no transaction read what another wrote; have clients read the keys that they write",
+    )
+}
+
+fn versions<'a>(run: &'a Run, keys: impl Iterator<Item = (&'a Word, &'a Key<'a>)>) -> Versions<'a> {
+    let mut versions = Versions::new(run);
+    for (&name, key) in keys {
+        key.reads.iter().for_each(|read| versions.read(read.call, name, read.version));
+        let mut last = None;
+        for &write in &key.order {
+            versions.write(write, last.zip(key.longest_read));
+            last = Some(write);
+        }
+        key.unordered.iter().for_each(|&write| versions.write(write, last.zip(key.longest_read)));
+    }
+    versions
+}

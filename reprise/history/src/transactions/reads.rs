@@ -1,0 +1,238 @@
+//! Which write each read saw, and the anomalies that need no cycle.
+
+use crate::grammar::{BRACKETS, Kind, NIL, Step, Verb, WriteId};
+use crate::history::{CallId, Word};
+use crate::promises::Isolation;
+use crate::report::{Checked, Failure};
+use crate::run::Run;
+use indexmap::IndexMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+pub type Keys<'a> = IndexMap<Word, Key<'a>, FxBuildHasher>;
+
+#[derive(Default)]
+pub struct Key<'a> {
+    pub is_list: bool,
+    pub reads: Vec<Read<'a>>,
+    /// The first writes of a list, as its longest read shows them.
+    pub order: Vec<WriteId>,
+    pub longest_read: Option<CallId>,
+    /// Each committed transaction's last write, unless it is in `order`. These follow all of those.
+    pub unordered: Vec<WriteId>,
+}
+
+/// What a committed transaction saw of the others' writes to a key.
+pub struct Read<'a> {
+    pub call: CallId,
+    /// The values with commas between them, without the transaction's own.
+    text: &'a str,
+    /// How many there are, and the last of them.
+    pub length: usize,
+    pub version: Option<WriteId>,
+    /// Whether the transaction also writes the key.
+    pub is_update: bool,
+}
+
+/// A write's place among its transaction's writes to the same key.
+#[derive(Clone, Copy, Default)]
+struct Sibling {
+    previous: Option<WriteId>,
+    has_next: bool,
+}
+
+struct Resolver<'a> {
+    run: &'a Run<'a>,
+    /// By write.
+    siblings: Vec<Sibling>,
+    is_ordered: Vec<bool>,
+    /// By call. A transaction of unknown outcome has committed if anyone saw its writes.
+    is_committed: Vec<bool>,
+}
+
+pub fn resolve<'a>(run: &'a Run, level: Isolation) -> Checked<Keys<'a>> {
+    let mut resolver = Resolver {
+        run,
+        siblings: vec![Sibling::default(); run.write_count()],
+        is_ordered: vec![false; run.write_count()],
+        is_committed: run.confirmed.iter().map(Option::is_some).collect(),
+    };
+    let mut keys = Keys::default();
+    run.calls(Verb::Txn).try_for_each(|call| resolver.replay(call, level, &mut keys))?;
+    for (&name, key) in &mut keys {
+        key.is_list = run.history.names.kinds[&name] == Kind::TxnList;
+        if key.is_list {
+            resolver.order_list(name, key)?;
+        }
+        resolver.find_versions(name, key)?;
+    }
+    let Resolver { siblings, is_ordered, is_committed, .. } = resolver;
+    for key in keys.values_mut() {
+        key.unordered.retain(|&it| {
+            is_committed[run.writer(it)] && !is_ordered[it] && !siblings[it].has_next
+        });
+    }
+    Ok(keys)
+}
+
+/// A list without its last value, if that is the given one.
+fn strip_last<'a>(list: &'a str, value: &str) -> Option<&'a str> {
+    let (rest, last) = list.rsplit_once(',').unwrap_or(("", list));
+    (last == value).then_some(rest)
+}
+
+fn is_prefix(list: &str, of: &str) -> bool {
+    list.is_empty() || of.strip_prefix(list).is_some_and(|it| it.is_empty() || it.starts_with(','))
+}
+
+impl<'a> Resolver<'a> {
+    /// Follows one transaction's steps, and takes its own writes out of what it read.
+    fn replay(&mut self, call: CallId, level: Isolation, keys: &mut Keys<'a>) -> Checked {
+        let (run, history) = (self.run, self.run.history);
+        let mut outputs = history.output(call).iter().filter(|_| run.confirmed[call].is_some());
+        let (mut last_writes, mut reads) = (FxHashMap::default(), Vec::new());
+        for Step { key, value, .. } in history.steps(call) {
+            if let Some(value) = value {
+                let write = history.names.written[&(key, value)];
+                if let Some(previous) = last_writes.insert(key, write) {
+                    self.siblings[write].previous = Some(previous);
+                    self.siblings[previous].has_next = true;
+                }
+                keys.entry(key).or_default().unordered.push(write);
+            } else if let Some(&output) = outputs.next() {
+                let text = history.text(output).trim_matches(BRACKETS);
+                let text = if text == NIL { "" } else { text };
+                let own = last_writes.get(&key).copied();
+                reads.extend(self.without_own_writes(call, key, text, own)?.map(|it| (key, it)));
+            }
+        }
+        for (key, text) in reads {
+            let reads = &mut keys.entry(key).or_default().reads;
+            match reads.last().filter(|earlier| earlier.call == call) {
+                Some(earlier) if earlier.text == text => continue,
+                Some(_) if level > Isolation::ReadCommitted => {
+                    let summary = format!(
+                        "`{}` changed between two reads of one transaction.",
+                        history.text(key)
+                    );
+                    return Err(run.anomaly("non-repeatable read", summary, [call]));
+                }
+                _ => {}
+            }
+            let length =
+                text.bytes().filter(|&it| it == b',').count() + usize::from(!text.is_empty());
+            reads.push(Read {
+                call,
+                text,
+                length,
+                version: None,
+                is_update: last_writes.contains_key(&key),
+            });
+        }
+        Ok(())
+    }
+
+    /// Gives `None` for a register that the transaction has overwritten.
+    fn without_own_writes(
+        &self,
+        call: CallId,
+        key: Word,
+        text: &'a str,
+        last: Option<WriteId>,
+    ) -> Checked<Option<&'a str>> {
+        let Some(last) = last else { return Ok(Some(text)) };
+        let rest = if self.run.history.names.kinds[&key] == Kind::TxnList {
+            let mut own = std::iter::successors(Some(last), |&it| self.siblings[it].previous);
+            own.try_fold(text, |list, write| strip_last(list, self.run.value(write))).map(Some)
+        } else {
+            (text == self.run.value(last)).then_some(None)
+        };
+        rest.ok_or_else(|| self.internal(call, key, "did not see what it had written"))
+    }
+
+    fn internal(&self, call: CallId, key: Word, what: &str) -> Failure {
+        let summary = format!("A transaction {what} to `{}`.", self.run.history.text(key));
+        self.run.anomaly("internal inconsistency", summary, [call])
+    }
+
+    fn source(&mut self, reader: CallId, key: Word, value: &str) -> Checked<WriteId> {
+        let word = self.run.history.word(value);
+        let word = word.ok_or_else(|| self.run.never_written(reader, key, value))?;
+        let write = self.run.source(reader, key, word)?;
+        self.is_committed[self.run.writer(write)] = true;
+        Ok(write)
+    }
+
+    /// Each read must extend the next shorter one. So a fault is blamed on the first read to show it.
+    fn order_list(&mut self, name: Word, key: &mut Key) -> Checked {
+        let (run, list) = (self.run, self.run.history.text(name));
+        key.reads.sort_by_key(|read| read.length);
+        let mut known = "";
+        for &Read { call, text, .. } in &key.reads {
+            if !is_prefix(known, text) {
+                let mut pairs = known.split(',').zip(text.split(','));
+                let (one, other) = pairs.find(|(a, b)| a != b).expect("the longer list differs");
+                self.source(call, name, other)?;
+                let summary =
+                    format!("One read of `{list}` has `{one}` where another has `{other}`.");
+                return Err(run.anomaly(
+                    "incompatible order",
+                    summary,
+                    key.longest_read.into_iter().chain([call]),
+                ));
+            }
+            let added = text[known.len()..].split(',').skip(usize::from(!known.is_empty()));
+            for value in added.filter(|_| !text.is_empty()) {
+                let write = self.source(call, name, value)?;
+                let calls = [run.writer(write), call];
+                if std::mem::replace(&mut self.is_ordered[write], true) {
+                    let summary = format!("`{list}` holds `{value}` twice.");
+                    return Err(run.anomaly("duplicated append", summary, calls));
+                } else if self.siblings[write].previous.is_some_and(|it| !self.is_ordered[it]) {
+                    let summary = format!(
+                        "In `{list}`, `{value}` does not follow its transaction's earlier append."
+                    );
+                    return Err(run.anomaly("incompatible order", summary, calls));
+                }
+                key.order.push(write);
+                key.longest_read = Some(call);
+            }
+            known = text;
+        }
+        Ok(())
+    }
+
+    fn find_versions(&mut self, name: Word, key: &mut Key) -> Checked {
+        let run = self.run;
+        // Of the part of a list that has been read so far, who wrote it, and the write sent last.
+        let (mut writers, mut newest, mut length) = (rustc_hash::FxHashSet::default(), None, 0);
+        for read in key.reads.iter_mut().filter(|read| read.length > 0) {
+            let version = if key.is_list {
+                for &write in &key.order[std::mem::replace(&mut length, read.length)..read.length] {
+                    writers.insert(run.writer(write));
+                    newest = newest.max(Some((run.began(run.writer(write)), write)));
+                }
+                let (_, newest) = newest.expect("the list is not empty");
+                run.source(read.call, name, run.history.names.writes[newest].value)?;
+                key.order[read.length - 1]
+            } else {
+                self.source(read.call, name, read.text)?
+            };
+            if run.writer(version) == read.call || writers.contains(&read.call) {
+                return Err(self.internal(read.call, name, "saw what it had yet to write"));
+            } else if self.siblings[version].has_next {
+                let summary = format!(
+                    "`{}` was read as of `{}`, half way through another transaction.",
+                    run.history.text(name),
+                    run.value(version)
+                );
+                return Err(run.anomaly(
+                    "intermediate read (G1b)",
+                    summary,
+                    [run.writer(version), read.call],
+                ));
+            }
+            read.version = Some(version);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,124 @@
+use crate::random::{Op, Outcome, missed_percent, ops};
+use crate::{expect, try_report};
+use fastrand::Rng;
+use itertools::Itertools;
+
+const LEDGER: &str = "[ledger]\naccounts = 2\nopening_balance = 10";
+
+#[test]
+fn each_anomaly_is_named() {
+    let retried = |balances| {
+        format!("1 transfer t a b 3; 1 transfer t a b 3; 1 ok; 2 balances a b; 2 ok {balances}")
+    };
+    let overdrawn = "1 transfer t a b 11; 1 ok; 2 balances a b; 2 ok -1 21";
+    expect(
+        LEDGER,
+        &[
+            ("pass", &retried("7 13")),
+            ("wrong total", &retried("7 10")),
+            ("lost or repeated transfer", &retried("4 16")),
+            ("lost or repeated transfer", &retried("10 10")),
+            ("lost or repeated transfer", "1 transfer t a b 3; 1 fail; 2 balances a; 2 ok 7"),
+            ("lost or repeated transfer", "1 transfer t a b 3; 2 balances a; 2 ok 8"),
+            ("overdraft", overdrawn),
+            ("overdraft", "1 transfer t a b 11; 2 balances a; 2 ok -1"),
+            ("unchecked", "1 transfer t a b 3; 1 ok; 2 balances a; 2 ok 7"),
+        ],
+    );
+    expect(&format!("{LEDGER}\nmay_overdraw = true"), &[("pass", overdrawn)]);
+    let late = |balances| format!("{}; @110; 2 balances a b; 2 ok {balances}", retried("10 10"));
+    expect(
+        &format!("converge_within = '5s'\n{LEDGER}\nstale_reads = true"),
+        &[("pass", &late("7 13")), ("lost or repeated transfer", &late("10 10"))],
+    );
+}
+
+#[test]
+fn a_balance_that_is_only_bounded_is_counted() {
+    let doubts = (0..13).map(|it| format!("1 transfer t{it} a b 2")).join(";");
+    let report =
+        |balance| try_report(LEDGER, &format!("{doubts}; 2 balances a; 2 ok {balance}")).unwrap();
+    assert_eq!((report(9).balances_only_bounded, report(9).anomalies.len()), (1, 0));
+    assert_eq!(report(11).anomalies.len(), 1);
+}
+
+#[derive(Clone, Copy)]
+enum Action {
+    Transfer(usize),
+    /// What the first account held.
+    Read(i64),
+}
+
+/// What each transfer does to the first account.
+const EFFECTS: [i64; 5] = [-7, 3, -6, 8, 3];
+
+/// Runs the calls in every order that real time allows.
+fn can_finish(ops: &[Op<Action>], left: &[usize], done: &[usize]) -> bool {
+    let balance = 10 + done.iter().unique().map(|&it| EFFECTS[it]).sum::<i64>();
+    let mut ready =
+        left.iter().filter(|&&it| !left.iter().any(|&other| ops[other].precedes(&ops[it])));
+    (0..=20).contains(&balance)
+        && (left.iter().all(|&it| !ops[it].is_ok())
+            || ready.any(|&next| {
+                let left = left.iter().copied().filter(|&it| it != next).collect_vec();
+                match ops[next].what {
+                    Action::Read(seen) => seen == balance && can_finish(ops, &left, done),
+                    Action::Transfer(name) => can_finish(ops, &left, &[done, &[name]].concat()),
+                }
+            }))
+}
+
+fn missed(reads: &[usize], may_overdraw: bool, is_legal: fn(&[Op<Action>]) -> bool) -> u64 {
+    let generate = |rng: &mut Rng| {
+        let mut applied = Vec::new();
+        ops(rng, 7, |rng, number| {
+            if reads.contains(&number) {
+                let seen = applied.iter().filter(|_| rng.u8(..6) > 0);
+                return Action::Read(10 + seen.map(|&it: &usize| EFFECTS[it]).sum::<i64>());
+            }
+            let name = rng.usize(..EFFECTS.len());
+            applied.extend((!applied.contains(&name) || rng.u8(..4) == 0).then_some(name));
+            Action::Transfer(name)
+        })
+    };
+    let print = |_, op: &Op<Action>| match op.what {
+        Action::Read(seen) => ("balances a b".into(), format!("{seen} {}", 20 - seen)),
+        Action::Transfer(name) => {
+            let accounts = if EFFECTS[name] < 0 { "a b" } else { "b a" };
+            (format!("transfer t{name} {accounts} {}", EFFECTS[name].abs()), String::new())
+        }
+    };
+    missed_percent(&format!("{LEDGER}\nmay_overdraw = {may_overdraw}"), generate, print, is_legal)
+}
+
+#[test]
+fn each_balance_by_itself_agrees_with_brute_force() {
+    let is_legal = |ops: &[Op<Action>]| {
+        let read @ Op { what: Action::Read(seen), .. } = &ops[5] else { unreachable!() };
+        let attempts = |name| {
+            ops.iter().filter(move |op| matches!(op.what, Action::Transfer(it) if it == name))
+        };
+        let may =
+            |name| attempts(name).any(|op| op.outcome != Outcome::Failed && !read.precedes(op));
+        let must = |name| attempts(name).any(|op| op.precedes(read));
+        !read.is_ok()
+            || (0..EFFECTS.len()).powerset().any(|done| {
+                (0..EFFECTS.len())
+                    .all(|name| if done.contains(&name) { may(name) } else { !must(name) })
+                    && *seen == 10 + done.iter().map(|&it| EFFECTS[it]).sum::<i64>()
+            })
+    };
+    assert_eq!(missed(&[5], true, is_legal), 0);
+}
+
+#[test]
+fn a_linearizable_ledger_gets_no_false_alarm_and_few_others_pass() {
+    let is_legal = |ops: &[Op<Action>]| {
+        can_finish(
+            ops,
+            &ops.iter().positions(|it| it.outcome != Outcome::Failed).collect_vec(),
+            &[],
+        )
+    };
+    assert!(missed(&[3, 5, 6], false, is_legal) <= 10);
+}
