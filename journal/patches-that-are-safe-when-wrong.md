@@ -37,3 +37,15 @@ A `lock` prefix is now removed only where direct jumps lead, since that is done 
 
 ## Cost
 Each patch takes one more jump. A replay holds 13 to 17 MB more for Redis, etcd and Python, and 35 MB more for Node.
+
+These are the CPU seconds of hunts without faults, loading included, made side by side on an overloaded machine. They include [the counting of more loops](hangs-by-evidence.md), and other changes to the simulator.
+
+| System | Seeds | Before | After |
+|---|--:|---|---|
+| Redis | 6 | 7.1, 7.7, 8.1 | 6.1, 6.3, 6.8 |
+| Python | 6 | 7.0, 8.1, 8.5 | 6.5, 7.2, 7.7 |
+| etcd | 1 | 9.2, 10.0, 11.4 | 10.9, 11.2, 13.2 |
+
+At first all three were slower: Redis by 18%, Python by 6% and etcd by 34%. A profile showed that for Redis it was the loading, and that a quarter of its hunt went on examining each test of a flag once for every loop around it.
+The gains come from examining each once, and from a cheaper test for loops over arrays, which were not measured apart. etcd is still 12% slower. With faults its seed has 3.5% more events, and the relays are the likely rest.
+A direct jump wherever a patch covers only one instruction would save some, but a jump into that instruction would then not trap. It was not tried.
