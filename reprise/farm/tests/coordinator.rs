@@ -186,7 +186,7 @@ fn a_malformed_request_gets_a_clear_error_and_changes_nothing(database: TestData
             &fake_workers,
             exchange,
             report.replace("\"0..1\"", "\"1..2\""),
-            "one of the update's seeds",
+            "one of the piece's seeds",
         ),
         (
             &fake_workers,
@@ -405,4 +405,38 @@ fn large_answers_are_made_one_at_a_time_and_small_ones_do_not_wait_for_them() {
         ann.results(small).unwrap();
         assert!(database.text(query).parse::<u32>().unwrap() <= 1);
     }
+}
+
+#[test]
+fn another_version_of_reprise_is_refused_and_other_tools_are_not() {
+    let database = TestDatabase::sqlite();
+    let coordinator = Coordinator::start(config(&database)).unwrap();
+    let exchange = serde_json::to_string(&FakeWorker::new("old", |_| None).exchange()).unwrap();
+    for (role, request, body) in
+        [(Role::User, "GET /v1/campaigns", ""), (Role::Worker, "POST /v1/exchange", &exchange)]
+    {
+        let secret = token(&database, "ann", role);
+        // Earlier versions called themselves ureq, as may a tool that only reads.
+        let unversioned = if role == Role::Worker { 403 } else { 200 };
+        for (agent, expected) in
+            [("ureq/3.6.1", unversioned), ("reprise/9.0.0+1", 403), ("curl/8", 200)]
+        {
+            let size = body.len();
+            let headers = format!(
+                "authorization: Bearer {secret}\r\nuser-agent: {agent}\r\ncontent-length: {size}\r\n"
+            );
+            let (status, answer) = raw(&coordinator, request, &headers, body);
+            assert_eq!(
+                (status, answer.contains("the farm's version")),
+                (expected, expected == 403)
+            );
+        }
+    }
+}
+
+#[test]
+fn a_coordinator_without_tls_refuses_an_address_beyond_this_machine_before_it_listens() {
+    let (database, listen) = (TestDatabase::sqlite(), "192.0.2.1:7700".parse().unwrap());
+    let refusal = Coordinator::start(Config { listen, ..config(&database) }).err().unwrap();
+    assert!(refusal.to_string().contains("--tls-certificate"), "{refusal}");
 }

@@ -5,7 +5,7 @@ use crate::workdir::{BUGGY, list, text, wait_until};
 use reprise_browser::Browser;
 use reprise_campaign::Goal;
 use reprise_driver::runner::{BuildCache, Runner};
-use reprise_farm::api::{Client, End, Exchange, Key, LeaseUpdate, Priority, Submission, Task};
+use reprise_farm::api::{Client, End, Exchange, Key, Piece, Priority, Submission, Task};
 use reprise_plan::Seed;
 
 on_both_databases! {
@@ -189,7 +189,7 @@ fn hunt_with_a_lying_worker(cluster: &Cluster) -> (String, String) {
 
     let worker = Client::new(&cluster.url, &cluster.workdir.read("worker-token"), None).unwrap();
     let (key, name, machine) = (Key::random(), MARKUP.to_owned(), MARKUP.to_owned());
-    let (holding, owing, unsent, builds, updates) = Default::default();
+    let (holding, failures, builds, pieces) = Default::default();
     let mut exchange = Exchange {
         key,
         name,
@@ -198,19 +198,17 @@ fn hunt_with_a_lying_worker(cluster: &Cluster) -> (String, String) {
         want: 1,
         leaving: false,
         holding,
-        owing,
-        unsent,
+        failures,
         builds,
-        updates,
+        pieces,
     };
     let drawn = || user.results(campaign).unwrap().findings.into_iter().find(|it| it.has_diagram);
     wait_until(|| {
         let assignments = worker.exchange(&exchange).unwrap().assignments;
         exchange.holding = assignments.iter().map(|assignment| assignment.lease).collect();
-        exchange.updates.clear();
+        exchange.pieces.clear();
         for assignment in assignments {
-            let mut update =
-                LeaseUpdate { end: Some(End::Done), ..LeaseUpdate::new(assignment.lease, 0) };
+            let mut piece = Piece { end: Some(End::Done), ..Piece::new(assignment.lease) };
             match assignment.task {
                 Task::Seeds { seeds, .. } => {
                     for seed in seeds.numbers().map(Seed) {
@@ -219,20 +217,20 @@ fn hunt_with_a_lying_worker(cluster: &Cluster) -> (String, String) {
                             let texts =
                                 [&mut failure.property, &mut failure.symptom, &mut failure.summary];
                             texts.into_iter().for_each(|text| *text = MARKUP.into());
-                            update
+                            piece
                                 .plans
                                 .insert(seed, assignment.goal.plan(&mut runner, seed).unwrap());
                         }
-                        update.batch.add(&catalog, seed, run);
+                        piece.batch.add(&catalog, seed, run);
                     }
-                    update.plans.retain(|seed, _| {
-                        update.batch.examples.values().any(|it| it.seed == *seed)
-                    });
+                    piece
+                        .plans
+                        .retain(|seed, _| piece.batch.examples.values().any(|it| it.seed == *seed));
                 }
-                Task::Diagram(_) => update.end = Some(End::Drawn(HOSTILE_DIAGRAM.into())),
+                Task::Diagram(_) => piece.end = Some(End::Drawn(HOSTILE_DIAGRAM.into())),
                 _ => {}
             }
-            exchange.updates.push(update);
+            exchange.pieces.push(piece);
         }
         drawn().is_some()
     });

@@ -6,7 +6,7 @@
 use crate::cluster::{Cluster, ENDLESS};
 use crate::workdir::{Running, list, text, wait_until};
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
-use reprise_farm::fixtures::layout_7;
+use reprise_farm::fixtures::{layout_7, layout_8};
 use serde_json::Value;
 use std::collections::BTreeSet;
 use std::fs;
@@ -60,11 +60,8 @@ fn kill_when(cluster: &Cluster, condition: impl Fn(&[PathBuf]) -> bool) -> Strin
 #[test]
 fn a_failure_is_spooled_before_it_is_due_to_be_sent() {
     let cluster = Cluster::on_sqlite();
-    let is_unsealed = |file: &PathBuf| {
-        let name = file.file_name().unwrap().to_string_lossy();
-        name.contains('-') && name.ends_with(".json")
-    };
-    let name = kill_when(&cluster, |files| files.iter().any(is_unsealed));
+    // Failures are sent once a second, so some of these had not been.
+    let name = kill_when(&cluster, |files| spooled(files).len() > 1);
     let seeds = spooled(&files(&cluster, "east/workers/0/spool"));
     let _worker = cluster.work("east");
     wait_until(|| seeds.is_subset(&recorded(&cluster, &name)));
@@ -94,7 +91,7 @@ fn a_spool_that_is_damaged_or_of_another_version_or_farm_is_kept_and_not_believe
     fs::create_dir_all(cluster.workdir.path("west/workers/0/spool")).unwrap();
     let strays = [
         ("damaged", whole.replace(r#""panic""#, r#""manic""#)),
-        ("newer", whole.replacen(r#"{"version":2"#, r#"{"version":3"#, 1)),
+        ("newer", whole.replacen(r#"{"version":3"#, r#"{"version":4"#, 1)),
         ("foreign", String::from_utf8(layout_7("killed-spool.json")).unwrap()),
     ];
     let path = |stray| format!("west/workers/0/spool/{stray}.json");
@@ -111,10 +108,14 @@ fn a_spool_that_is_damaged_or_of_another_version_or_farm_is_kept_and_not_believe
 }
 
 #[test]
-fn a_database_and_a_spool_of_the_previous_version_are_taken_over() {
-    let cluster = Cluster::on_sqlite_file(&layout_7("killed.sqlite"));
+fn a_database_and_a_spool_of_each_earlier_version_are_taken_over() {
+    [layout_7, layout_8].into_iter().for_each(take_over);
+}
+
+fn take_over(old_file: fn(&str) -> Vec<u8>) {
+    let cluster = Cluster::on_sqlite_file(&old_file("killed.sqlite"));
     cluster.start_as(&cluster.make_token("ann", "user"), "farm cancel farm-1").finish().json(0);
-    let (before, spool) = (recorded(&cluster, "farm-1"), layout_7("killed-spool.json"));
+    let (before, spool) = (recorded(&cluster, "farm-1"), old_file("killed-spool.json"));
     assert!(!before.is_empty() && !failures(&spool).is_subset(&before));
     fs::create_dir_all(cluster.workdir.path("east/workers/0/spool")).unwrap();
     fs::write(cluster.workdir.path("east/workers/0/spool/old.json"), &spool).unwrap();

@@ -1,7 +1,7 @@
 //! Checks the size and consistency of requests. Their contents come from builds, which are not
 //! trusted.
 
-use crate::api::{CorpusPart, End, Exchange, LeaseUpdate, NewToken, Submission};
+use crate::api::{CorpusPart, End, Exchange, NewToken, Piece, Submission};
 use reprise_campaign::guided::failure_id;
 use reprise_campaign::{Batch, RecheckTask, Tally};
 use reprise_driver::triage::FailureType;
@@ -15,8 +15,10 @@ pub const REQUEST_BYTES_MAX: usize = 8 << 20;
 pub const BUILD_BYTES_MAX: usize = 64 << 20;
 /// The largest build, before that.
 pub const EXECUTABLE_BYTES_MAX: u64 = 512 << 20;
-/// The most updates in one exchange.
-pub const UPDATES_MAX: usize = 1024;
+/// The most pieces in one exchange.
+pub const PIECES_MAX: usize = 1024;
+/// The most failures that one exchange names.
+pub const FAILURE_NAMES_MAX: usize = 4096;
 /// The most entries in one [`CorpusPart`]. Even the largest fit in a request.
 pub const CORPUS_PART_ENTRIES_MAX: usize = 200;
 
@@ -133,23 +135,22 @@ impl Exchange {
         require((1..=CORES_MAX).contains(&self.cores), "`cores` must be from 1 to 1024")?;
         require(self.want <= 2 * self.cores, "`want` may be at most twice `cores`")?;
         require(self.holding.len() <= 8192, "`holding` may have at most 8192 leases")?;
-        require(self.owing.len() <= 8192, "`owing` may have at most 8192 leases")?;
-        require(self.unsent.len() <= 8192, "`unsent` may have at most 8192 leases")?;
+        require(self.failures.len() <= FAILURE_NAMES_MAX, "`failures` may have at most 4096")?;
         require(self.builds.len() <= 256, "`builds` may have at most 256")?;
-        require(self.updates.len() <= UPDATES_MAX, "`pieces` may have at most 1024")?;
-        self.updates.iter().try_for_each(LeaseUpdate::check)
+        require(self.pieces.len() <= PIECES_MAX, "`pieces` may have at most 1024")?;
+        self.pieces.iter().try_for_each(Piece::check)
     }
 }
 
-impl LeaseUpdate {
-    /// Says what is wrong with it, if anything. One such update gets a whole exchange refused, so a
+impl Piece {
+    /// Says what is wrong with it, if anything. One such piece gets a whole exchange refused, so a
     /// worker asks first, and ends the lease as failed instead.
     pub fn check(&self) -> Result<(), String> {
         check_results(&self.batch)?;
         check_tally(&self.batch.tally)?;
         self.corpus.iter().try_for_each(CorpusPart::check)?;
-        require(self.batch.analyses.len() <= 1, "an update may have one examination")?;
-        require(self.batch.rechecks.len() <= 1, "an update may have one recheck")?;
+        require(self.batch.analyses.len() <= 1, "a piece may have one examination")?;
+        require(self.batch.rechecks.len() <= 1, "a piece may have one recheck")?;
         self.batch.analyses.iter().try_for_each(|it| within(1 << 20, "a shrunk plan", it))?;
         self.batch.rechecks.iter().try_for_each(|it| within(4 << 20, "a recheck", it))?;
         let mut plans = self.plans.values().chain(self.batch.plans.values());
@@ -164,8 +165,8 @@ impl LeaseUpdate {
         }
     }
 
-    /// Whether two updates that pass their checks still would as one, apart from their size.
-    pub(crate) fn can_merge(&self, later: &LeaseUpdate) -> bool {
+    /// Whether two pieces that pass their checks still would as one, apart from their size.
+    pub(crate) fn can_merge(&self, later: &Piece) -> bool {
         let [one, other] = [self, later].map(|it| &it.batch);
         let sum = |of: fn(&Tally) -> usize| of(&one.tally) + of(&other.tally);
         let time = |of: fn(&Tally) -> Duration| of(&one.tally) + of(&other.tally);
@@ -179,21 +180,21 @@ impl LeaseUpdate {
 }
 
 fn check_results(batch: &Batch) -> Result<(), String> {
-    require(batch.checked.len() <= 1, "an update's seeds must be one range")?;
+    require(batch.checked.len() <= 1, "a piece's seeds must be one range")?;
     let checked = batch.checked.first().map_or(0, |range| range.end - range.start);
     let totals = &batch.tally.totals;
-    require(checked <= 1 << 20, "an update may have 1,048,576 seeds")?;
+    require(checked <= 1 << 20, "a piece may have 1,048,576 seeds")?;
     require(
         totals.seeds_checked.checked_add(totals.guided.seeds) == Some(checked)
             && totals.seeds_failed == batch.failures.len() as u64
             && totals.guided.failed == batch.plans.len() as u64,
-        "an update's tally must count its seeds and failures",
+        "a piece's tally must count its seeds and failures",
     )?;
     let mut failing = BTreeSet::new();
     for (seed, signature) in &batch.failures {
         let is_own = batch.checked.contains(&seed.0) != batch.plans.contains_key(seed);
         let once = is_own && failing.insert(*seed);
-        require(once, "a failure must be of one of the update's seeds or plans, and the only one")?;
+        require(once, "a failure must be of one of the piece's seeds or plans, and the only one")?;
         require(
             batch.examples.contains_key(&signature.failure_type),
             "a failure type must have an example",
@@ -214,7 +215,7 @@ fn check_results(batch: &Batch) -> Result<(), String> {
         };
         let genuine =
             FailureType::of(&example.failure) == *failure_type && batch.failures.iter().any(is_it);
-        require(genuine, "an example must be one of the update's failures")?;
+        require(genuine, "an example must be one of the piece's failures")?;
         within(FAILURE_BYTES_MAX, "a failure", example)?;
     }
     Ok(())
@@ -225,7 +226,7 @@ fn check_tally(tally: &Tally) -> Result<(), String> {
     let totals = &tally.totals;
     let slowest = totals.slowest_run.map_or(Duration::ZERO, |(time, _)| time);
     let times = [totals.cpu, totals.elapsed, slowest];
-    require(times.iter().all(|&time| time <= TIME_MAX), "an update may cover a week")?;
+    require(times.iter().all(|&time| time <= TIME_MAX), "a piece may cover a week")?;
     within(4 << 10, "the summary of a crash", &totals.planner_crash)?;
     require(totals.shrink_cpu <= totals.cpu, "shrinking is part of the CPU time")?;
     let counts = totals.stats.values().chain(totals.faults.values()).chain(&totals.probes);

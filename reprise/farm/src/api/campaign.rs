@@ -1,7 +1,7 @@
 //! The messages about a campaign: its submission, status, results and audit.
 
 use crate::api::names::split_name;
-use crate::api::{FarmId, Key};
+use crate::api::{FarmId, Key, Version};
 use reprise_campaign::{
     Coverage, Example, Finding, Goal, Label, Recheck, RecheckTask, SeedRange, Totals,
 };
@@ -26,11 +26,10 @@ pub struct Submission {
     pub priority: Priority,
     /// The goal's [corpus name](Goal::corpus_name), which a coordinator cannot work out from a
     /// profile without parsing that.
-    #[serde(default)]
     pub corpus: Option<String>,
     /// The findings of its sender's state directory, with which it begins. If the goal says to
     /// recheck, the farm adds those of the owner's that are not among them.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rechecks: Vec<RecheckTask>,
 }
 
@@ -78,11 +77,12 @@ impl fmt::Display for Ending {
 /// A campaign's status. It is cheap enough to ask for every second.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
+    /// The coordinator's.
+    pub version: Version,
     /// Its number.
     pub id: FarmId,
     /// A random number. A database that is restored from a backup gives numbers out again, and this
     /// tells their campaigns apart.
-    #[serde(default)]
     pub nonce: u32,
     /// Who submitted it.
     pub owner: String,
@@ -101,12 +101,10 @@ pub struct Status {
     /// Whether its results are final, unless a worker that was given up comes back with a failure.
     pub finished: bool,
     /// Whether that has happened.
-    #[serde(default)]
     pub reopened: bool,
     /// Seeds with a result.
     pub seeds_checked: u64,
     /// The guided search's short runs.
-    #[serde(default)]
     pub guided_runs: u64,
     /// Those that failed.
     pub seeds_failed: u64,

@@ -30,16 +30,18 @@
 mod bounds;
 mod campaign;
 mod client;
+mod failure_name;
 mod names;
 mod network;
 mod overview;
 mod token;
 mod transport;
+mod version;
 mod work;
 
 pub(crate) use bounds::{
-    BUILD_BYTES_MAX, EXECUTABLE_BYTES_MAX, FAILURE_BYTES_MAX, FEATURES_MAX, PLAN_BYTES_MAX,
-    UPDATES_MAX,
+    BUILD_BYTES_MAX, EXECUTABLE_BYTES_MAX, FAILURE_BYTES_MAX, FAILURE_NAMES_MAX, FEATURES_MAX,
+    PIECES_MAX, PLAN_BYTES_MAX,
 };
 pub use bounds::{CORPUS_PART_ENTRIES_MAX, REQUEST_BYTES_MAX};
 pub(crate) use bounds::{DEPTH_MAX, is_shallow};
@@ -47,6 +49,8 @@ pub use campaign::{
     Audit, Confirmation, Ending, FindingView, Priority, Results, Status, Submission,
 };
 pub use client::Client;
+pub use failure_name::FailureName;
+pub(crate) use failure_name::{digest, digest_of};
 pub use names::{FarmId, Key, LeaseId, ParseFarmIdError};
 pub use network::Network;
 pub(crate) use network::UNLESS_ENCRYPTED;
@@ -54,7 +58,8 @@ pub use overview::{Canary, FindingSummary, Interval, Overview, WorkerView};
 pub use token::{NewToken, Role, TokenInfo};
 pub(crate) use transport::cryptography;
 pub use transport::{Error, ErrorBody};
+pub use version::Version;
 pub(crate) use work::SHRINKING_MAX;
 pub use work::{
-    Assignment, CorpusPart, End, Exchange, ExchangeReply, LeaseUpdate, Repetition, SpotCheck, Task,
+    Assignment, CorpusPart, End, Exchange, ExchangeReply, Piece, Repetition, SpotCheck, Task,
 };

@@ -39,7 +39,7 @@ impl fmt::Display for FarmId {
 
 reprise_plan::serde_as_text!(FarmId);
 
-/// A lease's number. Work that is issued again gets a new one, which fences off the old holder.
+/// A lease's number. Work that is issued again gets a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LeaseId(pub u64);
 

@@ -1,6 +1,6 @@
 //! Sends a request to one coordinator after another, with timeouts and retries.
 
-use crate::api::{Network, UNLESS_ENCRYPTED};
+use crate::api::{Network, UNLESS_ENCRYPTED, Version};
 use serde::{Deserialize, Serialize};
 use std::io::Read;
 use std::path::Path;
@@ -97,6 +97,7 @@ impl Transport {
             .http_status_as_error(false)
             .max_redirects(0)
             .proxy(None)
+            .user_agent(Version::USER_AGENT)
             .tls_config(tls.build())
             .timeout_resolve(Some(CONNECT))
             .timeout_connect(Some(CONNECT));

@@ -1,14 +1,14 @@
 //! The protocol between workers and coordinators.
 //!
-//! A *lease* gives one worker the right to do some work, such as checking a range of seeds, for as
-//! long as it keeps renewing the lease. A worker reports each lease's results as a numbered series
-//! of [`LeaseUpdate`]s.
+//! A *lease* gives one worker some work, such as checking a range of seeds, for as long as it keeps
+//! renewing the lease. Its results come in [`Piece`]s. Each stands by itself, so it may be late,
+//! repeated or out of order.
 //!
-//! A worker has one request, the [`Exchange`], which renews its leases, carries its updates and
+//! A worker has one request, the [`Exchange`], which renews its leases, carries its pieces and
 //! asks for more work. It makes one at a time: when [`ExchangeReply::again_in`] has passed, or
 //! sooner if a lease has ended, a seed has failed or a core is about to be idle.
 
-use crate::api::{FarmId, Key, LeaseId};
+use crate::api::{FailureName, FarmId, Key, LeaseId, Version};
 use reprise_campaign::guided::Entry;
 use reprise_campaign::{Batch, Finding, Goal, RecheckTask, SeedRange};
 use reprise_driver::runner::{BisectStep, BuildId, Limits};
@@ -35,41 +35,58 @@ pub struct Exchange {
     pub cores: u32,
     /// How many more leases it wants.
     pub want: u32,
-    /// Whether it is stopping, so that no work should wait for it.
-    #[serde(default)]
+    /// Whether it is stopping, so that no work should wait for it. If it also has no lease, failure
+    /// or piece, it has gone, and its leases are closed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub leaving: bool,
-    /// Every lease that it has: waiting, running, or with updates not yet acknowledged.
+    /// Every lease that it has: waiting, running, or with pieces not yet acknowledged.
     pub holding: Vec<LeaseId>,
-    /// Leases with a failure that it has yet to deliver, besides any in `updates`. Their campaigns
-    /// do not pass without those. If it has no updates, such a lease is closed.
+    /// Failures that it has seen, and that are not in `pieces`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub owing: Vec<LeaseId>,
-    /// Leases with a failure that is left for another request. An open one stays open. One that has
-    /// expired, with no word of its worker since, counts as `owing`.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub unsent: Vec<LeaseId>,
+    pub failures: Vec<FailureName>,
     /// The builds that it need not fetch, the latest used first, and at most 256.
     pub builds: Vec<BuildId>,
-    /// Results, each lease's in order. Once sent, an update is resent unchanged until a reply
-    /// acknowledges it.
-    #[serde(rename = "pieces")]
-    pub updates: Vec<LeaseUpdate>,
+    /// Results. Once sent, a piece is resent unchanged until a reply acknowledges it.
+    pub pieces: Vec<Piece>,
 }
 
-/// The answer to an [`Exchange`]. It acknowledges all of its updates: each is durably recorded, or
-/// was already, or belongs to a withdrawn lease, whose passes are only compared with the record.
-/// The only exception is [`ExchangeReply::unrecorded`].
+impl Exchange {
+    /// That of a new worker, which has nothing to say.
+    pub fn new(name: String, machine: String, cores: u32) -> Exchange {
+        let (key, (want, leaving, holding, failures, builds, pieces)) =
+            (Key::random(), Default::default());
+        Exchange { key, name, machine, cores, want, leaving, holding, failures, builds, pieces }
+    }
+
+    /// The same from the worker with this key, which is dead if it is another.
+    pub(crate) fn on_behalf_of(&self, key: Key) -> Exchange {
+        Exchange { leaving: key != self.key, key, ..self.clone() }
+    }
+
+    /// Whether it is the last that its worker has to say.
+    pub(crate) fn is_farewell(&self) -> bool {
+        self.leaving
+            && self.holding.is_empty()
+            && self.failures.is_empty()
+            && self.pieces.is_empty()
+    }
+}
+
+/// The answer to an [`Exchange`]. All of its pieces are durably recorded, apart from those of the
+/// [unrecorded](ExchangeReply::unrecorded) leases.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ExchangeReply {
+    /// The coordinator's.
+    pub version: Version,
     /// New leases. One whose first announcement was lost is announced again.
     pub assignments: Vec<Assignment>,
     /// Leases to end as [`End::Done`] as soon as the run under way, if any, has its result.
     pub drain: Vec<LeaseId>,
     /// Leases that are not open: ended, cancelled or reissued. Kill their runs, and send only
-    /// those of their updates that [still matter](LeaseUpdate::matters_if_late).
+    /// those of their pieces that [still matter](Piece::matters_if_late).
     pub withdrawn: Vec<LeaseId>,
     /// Leases whose failures could not be recorded, since the farm knows of no such work of this
-    /// worker's. Keep those updates.
+    /// worker's. Keep those pieces.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unrecorded: Vec<LeaseId>,
     /// When to make the next exchange, at the latest.
@@ -92,7 +109,6 @@ pub struct Assignment {
     /// What to do.
     pub task: Task,
     /// If the task is to shrink a failure that is not one of the goal's seeds, its plan.
-    #[serde(default)]
     pub plan: Option<Box<Plan>>,
     /// If the task is to shrink, what it may use of the goal's limits.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -101,7 +117,6 @@ pub struct Assignment {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub corpus: Option<CorpusPart>,
     /// How many entries may travel with this lease, each way. The larger the farm, the fewer.
-    #[serde(default)]
     pub corpus_room: usize,
     /// How long that should take, so that the next lease can be asked for in time.
     pub expected: Duration,
@@ -133,10 +148,10 @@ pub enum Task {
     Seeds {
         /// The seeds.
         seeds: SeedRange,
-        /// The failure types for which [`LeaseUpdate::plans`] need have nothing.
+        /// The failure types for which [`Piece::plans`] need have nothing.
         known: Vec<FailureType>,
     },
-    /// Shrink this seed. The answer is one of [`Batch::analyses`], with [`LeaseUpdate::spot_check`]
+    /// Shrink this seed. The answer is one of [`Batch::analyses`], with [`Piece::spot_check`]
     /// from the check of the shrunk plan.
     Shrink(Seed),
     /// Check again what another machine did. The answer is [`End::Repeated`].
@@ -166,12 +181,12 @@ pub enum Task {
 
 /// Some results of a lease, which are recorded together or not at all.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LeaseUpdate {
+pub struct Piece {
     /// The lease.
     pub lease: LeaseId,
-    /// Its place among that lease's updates, from 0.
-    pub number: u32,
-    /// The results. Its seeds carry on from the last update's. Its tally has their CPU time, or the
+    /// Random, so that the cost of a piece with no seeds is counted only once.
+    pub id: u32,
+    /// The results. Its seeds are one range. Its tally has their CPU time, or the
     /// task's, and as `elapsed` the real time for which they held the core.
     pub batch: Batch,
     /// The [`Goal::plan`] of each of the batch's examples, unless its failure type is known or the
@@ -182,30 +197,22 @@ pub struct LeaseUpdate {
     /// What the lease's search has to add to the farm's corpus. It may be lost.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub corpus: Option<CorpusPart>,
-    /// How the lease ends, if this is its last update.
+    /// How the lease ends, if this is its last piece.
     pub end: Option<End>,
     /// If the lease was cut short, the seed that was under way. With [`End::Failed`], that seed may
     /// be to blame.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stopped_at: Option<Seed>,
-    /// Whether the lease had a failure that was refused on its way. That comes later, if it can.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub owes_failure: bool,
 }
 
-impl LeaseUpdate {
-    /// The number of one whose lease was given up. All of its failures go to the spool together.
-    pub const GIVEN_UP: u32 = u32::MAX;
-    /// The number of one that came from an executor after its lease had ended.
-    pub const TOO_LATE: u32 = u32::MAX - 1;
-
+impl Piece {
     /// The plan of one of its failures, if it has that.
     pub fn plan_of(&self, seed: Seed) -> Option<&Plan> {
         self.batch.plans.get(&seed).or_else(|| self.plans.get(&seed))
     }
 
     /// Whether it has a failure, a recheck that shows one, or a repetition that differs. That may
-    /// never happen again, so the update must not be lost.
+    /// never happen again, so the piece must not be lost.
     pub fn has_failure(&self) -> bool {
         let differs = matches!(&self.end, Some(End::Repeated(it)) if it.plan.is_some());
         let fails_again = self.batch.rechecks.iter().any(|it| !it.remaining.is_empty());
@@ -218,20 +225,10 @@ impl LeaseUpdate {
         self.has_failure() || !self.batch.checked.is_empty()
     }
 
-    /// An update with nothing in it yet.
-    pub fn new(lease: LeaseId, number: u32) -> LeaseUpdate {
-        let (batch, plans, spot_check, corpus, end, stopped_at, owes_failure) = Default::default();
-        LeaseUpdate {
-            lease,
-            number,
-            batch,
-            plans,
-            spot_check,
-            corpus,
-            end,
-            stopped_at,
-            owes_failure,
-        }
+    /// A piece with nothing in it yet.
+    pub fn new(lease: LeaseId) -> Piece {
+        let (batch, plans, spot_check, corpus, end, stopped_at) = Default::default();
+        Piece { lease, id: fastrand::u32(..), batch, plans, spot_check, corpus, end, stopped_at }
     }
 }
 

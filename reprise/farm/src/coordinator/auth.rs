@@ -1,14 +1,14 @@
 //! Authorisation. A handler states the role that it needs by the type of an argument, such as
 //! [`Admin`].
 
-use crate::api::{Role, TokenInfo};
+use crate::api::{Role, TokenInfo, Version};
 use crate::coordinator::api_error::ApiError;
 use crate::coordinator::app::{App, Queue, in_time};
 use crate::coordinator::connections;
 use crate::database::{Database, Tokens};
 use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
-use axum::http::header::AUTHORIZATION;
+use axum::http::header::{AUTHORIZATION, USER_AGENT};
 use axum::http::request::Parts;
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,6 +43,13 @@ impl App {
     }
 }
 
+/// This status makes a worker of any version stop, with its spool kept for the next.
+fn check_version(parts: &Parts) -> Result<(), ApiError> {
+    let agent = parts.headers.get(USER_AGENT).and_then(|value| value.to_str().ok());
+    Version::check(agent.unwrap_or_default(), parts.method.as_str(), parts.uri.path())
+        .map_err(|why| ApiError(StatusCode::FORBIDDEN, why))
+}
+
 fn bearer(parts: &Parts) -> Result<&str, ApiError> {
     let header = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     header.and_then(|it| it.strip_prefix("Bearer ")).ok_or_else(|| {
@@ -59,6 +66,7 @@ macro_rules! role_extractors {
             type Rejection = ApiError;
 
             async fn from_request_parts(parts: &mut Parts, app: &Arc<App>) -> Result<Self, ApiError> {
+                check_version(parts)?;
                 let token = app.authorise(&Tokens::fingerprint(bearer(parts)?), &$roles).await?;
                 parts.extensions.insert(token.clone());
                 Ok($name(token))

@@ -88,8 +88,8 @@ fn serve(db: &Database, mut all: Vec<(Waiting, Exchange)>) -> Duration {
             let half = all.split_off(all.len() / 2);
             return serve(db, all).max(serve(db, half));
         }
-        // Its worker sets aside the update that is to blame, and goes on with the others.
-        Err(error @ Error::Inconsistent(_)) if all.iter().any(|it| !it.1.updates.is_empty()) => {
+        // Its worker sets aside the piece that is to blame, and goes on with the others.
+        Err(error @ Error::Inconsistent(_)) if all.iter().any(|it| !it.1.pieces.is_empty()) => {
             tracing::error!(%error, worker = all[0].1.name, "an exchange cannot be recorded");
             vec![Err(ApiError(StatusCode::UNPROCESSABLE_ENTITY, error.to_string()))]
         }
@@ -97,7 +97,7 @@ fn serve(db: &Database, mut all: Vec<(Waiting, Exchange)>) -> Duration {
     };
     let pause = answers.iter().flatten().next().map(|reply| reply.again_in);
     for ((waiting, exchange), answer) in all.into_iter().zip(answers) {
-        let offered = exchange.updates.into_iter().filter_map(|update| update.corpus).collect();
+        let offered = exchange.pieces.into_iter().filter_map(|piece| piece.corpus).collect();
         let _ = waiting.answer.send(answer.map(|reply| (reply, offered)));
     }
     pause.unwrap_or_default()

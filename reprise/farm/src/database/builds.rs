@@ -38,7 +38,7 @@ impl Database {
                 let mut data = Vec::new();
                 (&mut packed).take(CHUNK_BYTES).read_to_end(&mut data).map_err(scratch)?;
                 let row = values![id.as_str(), number, data];
-                tx.sql.change("INSERT INTO chunks VALUES ($1, $2, $3)", row);
+                tx.sql.change("INSERT INTO chunks VALUES ($1, $2, $3, '')", row);
                 tx.sql.flush()?;
             }
             Ok(())

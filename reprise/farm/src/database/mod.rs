@@ -46,7 +46,7 @@ pub struct Database {
 
 impl Database {
     /// Opens a `postgres://` URL, which may list several hosts, or else the SQLite file at this
-    /// path. An empty database is given its tables, and one of the previous layout is upgraded.
+    /// path. An empty database is given its tables, and one of an earlier layout is upgraded.
     pub fn open(location: &str) -> Result<Database, Error> {
         Database::open_with(location, Trust::default())
     }
@@ -60,10 +60,7 @@ impl Database {
                 sql.change("INSERT INTO farm VALUES ($1, 0, $2)", row);
             }
             let layout: i64 = sql.one("SELECT layout FROM farm", values![])?;
-            if layout == 8 || (layout == 7 && upgrade::from_layout_7(sql)?) {
-                return upgrade::from_layout_8(sql);
-            }
-            if layout == LAYOUT {
+            if layout == LAYOUT || upgrade::from_layout(sql, layout)? {
                 return Ok(());
             }
             Err(Error::Setup(format!(

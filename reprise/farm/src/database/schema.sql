@@ -24,24 +24,31 @@ CREATE TABLE builds (
     owner TEXT NOT NULL
 );
 
+-- `hash` is reserved for a chunk whose data is kept outside the database, and is empty.
 CREATE TABLE chunks (
     build  TEXT NOT NULL,
     number BIGINT NOT NULL,
     data   BYTEA NOT NULL,
+    hash   TEXT NOT NULL DEFAULT '',
     PRIMARY KEY (build, number)
 );
+CREATE INDEX chunks_by_hash ON chunks (hash);
 
--- What never changes about a campaign. A canary's system is empty.
+-- What never changes about a campaign. A canary's system is empty. So are `branch` and `revision`,
+-- which are reserved for where its build came from.
 CREATE TABLE campaigns (
-    id      BIGINT PRIMARY KEY,
-    owner   TEXT NOT NULL,
-    key     TEXT NOT NULL,
-    build   TEXT NOT NULL,
-    system  TEXT NOT NULL,
-    goal    TEXT NOT NULL,
-    catalog TEXT NOT NULL,
+    id       BIGINT PRIMARY KEY,
+    owner    TEXT NOT NULL,
+    key      TEXT NOT NULL,
+    build    TEXT NOT NULL,
+    system   TEXT NOT NULL,
+    goal     TEXT NOT NULL,
+    catalog  TEXT NOT NULL,
+    branch   TEXT NOT NULL DEFAULT '',
+    revision TEXT NOT NULL DEFAULT '',
     UNIQUE (owner, key)
 );
+CREATE INDEX campaigns_by_branch ON campaigns (system, branch, id);
 CREATE INDEX campaigns_by_build ON campaigns (build);
 
 -- What does. It is open until it is finished and has no jobs left. `open` is 1 until then, and
@@ -72,9 +79,10 @@ CREATE TABLE leases (
     state    TEXT NOT NULL
 );
 CREATE INDEX leases_by_worker ON leases (worker);
+CREATE INDEX leases_by_campaign ON leases (campaign);
 
--- The closed leases under which a failure may yet come, for the first time or again: those that
--- were taken back or cut short, and those that had one. They are kept for good. `job` is the spot
+-- The closed leases under which a result may yet come, for the first time or again: those that
+-- were taken back or cut short, and those with a failure. They are kept for good. `job` is the spot
 -- check, confirmation or recheck that one was to make, or `null`. `awaited` is the time at which it
 -- was taken back, until its worker is heard from, and otherwise 0.
 CREATE TABLE closed_leases (
@@ -87,15 +95,18 @@ CREATE TABLE closed_leases (
     awaited  BIGINT NOT NULL
 );
 CREATE INDEX closed_leases_by_campaign ON closed_leases (campaign, awaited);
+CREATE INDEX closed_leases_by_worker ON closed_leases (worker) WHERE awaited > 0;
 
 -- Work other than seeds, waiting or leased. `subject` is the plan or finding that it is about.
 CREATE TABLE jobs (
-    id      BIGINT PRIMARY KEY,
-    state   TEXT NOT NULL,
-    subject TEXT NOT NULL
+    id       BIGINT PRIMARY KEY,
+    state    TEXT NOT NULL,
+    subject  TEXT NOT NULL,
+    campaign BIGINT NOT NULL DEFAULT 0
 );
+CREATE INDEX jobs_by_campaign ON jobs (campaign);
 
--- Half-open ranges of seeds that have a result, from leases that have closed. Those with no row in
+-- Half-open ranges of seeds whose results are counted: a row for each piece. Those with no row in
 -- `failures` passed. Ranges that touch are joined from time to time.
 CREATE TABLE checked (
     campaign BIGINT NOT NULL,
@@ -115,6 +126,17 @@ CREATE TABLE failures (
     PRIMARY KEY (campaign, number)
 ) /* clustered */;
 CREATE UNIQUE INDEX failures_by_seed ON failures (campaign, seed);
+
+-- The failures that workers named before they were on record. `symptom` is a failure type's digest.
+-- `awaited` is 1 until the failure is accounted for.
+CREATE TABLE named_failures (
+    campaign BIGINT NOT NULL,
+    seed     BIGINT NOT NULL,
+    symptom  BIGINT NOT NULL,
+    awaited  BIGINT NOT NULL,
+    state    TEXT NOT NULL,
+    PRIMARY KEY (campaign, seed, symptom)
+);
 
 -- The plans of the guided search's failing runs. Their `seed` here and above is the plan's ID.
 CREATE TABLE plans (
@@ -174,6 +196,21 @@ CREATE TABLE findings (
     PRIMARY KEY (campaign, id)
 );
 CREATE INDEX findings_by_id ON findings (system, id, campaign);
+
+-- Reserved for what holds of a finding on a branch across campaigns. It has no rows yet.
+CREATE TABLE tracked_findings (
+    system         TEXT NOT NULL,
+    branch         TEXT NOT NULL,
+    id             TEXT NOT NULL,
+    first_campaign BIGINT NOT NULL,
+    last_campaign  BIGINT NOT NULL,
+    closed_in      BIGINT NOT NULL,
+    owner          TEXT NOT NULL,
+    muted_until    BIGINT NOT NULL,
+    state          TEXT NOT NULL,
+    PRIMARY KEY (system, branch, id)
+);
+CREATE INDEX tracked_findings_by_age ON tracked_findings (last_campaign);
 
 -- `seen_in` is the owner's last campaign that had the finding, or 0. `still_fails` is 0 if the owner
 -- has closed the finding since, and its plan passed.

@@ -1,9 +1,9 @@
 //! The thread for one core. It takes one lease after another, and gives each to an executor
 //! process.
 
-use crate::api::{Assignment, End, Error, LeaseUpdate};
+use crate::api::{Assignment, End, Error};
 use crate::worker::builds::{Builds, Executable};
-use crate::worker::executor::{Executor, ExecutorSpec, UpdateStream};
+use crate::worker::executor::{Executor, ExecutorSpec, PieceStream};
 use crate::worker::lease::Lease;
 use crate::worker::lease_table::LeaseTable;
 use crate::worker::spool::Spool;
@@ -29,7 +29,7 @@ pub struct Core {
 /// slowest.
 struct IdleExecutor {
     executor: Executor,
-    updates: UpdateStream,
+    pieces: PieceStream,
     build_id: BuildId,
     executable: Arc<Executable>,
 }
@@ -70,9 +70,9 @@ impl Core {
         })?;
         let (build_id, run_limit) = (build_id.clone(), self.run_limit);
         let spec = ExecutorSpec { build_id, executable: executable.path(), run_limit };
-        let (executor, updates) = Executor::start(&self.program, &spec)
+        let (executor, pieces) = Executor::start(&self.program, &spec)
             .map_err(|error| End::Failed(format!("the worker cannot start a process: {error}")))?;
-        Ok(IdleExecutor { executor, updates, build_id: spec.build_id, executable })
+        Ok(IdleExecutor { executor, pieces, build_id: spec.build_id, executable })
     }
 
     /// Runs a lease, and returns the executor if it can be used again. Otherwise it returns how the
@@ -83,8 +83,9 @@ impl Core {
         assignment: Assignment,
         kills: &mut u32,
     ) -> Result<IdleExecutor, End> {
-        let (IdleExecutor { mut executor, mut updates, build_id, executable }, id) =
+        let (IdleExecutor { mut executor, mut pieces, build_id, executable }, id) =
             (idle, assignment.lease);
+        let goal = assignment.goal.clone();
         executor.assign(assignment);
         // If the lease has ended meanwhile the executor is dropped, and its reports end.
         self.lease_table.with(id, |lease| {
@@ -92,31 +93,26 @@ impl Core {
                 lease.run(executor);
             }
         });
-        while let Some(sized) = updates.next() {
+        while let Some(mut sized) = pieces.next() {
             *kills = 0;
-            let end = sized.update.end.clone();
-            let failing = sized.update.has_failure().then(|| sized.update.clone());
-            let mut unsealed = None;
+            let end = sized.piece.end.clone();
+            if sized.piece.has_failure() {
+                sized.files.push(self.spool.keep(sized.piece.clone(), &goal));
+            }
+            let mut loose = sized.files.clone();
             let executor = self.lease_table.with(id, |lease| {
-                let is_wanted = failing.is_some() && !lease.has_ended();
                 let executor = end.as_ref().and_then(|_| lease.release());
+                // It may have been in the pipe when its lease ended.
+                loose.retain(|_| lease.has_ended());
                 lease.add(sized);
-                unsealed = lease.unsealed().filter(|_| is_wanted).cloned();
                 executor
             });
-            match (unsealed, failing) {
-                (Some(unsealed), _) => self.spool.keep_unsealed(unsealed),
-                // It was still in the pipe when its lease ended. Under this number it counts as late.
-                (None, Some(it)) => {
-                    self.spool.set_aside(vec![LeaseUpdate { number: LeaseUpdate::TOO_LATE, ..it }])
-                }
-                (None, None) => {}
-            }
+            self.spool.set_aside(&loose);
             match (end, executor.flatten()) {
                 (None, _) => {}
                 (Some(end @ End::Failed(_)), _) | (Some(end), None) => return Err(end),
                 (Some(_), Some(executor)) => {
-                    return Ok(IdleExecutor { executor, updates, build_id, executable });
+                    return Ok(IdleExecutor { executor, pieces, build_id, executable });
                 }
             }
         }

@@ -1,21 +1,24 @@
-//! A worker's state for one lease, from its assignment until its last update is acknowledged.
+//! A worker's state for one lease, from its assignment until its last piece is acknowledged.
 
-use crate::api::{Assignment, End, LeaseUpdate, Task};
+use crate::api::{Assignment, End, Piece, Task};
 use crate::worker::executor::Executor;
-use crate::worker::spool::needs_sync;
 use reprise_plan::Seed;
 use std::collections::VecDeque;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-/// Results are merged up to this size, beyond which an update might pass the farm's bounds.
+/// Results are merged up to this size, beyond which a piece might pass the farm's bounds.
 const MERGED_BYTES_MAX: usize = 512 << 10;
 /// A lease with so much unacknowledged is drained, whatever its build may have left to say.
 const BACKLOG_BYTES_MAX: usize = 16 << 20;
 
-/// An update, and at least as many bytes as it takes to send.
-pub struct SizedUpdate {
-    pub update: LeaseUpdate,
+/// A piece, and at least as many bytes as it takes to send.
+#[derive(Clone)]
+pub struct SizedPiece {
+    pub piece: Piece,
     pub bytes: usize,
+    /// The spool's files of its failures.
+    pub files: Vec<PathBuf>,
 }
 
 pub enum Stage {
@@ -25,7 +28,7 @@ pub enum Stage {
     Starting,
     /// This executor is at work on it.
     Running(Executor),
-    /// Its last update has been made.
+    /// Its last piece has been made.
     Ended,
 }
 
@@ -38,12 +41,12 @@ pub struct Lease {
     pub silence: Duration,
     /// Whether an executor has begun on it.
     has_run: bool,
+    is_given_up: bool,
     /// When its seeds should run out, once they are under way.
     pub due: Option<Instant>,
-    /// Sealed updates: they have their numbers, will not change, and are not yet acknowledged.
-    pub sealed: VecDeque<SizedUpdate>,
-    open: Option<SizedUpdate>,
-    pub updates_sealed: u32,
+    /// Sealed pieces: they will not change, and are not yet acknowledged.
+    pub sealed: VecDeque<SizedPiece>,
+    open: Option<SizedPiece>,
     seeds_checked: u64,
     time_spent: Duration,
 }
@@ -56,10 +59,10 @@ impl Lease {
             heard: Instant::now(),
             silence: Duration::ZERO,
             has_run: false,
+            is_given_up: false,
             due: None,
             sealed: VecDeque::new(),
             open: None,
-            updates_sealed: 0,
             seeds_checked: 0,
             time_spent: Duration::ZERO,
         }
@@ -87,30 +90,24 @@ impl Lease {
     }
 
     /// Takes in more results.
-    pub fn add(&mut self, more: SizedUpdate) {
+    pub fn add(&mut self, more: SizedPiece) {
         if self.has_ended() {
             return;
         }
         (self.heard, self.silence) = (Instant::now(), Duration::ZERO);
-        self.seeds_checked += more.update.batch.tally.totals.seeds_done();
-        self.time_spent += more.update.batch.tally.totals.elapsed;
+        self.seeds_checked += more.piece.batch.tally.totals.seeds_done();
+        self.time_spent += more.piece.batch.tally.totals.elapsed;
         self.estimate();
-        if more.update.end.is_some() {
+        if more.piece.end.is_some() {
             (self.stage, self.due) = (Stage::Ended, None);
         }
         match &mut self.open {
             Some(open) if open.has_room_for(&more) => open.merge(more),
             _ => {
                 self.seal();
-                let update = LeaseUpdate { number: self.updates_sealed, ..more.update };
-                self.open = Some(SizedUpdate { update, ..more });
+                self.open = Some(more);
             }
         }
-    }
-
-    /// The update that is taking in results.
-    pub fn unsealed(&self) -> Option<&LeaseUpdate> {
-        self.open.as_ref().map(|open| &open.update)
     }
 
     /// Whether it has too much unacknowledged to go on.
@@ -120,41 +117,34 @@ impl Lease {
 
     /// Ends it now, unless it has ended, and kills its executor.
     pub fn end(&mut self, end: End) {
-        let stopped_at = self.seed(self.seeds_checked).filter(|_| self.has_run);
-        let update = LeaseUpdate::new(self.assignment.lease, 0);
-        let update = LeaseUpdate { end: Some(end), stopped_at, ..update };
-        self.add(SizedUpdate { update, bytes: 16 << 10 });
+        // Short runs may follow its last seed, which is not to be blamed for them.
+        let last =
+            self.seed(self.seeds_checked.saturating_sub(1)).filter(|_| matches!(end, End::Done));
+        let stopped_at = self.seed(self.seeds_checked).or(last).filter(|_| self.has_run);
+        self.add(self.last_piece(end, stopped_at));
     }
 
-    /// Ends it in place of its first sealed update, which the farm refuses for this reason. Gives
-    /// the updates that have failures.
-    pub fn give_up(&mut self, why: &str) -> Vec<LeaseUpdate> {
+    fn last_piece(&self, end: End, stopped_at: Option<Seed>) -> SizedPiece {
+        SizedPiece::new(
+            Piece { end: Some(end), stopped_at, ..Piece::new(self.assignment.lease) },
+            16 << 10,
+        )
+    }
+
+    /// Ends it in place of its pieces, the first of which is refused for this reason. Gives the
+    /// files of their failures.
+    pub fn give_up(&mut self, why: &str) -> Vec<PathBuf> {
         self.end(End::Done);
         self.seal();
-        let Some(refused) = self.sealed.front().map(|sized| &sized.update) else {
-            return Vec::new();
-        };
-        let unsent = self.sealed.iter().map(|sized| sized.update.batch.tally.totals.seeds_done());
-        self.seeds_checked -= unsent.sum::<u64>();
-        let stopped_at = self.seed(self.seeds_checked);
-        let end = Some(End::Failed(why.chars().take(1000).collect()));
-        let update = LeaseUpdate {
-            end,
-            stopped_at,
-            owes_failure: self.owes_failure(),
-            ..LeaseUpdate::new(refused.lease, refused.number)
-        };
-        let unsent =
-            std::mem::replace(&mut self.sealed, [SizedUpdate { update, bytes: 16 << 10 }].into());
-        // Their numbers are no longer theirs.
-        let late =
-            |sized: SizedUpdate| LeaseUpdate { number: LeaseUpdate::GIVEN_UP, ..sized.update };
-        unsent.into_iter().map(late).filter(LeaseUpdate::has_failure).collect()
-    }
-
-    /// Whether a sealed update has a failure, or stands in for one that had.
-    pub fn owes_failure(&self) -> bool {
-        self.sealed.iter().any(|it| it.update.owes_failure || it.update.has_failure())
+        let unsent = std::mem::take(&mut self.sealed);
+        self.seeds_checked -=
+            unsent.iter().map(|it| it.piece.batch.tally.totals.seeds_done()).sum::<u64>();
+        // If even that is refused, the lease is left to expire.
+        if !std::mem::replace(&mut self.is_given_up, true) {
+            let end = End::Failed(why.chars().take(1000).collect());
+            self.sealed.push_back(self.last_piece(end, self.seed(self.seeds_checked)));
+        }
+        unsent.into_iter().flat_map(|sized| sized.files).collect()
     }
 
     /// The seed at this place in it, if there is one.
@@ -171,36 +161,20 @@ impl Lease {
         }
     }
 
-    /// Ends it, since the farm has. Only results that may not repeat are still wanted.
+    /// Ends it, since the farm has. Its results are still wanted.
     pub fn withdraw(&mut self) {
         self.end(End::Done);
         self.seal();
-        self.sealed.retain(|sized| sized.update.matters_if_late() || sized.update.owes_failure);
+        self.sealed.retain(|sized| sized.piece.matters_if_late());
     }
 
     /// Whether it has results that are not yet sealed, and should not wait for a heartbeat.
     pub fn has_urgent_results(&self) -> bool {
-        self.open.as_ref().is_some_and(|open| needs_sync(&open.update) || open.update.end.is_some())
+        self.open.as_ref().is_some_and(|open| open.piece.has_failure() || open.piece.end.is_some())
     }
 
     pub fn seal(&mut self) {
-        if let Some(open) = self.open.take() {
-            self.updates_sealed += 1;
-            self.sealed.push_back(open);
-        }
-    }
-
-    /// The updates that would still have to be sent if the worker died now, the last of which ends
-    /// the lease.
-    pub fn unsent_updates(&self) -> impl Iterator<Item = LeaseUpdate> {
-        let closed = self.sealed.back().is_some_and(|last| last.update.end.is_some());
-        let unsealed = self.unsealed().map_or(0, |it| it.batch.tally.totals.seeds_done());
-        let end = LeaseUpdate {
-            end: Some(End::Done),
-            stopped_at: self.seed(self.seeds_checked - unsealed),
-            ..LeaseUpdate::new(self.assignment.lease, self.updates_sealed)
-        };
-        self.sealed.iter().map(|sized| sized.update.clone()).chain((!closed).then_some(end))
+        self.sealed.extend(self.open.take());
     }
 
     /// Whether all of it has been acknowledged.
@@ -221,19 +195,24 @@ impl Lease {
     }
 }
 
-impl SizedUpdate {
-    fn has_room_for(&self, more: &SizedUpdate) -> bool {
-        self.bytes + more.bytes <= MERGED_BYTES_MAX && self.update.can_merge(&more.update)
+impl SizedPiece {
+    pub fn new(piece: Piece, bytes: usize) -> SizedPiece {
+        SizedPiece { piece, bytes, files: Vec::new() }
     }
 
-    fn merge(&mut self, SizedUpdate { update: more, bytes }: SizedUpdate) {
-        self.update.batch.append(more.batch);
-        self.update.plans.extend(more.plans);
-        let examples = &self.update.batch.examples;
-        self.update.plans.retain(|seed, _| examples.values().any(|example| example.seed == *seed));
-        self.update.spot_check = self.update.spot_check.or(more.spot_check);
-        self.update.corpus = more.corpus.or(self.update.corpus.take());
-        (self.update.end, self.update.stopped_at) = (more.end, more.stopped_at);
+    fn has_room_for(&self, more: &SizedPiece) -> bool {
+        self.bytes + more.bytes <= MERGED_BYTES_MAX && self.piece.can_merge(&more.piece)
+    }
+
+    fn merge(&mut self, SizedPiece { piece: more, bytes, files }: SizedPiece) {
+        self.piece.batch.append(more.batch);
+        self.piece.plans.extend(more.plans);
+        let examples = &self.piece.batch.examples;
+        self.piece.plans.retain(|seed, _| examples.values().any(|example| example.seed == *seed));
+        self.piece.spot_check = self.piece.spot_check.or(more.spot_check);
+        self.piece.corpus = more.corpus.or(self.piece.corpus.take());
+        (self.piece.end, self.piece.stopped_at) = (more.end, more.stopped_at);
         self.bytes += bytes;
+        self.files.extend(files);
     }
 }

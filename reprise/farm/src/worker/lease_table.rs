@@ -1,8 +1,8 @@
 //! The leases that a worker holds. The uploader and the cores meet here, and nothing here waits for
 //! a network or a disk.
 
-use crate::api::{Assignment, End, ExchangeReply, LeaseId, LeaseUpdate, REQUEST_BYTES_MAX, Task};
-use crate::worker::lease::{Lease, Stage};
+use crate::api::{Assignment, End, ExchangeReply, LeaseId, Piece, REQUEST_BYTES_MAX, Task};
+use crate::worker::lease::{Lease, SizedPiece, Stage};
 use reprise_driver::runner::BuildId;
 use std::collections::BTreeMap;
 use std::sync::{Condvar, Mutex, MutexGuard};
@@ -83,34 +83,8 @@ impl LeaseTable {
         }
     }
 
-    /// The leases with failures that the farm has not acknowledged.
-    pub fn owing(&self) -> Vec<LeaseId> {
-        self.leases().iter().filter(|(_, lease)| lease.owes_failure()).map(|(&id, _)| id).collect()
-    }
-
-    /// The leases that have a failure in some update other than these.
-    pub fn with_failures_besides(&self, sent: &[LeaseUpdate]) -> Vec<LeaseId> {
-        let is_left = |it: &LeaseUpdate| {
-            it.has_failure() && !sent.iter().any(|s| (s.lease, s.number) == (it.lease, it.number))
-        };
-        let has_more = |lease: &Lease| {
-            lease.sealed.iter().map(|sized| &sized.update).chain(lease.unsealed()).any(is_left)
-        };
-        self.leases().iter().filter(|(_, lease)| has_more(lease)).map(|(&id, _)| id).collect()
-    }
-
-    /// Withdraws leases whose failures the farm knows to be owed, so that no update need say so.
-    pub fn close_as_owing(&self, ids: &[LeaseId]) {
-        let mut leases = self.leases();
-        for (_, lease) in leases.iter_mut().filter(|(id, _)| ids.contains(id)) {
-            lease.withdraw();
-            lease.sealed.retain(|sized| !sized.update.owes_failure);
-        }
-        leases.retain(|_, lease| !lease.is_settled());
-    }
-
-    /// As many sealed updates as one request can carry, up to `count`, each lease's in order.
-    pub fn load(&self, count: usize) -> Vec<LeaseUpdate> {
+    /// As many sealed pieces as one request can carry, up to `count`, each lease's in order.
+    pub fn load(&self, count: usize) -> Vec<SizedPiece> {
         let (leases, mut bytes) = (self.leases(), 0);
         let all = leases.values().flat_map(|lease| &lease.sealed).take(count);
         let fitting = all.take_while(|sized| {
@@ -118,15 +92,15 @@ impl LeaseTable {
             bytes += sized.bytes;
             is_first || bytes <= LOAD_BYTES_MAX
         });
-        fitting.map(|sized| sized.update.clone()).collect()
+        fitting.cloned().collect()
     }
 
-    /// Forgets the updates that `reply` acknowledges, and applies its assignments and withdrawals.
-    pub fn apply(&self, sent: &[LeaseUpdate], reply: ExchangeReply) {
+    /// Forgets the pieces that `reply` acknowledges, and applies its assignments and withdrawals.
+    pub fn apply(&self, sent: &[Piece], reply: ExchangeReply) {
         let mut leases = self.leases();
-        for update in sent {
-            if let Some(lease) = leases.get_mut(&update.lease) {
-                lease.sealed.retain(|sized| sized.update.number != update.number);
+        for piece in sent {
+            if let Some(lease) = leases.get_mut(&piece.lease) {
+                lease.sealed.pop_front_if(|sized| sized.piece.id == piece.id);
             }
         }
         for assignment in reply.assignments {
@@ -149,10 +123,13 @@ mod tests {
     use crate::api::FarmId;
     use crate::fixtures::fake;
     use crate::worker::executor::{Executor, ExecutorSpec};
-    use crate::worker::lease::SizedUpdate;
     use reprise_plan::Seed;
 
     const ID: LeaseId = LeaseId(1);
+
+    fn sealed(table: &LeaseTable) -> Vec<Piece> {
+        table.load(9).into_iter().map(|sized| sized.piece).collect()
+    }
 
     fn with_one_lease() -> LeaseTable {
         let (table, submission) = (LeaseTable::default(), fake::submission("old", "0..9"));
@@ -191,53 +168,39 @@ mod tests {
 
     #[test]
     fn passes_are_still_sent_after_their_lease_is_withdrawn() {
-        let (table, mut update) = (with_one_lease(), LeaseUpdate::new(ID, 0));
-        fake::check(&mut update.batch, Seed(0), Duration::ZERO, None);
-        table.with(ID, |lease| lease.add(SizedUpdate { update, bytes: 100 }));
+        let (table, mut piece) = (with_one_lease(), Piece::new(ID));
+        fake::check(&mut piece.batch, Seed(0), Duration::ZERO, None);
+        table.with(ID, |lease| lease.add(SizedPiece::new(piece, 100)));
         table.apply(&[], ExchangeReply { withdrawn: vec![ID], ..Default::default() });
-        let sent = table.load(9);
-        assert!(sent.iter().any(|update| update.batch.checked.contains(&0)));
+        let sent = sealed(&table);
+        assert!(sent.iter().any(|piece| piece.batch.checked.contains(&0)));
         table.apply(&sent, ExchangeReply::default());
         assert!(table.leases().is_empty());
     }
 
     #[test]
-    fn a_lease_that_is_given_up_says_whether_it_owes_a_failure() {
-        for symptom in [None, Some("stale read")] {
-            let (table, mut update) = (with_one_lease(), LeaseUpdate::new(ID, 0));
-            fake::check(&mut update.batch, Seed(0), Duration::ZERO, symptom);
-            table.with(ID, |lease| lease.add(SizedUpdate { update, bytes: 100 }));
-            // What it sends in place of the refused update may be refused too.
-            for _ in 0..2 {
-                table.with(ID, |lease| lease.give_up("HTTP status 413"));
-                let LeaseUpdate { owes_failure, stopped_at, .. } = table.load(9)[0];
-                assert_eq!((owes_failure, stopped_at), (symptom.is_some(), Some(Seed(0))));
-            }
-        }
+    fn a_lease_that_is_given_up_hands_its_failures_on_and_says_where_it_stopped() {
+        let (table, mut piece, files) = (with_one_lease(), Piece::new(ID), vec!["spooled".into()]);
+        fake::check(&mut piece.batch, Seed(0), Duration::ZERO, Some("stale read"));
+        table.with(ID, |lease| lease.add(SizedPiece { piece, bytes: 100, files: files.clone() }));
+        assert_eq!(table.with(ID, |lease| lease.give_up("HTTP status 413")), Some(files));
+        let [last] = &sealed(&table)[..] else { panic!("not one") };
+        assert_eq!((last.has_failure(), last.stopped_at), (false, Some(Seed(0))));
+
+        table.with(ID, |lease| lease.give_up("that is refused too"));
+        assert!(sealed(&table).is_empty());
     }
 
     #[test]
-    fn a_lease_that_is_withdrawn_still_says_that_it_owes_a_failure() {
-        let (table, mut update) = (with_one_lease(), LeaseUpdate::new(ID, 0));
-        fake::check(&mut update.batch, Seed(0), Duration::ZERO, Some("stale read"));
-        table.with(ID, |lease| lease.add(SizedUpdate { update, bytes: 100 }));
-        table.with(ID, |lease| lease.give_up("HTTP status 413"));
-        table.apply(&[], ExchangeReply { withdrawn: vec![ID], ..Default::default() });
-        assert_eq!(table.owing(), [ID]);
-        table.close_as_owing(&[ID]);
-        assert!(table.leases().is_empty());
-    }
-
-    #[test]
-    fn updates_are_not_merged_into_one_that_the_farm_would_refuse() {
+    fn pieces_are_not_merged_into_one_that_the_farm_would_refuse() {
         let table = with_one_lease();
         for seed in 0..3 {
-            let mut update = LeaseUpdate::new(ID, 0);
-            fake::check(&mut update.batch, Seed(seed), Duration::from_secs(4 * 24 * 3600), None);
-            assert_eq!(update.check(), Ok(()));
-            table.with(ID, |lease| lease.add(SizedUpdate { update, bytes: 100 }));
+            let mut piece = Piece::new(ID);
+            fake::check(&mut piece.batch, Seed(seed), Duration::from_secs(4 * 24 * 3600), None);
+            assert_eq!(piece.check(), Ok(()));
+            table.with(ID, |lease| lease.add(SizedPiece::new(piece, 100)));
         }
         table.with(ID, Lease::seal);
-        assert_eq!(table.load(9).iter().try_for_each(LeaseUpdate::check), Ok(()));
+        assert_eq!(sealed(&table).iter().try_for_each(Piece::check), Ok(()));
     }
 }

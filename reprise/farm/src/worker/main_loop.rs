@@ -5,17 +5,22 @@ use crate::sandbox::{CannotConfine, Sandbox, Timeouts};
 use crate::worker::builds::Builds;
 use crate::worker::core::Core;
 use crate::worker::courier::Courier;
+use crate::worker::heartbeat;
 use crate::worker::lease_table::LeaseTable;
 use crate::worker::spool::Spool;
 use crate::worker::uploader::Uploader;
 use reprise_campaign::Lock;
-use std::fs::DirBuilder;
+use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 use std::{io, thread};
+
+const KEY_FILE: &str = "key";
+/// How often dead workers' files are looked for.
+const ADOPTION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How a worker is set up.
 pub struct Config {
@@ -47,37 +52,28 @@ pub enum Error {
     /// Its name or size is not one that a farm takes.
     #[error("{0}")]
     Config(String),
-    /// The farm does not take its token.
-    #[error("{0}; a worker needs a token made with `reprise farm token create NAME --role worker`")]
-    Token(#[from] api::Error),
+    /// The farm does not take its token, or its version.
+    #[error(
+        "{0}; a worker needs the farm's version, and a token made with `reprise farm token create NAME --role worker`"
+    )]
+    Refused(#[from] api::Error),
 }
 
 /// Works until `stop` is set, through any outage. Then it gives its leases back, in at most eight
 /// seconds. Its threads stay behind, idle, until the process ends.
 pub fn work(config: Config, stop: &AtomicBool) -> Result<(), Error> {
     let Config { client, mirror, name, machine, cores, state, program, run_limit } = config;
-    let (want, leaving, holding, owing, unsent, builds, updates) = Default::default();
-    let identity = Exchange {
-        key: Key::random(),
-        name,
-        machine,
-        cores,
-        want,
-        leaving,
-        holding,
-        owing,
-        unsent,
-        builds,
-        updates,
-    };
+    let identity = Exchange::new(name, machine, cores);
     identity.check().map_err(Error::Config)?;
     Sandbox::new(&program, Timeouts::default())?;
 
     let workers = state.join("workers");
     let work_dir = WorkDir::claim(&workers);
     let spool = Arc::new(Spool::new(&work_dir.path, identity.key.clone()));
-    let mut courier = Courier::new(client.clone(), identity.clone(), Arc::clone(&spool), workers);
-    thread::spawn(move || courier.work());
+    // A file that cannot be read may hold a failure, so its worker is left to count as silent.
+    let is_all_read = spool.adopt(&workers);
+    let predecessor = work_dir.succeed(&identity.key).filter(|_| is_all_read);
+    tend_spool(&spool, &client, &identity, predecessor, workers);
 
     let lease_table = Arc::new(LeaseTable::default());
     let builds = Arc::new(Builds::new(client.clone(), mirror, &work_dir.path));
@@ -90,9 +86,38 @@ pub fn work(config: Config, stop: &AtomicBool) -> Result<(), Error> {
     tracing::info!(name = identity.name, cores, "working");
     let client = client.with_timeout(Duration::ZERO);
     let worked = Uploader::new(client, identity, Arc::clone(&lease_table), builds, spool).run(stop);
-    lease_table.leases().clear();
+    if std::mem::take(&mut *lease_table.leases()).is_empty() {
+        let _ = fs::remove_file(work_dir.path.join(KEY_FILE));
+    }
     tracing::info!("stopped");
     Ok(worked?)
+}
+
+/// Each of these has a thread, so that none waits for another's disk or request.
+fn tend_spool(
+    spool: &Arc<Spool>,
+    client: &Client,
+    identity: &Exchange,
+    predecessor: Option<Key>,
+    workers: PathBuf,
+) {
+    let copies = || (Arc::clone(spool), client.clone(), identity.clone());
+    let (spool, client, identity) = copies();
+    thread::spawn(move || Courier::new(client, identity, spool, predecessor).work());
+
+    let (spool, client, identity) = copies();
+    thread::spawn(move || heartbeat::work(&client.with_timeout(Duration::ZERO), &identity, &spool));
+
+    let (spool, ..) = copies();
+    thread::spawn(move || spool.keep_syncing());
+
+    let (spool, ..) = copies();
+    thread::spawn(move || {
+        loop {
+            thread::sleep(ADOPTION_INTERVAL);
+            spool.adopt(&workers);
+        }
+    });
 }
 
 /// The first numbered folder that no living worker has, so that many can share a state directory.
@@ -108,6 +133,15 @@ impl WorkDir {
             tracing::warn!(%error, folder = %workers.display(), "working without a spool or a cache");
             WorkDir { path: "/dev/null".into(), _lock: None }
         })
+    }
+
+    /// Leaves this worker's key for the next, and gives that of the last, if it left leases open.
+    /// Without the file, those expire in time.
+    fn succeed(&self, key: &Key) -> Option<Key> {
+        let file = self.path.join(KEY_FILE);
+        let last = fs::read_to_string(&file).ok().filter(|it| it.len() == key.0.len());
+        let _ = fs::write(file, &key.0);
+        last.map(Key)
     }
 }
 

@@ -8,17 +8,18 @@
 //!   that parses a build's output or symbols. If a build crashes it, the worker loses one lease.
 //! - The **build** runs in a sandbox.
 //!
-//! Nothing on the worker's disk is needed for a right answer. The `spool` keeps unsent failures
-//! across a restart, for the `courier` to deliver, and the cache of `builds` saves a download.
+//! Each failure is in the `spool` until it is on record. The `heartbeat` thread names those that are
+//! slow to get there, and the `courier` delivers those of dead workers. The cache of `builds` only
+//! saves a download.
 
 mod builds;
 mod core;
 mod courier;
 mod executor;
+mod heartbeat;
 mod lease;
 mod lease_table;
 mod main_loop;
-mod reminder;
 mod spool;
 mod uploader;
 

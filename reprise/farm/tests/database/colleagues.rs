@@ -3,7 +3,7 @@
 use crate::farm::*;
 use reprise_campaign::guided::failure_id;
 use reprise_campaign::{Batch, Mode, Profile, RecheckTask};
-use reprise_farm::api::{End, Exchange, FarmId, LeaseUpdate, Task};
+use reprise_farm::api::{End, Exchange, FarmId, Piece, Task};
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 use reprise_plan::{Plan, Seed};
 use std::time::Duration;
@@ -109,7 +109,7 @@ fn a_deeply_nested_plan_is_refused_and_one_on_record_is_not_sent(database: TestD
         let plan = serde_json::to_string(&fake::plan(Seed(0))).unwrap();
         let plan: Plan =
             serde_json::from_str(&plan.replace(NO_FAULTS, &deep_faults(depth))).unwrap();
-        exchange.updates[0].plans.insert(Seed(0), plan);
+        exchange.pieces[0].plans.insert(Seed(0), plan);
         assert_eq!(exchange.check().is_ok(), depth == 30);
     }
     farm.finish(first, &mut workers);
@@ -150,9 +150,8 @@ fn fail_with_large_plans(farm: &mut Farm, symptoms: impl Iterator<Item = String>
                 farm.talk(&mut worker);
             }
         }
-        let (assignment, updates, _) = worker.leases.front_mut().unwrap();
-        worker.outbox.push(LeaseUpdate { batch, ..LeaseUpdate::new(assignment.lease, *updates) });
-        *updates += 1;
+        let (assignment, _) = worker.leases.front().unwrap();
+        worker.outbox.push(Piece { batch, ..Piece::new(assignment.lease) });
         farm.talk(&mut worker);
     }
     farm.finish(id, &mut [worker]);

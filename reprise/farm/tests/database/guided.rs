@@ -4,7 +4,7 @@
 use crate::farm::*;
 use reprise_campaign::guided::{Entry, failure_id};
 use reprise_campaign::{Batch, Mode};
-use reprise_farm::api::{CorpusPart, Exchange, FarmId, LeaseUpdate, Task};
+use reprise_farm::api::{CorpusPart, Exchange, FarmId, Piece, Task};
 use reprise_farm::database::Corpora;
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 use reprise_plan::Seed;
@@ -37,14 +37,13 @@ fn finder(farm: &Farm, name: &str) -> FakeWorker {
     let mut worker =
         FakeWorker::new(name, |seed| (seed == the_failure()).then(|| "stale read".into()));
     farm.talk(&mut worker);
-    let (assignment, updates, _) = worker.leases.front_mut().unwrap();
+    let (assignment, _) = worker.leases.front().unwrap();
     let mut seen = Batch::default();
     fake::check(&mut seen, the_failure(), worker.seed_time, Some("stale read"));
     let mut batch = Batch { failures: seen.failures, examples: seen.examples, ..Batch::default() };
     batch.plans.insert(the_failure(), fake::plan(Seed(77)));
     (batch.tally.totals.seeds_failed, batch.tally.totals.guided.failed) = (1, 1);
-    worker.outbox.push(LeaseUpdate { batch, ..LeaseUpdate::new(assignment.lease, *updates) });
-    *updates += 1;
+    worker.outbox.push(Piece { batch, ..Piece::new(assignment.lease) });
     worker
 }
 

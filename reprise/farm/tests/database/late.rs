@@ -8,7 +8,7 @@ use reprise_plan::{FailureKind, Seed};
 use std::time::Duration;
 
 on_both_databases!(
-    it_is_nondeterminism_if_its_seed_is_waiting_and_then_passes,
+    it_is_its_seeds_result_if_that_is_waiting,
     it_is_nondeterminism_if_another_worker_has_its_seed_and_that_passes,
     it_is_nondeterminism_if_its_seed_fails_in_another_way_before_or_after,
     it_is_nondeterminism_even_if_its_symptom_is_known_and_it_comes_without_a_plan,
@@ -51,13 +51,11 @@ fn sole_failure(farm: &mut Farm, id: FarmId, workers: &mut [FakeWorker]) -> Fail
     farm.db.results(id).unwrap().findings[0].finding.failure.kind
 }
 
-fn it_is_nondeterminism_if_its_seed_is_waiting_and_then_passes(database: TestDatabase) {
+fn it_is_its_seeds_result_if_that_is_waiting(database: TestDatabase) {
     let (mut farm, id, sleeper) = with_an_untold_failure(database);
     tell(&farm, &sleeper);
-    assert_eq!(
-        sole_failure(&mut farm, id, &mut fake_workers(2, never)),
-        FailureKind::Nondeterminism
-    );
+    assert_eq!(farm.status(id).seeds_checked, 1);
+    assert_eq!(sole_failure(&mut farm, id, &mut fake_workers(2, never)), FailureKind::Violation);
 }
 
 fn it_is_nondeterminism_if_another_worker_has_its_seed_and_that_passes(database: TestDatabase) {
@@ -125,6 +123,7 @@ fn it_counts_once_when_two_workers_tell_it_late(database: TestDatabase) {
 
 fn it_is_kept_by_a_campaign_that_ends_before_its_seed_is_run_again(database: TestDatabase) {
     let (mut farm, id, sleeper) = with_an_untold_failure(database);
+    farm.talk(&mut FakeWorker::new("next", never));
     tell(&farm, &sleeper);
     farm.db.cancel(&user("ann"), id).unwrap();
     let status = farm.finish(id, &mut []);
@@ -160,6 +159,7 @@ fn it_is_nondeterminism_if_its_seed_fails_in_another_way_before_or_after(databas
         farm.pass(2 * LEASE_LIFE);
         let mut others =
             fake_workers(2, |seed| [0, 3].contains(&seed.0).then(|| format!("way {seed}")));
+        farm.talk_to_all(&mut others);
         if !is_told_first {
             farm.finish(id, &mut others);
         }

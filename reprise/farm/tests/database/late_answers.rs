@@ -3,20 +3,13 @@
 
 use crate::farm::*;
 use reprise_campaign::Label;
-use reprise_farm::api::{End, Ending, Exchange, FarmId, Submission, Task};
+use reprise_farm::api::{Exchange, FarmId, Task};
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
-use reprise_plan::{FailureKind, IgnoredSymptom, Seed};
-use std::time::Duration;
+use reprise_plan::{FailureKind, Seed};
 
 on_both_databases!(
     a_pass_of_a_seed_that_fails_before_or_after_is_nondeterminism,
     a_seed_that_ends_in_two_ways_is_no_longer_its_findings_example,
-    a_campaign_waits_for_a_failure_that_a_worker_owes_and_does_not_pass_without_it,
-    a_failure_can_be_owed_under_a_lease_that_has_expired,
-    a_notice_that_comes_after_its_failure_is_ignored_unless_more_are_owed,
-    a_worker_can_take_a_late_heartbeat_back_but_not_a_notice,
-    a_spooled_update_that_is_overtaken_leaves_nothing_owed,
-    a_failure_that_is_lost_with_its_worker_does_not_break_a_campaign_that_fails_anyway,
     a_pass_that_agrees_with_the_record_changes_nothing,
     a_pass_does_not_contradict_a_seed_that_was_given_up,
     a_recheck_that_fails_outweighs_one_that_passes_before_or_after,
@@ -61,6 +54,8 @@ fn finish(
     symptom: fn(Seed) -> Option<String>,
 ) {
     let mut others = fake_workers(2, symptom);
+    // A late result that finds its seed unissued counts, and there would be no second.
+    farm.talk_to_all(&mut others);
     if !is_told_first {
         farm.finish(id, &mut others);
     }
@@ -94,6 +89,7 @@ fn a_seed_that_ends_in_two_ways_is_no_longer_its_findings_example(database: Test
         let id = farm.submit_with("ann", "0..10", |it| it.goal.shrink = false);
         let sleeper = sleeper(&mut farm, FakeWorker::new("sleeper", never), is_seeds);
         let mut other = fake_workers(1, sevenths);
+        farm.talk_to_all(&mut other);
         while farm.status(id).seeds_failed < failures_before {
             farm.round(&mut other);
         }
@@ -195,191 +191,4 @@ fn a_confirmation_that_differs_outweighs_one_that_agrees_before_or_after(databas
         let view = farm.db.results(id).unwrap().findings.remove(0);
         assert!(!view.finding.replayed && !view.confirmation.unwrap().same);
     }
-}
-
-fn a_campaign_waits_for_a_failure_that_a_worker_owes_and_does_not_pass_without_it(
-    database: TestDatabase,
-) {
-    let (mut farm, mut others) = (Farm::on(database), fake_workers(1, never));
-    for is_delivered in [true, false] {
-        let (id, mut refused) = (farm.submit("ann", "0..1"), FakeWorker::new("refused", sevenths));
-        farm.talk(&mut refused);
-        let mut courier = refused.clone();
-        courier.work(1);
-        refused.end(End::Failed("the farm refused: HTTP status 413".into()));
-        (refused.outbox[0].stopped_at, refused.outbox[0].owes_failure) = (Some(Seed(0)), true);
-        tell(&farm, &refused);
-        (0..4).for_each(|_| farm.round(&mut others));
-        assert_eq!(farm.status(id).seeds_checked, 1);
-        if is_delivered {
-            tell(&farm, &courier);
-        }
-        while !farm.status(id).finished {
-            farm.pass(Duration::from_secs(60));
-            farm.round(&mut others);
-        }
-        let status = farm.finish(id, &mut others);
-        assert!(status.seeds_failed == 1 || matches!(status.ending, Some(Ending::Broken(_))));
-        assert_eq!((status.seeds_failed, status.reopened), (is_delivered.into(), false));
-        (0..3).for_each(|_| farm.round(&mut others));
-    }
-}
-
-fn a_failure_can_be_owed_under_a_lease_that_has_expired(database: TestDatabase) {
-    let (mut farm, mut others) = (Farm::on(database), fake_workers(1, never));
-    let (id, mut refused) = (farm.submit("ann", "0..1"), FakeWorker::new("refused", sevenths));
-    farm.talk(&mut refused);
-    farm.pass(2 * LEASE_LIFE);
-    refused.end(End::Failed("the farm refused: HTTP status 413".into()));
-    refused.outbox[0].owes_failure = true;
-    tell(&farm, &refused);
-    (0..4).for_each(|_| farm.round(&mut others));
-    farm.pass(Duration::from_secs(60));
-    let status = farm.finish(id, &mut others);
-    assert!(matches!(status.ending, Some(Ending::Broken(_))), "{status:?}");
-}
-
-fn a_notice_that_comes_after_its_failure_is_ignored_unless_more_are_owed(database: TestDatabase) {
-    let (mut farm, mut others) = (Farm::on(database), fake_workers(1, sevenths));
-    for (has_expired, owes_more) in [(false, false), (true, false), (false, true)] {
-        let (id, mut refused) = (farm.submit("ann", "0..1"), FakeWorker::new("refused", sevenths));
-        farm.talk(&mut refused);
-        let mut courier = refused.clone();
-        courier.work(1);
-        courier.outbox[0].number = u32::MAX;
-        refused.end(End::Failed("the farm refused: HTTP status 413".into()));
-        refused.outbox[0].owes_failure = true;
-        let lease = refused.outbox[0].lease;
-        match has_expired {
-            true => farm.pass(2 * LEASE_LIFE),
-            false => tell(&farm, &refused),
-        }
-        let owing = Vec::from_iter(owes_more.then_some(lease));
-        let delivery = Exchange { want: 0, owing, ..courier.exchange() };
-        let notice = Exchange { owing: vec![lease], updates: Vec::new(), ..delivery.clone() };
-        farm.db.exchange(&[&delivery]).unwrap();
-        tell(&farm, &refused);
-        farm.db.exchange(&[&notice]).unwrap();
-        while !farm.status(id).finished {
-            (0..4).for_each(|_| farm.round(&mut others));
-            farm.pass(Duration::from_secs(60));
-        }
-        let status = farm.status(id);
-        assert_eq!(status.ending == Some(Ending::Complete), !owes_more, "{status:?}");
-        assert_eq!(farm.failing(id), [0]);
-        (0..3).for_each(|_| farm.round(&mut others));
-    }
-}
-
-fn a_worker_can_take_a_late_heartbeat_back_but_not_a_notice(database: TestDatabase) {
-    let (mut farm, mut others) = (Farm::on(database), fake_workers(1, always));
-    for is_owing in [false, true] {
-        let id = farm.submit_with("ann", "0..1", ignore_all);
-        let mut stalled = FakeWorker::new("stalled", always);
-        farm.talk(&mut stalled);
-        farm.pass(2 * LEASE_LIFE);
-        let nothing_left = Exchange { want: 0, ..stalled.exchange() };
-        let leases = nothing_left.holding.clone();
-        let heartbeat = Exchange { unsent: leases.clone(), ..nothing_left.clone() };
-        let notice = Exchange { owing: leases, ..heartbeat.clone() };
-        farm.db.exchange(&[&heartbeat]).unwrap();
-        if is_owing {
-            farm.db.exchange(&[&notice]).unwrap();
-        }
-        farm.db.exchange(&[&nothing_left]).unwrap();
-        while !farm.status(id).finished {
-            (0..4).for_each(|_| farm.round(&mut others));
-            farm.pass(Duration::from_secs(60));
-        }
-        let status = farm.status(id);
-        assert_eq!(status.ending == Some(Ending::Complete), !is_owing, "{status:?}");
-        (0..3).for_each(|_| farm.round(&mut others));
-    }
-}
-
-fn a_spooled_update_that_is_overtaken_leaves_nothing_owed(database: TestDatabase) {
-    let (mut farm, mut others) = (Farm::on(database), fake_workers(1, always));
-    for (has_expired, is_one_transaction) in [(false, false), (true, false), (true, true)] {
-        // Its failures are ignored, so that a debt would break it.
-        let id = farm.submit_with("ann", "0..100", ignore_all);
-        let mut dead = FakeWorker::new("dead", always);
-        dead.seed_time = Duration::from_millis(100);
-        while !matches!(dead.task(), Some(Task::Seeds { seeds, .. }) if seeds.count() > 2) {
-            dead.work(u64::MAX);
-            farm.talk(&mut dead);
-        }
-        (0..2).for_each(|_| dead.work(1));
-        if has_expired {
-            farm.pass(2 * LEASE_LIFE);
-        }
-        let [first, last] = [0, 1].map(|place| Exchange {
-            want: 0,
-            leaving: true,
-            owing: Vec::from_iter((place == 0).then_some(dead.outbox[0].lease)),
-            updates: vec![dead.outbox[place].clone()],
-            ..dead.exchange()
-        });
-        for batch in [&first, &last, &first].chunks(if is_one_transaction { 3 } else { 1 }) {
-            farm.db.exchange(batch).unwrap();
-        }
-        farm.pass(2 * LEASE_LIFE);
-        farm.db.exchange(&[&first]).unwrap();
-        assert_eq!(ending_after_waiting(&mut farm, id, &mut others), Ending::Complete);
-        assert_eq!(farm.failing(id), Vec::from_iter(0..100));
-    }
-}
-
-fn always(_: Seed) -> Option<String> {
-    sevenths(Seed(0))
-}
-
-fn ignore_all(submission: &mut Submission) {
-    let (property, symptom) = ("safety".into(), "stale read".into());
-    submission.goal.ignored_by_profile = vec![IgnoredSymptom { property, symptom }];
-}
-
-fn ending_after_waiting(farm: &mut Farm, id: FarmId, workers: &mut [FakeWorker]) -> Ending {
-    while !farm.status(id).finished {
-        (0..20).for_each(|_| farm.round(workers));
-        farm.pass(Duration::from_secs(60));
-    }
-    (0..3).for_each(|_| farm.round(workers));
-    farm.status(id).ending.unwrap()
-}
-
-/// A worker says that it has a failure, by a notice or by a heartbeat for its expired lease, and
-/// is never heard of again.
-fn lose_failure(farm: &Farm, is_notice: bool) {
-    let mut lost = FakeWorker::new("lost", sevenths);
-    farm.talk(&mut lost);
-    let heartbeat = Exchange { want: 0, unsent: lost.exchange().holding, ..lost.exchange() };
-    if !is_notice {
-        farm.pass(2 * LEASE_LIFE);
-    }
-    let owing = if is_notice { heartbeat.holding.clone() } else { Vec::new() };
-    farm.db.exchange(&[&Exchange { owing, ..heartbeat }]).unwrap();
-}
-
-fn a_failure_that_is_lost_with_its_worker_does_not_break_a_campaign_that_fails_anyway(
-    database: TestDatabase,
-) {
-    let mut farm = Farm::on(database);
-    for (is_notice, repeats) in [(false, true), (true, true), (false, false), (true, false)] {
-        let id = farm.submit("ann", "0..1");
-        lose_failure(&farm, is_notice);
-        let mut others = fake_workers(1, if repeats { sevenths } else { never });
-        let ending = ending_after_waiting(&mut farm, id, &mut others);
-        assert_eq!(ending == Ending::Complete, repeats, "{is_notice}: {ending}");
-        assert_eq!(farm.failing(id).len(), usize::from(repeats));
-    }
-}
-
-#[test]
-#[should_panic(expected = "the campaign broke")]
-fn known_issue_an_ignored_failure_that_is_lost_with_its_worker_breaks_a_campaign() {
-    let mut farm = Farm::on(TestDatabase::sqlite());
-    let id = farm.submit_with("ann", "0..1", ignore_all);
-    lose_failure(&farm, true);
-    let ending = ending_after_waiting(&mut farm, id, &mut fake_workers(1, sevenths));
-    assert_eq!(ending, Ending::Complete, "the campaign broke");
 }

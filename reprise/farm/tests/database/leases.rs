@@ -1,7 +1,7 @@
 //! Exactly one result for each seed.
 
 use crate::farm::*;
-use reprise_farm::api::{End, Ending, Priority, Task};
+use reprise_farm::api::{End, Ending, Exchange, FarmId, Piece, Priority, Task};
 use reprise_farm::database::Error;
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 use std::io::Cursor;
@@ -9,6 +9,10 @@ use std::time::Duration;
 
 on_both_databases!(
     every_seed_has_one_result_whatever_is_lost_repeated_or_late,
+    pieces_count_once_in_any_order_before_or_after_their_lease_expires,
+    a_late_piece_that_overlaps_other_results_leaves_the_statistics_exact,
+    a_piece_without_seeds_is_charged_once,
+    a_dead_workers_successor_gives_its_leases_back,
     a_worker_that_wakes_after_its_lease_is_fenced_off,
     a_worker_cannot_report_on_a_lease_of_another,
     a_lease_whose_announcement_was_lost_is_announced_again,
@@ -55,6 +59,87 @@ fn every_seed_has_one_result_whatever_is_lost_repeated_or_late(database: TestDat
     let status = farm.finish(id, &mut workers);
     assert_eq!((status.ending, status.seeds_checked), (Some(Ending::Complete), 600));
     assert_eq!(farm.failing(id), seeds.filter(|seed| seed % 7 == 0).collect::<Vec<_>>());
+}
+
+/// A campaign, and a worker that has done a long lease of it in four pieces, and told none of them.
+fn with_four_pieces(farm: &Farm) -> (FarmId, FakeWorker, u64) {
+    let id = farm.submit_with("ann", "0..40", |it| it.goal.shrink = false);
+    let mut worker = FakeWorker::new("worker", sevenths);
+    worker.seed_time = Duration::from_millis(100);
+    while !matches!(worker.task(), Some(Task::Seeds { seeds, .. }) if seeds.count() > 12) {
+        worker.work(u64::MAX);
+        farm.talk(&mut worker);
+    }
+    [4, 4, 4, u64::MAX].into_iter().for_each(|seeds| worker.work(seeds));
+    let end = worker.outbox[3].batch.checked.last().unwrap().end;
+    (id, worker, end)
+}
+
+fn send(farm: &Farm, worker: &FakeWorker, piece: &Piece) {
+    let exchange =
+        Exchange { want: 0, leaving: true, pieces: vec![piece.clone()], ..worker.exchange() };
+    assert_eq!(farm.db.exchange(&[&exchange]).unwrap()[0].unrecorded, []);
+}
+
+fn assert_undisturbed(farm: &mut Farm, id: FarmId, workers: &mut [FakeWorker]) {
+    assert_eq!(farm.finish(id, workers).findings, 1);
+    let totals = farm.db.results(id).unwrap().totals;
+    assert_eq!((totals.seeds_measured, farm.failing(id)), (40, (0..40).step_by(7).collect()));
+    (0..3).for_each(|_| farm.round(workers));
+    farm.pass(2 * LEASE_LIFE);
+}
+
+fn pieces_count_once_in_any_order_before_or_after_their_lease_expires(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    for (order, has_expired) in
+        [([2, 0, 2, 1, 3], false), ([3, 1, 0, 1, 2], false), ([1, 3, 0, 2, 0], true)]
+    {
+        let (id, worker, end) = with_four_pieces(&farm);
+        if has_expired {
+            farm.pass(2 * LEASE_LIFE);
+        }
+        order.into_iter().for_each(|place| send(&farm, &worker, &worker.outbox[place]));
+        assert_eq!(farm.status(id).seeds_checked, end, "{order:?}");
+        assert_undisturbed(&mut farm, id, &mut fake_workers(2, sevenths));
+    }
+}
+
+fn a_late_piece_that_overlaps_other_results_leaves_the_statistics_exact(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    for done in [0, 2, 5] {
+        let ((id, sleeper, _), mut others) = (with_four_pieces(&farm), fake_workers(2, sevenths));
+        farm.pass(2 * LEASE_LIFE);
+        (0..2).for_each(|_| farm.round(&mut others[..1]));
+        others[0].work(done);
+        farm.talk(&mut others[0]);
+        sleeper.outbox.iter().for_each(|piece| send(&farm, &sleeper, piece));
+        assert_eq!(farm.db.audit(id).unwrap().problems, [""; 0]);
+        assert!(farm.failing(id).contains(&21));
+        assert_undisturbed(&mut farm, id, &mut others);
+    }
+}
+
+fn a_piece_without_seeds_is_charged_once(database: TestDatabase) {
+    let farm = Farm::on(database);
+    let (id, mut worker) = (farm.submit("ann", "0..1"), FakeWorker::new("worker", never));
+    farm.talk(&mut worker);
+    for _ in 0..2 {
+        let mut piece = Piece::new(worker.leases[0].0.lease);
+        piece.batch.tally.totals.cpu = Duration::from_secs(3);
+        (0..3).for_each(|_| send(&farm, &worker, &piece));
+    }
+    assert_eq!(farm.status(id).cpu, Duration::from_secs(6));
+}
+
+fn a_dead_workers_successor_gives_its_leases_back(database: TestDatabase) {
+    let farm = Farm::on(database);
+    let (id, mut dead) = (farm.submit("ann", "0..1"), FakeWorker::new("dead", never));
+    let farewell = Exchange { want: 0, leaving: true, ..dead.exchange() };
+    farm.talk(&mut dead);
+    farm.db.exchange(&[&Exchange { leaving: true, ..dead.exchange() }]).unwrap();
+    assert_eq!(farm.status(id).leases, 1);
+    farm.db.exchange(&[&farewell]).unwrap();
+    assert_eq!((farm.status(id).leases, farm.db.export(id).unwrap().silent_leases), (0, 0));
 }
 
 fn a_worker_that_wakes_after_its_lease_is_fenced_off(database: TestDatabase) {
@@ -270,12 +355,6 @@ fn the_audit_sees_a_database_that_was_tampered_with(database: TestDatabase) {
             r#"UPDATE progress SET state = replace(state, '"complete"', '"limit"') WHERE campaign = 11;
                INSERT INTO closed_leases VALUES (1, 1, 11, 20, 22, 'null', 1)"#,
             "20..22 were issued, but have no result",
-        ),
-        (
-            "UPDATE failure_types SET example =
-             replace(example, 'stale read', 'too many ways of failing to tell apart')
-             WHERE campaign = 12",
-            "several symptoms share one finding",
         ),
         ("DELETE FROM builds", "the build that its findings need is gone"),
     ] {

@@ -11,6 +11,7 @@ mod late_answers;
 mod leases;
 mod limits;
 mod maintenance;
+mod named_failures;
 mod old_rechecks;
 mod server_settings;
 mod shares;

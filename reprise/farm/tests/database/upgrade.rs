@@ -1,17 +1,21 @@
-//! A database of layout 7 is taken over with every result.
+//! A database of layout 7 or 8 is taken over with every result.
 //!
-//! The files in `layout-7` were written by the database code of 3b9bb35, as their README says.
+//! The files were written by the versions that had those layouts, as their READMEs say.
 
 use crate::farm::*;
 use reprise_driver::triage::FailureType;
-use reprise_farm::api::{Exchange, FarmId, Task};
+use reprise_farm::api::{Ending, Exchange, FarmId, Task};
 use reprise_farm::database::{Database, Error};
-use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, layout_7, on_both_databases};
+use reprise_farm::fixtures::{
+    FakeWorker, TestDatabase, fake, layout_7, layout_8, on_both_databases,
+};
 use reprise_plan::FailureKind::{Nondeterminism, Violation};
 use reprise_plan::Seed;
+use std::time::Duration;
 
 on_both_databases!(
     every_result_is_kept_and_what_the_old_bugs_left_is_mended,
+    campaigns_that_were_open_in_layout_8_keep_their_results_and_their_debts,
     an_upgrade_that_is_cut_short_changes_nothing_and_is_made_again,
     a_database_of_an_unknown_layout_is_refused_unharmed,
     a_running_campaign_lists_every_failure_of_a_crash_whose_symptom_gains_a_site,
@@ -20,25 +24,70 @@ on_both_databases!(
 );
 
 /// Fills a database, and gives the report that one of its workers has yet to make.
-fn restore(database: &TestDatabase) -> Exchange {
+fn restore(database: &TestDatabase, file: fn(&str) -> Vec<u8>) -> Exchange {
     let name = match database {
         TestDatabase::Sqlite(_) => {
-            std::fs::write(database.location(), layout_7("farm.sqlite")).unwrap();
+            std::fs::write(database.location(), file("farm.sqlite")).unwrap();
             "sqlite"
         }
         TestDatabase::Postgres(server) => {
-            server.restore(&layout_7("postgres.sql"));
+            server.restore(&file("postgres.sql"));
             "postgres"
         }
     };
-    serde_json::from_slice(&layout_7(&format!("{name}-late.json"))).unwrap()
+    // As a worker of this version would send it from a spool.
+    let report = String::from_utf8(file(&format!("{name}-late.json"))).unwrap();
+    serde_json::from_str(&report.replacen(r#""number":"#, r#""id":"#, 1)).unwrap()
+}
+
+fn campaigns_that_were_open_in_layout_8_keep_their_results_and_their_debts(database: TestDatabase) {
+    let owed = restore(&database, layout_8);
+    let (mut farm, mut workers) = (Farm::on(database), fake_workers(4, sevenths));
+    for id in (1..=6).map(FarmId) {
+        assert_eq!((farm.status(id).leases, farm.db.audit(id).unwrap().problems), (0, vec![]));
+    }
+    assert_eq!(farm.status(FarmId(6)).seeds_checked, 2);
+    workers.iter_mut().for_each(|it| it.seed_time = Duration::from_millis(10));
+    assert_eq!(farm.finish(FarmId(6), &mut workers).seeds_failed, 143);
+    assert_eq!([4, 5].map(|id| farm.status(FarmId(id)).finished), [false; 2]);
+
+    farm.db.exchange(&[&Exchange { want: 0, leaving: true, ..owed }]).unwrap();
+    farm.pass(Duration::from_secs(60));
+    for (id, failing, kind) in [
+        (1, vec![0, 7, 14], Some(Violation)),
+        (2, vec![0], Some(Violation)),
+        (3, vec![0], Some(Nondeterminism)),
+        (4, vec![1], Some(Nondeterminism)),
+        (5, vec![], None),
+    ] {
+        let ending = farm.finish(FarmId(id), &mut workers).ending;
+        assert_eq!(ending == Some(Ending::Complete), id != 5, "farm-{id}");
+        let findings = farm.db.results(FarmId(id)).unwrap().findings;
+        let kinds = Vec::from_iter(findings.iter().map(|it| it.finding.failure.kind));
+        assert_eq!((farm.failing(FarmId(id)), kinds), (failing, Vec::from_iter(kind)), "farm-{id}");
+    }
+}
+
+#[test]
+fn an_upgraded_database_has_the_columns_and_indexes_of_a_new_one() {
+    let [new, from_7, from_8] =
+        [None, Some(layout_7 as fn(&str) -> _), Some(layout_8)].map(|old| {
+            let database = TestDatabase::sqlite();
+            old.map(|file| restore(&database, file));
+            Database::open(&database.location()).unwrap();
+            database.text(
+            "SELECT group_concat(it.name || '.' || coalesce(columns.name, '') ORDER BY it.name, cid)
+             FROM sqlite_schema AS it LEFT JOIN pragma_table_info(it.name) AS columns",
+        )
+        });
+    assert_eq!([&from_7, &from_8], [&new; 2]);
 }
 
 fn assert_taken_over(database: TestDatabase, late: &Exchange) {
     let mut farm = Farm::on(database);
-    // No limit may now skip a seed below those that the running campaign has checked.
-    let owed = format!(r#""owed_until":{},"#, farm.status(FarmId(6)).seeds_checked);
-    assert!(farm.database.text("SELECT state FROM progress WHERE campaign = 6").contains(&owed));
+    // No limit may now skip a seed of the running campaign's: three were checked, and four leased.
+    let progress = farm.database.text("SELECT state FROM progress WHERE campaign = 6");
+    assert!(farm.status(FarmId(6)).seeds_checked == 3 && progress.contains(r#""owed_until":7,"#));
     farm.pass(2 * LEASE_LIFE);
     farm.db.exchange(&[&Exchange { want: 0, leaving: true, ..late.clone() }]).unwrap();
     // Seed 1 failed in the fifth campaign alone, and is yet to be shrunk there.
@@ -68,7 +117,7 @@ fn assert_taken_over(database: TestDatabase, late: &Exchange) {
 }
 
 fn every_result_is_kept_and_what_the_old_bugs_left_is_mended(database: TestDatabase) {
-    let late = restore(&database);
+    let late = restore(&database, layout_7);
     assert_taken_over(database, &late);
 }
 
@@ -81,7 +130,7 @@ fn contents(database: &TestDatabase) -> String {
 
 /// It fails near its end, which leaves what a kill at that point would.
 fn an_upgrade_that_is_cut_short_changes_nothing_and_is_made_again(database: TestDatabase) {
-    let late = restore(&database);
+    let late = restore(&database, layout_7);
     let before = contents(&database);
     database.execute("ALTER TABLE findings RENAME TO unseen");
     assert!(Database::open(&database.location()).is_err());
@@ -91,7 +140,7 @@ fn an_upgrade_that_is_cut_short_changes_nothing_and_is_made_again(database: Test
 }
 
 fn a_database_of_an_unknown_layout_is_refused_unharmed(database: TestDatabase) {
-    restore(&database);
+    restore(&database, layout_7);
     for layout in [6, 10] {
         database.execute(&format!("UPDATE farm SET layout = {layout}"));
         let before = contents(&database);
@@ -106,7 +155,7 @@ const NEW_CRASH: &str = "panic in f, site 7cd948";
 fn a_running_campaign_lists_every_failure_of_a_crash_whose_symptom_gains_a_site(
     database: TestDatabase,
 ) {
-    restore(&database);
+    restore(&database, layout_7);
     for column in ["failure_type", "example"] {
         database.execute(&format!(
             "UPDATE failure_types SET {column} =
@@ -145,7 +194,7 @@ fn a_crash_that_old_and_new_workers_report_is_ignored_still_and_is_no_nondetermi
 
 /// `pg_dump --clean` drops only the tables that it holds.
 fn a_backup_that_was_restored_over_an_upgraded_database_is_upgraded_again(database: TestDatabase) {
-    let late = restore(&database);
+    let late = restore(&database, layout_7);
     database.execute("CREATE TABLE closed_leases (id BIGINT PRIMARY KEY)");
     assert_taken_over(database, &late);
 }

@@ -129,7 +129,7 @@ fn exchange(asked: &Value, answer: Option<Value>) -> Call {
             failures.into_iter().partition(|id| plans.get(id.to_string()).is_some());
         Piece {
             lease: number(&it["lease"]),
-            number: number(&it["number"]),
+            number: number(&it["id"]),
             seeds: each(&it["batch"]["checked"], range).pop().unwrap_or_default(),
             failing,
             short_runs,

@@ -205,12 +205,5 @@ impl Grouper {
 }
 
 fn is_quiet(tx: &Transaction<'_>, id: FarmId) -> bool {
-    let progress = &tx.campaigns[&id];
-    let (mut jobs, mut job_leases) = (tx.jobs.values().filter(|job| job.campaign == id), 0);
-    let none_awaited = jobs.all(|job| {
-        job_leases += usize::from(job.leased);
-        !job.is_awaited()
-    });
-    let is_owed_nothing = progress.has_issued_all() && progress.failures_owed.is_empty();
-    is_owed_nothing && none_awaited && progress.leases == job_leases
+    tx.is_idle(id) && tx.campaigns[&id].awaiting_since.is_none()
 }

@@ -37,9 +37,9 @@ impl Database {
         let mut problems = misplaced(&progress, [&checked, &leased, &unissued]);
         let [leased, unissued] = [leased, unissued].map(|ranges| count(&ranges));
         let (results, failed) = (count(&checked), failing.len() as u64);
-        let failed_ahead = count(&Vec::from_iter(progress.failed_ahead.iter().cloned()));
+        let uncounted = failing.iter().filter(|it| progress.uncounted.contains(&it.0)).count();
         let checked: RangeSet<u64> = checked.into_iter().filter(|it| !it.is_empty()).collect();
-        problems.extend(stray_failures(&failing, &checked, &progress.failed_ahead, &guided));
+        problems.extend(stray_failures(&failing, &checked, &progress.uncounted, &guided));
 
         for (what, rows, status, statistics) in [
             ("checked", results, progress.seeds_checked, totals.seeds_done()),
@@ -77,7 +77,7 @@ impl Database {
             finished: progress.finished.is_some(),
             checked: listed(&checked),
             passed: results
-                .saturating_sub(failed.saturating_sub(failed_ahead + guided.len() as u64)),
+                .saturating_sub(failed.saturating_sub((uncounted + guided.len()) as u64)),
             failed,
             leased,
             unissued,
@@ -171,12 +171,12 @@ fn misplaced(progress: &Progress, places: [&Vec<Range<u64>>; 3]) -> Vec<String> 
 fn stray_failures(
     failing: &[Seed],
     checked: &RangeSet<u64>,
-    ahead: &RangeSet<u64>,
+    uncounted: &RangeSet<u64>,
     guided: &BTreeSet<Seed>,
 ) -> impl Iterator<Item = String> {
     let repeated = failing.windows(2).filter(|pair| pair[0] == pair[1]);
     let unchecked = failing.iter().filter(|seed| {
-        !checked.contains(&seed.0) && !ahead.contains(&seed.0) && !guided.contains(seed)
+        !checked.contains(&seed.0) && !uncounted.contains(&seed.0) && !guided.contains(seed)
     });
     (repeated.map(|pair| format!("seed {} has failed twice", pair[0])))
         .chain(unchecked.map(|seed| format!("seed {seed} has failed, but is not checked")))

@@ -10,7 +10,7 @@ pub(crate) use rechecks::{DueRecheck, due_rechecks};
 use crate::api::{FarmId, Status};
 use crate::database::Error;
 use crate::database::sql::{Json, Packed, Sql, values};
-use crate::database::state::{Farm, Lease, Progress, Work};
+use crate::database::state::{Farm, Lease, Progress};
 use reprise_campaign::Tally;
 use reprise_plan::Seed;
 use std::collections::BTreeMap;
@@ -71,7 +71,7 @@ pub(crate) fn tally_up_to(sql: &mut Sql, id: FarmId, last: u64) -> Result<Tally,
     Ok(sum)
 }
 
-/// The ranges that a campaign's closed leases have checked.
+/// The ranges of a campaign's seeds that have been counted.
 pub(crate) const CHECKED: &str = "SELECT start, until FROM checked WHERE campaign = $1";
 
 pub(crate) fn in_order(rows: Vec<(u64, u64)>) -> Ranges {
@@ -82,17 +82,12 @@ pub(crate) fn in_order(rows: Vec<(u64, u64)>) -> Ranges {
 
 type Ranges = Vec<Range<u64>>;
 
-/// The ranges that have results, open leases' included, and those that are out on lease.
+/// The ranges that have been counted, and those that are out on lease.
 pub(crate) fn accounted(sql: &mut Sql, id: FarmId) -> Result<(Ranges, Ranges), Error> {
-    let (mut checked, mut leased) = (in_order(sql.rows(CHECKED, values![id])?), Vec::new());
-    let query = "SELECT state FROM leases WHERE campaign = $1";
-    for Json(lease) in sql.rows::<Json<Lease>>(query, values![id])? {
-        if let Work::Seeds { start, next, until } = lease.work {
-            checked.extend((start < next).then_some(start..next));
-            leased.push(next..until);
-        }
-    }
-    Ok((checked, leased))
+    let checked = in_order(sql.rows(CHECKED, values![id])?);
+    let leases =
+        sql.rows::<Json<Lease>>("SELECT state FROM leases WHERE campaign = $1", values![id])?;
+    Ok((checked, leases.into_iter().flat_map(|Json(lease)| lease.left).collect()))
 }
 
 /// The seed of every failure's row, in order.

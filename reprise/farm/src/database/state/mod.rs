@@ -30,8 +30,3 @@ pub(crate) fn span(millis: i64) -> Duration {
 pub(crate) fn price(cpu: Duration, held: Duration) -> Duration {
     cpu.max(held / 4)
 }
-
-/// A cryptographic hash of some bytes, cut to 64 bits.
-pub(crate) fn digest(bytes: &[u8]) -> i64 {
-    i64::from_le_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("it has 32"))
-}

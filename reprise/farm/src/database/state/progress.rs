@@ -1,7 +1,7 @@
 //! How far a campaign has got, and what it may still hand out.
 
 use super::{FeatureDictionary, Suspect, price, span};
-use crate::api::{Ending, FarmId, LeaseId, Priority, SHRINKING_MAX, Status};
+use crate::api::{Ending, FarmId, LeaseId, Priority, SHRINKING_MAX, Status, Version};
 use rangemap::RangeSet;
 use reprise_campaign::{Goal, GuidedTotals, SeedRange};
 use reprise_driver::runner::BuildId;
@@ -65,29 +65,12 @@ pub struct Progress {
     /// Those that are on record as failing.
     #[serde(default)]
     pub guided_failed: u64,
-    /// Seeds that are on record as failing, by a late report, and are still unissued or leased.
+    /// Seeds that have a result, in a piece that could not be counted. They are still unissued or
+    /// leased.
     #[serde(default)]
-    pub failed_ahead: RangeSet<u64>,
-    /// Seeds that have passed by a late report, and are still unissued or leased.
-    #[serde(default)]
-    pub passed_ahead: RangeSet<u64>,
-    /// The closed leases whose workers have said that they owe a failure, and when they did. It does
-    /// not finish without those.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub failures_owed: Vec<(LeaseId, i64)>,
-    /// Those of them that only a heartbeat has told of. Its failure may have been recorded already.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub failures_in_doubt: BTreeSet<LeaseId>,
-    /// The leases whose last failure has come from a spool. A notice for one is out of date.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub failures_paid: BTreeSet<LeaseId>,
-    /// For leases of workers that have left, the number of the last update with a failure, once that
-    /// has come. If an earlier update says that more are owed, it has been overtaken.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub last_failures: BTreeMap<LeaseId, u32>,
-    /// The leases that were given up because a failure was refused outright, as no outage does.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub failures_refused: BTreeSet<LeaseId>,
+    pub uncounted: RangeSet<u64>,
+    /// When a worker last named a failure that was not on record, until all such are accounted for.
+    pub awaiting_since: Option<i64>,
     /// A limit does not stop the seeds below this from being issued. Each lies below a checked one,
     /// or was lost with its lease, and may have failed there.
     #[serde(default)]
@@ -187,13 +170,8 @@ impl Progress {
             guided_failed: 0,
             seeds_ignored: 0,
             has_found: false,
-            failed_ahead: RangeSet::new(),
-            passed_ahead: RangeSet::new(),
-            failures_owed: Vec::new(),
-            failures_in_doubt: BTreeSet::new(),
-            failures_paid: BTreeSet::new(),
-            last_failures: BTreeMap::new(),
-            failures_refused: BTreeSet::new(),
+            uncounted: RangeSet::new(),
+            awaiting_since: None,
             owed_until: 0,
             suspects: BTreeMap::new(),
             seeds_given_up: 0,
@@ -273,8 +251,8 @@ impl Progress {
     pub fn note_checked(&mut self, seeds: Range<u64>) {
         self.seeds_checked += seeds.end - seeds.start;
         self.suspects.retain(|seed, _| !seeds.contains(seed));
-        self.failed_ahead.remove(seeds.clone());
-        self.passed_ahead.remove(seeds);
+        self.unissued.remove(seeds.clone());
+        self.uncounted.remove(seeds);
     }
 
     /// Notes that every seed below `until` must get a result, whatever limit is reached.
@@ -434,6 +412,7 @@ impl Progress {
     pub fn status(self, id: FarmId, goal: Goal, now: i64) -> Status {
         let elapsed = self.elapsed(now);
         Status {
+            version: Version,
             id,
             nonce: self.nonce,
             done: goal.done(self.seeds_checked, self.search_cpu(), self.search_elapsed(now)),

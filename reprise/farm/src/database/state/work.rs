@@ -1,7 +1,8 @@
 //! Workers, their leases, and jobs. A job is any work other than checking seeds, such as a shrink.
 
 use super::WorkerCounts;
-use crate::api::{FarmId, Repetition, SpotCheck};
+use crate::api::{FarmId, Piece, Repetition, SpotCheck};
+use rangemap::RangeSet;
 use reprise_driver::runner::BisectStep;
 use reprise_driver::triage::FindingId;
 use reprise_plan::{Failure, Plan, Seed, TraceHash};
@@ -11,6 +12,8 @@ use std::time::Duration;
 
 /// How long a job waits for another machine before it takes any.
 const PLACEMENT_TIMEOUT: i64 = 30_000;
+/// A worker repeats only the pieces that have not been acknowledged.
+const PIECES_KEPT: usize = 128;
 
 #[derive(Clone, Default, PartialEq)]
 pub struct Worker {
@@ -30,25 +33,21 @@ pub struct Lease {
     pub campaign: FarmId,
     pub granted: i64,
     pub renewed: i64,
-    /// How many of its updates are on record.
-    pub updates: u32,
-    /// The time that its owner has been charged for, beyond what those updates took.
+    /// The IDs of its latest pieces.
+    pub pieces: Vec<u32>,
+    /// The time that its owner has been charged for, beyond what its pieces took.
     pub prepaid: i64,
     pub work: Work,
-    /// Whether any of its updates had a failure, which its worker may send again.
-    #[serde(default)]
+    /// Those of its seeds that have not been counted.
+    pub left: RangeSet<u64>,
+    /// Whether it has had a failure, which its worker may send again.
     pub has_failures: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Work {
-    /// Those before `next` have their results.
-    Seeds {
-        start: u64,
-        next: u64,
-        until: u64,
-    },
+    Seeds { start: u64, until: u64 },
     Job(u64),
 }
 
@@ -117,12 +116,34 @@ pub struct Origin {
 impl Work {
     /// All of its seeds.
     pub fn seeds(self) -> Range<u64> {
-        if let Work::Seeds { start, until, .. } = self { start..until } else { 0..0 }
+        if let Work::Seeds { start, until } = self { start..until } else { 0..0 }
+    }
+}
+
+impl Lease {
+    pub fn new(worker: i64, campaign: FarmId, work: Work, now: i64, prepaid: i64) -> Lease {
+        let left = RangeSet::from_iter(Some(work.seeds()).filter(|it| !it.is_empty()));
+        let (granted, renewed, (pieces, has_failures)) = (now, now, Default::default());
+        Lease { worker, campaign, granted, renewed, pieces, prepaid, work, left, has_failures }
     }
 
-    /// Those that have no result yet.
-    pub fn seeds_left(self) -> Range<u64> {
-        if let Work::Seeds { next, until, .. } = self { next..until } else { 0..0 }
+    /// The seed that is likely to be under way.
+    pub fn next_seed(&self) -> Option<u64> {
+        self.left.first().map(|seeds| seeds.start)
+    }
+
+    pub fn seeds_counted(&self) -> u64 {
+        let Range { start, end } = self.work.seeds();
+        end - start - self.left.iter().map(|seeds| seeds.end - seeds.start).sum::<u64>()
+    }
+
+    /// Notes that a piece has come, and says whether that is for the first time.
+    pub fn note(&mut self, piece: &Piece) -> bool {
+        self.has_failures |= piece.has_failure();
+        let is_new = !self.pieces.contains(&piece.id);
+        self.pieces.extend(is_new.then_some(piece.id));
+        self.pieces.drain(..self.pieces.len().saturating_sub(PIECES_KEPT));
+        is_new
     }
 }
 

@@ -73,15 +73,15 @@ impl Transaction<'_> {
         self.campaigns.insert(id, progress);
         let build = build_id.as_str();
         self.sql.change(
-            "INSERT INTO campaigns VALUES ($1, $2, $3, $4, $5, $6, $7)",
+            "INSERT INTO campaigns VALUES ($1, $2, $3, $4, $5, $6, $7, '', '')",
             values![id, owner, &*key.0, build, system, Json(goal), Json(catalog)],
         );
         tracing::info!(campaign = %id, owner, build = %build_id, seeds = %goal.seeds, "submitted");
         Ok(id)
     }
 
-    /// Stops a campaign at once. Its results so far are kept, and grouped one last time. Its
-    /// leases expire, so that failures which workers have yet to report are kept too.
+    /// Stops a campaign at once. Its results so far are kept, and grouped one last time. So are
+    /// those that workers have yet to report.
     pub(in crate::database) fn abandon(&mut self, id: FarmId, ending: Ending) -> Result<(), Error> {
         let query = "SELECT id, state FROM leases WHERE campaign = $1";
         for lease in self.load_leases(query, values![id])? {
@@ -95,7 +95,7 @@ impl Transaction<'_> {
         }
         self.jobs.retain(|_, job| job.campaign != id);
         let progress = self.campaigns.row(id);
-        progress.failures_owed.clear();
+        progress.awaiting_since = None;
         if !progress.is_abandoned() {
             tracing::info!(campaign = %id, %ending, "stopped");
             progress.ending = Some(ending);

@@ -1,12 +1,11 @@
 //! Serves many workers' exchanges in one transaction.
 
 use super::Transaction;
-use crate::api::{Exchange, ExchangeReply, LeaseId, LeaseUpdate};
+use crate::api::{Exchange, ExchangeReply, LeaseId, digest};
 use crate::database::sql::{Json, Later, Sql, values};
-use crate::database::state::{Lease, Work, Worker, digest, millis, span};
+use crate::database::state::{Lease, Work, Worker, millis, span};
 use crate::database::{Database, Error};
 use reprise_campaign::Mode;
-use std::collections::BTreeSet;
 
 /// Seeds that have been held this long were misjudged, or are stuck behind other work.
 const OVERDUE: i64 = 15_000;
@@ -25,29 +24,16 @@ impl Database {
         let ask = |sql: &mut Sql| Callers::ask(sql, &ids);
         let (answers, task_specs) = self.transaction_with_queries(ask, |tx, known| {
             tx.load_workers(known)?;
-            let were_open: BTreeSet<_> = tx.leases.keys().copied().collect();
+            tx.look_up_leases(exchanges)?;
             // All results come first, since they may end a campaign or make new work.
             let recorded = callers().map(|(id, exchange)| tx.record_exchange(id, exchange));
             let recorded = recorded.collect::<Result<Vec<_>, _>>()?;
-            let late = recorded.iter().flat_map(|(by, late)| late.iter().map(move |&it| (by, it)));
-            let unrecorded = tx.take_late_results(&Vec::from_iter(late))?;
-            let told = exchanges.iter().flat_map(|exchange| {
-                exchange.holding.iter().copied().filter(|lease| !exchange.unsent.contains(lease))
-            });
-            let told = Vec::from_iter(told.filter(|lease| !were_open.contains(lease)));
-            tx.withdraw_heartbeats(&told);
-            tx.stop_awaiting(told.into_iter());
-            for ((worker, _), exchange) in recorded.iter().zip(exchanges) {
-                tx.note_paid_failures(worker, exchange, &unrecorded)?;
-                tx.note_owed_failures(worker, exchange)?;
-            }
-            tx.record_reports()?;
+            tx.compare_second_passes()?;
             let mut answers = Vec::new();
-            for ((worker, _), exchange) in recorded.iter().zip(exchanges) {
-                let own = unrecorded.iter().filter(|(id, _)| *id == worker.id);
-                let unrecorded = own.map(|&(_, lease)| lease).collect();
-                let reply = ExchangeReply { unrecorded, ..tx.renew(worker, exchange) };
-                answers.push((reply, tx.supply(worker, exchange)));
+            for ((worker, unrecorded), exchange) in recorded.into_iter().zip(exchanges) {
+                tx.take_names(&worker, &exchange.failures)?;
+                let reply = ExchangeReply { unrecorded, ..tx.renew(&worker, exchange) };
+                answers.push((reply, tx.supply(&worker, exchange)));
             }
             let task_specs = tx.query_task_specs(answers.iter().flat_map(|(_, leases)| leases));
             Ok((answers, task_specs))
@@ -92,12 +78,41 @@ impl Transaction<'_> {
         self.now - written >= millis(self.settings.lease_life) / RENEWALS
     }
 
-    /// Also gives the updates that did not count, and are still of interest.
-    fn record_exchange<'a>(
+    /// Reads the closed leases that these exchanges are about. Their workers or their spools are back,
+    /// and name or send all that they know, so they are no longer awaited.
+    fn look_up_leases(&mut self, exchanges: &[&Exchange]) -> Result<(), Error> {
+        let sent = exchanges.iter().flat_map(|it| &it.pieces).map(|piece| piece.lease);
+        let held = exchanges.iter().flat_map(|it| &it.holding).copied().chain(sent.clone());
+        let held = held.filter(|id| !self.leases.contains_key(id)).map(|id| id.0.cast_signed());
+        let held = Vec::from_iter(held);
+        if !held.is_empty() {
+            let update = "UPDATE closed_leases SET awaited = 0 WHERE id = ANY($1) AND awaited > 0";
+            self.sql.change(update, values![held]);
+        }
+        let named = exchanges.iter().flat_map(|it| &it.failures).map(|name| name.lease);
+        for id in named.clone() {
+            self.leases.entry(id).and_modify(|lease| lease.has_failures = true);
+        }
+        self.load_closed_leases(sent.chain(named))
+    }
+
+    /// Closes the leases of a worker that has gone, and whose failures have all been sent.
+    fn take_farewell(&mut self, worker: i64) -> Result<(), Error> {
+        let own = self.leases.iter().filter(|(_, lease)| lease.worker == worker);
+        for id in Vec::from_iter(own.map(|(&id, _)| id)) {
+            self.lose_lease(id, "the workers that took it were killed")?;
+        }
+        let update = "UPDATE closed_leases SET awaited = 0 WHERE worker = $1 AND awaited > 0";
+        self.sql.change(update, values![worker]);
+        Ok(())
+    }
+
+    /// Also gives the leases whose failures could not be recorded.
+    fn record_exchange(
         &mut self,
         id: i64,
-        exchange: &'a Exchange,
-    ) -> Result<(Worker, Vec<&'a LeaseUpdate>), Error> {
+        exchange: &Exchange,
+    ) -> Result<(Worker, Vec<LeaseId>), Error> {
         let mut worker = self.workers.get(&id).cloned().unwrap_or_else(|| {
             tracing::info!(worker = exchange.name, machine = exchange.machine, "worker joined");
             // The next sweep counts exactly.
@@ -107,11 +122,16 @@ impl Transaction<'_> {
         });
         (worker.name, worker.machine) = (exchange.name.clone(), exchange.machine.clone());
         worker.cores = exchange.cores;
-        let mut late = Vec::new();
-        for update in &exchange.updates {
-            if !self.take_update(&mut worker, update)? && update.matters_if_late() {
-                late.push(update);
+        let mut unrecorded = Vec::new();
+        for piece in &exchange.pieces {
+            if !self.take_piece(&mut worker, piece)? && piece.has_failure() {
+                let (lease, worker) = (piece.lease.0, &worker.name);
+                tracing::warn!(lease, worker, "a failure is of no lease of its worker's");
+                unrecorded.push(piece.lease);
             }
+        }
+        if exchange.is_farewell() {
+            self.take_farewell(id)?;
         }
         if exchange.leaving || self.workers.get(&id) != Some(&worker) || self.is_due(worker.seen) {
             // One that is leaving counts as silent already. Its leases last as long as ever.
@@ -119,7 +139,7 @@ impl Transaction<'_> {
             worker.seen = self.now - silence;
             self.workers.insert(id, worker.clone());
         }
-        Ok((worker, late))
+        Ok((worker, unrecorded))
     }
 
     fn renew(&mut self, worker: &Worker, exchange: &Exchange) -> ExchangeReply {
@@ -153,8 +173,9 @@ impl Transaction<'_> {
     }
 
     fn should_drain(&self, lease: &Lease) -> bool {
-        let Work::Seeds { start, next, .. } = lease.work else { return false };
-        let progress = &self.campaigns[&lease.campaign];
+        let Work::Seeds { start, until } = lease.work else { return false };
+        let (progress, next) =
+            (&self.campaigns[&lease.campaign], lease.next_seed().unwrap_or(until));
         // A drain cuts a guided seed short, and it would be begun again for ever.
         let would_be_in_vain = progress.goal.mode == Mode::Guided && next == start;
         next >= progress.wanted_until() || (self.now - lease.granted > OVERDUE && !would_be_in_vain)
@@ -164,7 +185,7 @@ impl Transaction<'_> {
     /// ones.
     fn supply(&mut self, worker: &Worker, exchange: &Exchange) -> Vec<LeaseId> {
         let unannounced = self.leases.iter().filter(|(id, lease)| {
-            lease.worker == worker.id && lease.updates == 0 && !exchange.holding.contains(id)
+            lease.worker == worker.id && lease.pieces.is_empty() && !exchange.holding.contains(id)
         });
         let mut leases: Vec<_> =
             unannounced.map(|(&id, _)| id).take(exchange.want as usize).collect();

@@ -7,15 +7,10 @@ use super::failures::Sample;
 use crate::api::FarmId;
 use crate::database::Error;
 use crate::database::sql::{Json, values};
-use crate::database::state::{JobKind, digest};
+use crate::database::state::JobKind;
 use reprise_campaign::Example;
-use reprise_driver::triage::FailureType;
 use reprise_plan::{Failure, Plan, Seed};
 use std::rc::Rc;
-
-pub(in crate::database) fn digest_of(failure_type: &FailureType) -> i64 {
-    digest(&serde_json::to_vec(failure_type).expect("a failure type is plain data"))
-}
 
 impl Transaction<'_> {
     /// The number of a campaign's failure type, if it has that.

@@ -5,14 +5,14 @@
 //! failure, in whichever order the two came.
 
 use super::Transaction;
-use super::failure_types::digest_of;
-use crate::api::{FarmId, LeaseUpdate};
+use crate::api::{FarmId, Piece, digest_of};
 use crate::database::Error;
 use crate::database::sql::{Json, values};
 use crate::database::state::{Worker, is_unfinished_run};
+use rangemap::RangeSet;
 use reprise_campaign::Example;
 use reprise_driver::triage::{FailureFeatures, FailureType};
-use reprise_plan::{Failure, FailureKind, Plan, Seed};
+use reprise_plan::{Failure, FailureKind, Plan, Seed, Violation};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
@@ -26,12 +26,10 @@ pub(in crate::database) struct Report {
 }
 
 pub(in crate::database) enum Source {
-    /// The run that made its seed count as checked.
-    Result,
+    /// A seed's first result.
+    First,
     /// Another run of a seed that has had a result, and so has passed unless it has a row.
-    Checked,
-    /// A run of a seed that is still unissued or leased.
-    Ahead,
+    Second,
     /// A short run, which no seed can give again.
     ShortRun(Box<Plan>),
 }
@@ -54,7 +52,7 @@ impl Sample {
         FailureType::of(&self.example.failure)
     }
 
-    /// Workers of two versions may describe one failure in more or less detail.
+    /// A row or a spool of an earlier version may describe a failure in less detail.
     fn agrees_with(&self, other: &Sample) -> bool {
         let (one, other) = (self.failure_type(), other.failure_type());
         one.covers(&other) || other.covers(&one)
@@ -75,7 +73,7 @@ impl Report {
 
     /// A pass of a seed that is on record as failing.
     pub fn pass(seed: Seed) -> Report {
-        Report { seed, sample: None, features: FailureFeatures::default(), source: Source::Checked }
+        Report { seed, sample: None, features: FailureFeatures::default(), source: Source::Second }
     }
 }
 
@@ -85,23 +83,24 @@ impl Transaction<'_> {
         self.reports.entry(campaign).or_default().push(report);
     }
 
-    /// Reports each of an update's failures. `source` says how each seed stands.
+    /// Reports each of a piece's failures. The `repeated` seeds have had a result before.
     pub(super) fn report_failures(
         &mut self,
         campaign: FarmId,
         worker: &Worker,
-        update: &LeaseUpdate,
-        source: impl Fn(&Self, Seed) -> Source,
+        piece: &Piece,
+        repeated: &RangeSet<u64>,
     ) {
         let sample = |it: &Example| {
-            Sample::new(it.clone(), update.plan_of(it.seed).cloned(), Some(&worker.machine))
+            Sample::new(it.clone(), piece.plan_of(it.seed).cloned(), Some(&worker.machine))
         };
         let samples: BTreeMap<_, _> =
-            update.batch.examples.iter().map(|(key, it)| (key, sample(it))).collect();
-        for &(seed, ref signature) in &update.batch.failures {
-            let source = match update.batch.plans.get(&seed) {
+            piece.batch.examples.iter().map(|(key, it)| (key, sample(it))).collect();
+        for &(seed, ref signature) in &piece.batch.failures {
+            let source = match piece.batch.plans.get(&seed) {
                 Some(plan) => Source::ShortRun(Box::new(plan.clone())),
-                None => source(self, seed),
+                None if repeated.contains(&seed.0) => Source::Second,
+                None => Source::First,
             };
             let sample = Some(Rc::clone(&samples[&signature.failure_type]));
             let features = signature.features.clone();
@@ -185,11 +184,7 @@ impl Transaction<'_> {
     /// Gives the new row's failure type.
     fn add_failure(&mut self, campaign: FarmId, report: &Report) -> Result<Option<usize>, Error> {
         let (seed, Some(sample)) = (report.seed, &report.sample) else { return Ok(None) };
-        let has_passed = match report.source {
-            Source::Checked => true,
-            Source::Ahead => self.campaigns[&campaign].passed_ahead.contains(&seed.0),
-            Source::Result | Source::ShortRun(_) => false,
-        };
+        let has_passed = matches!(report.source, Source::Second);
         let sample = if has_passed && sample.kind() != FailureKind::Nondeterminism {
             &unrepeated(report, sample, None)
         } else {
@@ -202,17 +197,10 @@ impl Transaction<'_> {
         self.failures.push(values![seed, campaign, progress.seeds_failed, failure_type, bits]);
         progress.seeds_failed += 1;
         totals.seeds_failed += 1;
-        match &report.source {
-            Source::Result | Source::Checked => {}
-            Source::Ahead => {
-                progress.failed_ahead.insert(seed.0..seed.0 + 1);
-                progress.owe(seed.0 + 1);
-            }
-            Source::ShortRun(plan) => {
-                totals.guided.failed += 1;
-                progress.guided_failed += 1;
-                self.plans.push(values![seed, campaign, Json(plan)]);
-            }
+        if let Source::ShortRun(plan) = &report.source {
+            totals.guided.failed += 1;
+            progress.guided_failed += 1;
+            self.plans.push(values![seed, campaign, Json(plan)]);
         }
         progress.seeds_ignored += u64::from(progress.goal.ignores(&sample.failure_type()));
         Ok(Some(failure_type))
@@ -276,26 +264,18 @@ fn unrepeated(report: &Report, one: &Sample, other: Option<&Sample>) -> Rc<Sampl
     };
     let own = || [one].into_iter().chain(other).filter(|it| it.example.seed == seed);
     let particulars = own().map(|it| &it.example.failure);
-    let failure = Failure {
-        kind: FailureKind::Nondeterminism,
-        property: "machine".into(),
-        symptom: "a failure did not repeat".into(),
-        summary: format!(
-            "Seed {seed} {} in one run, but {} in another.",
-            ending(one),
-            other.map_or("passed".into(), ending)
-        ),
-        evidence: (particulars.flat_map(|it| [&it.summary].into_iter().chain(&it.evidence)))
-            .cloned()
-            .collect(),
-        nodes: Vec::new(),
-        events: Vec::new(),
-        at: None,
-        handler: None,
-    };
+    let evidence = particulars.flat_map(|it| [&it.summary].into_iter().chain(&it.evidence));
+    let (first, second) = (ending(one), other.map_or("passed".into(), ending));
+    let summary = format!("Seed {seed} {first} in one run, but {second} in another.");
+    let failure = Failure { evidence: evidence.cloned().collect(), ..did_not_repeat(summary) };
     let plan = match &report.source {
         Source::ShortRun(plan) => Some(Plan::clone(plan)),
         _ => own().find_map(|it| it.plan.clone()),
     };
     Sample::new(Example { seed, failure, replayed: false, hash: None }, plan, None)
+}
+
+pub(super) fn did_not_repeat(summary: String) -> Failure {
+    let failure = Violation::new("machine", "a failure did not repeat", summary).into();
+    Failure { kind: FailureKind::Nondeterminism, ..failure }
 }

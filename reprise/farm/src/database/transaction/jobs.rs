@@ -1,7 +1,7 @@
 //! Adds jobs, records their results, and retries or gives up those that fail.
 
 use super::Transaction;
-use crate::api::{Confirmation, End, FarmId, LeaseUpdate, Repetition, SpotCheck};
+use crate::api::{Confirmation, End, FarmId, Piece, Repetition, SpotCheck};
 use crate::database::Error;
 use crate::database::sql::{Json, Packed, values};
 use crate::database::state::{
@@ -21,24 +21,24 @@ impl Transaction<'_> {
         let id = self.farm.next_serial();
         let (since, allowance) = (self.now, None);
         let job = Job { campaign, kind, since, leased: false, avoid, penalty: 0, allowance };
-        let row = values![id, Json(&job), Json(subject)];
-        self.sql.change("INSERT INTO jobs VALUES ($1, $2, $3)", row);
+        let row = values![id, Json(&job), Json(subject), campaign];
+        self.sql.change("INSERT INTO jobs VALUES ($1, $2, $3, $4)", row);
         self.jobs.load([(id, job)]);
     }
 
-    /// Takes the last update of a job's lease.
+    /// Takes the last piece of a job's lease.
     pub(super) fn take_answer(
         &mut self,
         id: u64,
         worker: &Worker,
-        update: &LeaseUpdate,
+        piece: &Piece,
     ) -> Result<(), Error> {
         let Job { campaign, kind, .. } = self.jobs[&id].clone();
-        let (batch, end) = (&update.batch, update.end.as_ref().expect("it is the last"));
+        let (batch, end) = (&piece.batch, piece.end.as_ref().expect("it is the last"));
         match (kind, end, batch.analyses.first()) {
             (JobKind::Shrink(seed), _, Some(analysis)) if analysis.seed == seed => {
                 self.add_analysis(campaign, analysis);
-                if let (Ok(shrunk), Some(spot_check)) = (&analysis.shrunk, update.spot_check) {
+                if let (Ok(shrunk), Some(spot_check)) = (&analysis.shrunk, piece.spot_check) {
                     let kind =
                         JobKind::Confirm(SpotCheck { seed, ..spot_check }, worker.machine.clone());
                     self.add_job(campaign, kind, Some(worker.origin()), &shrunk.plan);

@@ -1,14 +1,33 @@
-//! Opening and closing leases.
+//! Opening and closing leases, and remembering what each gave its worker to do.
 
 use super::Transaction;
-use crate::api::{FarmId, LeaseId};
+use crate::api::{End, FarmId, LeaseId, Piece};
 use crate::database::Error;
 use crate::database::sql::{Json, Value, values};
-use crate::database::state::{Lease, Work};
+use crate::database::state::{JobKind, Lease, Work, Worker};
+use reprise_plan::Seed;
+use std::ops::Range;
+
+/// What a lease, open or closed, lets its worker report.
+#[derive(Clone)]
+pub(super) struct Grant {
+    worker: i64,
+    pub campaign: FarmId,
+    pub seeds: Range<u64>,
+    /// Its job, if an answer to that may show a failure.
+    pub job: Option<JobKind>,
+}
+
+impl Grant {
+    pub fn covers(&self, piece: &Piece) -> bool {
+        let is_own = |it: &Range<u64>| self.seeds.start <= it.start && it.end <= self.seeds.end;
+        piece.batch.checked.iter().all(is_own)
+    }
+}
 
 impl Transaction<'_> {
     /// Reads the leases that a query selects, and gives the numbers of those that are still open.
-    pub(super) fn load_leases(
+    pub(in crate::database) fn load_leases(
         &mut self,
         query: &'static str,
         values: Vec<Value>,
@@ -24,17 +43,7 @@ impl Transaction<'_> {
     /// least would get every core that came free before the first report.
     pub(super) fn open(&mut self, worker: i64, campaign: FarmId, work: Work, time: i64) -> LeaseId {
         let (id, now) = (self.farm.next_lease(), self.now);
-        let lease = Lease {
-            worker,
-            campaign,
-            granted: now,
-            renewed: now,
-            updates: 0,
-            prepaid: time,
-            work,
-            has_failures: false,
-        };
-        self.leases.insert(id, lease);
+        self.leases.insert(id, Lease::new(worker, campaign, work, now, time));
         let progress = self.campaigns.row(campaign);
         progress.leases += 1;
         progress.started.get_or_insert(now);
@@ -44,24 +53,107 @@ impl Transaction<'_> {
 
     /// Ends a lease, for whatever reason. What it did stays on record, and the rest can be issued
     /// again.
-    pub(super) fn close(&mut self, id: LeaseId) -> Lease {
+    fn close(&mut self, id: LeaseId) -> Lease {
         let lease = self.leases.remove(&id).expect("it is open");
         let progress = self.campaigns.row(lease.campaign);
         progress.leases -= 1;
         progress.overdue.remove(&id);
-        match lease.work {
-            Work::Seeds { start, next, until } => {
-                if start < next {
-                    self.checked.push(values![lease.campaign, start, next]);
-                }
-                if next < until {
-                    progress.unissued.insert(next..until);
-                    progress.seeds_leased -= until - next;
-                }
-            }
-            Work::Job(job) => self.jobs.row(job).leased = false,
+        for seeds in lease.left.iter() {
+            progress.unissued.insert(seeds.clone());
+            progress.seeds_leased -= seeds.end - seeds.start;
+        }
+        if let Work::Job(job) = lease.work {
+            self.jobs.row(job).leased = false;
         }
         self.charge(lease.campaign, -lease.prepaid);
         lease
+    }
+
+    /// Closes a lease because of its last piece.
+    pub(super) fn end_lease(&mut self, piece: &Piece, end: &End) -> Lease {
+        let lease = self.close(piece.lease);
+        let mut grant = self.grant_by(&lease);
+        let is_answered = matches!(end, End::Repeated(_)) || !piece.batch.rechecks.is_empty();
+        let is_cut_short = piece.stopped_at.is_some()
+            || matches!(end, End::Failed(_))
+            || (!lease.left.is_empty() && lease.seeds_counted() > 0)
+            || (grant.job.is_some() && !is_answered);
+        // A mismatch that came in time is being located, and a repeat must not cut that short.
+        grant.job.take_if(|job| is_answered && matches!(job, JobKind::Compare(..)));
+        if lease.has_failures || is_cut_short {
+            self.remember(piece.lease, grant, 0);
+        }
+        lease
+    }
+
+    /// Closes a lease whose worker may still be at it.
+    pub(in crate::database) fn expire_lease(&mut self, id: LeaseId) -> Lease {
+        let lease = self.close(id);
+        self.campaigns.row(lease.campaign).owe(lease.work.seeds().end);
+        self.remember(id, self.grant_by(&lease), self.now);
+        lease
+    }
+
+    /// Closes a lease whose worker cannot be heard, and counts that as an attempt at its work.
+    pub(super) fn lose_lease(&mut self, id: LeaseId, why: &str) -> Result<(), Error> {
+        // Losing another may have ended its whole campaign.
+        if !self.leases.contains_key(&id) {
+            return Ok(());
+        }
+        let lease = self.expire_lease(id);
+        match (lease.work, lease.next_seed()) {
+            (Work::Job(job), _) => self.requeue(job, 1, why),
+            (_, Some(seed)) => self.blame_seed(&lease, Seed(seed), None, why),
+            (_, None) => Ok(()),
+        }
+    }
+
+    /// Keeps a closed lease for good, so that a result which comes under it can be placed.
+    fn remember(&mut self, id: LeaseId, grant: Grant, awaited: i64) {
+        let Grant { worker, campaign, seeds, job } = &grant;
+        self.sql.change(
+            "INSERT INTO closed_leases VALUES ($1, $2, $3, $4, $5, $6, $7)",
+            values![id, *worker, *campaign, seeds.start, seeds.end, Json(job), awaited],
+        );
+        self.closed_leases.insert(id, grant);
+    }
+
+    /// Reads those of these leases that are not open, and have been remembered.
+    pub(super) fn load_closed_leases(
+        &mut self,
+        ids: impl Iterator<Item = LeaseId>,
+    ) -> Result<(), Error> {
+        let ids = ids.filter(|id| !self.leases.contains_key(id)).map(|id| id.0.cast_signed());
+        let ids = Vec::from_iter(ids);
+        if !ids.is_empty() {
+            let query = "SELECT id, worker, campaign, start, until, job FROM closed_leases WHERE id = ANY($1)";
+            for (id, worker, campaign, start, until, Json(job)) in
+                self.sql.rows(query, values![ids])?
+            {
+                self.closed_leases.insert(id, Grant { worker, campaign, seeds: start..until, job });
+            }
+        }
+        Ok(())
+    }
+
+    /// What a lease gave this worker, if it is one of its own. Its campaign is loaded.
+    pub(super) fn grant_of(
+        &mut self,
+        worker: &Worker,
+        id: LeaseId,
+    ) -> Result<Option<Grant>, Error> {
+        let open = self.leases.get(&id).map(|lease| self.grant_by(lease));
+        let grant = open.or_else(|| self.closed_leases.get(&id).cloned());
+        let grant = grant.filter(|grant| grant.worker == worker.id);
+        grant.iter().try_for_each(|grant| self.load_campaign(grant.campaign))?;
+        Ok(grant)
+    }
+
+    fn grant_by(&self, &Lease { worker, campaign, work, .. }: &Lease) -> Grant {
+        let job = if let Work::Job(job) = work { Some(&self.jobs[&job].kind) } else { None };
+        let may_fail = |it: &&JobKind| {
+            matches!(it, JobKind::Compare(..) | JobKind::Confirm(..) | JobKind::Recheck(..))
+        };
+        Grant { worker, campaign, seeds: work.seeds(), job: job.filter(may_fail).cloned() }
     }
 }

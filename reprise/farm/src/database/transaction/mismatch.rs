@@ -3,9 +3,9 @@
 //! The first such seed of a campaign goes back and forth between the two machines, until they have
 //! found the event that differs. If that search cannot finish, the failure is recorded without it.
 
+use super::Transaction;
 use super::failures::{Report, Source};
-use super::{Transaction, digest_of};
-use crate::api::FarmId;
+use crate::api::{FarmId, digest_of};
 use crate::database::Error;
 use crate::database::state::{JobKind, Mismatch};
 use reprise_driver::runner::{BisectStep, MACHINE_MISMATCH};
@@ -49,7 +49,7 @@ impl Transaction<'_> {
     /// Turns the seed's pass into a failure.
     pub(super) fn record_mismatch(&mut self, campaign: FarmId, mismatch: &Mismatch) {
         let (seed, plan) = (mismatch.seed, Some(mismatch.plan.clone()));
-        self.report(campaign, Report::of(seed, failure(mismatch), plan, Source::Checked));
+        self.report(campaign, Report::of(seed, failure(mismatch), plan, Source::Second));
     }
 }
 

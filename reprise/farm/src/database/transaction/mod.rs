@@ -14,10 +14,9 @@ mod exchange;
 mod failure_types;
 mod failures;
 mod jobs;
-mod late;
 mod leases;
 mod mismatch;
-mod owed_failures;
+mod named_failures;
 mod rechecks;
 mod results;
 mod schedule;
@@ -26,15 +25,18 @@ mod sweep;
 mod table;
 mod task_specs;
 
-pub(super) use failure_types::digest_of;
 pub(super) use failures::{Report, Sample, Source};
+pub(super) use named_failures::{Named, Run};
 
 use crate::api::{FarmId, Interval, LeaseId, Priority};
 use crate::database::sql::{Json, Packed, Row, Sql, values};
 use crate::database::state::{Farm, Job, Lease, Progress, Worker, millis, span};
 use crate::database::{Database, Error, LAYOUT, Settings};
+use leases::Grant;
+use rangemap::RangeSet;
 use reprise_campaign::Tally;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 use table::Table;
 
@@ -52,11 +54,16 @@ pub(crate) struct Transaction<'a> {
     pub jobs: Table<u64, Job>,
     /// Only the leases and workers that the transaction is about.
     leases: Table<LeaseId, Lease>,
+    closed_leases: BTreeMap<LeaseId, Grant>,
     workers: Table<i64, Worker>,
     /// What this transaction's results add to each campaign's statistics.
     tallies: BTreeMap<FarmId, Tally>,
     /// How seeds have ended, until that is compared with the record.
     reports: BTreeMap<FarmId, Vec<Report>>,
+    /// Passes of seeds that had a result already, until then.
+    second_passes: Vec<(FarmId, Range<u64>)>,
+    /// The counted seeds of the campaigns for which those have been looked up.
+    counted: BTreeMap<FarmId, RangeSet<u64>>,
     /// The numbers of the failure types that have been looked up, by their digests.
     failure_types: BTreeMap<(FarmId, i64), Option<usize>>,
     /// New rows for the tables with these names.
@@ -146,12 +153,15 @@ impl Transaction<'_> {
             campaigns: Table::new(),
             jobs: Table::new(),
             leases: Table::new(),
+            closed_leases: BTreeMap::new(),
             workers: Table::new(),
             tallies: BTreeMap::new(),
             checked: Vec::new(),
             failures: Vec::new(),
             plans: Vec::new(),
             reports: BTreeMap::new(),
+            second_passes: Vec::new(),
+            counted: BTreeMap::new(),
             failure_types: BTreeMap::new(),
             users: 1,
         }
@@ -166,6 +176,24 @@ impl Transaction<'_> {
         self.jobs.load(jobs.into_iter().map(|(id, Json(job))| (id, job)));
         let searching = self.campaigns.values().filter(|it| it.ending.is_none());
         self.users = searching.map(|it| &it.owner).collect::<BTreeSet<_>>().len().max(1) as u64;
+    }
+
+    /// A transaction starts with the open campaigns, and a result may be of any.
+    pub(super) fn load_campaign(&mut self, campaign: FarmId) -> Result<(), Error> {
+        if !self.campaigns.contains_key(&campaign) {
+            let query = "SELECT state FROM progress WHERE campaign = $1";
+            let Json(progress) = self.sql.one(query, values![campaign])?;
+            self.campaigns.load([(campaign, progress)]);
+        }
+        Ok(())
+    }
+
+    /// Whether a campaign has no work left that could change its results, unless more is shrunk.
+    pub(super) fn is_idle(&self, id: FarmId) -> bool {
+        let jobs = || self.jobs.values().filter(|job| job.campaign == id);
+        self.campaigns[&id].has_issued_all()
+            && !jobs().any(Job::is_awaited)
+            && self.campaigns[&id].leases == jobs().filter(|job| job.leased).count()
     }
 
     /// Charges a campaign and its owner for some core time, or refunds it.
@@ -213,12 +241,12 @@ impl Transaction<'_> {
 
     fn settle_campaigns(&mut self) {
         self.campaigns.values_mut().for_each(|progress| progress.settle(self.now));
-        // Seeds that failed late, and that no one will now run again.
-        let over =
-            self.campaigns.iter().filter(|(_, it)| it.has_issued_all() && it.seeds_leased == 0);
-        let ahead =
-            over.flat_map(|(&id, it)| it.failed_ahead.iter().map(move |it| (id, it.clone())));
-        for (campaign, seeds) in Vec::from_iter(ahead) {
+        let is_over =
+            |it: &Progress| it.finished.is_none() && it.has_issued_all() && it.seeds_leased == 0;
+        let over = self.campaigns.iter().filter(|(_, it)| is_over(it));
+        let uncounted =
+            over.flat_map(|(&id, it)| it.uncounted.iter().map(move |it| (id, it.clone())));
+        for (campaign, seeds) in Vec::from_iter(uncounted) {
             self.count_as_checked(campaign, seeds);
         }
     }

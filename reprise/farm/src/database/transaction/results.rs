@@ -1,12 +1,21 @@
-//! Records workers' lease updates, so that each seed gets exactly one result.
+//! Records pieces of results. A result is a fact: it is taken whenever it comes, in any order, and
+//! however often. Its lease says only what its worker was asked to do.
+//!
+//! A seed's first result counts, and any other is compared with it. A piece has only the sum of its
+//! seeds' statistics, so it is counted whole or not at all. If some of its seeds have a result, or
+//! have since gone to another lease, the rest are left for the next piece that has them.
 
 use super::Transaction;
-use super::failures::{Report, Source};
-use crate::api::{End, FarmId, LeaseUpdate, Priority, SpotCheck};
-use crate::database::Error;
-use crate::database::state::{JobKind, Work, Worker, millis, price};
+use super::failures::Report;
+use super::leases::Grant;
+use crate::api::{End, FarmId, Piece, Priority, SpotCheck};
+use crate::database::sql::values;
+use crate::database::state::{JobKind, Lease, Mismatch, Work, Worker, millis, price};
+use crate::database::{Error, read};
+use rangemap::RangeSet;
 use reprise_campaign::Tally;
 use reprise_plan::Seed;
+use std::ops::Range;
 
 /// One pass in about this many is repeated on another machine.
 const SPOT_CHECK_EVERY: u64 = 200;
@@ -15,147 +24,225 @@ const COMPARISONS_MAX: u64 = 8;
 const CORES_A_COMPARISON: u64 = 16;
 
 impl Transaction<'_> {
-    /// An update counts only if its lease is open, is this worker's, and is waiting for just that
-    /// update. Anything else is repeated, forged or late. Says whether it counted.
-    pub(super) fn take_update(
-        &mut self,
-        worker: &mut Worker,
-        update: &LeaseUpdate,
-    ) -> Result<bool, Error> {
-        let Some(lease) = self.leases.get_mut(&update.lease) else { return Ok(false) };
-        if lease.worker != worker.id || lease.updates != update.number {
+    /// Records a piece, unless its worker was never given that work. Says whether it did.
+    pub(super) fn take_piece(&mut self, worker: &mut Worker, piece: &Piece) -> Result<bool, Error> {
+        let Some(grant) = self.grant_of(worker, piece.lease)?.filter(|it| it.covers(piece)) else {
             return Ok(false);
+        };
+        let (campaign, mut repeated) = (grant.campaign, RangeSet::new());
+        let is_new = self.leases.get_mut(&piece.lease).is_some_and(|lease| lease.note(piece));
+        match piece.batch.checked.first() {
+            Some(seeds) => repeated = self.take_seeds(&grant, worker, piece, seeds)?,
+            None if is_new => self.account(&grant, piece),
+            None => {}
         }
-        lease.has_failures |= update.has_failure();
-        let (campaign, work) = (lease.campaign, lease.work);
-        if !is_in_order(work, update) {
-            self.expire_lease(update.lease);
-            let why = "it reported seeds that were not the next of its lease";
-            self.note_worker_error(campaign, work, worker, None, why)?;
-            return Ok(false);
+        self.report_failures(campaign, worker, piece, &repeated);
+        for &(Seed(seed), _) in piece.batch.failures.iter().filter(|it| it.0.0 < u64::MAX) {
+            repeated.remove(seed..seed + 1);
         }
-        self.account(campaign, update);
-        self.report_failures(campaign, worker, update, |tx, Seed(seed)| {
-            let has_passed = tx.campaigns[&campaign].passed_ahead.contains(&seed);
-            if has_passed { Source::Checked } else { Source::Result }
-        });
-        self.take_seeds(campaign, worker, update);
-        if let Some(end) = &update.end {
-            self.take_end(worker, update, end)?;
+        self.second_passes.extend(repeated.into_iter().map(|seeds| (campaign, seeds)));
+        if piece.has_failure() {
+            self.settle_unknown(campaign, piece.lease);
         }
+        match &piece.end {
+            Some(end) if self.leases.contains_key(&piece.lease) => {
+                self.take_end(worker, piece, end)
+            }
+            _ => self.compare_answer(grant, worker, piece),
+        }?;
         Ok(true)
     }
 
-    fn take_end(
+    /// Gives those of the piece's seeds that had a result already.
+    fn take_seeds(
         &mut self,
-        worker: &mut Worker,
-        update: &LeaseUpdate,
-        end: &End,
+        grant: &Grant,
+        worker: &Worker,
+        piece: &Piece,
+        seeds: &Range<u64>,
+    ) -> Result<RangeSet<u64>, Error> {
+        let (campaign, all) = (grant.campaign, &piece.batch.checked);
+        let progress = &self.campaigns[&campaign];
+        let mut repeated = RangeSet::from_iter(all.intersection(&progress.uncounted));
+        let free = self.leases.get(&piece.lease).map_or(&progress.unissued, |lease| &lease.left);
+        // Only a failure changes a campaign that has finished.
+        if free.gaps(seeds).next().is_none() && (progress.finished.is_none() || piece.has_failure())
+        {
+            if let Some(lease) = self.leases.get_mut(&piece.lease) {
+                lease.left.remove(seeds.clone());
+                self.campaigns.row(campaign).seeds_leased -= seeds.end - seeds.start;
+            }
+            self.account(grant, piece);
+            self.count(campaign, seeds.clone());
+            let progress = self.campaigns.row(campaign);
+            progress.trouble = None;
+            progress.owe(seeds.end);
+            progress.settle(self.now);
+            if progress.priority != Priority::Canary {
+                self.farm.proven = Some(campaign);
+                self.sample_pass(campaign, worker, piece, &repeated);
+            }
+        } else {
+            repeated.extend(all.intersection(self.counted(campaign)?));
+            self.campaigns.row(campaign).uncounted.extend(repeated.gaps(seeds));
+        }
+        Ok(repeated)
+    }
+
+    /// The seeds of a campaign whose results have been counted.
+    pub(super) fn counted(&mut self, campaign: FarmId) -> Result<&RangeSet<u64>, Error> {
+        if !self.counted.contains_key(&campaign) {
+            self.sql.insert("INSERT INTO checked VALUES ROWS", std::mem::take(&mut self.checked));
+            let rows = read::in_order(self.sql.rows(read::CHECKED, values![campaign])?);
+            self.counted.insert(campaign, RangeSet::from_iter(rows));
+        }
+        Ok(&self.counted[&campaign])
+    }
+
+    /// Counts seeds that no lease has.
+    fn count(&mut self, campaign: FarmId, seeds: Range<u64>) {
+        self.checked.push(values![campaign, seeds.start, seeds.end]);
+        self.counted.entry(campaign).and_modify(|all| all.insert(seeds.clone()));
+        self.campaigns.row(campaign).note_checked(seeds);
+    }
+
+    /// Counts unissued seeds that have results but no statistics, since no one will run them again.
+    pub(super) fn count_as_checked(&mut self, campaign: FarmId, seeds: Range<u64>) {
+        let totals = &mut self.tallies.entry(campaign).or_default().totals;
+        match self.campaigns[&campaign].goal.checks_seeds() {
+            true => totals.seeds_checked += seeds.end - seeds.start,
+            false => totals.guided.seeds += seeds.end - seeds.start,
+        }
+        self.count(campaign, seeds);
+    }
+
+    /// Compares the passes of seeds that had a result already with the failures on record.
+    pub(super) fn compare_second_passes(&mut self) -> Result<(), Error> {
+        self.record_reports()?;
+        let mut failing = Vec::new();
+        for (campaign, Range { start, end }) in std::mem::take(&mut self.second_passes) {
+            // Seeds are stored as signed numbers, so a range that spans the sign bit is two there.
+            let sign = (1 << 63).clamp(start, end);
+            for seeds in [start..sign, sign..end] {
+                if !seeds.is_empty() && self.campaigns[&campaign].seeds_failed > 0 {
+                    let query =
+                        "SELECT seed FROM failures WHERE campaign = $1 AND seed BETWEEN $2 AND $3";
+                    let bounds = values![campaign, Seed(seeds.start), Seed(seeds.end - 1)];
+                    failing.push((campaign, self.sql.later::<Seed>(query, bounds)));
+                }
+            }
+        }
+        if !failing.is_empty() {
+            self.sql.flush()?;
+        }
+        for (campaign, seeds) in failing {
+            seeds.rows()?.into_iter().for_each(|seed| self.report(campaign, Report::pass(seed)));
+        }
+        self.record_reports()
+    }
+
+    /// Takes what the answer to a job shows, although the job has been done or given to another.
+    fn compare_answer(
+        &mut self,
+        grant: Grant,
+        worker: &Worker,
+        piece: &Piece,
     ) -> Result<(), Error> {
-        let lease = self.close(update.lease);
-        let (campaign, work) = (lease.campaign, lease.work);
-        let stopped_at = update.stopped_at.filter(|seed| work.seeds().contains(&seed.0));
-        if lease.has_failures || stopped_at.is_some() || matches!(end, End::Failed(_)) {
-            self.remember(update.lease, &lease, Some(end));
-        }
-        // It was cut short, and its worker does not hear of each pass at once. So the seed that was
-        // under way, and might have failed, can be any of those left.
-        if stopped_at.is_some() {
-            self.campaigns.row(campaign).owe(work.seeds().end);
-        }
-        match (end, work) {
-            (End::Failed(why), _) => {
-                self.note_worker_error(campaign, work, worker, stopped_at, why)?
+        let (campaign, job) = (grant.campaign, grant.job.filter(|_| piece.has_failure()));
+        match (job, &piece.end, &piece.batch.rechecks[..]) {
+            (Some(JobKind::Compare(pass, first)), Some(End::Repeated(repetition)), _) => {
+                if let Some(mismatch) = Mismatch::of(pass, &first, repetition, &worker.machine) {
+                    self.record_mismatch(campaign, &mismatch);
+                }
             }
-            (_, Work::Job(job)) => self.take_answer(job, worker, update)?,
-            (_, Work::Seeds { start, next, .. }) if start == next => {
-                self.campaigns.row(campaign).declined.insert(worker.id, self.now);
+            (Some(JobKind::Confirm(failure, first)), Some(End::Repeated(repetition)), _) => {
+                self.record_confirmation(campaign, (failure, first), repetition, worker);
             }
-            (_, Work::Seeds { start, next, .. }) => {
-                worker.seeds_checked += next - start;
-                worker.trouble.clear();
-            }
-        }
-        match (end, stopped_at) {
-            (End::Done, Some(seed)) if work.seeds_left().contains(&seed.0) => {
-                self.blame_seed(campaign, work, seed, None, "its runs kept being killed")?
+            (Some(JobKind::Recheck(seen_in, finding)), _, [recheck]) if recheck.id == finding => {
+                self.record_recheck(campaign, seen_in, recheck)?;
             }
             _ => {}
         }
         Ok(())
     }
 
-    /// Counts what an update cost.
-    fn account(&mut self, campaign: FarmId, update: &LeaseUpdate) {
-        let totals = &update.batch.tally.totals;
+    fn take_end(&mut self, worker: &mut Worker, piece: &Piece, end: &End) -> Result<(), Error> {
+        let lease = self.end_lease(piece, end);
+        let (campaign, seeds) = (lease.campaign, lease.work.seeds());
+        let stopped_at = piece.stopped_at.filter(|seed| seeds.contains(&seed.0));
+        // It was cut short, and its worker does not hear of each pass at once. So the seed that was
+        // under way, and might have failed, can be any of those left.
+        if stopped_at.is_some() {
+            self.campaigns.row(campaign).owe(seeds.end);
+        }
+        match (end, lease.work, lease.seeds_counted()) {
+            (End::Failed(why), ..) => self.note_worker_error(&lease, worker, stopped_at, why)?,
+            (_, Work::Job(job), _) => self.take_answer(job, worker, piece)?,
+            (.., 0) => drop(self.campaigns.row(campaign).declined.insert(worker.id, self.now)),
+            (.., counted) => {
+                worker.seeds_checked += counted;
+                worker.trouble.clear();
+            }
+        }
+        match (end, stopped_at) {
+            (End::Done, Some(seed)) if lease.left.contains(&seed.0) => {
+                self.blame_seed(&lease, seed, None, "its runs kept being killed")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Counts what a piece did and cost.
+    fn account(&mut self, grant: &Grant, piece: &Piece) {
+        let (campaign, totals) = (grant.campaign, &piece.batch.tally.totals);
         let held = totals.cpu.max(totals.elapsed);
-        let cost = millis(price(totals.cpu, held));
-        let lease = self.leases.row(update.lease);
-        let covered = lease.prepaid.min(cost);
-        (lease.updates, lease.prepaid) = (lease.updates + 1, lease.prepaid - covered);
-        lease.renewed = self.now;
+        let mut cost = millis(price(totals.cpu, held));
+        if let Some(lease) = self.leases.get_mut(&piece.lease) {
+            let covered = lease.prepaid.min(cost);
+            (cost, lease.prepaid, lease.renewed) =
+                (cost - covered, lease.prepaid - covered, self.now);
+        }
         let progress = self.campaigns.row(campaign);
-        if let Work::Seeds { .. } = lease.work {
+        if !grant.seeds.is_empty() {
             progress.seeds_cpu += totals.cpu;
             progress.seeds_held += held;
         }
-        if progress.finished.is_none() && update.batch.tally != Tally::default() {
+        let is_wanted = progress.finished.is_none() || !piece.batch.checked.is_empty();
+        if is_wanted && piece.batch.tally != Tally::default() {
             progress.cpu += totals.cpu;
             progress.shrink_cpu += totals.shrink_cpu;
-            if let Work::Job(job) = lease.work
-                && self.jobs.get(&job).is_some_and(|it| matches!(it.kind, JobKind::Recheck(..)))
-            {
+            if let Some(JobKind::Recheck(..)) = grant.job {
                 progress.recheck_cpu += totals.cpu;
             }
             progress.guided_runs = progress.guided_runs.saturating_add(totals.guided.runs);
             let sum = self.tallies.entry(campaign).or_default();
-            sum.add(&update.batch.tally);
+            sum.add(&piece.batch.tally);
             // Failures are counted as they are recorded, since some may be repeats.
             sum.totals.seeds_failed -= totals.seeds_failed;
             sum.totals.guided.failed -= totals.guided.failed;
         }
-        self.charge(campaign, cost - covered);
+        self.charge(campaign, cost);
     }
 
-    fn take_seeds(&mut self, campaign: FarmId, worker: &Worker, update: &LeaseUpdate) {
-        let batch = &update.batch;
-        let Some(seeds) = batch.checked.first() else { return };
-        if let Work::Seeds { next, .. } = &mut self.leases.row(update.lease).work {
-            *next = seeds.end;
-        }
-        let progress = self.campaigns.row(campaign);
-        progress.seeds_leased -= seeds.end - seeds.start;
-        progress.trouble = None;
-        let is_canary = progress.priority == Priority::Canary;
-        let ahead = progress.failed_ahead.clone();
-        progress.note_checked(seeds.clone());
-        progress.owe(seeds.end);
-        progress.settle(self.now);
-        let failed_before = ahead.overlapping(seeds).cloned().flatten();
-        for seed in failed_before.filter(|seed| seeds.contains(seed)).map(Seed) {
-            if batch.failures.iter().all(|(failing, _)| *failing != seed) {
-                self.report(campaign, Report::pass(seed));
-            }
-        }
-        if !is_canary {
-            self.farm.proven = Some(campaign);
-            let passed = |it: &SpotCheck| {
-                seeds.contains(&it.seed.0)
-                    && !ahead.contains(&it.seed.0)
-                    && batch.failures.iter().all(|(seed, _)| *seed != it.seed)
-            };
-            if let Some(spot_check) = update.spot_check.filter(passed) {
-                self.sample_pass(campaign, worker, spot_check);
-            }
-        }
-    }
-
-    fn sample_pass(&mut self, campaign: FarmId, worker: &Worker, spot_check: SpotCheck) {
+    fn sample_pass(
+        &mut self,
+        campaign: FarmId,
+        worker: &Worker,
+        piece: &Piece,
+        repeated: &RangeSet<u64>,
+    ) {
+        let has_passed = |SpotCheck { seed, .. }: &SpotCheck| {
+            piece.batch.checked.contains(&seed.0)
+                && !repeated.contains(&seed.0)
+                && piece.batch.failures.iter().all(|(failing, _)| failing != seed)
+        };
+        let Some(spot_check) = piece.spot_check.filter(has_passed) else { return };
         let room = (COMPARISONS_MAX + self.cores() / CORES_A_COMPARISON) as usize;
         let progress = self.campaigns.row(campaign);
         let comparing = (self.jobs.values())
             .filter(|job| job.campaign == campaign && matches!(job.kind, JobKind::Compare(..)));
-        if progress.seeds_checked >= progress.next_spot_check && comparing.count() < room {
+        let is_due = progress.seeds_checked >= progress.next_spot_check && !progress.is_abandoned();
+        if is_due && comparing.count() < room {
             progress.next_spot_check = progress.seeds_checked + SPOT_CHECK_EVERY;
             let kind = JobKind::Compare(spot_check, worker.machine.clone());
             self.add_job(campaign, kind, Some(worker.origin()), &());
@@ -166,37 +253,32 @@ impl Transaction<'_> {
     /// shows when others try.
     fn note_worker_error(
         &mut self,
-        campaign: FarmId,
-        work: Work,
+        lease: &Lease,
         worker: &mut Worker,
         seed: Option<Seed>,
         why: &str,
     ) -> Result<(), Error> {
+        let campaign = lease.campaign;
         tracing::warn!(%campaign, worker = worker.name, why, "worker could not do its work");
         let why: String = why.chars().take(1000).collect();
         worker.trouble = format!("{campaign}: {why}");
         let why = format!("{why} (on worker {})", worker.name);
         let progress = self.campaigns.row(campaign);
-        match (work, seed) {
+        match (lease.work, seed) {
             (Work::Job(job), _) => self.job_failed(job, worker, &why)?,
             (_, Some(seed)) => {
                 // A machine at which every seed fails must not get through them at full speed.
                 if self.farm.worker_counts.workers > 1 {
                     progress.declined.insert(worker.id, self.now);
                 }
-                self.blame_seed(campaign, work, seed, Some(worker.id), &why)?;
+                self.blame_seed(lease, seed, Some(worker.id), &why)?;
             }
-            (Work::Seeds { next, until, .. }, None) => {
-                progress.owe(next.saturating_add(1).min(until));
+            (_, None) => {
+                progress.owe(lease.next_seed().map_or(0, |seed| seed + 1));
                 progress.worker_errors.insert(worker.id, self.now);
                 progress.trouble.get_or_insert((self.now, why));
             }
         }
         Ok(())
     }
-}
-
-fn is_in_order(work: Work, update: &LeaseUpdate) -> bool {
-    let left = work.seeds_left();
-    update.batch.checked.first().is_none_or(|it| it.start == left.start && it.end <= left.end)
 }

@@ -47,7 +47,7 @@ impl Transaction<'_> {
                 let offer = self.offer(campaign, worker).expect("it was chosen");
                 let (seeds, time) = self.campaigns.row(campaign).issue(offer, target, cores);
                 let Range { start, end } = seeds.numbers();
-                let work = Work::Seeds { start, next: start, until: end };
+                let work = Work::Seeds { start, until: end };
                 self.open(worker.id, campaign, work, millis(time))
             }
             Choice::Job(id) => {
@@ -199,7 +199,7 @@ impl Transaction<'_> {
     fn offer(&self, campaign: FarmId, worker: &Worker) -> Option<Range<u64>> {
         let held =
             self.leases.values().filter(|it| (it.worker, it.campaign) == (worker.id, campaign));
-        let held = held.filter_map(|lease| lease.work.seeds_left().next());
+        let held = held.filter_map(|lease| lease.next_seed());
         self.campaigns[&campaign].offer(worker.id, self.farm.worker_counts.workers, held)
     }
 

@@ -2,30 +2,30 @@
 
 use super::Transaction;
 use super::failures::{Report, Source};
-use crate::api::{Ending, FarmId};
+use crate::api::Ending;
 use crate::database::Error;
-use crate::database::state::{FAILURE_PENALTY, PENALTY_MAX, Work, unfinished_run};
+use crate::database::state::{FAILURE_PENALTY, Lease, PENALTY_MAX, unfinished_run};
 use reprise_plan::Seed;
 
 /// If this many seeds have been given up and none could be run, the build is to blame.
 const GIVEN_UP_MAX: u64 = 8;
 
 impl Transaction<'_> {
-    /// Notes that a lease with this `work` has closed because of one of its seeds. There is no
+    /// Notes that a lease has closed because of one of its seeds. There is no
     /// `worker` if none blames the seed, as when one fell silent or was killed.
     pub(super) fn blame_seed(
         &mut self,
-        campaign: FarmId,
-        work: Work,
+        lease: &Lease,
         seed: Seed,
         worker: Option<i64>,
         why: &str,
     ) -> Result<(), Error> {
+        let campaign = lease.campaign;
         let progress = self.campaigns.row(campaign);
         progress.owe(seed.0 + 1);
         // A seed that has its result is to blame for a short run that came after it. That cannot be
         // tried again.
-        if work.seeds_left().contains(&seed.0) {
+        if lease.left.contains(&seed.0) {
             let suspect = progress.suspects.entry(seed.0).or_default();
             suspect.penalty += if worker.is_some() { FAILURE_PENALTY } else { 1 };
             suspect.failed_on.extend(worker);
@@ -36,7 +36,7 @@ impl Transaction<'_> {
             self.count_as_checked(campaign, seed.0..seed.0 + 1);
         }
         tracing::warn!(%campaign, %seed, why, "seed given up");
-        self.report(campaign, Report::of(seed, unfinished_run(seed, why), None, Source::Result));
+        self.report(campaign, Report::of(seed, unfinished_run(seed, why), None, Source::First));
         let progress = self.campaigns.row(campaign);
         if progress.seeds_given_up >= GIVEN_UP_MAX.max(progress.seeds_checked) {
             return self.abandon(campaign, Ending::Broken(why.into()));

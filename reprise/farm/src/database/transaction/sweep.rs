@@ -3,12 +3,11 @@
 //! The canary is a campaign that must fail. It shows that a failure still becomes a finding.
 
 use super::Transaction;
-use crate::api::{Canary, Ending, Key, LeaseId, Priority, Submission};
+use crate::api::{Canary, Ending, Key, Priority, Submission};
 use crate::database::sql::{Json, Later, values};
-use crate::database::state::{Lease, Work, WorkerCounts, millis};
+use crate::database::state::{Lease, WorkerCounts, millis};
 use crate::database::{Database, Error};
 use reprise_campaign::{Goal, SeedRange};
-use reprise_plan::Seed;
 use std::time::Duration;
 
 /// How long a build that several workers cannot run waits for another, when there is no other.
@@ -32,7 +31,7 @@ impl Database {
             let (workers, machines, cores) = worker_counts.one()?;
             tx.farm.worker_counts = WorkerCounts { workers, machines, cores };
             tx.judge_builds(tx.now - life)?;
-            tx.give_up_owed_failures()?;
+            tx.account_for_names()?;
             tx.judge_canary()?;
             tx.start_canary()
         })
@@ -52,26 +51,13 @@ impl Transaction<'_> {
     fn expire(&mut self, before: i64) -> Result<(), Error> {
         let query = "SELECT id, state FROM leases WHERE renewed < $1";
         for id in self.load_leases(query, values![before])? {
-            // An earlier one may have ended its whole campaign.
-            if self.leases.contains_key(&id) {
-                self.lose_lease(id, "the workers that took it fell silent")?;
+            if let Some(Lease { campaign, .. }) = self.leases.get(&id) {
+                tracing::warn!(lease = id.0, %campaign, "lease expired");
+                self.farm.leases_expired += 1;
             }
+            self.lose_lease(id, "the workers that took it fell silent")?;
         }
         Ok(())
-    }
-
-    /// Closes a lease whose worker cannot be heard, and counts that as an attempt at its work.
-    pub(super) fn lose_lease(&mut self, id: LeaseId, why: &str) -> Result<(), Error> {
-        let Lease { campaign, work, .. } = self.expire_lease(id);
-        tracing::warn!(lease = id.0, %campaign, "lease expired");
-        self.farm.leases_expired += 1;
-        match work {
-            Work::Job(job) => self.requeue(job, 1, why),
-            Work::Seeds { next, until, .. } if next < until => {
-                self.blame_seed(campaign, work, Seed(next), None, why)
-            }
-            Work::Seeds { .. } => Ok(()),
-        }
     }
 
     fn count_workers(&mut self, since: i64) -> Later<(u64, u64, u64)> {

@@ -97,7 +97,7 @@ impl Transaction<'_> {
             limits.memory_bytes = 1;
         }
         let (expected, job) = match lease.work {
-            Work::Seeds { next, until, .. } => (progress.time_for(until - next), None),
+            Work::Seeds { start, until } => (progress.time_for(until - start), None),
             Work::Job(job) => (span(lease.prepaid), Some(&self.jobs[&job])),
         };
         let (kind, allowance) = (job.map(|it| it.kind.clone()), job.and_then(|it| it.allowance));
@@ -167,8 +167,8 @@ impl TaskSpecs {
         } = self.outlines[&lease];
         let (goal, known) = &self.campaigns[&campaign];
         let task = match work {
-            Work::Seeds { next, until, .. } => {
-                let seeds = SeedRange::new(next, until).expect("a lease without updates has seeds");
+            Work::Seeds { start, until } => {
+                let seeds = SeedRange::new(start, until).expect("a lease has seeds");
                 Task::Seeds { seeds, known: known.clone() }
             }
             Work::Job(job) => match *kind.as_ref().expect("a job has one") {

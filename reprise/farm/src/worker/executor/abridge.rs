@@ -1,8 +1,6 @@
 //! Cuts a failure to what a farm keeps, so that none is lost for its size. A replay shows all of it.
 
-use crate::api::{
-    DEPTH_MAX, FAILURE_BYTES_MAX, FEATURES_MAX, LeaseUpdate, PLAN_BYTES_MAX, is_shallow,
-};
+use crate::api::{DEPTH_MAX, FAILURE_BYTES_MAX, FEATURES_MAX, PLAN_BYTES_MAX, Piece, is_shallow};
 use reprise_driver::triage::{FailureFeatures, FailureType};
 use reprise_plan::Failure;
 use serde::Serialize;
@@ -28,9 +26,9 @@ pub fn abridge(failure: &mut Failure) {
     while json_bytes(failure) > FAILURE_BYTES_MAX - 1000 && failure.evidence.pop().is_some() {}
 }
 
-/// Abridges the failures of an update's seeds and short runs.
-pub fn abridge_results(update: &mut LeaseUpdate) {
-    let batch = &mut update.batch;
+/// Abridges the failures of a piece's seeds and short runs.
+pub fn abridge_results(piece: &mut Piece) {
+    let batch = &mut piece.batch;
     for (_, signature) in &mut batch.failures {
         signature.failure_type = abridged(signature.failure_type.clone());
         let features = signature.features.numbers().into_iter().take(FEATURES_MAX);
@@ -40,9 +38,7 @@ pub fn abridge_results(update: &mut LeaseUpdate) {
         abridge(&mut example.failure);
         batch.examples.insert(FailureType::of(&example.failure), example);
     }
-    update
-        .plans
-        .retain(|_, plan| json_bytes(plan) <= PLAN_BYTES_MAX && is_shallow(plan, DEPTH_MAX));
+    piece.plans.retain(|_, plan| json_bytes(plan) <= PLAN_BYTES_MAX && is_shallow(plan, DEPTH_MAX));
 }
 
 /// What is cut off is replaced by its hash, so that different failure types stay apart.
@@ -65,18 +61,18 @@ fn json_bytes(value: &impl Serialize) -> usize {
 #[test]
 fn a_failure_of_any_size_is_cut_to_the_bounds_and_stays_apart_from_others() {
     use reprise_plan::Seed;
-    let mut update = LeaseUpdate::new(crate::api::LeaseId(1), 0);
+    let mut piece = Piece::new(crate::api::LeaseId(1));
     let symptoms = ["\u{1}".repeat(SYMPTOM_BYTES_MAX), "x".repeat(1 << 20), "x".repeat(2 << 20)];
     for (seed, symptom) in (0..).map(Seed).zip(&symptoms) {
-        crate::fixtures::fake::check(&mut update.batch, seed, Default::default(), Some(symptom));
+        crate::fixtures::fake::check(&mut piece.batch, seed, Default::default(), Some(symptom));
     }
-    for example in update.batch.examples.values_mut() {
+    for example in piece.batch.examples.values_mut() {
         example.failure.evidence = vec!["\u{1}".repeat(5000); 500];
     }
-    update.batch.failures[0].1.features = FailureFeatures::from_numbers((0..9000).collect());
-    assert!(update.check().is_err());
-    abridge_results(&mut update);
-    assert_eq!(update.check(), Ok(()));
-    assert_eq!((update.batch.failures.len(), update.batch.examples.len()), (3, 3));
-    assert_eq!(update.batch.failures[0].1.failure_type.symptom, symptoms[0]);
+    piece.batch.failures[0].1.features = FailureFeatures::from_numbers((0..9000).collect());
+    assert!(piece.check().is_err());
+    abridge_results(&mut piece);
+    assert_eq!(piece.check(), Ok(()));
+    assert_eq!((piece.batch.failures.len(), piece.batch.examples.len()), (3, 3));
+    assert_eq!(piece.batch.failures[0].1.failure_type.symptom, symptoms[0]);
 }

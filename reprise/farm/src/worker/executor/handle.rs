@@ -1,8 +1,8 @@
 //! The worker's handle on an executor process.
 
-use super::{ARGUMENT, ExecutorSpec, Instruction, UPDATE_BYTES_MAX};
+use super::{ARGUMENT, ExecutorSpec, Instruction, PIECE_BYTES_MAX};
 use crate::api::{Assignment, End};
-use crate::worker::lease::SizedUpdate;
+use crate::worker::lease::SizedPiece;
 use rustix::process::Signal;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
@@ -19,19 +19,19 @@ pub struct Executor {
     is_draining: bool,
 }
 
-/// The updates that an executor makes, until it ends.
-pub struct UpdateStream(BufReader<ChildStdout>);
+/// The pieces that an executor makes, until it ends.
+pub struct PieceStream(BufReader<ChildStdout>);
 
 impl Executor {
     /// The executor is killed if the calling thread ends.
-    pub fn start(program: &Path, spec: &ExecutorSpec) -> io::Result<(Executor, UpdateStream)> {
+    pub fn start(program: &Path, spec: &ExecutorSpec) -> io::Result<(Executor, PieceStream)> {
         let mut command = Command::new(program);
         command.arg0("reprise").arg(ARGUMENT).env_clear().process_group(0);
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
-        let updates = BufReader::new(child.stdout.take().expect("it is piped"));
+        let pieces = BufReader::new(child.stdout.take().expect("it is piped"));
         let executor = Executor { child, is_draining: false };
         executor.tell(spec);
-        Ok((executor, UpdateStream(updates)))
+        Ok((executor, PieceStream(pieces)))
     }
 
     pub fn assign(&mut self, assignment: Assignment) {
@@ -46,14 +46,14 @@ impl Executor {
         }
     }
 
-    /// Sends it a message. An error here shows later, as the end of its updates.
+    /// Sends it a message. An error here shows later, as the end of its pieces.
     fn tell(&self, message: &impl serde::Serialize) {
         let mut line = serde_json::to_vec(message).expect("messages are plain data");
         line.push(b'\n');
         let _ = self.child.stdin.as_ref().expect("it is piped").write_all(&line);
     }
 
-    /// How its lease ends, given that the process ended without a last update. `kills` counts the
+    /// How its lease ends, given that the process ended without a last piece. `kills` counts the
     /// executors in a row that have been killed.
     pub fn exit_reason(mut self, kills: &mut u32) -> End {
         let _ = self.child.kill();
@@ -79,12 +79,12 @@ impl Drop for Executor {
     }
 }
 
-impl Iterator for UpdateStream {
-    type Item = SizedUpdate;
+impl Iterator for PieceStream {
+    type Item = SizedPiece;
 
-    fn next(&mut self) -> Option<SizedUpdate> {
+    fn next(&mut self) -> Option<SizedPiece> {
         let mut line = Vec::new();
-        self.0.by_ref().take(UPDATE_BYTES_MAX as u64 + 1).read_until(b'\n', &mut line).ok()?;
-        Some(SizedUpdate { update: serde_json::from_slice(&line).ok()?, bytes: line.len() })
+        self.0.by_ref().take(PIECE_BYTES_MAX as u64 + 1).read_until(b'\n', &mut line).ok()?;
+        Some(SizedPiece::new(serde_json::from_slice(&line).ok()?, line.len()))
     }
 }

@@ -1,7 +1,7 @@
 //! The process that does a core's leases, for as long as they are of one build.
 //!
 //! It reads a [`ExecutorSpec`] and then [`Instruction`]s from its standard input, and writes
-//! unnumbered updates to its standard output, each a line of JSON.
+//! pieces of results to its standard output, each a line of JSON.
 
 mod abridge;
 mod handle;
@@ -9,7 +9,7 @@ mod process;
 mod seeds;
 mod tasks;
 
-pub use handle::{Executor, UpdateStream};
+pub use handle::{Executor, PieceStream};
 pub use process::run_helper_if_asked;
 
 use crate::api::Assignment;
@@ -20,8 +20,8 @@ use std::time::Duration;
 
 /// An executor's only argument.
 const ARGUMENT: &str = "--do-leases";
-/// The longest update, which must fit in a request with room to spare.
-const UPDATE_BYTES_MAX: usize = crate::api::REQUEST_BYTES_MAX - (1 << 20);
+/// The longest piece, which must fit in a request with room to spare.
+const PIECE_BYTES_MAX: usize = crate::api::REQUEST_BYTES_MAX - (1 << 20);
 
 /// The build that an executor is to run.
 #[derive(Serialize, Deserialize)]

@@ -1,8 +1,8 @@
 //! An executor's `main`, and its way of reporting.
 
 use super::abridge::abridge_results;
-use super::{ARGUMENT, ExecutorSpec, Instruction, UPDATE_BYTES_MAX, tasks};
-use crate::api::{Assignment, End, LeaseUpdate};
+use super::{ARGUMENT, ExecutorSpec, Instruction, PIECE_BYTES_MAX, tasks};
+use crate::api::{Assignment, End, Piece};
 use crate::sandbox::{Sandbox, Timeouts};
 use reprise_driver::runner::{Build, Runner};
 use reprise_plan::Seed;
@@ -45,7 +45,7 @@ pub fn run_helper_if_asked() {
         });
         if let Err(error) = &done {
             let end = End::Failed(error.to_string().chars().take(REASON_CHARS_MAX).collect());
-            // An update that is out of bounds is dropped by the first try.
+            // A piece that is out of bounds is dropped by the first try.
             let _ = report.finish(end.clone()).or_else(|_| report.finish(end));
             break;
         }
@@ -92,7 +92,7 @@ pub fn is_draining() -> bool {
 
 /// The results that the worker does not have yet.
 pub struct Report {
-    pub update: LeaseUpdate,
+    pub piece: Piece,
     /// The seed that is to blame if the lease fails now.
     pub suspect: Option<Seed>,
     since: Instant,
@@ -100,27 +100,23 @@ pub struct Report {
 
 impl Report {
     fn new(assignment: &Assignment) -> Report {
-        Report {
-            update: LeaseUpdate::new(assignment.lease, 0),
-            suspect: None,
-            since: Instant::now(),
-        }
+        Report { piece: Piece::new(assignment.lease), suspect: None, since: Instant::now() }
     }
 
     /// Counts CPU time that belongs to no seed's check.
     pub fn charge(&mut self, cpu: Duration) {
-        self.update.batch.tally.totals.cpu += cpu;
+        self.piece.batch.tally.totals.cpu += cpu;
     }
 
     /// Hands over a failure at once, and anything else now and then.
     pub fn send_if_due(&mut self) -> Result<(), LeaseError> {
-        let is_due = !self.update.batch.failures.is_empty() || self.since.elapsed() > REPORT_EVERY;
+        let is_due = !self.piece.batch.failures.is_empty() || self.since.elapsed() > REPORT_EVERY;
         if is_due { self.send() } else { Ok(()) }
     }
 
     fn finish(&mut self, end: End) -> Result<(), LeaseError> {
-        self.update.stopped_at = self.suspect.filter(|_| matches!(end, End::Failed(_)));
-        self.update.end = Some(end);
+        self.piece.stopped_at = self.suspect.filter(|_| matches!(end, End::Failed(_)));
+        self.piece.end = Some(end);
         self.send()
     }
 
@@ -129,15 +125,15 @@ impl Report {
     }
 
     fn take_line(&mut self) -> Result<Vec<u8>, LeaseError> {
-        let next = LeaseUpdate::new(self.update.lease, 0);
-        let mut update = std::mem::replace(&mut self.update, next);
-        update.batch.tally.totals.elapsed =
+        let next = Piece::new(self.piece.lease);
+        let mut piece = std::mem::replace(&mut self.piece, next);
+        piece.batch.tally.totals.elapsed =
             std::mem::replace(&mut self.since, Instant::now()).elapsed();
-        abridge_results(&mut update);
+        abridge_results(&mut piece);
         let too_much = |why| format!("the build says more than a farm keeps: {why}");
-        update.check().map_err(too_much)?;
-        let mut line = serde_json::to_vec(&update)?;
-        if line.len() > UPDATE_BYTES_MAX {
+        piece.check().map_err(too_much)?;
+        let mut line = serde_json::to_vec(&piece)?;
+        if line.len() > PIECE_BYTES_MAX {
             return Err(too_much(format!("{} bytes of results", line.len())).into());
         }
         line.push(b'\n');
@@ -147,9 +143,9 @@ impl Report {
 
 #[test]
 fn a_failure_that_is_larger_than_a_farm_keeps_is_sent_all_the_same() {
-    let mut update = LeaseUpdate::new(crate::api::LeaseId(1), 0);
+    let mut piece = Piece::new(crate::api::LeaseId(1));
     let symptom = "x".repeat(1 << 20);
-    crate::fixtures::fake::check(&mut update.batch, Seed(7), Duration::ZERO, Some(&symptom));
-    let line = Report { update, suspect: None, since: Instant::now() }.take_line().unwrap();
-    assert!(serde_json::from_slice::<LeaseUpdate>(&line).unwrap().has_failure());
+    crate::fixtures::fake::check(&mut piece.batch, Seed(7), Duration::ZERO, Some(&symptom));
+    let line = Report { piece, suspect: None, since: Instant::now() }.take_line().unwrap();
+    assert!(serde_json::from_slice::<Piece>(&line).unwrap().has_failure());
 }

@@ -58,7 +58,7 @@ pub fn check(
             if !goal.checks_seeds() && !searcher.has_credit() {
                 results.add_guided_seed(seed);
             }
-            report.update.batch.append(results);
+            report.piece.batch.append(results);
             report.send_if_due()?;
         }
         // A guided seed gets its result last, so that the result stands for its short runs too.
@@ -67,7 +67,7 @@ pub fn check(
         }
     }
     report.suspect = None;
-    report.update.corpus = corpus.as_ref().map(|CorpusPart { name, .. }| {
+    report.piece.corpus = corpus.as_ref().map(|CorpusPart { name, .. }| {
         let (name, shares) = (name.clone(), searcher.shared().corpus.shares.clone());
         CorpusPart { name, shares, entries: searcher.take_unshared(*corpus_room) }
     });
@@ -91,13 +91,13 @@ fn check_reference(
         Some(failure) => {
             if !known.contains(&FailureType::of(failure)) {
                 // The failure counts even without its plan, which the farm then asks for.
-                report.update.plans.extend(goal.plan(runner, seed).ok().map(|plan| (seed, plan)));
+                report.piece.plans.extend(goal.plan(runner, seed).ok().map(|plan| (seed, plan)));
             }
         }
-        None => report.update.spot_check = Some(SpotCheck { seed, trace_hash: run.trace_hash }),
+        None => report.piece.spot_check = Some(SpotCheck { seed, trace_hash: run.trace_hash }),
     }
     let cpu = run.cpu;
-    report.update.batch.append(goal.results_of(runner, catalog, seed, run)?);
+    report.piece.batch.append(goal.results_of(runner, catalog, seed, run)?);
     report.send_if_due()?;
     Ok(cpu)
 }

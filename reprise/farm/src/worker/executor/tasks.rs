@@ -57,7 +57,7 @@ fn shrink(
         Ok(mut shrunk) => {
             let replay = runner.check(&Input::Plan(&shrunk.plan))?;
             charge_shrinking(report, replay.cpu);
-            report.update.spot_check = Some(SpotCheck { seed, trace_hash: replay.trace_hash });
+            report.piece.spot_check = Some(SpotCheck { seed, trace_hash: replay.trace_hash });
             runner.record(&mut shrunk.plan, &replay);
             abridge(&mut shrunk.failure);
             Analysis::shrunk(seed, shrunk, &replay)
@@ -67,7 +67,7 @@ fn shrink(
         Err(TriageError::Stopped) => Analysis::given_up(seed, "the hunt reached its limit"),
         Err(error) => Analysis::given_up(seed, error),
     };
-    report.update.batch.analyses.push(analysis);
+    report.piece.batch.analyses.push(analysis);
     Ok(())
 }
 
@@ -88,13 +88,13 @@ fn recheck(
         remaining.shrunk.iter_mut().for_each(|it| abridge(&mut it.failure));
         abridge(&mut remaining.failure);
     }
-    report.update.batch.rechecks.push(recheck);
+    report.piece.batch.rechecks.push(recheck);
     Ok(())
 }
 
 fn charge_shrinking(report: &mut Report, cpu: Duration) {
     report.charge(cpu);
-    report.update.batch.tally.totals.shrink_cpu += cpu;
+    report.piece.batch.tally.totals.shrink_cpu += cpu;
 }
 
 /// Makes a shrinker's runs one at a time, and reports their cost as it goes.

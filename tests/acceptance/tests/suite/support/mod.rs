@@ -90,7 +90,7 @@ pub fn kill_tree(process: &Process) {
 pub fn http(url: &str, token: &str, body: Option<&[u8]>) -> Option<(u16, String)> {
     let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
     let agent = config.timeout_global(Some(std::time::Duration::from_secs(60))).build().new_agent();
-    let mut request = ureq::http::Request::builder().uri(url);
+    let mut request = ureq::http::Request::builder().uri(url).header("user-agent", "acceptance");
     if !token.is_empty() {
         request = request.header("authorization", format!("Bearer {token}"));
     }

@@ -25,13 +25,15 @@ impl Keepalive {
         let watched = Arc::downgrade(&keepalive.0);
         std::thread::spawn(move || {
             while let Some(holder) = watched.upgrade().map(|it| *it.lock().expect("none panics")) {
+                let woke = Instant::now();
                 if let Some((thread, since)) = holder
                     && (INTERVAL..COMPUTING_MAX).contains(&since.elapsed())
                     && is_runnable(thread)
                 {
                     ping();
                 }
-                std::thread::sleep(INTERVAL);
+                // On a busy machine each sleep ends with another wait for a core.
+                std::thread::sleep(INTERVAL.saturating_sub(woke.elapsed()));
             }
         });
         keepalive

@@ -1,4 +1,4 @@
--- From layout 7 to 8. `upgrade.rs` does the rest, in the same transaction.
+-- From layout 7 to 8. `to_8.rs` does the rest, in the same transaction.
 
 -- Waits for a coordinator of the earlier version to end its transaction.
 UPDATE farm SET layout = 8;

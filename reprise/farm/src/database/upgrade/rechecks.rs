@@ -8,12 +8,7 @@ use reprise_campaign::Finding;
 use reprise_campaign::recheck::{MANY_SYMPTOMS, OldRecheck};
 use serde_json::{Value, json};
 
-pub(in crate::database) fn from_layout_8(sql: &mut Sql) -> Result<(), Error> {
-    tracing::info!("upgrading the database from layout 8");
-    // The first waits for a coordinator of the earlier version to end its transaction.
-    sql.long_script(
-        "UPDATE farm SET layout = 9; ALTER TABLE campaigns DROP COLUMN profile_digest",
-    )?;
+pub(super) fn upgrade(sql: &mut Sql) -> Result<(), Error> {
     let query = "SELECT DISTINCT campaign FROM rechecks ORDER BY campaign";
     for campaign in sql.rows(query, values![])? {
         edit_progress(sql, campaign, |sql, it| upgrade_rechecks(sql, campaign, it))?;

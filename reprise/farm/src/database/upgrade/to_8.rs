@@ -1,43 +1,36 @@
-//! Takes over a database of layout 7, and mends what that version's bugs may have left in it.
-//!
-//! It is all one transaction, so a process that is killed part-way has changed nothing.
+//! From layout 7 to 8, and the repair of what that version's bugs may have left.
 
-mod to_9;
-
-pub(super) use to_9::from_layout_8;
-
-use crate::api::{FarmId, FindingSummary};
+use crate::api::{FarmId, FindingSummary, digest_of};
 use crate::database::sql::{Json, Packed, Sql, values};
-use crate::database::state::{Farm, Progress};
-use crate::database::transaction::{Report, Sample, Source, Transaction, digest_of};
-use crate::database::{Error, Settings, read};
+use crate::database::state::Progress;
+use crate::database::transaction::{Report, Sample, Source, Transaction};
+use crate::database::{Error, read};
 use reprise_campaign::Example;
 use reprise_plan::{Plan, Seed};
 use std::collections::BTreeMap;
 
-/// Upgrades a database that says it has layout 7, unless it has not. Says whether it did.
-pub(super) fn from_layout_7(sql: &mut Sql) -> Result<bool, Error> {
+/// Changes a database that says it has layout 7, unless it has not. Says whether it did.
+pub(super) fn change_tables(sql: &mut Sql) -> Result<bool, Error> {
     if !sql.one::<String>("SELECT state FROM farm", values![])?.contains(r#""serial":"#) {
         return Ok(false);
     }
-    tracing::info!("upgrading the database from layout 7");
-    sql.long_script(include_str!("upgrade.sql"))?;
+    sql.long_script(include_str!("to_8.sql"))?;
     // A coordinator of that version never looks at the layout again, but cannot read this state.
-    let (state, clock): (String, _) = sql.one("SELECT state, NOW_MS FROM farm", values![])?;
-    let farm: Farm = serde_json::from_str(&state.replacen(r#""serial":"#, r#""last_serial":"#, 1))
-        .map_err(|error| Error::Inconsistent(format!("the farm's state: {error}")))?;
-    index_failure_types(sql)?;
-    let open = sql.rows("SELECT campaign, state FROM progress WHERE open = 1", values![])?;
-    let jobs = sql.rows("SELECT id, state FROM jobs", values![])?;
-    let mut tx = Transaction::begin(sql, farm, clock, Settings::default());
-    tx.load(open, jobs);
-    owe_gaps(&mut tx)?;
-    merge_doubled_seeds(&mut tx)?;
-    report_orphaned_failure_types(&mut tx)?;
-    regroup_unlisted_failures(&mut tx)?;
-    tx.save()?;
-    sql.long_script("DROP TABLE doubled; DROP TABLE orphaned")?;
+    let state: String = sql.one("SELECT state FROM farm", values![])?;
+    let state = state.replacen(r#""serial":"#, r#""last_serial":"#, 1);
+    sql.change("UPDATE farm SET state = $1", values![&*state]);
     Ok(true)
+}
+
+pub(super) fn mend(sql: &mut Sql) -> Result<(), Error> {
+    index_failure_types(sql)?;
+    super::transact(sql, |tx| {
+        owe_gaps(tx)?;
+        merge_doubled_seeds(tx)?;
+        report_orphaned_failure_types(tx)?;
+        regroup_unlisted_failures(tx)
+    })?;
+    sql.long_script("DROP TABLE doubled; DROP TABLE orphaned")
 }
 
 /// Gives each failure type its digest, and each campaign the count of its types.
@@ -113,7 +106,7 @@ fn report_again(
     let seed = seed.unwrap_or(example.seed);
     let sample = Some(Sample::new(example, Some(plan), None));
     let features = Default::default();
-    tx.report(campaign, Report { seed, sample, features, source: Source::Checked });
+    tx.report(campaign, Report { seed, sample, features, source: Source::Second });
     Ok(())
 }
 

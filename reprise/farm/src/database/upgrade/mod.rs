@@ -1,0 +1,41 @@
+//! Takes over a database of layout 7 or 8.
+//!
+//! It is all one transaction, so a process that is killed part-way has changed nothing. The tables and
+//! the leases come first, since the later steps use the ordinary code, which reads only layout 9.
+
+mod leases;
+mod rechecks;
+mod to_8;
+
+use crate::database::sql::{Json, Sql, values};
+use crate::database::transaction::Transaction;
+use crate::database::{Error, Settings};
+
+/// Upgrades a database, unless its layout is unknown. Says whether it did.
+pub(super) fn from_layout(sql: &mut Sql, layout: i64) -> Result<bool, Error> {
+    if layout != 8 && !(layout == 7 && to_8::change_tables(sql)?) {
+        return Ok(false);
+    }
+    tracing::info!(layout, "upgrading the database");
+    sql.long_script(include_str!("to_9.sql"))?;
+    leases::upgrade(sql)?;
+    if layout == 7 {
+        to_8::mend(sql)?;
+    }
+    rechecks::upgrade(sql)?;
+    Ok(true)
+}
+
+/// Runs ordinary code for transactions, within the upgrade's.
+fn transact(
+    sql: &mut Sql,
+    work: impl FnOnce(&mut Transaction<'_>) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let (Json(farm), clock) = sql.one("SELECT state, NOW_MS FROM farm", values![])?;
+    let open = sql.rows("SELECT campaign, state FROM progress WHERE open = 1", values![])?;
+    let jobs = sql.rows("SELECT id, state FROM jobs", values![])?;
+    let mut tx = Transaction::begin(sql, farm, clock, Settings::default());
+    tx.load(open, jobs);
+    work(&mut tx)?;
+    tx.save()
+}

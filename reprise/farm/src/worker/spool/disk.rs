@@ -1,0 +1,160 @@
+//! Writes and syncs a spool's files, and finds those that dead workers have left.
+
+use super::{Contents, Entry, Spool};
+use reprise_campaign::Lock;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Condvar, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+/// When runs keep failing, most are on record by the next sync, and need none.
+const SYNC_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a file is left alone after it could not be read or deleted.
+const RETRY_INTERVAL: Duration = Duration::from_secs(60);
+const FOLDER: &str = "spool";
+/// How the name of a file ends until it is whole.
+const DRAFT: &str = "draft";
+
+pub struct Disk {
+    pub folder: PathBuf,
+    state: Mutex<State>,
+    written: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    unsynced: Vec<PathBuf>,
+    is_failing: bool,
+    /// When each file that is in trouble was last tried.
+    troubled: BTreeMap<PathBuf, Instant>,
+}
+
+impl Disk {
+    pub fn new(work_dir: &Path) -> Disk {
+        Disk { folder: work_dir.join(FOLDER), state: Mutex::default(), written: Condvar::new() }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics over the spool")
+    }
+
+    /// The file outlasts a kill at once. Another thread syncs it, or else the next failures would wait
+    /// in their pipe meanwhile, where a kill would lose them.
+    pub fn write(&self, file: &Path, text: &[u8]) {
+        let draft = file.with_extension(DRAFT);
+        let write = || {
+            if !self.folder.is_dir() {
+                fs::create_dir_all(&self.folder)?;
+                self.folder.ancestors().skip(1).take(3).for_each(|it| drop(sync(it)));
+            }
+            fs::write(&draft, text)?;
+            fs::rename(&draft, file)
+        };
+        self.note(write().inspect_err(|_| drop(fs::remove_file(&draft))));
+        self.state().unsynced.push(file.into());
+        self.written.notify_one();
+    }
+
+    /// Waits until there is something to sync.
+    fn sync(&self) {
+        let state = self.written.wait_while(self.state(), |state| state.unsynced.is_empty());
+        let mut files = std::mem::take(&mut state.expect("nothing panics over the spool").unsynced);
+        files.push(self.folder.clone());
+        for file in files {
+            if let error @ Err(_) = sync(&file)
+                && file.exists()
+            {
+                self.note(error);
+            }
+        }
+    }
+
+    fn note(&self, written: io::Result<()>) {
+        let was_failing = std::mem::replace(&mut self.state().is_failing, written.is_err());
+        if let (false, Err(error)) = (was_failing, written) {
+            tracing::warn!(%error, "cannot write the spool; results wait in memory");
+        }
+    }
+
+    pub fn remove(&self, file: &Path) {
+        if let Err(error) = fs::remove_file(file) {
+            self.leave(file, &error.to_string());
+        }
+    }
+
+    /// Another worker may have delivered the file meanwhile.
+    fn leave(&self, file: &Path, why: &str) {
+        if file.exists() && self.state().troubled.insert(file.into(), Instant::now()).is_none() {
+            tracing::warn!(file = %file.display(), why, "cannot use a spool file; it is kept");
+        }
+    }
+}
+
+impl Spool {
+    /// Makes each file outlast a power cut: at once, unless it follows another closely.
+    pub fn keep_syncing(&self) -> ! {
+        loop {
+            self.disk.sync();
+            std::thread::sleep(SYNC_INTERVAL);
+        }
+    }
+
+    /// Takes in the files of dead workers, in any of the `workers` folder's own. Says whether it
+    /// could read them all.
+    pub fn adopt(&self, workers: &Path) -> bool {
+        let mut files = list(&self.disk.folder);
+        for work_dir in list(workers) {
+            // The files were listed first, so if nobody has the folder now, their writers are dead.
+            let left = list(&work_dir.join(FOLDER));
+            if !left.is_empty() && !Lock::is_held(&work_dir.join("lock")) {
+                files.extend(left);
+            }
+        }
+        for file in files {
+            let is_own =
+                file.file_name().is_some_and(|it| it.to_string_lossy().starts_with(&self.prefix));
+            let tried = self.disk.state().troubled.get(&file).copied();
+            let is_due = tried.is_none_or(|at| at.elapsed() > RETRY_INTERVAL);
+            if !is_own && is_due && !self.entries().contains_key(&file) {
+                self.adopt_file(&file).unwrap_or_else(|why| self.disk.leave(&file, &why));
+            }
+        }
+        self.disk.state().troubled.is_empty()
+    }
+
+    fn adopt_file(&self, file: &Path) -> Result<(), String> {
+        let text = fs::read(file).map_err(|error| error.to_string())?;
+        match Contents::decode(&text) {
+            Ok(it) => drop(self.entries().insert(file.into(), Entry::new(it, text.len(), true))),
+            // A kill or a power cut ended its writing.
+            Err(_) if text.is_empty() || file.extension() == Some(DRAFT.as_ref()) => {
+                self.disk.remove(file)
+            }
+            Err(why) => return Err(why),
+        }
+        Ok(())
+    }
+}
+
+fn sync(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+fn list(folder: &Path) -> Vec<PathBuf> {
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()).collect()
+}
+
+#[test]
+fn a_worker_whose_lock_was_wiped_does_not_adopt_its_own_files() {
+    let (workers, goal) =
+        (tempfile::tempdir().unwrap(), crate::fixtures::fake::submission("", "0..1").goal);
+    let [own, heir] =
+        ["0", "1"].map(|it| Spool::new(&workers.path().join(it), super::Key::random()));
+    let file = own.keep(super::Piece::new(crate::api::LeaseId(1)), &goal);
+    for (spool, is_loose) in [(own, false), (heir, true)] {
+        assert!(spool.adopt(workers.path()));
+        assert_eq!(spool.entries()[&file].is_loose, is_loose);
+    }
+}
