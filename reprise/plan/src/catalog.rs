@@ -23,6 +23,9 @@ pub struct Catalog {
     /// Those of them in which nodes may differ.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub node_settings: Vec<String>,
+    /// The steps of its runbook, each with the step that must have been done before it, if any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub runbook: Vec<(String, Option<String>)>,
     /// The `sometimes!` sites.
     pub probes: Vec<SiteInfo>,
     /// The names of those probes that some run must hit for a hunt to pass.

@@ -357,6 +357,11 @@ pub enum Action {
         micros: i64,
     },
 
+    /// An operator carries out the step of the system's runbook that the first word names, for the
+    /// target. Any further words are the step's arguments. Steps take turns, and the fault's length
+    /// is how long this one may take before it is interrupted.
+    Operator(String),
+
     /// A `buggify!` site fires on the target.
     Buggify {
         /// The site's name.

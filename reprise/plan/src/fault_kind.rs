@@ -95,6 +95,7 @@ fault_kinds! {
     ClockOffset = "clock_offset",
     ClockDrift = "clock_drift",
     ClockBreak = "clock_break",
+    Operator = "operator",
     Buggify = "buggify",
 }
 

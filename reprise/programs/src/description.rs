@@ -33,6 +33,8 @@ pub struct Description {
     pub settings: Vec<reprise::Setting>,
     /// Those of them in which nodes may differ.
     pub node_settings: Vec<String>,
+    /// Each command is given for each node at which a step may be aimed.
+    pub runbook: Vec<OperatorStep<Vec<Machine>>>,
     /// The reference profile, as TOML.
     pub profile: String,
     pub trial: Trial,
@@ -77,6 +79,63 @@ pub struct Machine {
     pub ready: Option<String>,
     /// Faults wait until it has exited with success.
     pub sets_up: bool,
+}
+
+/// An `[[operator]]` table, whose commands are `C`s. The fields are those of [`reprise::Step`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorStep<C> {
+    pub name: String,
+    pub stages: Vec<OperatorStage<C>>,
+    pub goes_back_to: Option<String>,
+    #[serde(default)]
+    pub must_finish: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OperatorStage<C> {
+    Stop(reprise::Whom),
+    Kill(reprise::Whom),
+    EmptyDisk(reprise::Whom),
+    Start(reprise::Whom),
+    Wait(reprise::Span),
+    OnNode(C),
+    Beside(C),
+}
+
+impl<C> OperatorStep<C> {
+    pub fn commands(&self) -> impl Iterator<Item = &C> {
+        self.stages.iter().filter_map(|stage| match stage {
+            OperatorStage::OnNode(command) | OperatorStage::Beside(command) => Some(command),
+            _ => None,
+        })
+    }
+
+    pub fn convert<D, E>(
+        &self,
+        mut convert: impl FnMut(&C) -> Result<D, E>,
+    ) -> Result<OperatorStep<D>, E> {
+        use OperatorStage::*;
+        let stages = self.stages.iter().map(|stage| {
+            Ok(match stage {
+                &Stop(whom) => Stop(whom),
+                &Kill(whom) => Kill(whom),
+                &EmptyDisk(whom) => EmptyDisk(whom),
+                &Start(whom) => Start(whom),
+                &Wait(span) => Wait(span),
+                OnNode(command) => OnNode(convert(command)?),
+                Beside(command) => Beside(convert(command)?),
+            })
+        });
+        let (name, goes_back_to) = (self.name.clone(), self.goes_back_to.clone());
+        Ok(OperatorStep {
+            name,
+            stages: stages.collect::<Result<_, E>>()?,
+            goes_back_to,
+            must_finish: self.must_finish,
+        })
+    }
 }
 
 /// The `[redis]` table.

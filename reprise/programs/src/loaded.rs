@@ -3,6 +3,7 @@
 use crate::bundle::Bundle;
 use crate::description::{Description, Machine};
 use crate::pack::PackError;
+use crate::runbook;
 use reprise::InitialEntry;
 use reprise_host::{Site, SiteKind};
 use reprise_linux::Image;
@@ -19,6 +20,8 @@ pub struct Loaded {
     pub initial_files: Vec<Vec<InitialEntry>>,
     pub client_ports: Vec<u16>,
     pub node_settings: Vec<&'static str>,
+    pub runbook: Vec<reprise::Step>,
+    pub commands: runbook::Commands,
     /// In order of name.
     pub probes: Vec<Site>,
     pub required_probes: Vec<String>,
@@ -50,9 +53,17 @@ pub fn load(bundle: Bundle<&'static [u8]>) -> Result<(), PackError> {
     };
     let required =
         description.trial.probes.keys().filter(|it| !description.may_not_reach.contains(it));
+    let (runbook, commands) = runbook::load(&description.runbook);
     let loaded = Loaded {
         image,
-        initial_files: description.machines.iter().map(initial_files).collect(),
+        initial_files: description
+            .machines
+            .iter()
+            .map(initial_files)
+            .chain([runbook::initial_files(&commands)])
+            .collect(),
+        runbook,
+        commands,
         client_ports: (0..description.nodes).map(client_port).collect(),
         probes: description.trial.probes.iter().map(probe).collect(),
         node_settings: description.node_settings.iter().map(|it| &*it.clone().leak()).collect(),

@@ -16,6 +16,7 @@ mod node;
 mod pack;
 mod readiness;
 mod redis;
+mod runbook;
 mod system;
 
 use std::path::Path;

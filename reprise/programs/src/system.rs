@@ -107,6 +107,32 @@ impl System for Programs {
         move |node, host| Some(ProgramNode::boot(node, host, &settings, pending.clone()))
     }
 
+    fn runbook() -> &'static [reprise::Step] {
+        &loaded().runbook
+    }
+
+    fn tools(
+        &self,
+    ) -> impl Fn(&reprise::Errand<'_>, &mut dyn Host) -> Box<dyn reprise::Tool> + 'static {
+        let (pending, settings) = (self.pending.clone(), self.settings.clone());
+        move |errand, host| ProgramNode::start_tool(errand, host, &settings, pending.clone())
+    }
+
+    /// A tool may exit with an error, which fails its step, but it must not crash.
+    fn observe_tool(
+        &mut self,
+        world: &dyn Inspector,
+        seen: Observation<'_>,
+    ) -> Result<(), Violation> {
+        if let Observation::Emitted { event, .. } = seen
+            && let Some(Report::Exited { code, .. }) = event.downcast_ref()
+        {
+            self.pending.borrow_mut().tool_has_succeeded = *code == 0;
+            return Ok(());
+        }
+        self.observe(world, seen)
+    }
+
     fn drive(
         &mut self,
         clients: &mut dyn Clients,

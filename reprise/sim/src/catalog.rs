@@ -10,7 +10,10 @@ pub fn catalog<S: System>() -> Catalog {
     let spec = S::spec();
     assert!((1..=16).contains(&spec.nodes), "a system has 1 to 16 nodes, not {}", spec.nodes);
     let machines = S::machines();
-    assert!(spec.nodes + machines.client_machines <= 16, "a system has at most 16 machines");
+    assert!(
+        spec.nodes + machines.client_machines + u8::from(!S::runbook().is_empty()) <= 16,
+        "a system has at most 16 machines"
+    );
     let owned = |names: &[&str]| names.iter().map(|&name| name.into()).collect();
     let catalog = Catalog {
         system: spec.name.into(),
@@ -25,6 +28,10 @@ pub fn catalog<S: System>() -> Catalog {
             .collect(),
         settings: all_settings(&spec),
         node_settings: owned(machines.node_settings),
+        runbook: S::runbook()
+            .iter()
+            .map(|step| (step.name.into(), step.goes_back_to.map(Into::into)))
+            .collect(),
         probes: sites_by_name(SiteKind::Probe, machines.probes),
         required_probes: machines.required_probes.to_vec(),
         buggify_sites: sites_by_name(SiteKind::Buggify, &[]),

@@ -204,6 +204,10 @@ impl FaultCheck<'_> {
                 let limits = setting(name, self.catalog)?;
                 within(name, value, limits.min, limits.max)
             }),
+            Action::Operator(words) => {
+                let steps = self.catalog.runbook.iter().map(|(name, _)| name.as_str());
+                one_of("step", words.split(' ').next().unwrap_or_default(), steps).map(drop)
+            }
             Action::Throttle(throttle) => {
                 bandwidth(throttle.bytes_per_second)?;
                 throttle.to.iter().try_for_each(|to| self.target("to", to))

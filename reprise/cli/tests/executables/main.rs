@@ -6,6 +6,7 @@ mod workdir;
 
 mod assertions;
 mod exits;
+mod operators;
 mod phases;
 mod rewriting;
 mod saved_data;

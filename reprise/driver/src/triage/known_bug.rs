@@ -269,8 +269,8 @@ impl FaultFamily {
         use FaultKind::*;
         match kind {
             // Most nodes exit when a call to their disk fails, and are started again.
-            Crash | PowerLoss | Terminate | Upgrade | Downgrade | Reconfigure | SyncFailure
-            | ReadError | WriteError | DiskFull | DiskNearlyFull | FewDescriptors => {
+            Crash | PowerLoss | Terminate | Upgrade | Downgrade | Reconfigure | Operator
+            | SyncFailure | ReadError | WriteError | DiskFull | DiskNearlyFull | FewDescriptors => {
                 FaultFamily::Restart
             }
             Pause | Suspend | Freeze | Preempt | ThreadStall | DiskStall | DiskSlow | JobStall

@@ -33,6 +33,7 @@ impl Script {
             nodes: 3,
             roles: vec!["primary".into()],
             node_settings: Vec::new(),
+            runbook: Vec::new(),
             message_kinds: vec!["Ping".into(), "Put".into()],
             operations: vec!["get".into(), "set".into()],
             properties: vec![("freshness".into(), "A read sees every finished write.".into())],

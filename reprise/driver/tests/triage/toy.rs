@@ -71,6 +71,7 @@ impl Toy {
             nodes: 3,
             roles: Vec::new(),
             node_settings: Vec::new(),
+            runbook: Vec::new(),
             message_kinds: vec!["append".into(), "ack".into()],
             operations: vec!["get".into(), "set".into()],
             properties: Vec::new(),

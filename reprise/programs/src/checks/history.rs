@@ -8,7 +8,7 @@ use super::transactions::{NIL, Operation, Transactions, Value};
 use super::violation_on;
 use reprise::linearizability::{DEFAULT_BUDGET, History, Key, OpId, Verdict, check};
 use reprise::registers::LINEARIZABILITY;
-use reprise::{Inspector, NodeId, Span, Violation};
+use reprise::{AllowedLoss, Era, Inspector, NodeId, Span, Standing, Violation};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Lines that start with this belong to the history.
@@ -23,6 +23,7 @@ pub struct PrintedHistory {
     /// The calls that each machine's present process has open, by the IDs that it gave them.
     open: BTreeMap<(NodeId, String), usize>,
     pub has_success: bool,
+    losses: Vec<AllowedLoss>,
 }
 
 #[derive(Clone)]
@@ -118,6 +119,7 @@ impl PrintedHistory {
             lines: Vec::new(),
             open: BTreeMap::new(),
             has_success: false,
+            losses: Vec::new(),
         }
     }
 
@@ -132,6 +134,7 @@ impl PrintedHistory {
         machine: NodeId,
         line: &str,
     ) -> Result<(), Violation> {
+        world.allowed_losses().clone_into(&mut self.losses);
         self.parse(world, machine, line).map_err(|problem| {
             let summary = format!("{machine} printed `{PREFIX}{line}`, but {problem}.");
             let violation = Violation::new(Violation::UNSUPPORTED, "malformed history", summary);
@@ -194,8 +197,54 @@ impl PrintedHistory {
     }
 
     pub fn check_linearizability(&self) -> Result<(), Violation> {
-        let calls: Vec<_> = self.calls.iter().map(Some).collect();
-        let (violation, culprit) = match self.find_violation(&calls) {
+        if self.losses.is_empty() {
+            return self.check(&self.calls.iter().map(Some).collect::<Vec<_>>());
+        }
+        let mut writes = self.calls.iter().flat_map(|call| call.operation.writes());
+        let mut written = BTreeSet::new();
+        if !writes.all(|write| write.1 != NIL && written.insert(write)) {
+            let summary = "A step that may lose data can be checked only if no key is given the same value twice, or `nil`.";
+            return Err(Violation::new(
+                Violation::UNSUPPORTED,
+                "values repeat across a restore",
+                summary,
+            ));
+        }
+        Era::all(&self.losses).try_for_each(|era| {
+            self.check(&self.within(era).iter().map(Option::as_ref).collect::<Vec<_>>())
+        })
+    }
+
+    /// The calls as they count for one era, in their places.
+    fn within(&self, era: Era<'_>) -> Vec<Option<Call>> {
+        let standing = |call: &Call| {
+            era.standing(call.at, call.output().and(call.end.as_ref()).map(|end| end.at))
+        };
+        let kept = |call: &Call| match standing(call) {
+            Standing::Whole => Some(call.clone()),
+            Standing::Unanswered => Some(Call { end: None, ..call.clone() }),
+            Standing::Losable | Standing::Later => None,
+        };
+        let mut calls: Vec<_> = self.calls.iter().map(kept).collect();
+        let seen = values_that_matter(calls.iter().flatten());
+        for (place, call) in
+            calls.iter_mut().zip(&self.calls).filter(|it| standing(it.1) == Standing::Losable)
+        {
+            let has_failed = matches!(call.operation, Operation::Swap { expected, .. } if call.output() != Some(&vec![expected]));
+            let mut writes = call.operation.writes();
+            writes.retain(|write| !has_failed && seen.contains(write));
+            let end = call.end.clone().map(|end| End { output: Some(Vec::new()), ..end });
+            *place = (!writes.is_empty()).then(|| Call {
+                operation: Operation::Write(writes),
+                end,
+                ..call.clone()
+            });
+        }
+        calls
+    }
+
+    fn check(&self, calls: &[Option<&Call>]) -> Result<(), Violation> {
+        let (violation, culprit) = match self.find_violation(calls) {
             Ok(None) => return Ok(()),
             Ok(Some(found)) => found,
             Err(TooHard) => {
@@ -207,7 +256,7 @@ impl PrintedHistory {
         // If one key of a wide read is wrong by itself, the calls on that key say more than the
         // whole read does. Otherwise the values are wrong only together.
         let on_one_key = |&key: &Key| {
-            let calls: Vec<_> = self.calls.iter().map(|call| call.restricted_to(key)).collect();
+            let calls: Vec<_> = calls.iter().map(|&call| call?.restricted_to(key)).collect();
             let calls: Vec<_> = calls.iter().map(Option::as_ref).collect();
             self.find_violation(&calls).ok()?.map(|(violation, _)| violation)
         };

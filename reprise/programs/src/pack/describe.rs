@@ -37,6 +37,7 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
         return Err(PackError::Invalid(format!("redis.nodes must be from 1 to {nodes}")));
     }
     check_phases(&file)?;
+    check_runbook(&file, nodes + clients)?;
     placeholders::check(&file)?;
 
     let mut gatherer = Gatherer::new(base, &file.library_path);
@@ -48,6 +49,14 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
         let machine = machine(group, id, versions, &mut gatherer);
         machines.push(machine.map_err(|error| PackError::Machine(id, Box::new(error)))?);
     }
+    let mut for_each_node = |command: &Group| {
+        (0..nodes as u8).map(|id| machine(command, NodeId(id), versions, &mut gatherer)).collect()
+    };
+    let runbook = file
+        .operator
+        .iter()
+        .map(|step| step.convert(&mut for_each_node))
+        .collect::<Result<_, PackError>>()?;
     gatherer.add_unwinder()?;
     for (path, text) in system_files(machines.len()) {
         let id = gatherer.add_blob(text.into());
@@ -66,6 +75,7 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
         nodes: nodes as u8,
         read_only: gatherer.read_only,
         settings,
+        runbook,
         node_settings: file
             .settings
             .iter()
@@ -84,6 +94,32 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
         trial: Trial::default(),
     };
     Ok(Bundle { description, blobs: gatherer.blobs })
+}
+
+fn check_runbook(file: &SystemFile, machines: usize) -> Result<(), PackError> {
+    let named = |name: &str| file.operator.iter().filter(|step| step.name == name).count();
+    let is_plain = |it: &Group| {
+        it.count == 1
+            && it.files.is_empty()
+            && it.text_files.is_empty()
+            && it.upgrades.is_empty()
+            && !(it.may_fail || it.sets_up || it.ready.is_some())
+    };
+    for step in &file.operator {
+        let problem = if machines == MACHINES_MAX {
+            "the operator needs a machine too, so leave out a node or a client"
+        } else if step.name.is_empty() || step.name.contains(' ') || named(&step.name) > 1 {
+            "its name must be one word, and no other step's"
+        } else if step.goes_back_to.as_ref().is_some_and(|it| *it == step.name || named(it) == 0) {
+            "`goes_back_to` must name another step"
+        } else if !step.commands().all(is_plain) {
+            "a command takes only `program`, `args`, `env`, `directory` and `libraries`"
+        } else {
+            continue;
+        };
+        return Err(PackError::Invalid(format!("[[operator]] `{}`: {problem}", step.name)));
+    }
+    Ok(())
 }
 
 fn check_phases(file: &SystemFile) -> Result<(), PackError> {

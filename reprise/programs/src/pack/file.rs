@@ -15,6 +15,8 @@ pub struct SystemFile {
     pub node: Vec<Group>,
     #[serde(default)]
     pub client: Vec<Group>,
+    #[serde(default)]
+    pub operator: Vec<crate::description::OperatorStep<Group>>,
     pub redis: Option<RedisClients>,
     /// Directories in which to look for libraries before the system's own.
     #[serde(default)]

@@ -111,6 +111,9 @@ pub trait Clients: Inspector {
     /// guided search measures from all answers how near a run came to a stale read or a lost write.
     fn answered(&mut self, _answer: Answer) {}
 
+    /// Ends the stage with this [`Errand::id`](crate::Errand::id), unless it has been interrupted.
+    fn end_errand(&mut self, id: u64, has_succeeded: bool);
+
     /// Adds a line to the trace.
     fn log(&mut self, message: fmt::Arguments<'_>);
 }

@@ -56,6 +56,9 @@ pub trait Inspector {
     /// All damage injected so far, in order of time.
     fn damage(&self) -> &[Damage];
 
+    /// The losses that operators' steps have been allowed so far, in order of time.
+    fn allowed_losses(&self) -> &[crate::AllowedLoss];
+
     /// What the system claims to survive after that damage.
     fn survival(&self) -> Survival;
 

@@ -5,6 +5,7 @@ mod inspector;
 mod keys;
 mod machines;
 mod os_calls;
+mod runbook;
 mod system;
 mod watcher;
 
@@ -13,5 +14,6 @@ pub use inspector::{Damage, DamageKind, DiskWork, FiredFault, Inspector, Observa
 pub use keys::KeyDistribution;
 pub use machines::{InitialEntry, Machines, fill_in_settings};
 pub use os_calls::{EntropyUsed, OsCalls, OsShim};
+pub use runbook::{AllowedLoss, Errand, Finished, Stage, Step, Tool, Whom};
 pub use system::{Setup, Spec, Survival, System};
 pub use watcher::{Condition, Describe, DiskPoint, Handler, LogSource, StackSource, Watcher};

@@ -1,6 +1,8 @@
 //! The trait that a system under test implements.
 
-use crate::{ClientEvent, Clients, Damage, Inspector, Machines, Observation, OsCalls};
+use crate::{
+    ClientEvent, Clients, Damage, Errand, Inspector, Machines, Observation, OsCalls, Tool,
+};
 use reprise_host::{Host, Node, NodeId, TimerId};
 use reprise_plan::{PlanError, Setting, Violation, Workload};
 use std::collections::BTreeMap;
@@ -33,6 +35,25 @@ pub trait System: Sized {
     /// returns `None` if the process called [`Host::exit`] while booting.
     fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Self::Node> + 'static;
 
+    /// What operators may do to the system.
+    fn runbook() -> &'static [crate::Step] {
+        &[]
+    }
+
+    /// Returns a function that starts the tool of a [`Stage::OnNode`](crate::Stage::OnNode) or a
+    /// [`Stage::Beside`](crate::Stage::Beside).
+    fn tools(&self) -> impl Fn(&Errand<'_>, &mut dyn Host) -> Box<dyn Tool> + 'static {
+        |errand, _| {
+            panic!("the runbook names the tool `{}`; implement `System::tools`", errand.name)
+        }
+    }
+
+    /// Begins a [`Stage::Ask`](crate::Stage::Ask). It lasts until [`Clients::end_errand`] is called,
+    /// here or in [`System::drive`].
+    fn operate(&mut self, _clients: &mut dyn Clients, errand: &Errand<'_>) {
+        panic!("the runbook asks for `{}`; implement `System::operate`", errand.name)
+    }
+
     /// Handles an event for the clients. The run goes on past a violation that the plan does not
     /// report, so leave the clients able to handle the next event.
     fn drive(&mut self, clients: &mut dyn Clients, event: ClientEvent<'_>)
@@ -47,6 +68,15 @@ pub trait System: Sized {
     /// The same for a process on a machine that a spare has replaced. It goes by its node's number,
     /// but all that `world` says of that node is about the spare.
     fn observe_replaced(
+        &mut self,
+        _world: &dyn Inspector,
+        _seen: Observation<'_>,
+    ) -> Result<(), Violation> {
+        Ok(())
+    }
+
+    /// The same for an operator's tool. It goes by the number of the step's target.
+    fn observe_tool(
         &mut self,
         _world: &dyn Inspector,
         _seen: Observation<'_>,

@@ -41,7 +41,8 @@ impl Expansion<'_> {
     }
 
     /// The fault that makes the most of this one, given the plan's others: a disk must have been
-    /// saved to be loaded, and two machines of one node do most harm on two sides of a partition.
+    /// saved to be loaded, and a backup made to be restored. Two machines of one node do most harm on
+    /// two sides of a partition.
     pub(super) fn companion(&self, fault: &Fault, others: &[Fault]) -> Option<Fault> {
         let rng = || self.rng("companion", &fault.salt.to_string());
         match &fault.action {
@@ -58,6 +59,14 @@ impl Expansion<'_> {
                 let lasts = self.rules.faults[&FaultKind::Partition].lasts.clamp(fault.lasts);
                 (self.rules.allows(FaultKind::Partition) && rng().percent(60))
                     .then(|| Fault::timed(fault.at + Span::micros(1), lasts, side, cut))
+            }
+            Action::Operator(step) => {
+                let (_, needed) = self.catalog.runbook.iter().find(|(name, _)| name == step)?;
+                let needed = Action::Operator(needed.clone()?);
+                let at = rounded(fault.at * rng().between(30, 95) / 100);
+                let lasts = self.rules.faults[&FaultKind::Operator].lasts.high;
+                let is_done = others.iter().any(|it| it.action == needed && it.at < fault.at);
+                (!is_done).then(|| Fault::timed(at, lasts, self.one_node(&mut rng()), needed))
             }
             _ => None,
         }

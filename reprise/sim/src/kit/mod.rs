@@ -3,7 +3,9 @@
 mod agreement;
 mod calls;
 pub mod engine;
+mod eras;
 pub mod registers;
 
 pub use agreement::Agreement;
 pub use calls::Calls;
+pub use eras::{Era, Standing};

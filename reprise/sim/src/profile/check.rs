@@ -33,6 +33,9 @@ pub(super) fn check(rules: &Rules, catalog: &Catalog) -> Checked {
     within("duration", rules.duration, Span::millis(1), MAX_SPAN)?;
     within("calm", rules.calm, Span::ZERO, MAX_SPAN)?;
     reporting(&rules.report, catalog)?;
+    if catalog.runbook.is_empty() && rules.allows(FaultKind::Operator) {
+        return Err(PlanError::new("only_faults", "this system has no runbook for an `operator`"));
+    }
     workload(rules, catalog)?;
     load(rules)?;
     percent("aim.role_percent", rules.aim.role_percent)?;

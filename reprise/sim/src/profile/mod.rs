@@ -34,6 +34,9 @@ impl Profile {
             rules.aim.roles.iter_mut().for_each(|role| renamed.update(role));
             renamed.update_keys(&mut rules.settings);
             renamed.update_keys(&mut rules.buggify.sites);
+            if catalog.runbook.is_empty() {
+                rules.faults.entry(FaultKind::Operator).and_modify(|rule| rule.percent = 0);
+            }
             check::check(&rules, &catalog)?;
             check::calm(&rules, reference, &catalog).map(|()| Profile(rules))
         };

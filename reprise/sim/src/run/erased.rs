@@ -1,7 +1,7 @@
 //! A [`System`] behind trait objects, so that the event loop is not generic. It is split into the
 //! checks and the processes, because checks observe a node while its handler runs.
 
-use crate::{ClientEvent, Clients, Inspector, Observation, System};
+use crate::{ClientEvent, Clients, Errand, Inspector, Observation, System, Tool};
 use reprise_host::{Host, Node, NodeId, Span};
 use reprise_plan::Violation;
 
@@ -15,6 +15,12 @@ pub(crate) trait Checks {
         world: &dyn Inspector,
         seen: Observation<'_>,
     ) -> Result<(), Violation>;
+    fn observe_tool(
+        &mut self,
+        world: &dyn Inspector,
+        seen: Observation<'_>,
+    ) -> Result<(), Violation>;
+    fn operate(&mut self, clients: &mut dyn Clients, errand: &Errand<'_>);
     fn is_ready(&self) -> bool;
     fn last_progress(&self) -> Option<Span>;
     fn lengthen_calm(&mut self, world: &dyn Inspector) -> Option<Span>;
@@ -42,6 +48,18 @@ impl<S: System> Checks for S {
         System::observe_replaced(self, world, seen)
     }
 
+    fn observe_tool(
+        &mut self,
+        world: &dyn Inspector,
+        seen: Observation<'_>,
+    ) -> Result<(), Violation> {
+        System::observe_tool(self, world, seen)
+    }
+
+    fn operate(&mut self, clients: &mut dyn Clients, errand: &Errand<'_>) {
+        System::operate(self, clients, errand);
+    }
+
     fn is_ready(&self) -> bool {
         System::is_ready(self)
     }
@@ -65,6 +83,9 @@ pub(super) trait Processes {
     /// Returns whether a process started as `node`.
     fn boot(&mut self, machine: NodeId, node: NodeId, host: &mut dyn Host) -> bool;
     fn running(&mut self, node: NodeId) -> &mut dyn Node;
+    fn start_tool(&mut self, machine: NodeId, errand: &Errand<'_>, host: &mut dyn Host);
+    /// Whether the tool that is running has.
+    fn has_succeeded(&self) -> bool;
     fn kill(&mut self, node: NodeId);
     fn is_never_frozen(&self, node: NodeId) -> bool;
     fn has_role(&self, node: NodeId, role: &str) -> bool;
@@ -73,14 +94,19 @@ pub(super) trait Processes {
     fn describe(&self, node: NodeId) -> Option<String>;
 }
 
+type Tools = Box<dyn Fn(&Errand<'_>, &mut dyn Host) -> Box<dyn Tool>>;
+
 pub(super) struct ProcessTable<S: System, B> {
     booter: B,
+    tools: Tools,
+    /// The one that is running, and its machine.
+    tool: Option<(NodeId, Box<dyn Tool>)>,
     processes: Vec<Option<S::Node>>,
 }
 
 impl<S: System, B> ProcessTable<S, B> {
-    pub fn new(booter: B, nodes: u8) -> Self {
-        ProcessTable { booter, processes: (0..nodes).map(|_| None).collect() }
+    pub fn new(booter: B, tools: Tools, nodes: u8) -> Self {
+        ProcessTable { booter, tools, tool: None, processes: (0..nodes).map(|_| None).collect() }
     }
 }
 
@@ -95,11 +121,23 @@ impl<S: System, B: Fn(NodeId, &mut dyn Host) -> Option<S::Node>> Processes for P
     }
 
     fn running(&mut self, node: NodeId) -> &mut dyn Node {
-        self.processes[node.index()].as_mut().expect("only live nodes get events")
+        match &mut self.tool {
+            Some((machine, tool)) if *machine == node => &mut **tool,
+            _ => self.processes[node.index()].as_mut().expect("only live nodes get events"),
+        }
+    }
+
+    fn start_tool(&mut self, machine: NodeId, errand: &Errand<'_>, host: &mut dyn Host) {
+        self.tool = Some((machine, (self.tools)(errand, host)));
+    }
+
+    fn has_succeeded(&self) -> bool {
+        self.tool.as_ref().is_some_and(|(_, tool)| tool.has_succeeded())
     }
 
     fn kill(&mut self, node: NodeId) {
         self.processes[node.index()] = None;
+        self.tool.take_if(|(machine, _)| *machine == node);
     }
 
     fn is_never_frozen(&self, node: NodeId) -> bool {

@@ -30,7 +30,7 @@ impl Simulation<'_, '_> {
                         .world
                         .took_effect(fault, || format!("a message to {node} was lost"));
                 }
-                true
+                self.world.machine(node).tool_for != Some(node)
             }
             Input::Socket { .. } => true,
             Input::Timer(timer) => self.world.timer_came_up(node, timer),
@@ -306,6 +306,7 @@ impl Simulation<'_, '_> {
         let is_needed = self.world.roles.is_needed && self.world.now < self.world.calm_at;
         if is_needed
             && !self.world.is_replaced(node)
+            && self.world.machine(node).tool_for.is_none()
             && self.world.machine(node).power == Power::Running
         {
             let held = self.processes.roles(node, self.world.hooks.spec.roles);

@@ -14,20 +14,28 @@ const MAX_DOUBLINGS: u32 = 4;
 const QUICK_EXIT: u64 = 2_000_000;
 
 impl Simulation<'_, '_> {
-    pub(super) fn boot(&mut self, node: NodeId, cause: u64) {
+    /// Gives a machine a process, unless it has one or must stay down, and returns whether it did.
+    pub(super) fn start_process(&mut self, node: NodeId) -> bool {
         let now = self.world.now;
         let mut rng = Rng::new(mix(now, self.world.key(Purpose::Boot, node.0.into())));
         let has_machine_clock = self.world.hooks.machines.has_machine_clock;
         let machine = self.world.machine(node);
         if machine.has_process() || now < machine.restart_at {
-            return;
+            return false;
         }
         let first = machine.life == 0;
         if first || machine.power == Power::Off || !has_machine_clock {
             machine.monotonic.restart(now, rng.log_uniform(0, 1 << 42));
         }
         (machine.power, machine.booted_at) = (Power::Running, now);
+        true
+    }
 
+    pub(super) fn boot(&mut self, node: NodeId, cause: u64) {
+        if self.world.machine(node).is_held_down || !self.start_process(node) {
+            return;
+        }
+        let first = self.world.machine(node).life == 0;
         self.begin(Actor::Node(node), EventKind::Boot, "boot", 0, (!first).then_some(cause));
         self.world.counts.boots += 1;
         self.world.sample_soon();
@@ -76,10 +84,14 @@ impl Simulation<'_, '_> {
 
     fn exit(&mut self, node: NodeId, cause: u64) {
         self.begin(Actor::Node(node), EventKind::Fault, "exit", 0, Some(cause));
-        self.world.counts.exits += 1;
+        let is_tool = self.world.machine(node).tool_for.is_some();
+        self.world.counts.exits += u64::from(!is_tool);
         self.discard_process(node);
         self.world.reset_connections(node);
         self.world.close_sockets(node);
+        if is_tool {
+            return self.restart_at(node, self.world.now);
+        }
         let (now, machine) = (self.world.now, self.world.machine(node));
         let quick = now < machine.booted_at + QUICK_EXIT;
         machine.quick_exits = if quick { (machine.quick_exits + 1).min(MAX_DOUBLINGS) } else { 0 };
@@ -98,6 +110,7 @@ impl Simulation<'_, '_> {
         self.begin_fault(Actor::Node(node), index, Some(cause));
         let power = self.world.machine(node).power;
         let had_process = self.world.machine(node).has_process();
+        let was_serving = self.world.machine(node).is_serving();
         if had_process {
             self.world.counts.crashes += 1;
             self.world.counts.crashes_mid_task += u64::from(power == Power::Dying);
@@ -131,7 +144,7 @@ impl Simulation<'_, '_> {
         if let Some(kind) = damage {
             self.record_damage(node, kind);
         }
-        if had_process {
+        if was_serving {
             self.observe(Observation::Down { node, crashed: true });
         }
     }
@@ -237,6 +250,10 @@ impl Simulation<'_, '_> {
     /// The process is dropped last, when nothing that its destructors do can reach the disk.
     pub(super) fn discard_process(&mut self, node: NodeId) {
         let now = self.world.now;
+        if self.world.machine(node).tool_for.is_some() {
+            let has_exited = self.world.machine(node).has_exited;
+            self.world.operator.result = Some(has_exited && self.processes.has_succeeded());
+        }
         self.world.machine(node).discard_process(now);
         self.world.cancel_countdowns(node);
         self.world.orphan_connections(node);

@@ -5,11 +5,13 @@ mod disk_trace;
 mod erased;
 mod inputs;
 mod lifecycle;
+mod operator;
 mod phases;
 mod sockets;
 mod spares;
 
 pub(crate) use erased::Checks;
+pub(crate) use operator::Operator;
 
 use crate::arrivals::Arrivals;
 use crate::clock::true_wall_time;
@@ -100,7 +102,11 @@ fn run_valid<S: System>(
     let delayed_plan = OnceCell::new();
     let mut world = World::new(plan, catalog, settings, hooks, watcher, std::mem::take(foresight));
     world.recorder.os_calls = os_calls;
-    let mut processes = ProcessTable::<S, _>::new(system.booter(), world.machines.len() as u8);
+    let mut processes = ProcessTable::<S, _>::new(
+        system.booter(),
+        Box::new(system.tools()),
+        world.machines.len() as u8,
+    );
     let mut outcome = simulate(world, &delayed_plan, &mut system, &mut processes, foresight);
     outcome.iter_mut().for_each(|outcome| system.stats(&mut outcome.stats));
     Ok(outcome)
@@ -231,6 +237,7 @@ impl Simulation<'_, '_> {
             }
             Due::Kill { node, fault } => self.kill(node, fault, queued.cause),
             Due::Replace { fault, node } => self.replace(node, fault, queued.cause),
+            Due::Operate => self.operate(),
             Due::Foreseen(node) => self.world.confirm_foreseen_kill(node),
             Due::Damage { fault, node } if !calm => self.damage(fault, node, queued.cause),
             Due::AdjustClocks(node) => {

@@ -8,8 +8,10 @@ use reprise_plan::{Actor, Effect};
 
 impl Simulation<'_, '_> {
     pub(super) fn replace(&mut self, node: NodeId, fault: usize, cause: u64) {
-        let had_process = self.world.machine(node).has_process();
+        let had_process = self.world.machine(node).is_serving();
+        // An operator who is working on a machine does not replace it meanwhile.
         let is_claimed = self.world.now < self.world.calm_at
+            && !self.world.machine(node).is_held_down
             && self.fault_budget(node, DamageKind::Spare) != Survival::Nothing;
         let Some(old) = self.world.number_for_replaced().filter(|_| is_claimed) else {
             return self.world.withhold(fault, node);

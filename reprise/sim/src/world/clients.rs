@@ -96,6 +96,12 @@ impl Clients for World<'_> {
         }
     }
 
+    fn end_errand(&mut self, id: u64, has_succeeded: bool) {
+        if id == self.operator.errands {
+            self.operator.result = Some(has_succeeded);
+        }
+    }
+
     fn log(&mut self, message: fmt::Arguments<'_>) {
         self.recorder.note(|| Effect::Log(message.to_string()));
     }

@@ -48,6 +48,8 @@ pub(crate) enum Due {
     },
     /// Clock faults that had to wait take effect.
     AdjustClocks(NodeId),
+    /// The operator looks at how the present step is getting on.
+    Operate,
     Calm,
     End,
 
@@ -149,7 +151,8 @@ impl Due {
             Due::Arrival { source } => (12, source as u32 & 0xffff),
             Due::Directed(_) => (12, 0xffff),
             Due::ClientTimer(_) => (13, 0),
-            Due::Foreseen(_) => (13, 1),
+            Due::Operate => (13, 1),
+            Due::Foreseen(_) => (13, 2),
             Due::End => (14, 0),
         };
         class << 16 | party

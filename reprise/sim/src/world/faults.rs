@@ -30,7 +30,7 @@ pub(crate) struct FaultState<'a> {
     pub(super) done: NodeSet,
     pub(super) active: bool,
     pub(super) from: u64,
-    pub(super) until: u64,
+    pub until: u64,
     /// For a rollback, the disks of the past.
     pub remembered: Vec<FileSystem>,
     /// For a throttle, its queues.
@@ -264,6 +264,7 @@ impl World<'_> {
             | Action::Upgrade
             | Action::Downgrade
             | Action::Reconfigure(_) => self.land(index, node),
+            Action::Operator(_) => self.call_operator(index, node),
             Action::Spare { .. } => self.schedule(self.now, Due::Replace { fault: index, node }),
             Action::SaveDisk(ref image) => {
                 self.images.insert((image, node), mount.drive().files.durable_copy());
@@ -427,7 +428,7 @@ fn lasts_a_while(action: &Action) -> bool {
         Throttle | ThrottleClients | ThrottleDisk | ReadSlow | CpuSlow | FewDescriptors
         | DiskNearlyFull => true,
         Spare => true,
-        Reconfigure | SaveDisk | LoadDisk => false,
+        Reconfigure | SaveDisk | LoadDisk | Operator => false,
         // A kill or a pause schedules its own end, since it may take effect after it has fired.
         Crash | PowerLoss | Pause | Suspend | Freeze | Upgrade | Downgrade | Wipe | Rollback => {
             false

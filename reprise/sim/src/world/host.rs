@@ -334,7 +334,9 @@ impl Host for Context<'_, '_> {
             return Some(peer);
         }
         match self.world.parties(self.own_socket(conn)?) {
-            (_, Some(Actor::Node(peer))) => Some(self.world.identity(peer)),
+            (_, Some(Actor::Node(peer))) => {
+                self.world.machine(peer).tool_for.or(Some(self.world.identity(peer)))
+            }
             _ => None,
         }
     }
@@ -482,6 +484,7 @@ impl Host for Context<'_, '_> {
 
     fn exit(&mut self, reason: fmt::Arguments<'_>) {
         if self.step() {
+            self.world.machine(self.node).has_exited = true;
             self.world.mark_dying(self.node, || format!("exit: {reason}"));
             self.world.schedule(self.local_time(), Due::Kill { node: self.node, fault: None });
         }

@@ -84,6 +84,10 @@ impl Inspector for World<'_> {
         &self.damage
     }
 
+    fn allowed_losses(&self) -> &[crate::AllowedLoss] {
+        &self.operator.losses
+    }
+
     fn survival(&self) -> Survival {
         self.survival
     }

@@ -47,6 +47,12 @@ pub(crate) struct Machine {
     pub version: u8,
     /// The settings in which it differs from the plan.
     pub settings: BTreeMap<String, u64>,
+    /// An operator keeps its node from starting.
+    pub is_held_down: bool,
+    /// If its process is an operator's tool, the target of that step.
+    pub tool_for: Option<NodeId>,
+    /// Its process has called `exit`.
+    pub has_exited: bool,
     pub booted_at: u64,
     pub restart_at: u64,
     /// How many processes in a row exited soon after they started.
@@ -123,6 +129,9 @@ impl Machine {
             life: 0,
             version: 0,
             settings: BTreeMap::new(),
+            is_held_down: false,
+            tool_for: None,
+            has_exited: false,
             booted_at: 0,
             restart_at: 0,
             quick_exits: 0,
@@ -165,6 +174,11 @@ impl Machine {
         matches!(self.power, Power::Running | Power::Dying)
     }
 
+    /// Whether its node's own process is there to take connections.
+    pub fn is_serving(&self) -> bool {
+        self.has_process() && self.tool_for.is_none()
+    }
+
     /// Forgets the process. Whatever still holds its disk handles writes to a copy from now on.
     pub fn discard_process(&mut self, now: u64) {
         let drive = self.mount.drive().hand_over();
@@ -185,6 +199,7 @@ impl Machine {
         self.monotonic.resume(now);
         self.wall.resume(now);
         self.is_never_frozen = false;
+        (self.tool_for, self.has_exited) = (None, false);
     }
 }
 

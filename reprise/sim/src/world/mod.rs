@@ -75,10 +75,11 @@ pub(crate) struct World<'a> {
     /// Present if the plan asks for reads after writes.
     pub director: Option<Box<Director>>,
 
-    /// The nodes, which faults strike, then the machines of client programs, and then places for
-    /// those that spares replace.
+    /// The nodes, which faults strike, then the machines of client programs, the operator's, and
+    /// places for those that spares replace.
     pub machines: Vec<machine::Machine>,
     pub node_count: u8,
+    pub operator: crate::run::Operator,
     first_replaced: u8,
     replaced: Vec<spares::Replaced>,
     /// What `save_disk` has saved, by image and node.
@@ -108,6 +109,7 @@ pub(crate) struct World<'a> {
 pub(crate) struct SystemHooks {
     pub spec: Spec,
     pub machines: Machines,
+    pub runbook: &'static [crate::Step],
     pub survives: fn(&[Damage]) -> Survival,
     pub message_kind: fn(&[u8]) -> Option<usize>,
     pub describe_message: fn(&[u8]) -> String,
@@ -120,6 +122,7 @@ impl SystemHooks {
         SystemHooks {
             spec: S::spec(),
             machines: S::machines(),
+            runbook: S::runbook(),
             survives: S::survives,
             message_kind: S::message_kind,
             describe_message: S::describe_message,
@@ -181,7 +184,8 @@ impl<'a> World<'a> {
         foresight: Foresight,
     ) -> World<'a> {
         let machines = hooks.machines;
-        let first_replaced = catalog.nodes + machines.client_machines;
+        let operator = NodeId(catalog.nodes + machines.client_machines);
+        let first_replaced = operator.0 + u8::from(!hooks.runbook.is_empty());
         let has_spares =
             plan.faults.iter().any(|it| it.action.kind() == reprise_plan::FaultKind::Spare);
         let nodes = if has_spares { 16 } else { usize::from(first_replaced) };
@@ -202,6 +206,7 @@ impl<'a> World<'a> {
             running: None,
             machines: (0..nodes).map(|_| machine::Machine::new()).collect(),
             node_count: catalog.nodes,
+            operator: crate::run::Operator::new(operator),
             first_replaced,
             replaced: Vec::new(),
             images: BTreeMap::new(),
@@ -228,7 +233,7 @@ impl<'a> World<'a> {
         };
         world.set_luck(plan.luck.0);
         world.schedule_foreseen_kills();
-        for node in (0..first_replaced).map(NodeId) {
+        for node in (0..operator.0).map(NodeId) {
             world.machine(node).mount.inspect().files = world.initial_disk(node);
             world.schedule(world.now, Due::Boot(node));
         }

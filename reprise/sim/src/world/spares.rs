@@ -85,9 +85,12 @@ impl World<'_> {
         machine: NodeId,
         seen: impl FnOnce(NodeId) -> Observation<'o>,
     ) -> Result<(), Violation> {
-        self.reported(match self.is_replaced(machine) {
-            true => checks.observe_replaced(self, seen(self.identity(machine))),
-            false => checks.observe(self, seen(machine)),
+        self.reported(match self.machines[machine.index()].tool_for {
+            Some(node) => checks.observe_tool(self, seen(node)),
+            None if self.is_replaced(machine) => {
+                checks.observe_replaced(self, seen(self.identity(machine)))
+            }
+            None => checks.observe(self, seen(machine)),
         })
     }
 

@@ -74,6 +74,12 @@ impl<T: Toy> System for Lab<T> {
         reprise::Machines { upgrades: 1, node_settings: &["width"], ..Default::default() }
     }
 
+    fn runbook() -> &'static [reprise::Step] {
+        use reprise::{Stage, Step, Whom};
+        const STAGES: &[Stage] = &[Stage::Stop(Whom::Target), Stage::Wait(Span::millis(300))];
+        &[Step { name: "restart", stages: STAGES, goes_back_to: None, must_finish: false }]
+    }
+
     fn new(_: &Setup<'_>) -> Result<Self, PlanError> {
         Ok(Lab(PhantomData))
     }

@@ -8,8 +8,8 @@ use reprise_host::{ConnId, Event, Host, Node, NodeId, TimerId};
 use reprise_plan::{Actor, Violation};
 use serde_json::json;
 
-/// The number under which a trace shows the first replaced machine.
-const OLD: u8 = NODES;
+/// The number under which a trace shows the first replaced machine, after the operator's.
+const OLD: u8 = NODES + 1;
 
 #[test]
 fn the_old_machine_hangs_wakes_as_the_same_node_and_is_switched_off() {

@@ -10,6 +10,7 @@ mod io_errors;
 mod lab;
 mod machines;
 mod network;
+mod operators;
 mod processes;
 mod rates;
 mod reads;

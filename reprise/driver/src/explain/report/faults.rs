@@ -192,6 +192,7 @@ fn action(case: &Case<'_>, fault: &Fault, who: &str, lasts: Span) -> String {
         Action::LoadDisk(image) => {
             format!("power cut on {who}; {back} with its disk as saved in `{image}`")
         }
+        Action::Operator(step) => format!("an operator does `{step}` for {who}, over {lasts}"),
         Action::Pause => format!("pause of {who} {during}, clocks running on"),
         Action::Suspend => format!("suspension of {who} {during}, monotonic clock stopped"),
         Action::Freeze => format!("freeze of {who} {during}, both clocks stopped"),

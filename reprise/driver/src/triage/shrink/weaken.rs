@@ -113,7 +113,7 @@ fn plainer_actions(struck: &FiredFault<'_>) -> Vec<Fault> {
         Action::Crash | Action::ClockOffset { .. } | Action::ClockDrift { .. } => vec![],
         Action::Buggify { .. } | Action::Duplicate(_) | Action::Preempt { .. } => vec![],
         &Action::ThreadStall { per_million, .. } => vec![Action::Preempt { per_million }],
-        Action::Terminate => vec![Action::Crash],
+        Action::Terminate | Action::Operator(_) => vec![Action::Crash],
         Action::PowerLoss | Action::Partition { .. } => vec![Action::Crash],
         Action::SaveDisk(_) => vec![],
         Action::Spare { .. } => vec![Action::Crash, Action::Pause, Action::Wipe],

@@ -1,15 +1,15 @@
-//! Keeps one fault going for a long time, under load: a shortage of something, or a node with two
-//! machines. Queues and splits take time to build up, and other plans end too soon for that.
+//! Keeps one fault going for a long time, under load: a shortage of something, a node with two
+//! machines, or an operator's step. These take time to show, and other plans end too soon for that.
 
 use super::Context;
 use crate::expand::Moment;
 use reprise_plan::{Chance, FaultKind, Plan};
 
-const KINDS: [FaultKind; 11] = {
+const KINDS: [FaultKind; 14] = {
     use FaultKind::*;
     [
         Throttle, Throttle, ThrottleClients, ThrottleDisk, ReadSlow, CpuSlow, DiskNearlyFull,
-        FewDescriptors, Loss, Spare, Spare,
+        FewDescriptors, Loss, Spare, Spare, Operator, Operator, Operator,
     ]
 };
 

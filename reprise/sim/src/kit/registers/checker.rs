@@ -3,11 +3,11 @@
 use super::model::Registers;
 use super::order::likely_order;
 use super::{Op, Value};
-use crate::Inspector;
 use crate::linearizability::{DEFAULT_BUDGET, History, Key, OpId, Outcome, Verdict, check};
+use crate::{AllowedLoss, Era, Inspector, Standing};
 use reprise_host::{NodeId, Span};
 use reprise_plan::Violation;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub(super) struct HistoryChecker {
     history: History<Registers>,
@@ -15,8 +15,10 @@ pub(super) struct HistoryChecker {
     notes: Vec<Note>,
     /// The history numbers keys in the order of their first use, since they index tables.
     numbers: BTreeMap<Key, Key>,
+    pub losses: Vec<AllowedLoss>,
 }
 
+#[derive(Clone, Copy)]
 struct Note {
     op: Op,
     client: u32,
@@ -31,6 +33,7 @@ impl HistoryChecker {
             history: History::new(Registers),
             notes: Vec::new(),
             numbers: BTreeMap::new(),
+            losses: Vec::new(),
         }
     }
 
@@ -56,6 +59,74 @@ impl HistoryChecker {
     }
 
     pub fn verdict(&mut self) -> Result<(), Violation> {
+        if self.losses.is_empty() {
+            return self.check();
+        }
+        Era::all(&self.losses).try_for_each(|era| self.within(era).check())
+    }
+
+    /// The history as it counts for one era.
+    fn within(&self, era: Era<'_>) -> HistoryChecker {
+        let output = |id| match self.history.outcome(id) {
+            Outcome::Returned(output) => Some(*output),
+            Outcome::Unknown | Outcome::Refused => None,
+        };
+        let standing = |id: OpId| {
+            let Note { called, answer, .. } = self.notes[id.0 as usize];
+            era.standing(called, output(id).and(answer).map(|(_, at, _)| at))
+        };
+        // Values are unique, and a swap expects an older one than it writes.
+        let (mut seen, mut edges) = (BTreeSet::new(), Vec::new());
+        seen.extend(
+            self.history.ids().filter(|&id| standing(id) == Standing::Whole).filter_map(output),
+        );
+        for id in self.history.ids().rev() {
+            let is_open = standing(id) == Standing::Unanswered || output(id).is_none();
+            if let Op::Swap { expected, value, .. } = *self.history.input(id)
+                && is_open
+                && seen.contains(&value)
+            {
+                seen.insert(expected);
+            }
+            let (called, returned) = self.history.interval(id);
+            edges.extend([called].into_iter().chain(returned).map(|tick| (tick, id)));
+        }
+        edges.sort_unstable();
+
+        let (mut part, mut places) = (HistoryChecker::new(), BTreeMap::new());
+        for (_, id) in edges {
+            if let Some(&(place, output)) = places.get(&id) {
+                Option::iter(&output).for_each(|&output| part.history.finish(place, output));
+                continue;
+            }
+            let (op, output) = match (standing(id), *self.history.input(id)) {
+                (Standing::Whole, op) => (op, output(id)),
+                (Standing::Unanswered, op) => (op, None),
+                (
+                    Standing::Losable,
+                    op @ (Op::Write { key, value } | Op::Swap { key, value, .. }),
+                ) if seen.contains(&value)
+                    && output(id).is_some_and(|it| op.leaves(it) == value) =>
+                {
+                    (Op::Write { key, value }, Some(0))
+                }
+                (Standing::Losable | Standing::Later, _) => continue,
+            };
+            let place = part.history.call(op);
+            if *self.history.outcome(id) == Outcome::Refused {
+                part.history.refuse(place);
+            }
+            let note = self.notes[id.0 as usize];
+            part.notes.push(Note {
+                answer: note.answer.filter(|_| standing(id) != Standing::Unanswered),
+                ..note
+            });
+            places.insert(id, (place, output));
+        }
+        part
+    }
+
+    fn check(&mut self) -> Result<(), Violation> {
         for (position, id) in (0..).zip(likely_order(&self.history)) {
             self.history.hint(id, position);
         }

@@ -119,6 +119,7 @@ impl RegisterClients {
 
     /// Acts for the clients. They use the timer with token zero, and those of [`Calls`].
     pub fn drive(&mut self, clients: &mut dyn Clients, event: &ClientEvent<'_>) {
+        clients.allowed_losses().clone_into(&mut self.checker.losses);
         match event {
             ClientEvent::Arrival(arrival) => self.arrive(clients, arrival),
             ClientEvent::Calm => {

@@ -15,9 +15,9 @@ impl World<'_> {
             return true;
         }
         self.port(node).open.push(conn);
-        let accepted = self.machine(node).has_process();
+        let accepted = self.machine(node).is_serving();
         self.connection(conn).server = if accepted { Server::Accepted } else { Server::Gone };
-        if self.machine(node).power == Power::Idle {
+        if !accepted && self.machine(node).power != Power::Off {
             self.reset_connections(node);
         }
         accepted

@@ -190,7 +190,7 @@ impl World<'_> {
     fn answer_connect(&mut self, id: SocketId, node: NodeId, port: u16) -> Delivery {
         let Socket { owner, port: from_port, .. } = *self.socket(id);
         let listener = self.tcp.listeners.get(&(node, port)).copied();
-        let is_running = self.machines.get(node.index()).is_some_and(|it| it.has_process());
+        let is_running = self.machines.get(node.index()).is_some_and(|it| it.is_serving());
         let style = match port {
             PEER_PORT if is_running => Style::Events { opened: false, reading: true },
             _ => Style::Polled,

@@ -1,0 +1,62 @@
+//! `[[operator]]`, and a shortage of descriptors.
+
+use crate::workdir::Workdir;
+use crate::{compile_source, run};
+use serde_json::Value;
+
+const RUNBOOK: &str = r#"
+[[operator]]
+name = "backup"
+stages = [{ beside = { program = "./store", args = ["backup", "{address}"] } }]
+
+[[operator]]
+name = "restore"
+goes_back_to = "backup"
+must_finish = true
+stages = [{ stop = "all" }, { empty_disk = "all" }, { on_node = { program = "./store", args = ["restore"] } }]
+"#;
+
+fn workdir(bug: &str, runbook: &str, profile: &str) -> Workdir {
+    let workdir = Workdir::new();
+    compile_source(&workdir, include_str!("operators.c"), &["-w", "-o", "store"]);
+    let node = format!("[[node]]\nprogram = './store'\nenv.BUG = '{bug}'");
+    workdir.write("reprise.toml", &format!("{node}{runbook}\n[profile]\ncalm = '6s'\n{profile}"));
+    workdir
+}
+
+#[track_caller]
+fn hunt(workdir: &Workdir, status: i32) -> Value {
+    run(workdir, status, "hunt --seeds 0..150 --jobs 2 --first")["findings"][0].clone()
+}
+
+#[test]
+fn a_restore_may_lose_what_followed_its_backup_and_no_more() {
+    hunt(&workdir("none", RUNBOOK, ""), 0);
+    hunt(&workdir("stale_backup", "", ""), 0);
+    let workdir = workdir("stale_backup", RUNBOOK, "");
+    let finding = hunt(&workdir, 1);
+    assert_eq!(
+        (&finding["property"], &finding["faults_after"]),
+        (&"linearizability".into(), &2.into())
+    );
+    let explanation = workdir.run(&format!("explain {}", finding["id"].as_str().unwrap())).text(1);
+    assert!(explanation.contains("an operator does `restore` for n0"), "{explanation}");
+}
+
+#[test]
+fn a_step_that_goes_back_to_none_is_refused() {
+    let refusal =
+        run(&workdir("none", &RUNBOOK.replace("to = \"backup", "to = \"dump"), ""), 2, "build");
+    assert!(refusal.to_string().contains("`goes_back_to` must name another step"), "{refusal}");
+}
+
+#[test]
+fn a_program_that_takes_emfile_for_a_missing_file_is_found() {
+    let scarce = "faults.few_descriptors.percent = 50";
+    hunt(&workdir("none", "", scarce), 0);
+    hunt(&workdir("any_error_is_no_file", "", ""), 0);
+    assert_eq!(
+        hunt(&workdir("any_error_is_no_file", "", scarce), 1)["property"],
+        "linearizability"
+    );
+}

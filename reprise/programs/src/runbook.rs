@@ -1,0 +1,82 @@
+//! The `[[operator]]` tables as the simulator's steps.
+
+use crate::description::{Machine, OperatorStage, OperatorStep};
+use reprise::{FileTree, InitialEntry, PathError, Stage, Step};
+use std::collections::BTreeMap;
+
+/// What a step leaves here on the operator's machine, the step that goes back to it finds here.
+const SAVED: &str = "/backup";
+
+/// Each tool's command for each target, by the tool's name.
+pub type Commands = BTreeMap<&'static str, Vec<Machine>>;
+
+/// What this makes lives as long as the process.
+pub fn load(steps: &[OperatorStep<Vec<Machine>>]) -> (Vec<Step>, Commands) {
+    let mut commands = Commands::new();
+    let mut load_step = |step: &OperatorStep<Vec<Machine>>| {
+        let stages = step.stages.iter().zip(1..).map(|(stage, number): (_, u32)| {
+            let mut tool = |command: &Vec<Machine>| {
+                let name: &str = format!("{}.{number}", step.name).leak();
+                commands.insert(name, command.clone());
+                name
+            };
+            match stage {
+                &OperatorStage::Stop(whom) => Stage::Stop(whom),
+                &OperatorStage::Kill(whom) => Stage::Kill(whom),
+                &OperatorStage::EmptyDisk(whom) => Stage::EmptyDisk(whom),
+                &OperatorStage::Start(whom) => Stage::Start(whom),
+                &OperatorStage::Wait(span) => Stage::Wait(span),
+                OperatorStage::OnNode(command) => Stage::OnNode(tool(command)),
+                OperatorStage::Beside(command) => Stage::Beside(tool(command)),
+            }
+        });
+        Step {
+            name: step.name.clone().leak(),
+            stages: Vec::from_iter(stages).leak(),
+            goes_back_to: step.goes_back_to.clone().map(|name| &*name.leak()),
+            must_finish: step.must_finish,
+        }
+    };
+    (steps.iter().map(&mut load_step).collect(), commands)
+}
+
+/// The directories that the operator's machine has when a step begins.
+pub fn initial_files(commands: &Commands) -> Vec<InitialEntry> {
+    let directories = commands.values().flatten().map(|it| &*it.directory).chain([SAVED, "/tmp"]);
+    directories
+        .map(|path| InitialEntry { path: path.into(), contents: None, has_settings: false })
+        .collect()
+}
+
+/// Puts an earlier step's files on a tool's machine, in place of any that are there.
+pub fn bring_saved(saved: &dyn FileTree, own: &dyn FileTree) -> Result<(), PathError> {
+    remove(own, SAVED)?;
+    copy(saved, own, SAVED)
+}
+
+fn remove(tree: &dyn FileTree, path: &str) -> Result<(), PathError> {
+    match tree.peek(path) {
+        None => Ok(()),
+        Some(file) if !file.is_directory => tree.remove_file(path),
+        Some(_) => {
+            tree.list(path)?
+                .iter()
+                .try_for_each(|(name, _)| remove(tree, &format!("{path}/{name}")))?;
+            tree.remove_directory(path)
+        }
+    }
+}
+
+fn copy(from: &dyn FileTree, to: &dyn FileTree, path: &str) -> Result<(), PathError> {
+    let found = from.stat(path)?;
+    if found.is_directory {
+        to.make_directory(path)?;
+        return from
+            .list(path)?
+            .iter()
+            .try_for_each(|(name, _)| copy(from, to, &format!("{path}/{name}")));
+    }
+    let mut bytes = vec![0; found.size as usize];
+    from.open(path)?.read(0, &mut bytes)?;
+    Ok(to.create(path)?.write(0, &bytes)?)
+}

@@ -1,0 +1,295 @@
+//! The operator, who carries out the steps of a runbook one at a time.
+//!
+//! A stage may wait for many things: an exit, a tool, power, a reply. So the operator looks every few
+//! milliseconds while a step is under way, and nothing else in the simulator needs to know of steps.
+
+use super::Simulation;
+use crate::disk::{Drive, FileSystem, Mount};
+use crate::world::{Context, Due, Input, Power, Task, World};
+use crate::{AllowedLoss, DamageKind, Errand, Stage, Step, Survival, Whom};
+use reprise_host::NodeId;
+use reprise_plan::{Action, Actor, Effect, EventKind};
+use std::collections::{BTreeMap, VecDeque};
+
+const LOOKS_EVERY: u64 = 2_000;
+/// How long the operator waits before beginning a step again.
+const RETRY_AFTER: u64 = 200_000;
+
+pub(crate) struct Operator {
+    machine: NodeId,
+    /// The faults whose steps have yet to end, each with its target. The first is under way.
+    waiting: VecDeque<(usize, NodeId)>,
+    work: Option<Work>,
+    /// By step, when its last success began and what it left on the operator's machine.
+    saved: BTreeMap<&'static str, (u64, FileSystem)>,
+    /// The ID of the latest errand, and its result once it has ended.
+    pub errands: u64,
+    pub result: Option<bool>,
+    pub losses: Vec<AllowedLoss>,
+}
+
+/// A step that is under way.
+#[derive(Clone, Copy)]
+struct Work {
+    fault: usize,
+    node: NodeId,
+    step: &'static Step,
+    began: u64,
+    /// When it is interrupted. That happens once at most.
+    deadline: Option<u64>,
+    stage: usize,
+    /// When that stage began, if it has.
+    stage_began: Option<u64>,
+    /// When it failed. It is over once its tool has gone.
+    failed_at: Option<u64>,
+}
+
+impl Operator {
+    pub fn new(machine: NodeId) -> Operator {
+        let (waiting, work, saved, errands, result, losses) = Default::default();
+        Operator { machine, waiting, work, saved, errands, result, losses }
+    }
+}
+
+impl<'a> World<'a> {
+    pub fn call_operator(&mut self, fault: usize, node: NodeId) {
+        if self.operator.waiting.is_empty() {
+            self.schedule(self.now, Due::Operate);
+        }
+        self.operator.waiting.push_back((fault, node));
+    }
+
+    /// The step that a fault names, and its arguments.
+    fn step_of(&self, fault: usize) -> (&'static Step, &'a str) {
+        let Action::Operator(words) = &self.faults[fault].fault.action else {
+            unreachable!("no other fault calls the operator")
+        };
+        let (name, arguments) = words.split_once(' ').unwrap_or((words, ""));
+        let step = self.hooks.runbook.iter().find(|step| step.name == name);
+        (step.expect("the plan is valid"), arguments)
+    }
+
+    fn errand(&mut self, work: &Work, machine: NodeId, name: &'static str) -> Errand<'a> {
+        (self.operator.errands, self.operator.result) = (self.operator.errands + 1, None);
+        let files = work.step.goes_back_to.map(|step| self.operator.saved[step].1.clone());
+        let mount = files.map(|files| Mount::new(Drive::holding(files)));
+        let saved = mount.map(|mount| (mount.directory(), mount.tree()));
+        Errand {
+            name,
+            node: work.node,
+            machine,
+            arguments: self.step_of(work.fault).1,
+            id: self.operator.errands,
+            saved,
+        }
+    }
+
+    fn nodes_of(&self, whom: Whom, target: NodeId) -> impl Iterator<Item = NodeId> + use<> {
+        self.nodes()
+            .filter(move |&node| whom == Whom::All || (node == target) == (whom == Whom::Target))
+    }
+
+    /// Kills a machine's process and keeps its node down. Returns whether the process has gone.
+    fn take_down(&mut self, machine: NodeId) -> bool {
+        self.machine(machine).is_held_down = true;
+        if self.machine(machine).power == Power::Running {
+            self.mark_dying(machine, || "killed by the operator".into());
+            self.schedule(self.now, Due::Kill { node: machine, fault: None });
+        }
+        !self.machine(machine).has_process()
+    }
+
+    fn give_new_disk(&mut self, machine: NodeId) {
+        let disk = self.initial_disk(machine);
+        self.machine(machine).mount.drive().files.replace_with(disk);
+    }
+
+    fn let_start(&mut self, node: NodeId) {
+        if std::mem::take(&mut self.machine(node).is_held_down) {
+            let at = self.now.max(self.machine(node).restart_at);
+            self.schedule(at, Due::Boot(node));
+        }
+    }
+}
+
+impl Simulation<'_, '_> {
+    pub(super) fn operate(&mut self) {
+        while let Some(&(fault, node)) = self.world.operator.waiting.front() {
+            let work = self.world.operator.work.or_else(|| self.begin_step(fault, node));
+            self.world.operator.work = work.and_then(|work| self.advance(work));
+            if self.world.operator.work.is_some() {
+                return self.world.schedule(self.world.now + LOOKS_EVERY, Due::Operate);
+            }
+            self.world.operator.waiting.pop_front();
+        }
+    }
+
+    fn tell(&mut self, work: &Work, what: &str) {
+        self.begin_fault(Actor::World, work.fault, None);
+        self.world
+            .took_effect(work.fault, || format!("`{}` for {} {what}", work.step.name, work.node));
+    }
+
+    fn begin_step(&mut self, fault: usize, node: NodeId) -> Option<Work> {
+        let (world, now) = (&self.world, self.world.now);
+        let (step, _) = world.step_of(fault);
+        let since =
+            step.goes_back_to.map(|it| world.operator.saved.get(it).map(|(began, _)| *began));
+        if now >= world.calm_at || since == Some(None) {
+            self.world.withhold(fault, node);
+            return None;
+        }
+        let loss = since.flatten().map(|since| AllowedLoss {
+            since: world.plan_time(since),
+            from: world.plan_time(now),
+            until: None,
+        });
+        let (own, deadline) = (world.operator.machine, Some(world.fault_end(fault, now)));
+        self.world.operator.losses.extend(loss);
+        self.world.give_new_disk(own);
+        self.world.machine(own).is_held_down = true;
+        let work = Work {
+            fault,
+            node,
+            step,
+            began: now,
+            deadline,
+            stage: 0,
+            stage_began: None,
+            failed_at: None,
+        };
+        self.tell(&work, "begins");
+        Some(work)
+    }
+
+    /// Takes a step as far as it goes now, and gives it back unless it is over.
+    fn advance(&mut self, mut work: Work) -> Option<Work> {
+        let now = self.world.now;
+        self.world.faults[work.fault].until = now + LOOKS_EVERY;
+        while work.failed_at.is_none() && !self.world.stopped {
+            let Some(&stage) = work.step.stages.get(work.stage) else {
+                self.end_step(&work, true);
+                return None;
+            };
+            match self.do_stage(&mut work, stage) {
+                Some(true) => (work.stage, work.stage_began) = (work.stage + 1, None),
+                None if work.deadline.is_none_or(|deadline| now < deadline) => return Some(work),
+                result => {
+                    self.tell(&work, if result.is_some() { "fails" } else { "is interrupted" });
+                    (work.failed_at, work.deadline) = (Some(now), None);
+                    self.world.operator.errands += 1;
+                }
+            }
+        }
+        let Some(failed_at) = work.failed_at else { return Some(work) };
+        for machine in [work.node, self.world.operator.machine] {
+            if self.world.machine(machine).tool_for.is_some() && !self.world.take_down(machine) {
+                return Some(work);
+            }
+        }
+        if !work.step.must_finish {
+            self.end_step(&work, false);
+            return None;
+        }
+        if now >= failed_at + RETRY_AFTER {
+            self.tell(&work, "begins again");
+            self.world.give_new_disk(self.world.operator.machine);
+            (work.stage, work.stage_began, work.failed_at) = (0, None, None);
+        }
+        Some(work)
+    }
+
+    fn end_step(&mut self, work: &Work, has_succeeded: bool) {
+        self.tell(work, if has_succeeded { "succeeds" } else { "is given up" });
+        let world = &mut self.world;
+        world.recorder.note(|| Effect::FaultEnded(work.fault));
+        world.nodes().for_each(|node| world.let_start(node));
+        let now = world.plan_time(world.now);
+        world.operator.losses.iter_mut().for_each(|loss| _ = loss.until.get_or_insert(now));
+        if has_succeeded {
+            let files = world.machine(world.operator.machine).mount.drive().files.clone();
+            world.operator.saved.insert(work.step.name, (work.began, files));
+        }
+    }
+
+    /// Returns whether the stage has succeeded, or `None` while it goes on.
+    fn do_stage(&mut self, work: &mut Work, stage: Stage) -> Option<bool> {
+        let (now, is_new) = (self.world.now, work.stage_began.is_none());
+        if let Stage::OnNode(name) | Stage::Beside(name) = stage
+            && is_new
+        {
+            let machine = if matches!(stage, Stage::OnNode(_)) {
+                work.node
+            } else {
+                self.world.operator.machine
+            };
+            (self.world.take_down(machine) && self.start_process(machine)).then_some(())?;
+            self.start_tool(work, machine, name);
+        }
+        let (began, world) = (*work.stage_began.get_or_insert(now), &mut self.world);
+        match stage {
+            Stage::Stop(whom) => {
+                for node in world.nodes_of(whom, work.node).filter(|_| is_new) {
+                    world.machine(node).is_held_down = true;
+                    let input = Input::Terminate {
+                        life: world.machine(node).life,
+                        fault: work.fault as u32,
+                    };
+                    world.schedule(now, Due::Inbound(node, input));
+                }
+                world
+                    .nodes_of(whom, work.node)
+                    .all(|it| !world.machine(it).has_process())
+                    .then_some(true)
+            }
+            Stage::Kill(whom) | Stage::EmptyDisk(whom) => {
+                let left =
+                    world.nodes_of(whom, work.node).filter(|&it| !world.take_down(it)).count();
+                let mut emptied =
+                    world.nodes_of(whom, work.node).filter(|_| stage != Stage::Kill(whom));
+                (left == 0).then(|| emptied.all(|node| self.empty_disk(work, node)))
+            }
+            Stage::Start(whom) => {
+                world.nodes_of(whom, work.node).for_each(|node| world.let_start(node));
+                Some(true)
+            }
+            Stage::Wait(span) => (now >= began + span.as_micros()).then_some(true),
+            Stage::Ask(name) if is_new => {
+                let errand = world.errand(work, world.operator.machine, name);
+                self.begin_fault(Actor::World, work.fault, None);
+                self.checks.operate(&mut self.world, &errand);
+                self.world.operator.result
+            }
+            Stage::OnNode(_) | Stage::Beside(_) | Stage::Ask(_) => world.operator.result,
+        }
+    }
+
+    fn start_tool(&mut self, work: &Work, machine: NodeId, name: &'static str) {
+        let errand = self.world.errand(work, machine, name);
+        self.world.machine(machine).tool_for = Some(work.node);
+        self.begin(Actor::Node(machine), EventKind::Fault, "tool", 0, None);
+        self.world.took_effect(work.fault, || format!("the tool `{name}` starts"));
+        self.world.reset_connections(machine);
+        let mut host = Context::enter(&mut self.world, self.checks, machine, Task::Handler);
+        self.processes.start_tool(machine, &errand, &mut host);
+        host.leave();
+    }
+
+    /// Returns whether the step can go on.
+    fn empty_disk(&mut self, work: &Work, node: NodeId) -> bool {
+        let (survival, is_declared) = (self.world.survival, work.step.goes_back_to.is_some());
+        if !is_declared && self.fault_budget(node, DamageKind::Wipe) == Survival::Nothing {
+            // Beginning again would not help, so such a step goes on with the disk as it is.
+            return work.step.must_finish;
+        }
+        self.world.give_new_disk(node);
+        self.begin_fault(Actor::Node(node), work.fault, None);
+        self.world.took_effect(work.fault, || format!("{node}'s disk was emptied"));
+        // A declared loss weakens no claim, but later damage is judged together with it.
+        self.record_damage(node, DamageKind::Wipe);
+        if is_declared {
+            self.world.survival = survival;
+        }
+        true
+    }
+}
