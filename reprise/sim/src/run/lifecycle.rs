@@ -279,6 +279,10 @@ impl Simulation<'_, '_> {
     pub(super) fn damage(&mut self, fault: usize, node: NodeId, cause: u64) {
         let rot = self.world.faults[fault].fault.action == Action::BitRot;
         let stray_write = self.world.machine(node).stray_write.take_if(|_| !rot);
+        if self.world.is_replaced(node) {
+            // It struck before the spare did, and the budget knows only nodes.
+            return;
+        }
         if self.fault_budget(node, DamageKind::Corruption) == Survival::Nothing {
             return self.world.withhold(fault, node);
         }

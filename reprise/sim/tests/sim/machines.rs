@@ -226,3 +226,12 @@ fn spares_that_boot_at_one_moment_draw_different_numbers() {
     let names = tell::<Lease<SOUND>>(&plan).said(0, "named");
     assert_ne!(names[1].1, names[2].1);
 }
+
+#[test]
+fn damage_that_waits_for_a_write_spares_a_machine_that_has_been_replaced() {
+    let story = tell::<Ticker>(&plan(json!([
+        { "at": "1s", "target": { "nodes": [0] }, "do": "misdirected_write" },
+        { "at": "1s", "lasts": "1s", "target": { "nodes": [0] }, "do": { "spare": { "hangs_for": "0s" } } },
+    ])));
+    assert_eq!(story.outcome.faults[0].count, 0);
+}
