@@ -89,6 +89,13 @@ pub trait File: Send + Sync {
         self.write(offset, bytes).map(|()| bytes.len())
     }
 
+    /// As [`write_some`](Self::write_some), for a write that the caller syncs in the same system call,
+    /// as with `O_DSYNC`. A process dies only once its call is over, so unless the power fails, that sync
+    /// is done even if the caller is killed. Only the files of a [`FileTree`](crate::FileTree) offer it.
+    fn write_some_to_sync(&self, _offset: u64, _bytes: &[u8]) -> Result<usize, DiskError> {
+        unimplemented!("this file cannot be opened with O_DSYNC")
+    }
+
     /// Records what a program has stored in a shared mapping, inside the file. That has happened
     /// already, so it cannot fail or wait, and no kill falls before it. Bytes that it leaves as they
     /// were are safe from a power loss. Only the files of a [`FileTree`](crate::FileTree) offer it.

@@ -71,6 +71,8 @@ int main(int count, char **arguments) {
     unsigned long value;
     pread(file, &value, 8, 0);
     printf(value ? "history: 1 read k\nhistory: 1 ok %lx\n" : "history: 1 read k\nhistory: 1 ok nil\n", value);
+    // What it has just read stays unsynced meanwhile, if it was.
+    if (IS("o_dsync") || IS("write_and_fsync")) usleep(100000);
     char *pages = map(NULL, file, 2);
     if (IS("msync_two_files")) map(pages, other, 1), map(pages + PAGE, file, 1);
     for (;; usleep(20000)) {
@@ -81,6 +83,8 @@ int main(int count, char **arguments) {
         if (IS("msync_other_page")) memcpy(pages, &value, 8), msync(pages + PAGE, PAGE, MS_SYNC);
         if (IS("msync_in_child") && !fork()) memcpy(pages, &value, 8), _exit(msync(pages, PAGE, MS_SYNC));
         if (IS("msync_in_child")) wait(NULL);
+        if (IS("o_dsync")) pwrite(syncing, &value, 8, 0);
+        if (IS("write_and_fsync")) pwrite(file, &value, 8, 0), fsync(file);
         if (IS("o_dsync_other_page")) pwrite(file, &value, 8, 0), pwrite(syncing, "commit", 6, PAGE);
         pwrite(other, &value, 8, 0), lseek(syncing, 0, SEEK_SET);
         if (IS("sendfile")) sendfile(syncing, other, &(off_t){0}, 8);

@@ -33,6 +33,14 @@ fn a_copy_into_a_file_that_was_opened_with_o_dsync_is_saved() {
 }
 
 #[test]
+fn a_kill_parts_a_write_from_its_fsync_but_not_from_the_sync_of_o_dsync() {
+    let slow = "settings.sync_latency_us = 10000";
+    hunt("o_dsync", &["crash", "power_loss"], slow, 0);
+    let parted = hunt("write_and_fsync", &["crash", "power_loss"], slow, 1);
+    assert_eq!(parted["findings"][0]["property"], "linearizability");
+}
+
+#[test]
 fn a_sector_tears_only_if_the_profile_says_so() {
     hunt("msync_its_page", &["power_loss"], SECTORS, 0);
     hunt("msync_its_page", &["power_loss"], HARSH, 1);

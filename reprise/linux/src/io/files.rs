@@ -122,7 +122,11 @@ impl Kernel {
         if bytes.is_empty() {
             return Ok(start..start);
         }
-        let count = file.handle.write_some(start, bytes).map_err(errno)?;
+        let written = match transfer.syncs_with(object.flags) {
+            true => file.handle.write_some_to_sync(start, bytes),
+            false => file.handle.write_some(start, bytes),
+        };
+        let count = written.map_err(errno)?;
         if at.is_none() {
             file.offset = start + count as u64;
         }

@@ -45,6 +45,11 @@ impl Transfer {
         Ok(Transfer { offset: Some(offset), ..Transfer::default() })
     }
 
+    /// Whether it is synced, as a write to a file that is open with these flags.
+    pub(super) fn syncs_with(&self, flags: i32) -> bool {
+        self.syncs || flags & libc::O_DSYNC != 0
+    }
+
     /// For `preadv2` and `pwritev2`.
     pub fn with_file_flags(offset: u64, flags: i32) -> Result<Transfer> {
         use libc::{RWF_APPEND, RWF_DSYNC, RWF_HIPRI, RWF_NOWAIT, RWF_SYNC};
@@ -282,7 +287,7 @@ impl Running<'_> {
 
     /// Answers a write to a file. `O_DSYNC` and its like save what was written, and nothing else.
     fn sync_if_asked(&mut self, id: ObjectId, transfer: &Transfer, written: Range<u64>) -> Answer {
-        let syncs = transfer.syncs || self.io.objects[id].flags & libc::O_DSYNC != 0;
+        let syncs = transfer.syncs_with(self.io.objects[id].flags);
         let count = written.end - written.start;
         match self.io.kind(id) {
             Kind::File(file) if syncs && count > 0 => {

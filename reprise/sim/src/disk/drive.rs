@@ -260,6 +260,10 @@ impl Drive {
         self.report.effects.extend(failure.map(|fault| (fault, "a sync failed")));
         let keeps_name = self.device_faults.sync_keeps_name;
         let files = self.view();
+        let is_this = |it: &SyncPoint| {
+            (it.ino, it.pages.0) == (point.ino, point.pages.0) && it.changes <= point.changes
+        };
+        files.owed_syncs.retain(|owed| !is_this(owed));
         if files.kind(point.ino) == InodeKind::Directory {
             if failure.is_none() {
                 files.sync_entries(point.ino, point.changes, keeps_name);
@@ -276,6 +280,19 @@ impl Drive {
         }
         files.close(point.ino);
         failure.map_or(Ok(()), |_| Err(sync_error()))
+    }
+
+    /// Ends the syncs that a dead process had to finish before it could die.
+    pub fn finish_owed_syncs(&mut self) {
+        // A failure is kept for a process that can be told of it.
+        let failure = self.device_faults.failing_sync.take();
+        for point in std::mem::take(&mut self.files.owed_syncs) {
+            if let Some(inode) = &mut self.files.inodes[point.ino] {
+                inode.handles += 1;
+                self.finish_sync(point).expect("no fault waits");
+            }
+        }
+        self.device_faults.failing_sync = failure;
     }
 
     /// Fails if a fault waits for this kind of call.

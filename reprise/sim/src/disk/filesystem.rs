@@ -16,6 +16,8 @@ pub(crate) struct FileSystem {
     pub(super) names: Names,
     pub(super) durable_names: Names,
     pub(super) unsynced: Vec<NameChange>,
+    /// The syncs that belong to writes, as with `O_DSYNC`, and have not ended.
+    pub owed_syncs: Vec<super::SyncPoint>,
     /// How many changes of name there have ever been.
     pub(super) name_changes: u64,
     /// See [`Inspector::durable_generation`](crate::Inspector::durable_generation).

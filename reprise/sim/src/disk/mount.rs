@@ -368,6 +368,17 @@ impl File for Handle {
         })
     }
 
+    fn write_some_to_sync(&self, offset: u64, bytes: &[u8]) -> Result<usize, DiskError> {
+        let count = self.write_some(offset, bytes)?;
+        let mut drive = self.mount.drive();
+        if !drive.is_cut() {
+            let (ino, changes) = (self.ino, drive.files.inode(self.ino).changes());
+            let pages = Pages::holding(offset..offset + count as u64);
+            drive.files.owed_syncs.push(SyncPoint { ino, changes, pages });
+        }
+        Ok(count)
+    }
+
     fn store(&self, offset: u64, bytes: &[u8]) {
         let describe = || format!("write {} bytes to {} at {offset}", bytes.len(), self.name);
         let work = |drive: &mut Drive, content: &mut Digest| {

@@ -27,6 +27,7 @@ impl Simulation<'_, '_> {
         if first || machine.power == Power::Off || !has_machine_clock {
             machine.monotonic.restart(now, rng.log_uniform(0, 1 << 42));
         }
+        machine.mount.drive().finish_owed_syncs();
         (machine.power, machine.booted_at) = (Power::Running, now);
         true
     }
@@ -189,6 +190,7 @@ impl Simulation<'_, '_> {
         machine.stray_write = None;
         machine.mount.drive().device_faults.page_cache.forget_all();
         let files = &mut machine.mount.drive().files;
+        files.owed_syncs.clear();
         match state.fault.action {
             Action::Wipe => {
                 files.replace_with(initial_disk);
