@@ -60,9 +60,24 @@ static int sync_after_a_killed_child(int file) {
     return WIFEXITED(status) ? status : fsync(open("value", O_RDWR));
 }
 
+// It does not sync at its start, so what it reads must have been saved by the process that wrote it.
+static void trust_what_it_finds(void) {
+    int file = open("value", O_CREAT | O_RDWR | (IS("o_dsync") ? O_DSYNC : 0), 0600);
+    unsigned long value = 0;
+    pread(file, &value, 8, 0);
+    printf(value ? "history: 1 read k\nhistory: 1 ok %lx\n" : "history: 1 read k\nhistory: 1 ok nil\n", value);
+    for (usleep(100000);; puts("history: 1 ok")) {
+        getrandom(&value, 8, 0);
+        printf("history: 1 write k %lx\n", value);
+        pwrite(file, &value, 8, 0);
+        if (IS("write_and_fsync")) fsync(file);
+    }
+}
+
 int main(int count, char **arguments) {
     way = arguments[1];
     setvbuf(stdout, NULL, _IOLBF, 0);
+    if (IS("o_dsync") || IS("write_and_fsync")) trust_what_it_finds();
     if (IS("counts")) count_written_bytes();
     if (IS("marks")) store_data_and_then_its_mark();
     if (IS("surrounds")) store_around_a_synced_record();
@@ -71,8 +86,6 @@ int main(int count, char **arguments) {
     unsigned long value;
     pread(file, &value, 8, 0);
     printf(value ? "history: 1 read k\nhistory: 1 ok %lx\n" : "history: 1 read k\nhistory: 1 ok nil\n", value);
-    // What it has just read stays unsynced meanwhile, if it was.
-    if (IS("o_dsync") || IS("write_and_fsync")) usleep(100000);
     char *pages = map(NULL, file, 2);
     if (IS("msync_two_files")) map(pages, other, 1), map(pages + PAGE, file, 1);
     for (;; usleep(20000)) {
@@ -83,8 +96,6 @@ int main(int count, char **arguments) {
         if (IS("msync_other_page")) memcpy(pages, &value, 8), msync(pages + PAGE, PAGE, MS_SYNC);
         if (IS("msync_in_child") && !fork()) memcpy(pages, &value, 8), _exit(msync(pages, PAGE, MS_SYNC));
         if (IS("msync_in_child")) wait(NULL);
-        if (IS("o_dsync")) pwrite(syncing, &value, 8, 0);
-        if (IS("write_and_fsync")) pwrite(file, &value, 8, 0), fsync(file);
         if (IS("o_dsync_other_page")) pwrite(file, &value, 8, 0), pwrite(syncing, "commit", 6, PAGE);
         pwrite(other, &value, 8, 0), lseek(syncing, 0, SEEK_SET);
         if (IS("sendfile")) sendfile(syncing, other, &(off_t){0}, 8);

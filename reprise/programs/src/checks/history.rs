@@ -290,6 +290,8 @@ impl PrintedHistory {
             let Some(call) = calls[number].filter(matters) else { continue };
             match (ids.get(&number), call.output()) {
                 (Some(&id), Some(output)) => history.finish(id, output.clone()),
+                // Its end does not count for this era.
+                (Some(_), None) if call.end.is_none() => {}
                 (Some(&id), None) => history.refuse(id),
                 (None, _) => {
                     ids.insert(number, history.call(call.operation.clone()));

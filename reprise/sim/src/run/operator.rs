@@ -235,7 +235,10 @@ impl Simulation<'_, '_> {
                         life: world.machine(node).life,
                         fault: work.fault as u32,
                     };
-                    world.schedule(now, Due::Inbound(node, input));
+                    // Otherwise it would reach the next process, which may be this step's tool.
+                    if world.machine(node).has_process() {
+                        world.schedule(now, Due::Inbound(node, input));
+                    }
                 }
                 world
                     .nodes_of(whom, work.node)
