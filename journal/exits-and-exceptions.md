@@ -18,7 +18,9 @@ Python's main thread has no such words, and its process lives on if another thre
 `PyErr_Display` or `PyErr_Print` is on the native stack. That covers forked children too. A program's own `sys.excepthook` may have neither, so a
 traceback from the outermost frame, followed at once by status 1, also counts.
 
-Python 3.11, Node 20 and Java 17 were run. The words of Ruby, .NET, Deno and PHP were not checked against those runtimes.
+Python 3.11, Node 20 and Java 17 were run. The words of .NET and Deno were not checked against those runtimes. A later check with real programs added what had been missed:
+asyncio's callbacks and protocols, Ruby's messages of several lines, and PHP 8.2 without a log.
 
 **What remains.** A script that catches an exception at its top level, prints the traceback and exits with 1 looks the same as one with a hook. A node whose own
-handler of uncaught exceptions writes to a file, or in its own format, looks like one that exits on purpose.
+handler of uncaught exceptions writes to a file, or in its own format, looks like one that exits on purpose. An exception that a server's framework catches for a request,
+as Python's `socketserver` does, is no finding.

@@ -6,18 +6,22 @@
 const TRACEBACK: &str = "Traceback (most recent call last):";
 
 /// The starts of lines that runtimes print only for an uncaught exception.
-const BANNERS: [&str; 5] = [
+const BANNERS: [&str; 6] = [
     // Java's for any thread, and Python's for any but the main one.
     "Exception in thread ",
     "Exception ignored in thread started by",
-    // .NET's, Deno's and PHP's.
+    // .NET's, Deno's, and PHP's with and without `log_errors`.
     "Unhandled exception. ",
     "error: Uncaught ",
     "PHP Fatal error:  Uncaught ",
+    "Fatal error: Uncaught ",
 ];
 
-/// The ends of such lines: Python's for a task, which may have a logger's prefix, and Ruby's.
-const BANNER_ENDS: [&str; 3] = [
+/// The ends of such lines: those of Python's asyncio, which may have a logger's prefix, and Ruby's.
+const BANNER_ENDS: [&str; 6] = [
+    "Fatal error: protocol.data_received() call failed.",
+    "Fatal error: protocol.buffer_updated() call failed.",
+    "Fatal error: protocol.eof_received() call failed.",
     "Task exception was never retrieved",
     "Unhandled exception in client_connected_cb",
     "terminated with exception (report_on_exception is true):",
@@ -30,6 +34,10 @@ pub fn uncaught(lines: &[String]) -> Option<usize> {
         || BANNER_ENDS.iter().any(|it| line.ends_with(it))
     {
         return Some(earlier.len());
+    }
+    // A program may use asyncio's first line itself, but not with the second.
+    if line.starts_with("handle: <") && earlier.last()?.contains("Exception in callback ") {
+        return Some(earlier.len() - 1);
     }
     // Python's `multiprocessing` names the child that has died.
     let names_child = |it: &String| it.starts_with("Process ") && it.ends_with(':');
@@ -47,10 +55,15 @@ pub fn uncaught(lines: &[String]) -> Option<usize> {
 /// As [`uncaught`], for the last words of a process that has exited with status 1. That is what
 /// Python does after a program's own `sys.excepthook` has logged the exception, and what Ruby does.
 pub fn fatal(lines: &[String]) -> Option<usize> {
-    let last = lines.iter().rposition(|it| !it.starts_with([' ', '\t']))?;
-    if ruby(&lines[last]).is_some() {
-        return Some(last);
+    // Ruby's frames begin with a tab, and follow the rest of the message and any hints.
+    const MESSAGE_LINES_MAX: usize = 12;
+    let is_frame = |(_, line): &(usize, &String)| line.starts_with('\t');
+    let message =
+        lines.iter().enumerate().rev().skip_while(is_frame).take_while(|it| !is_frame(it));
+    if let Some((start, _)) = message.take(MESSAGE_LINES_MAX).find(|(_, it)| ruby(it).is_some()) {
+        return Some(start);
     }
+    let last = lines.iter().rposition(|it| !it.starts_with([' ', '\t']))?;
     let start = lines[..last].iter().rposition(|it| !it.starts_with(' '))?;
     // The traceback of a caught exception begins at the function that caught it.
     let is_whole =
@@ -128,6 +141,29 @@ mod tests {
         for report in [chain, group] {
             assert_eq!(describe(&lines(report)), Some(exception("KeyError: 7", "b.py:9")));
         }
+    }
+
+    #[test]
+    fn the_reports_of_asyncio_and_of_php_without_a_log_are_known() {
+        for line in [
+            "Exception in callback main.<locals>.<lambda>() at /a.py:8",
+            "ERROR:asyncio:Exception in callback tick()",
+            "Fatal error: protocol.data_received() call failed.",
+            "Fatal error: Uncaught Exception: no in /a.php:1",
+        ] {
+            let is_callback = line.contains("callback");
+            let report = line.to_owned() + if is_callback { "\nhandle: <Handle f()>" } else { "" };
+            assert_eq!(uncaught(&lines(&report)), Some(0), "{line}");
+        }
+        assert_eq!(uncaught(&lines("Exception in callback 7, which will be retried")), None);
+    }
+
+    #[test]
+    fn rubys_message_may_have_several_lines() {
+        let report = "a.rb:1:in `run': undefined method `frist' for []:Array (NoMethodError)\n\
+                      [].frist\n  ^^^^^^\nDid you mean?  first\n\tfrom a.rb:5:in `<main>'";
+        assert_eq!(fatal(&lines(report)), Some(0));
+        assert_eq!(fatal(&lines(&format!("{report}\ngiving up"))), None);
     }
 
     #[test]
