@@ -24,6 +24,9 @@ families and probes, with no plan. So it fits in a campaign's goal, and a system
   `gateway.retried` and five more, which belong to the outage and not to the bug. Dropping the probes that most passing variations reach too removed none of the six. Such a failure is now counted as undecided.
   That gave up a split of raft's stale reads (`read-without-quorum` with `reply-before-sync`), which rested on one probe, and which we had not shown to be right.
 - **Shrinking an ignored finding again.** Its example became a seed of the second bug, so the next `--ignore` left out that one instead. An ignored occurrence no longer says which bug a finding stands for.
+- **Trying those stand-ins on the hunted build.** An independent check planted a rare bug after a pause and a common one after a restart. Ignoring the rare one learned "restart" from the common one, and passed
+  176 failures. Stand-ins are now tried on the build that gave the finding's plan, which lacks any later bug, and not at all for a finding that was set apart. Two such bugs in the first build can still be merged.
+- **Naming a shared symptom after the latest finding.** A hunt with no `--ignore` then gave the common bug's plan to the rare one's ID, so ignoring both failed and `verify` judged the wrong bug. The oldest now names it, and keeps its own plan.
 
 ## Results
 

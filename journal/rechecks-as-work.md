@@ -16,7 +16,7 @@ submits the local tasks with the campaign. Whatever fails becomes a finding, and
 |---|---|---|
 | Is a recheck's failure a row in `failures`, like a short run? | That was the first plan, and needs no table of rechecks. | No. `--seeds A..B` must list exactly those seeds' failures, and a second hunt of them would have listed more. It is a finding with no seeds. |
 | Only the plan and the sample? | The variations cost about a second. | They stay. A shrunk plan often passes after any edit, and a finding would lose its ID. |
-| Another profile's finding | Failing the hunt was tried in the last round, and failed a hunt that had no faults. | It runs as it is. A failure counts if it survives being fitted to this profile, and is otherwise listed apart. The same rule covers a profile that an edit has narrowed. |
+| Another profile's finding | Failing the hunt was tried in the last round, and failed a hunt that had no faults. | It runs as it is. A failure counts if it survives being fitted to this profile, and is otherwise listed apart. The same rule covers a profile that an edit has narrowed. That alone passed an edited build on which the finding still failed, so its own symptom always counts on a build on which no search has met it. |
 | Colleagues' findings | Fitting and timing their plans took `Borrowed`, and three fixes. | They are not run unless the user has copied them with `report`. One bug can therefore have an ID for each user, which is only a cost. |
 | The owner's findings on the farm | Leave it all to the client. | The farm adds up to 64, since a state directory in CI starts empty. If one that was never rechecked is left over, the hunt does not pass. |
 | A closed finding | Never run it again. | Its shrunk plan still runs, since a fix on one branch says nothing of another. |

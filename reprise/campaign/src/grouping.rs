@@ -171,18 +171,32 @@ impl Grouping {
         self.attempts.entry(seed).or_insert(Attempt::UnderWay);
     }
 
-    /// An earlier finding's shrunk plan, if that still fails and there is no call for another. An
-    /// ignored finding keeps its own, since a seed that only looks like it may be another bug's.
+    /// An earlier finding's shrunk plan, if that still fails and there is no call for another. A
+    /// finding keeps its own if it is ignored or shares its symptom with another, since a seed that
+    /// only looks like it may be another bug's.
     fn kept_plan(&self, failure_type: &FailureType) -> Option<(Seed, &ShrunkFailure, bool)> {
-        if !self.symptoms[failure_type].failures.is_empty() && !self.goal.ignores(failure_type) {
+        let reproduced = self.reproduced(failure_type);
+        let sharing = reproduced.first().copied().filter(|_| reproduced.len() > 1);
+        let has_seeds = !self.symptoms[failure_type].failures.is_empty();
+        if has_seeds && !self.goal.ignores(failure_type) && sharing.is_none() {
             return None;
         }
         let ignored = self.goal.ignore.iter().find(|it| it.matches(failure_type));
-        let rechecks =
-            self.rechecks.values().filter(|it| ignored.is_none_or(|own| own.id == it.id));
+        let own = ignored.map(|it| &it.id).or(sharing);
+        let rechecks = self.rechecks.values().filter(|it| own.is_none_or(|own| *own == it.id));
         let remaining = rechecks.flat_map(|recheck| &recheck.remaining);
         let mut alike = remaining.filter(|it| FailureType::of(&it.failure) == *failure_type);
         alike.find_map(|it| Some((it.seed, it.shrunk.as_deref()?, true)))
+    }
+
+    /// The earlier findings whose bugs still fail in this way. The oldest is first, since a later one
+    /// may have been set apart from it.
+    fn reproduced(&self, failure_type: &FailureType) -> Vec<&FindingId> {
+        let rechecks = self.rechecks.values();
+        let alike = rechecks.filter(|it| it.reproduced_as.as_ref() == Some(failure_type));
+        let mut ids = Vec::from_iter(alike.map(|it| &it.id));
+        ids.sort_by_key(|&id| Reverse(self.earlier.iter().rposition(|it| it.id == *id)));
+        ids
     }
 
     fn needs_shrinking(&self, symptom: &Symptom) -> bool {
@@ -326,16 +340,14 @@ impl Grouping {
             .expect("names do not run out");
         let reproduced_as = |id| self.rechecks.get(id).and_then(|it| it.reproduced_as.as_ref());
         // A panic with no site covers several failure types, and only one can have its name.
-        let earlier = self.earlier.iter().filter(|it| match reproduced_as(&it.id) {
-            Some(reproduced) => reproduced == failure_type,
-            None => it.build_id == self.build && it.failure_type.covers(failure_type),
-        });
-        // A farm knows a state directory's finding only by its recheck.
-        let submitted = self.rechecks.keys().filter(|id| reproduced_as(id) == Some(failure_type));
+        let seen_here = (self.earlier.iter())
+            .filter(|it| it.build_id == self.build && it.failure_type.covers(failure_type))
+            .map(|it| &it.id)
+            .filter(|&id| reproduced_as(id).is_none());
         let ignored =
             self.goal.ignore.iter().filter(|it| it.matches(failure_type)).map(|it| &it.id);
         let recognised =
-            ignored.chain(earlier.map(|it| &it.id)).chain(submitted).filter(|id| is_free(id));
+            ignored.chain(self.reproduced(failure_type)).chain(seen_here).filter(|id| is_free(id));
         let label = if recognised.clone().next().is_some() { Label::Known } else { Label::New };
         let mut seen = BTreeSet::new();
         let mut names = recognised.chain([&own]).filter(|&id| seen.insert(id));

@@ -3,6 +3,7 @@
 use crate::Context;
 use crate::jobs::Jobs;
 use crate::show::{self, note};
+use crate::subject::own_build;
 use anyhow::Result;
 use reprise_campaign::{Finding, Goal, IgnoredFinding, SeedRange, StoredFinding};
 use reprise_driver::runner::{Build, RunError, Runner};
@@ -29,9 +30,17 @@ pub fn ignored_findings(
         let goal = Goal { profile: task.profile.clone(), ..Goal::new(SeedRange::new(0, 1)?) };
         let reproduced = task.run(&goal, &mut runner, |_| true)?.reproduced_as;
         let was_seen_here = history.iter().any(|it| it.build_id == *build.id());
+        // The build that gave its plan has none of the bugs that were written since. But one on which
+        // it was set apart is known to have another with its symptom.
+        let origin =
+            history.iter().find(|it| !it.finding.ignored && it.finding.plan == task.finding.plan);
+        let origin = origin.and_then(|it| jobs.oracle(&own_build(cx, it).ok()?).ok());
+        let was_set_apart = history.iter().any(|it| it.finding.set_apart.is_some());
+        let oracle = jobs.oracle(build)?;
+        let stand_ins = (!was_set_apart).then(|| origin.as_ref().unwrap_or(&oracle) as &dyn Oracle);
         match reproduced.or(was_seen_here.then(|| finding.failure_type.clone())) {
             Some(failure_type) => present.push(IgnoredFinding {
-                bug: learn(&jobs.oracle(build)?, task.finding)?,
+                bug: learn(&oracle, stand_ins, task.finding)?,
                 ..IgnoredFinding::by_symptom(id, failure_type)
             }),
             None => note(format_args!(
@@ -43,7 +52,11 @@ pub fn ignored_findings(
 }
 
 /// Only a shrunk plan shows which faults the bug needs.
-fn learn(oracle: &dyn Oracle, finding: Finding) -> Result<KnownBug> {
+fn learn(
+    oracle: &dyn Oracle,
+    stand_ins: Option<&dyn Oracle>,
+    finding: Finding,
+) -> Result<KnownBug> {
     let Finding { failure_type, plan, failure, variations, faults_before, shrunk, minimal, .. } =
         finding;
     let known = match shrunk || !KnownBug::can_learn(&failure_type) {
@@ -54,5 +67,5 @@ fn learn(oracle: &dyn Oracle, finding: Finding) -> Result<KnownBug> {
             _ => return Ok(KnownBug::default()),
         },
     };
-    Ok(KnownBug::learn(oracle, &known)?)
+    Ok(KnownBug::learn(oracle, stand_ins, &known)?)
 }

@@ -122,6 +122,14 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
         Profile::digest(profile) == Profile::digest(&self.goal.profile)
     }
 
+    /// Whether a search has met the finding on this very build, and the user has turned to another
+    /// profile than the one that it was met under. A failure then tells them nothing new.
+    fn is_set_aside(&self, profile: &Option<Profile>) -> bool {
+        let here = self.runner.build().id();
+        !self.is_own(profile)
+            && self.task.seen_on.iter().any(|(build, seeds)| build == here && *seeds > 0)
+    }
+
     /// Runs a plan that was made under `profile`, and says whether it failed with the finding's
     /// symptom in a way that counts.
     fn try_plan(
@@ -137,8 +145,8 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
         self.recheck.gone_on.take_if(|_| has_its_symptom);
 
         // A correct system may fail if it gets more than its profile allows, and an edit may have
-        // narrowed the profile.
-        let is_doubtful = first.is_some() && !(has_its_symptom && self.is_own(profile));
+        // narrowed the profile. The finding's own symptom is a bug under any profile.
+        let is_doubtful = first.is_some() && (!has_its_symptom || self.is_set_aside(profile));
         if is_doubtful || run.is_none() {
             match self.fitted(&plan)? {
                 Some(fitted) if fitted == plan => {}

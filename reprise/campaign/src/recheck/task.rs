@@ -54,13 +54,16 @@ impl RecheckTask {
         mut with_plans: impl FnMut(Campaign, &[Seed]) -> Result<Vec<(Seed, Option<Plan>)>, E>,
     ) -> Result<Option<RecheckTask>, E> {
         // A hunt that ignores a finding must not change which bug that stands for.
-        let best = history.iter().min_by_key(|it| (it.finding.ignored, !it.finding.shrunk));
+        let rank = |it: &&Occurrence<Campaign>| (it.finding.ignored, !it.finding.shrunk);
+        let best = history.iter().min_by_key(rank);
         let Some(best) = best.filter(|it| it.finding.failure.kind.is_bug()) else {
             return Ok(None);
         };
+        // A recheck shows a finding even under a profile that cannot lead to it.
+        let searched = history.iter().filter(|it| it.finding.seeds > 0).min_by_key(rank);
         let mut task = RecheckTask {
             finding: best.finding.clone(),
-            profile: best.profile.clone(),
+            profile: searched.unwrap_or(best).profile.clone(),
             sample: Vec::new(),
             seen_on: history.iter().map(|it| (it.build_id.clone(), it.finding.seeds)).collect(),
             gone_on: None,

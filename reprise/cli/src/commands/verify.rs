@@ -103,7 +103,9 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let all = stored.as_ref().map_or(Ok(Vec::new()), forerunners)?;
     let mut recorded = RecordedFailures::read(&state, &all, &after)?;
     let failures = recorded.total();
-    let profile = stored.as_ref().and_then(|it| it.profile.clone());
+    // A recheck shows a finding even under a profile whose seeds cannot meet it.
+    let searched = stored.iter().chain(&all).find(|it| it.finding.seeds > 0);
+    let profile = searched.or(stored.as_ref()).and_then(|it| it.profile.clone());
     let fresh = fresh_seeds(&after, plan, profile.clone());
     let fresh = fresh.take(args.seeds.unwrap_or(SEEDS - failures.min(SEEDS / 2)));
     let seeds = Seeds { recorded: &mut recorded, fresh };

@@ -117,9 +117,11 @@ fn failures_that_outlive_a_fix_become_a_new_finding_though_no_seed_hits_it() {
     let both = workdir.json(1, &format!("{hunt} --build BUGGY --seeds {start}..200"));
     let [finding] = list(&both["findings"]) else { panic!("{both:#}") };
 
-    // A hunt under a profile that does not turn the second bug on lists them apart.
-    let elsewhere = workdir.json(0, "hunt --build CLEAN --seeds 0..1 -j1");
-    assert_eq!(elsewhere["earlier_findings"][0]["label"], "outside_profile");
+    // A hunt under another profile lists them too. The first finding is not gone while they fail.
+    workdir.json(1, &format!("{hunt} --build BUGGY --seeds {start}..200 --state other"));
+    let elsewhere = workdir.json(1, "hunt --build CLEAN --seeds 0..1 -j1 --state other");
+    assert_eq!(elsewhere["rechecks"][0]["label"], "not_reproduced");
+    workdir.json(1, &format!("replay {} --state other", text(&elsewhere["findings"][0]["id"])));
 
     let after = workdir.json(1, &format!("{hunt} --build CLEAN --seeds {start}..{}", start + 1));
     let ([new], [recheck]) = (list(&after["findings"]), list(&after["rechecks"])) else {
@@ -198,9 +200,11 @@ fn a_finding_that_no_seed_hit_is_not_gone_while_its_plan_fails() {
     let workdir = Workdir::new();
     workdir.profile("bug.toml", &["bug_no_resend"]);
     workdir.json(1, "hunt --build BUGGY --profile bug.toml --seeds 0..1000000 --first --jobs 1");
-    let later = workdir.json(0, "hunt --build CLEAN --seeds 0..10 --jobs 1");
-    assert_eq!(later["earlier_findings"][0]["label"], "outside_profile");
-    assert_eq!(workdir.json(0, "findings")["findings"][0]["label"], "new");
+    // Running a hunt again must not make it pass.
+    for _ in 0..2 {
+        let later = workdir.json(1, "hunt --build CLEAN --seeds 0..10 --jobs 1");
+        assert_eq!(later["findings"][0]["label"], "known");
+    }
 }
 
 #[test]

@@ -105,3 +105,42 @@ fn a_bug_that_several_families_of_fault_reach_is_ignored_whole() {
     let past = workdir.json(0, &format!("{hunt} --ignore {}", text(&id)));
     assert!(number(&past["ignored_alike"]) > 50, "{past:#}");
 }
+
+/// Plants a build in which every restart gives a stale peek, in the late copy's own words.
+fn plant_a_common_twin(workdir: &Workdir, late_copy: &Value) -> String {
+    let bug = format!("0..10000/1/fresh_reads/stale peek/{}", text(&late_copy["summary"]));
+    workdir.plant("twin", &["# after a restart", &bug]);
+    HUNT.replace("CLEAN", "./twin") + " --seeds 0..200"
+}
+
+fn find_the_late_copy(workdir: &Workdir) -> Value {
+    workdir.plant("first", &[]);
+    workdir.profile("bugs.toml", &[LATE_COPY]);
+    workdir.json(1, &(HUNT.replace("CLEAN", "./first") + " --seeds 0..200"))["findings"][0].take()
+}
+
+#[test]
+fn a_new_and_common_bug_is_not_taken_for_another_way_to_the_ignored_one() {
+    let workdir = Workdir::new();
+    let known = find_the_late_copy(&workdir);
+    let hunt = plant_a_common_twin(&workdir, &known);
+    let both = workdir.json(1, &format!("{hunt} --ignore {}", text(&known["id"])));
+    assert!(text(&both["findings"][0]["set_apart"]).contains("it needs no"), "{both:#}");
+}
+
+#[test]
+fn bugs_that_were_told_apart_stay_apart() {
+    let workdir = Workdir::new();
+    let hunt = plant_a_common_twin(&workdir, &find_the_late_copy(&Workdir::new()));
+    let first = |options: &str| {
+        text(&workdir.json(1, &format!("{hunt} {options}"))["findings"][0]["id"]).to_owned()
+    };
+    workdir.profile("bugs.toml", &[]);
+    let common = first("");
+    workdir.profile("bugs.toml", &[LATE_COPY]);
+    let rare = first(&format!("--ignore {common}"));
+
+    workdir.json(1, &format!("{hunt} --ignore {rare}"));
+    assert_eq!(first(""), common);
+    workdir.json(0, &format!("{hunt} --ignore {common} --ignore {rare}"));
+}

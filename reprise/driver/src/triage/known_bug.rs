@@ -76,7 +76,14 @@ pub struct Witness {
 
 impl KnownBug {
     /// Runs a finding's plan and variations, to learn what its bug looks like on the oracle's build.
-    pub fn learn(oracle: &dyn Oracle, known: &ShrunkFailure) -> Result<KnownBug, TriageError> {
+    ///
+    /// Other faults that lead to it are sought on `stand_ins`, if that is given. A common second bug
+    /// there would pass for this one, so it should be the build that is least likely to have one.
+    pub fn learn(
+        oracle: &dyn Oracle,
+        stand_ins: Option<&dyn Oracle>,
+        known: &ShrunkFailure,
+    ) -> Result<KnownBug, TriageError> {
         let (failure_type, catalog) = (FailureType::of(&known.failure), oracle.catalog());
         if !KnownBug::can_learn(&failure_type) {
             return Ok(KnownBug::default());
@@ -99,7 +106,9 @@ impl KnownBug {
         let parents = if plans.is_empty() { std::slice::from_ref(&known.plan) } else { &plans };
         let cut_off = Action::Partition { from: None, one_way: false, clients: false };
         for action in [Action::Crash, Action::Pause, cut_off] {
-            if bug.is_reached_by(&action, oracle, parents, &failure_type)? {
+            if let Some(oracle) = stand_ins
+                && bug.is_reached_by(&action, oracle, parents, &failure_type)?
+            {
                 bug.faults.insert(FaultFamily::of(action.kind()));
             }
         }
