@@ -54,4 +54,4 @@ Two bugs with one wording that need the same family of faults, such as `early_re
 A second bug that needs one of the known bug's families among others is missed in the same way. Hangs and nondeterminism are not examined, and the hunt says so.
 
 **One bug can still be listed twice.** On a later simulator, one short run of 600 reached `late_copy` through a `buggify!` site, with no network fault, and failed a hunt that had only that bug.
-Taking `buggify!` for a stand-in of every family would end that, but would hide every second bug that needs only a site. We kept the false alarm, and left that case out of the test's control.
+Taking `buggify!` for a stand-in of every family would end that, but would hide every second bug that needs only a site. So a failure that needs a site is counted as undecided only if it has the known bug's wording and reaches every one of its probes. A bug with no probes is still listed twice.

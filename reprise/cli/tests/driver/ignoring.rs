@@ -27,17 +27,17 @@ fn fails_with(workdir: &Workdir, finding: &Value, bug: &str) -> bool {
 #[test]
 fn a_second_bug_with_the_ignored_symptom_is_a_finding_and_the_first_alone_passes() {
     let searches = ["--seeds 200..400", "--seeds 200..203 --guided --isolated"];
-    // Short runs can also reach the late copy by `buggify!` alone, and then it is listed twice.
-    for (known, other, options, searches) in [
-        (UNSYNCED, LATE_COPY, "", &searches[..]),
-        (LATE_COPY, UNSYNCED, "--no-shrink", &searches[..1]),
-    ] {
+    for (known, other, options) in [(UNSYNCED, LATE_COPY, ""), (LATE_COPY, UNSYNCED, "--no-shrink")]
+    {
         for search in searches {
             let workdir = Workdir::new();
             let hunt = format!("{HUNT} {search} {}", find_and_ignore(&workdir, known, options));
             let hunt = hunt.replace("-j2", "-j1");
             let alone = workdir.json(0, &hunt);
-            assert!(number(&alone["ignored_alike"]) > 0 && alone["ignored_undecided"] == 0);
+            assert!(number(&alone["ignored_alike"]) > 0);
+            // Short runs can also reach the late copy by `buggify!` alone, which leaves a doubt.
+            let may_doubt = known == LATE_COPY && search.contains("--guided");
+            assert!(may_doubt || alone["ignored_undecided"] == 0);
 
             workdir.profile("bugs.toml", &[known, other]);
             let both = workdir.json(1, &hunt);

@@ -169,7 +169,7 @@ impl KnownBug {
     }
 
     /// Compares a plan's failure with the `known` bugs that have its symptom. `run` makes a run, and
-    /// is called once, and at most once more for each of them.
+    /// is called once, and at most once more for each of them and for `buggify!`.
     pub fn examine<E>(
         known: &[&KnownBug],
         (plan, failure_type): (&Plan, &FailureType),
@@ -189,6 +189,18 @@ impl KnownBug {
         let otherwise =
             if known.iter().any(is_like) { Likeness::Same } else { Likeness::Undecided };
         loop {
+            // A `buggify!` site can do a fault's work, as by sending a message twice.
+            let is_site = |fault: &Fault| fault.action.kind() == FaultKind::Buggify;
+            if plan.faults.iter().any(is_site)
+                && known.iter().all(|bug| bug.difference(&plan, &last).is_some())
+                && known.iter().any(|bug| bug.has_left_every_trace_in(catalog, &last))
+            {
+                plan.faults.retain(|fault| !is_site(fault));
+                last = run(&plan)?;
+                if !has_symptom(&last, failure_type) {
+                    return Ok(Likeness::Undecided);
+                }
+            }
             let differences = known.iter().map(|bug| bug.difference(&plan, &last));
             if let Some(mut differences) = differences.collect::<Option<Vec<_>>>() {
                 differences.dedup();
@@ -213,10 +225,20 @@ impl KnownBug {
         !(self.faults.is_empty() && self.probes.is_empty()) && 2 * missed <= self.probes.len()
     }
 
+    /// Whether a failing run has its wording, and reaches all its probes, of which there are some.
+    fn has_left_every_trace_in(&self, catalog: &Catalog, run: &Run) -> bool {
+        run.failure.as_ref().is_some_and(|it| self.may_be_worded(&Wording::of(it)))
+            && !self.probes.is_empty()
+            && self.probes.is_subset(&probes(catalog, run))
+    }
+
+    fn may_be_worded(&self, wording: &Wording) -> bool {
+        self.wordings.is_empty() || self.wordings.iter().any(|it| !it.differs_from(wording))
+    }
+
     /// What shows that this bug did not cause a failure with its symptom, if anything does.
     fn difference(&self, plan: &Plan, run: &Run) -> Option<String> {
-        let wording = Wording::of(run.failure.as_ref()?);
-        if !self.wordings.is_empty() && self.wordings.iter().all(|it| it.differs_from(&wording)) {
+        if !self.may_be_worded(&Wording::of(run.failure.as_ref()?)) {
             return Some("it is reported in other words".into());
         }
         (!self.faults.is_empty() && self.faults.is_disjoint(&FaultFamily::all_in(plan)))
