@@ -94,11 +94,7 @@ impl Farm {
         };
         let id = name.parse()?;
         let status = self.ask(|client| client.status(id))?;
-        ensure!(
-            status.is_called(name),
-            "{id} is now another campaign than {name}, so this is another farm, or its database has \
-             been replaced or restored from a backup; start the hunt again"
-        );
+        status.check_name(name).map_err(anyhow::Error::msg)?;
         Ok(status)
     }
 

@@ -5,7 +5,8 @@ use crate::spool::proxy;
 use crate::workdir::{Reply, Running, Workdir, list, text, wait_until};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 
 fn execute(cluster: &Cluster, statements: &str) {
     let database = rusqlite::Connection::open(cluster.workdir.path("record.sqlite")).unwrap();
@@ -97,12 +98,31 @@ fn nor_does_a_user_who_comes_back_to_it() {
     let mut cluster = Cluster::on_sqlite();
     let (name, _worker) =
         restore_after(&mut cluster, |it| it.detach("--build BUGGY --seeds 0..100"));
-    for command in ["hunt --resume", "report", "farm cancel"] {
+    for command in ["hunt --resume", "report", "farm cancel", "farm audit"] {
         let refusal = cluster.json(2, &format!("{command} {name}"));
         assert!(text(&refusal["error"]).contains("is now another campaign"), "{refusal}");
     }
     let theirs = cluster.latest()["campaign"].take();
     cluster.json(0, &format!("hunt --resume {} --state colleague", text(&theirs)));
+}
+
+#[test]
+fn nor_does_a_script_that_uses_the_http_api() {
+    let mut cluster = Cluster::on_sqlite();
+    let (lost, _worker) =
+        restore_after(&mut cluster, |it| it.detach("--build BUGGY --seeds 0..100"));
+    let theirs = cluster.latest()["campaign"].take();
+    let readings = ["", "/results", "/export", "/plans/0", "/failing", "/audit"];
+    for (method, path) in readings.map(|it| ("GET", it)).into_iter().chain([("POST", "/cancel")]) {
+        let statuses = [&lost, text(&theirs), "farm-1"].map(|name| {
+            let mut stream = TcpStream::connect(cluster.url.trim_start_matches("http://")).unwrap();
+            let headers = format!("host: farm\r\nauthorization: Bearer {}\r\n", cluster.token);
+            write!(stream, "{method} /v1/campaigns/{name}{path} HTTP/1.1\r\n{headers}\r\n")
+                .unwrap();
+            BufReader::new(stream).lines().next().unwrap().unwrap()[9..12].to_owned()
+        });
+        assert_eq!(statuses, ["410", "200", "200"], "{method} {path}");
+    }
 }
 
 #[test]

@@ -137,6 +137,18 @@ impl Status {
         name.parse() == Ok(self.id) && split_name(name).1.is_none_or(|nonce| nonce == self.nonce)
     }
 
+    /// Says what has happened, if it has the number in this name but is not [called](Self::is_called) so.
+    pub fn check_name(&self, name: &str) -> Result<(), String> {
+        if self.is_called(name) {
+            return Ok(());
+        }
+        Err(format!(
+            "{} is now another campaign than {name}, so this is another farm, or its database has \
+             been replaced or restored from a backup; start the hunt again",
+            self.id
+        ))
+    }
+
     /// Whether two statuses are of one campaign, and not merely of one name.
     pub fn is_of_same_campaign(&self, other: &Status) -> bool {
         (self.id, self.nonce, self.submitted) == (other.id, other.nonce, other.submitted)

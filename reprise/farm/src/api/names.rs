@@ -14,6 +14,13 @@ pub struct FarmId(pub u32);
 #[error("`{0}` does not name a campaign on a farm, as farm-12 would")]
 pub struct ParseFarmIdError(String);
 
+impl FarmId {
+    /// The number in a name that has a nonce too.
+    pub(crate) fn of_whole_name(name: &str) -> Option<FarmId> {
+        split_name(name).1.and(name.parse().ok())
+    }
+}
+
 impl FromStr for FarmId {
     type Err = ParseFarmIdError;
 

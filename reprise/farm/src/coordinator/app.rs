@@ -103,7 +103,7 @@ impl App {
 
     /// Most of a user's calls wait outside the queue, so that no number of them keeps another user
     /// waiting.
-    async fn ask_in_turn<T: Send + 'static>(
+    pub async fn ask_in_turn<T: Send + 'static>(
         &self,
         user: &str,
         queue: Queue,

@@ -4,25 +4,26 @@ use crate::farm::FarmChoice;
 use crate::show::{Table, grouped};
 use crate::{Answer, Exit};
 use console::style;
-use reprise_farm::api::{Client, FarmId};
+use reprise_farm::api::Client;
 use serde_json::json;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The campaigns [default: all that `campaigns --farm` lists]
-    campaigns: Vec<FarmId>,
+    campaigns: Vec<String>,
     #[command(flatten)]
     farm: FarmChoice,
 }
 
-pub fn run(mut args: Args) -> anyhow::Result<Answer> {
+pub fn run(args: Args) -> anyhow::Result<Answer> {
     let farm = args.farm.require()?;
-    if args.campaigns.is_empty() {
-        args.campaigns.extend(farm.ask(Client::campaigns)?.iter().rev().map(|status| status.id));
-    }
+    let campaigns: Vec<_> = match &args.campaigns[..] {
+        [] => farm.ask(Client::campaigns)?.into_iter().rev().collect(),
+        names => names.iter().map(|it| farm.campaign(Some(it))).collect::<Result<_, _>>()?,
+    };
     let mut table = Table::new(["campaign", "", ">passed", ">failed", ">leased", ">not issued"]);
     let (mut audits, mut problems) = (Vec::new(), Vec::new());
-    for id in args.campaigns {
+    for id in campaigns.iter().map(|status| status.id) {
         let audit = farm.ask(|client| client.audit(id))?;
         let state = if audit.finished { "over" } else { "running" };
         let [passed, failed, leased] = [audit.passed, audit.failed, audit.leased].map(grouped);

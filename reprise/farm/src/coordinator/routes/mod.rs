@@ -1,5 +1,6 @@
 //! Every request that a coordinator answers. `crate::api` describes those under `/v1`.
 
+mod campaign_name;
 mod pages;
 mod sign_in;
 mod v1;

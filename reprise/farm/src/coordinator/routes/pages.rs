@@ -1,11 +1,11 @@
 //! The dashboard. `crate::dashboard` draws it.
 
 use super::Shared;
+use super::campaign_name::OfCampaign;
 use super::sign_in::{Reader, sign_in, sign_out};
 use crate::api::{FarmId, FindingView};
 use crate::coordinator::api_error::ApiError;
 use crate::coordinator::app::{App, Queue};
-use crate::coordinator::body::Named;
 use crate::dashboard;
 use crate::database::{Database, Error};
 use axum::Router;
@@ -36,9 +36,9 @@ async fn overview(State(app): Shared, Reader(reader): Reader) -> Page {
 async fn campaign(
     State(app): Shared,
     Reader(reader): Reader,
-    name: Result<Named<FarmId>, ApiError>,
+    name: Result<OfCampaign<FarmId>, ApiError>,
 ) -> Page {
-    let Named(id) = name?;
+    let OfCampaign(id) = name?;
     let draw = app.answer_from_findings(&reader, (id, Queue::Findings), {
         let reader = reader.clone();
         move |db| Ok(page(StatusCode::OK, dashboard::campaign(&reader, &db.results(id)?)))
@@ -46,10 +46,10 @@ async fn campaign(
     Ok(draw.await?)
 }
 
-type FindingName = Result<Named<(FarmId, String)>, ApiError>;
+type FindingName = Result<OfCampaign<(FarmId, String)>, ApiError>;
 
 async fn finding(State(app): Shared, Reader(reader): Reader, name: FindingName) -> Page {
-    let Named(name) = name?;
+    let OfCampaign(name) = name?;
     let draw = app.answer_from_findings(&reader, (name.0, Queue::Findings), {
         let reader = reader.clone();
         move |db| Ok(page(StatusCode::OK, dashboard::finding(&reader, &find(db, name)?)))
@@ -58,7 +58,7 @@ async fn finding(State(app): Shared, Reader(reader): Reader, name: FindingName) 
 }
 
 async fn diagram(State(app): Shared, Reader(reader): Reader, name: FindingName) -> Page {
-    let Named(name) = name?;
+    let OfCampaign(name) = name?;
     let fetch = app.answer_from_findings(&reader, (name.0, Queue::Findings), move |db| {
         let FindingView { campaign, finding, .. } = find(db, name)?;
         let drawn = db.diagram(campaign, &finding.id)?;

@@ -36,8 +36,9 @@ impl FromRequestParts<Arc<App>> for Reader {
         let Some(cookie) = cookies.find(|cookie| cookie.name() == NAME) else {
             return Err(page(StatusCode::UNAUTHORIZED, dashboard::sign_in(None)));
         };
-        let token = app.authorise(cookie.value(), &ROLES).await;
-        token.map(|token| Reader(token.name)).map_err(reject)
+        let token = app.authorise(cookie.value(), &ROLES).await.map_err(reject)?;
+        parts.extensions.insert(token.clone());
+        Ok(Reader(token.name))
     }
 }
 

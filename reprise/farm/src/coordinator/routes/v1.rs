@@ -2,6 +2,7 @@
 //!
 //! Builds are streamed through temporary files, so none is ever whole in memory.
 
+use super::campaign_name::OfCampaign;
 use super::{Answer, Shared};
 use crate::api::{BUILD_BYTES_MAX, CorpusPart, FarmId, NewToken, Submission};
 use crate::coordinator::api_error::ApiError;
@@ -64,7 +65,7 @@ pub(super) async fn submit(State(app): Shared, User(user): User, message: Messag
 pub(super) async fn cancel(
     State(app): Shared,
     User(user): User,
-    Named(id): Named<FarmId>,
+    OfCampaign(id): OfCampaign<FarmId>,
 ) -> Answer {
     app.answer(&user.name.clone(), Queue::Write, move |db| db.cancel(&user, id).map(Json)).await
 }
@@ -76,7 +77,7 @@ pub(super) async fn list_campaigns(State(app): Shared, User(user): User) -> Answ
 pub(super) async fn status(
     State(app): Shared,
     User(user): User,
-    Named(id): Named<FarmId>,
+    OfCampaign(id): OfCampaign<FarmId>,
 ) -> Answer {
     app.answer(&user.name, Queue::Read, move |db| db.status(id).map(Json)).await
 }
@@ -84,7 +85,7 @@ pub(super) async fn status(
 pub(super) async fn results(
     State(app): Shared,
     User(user): User,
-    Named(id): Named<FarmId>,
+    OfCampaign(id): OfCampaign<FarmId>,
 ) -> Answer {
     app.answer_from_findings(&user.name, (id, Queue::Findings), move |db| db.results(id).map(Json))
         .await
@@ -93,7 +94,7 @@ pub(super) async fn results(
 pub(super) async fn export(
     State(app): Shared,
     User(user): User,
-    Named(id): Named<FarmId>,
+    OfCampaign(id): OfCampaign<FarmId>,
 ) -> Answer {
     app.answer_from_findings(&user.name, (id, Queue::Bulk), move |db| db.export(id).map(Json)).await
 }
@@ -101,7 +102,7 @@ pub(super) async fn export(
 pub(super) async fn plans(
     State(app): Shared,
     User(user): User,
-    Named((id, from)): Named<(FarmId, u64)>,
+    OfCampaign((id, from)): OfCampaign<(FarmId, u64)>,
 ) -> Answer {
     let bytes = move |db: &Database| db.plans_bytes(id, Seed(from));
     let queue = app.queue_by_size(&user.name, Queue::Bulk, bytes).await?;
@@ -111,7 +112,7 @@ pub(super) async fn plans(
 pub(super) async fn failing(
     State(app): Shared,
     User(user): User,
-    Named(id): Named<FarmId>,
+    OfCampaign(id): OfCampaign<FarmId>,
 ) -> Answer {
     app.answer(&user.name, Queue::Bulk, move |db| db.failing_seeds(id).map(Json)).await
 }
@@ -119,7 +120,7 @@ pub(super) async fn failing(
 pub(super) async fn audit(
     State(app): Shared,
     User(user): User,
-    Named(id): Named<FarmId>,
+    OfCampaign(id): OfCampaign<FarmId>,
 ) -> Answer {
     app.answer(&user.name, Queue::Bulk, move |db| db.audit(id).map(Json)).await
 }
