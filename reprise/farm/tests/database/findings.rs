@@ -19,6 +19,7 @@ on_both_databases!(
     a_hunt_of_another_package_does_not_recheck_a_finding,
     a_finding_is_not_gone_by_a_recheck_that_came_before_some_of_its_failures,
     rechecks_spend_neither_the_budget_nor_the_time,
+    closed_findings_do_not_crowd_out_an_open_one,
     a_hunt_that_cannot_recheck_every_open_finding_says_so_and_the_next_goes_on,
     an_ignored_finding_is_counted_and_does_not_end_a_search_for_the_first_failure,
     an_unsupported_run_does_not_end_a_search_for_the_first_bug,
@@ -134,16 +135,23 @@ fn hunt_for(
     (labels, farm.db.overview().unwrap().findings[0].label)
 }
 
-/// A hunt from a state directory that has copied this campaign, and has verified its finding's fix.
+/// The rechecks of a state directory that has copied this campaign, and has verified every fix.
+fn verified_tasks(farm: &Farm, campaign: FarmId) -> Vec<RecheckTask> {
+    let copy = farm.db.export(campaign).unwrap();
+    let task = |(finding, _)| {
+        let build_id = copy.build_id.clone();
+        let history = [Occurrence { campaign, build_id, profile: None, finding }];
+        let mut task = RecheckTask::of(&history, |_, _| Ok::<_, ()>(vec![])).unwrap().unwrap();
+        task.close(fake::build("new").0);
+        task
+    };
+    copy.findings.into_iter().map(task).collect()
+}
+
 fn submit_after_verifying(farm: &Farm, owner: &str, campaign: FarmId) -> FarmId {
-    let mut copy = farm.db.export(campaign).unwrap();
-    let (build_id, (finding, _)) = (copy.build_id, copy.findings.remove(0));
-    let history = [Occurrence { campaign, build_id, profile: None, finding }];
-    let mut task = RecheckTask::of(&history, |_, _| Ok::<_, ()>(vec![])).unwrap().unwrap();
-    task.close(fake::build("new").0);
     farm.submit_with(owner, "1..3", |it| {
         (it.build_id, it.goal.recheck) = (fake::build("new").0, true);
-        it.rechecks = vec![task.clone()];
+        it.rechecks = verified_tasks(farm, campaign);
     })
 }
 
@@ -168,6 +176,25 @@ fn a_hunt_that_cannot_recheck_every_open_finding_says_so_and_the_next_goes_on(
         made.extend(rechecks.into_iter().filter(|it| it.error.is_none()).map(|it| it.id));
     }
     assert_eq!(made.len(), 70);
+}
+
+fn closed_findings_do_not_crowd_out_an_open_one(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    let old = farm.submit_with("ann", "0..70", |it| it.goal.shrink = false);
+    farm.finish(old, &mut fake_workers(4, |seed| Some(format!("bug {seed}"))));
+    let mut closed = verified_tasks(&farm, old);
+    closed.sort_by_key(|it| it.finding.id.clone());
+    let open = closed.pop().unwrap().finding.id;
+    // The second hunt is from an empty state directory.
+    for submitted in [closed, Vec::new()] {
+        let id = farm.submit_with("ann", "0..1", |it| {
+            (it.build_id, it.goal.recheck) = (fake::build("new").0, true);
+            it.rechecks = submitted.clone();
+        });
+        farm.finish(id, &mut fake_workers(8, never));
+        let rechecks = farm.db.export(id).unwrap().rechecks;
+        assert!(rechecks.iter().any(|it| it.id == open && it.rerun == 1), "{id}");
+    }
 }
 
 fn a_finding_is_not_gone_by_a_recheck_that_came_before_some_of_its_failures(

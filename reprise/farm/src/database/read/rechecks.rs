@@ -10,8 +10,8 @@ use reprise_campaign::recheck::Occurrence;
 use reprise_campaign::{Goal, Recheck, RecheckTask};
 use reprise_driver::triage::FindingId;
 use reprise_plan::{Catalog, Plan, Seed};
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The most of its own findings that the farm adds to a campaign. Tasks are written under the lock.
 const ADDED_MAX: usize = 64;
@@ -94,7 +94,7 @@ pub(crate) fn due_rechecks(
     Ok(due.into_iter().chain(others).collect())
 }
 
-/// Those of this system, the longest without a recheck first.
+/// Those of this system: the open before the closed, and then the longest without a recheck first.
 fn own_findings(sql: &mut Sql, owner: &str, catalog: &Catalog) -> Result<Vec<OwnFinding>, Error> {
     let query = "SELECT findings.id, campaign, coalesce((
                      SELECT max(made.campaign) FROM rechecks AS made
@@ -122,7 +122,12 @@ fn own_findings(sql: &mut Sql, owner: &str, catalog: &Catalog) -> Result<Vec<Own
         }
     }
     let mut findings = Vec::from_iter(findings.into_values());
-    findings.sort_by_key(|it| it.rechecked_in);
+    let query =
+        "SELECT campaign, finding FROM rechecks WHERE campaign = ANY($1) AND still_fails = 0";
+    let latest = findings.iter().filter_map(|it| Some(i64::from(it.rechecked_in?.0)));
+    let closed: Vec<(FarmId, String)> = sql.rows(query, values![Vec::from_iter(latest)])?;
+    let closed = BTreeSet::from_iter(closed.iter().map(|(campaign, id)| (Some(*campaign), id)));
+    findings.sort_by_key(|it| (closed.contains(&(it.rechecked_in, &it.id.0)), it.rechecked_in));
     Ok(findings)
 }
 
