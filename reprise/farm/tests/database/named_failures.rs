@@ -13,6 +13,7 @@ on_both_databases!(
     a_campaign_waits_for_a_named_failure_even_if_it_is_named_late,
     a_lost_failure_is_made_again_from_its_seed,
     a_lost_failure_whose_seed_ends_in_another_way_is_nondeterminism,
+    a_failure_that_comes_after_it_was_taken_for_lost_keeps_its_details,
     a_lost_spot_check_that_differs_is_nondeterminism,
     a_lost_short_run_stops_a_pass_unless_its_symptom_is_ignored_or_listed,
     a_lost_recheck_stops_a_pass_unless_it_fails_again,
@@ -108,6 +109,20 @@ fn a_lost_failure_whose_seed_ends_in_another_way_is_nondeterminism(database: Tes
         assert_eq!(outcome(&mut farm, id, second), (true, vec![Nondeterminism]));
         tell(&farm, lost.heartbeat());
         assert_eq!((farm.status(id).finished, farm.failing(id)), (true, vec![0]));
+    }
+}
+
+fn a_failure_that_comes_after_it_was_taken_for_lost_keeps_its_details(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    for second in [never, otherwise] {
+        let (id, away) = (farm.submit("ann", "0..1"), finder(&farm, always));
+        tell(&farm, away.heartbeat());
+        assert_eq!(outcome(&mut farm, id, second), (true, vec![Nondeterminism]));
+        tell(&farm, away.exchange());
+        assert_eq!(outcome(&mut farm, id, second), (true, vec![Nondeterminism]));
+        let failure = farm.db.results(id).unwrap().findings.remove(0).finding.failure;
+        assert!(failure.summary.contains("stale read"), "{failure:?}");
+        assert_eq!(farm.failing(id), [0]);
     }
 }
 

@@ -16,6 +16,9 @@ use reprise_plan::{Failure, FailureKind, Plan, Seed, Violation};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+/// The symptom of a row that stands in for a failure of which only the name has come.
+const NAME_ONLY: &str = "a failure did not repeat, and its details have not arrived";
+
 /// How one run of a seed ended.
 pub(in crate::database) struct Report {
     pub seed: Seed,
@@ -56,6 +59,10 @@ impl Sample {
     fn agrees_with(&self, other: &Sample) -> bool {
         let (one, other) = (self.failure_type(), other.failure_type());
         one.covers(&other) || other.covers(&one)
+    }
+
+    fn is_name_only(&self) -> bool {
+        self.kind() == FailureKind::Nondeterminism && self.example.failure.symptom == NAME_ONLY
     }
 
     fn kind(&self) -> FailureKind {
@@ -221,7 +228,10 @@ impl Transaction<'_> {
         }
         let earlier = self.example(campaign, recorded)?;
         let sample = match &report.sample {
-            _ if earlier.kind() == FailureKind::Nondeterminism => return Ok(None),
+            None if earlier.kind() == FailureKind::Nondeterminism => return Ok(None),
+            Some(_) if earlier.kind() == FailureKind::Nondeterminism && !earlier.is_name_only() => {
+                return Ok(None);
+            }
             Some(sample)
                 if sample.kind() == FailureKind::Nondeterminism
                     || is_unfinished_run(&earlier.example.failure) =>
@@ -259,6 +269,9 @@ impl Transaction<'_> {
 fn unrepeated(report: &Report, one: &Sample, other: Option<&Sample>) -> Rc<Sample> {
     let seed = report.seed;
     let ending = |it: &Sample| {
+        if it.is_name_only() {
+            return "ended otherwise".into();
+        }
         let place = it.machine.as_ref().map_or(String::new(), |machine| format!(" on {machine}"));
         format!("ended in a {}, {},{place}", it.kind(), it.failure_type())
     };
@@ -275,7 +288,12 @@ fn unrepeated(report: &Report, one: &Sample, other: Option<&Sample>) -> Rc<Sampl
     Sample::new(Example { seed, failure, replayed: false, hash: None }, plan, None)
 }
 
-pub(super) fn did_not_repeat(summary: String) -> Failure {
+/// A failure that did not repeat, and that its details replace if they ever come.
+pub(super) fn name_only(summary: String) -> Failure {
+    Failure { symptom: NAME_ONLY.into(), ..did_not_repeat(summary) }
+}
+
+fn did_not_repeat(summary: String) -> Failure {
     let failure = Violation::new("machine", "a failure did not repeat", summary).into();
     Failure { kind: FailureKind::Nondeterminism, ..failure }
 }

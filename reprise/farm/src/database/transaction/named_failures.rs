@@ -8,7 +8,7 @@
 //!   or is among the campaign's findings. Otherwise the campaign ends with an error.
 
 use super::Transaction;
-use super::failures::{Report, Source, did_not_repeat};
+use super::failures::{Report, Source, name_only};
 use crate::api::{Ending, FailureName, FarmId, LeaseId, digest_of};
 use crate::database::Error;
 use crate::database::sql::{Json, values};
@@ -164,9 +164,9 @@ impl Transaction<'_> {
         let Named { name: FailureName { seed, symptom, is_ignored, .. }, run, ref machine } = *lost;
         tracing::warn!(%campaign, %seed, machine, "a failure that a worker named has not arrived");
         if run == Run::Seed && self.counted(campaign)?.contains(&seed.0) {
-            let failure = did_not_repeat(format!(
+            let failure = name_only(format!(
                 "Seed {seed} ended in one way on {machine}, and in another in a second run. The \
-                 details of the first never reached the farm; see that worker's log."
+                 details of the first have not reached the farm; they may be in that worker's spool."
             ));
             self.report(campaign, Report::of(seed, failure, None, Source::Second));
         } else if !is_ignored
