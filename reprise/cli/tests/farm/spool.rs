@@ -159,6 +159,26 @@ pub fn proxy(target: &str, refuses: impl Fn(&[u8]) -> Option<u16> + Send + 'stat
 pub const NO_ANSWER: u16 = 0;
 
 #[test]
+fn a_worker_asks_for_no_work_while_it_cannot_read_the_answers() {
+    let mut cluster = Cluster::on_sqlite();
+    let name = submit(&cluster);
+    let wants = Arc::new(Mutex::new(Vec::new()));
+    let shared = Arc::clone(&wants);
+    // A coordinator of an earlier version would grant the leases, and let them expire.
+    let garbles = move |body: &[u8]| {
+        let mut wants = shared.lock().unwrap();
+        wants.push(serde_json::from_slice::<Value>(body).ok()?["want"].take());
+        (wants.len() <= 3).then_some(200)
+    };
+    let through_proxy = proxy(&cluster.url, garbles);
+    let direct = std::mem::replace(&mut cluster.url, through_proxy);
+    let _worker = cluster.work("east");
+    cluster.url = direct;
+    wait_until(|| !recorded(&cluster, &name).is_empty());
+    assert_eq!(wants.lock().unwrap()[..3], [0, 0, 0]);
+}
+
+#[test]
 fn failures_that_are_refused_are_kept_until_they_are_taken() {
     let mut cluster = Cluster::on_sqlite();
     let name = submit(&cluster);

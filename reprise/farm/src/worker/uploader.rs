@@ -56,6 +56,9 @@ pub struct Uploader {
     /// Set while pieces go one at a time, to find which the farm refuses. It counts how often the
     /// first has been.
     refusals: Option<u32>,
+    /// Whether the farm's last answer could be read. Until then no work is asked for, since a
+    /// coordinator of another version would blame the seeds of the leases that it let expire.
+    is_understood: bool,
 }
 
 impl Uploader {
@@ -67,7 +70,7 @@ impl Uploader {
         spool: Arc<Spool>,
     ) -> Uploader {
         let (sent, next, round_trip) = (Instant::now(), Instant::now(), Duration::ZERO);
-        let (unmet, backoff, failures_sent, refusals) = Default::default();
+        let (unmet, backoff, failures_sent, refusals, is_understood) = Default::default();
         Uploader {
             client,
             identity,
@@ -81,6 +84,7 @@ impl Uploader {
             backoff,
             failures_sent,
             refusals,
+            is_understood,
         }
     }
 
@@ -112,7 +116,8 @@ impl Uploader {
                 }
             }
             self.seal_urgent_results();
-            let cores = if stopping.is_some() { 0 } else { self.identity.cores };
+            let wants_work = stopping.is_none() && self.is_understood;
+            let cores = if wants_work { self.identity.cores } else { 0 };
             let want = self.lease_table.shortfall(cores, LEAD + 2 * self.round_trip);
             if pending.is_none() && self.is_time(want) {
                 pending = Some(self.send(want));
@@ -174,6 +179,7 @@ impl Uploader {
     fn receive(&mut self, Attempt { sent, answer, files }: Attempt) -> Result<(), Error> {
         match answer {
             Ok(reply) => {
+                self.is_understood = true;
                 if self.backoff.take().is_some() {
                     tracing::info!("the farm is back");
                 }
@@ -196,7 +202,10 @@ impl Uploader {
                 self.take_refusal(&sent.pieces, &error);
                 self.back_off(&error);
             }
-            Err(error) => self.back_off(&error),
+            Err(error) => {
+                self.is_understood &= !matches!(error, Error::Garbled(_));
+                self.back_off(&error);
+            }
         }
         Ok(())
     }
