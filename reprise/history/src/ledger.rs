@@ -50,7 +50,7 @@ pub fn check(run: &Run, ledger: &Ledger, only_bounded: &mut u64) -> Checked {
     let mut accounts = FxHashMap::<Word, Account>::default();
     // For each open read and account, how many transfers were due when the read began.
     let mut due_at_start = FxHashMap::default();
-    let mut is_tested = false;
+    let (mut is_tested, is_final) = (false, run.final_reads(run.calls(Verb::Transfer)));
     for (_, event, call) in events(run, ledger) {
         let words = history.arguments(call);
         match (event, words) {
@@ -97,14 +97,16 @@ pub fn check(run: &Run, ledger: &Ledger, only_bounded: &mut u64) -> Checked {
                         return Err(account.anomaly(run, "overdraft", summary, call));
                     }
                     account.last_read = Some(call);
-                    is_tested |= settled > 0 && words.len() == ledger.accounts;
+                    let is_exact = settled > 0 && is_explained.is_some();
+                    is_tested |= is_exact && words.len() == ledger.accounts && is_final(call);
                 }
             }
         }
     }
     require(
         is_tested,
-        "no read of every account followed a transfer; name them all in one `balances`",
+        "there was no final read of all accounts with few transfers in doubt; name them all in one \
+         `balances` in the calm, and retry each transfer until it succeeds",
     )
 }
 

@@ -92,7 +92,9 @@ fn gather(run: &Run, at_most_once: bool) -> Checked<BTreeMap<Word, Log>> {
             let item = run.source(call, run.subject(call), item)?;
             log.note(run, item, call);
             let items = &mut log.readers.entry(name(call)).or_default().items;
-            if let Some(&first) = items.get(&item).filter(|_| at_most_once) {
+            if let Some(&first) =
+                items.get(&item).filter(|&&it| at_most_once && run.confirmed[it].is_some())
+            {
                 let summary = format!("One reader got `{}` twice.", run.value(item));
                 return Err(run.anomaly(
                     "duplicated item",

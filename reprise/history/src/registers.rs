@@ -89,8 +89,7 @@ impl<'a> Versions<'a> {
             };
             let timeline = Timeline::new(self.run, &self.accesses, guarantee);
             self.check_order(std::slice::from_ref(&timeline), name, what)?;
-            tested =
-                tested.and(require(timeline.binds_a_read(&self.accesses), guarantee.untested()));
+            tested = tested.and(timeline.check_was_tested(self.run, &self.accesses));
             timelines.push(timeline);
         }
         if timelines.len() > 1 {

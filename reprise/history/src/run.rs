@@ -102,6 +102,12 @@ impl<'a> Run<'a> {
         Moment { at: known.at.max(self.calm_at) + within, ..known }
     }
 
+    /// Tells whether a read began in the calm, or after all of these writes had.
+    pub fn final_reads(&self, writes: impl Iterator<Item = CallId>) -> impl Fn(CallId) -> bool {
+        let last_write = writes.map(|call| self.began(call)).max();
+        move |read| self.began(read).at >= self.calm_at || Some(self.began(read)) >= last_write
+    }
+
     /// The write whose value a call returned. It must exist, and have had the chance to happen.
     pub fn source(&self, reader: CallId, key: Word, value: Word) -> Checked<WriteId> {
         let Some(&write) = self.history.names.written.get(&(key, value)) else {

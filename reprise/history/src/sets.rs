@@ -33,7 +33,7 @@ pub fn check(run: &Run, guarantees: &[Guarantee]) -> Checked {
             Guarantee::Fresh | Guarantee::Convergence => "lost item",
         };
         check_nothing_is_missing(run, &accesses, &timeline, name)?;
-        tested = tested.and(require(timeline.binds_a_read(&accesses), guarantee.untested()));
+        tested = tested.and(timeline.check_was_tested(run, &accesses));
     }
     tested
 }

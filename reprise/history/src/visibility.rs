@@ -3,6 +3,7 @@
 use crate::graph::Graph;
 use crate::history::{CallId, Moment, Word};
 use crate::promises::Guarantee;
+use crate::report::{Checked, require};
 use crate::run::Run;
 
 /// A call's reading or writing of one key.
@@ -25,7 +26,10 @@ pub struct Point {
 }
 
 /// The points of some accesses under one guarantee.
-pub struct Timeline(Vec<Point>);
+pub struct Timeline {
+    guarantee: Guarantee,
+    points: Vec<Point>,
+}
 
 impl Timeline {
     pub fn new(run: &Run, accesses: &[Access], guarantee: Guarantee) -> Timeline {
@@ -44,18 +48,23 @@ impl Timeline {
             points.extend(binds_from.map(|moment| Point { scope, moment, binds: true, access }));
         }
         points.sort_unstable_by_key(|point| (point.scope, point.moment, point.access));
-        Timeline(points)
+        Timeline { guarantee, points }
     }
 
     /// Each scope's points, in order of time.
     pub fn scopes(&self) -> impl Iterator<Item = &[Point]> {
-        self.0.chunk_by(|a, b| a.scope == b.scope)
+        self.points.chunk_by(|a, b| a.scope == b.scope)
     }
 
-    /// Whether the guarantee asks anything of any read.
-    pub fn binds_a_read(&self, accesses: &[Access]) -> bool {
+    /// The guarantee must ask something of some read, and freshness must ask it of a final one.
+    pub fn check_was_tested(&self, run: &Run, accesses: &[Access]) -> Checked {
+        let is_final = run.final_reads(accesses.iter().filter(|it| it.is_write).map(|it| it.call));
+        let counts = |Access { call, is_write, .. }| {
+            !is_write && (self.guarantee != Guarantee::Fresh || is_final(call))
+        };
         let mut bound = self.scopes().flat_map(|it| it.iter().skip_while(|point| !point.binds));
-        bound.any(|point| !point.binds && !accesses[point.access as usize].is_write)
+        let is_tested = bound.any(|point| !point.binds && counts(accesses[point.access as usize]));
+        require(is_tested, self.guarantee.untested())
     }
 
     /// Adds a path from each access's node to those of all the accesses that it binds.
@@ -88,7 +97,7 @@ impl Guarantee {
     }
 
     /// Why it was not put to the test, if it bound no read.
-    pub(crate) fn untested(self) -> &'static str {
+    fn untested(self) -> &'static str {
         match self {
             Guarantee::ReadYourWrites => {
                 "no session read what it had written; make a session's calls under one ID"
@@ -96,7 +105,9 @@ impl Guarantee {
             Guarantee::MonotonicReads => {
                 "no session read anything twice; make a session's calls under one ID"
             }
-            Guarantee::Fresh => "no read followed another call on its key; have clients read more",
+            Guarantee::Fresh => {
+                "there was no final read; have a client read in the calm, or after the last write"
+            }
             Guarantee::Convergence => {
                 "there was no final read; have clients go on reading until `converge_within` after \
                  the last fault"

@@ -12,7 +12,7 @@ pub struct BlobId(pub usize);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Description {
     pub name: String,
-    /// The nodes, and after them the machines of client programs.
+    /// The nodes, and after them the machines of client programs and of final commands.
     pub machines: Vec<Machine>,
     pub nodes: u8,
     /// Programs, libraries and other read-only files that every machine sees, by absolute path.
@@ -27,6 +27,9 @@ pub struct Description {
     pub ready_within: Span,
     /// The longest that the calm may become.
     pub recover_within: Span,
+    /// How long the final commands may take in all.
+    pub finish_within: Span,
+    pub promises: reprise::history::Promises,
     /// The messages of SDK assertions that a hunt need not hit.
     pub may_not_reach: Vec<String>,
     /// The programs' own settings, which each plan may give other values.
@@ -47,6 +50,8 @@ pub struct Trial {
     pub probes: BTreeMap<String, (String, u32)>,
     /// When each machine that printed a history began it.
     pub first_calls: BTreeMap<u8, Span>,
+    /// Whether a final command printed one too.
+    pub has_final_calls: bool,
     /// Each machine that went on reading to the end, with `false`, or writing, with `true`.
     pub regular_calls: BTreeSet<(u8, bool)>,
     /// Each client that was still running at the end, and when that was.
@@ -79,6 +84,8 @@ pub struct Machine {
     pub ready: Option<String>,
     /// Faults wait until it has exited with success.
     pub sets_up: bool,
+    /// Whether its program starts only after the calm.
+    pub is_final: bool,
 }
 
 /// An `[[operator]]` table, whose commands are `C`s. The fields are those of [`reprise::Step`].

@@ -1,10 +1,15 @@
 //! The bundle, made ready once before any run, so that no run changes a static.
 
 use crate::bundle::Bundle;
+use crate::checks::exits::CLIENT_EXIT;
+use crate::checks::liveness::LIVENESS;
 use crate::description::{Description, Machine};
+use crate::finally::FINAL_CHECK;
 use crate::pack::PackError;
 use crate::runbook;
 use reprise::InitialEntry;
+use reprise::history::Property;
+use reprise::registers::LINEARIZABILITY;
 use reprise_host::{Site, SiteKind};
 use reprise_linux::Image;
 use std::sync::OnceLock;
@@ -17,6 +22,7 @@ static LOADED: OnceLock<Loaded> = OnceLock::new();
 pub struct Loaded {
     pub description: Description,
     pub image: Image,
+    pub properties: Vec<Property>,
     pub initial_files: Vec<Vec<InitialEntry>>,
     pub client_ports: Vec<u16>,
     pub node_settings: Vec<&'static str>,
@@ -54,8 +60,13 @@ pub fn load(bundle: Bundle<&'static [u8]>) -> Result<(), PackError> {
     let required =
         description.trial.probes.keys().filter(|it| !description.may_not_reach.contains(it));
     let (runbook, commands) = runbook::load(&description.runbook);
+    let mut properties = vec![LINEARIZABILITY, LIVENESS, CLIENT_EXIT];
+    properties.extend(description.promises.properties());
+    properties.extend(description.machines.iter().any(|it| it.is_final).then_some(FINAL_CHECK));
+    properties.retain(|&it| it != LINEARIZABILITY || description.promises.registers.is_none());
     let loaded = Loaded {
         image,
+        properties,
         initial_files: description
             .machines
             .iter()

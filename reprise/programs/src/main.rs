@@ -7,10 +7,12 @@
 //! - `pack` reads the TOML file into a `description`, and `bundle` stores and finds that.
 //! - `system` runs the description, with a `node` for each process, and no faults until `readiness`.
 //! - `checks` check what the programs print and how they end, and `redis` has ready-made clients.
+//! - `finally` has the commands that give their own verdicts at the end.
 
 mod bundle;
 mod checks;
 mod description;
+mod finally;
 mod loaded;
 mod node;
 mod pack;

@@ -1,10 +1,12 @@
 //! A machine's process, as a node of the simulator.
 
+use crate::checks::exits::is_client;
 use crate::description::Machine;
+use crate::finally::{self, FinalPhase};
 use crate::loaded::loaded;
 use crate::runbook;
 use reprise::{Errand, Finished, Tool};
-use reprise_host::{Event, Host, Node, NodeId, Site, SocketId};
+use reprise_host::{Event, Host, Node, NodeId, Site, SocketId, Span, TimerId};
 use reprise_linux::{Command, Process};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +22,9 @@ pub struct Pending {
     pub has_ended: bool,
     /// Client programs that have exited with success, and are not started again.
     pub finished: BTreeSet<NodeId>,
+    /// The final phase comes no sooner than this after the boot.
+    pub planned_length: Span,
+    pub final_phase: Option<FinalPhase>,
     /// Whether the operator's latest tool has exited with success.
     pub tool_has_succeeded: bool,
 }
@@ -28,6 +33,8 @@ pub struct ProgramNode {
     node: NodeId,
     /// `None` once a client program has finished.
     process: Option<Process>,
+    /// A final command that waits for its turn.
+    waiting: Option<Command>,
     pending: Rc<RefCell<Pending>>,
 }
 
@@ -38,13 +45,18 @@ impl ProgramNode {
         settings: &BTreeMap<String, u64>,
         pending: Rc<RefCell<Pending>>,
     ) -> ProgramNode {
-        let mut booted = ProgramNode { node, process: None, pending };
+        let mut booted = ProgramNode { node, process: None, waiting: None, pending };
         booted.hit_probes(host);
-        if booted.pending.borrow().finished.contains(&node) {
+        if booted.pending.borrow().finished.contains(&node) || booted.must_stop() {
             return booted;
         }
         let machine = &loaded().description.machines[node.index()];
         let command = command(machine, node, host, settings);
+        if machine.is_final {
+            host.set_timer(TimerId(0), booted.pending.borrow().planned_length);
+            booted.waiting = Some(command);
+            return booted;
+        }
         booted.process = Some(Process::boot(&loaded().image, node, &command, host));
         booted.hit_probes(host);
         booted
@@ -67,11 +79,42 @@ impl ProgramNode {
         let (node, on) = (errand.node, errand.machine);
         let command = command(&loaded().commands[errand.name][node.index()], on, host, settings);
         let process = Some(Process::boot(&loaded().image, on, &command, host));
-        Box::new(ProgramNode { node, process, pending })
+        Box::new(ProgramNode { node, process, waiting: None, pending })
     }
 
     pub fn describe(&self) -> String {
         self.process.as_ref().map(Process::describe).unwrap_or_default()
+    }
+
+    /// Clients stop for the final commands, so that those see a system at rest.
+    fn must_stop(&self) -> bool {
+        self.pending.borrow().final_phase.is_some()
+            && is_client(self.node)
+            && !finally::is_command(self.node)
+    }
+
+    fn with_process(&mut self, host: &mut dyn Host, act: impl FnOnce(&mut Process, &mut dyn Host)) {
+        let must_stop = self.must_stop();
+        let Some(process) = &mut self.process else { return };
+        if must_stop {
+            return host.exit(format_args!("stopped for the final commands"));
+        }
+        act(process, host);
+        self.hit_probes(host);
+    }
+
+    fn start_in_turn(&mut self, host: &mut dyn Host, command: Command) {
+        let pending = self.pending.borrow();
+        let is_next = finally::next_command(&pending.finished) == Some(self.node);
+        let Some(phase) = pending.final_phase.as_ref().filter(|_| is_next) else {
+            self.waiting = Some(command);
+            return host.set_timer(TimerId(0), finally::POLL_EVERY);
+        };
+        let files = host.machine().expect("the simulator offers machines").files();
+        phase.write_history(&*files).expect("no fault strikes this machine");
+        drop(pending);
+        self.process = Some(Process::boot(&loaded().image, self.node, &command, host));
+        self.hit_probes(host);
     }
 
     fn hit_probes(&mut self, host: &mut dyn Host) {
@@ -114,23 +157,17 @@ impl Tool for ProgramNode {
 
 impl Node for ProgramNode {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
-        if let Some(process) = &mut self.process {
-            process.handle(host, event);
-            self.hit_probes(host);
+        match self.waiting.take() {
+            Some(command) => self.start_in_turn(host, command),
+            None => self.with_process(host, |process, host| process.handle(host, event)),
         }
     }
 
     fn terminate(&mut self, host: &mut dyn Host) {
-        if let Some(process) = &mut self.process {
-            process.terminate(host);
-            self.hit_probes(host);
-        }
+        self.with_process(host, |process, host| process.terminate(host));
     }
 
     fn socket_ready(&mut self, host: &mut dyn Host, socket: SocketId) {
-        if let Some(process) = &mut self.process {
-            process.socket_ready(host, socket);
-            self.hit_probes(host);
-        }
+        self.with_process(host, |process, host| process.socket_ready(host, socket));
     }
 }

@@ -1,15 +1,16 @@
 //! The [`System`] behind every TOML file.
 
-use crate::checks::exits::{CLIENT_EXIT, Exits, is_client};
-use crate::checks::history::{self, PrintedHistory};
+use crate::checks::exits::{Exits, is_client};
 use crate::checks::liveness::{Finish, LIVENESS, Liveness};
 use crate::checks::{assertions, disk_model};
+use crate::finally::{self, FinalPhase};
 use crate::loaded::loaded;
 use crate::node::{Pending, ProgramNode};
 use crate::pack::trial;
 use crate::readiness::{Condition, Readiness, WAIT_FOR_SERVICE};
 use crate::redis;
-use reprise::registers::{LINEARIZABILITY, RegisterClients};
+use reprise::history::Recorder;
+use reprise::registers::RegisterClients;
 use reprise::{
     Arrival, ClientEvent, Clients, Damage, Host, Inspector, Machines, NodeId, Observation,
     PlanError, Rng, Setting, Setup, Span, Spec, Survival, System, Violation,
@@ -20,6 +21,8 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+/// Lines that start with this belong to the history.
+const HISTORY_PREFIX: &str = "history: ";
 const SYNC_KEEPS_NAME: &str = "sync_keeps_name";
 /// A trace shows this much of what is sent at once on a connection.
 const DESCRIBED_CHARACTERS: usize = 160;
@@ -27,7 +30,8 @@ const DESCRIBED_CHARACTERS: usize = 160;
 pub struct Programs {
     pending: Rc<RefCell<Pending>>,
     exits: Exits,
-    history: PrintedHistory,
+    /// It outlives the processes that print it, so a storage engine can be its own client.
+    history: Recorder,
     liveness: Liveness,
     /// Set if the run has passed the check of liveness, which then need not be made again.
     is_live: bool,
@@ -58,7 +62,7 @@ impl System for Programs {
             name: &description.name,
             nodes: description.nodes,
             operations: redis::operations(description.redis.as_ref()),
-            properties: &[LINEARIZABILITY, LIVENESS, CLIENT_EXIT],
+            properties: &loaded().properties,
             settings: [&usual_settings[..], &description.settings].concat(),
             reference_profile: &description.profile,
             ..Spec::default()
@@ -89,9 +93,11 @@ impl System for Programs {
             RegisterClients::new(setup, nodes).speaking(redis::encode, redis::parse)
         });
         Ok(Programs {
-            pending: Rc::default(),
+            pending: Rc::new(
+                Pending { planned_length: setup.ends_at, ..Pending::default() }.into(),
+            ),
             exits: Exits::new(setup, description.machines.len()),
-            history: PrintedHistory::new(),
+            history: Recorder::new(setup, description.promises.clone())?,
             liveness: Liveness::new(setup),
             is_live: false,
             readiness: Readiness::new(setup),
@@ -156,19 +162,9 @@ impl System for Programs {
     }
 
     fn lengthen_calm(&mut self, world: &dyn Inspector) -> Option<Span> {
-        let description = &loaded().description;
-        if self.check_liveness(world).is_err() {
-            // No amount of time mends a wrong answer.
-            let may_pass = world.reports(LIVENESS.0) && self.check_histories(world).is_ok();
-            return may_pass
-                .then(|| self.liveness.lengthen(world.now(), description.recover_within))?;
-        }
-        self.is_live = true;
-        // A set-up may outlast the trial run, which must not miss its end.
-        let may_yet_call = trial::note(|it| it.uses_sdk && !it.completed_setup)?;
-        let left = description.ready_within.saturating_sub(world.since_boot());
-        (may_yet_call && description.setup_complete.is_none() && left > Span::ZERO)
-            .then(|| left.min(world.since_boot()))
+        let is_ending = self.pending.borrow().final_phase.is_some();
+        let for_clients = if is_ending { None } else { self.time_for_clients(world) };
+        for_clients.or_else(|| self.time_for_final_commands(world))
     }
 
     fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
@@ -189,7 +185,13 @@ impl System for Programs {
 
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
         let checked = bug_first(self.check_so_far(world), || {
-            world.reported(self.check_liveness(world)).map_err(|stuck| self.with_cause(stuck))
+            world.reported(self.check_liveness(world)).map_err(|stuck| self.with_cause(stuck))?;
+            let unfinished = finally::next_command(&self.pending.borrow().finished);
+            if let Some(mut violation) = unfinished.map(finally::unfinished) {
+                violation.evidence.extend(self.exits.quote_all());
+                return Err(violation);
+            }
+            self.history.check_all_was_tested(world)
         });
         checked.map_err(|violation| self.with_disk_model(world, violation))
     }
@@ -257,6 +259,42 @@ fn describe_bytes(bytes: &[u8]) -> String {
 }
 
 impl Programs {
+    /// How much more calm the clients need, to recover or to make their final reads.
+    fn time_for_clients(&mut self, world: &dyn Inspector) -> Option<Span> {
+        let description = &loaded().description;
+        let may_pass = if self.check_liveness(world).is_err() {
+            world.reports(LIVENESS.0)
+        } else {
+            self.is_live = true;
+            // A set-up may outlast the trial run, which must not miss its end.
+            let may_yet_call = trial::note(|it| it.uses_sdk && !it.completed_setup) == Some(true);
+            let left = description.ready_within.saturating_sub(world.since_boot());
+            if may_yet_call && description.setup_complete.is_none() && left > Span::ZERO {
+                return Some(left.min(world.since_boot()));
+            }
+            !description.trial.has_final_calls && self.history.check_all_was_tested(world).is_err()
+        };
+        // No amount of time mends a wrong answer.
+        (may_pass && self.check_histories(world).is_ok())
+            .then(|| self.liveness.lengthen(world.now(), description.recover_within))?
+    }
+
+    fn time_for_final_commands(&mut self, world: &dyn Inspector) -> Option<Span> {
+        finally::next_command(&self.pending.borrow().finished)?;
+        world.reported(self.check_liveness(world)).ok()?;
+        // The clients are about to be stopped, so liveness is not judged again.
+        self.is_live = true;
+        if self.pending.borrow().final_phase.is_none() {
+            // A named anomaly says more than an exit status would.
+            self.check_histories(world).err().is_none_or(|it| !it.kind().is_bug()).then_some(())?;
+        }
+        let (now, mut pending) = (world.now(), self.pending.borrow_mut());
+        let phase =
+            pending.final_phase.get_or_insert_with(|| FinalPhase::new(now, self.history.history()));
+        let left = loaded().description.finish_within.saturating_sub(now - phase.began);
+        (left > Span::ZERO).then(|| (now - phase.began).max(finally::POLL_EVERY).min(left))
+    }
+
     fn check(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
         self.exits.report_panic(Some(world.now()))?;
         self.exits.report_exception(Some(world.since_boot()))?;
@@ -271,7 +309,7 @@ impl Programs {
         match seen {
             Observation::Booting(node) => {
                 self.exits.booting(world, node);
-                self.history.booting(node);
+                self.history.restart(node);
                 Ok(())
             }
             Observation::Down { node, .. } => self.exits.report_exception_of(node),
@@ -279,7 +317,7 @@ impl Programs {
                 // One thread may end the process while another is half way through a line. What is
                 // left of that line could read as another key or value.
                 Some(Report::Line { text, is_whole: false, .. })
-                    if text.starts_with(history::PREFIX) =>
+                    if text.starts_with(HISTORY_PREFIX) =>
                 {
                     Ok(())
                 }
@@ -293,6 +331,11 @@ impl Programs {
                     self.liveness.finished.insert(node, finish);
                     self.readiness.meet(Condition::Finished(node));
                     Ok(())
+                }
+                // Even if its failure is not reported, it has given its verdict.
+                Some(report @ Report::Exited { .. }) if finally::is_command(node) => {
+                    self.pending.borrow_mut().finished.insert(node);
+                    self.exits.check(world, node, report)
                 }
                 Some(Report::Received) => {
                     self.liveness.received.insert(node, world.now());
@@ -338,10 +381,15 @@ impl Programs {
         text: &str,
     ) -> Result<(), Violation> {
         self.readiness.read_line(node, text);
-        if let Some(entry) = text.strip_prefix(history::PREFIX) {
-            trial::note(|trial| *trial.first_calls.entry(node.0).or_insert(world.since_boot()));
-            self.history.read(world, node, entry)?;
-            if self.history.has_success {
+        if let Some(entry) = text.strip_prefix(HISTORY_PREFIX) {
+            trial::note(|trial| {
+                if finally::is_command(node) {
+                    trial.has_final_calls = true;
+                } else {
+                    trial.first_calls.entry(node.0).or_insert(world.since_boot());
+                }
+            });
+            if self.history.record(world, node, node, entry)?.succeeded() {
                 self.note_success(world);
             }
         } else {
@@ -364,7 +412,7 @@ impl Programs {
     }
 
     fn check_histories(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
-        bug_first(world.reported(self.history.check_linearizability()), || {
+        bug_first(self.history.check_so_far(world), || {
             world.reported(self.redis.as_mut().map_or(Ok(()), |it| it.check_linearizability()))
         })
     }
@@ -376,7 +424,7 @@ impl Programs {
         self.liveness.had_faults = !world.fired_faults().is_empty();
         self.liveness.length = world.since_boot();
         self.redis.as_ref().map_or(Ok(()), |it| it.check_liveness())?;
-        self.history.check_liveness(&self.liveness)
+        self.liveness.check(&self.history)
     }
 
     /// Says what is known of why the system does not serve.

@@ -4,7 +4,8 @@
 //!   its own, it can [`encode`] and [`decode`] any `serde` value with a checksum.
 //! - A [`System`] boots the nodes, drives them and checks them. [`Calls`] makes its clients'
 //!   requests, and [`registers`] has complete clients and checks for a key-value store. An
-//!   [`Agreement`] checks that nodes never contradict each other.
+//!   [`Agreement`] checks that nodes never contradict each other, and [`history`] checks
+//!   transactions, ledgers, sets, queues and logs.
 //! - The package's one binary consists of [`main!`].
 //!
 //! This crate turns on [`buggify!`], so keep it out of production programs. Code that also runs for

@@ -6,6 +6,7 @@ mod workdir;
 
 mod assertions;
 mod exits;
+mod histories;
 mod operators;
 mod phases;
 mod rewriting;

@@ -44,6 +44,13 @@ fn a_restore_may_lose_what_followed_its_backup_and_no_more() {
 }
 
 #[test]
+fn a_stated_promise_allows_the_same_loss() {
+    let runbook = format!("{RUNBOOK}[promises]\nregisters = ['fresh']");
+    hunt(&workdir("none", &runbook, ""), 0);
+    assert_eq!(hunt(&workdir("stale_backup", &runbook, ""), 1)["property"], "registers");
+}
+
+#[test]
 fn a_step_that_goes_back_to_none_is_refused() {
     let refusal =
         run(&workdir("none", &RUNBOOK.replace("to = \"backup", "to = \"dump"), ""), 2, "build");

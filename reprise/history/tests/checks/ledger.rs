@@ -40,6 +40,8 @@ fn a_balance_that_is_only_bounded_is_counted() {
         |balance| try_report(LEDGER, &format!("{doubts}; 2 balances a; 2 ok {balance}")).unwrap();
     assert_eq!((report(9).balances_only_bounded, report(9).anomalies.len()), (1, 0));
     assert_eq!(report(11).anomalies.len(), 1);
+    let vague = format!("1 transfer t b a 1; 1 ok; {doubts}; @110; 2 balances a b; 2 ok 11 9");
+    expect(LEDGER, &[("unchecked", &vague)]);
 }
 
 #[derive(Clone, Copy)]

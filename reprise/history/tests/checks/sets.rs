@@ -16,6 +16,7 @@ fn each_anomaly_is_named() {
             ("phantom item", "1 add t a; 2 members s; 2 ok a"),
             ("phantom item", "1 add s a; 1 fail; 2 members s; 2 ok a"),
             ("unchecked", "1 add s a; 1 ok"),
+            ("unchecked", "1 add s a; 1 ok; 1 members s; 1 ok a; 1 add s b; 1 ok"),
         ],
     );
     expect(

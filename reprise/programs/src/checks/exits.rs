@@ -6,6 +6,7 @@
 //! test, so its exit with an error is a failed check. See journal/exits-and-exceptions.md.
 
 use super::{exceptions, violation_on};
+use crate::finally::{self, FINAL_CHECK};
 use crate::loaded::loaded;
 use reprise::{Inspector, NodeId, Setup, Span, Violation};
 use reprise_linux::{Report, Stack, readable_line};
@@ -352,9 +353,13 @@ impl Exits {
         let is_recent = world.since_boot() < machine.printed_at + LAST_WORDS_WITHIN;
         let words = machine.last_lines.last().filter(|_| is_recent).map(|it| readable_line(it));
         let symptom = format!("status {code} {}", shape(words.as_deref().unwrap_or_default()));
+        let after = words.map(|words| format!(" after `{words}`")).unwrap_or_default();
+        if finally::is_command(node) {
+            let summary = format!("The final command on {node} exited with status {code}{after}.");
+            return Violation::new(FINAL_CHECK.0, symptom.trim_end(), summary);
+        }
         let summary = format!(
-            "The client {node} exited with status {code}{}. If it is meant to, give it `may_fail = true`.",
-            words.map(|words| format!(" after `{words}`")).unwrap_or_default()
+            "The client {node} exited with status {code}{after}. If it is meant to, give it `may_fail = true`."
         );
         Violation::new(CLIENT_EXIT.0, symptom.trim_end(), summary)
     }

@@ -6,8 +6,10 @@
 //! A system that fails this check may only be slow, so the calm is doubled and the check made again,
 //! up to a limit. That excuses nothing: what was stuck at the first check must succeed in the end.
 
+use crate::finally;
 use crate::loaded::loaded;
 use crate::pack::trial;
+use reprise::history::Recorder;
 use reprise::{NodeId, Setup, Span, Violation};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,16 +22,16 @@ const FAILURES_MAX: usize = 2;
 const LENGTHENING_MIN: Span = Span::millis(100);
 
 /// What this check needs to know of a call.
-pub struct Attempt {
+struct Attempt {
     /// Its place in the history.
-    pub number: usize,
-    pub machine: NodeId,
-    pub is_write: bool,
-    pub at: Span,
-    pub ended_at: Option<Span>,
-    pub succeeded: bool,
+    number: usize,
+    machine: NodeId,
+    is_write: bool,
+    at: Span,
+    ended_at: Option<Span>,
+    succeeded: bool,
     /// Its process still runs, and has not given up on it by using its ID again.
-    pub is_open: bool,
+    is_open: bool,
 }
 
 impl Attempt {
@@ -68,7 +70,9 @@ pub struct Liveness {
 
 fn clients() -> impl Iterator<Item = NodeId> {
     let description = &loaded().description;
-    (description.nodes..description.machines.len() as u8).map(NodeId)
+    (description.nodes..description.machines.len() as u8)
+        .map(NodeId)
+        .filter(|&it| !finally::is_command(it))
 }
 
 impl Liveness {
@@ -101,12 +105,18 @@ impl Liveness {
         })
     }
 
-    /// `describe` puts the call with a given number in words.
-    pub fn check(
-        &self,
-        calls: &[Attempt],
-        describe: impl Fn(usize) -> String,
-    ) -> Result<(), Violation> {
+    pub fn check(&self, recorder: &Recorder) -> Result<(), Violation> {
+        let history = recorder.history();
+        let attempts = history.calls().iter().enumerate().map(|(number, call)| Attempt {
+            number,
+            machine: recorder.node(number),
+            is_write: history.is_write(number),
+            at: call.began_at(),
+            ended_at: call.ended_at(),
+            succeeded: call.succeeded(),
+            is_open: call.is_open,
+        });
+        let calls = &Vec::from_iter(attempts);
         trial::note(|trial| {
             let running = clients().filter(|client| !self.finished.contains_key(client));
             trial.running_until = running.map(|client| (client.0, self.length)).collect();
@@ -134,7 +144,7 @@ impl Liveness {
             let Some((symptom, what, since, call)) = stuck else { continue };
             let summary = format!("{machine} {what} after {since}, long after the last fault.");
             let evidence = match call {
-                Some(call) => format!("Its last such call, {}", describe(call.number)),
+                Some(call) => format!("Its last such call, {}", history.describe(call.number)),
                 None => "It printed a history in the trial run, which had no faults.".into(),
             };
             return Err(Violation {
@@ -223,9 +233,13 @@ impl Liveness {
         clients().any(|client| self.received.get(&client) >= Some(&self.recovered_by))
     }
 
-    /// The nodes' assertions are enough only if every client was a command that has ended.
+    /// The nodes' assertions are enough only if every client was a command that has ended. Clients
+    /// that get replies may also leave the judging to final commands.
     fn shows_work(&self, calls: &[Attempt]) -> bool {
         calls.iter().any(|call| call.succeeded)
+            || finally::commands().next().is_some()
+                && calls.is_empty()
+                && clients().any(|it| self.received.contains_key(&it))
             || clients().any(|client| self.asserted.contains(&client))
             || !self.asserted.is_empty() && clients().all(|it| self.finished.contains_key(&it))
     }

@@ -4,9 +4,7 @@ pub mod assertions;
 pub mod disk_model;
 mod exceptions;
 pub mod exits;
-pub mod history;
 pub mod liveness;
-mod transactions;
 
 use reprise::{Inspector, NodeId, Violation};
 

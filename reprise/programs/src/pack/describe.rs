@@ -7,9 +7,11 @@ use super::{PackError, placeholders};
 use crate::bundle::Bundle;
 use crate::checks::assertions;
 use crate::description::{BlobId, Description, Machine, Trial};
+use crate::finally;
 use crate::readiness::{WAIT_FOR_SERVICE, stated_conditions};
 use reprise::Setting;
 use reprise_host::{NodeId, Span, address_of};
+use reprise_plan::FaultKind;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use toml::{Table, Value};
@@ -25,11 +27,11 @@ const DEFAULT_PROFILE: &str = include_str!("default_profile.toml");
 
 pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackError> {
     let count = |groups: &[Group]| groups.iter().map(|it| usize::from(it.count)).sum::<usize>();
-    let (nodes, clients) = (count(&file.node), count(&file.client));
+    let (nodes, clients) = (count(&file.node), count(&file.client) + count(&file.finally));
     if nodes == 0 || nodes + clients > MACHINES_MAX {
         return Err(PackError::Invalid(format!(
             "a system needs at least one [[node]], and can have {MACHINES_MAX} nodes and clients \
-             in all; this has {nodes} nodes and {clients} clients"
+             in all; this has {nodes} nodes and {clients} clients and final commands"
         )));
     }
     let redis_nodes = file.redis.as_ref().and_then(|redis| redis.nodes);
@@ -37,12 +39,14 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
         return Err(PackError::Invalid(format!("redis.nodes must be from 1 to {nodes}")));
     }
     check_phases(&file)?;
+    check_promises(&file)
+        .map_err(|problem| PackError::Invalid(format!("[promises]: {problem}")))?;
     check_runbook(&file, nodes + clients)?;
     placeholders::check(&file)?;
 
     let mut gatherer = Gatherer::new(base, &file.library_path);
     let mut machines = Vec::new();
-    let groups = file.node.iter().chain(&file.client);
+    let groups = file.groups();
     let versions = 1 + groups.clone().map(|group| group.upgrades.len()).max().unwrap_or_default();
     for group in groups.flat_map(|group| std::iter::repeat_n(group, group.count.into())) {
         let id = NodeId(machines.len() as u8);
@@ -57,6 +61,15 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
         .iter()
         .map(|step| step.convert(&mut for_each_node))
         .collect::<Result<_, PackError>>()?;
+    for command in machines.iter_mut().rev().take(count(&file.finally)) {
+        command.is_final = true;
+        command.environment.insert(finally::HISTORY.0.into(), finally::HISTORY.1.into());
+        if command.files.keys().any(|path| Path::new(path).starts_with(finally::HISTORY.1)) {
+            let problem =
+                "is where a [[finally]] command gets the history; put your file elsewhere";
+            return Err(PackError::Invalid(format!("{} {problem}", finally::HISTORY.1)));
+        }
+    }
     gatherer.add_unwinder()?;
     for (path, text) in system_files(machines.len()) {
         let id = gatherer.add_blob(text.into());
@@ -90,6 +103,8 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
         setup_complete: file.setup_complete,
         ready_within: file.ready_within,
         recover_within: file.recover_within,
+        finish_within: file.finish_within,
+        promises: file.promises,
         finish_upgrades: file.finish_upgrades,
         trial: Trial::default(),
     };
@@ -122,15 +137,40 @@ fn check_runbook(file: &SystemFile, machines: usize) -> Result<(), PackError> {
     Ok(())
 }
 
+fn check_promises(file: &SystemFile) -> Result<(), String> {
+    let promises = &file.promises;
+    promises.validate().map_err(|problem| problem.to_string())?;
+    let kinds = Vec::from_iter(FaultKind::ALL.iter().map(|kind| kind.name()));
+    let mut named = promises.may_lose.iter().flat_map(|window| &window.of).flatten();
+    if let Some(name) = named.find(|name| !kinds.contains(&name.as_str())) {
+        return Err(format!(
+            "`{name}` in `may_lose.of` is no fault; they are {}",
+            kinds.join(", ")
+        ));
+    } else if file.redis.is_some() && (promises.registers.is_some() || promises.may_lose.is_some())
+    {
+        return Err("the clients of [redis] always demand linearizability; for `registers` or \
+                    `may_lose`, replace them with a [[client]] that prints its history"
+            .into());
+    } else if !promises.own_verbs.is_empty() && file.finally.iter().all(|it| it.count == 0) {
+        return Err("nothing checks `own_verbs`; add a [[finally]] command that does".into());
+    }
+    Ok(())
+}
+
 fn check_phases(file: &SystemFile) -> Result<(), PackError> {
     const LONGEST: Span = Span::secs(86_400);
     let is_never_printed = |text: &String| text.is_empty() || text.contains('\n');
     let problem = if file.node.iter().any(|node| node.sets_up) {
         "only a [[client]] can have `sets_up`, since a node that exits is started again"
-    } else if file.node.iter().chain(&file.client).flat_map(|it| &it.ready).any(is_never_printed) {
+    } else if file.groups().flat_map(|it| &it.ready).any(is_never_printed) {
         "`ready` must be some text within one line that the program prints"
-    } else if file.warm_up.max(file.ready_within).max(file.recover_within) > LONGEST {
-        "`warm_up`, `ready_within` and `recover_within` can be a day at most"
+    } else if file.finally.iter().any(|it| it.sets_up || it.may_fail || it.ready.is_some()) {
+        "a [[finally]] command runs last and must succeed; remove `sets_up`, `ready` and `may_fail`"
+    } else if file.warm_up.max(file.ready_within).max(file.recover_within).max(file.finish_within)
+        > LONGEST
+    {
+        "`warm_up`, `ready_within`, `recover_within` and `finish_within` can be a day at most"
     } else {
         return Ok(());
     };
@@ -200,11 +240,12 @@ fn machine(
         may_fail: group.may_fail,
         ready: group.ready.as_ref().map(fill),
         sets_up: group.sets_up,
+        is_final: false,
     })
 }
 
 fn settings(file: &SystemFile) -> Result<Vec<Setting>, PackError> {
-    let groups = file.node.iter().chain(&file.client);
+    let groups = file.groups();
     let texts =
         groups.flat_map(|it| it.args.iter().chain(it.env.values()).chain(it.text_files.values()));
     let setting = |(name, setting): (&String, &VariedSetting)| {

@@ -16,6 +16,10 @@ pub struct SystemFile {
     #[serde(default)]
     pub client: Vec<Group>,
     #[serde(default)]
+    pub finally: Vec<Group>,
+    #[serde(default)]
+    pub promises: reprise::history::Promises,
+    #[serde(default)]
     pub operator: Vec<crate::description::OperatorStep<Group>>,
     pub redis: Option<RedisClients>,
     /// Directories in which to look for libraries before the system's own.
@@ -41,6 +45,8 @@ pub struct SystemFile {
     pub ready_within: Span,
     #[serde(default = "four_minutes")]
     pub recover_within: Span,
+    #[serde(default = "two_minutes")]
+    pub finish_within: Span,
     #[serde(default)]
     pub settings: BTreeMap<String, VariedSetting>,
     /// The messages of SDK assertions that a hunt need not hit.
@@ -51,6 +57,13 @@ pub struct SystemFile {
     pub not_placeholders: Vec<String>,
     #[serde(default)]
     pub profile: toml::Table,
+}
+
+impl SystemFile {
+    /// The tables that describe machines, in the order in which those are numbered.
+    pub fn groups(&self) -> impl Iterator<Item = &Group> + Clone {
+        self.node.iter().chain(&self.client).chain(&self.finally)
+    }
 }
 
 /// A number in the programs' arguments, environment or text files that seeds vary.

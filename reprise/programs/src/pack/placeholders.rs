@@ -22,9 +22,7 @@ pub fn fill(text: &str, id: NodeId) -> String {
 /// Refuses a word in braces that nothing would fill in, since it is most likely misspelt.
 pub fn check(file: &SystemFile) -> Result<(), PackError> {
     let commands = file.operator.iter().flat_map(|step| step.commands());
-    for (key, takes_settings, text) in
-        file.node.iter().chain(&file.client).chain(commands).flat_map(texts)
-    {
+    for (key, takes_settings, text) in file.groups().chain(commands).flat_map(texts) {
         let mut known = Vec::from(of_machine(NodeId(0)).map(|(word, _)| word));
         known.extend(file.settings.keys().map(String::as_str).filter(|_| takes_settings));
         let is_literal = |word: &str| file.not_placeholders.iter().any(|it| it == word);

@@ -4,6 +4,7 @@ mod agreement;
 mod calls;
 pub mod engine;
 mod eras;
+pub mod history;
 pub mod registers;
 
 pub use agreement::Agreement;

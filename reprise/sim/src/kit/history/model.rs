@@ -1,6 +1,6 @@
-//! The model behind printed histories: atomic reads and writes of any number of keys.
+//! The model behind `read`, `write` and `swap`: atomic reads and writes of any number of keys.
 
-use reprise::linearizability::{Access, Cells, Key, Leaves, Model};
+use crate::linearizability::{Access, Cells, Key, Leaves, Model};
 
 /// The number given to a value's text.
 pub type Value = u32;
@@ -18,14 +18,6 @@ pub enum Operation {
 }
 
 impl Operation {
-    pub fn output_count(&self) -> usize {
-        match self {
-            Operation::Read(keys) => keys.len(),
-            Operation::Write(_) => 0,
-            Operation::Swap { .. } => 1,
-        }
-    }
-
     pub fn keys(&self) -> Vec<Key> {
         match *self {
             Operation::Read(ref keys) => keys.clone(),

@@ -1,0 +1,123 @@
+//! A Rust system that states its promise: one node that keeps a set in a file.
+
+use reprise::history::{Guarantee, Promises, Recorder};
+use reprise::*;
+use reprise_plan::Seed;
+use std::sync::{Arc, LazyLock};
+
+fn promises() -> Promises {
+    Promises { sets: Some(vec![Guarantee::Fresh]), ..Promises::default() }
+}
+
+/// A request is an item to add, or `None` for a read. Each reply is the whole set.
+struct Store<const SYNCS: bool> {
+    file: Arc<dyn File>,
+    inbox: Inbox,
+}
+
+impl<const SYNCS: bool> Node for Store<SYNCS> {
+    fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        let Event::Received { conn, bytes } = event else { return };
+        let requests: Vec<Option<u64>> = self.inbox.feed(conn, bytes).unwrap();
+        for request in requests {
+            if let Ok(items) = self.apply(request) {
+                host.write(conn, &encode(&items));
+            }
+        }
+    }
+}
+
+impl<const SYNCS: bool> Store<SYNCS> {
+    /// Items are numbers, and the byte at that offset says whether one is in the set.
+    fn apply(&self, request: Option<u64>) -> Result<Vec<usize>, DiskError> {
+        request.map_or(Ok(()), |item| self.file.write(item, &[1]))?;
+        if SYNCS {
+            self.file.sync()?;
+        }
+        let mut bytes = vec![0; self.file.size()? as usize];
+        self.file.read(0, &mut bytes)?;
+        Ok((0..bytes.len()).filter(|&it| bytes[it] == 1).collect())
+    }
+}
+
+struct Sets<const SYNCS: bool> {
+    history: Recorder,
+    calls: Calls<u64, Vec<usize>>,
+    made: u64,
+}
+
+fn is_read(id: u64) -> bool {
+    id.is_multiple_of(4)
+}
+
+impl<const SYNCS: bool> System for Sets<SYNCS> {
+    type Node = Store<SYNCS>;
+
+    fn spec() -> Spec {
+        static PROPERTIES: LazyLock<Vec<history::Property>> =
+            LazyLock::new(|| promises().properties());
+        Spec {
+            name: "sets",
+            nodes: 1,
+            operations: &["any"],
+            properties: &PROPERTIES,
+            reference_profile: "duration = '5s'\ncalm = '2s'\nonly_faults = ['power_loss']\n\
+                bursts.count = 0\nload_windows.percent = 0\nworkload.rate = 40\n\
+                settings.tears_leave_garbage = 0\nfaults.power_loss = { every = '1s', lasts = '10ms' }",
+            ..Spec::default()
+        }
+    }
+
+    fn new(setup: &Setup<'_>) -> Result<Self, PlanError> {
+        let calls = Calls::new(Span::secs(1), |bytes| decode(bytes));
+        Ok(Sets { history: Recorder::new(setup, promises())?, calls, made: 0 })
+    }
+
+    fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Self::Node> + 'static {
+        |_, host| {
+            let disk = host.disk();
+            let file = disk.open_or_create("set").and_then(|file| disk.sync().map(|()| file));
+            let file = file.inspect_err(|error| host.exit(format_args!("{error}"))).ok()?;
+            Some(Store { file, inbox: Inbox::default() })
+        }
+    }
+
+    fn drive(&mut self, clients: &mut dyn Clients, event: ClientEvent) -> Result<(), Violation> {
+        if let ClientEvent::Arrival(Arrival { client, .. }) = event {
+            self.made += 1;
+            let (id, request) = (self.made, Some(self.made).filter(|&id| !is_read(id)));
+            let call = request.map_or("members s".into(), |item| format!("add s {item}"));
+            self.history.record(clients, "c", NodeId(0), &format!("{id} {call}"))?;
+            self.calls.call(clients, client, NodeId(0), &encode(&request), id);
+        } else if let Some((id, Some(items))) = self.calls.handle(clients, &event) {
+            let items = items.iter().filter(|_| is_read(id)).map(|item| format!(" {item}"));
+            self.history.record(
+                clients,
+                "c",
+                NodeId(0),
+                &format!("{id} ok{}", String::from_iter(items)),
+            )?;
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        self.history.finish(world)
+    }
+}
+
+fn violations<S: System>() -> Vec<Violation> {
+    let plans = (0..20).map(|seed| expand::<S>(&Profile::reference::<S>(), Seed(seed)));
+    plans.filter_map(|plan| run::<S>(&plan, &mut ()).unwrap().violation).collect()
+}
+
+#[test]
+fn a_set_loses_items_only_if_it_does_not_sync() {
+    assert_eq!(violations::<Sets<true>>(), []);
+    let found = violations::<Sets<false>>();
+    assert!(found.len() >= 10, "{}", found.len());
+    for violation in found {
+        assert_eq!((&*violation.property, &*violation.symptom), ("sets", "lost item"));
+        assert!(violation.evidence[0].contains("called `add s") && violation.events.len() >= 2);
+    }
+}
