@@ -6,7 +6,7 @@ use crate::history::{CallId, Word};
 use crate::promises::Isolation;
 use crate::report::Checked;
 use crate::run::Run;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
@@ -38,7 +38,15 @@ pub struct Dependencies {
 
 pub fn infer(run: &Run, keys: &Keys, level: Isolation) -> Checked<Dependencies> {
     let mut graph = Dependencies { nodes: run.history.calls.len(), edges: Vec::new() };
-    for (&name, key) in keys {
+    let mut updaters = Vec::new();
+    if level > Isolation::ReadCommitted {
+        // Where both occur, the lost update is reported, since it damages data.
+        for (&name, key) in keys {
+            updaters.push(find_updaters(run, name, key)?);
+        }
+        keys.iter().try_for_each(|(&name, key)| check_reads_repeat(run, name, key))?;
+    }
+    for (number, (&name, key)) in keys.iter().enumerate() {
         // This junction leads to the writes that come after all whose order is known.
         let rest = graph.nodes;
         graph.nodes += 1;
@@ -58,10 +66,8 @@ pub fn infer(run: &Run, keys: &Keys, level: Isolation) -> Checked<Dependencies> 
                 add(run.writer(version), read.call, Kind::WriteRead, None);
             }
         }
-        if level == Isolation::ReadCommitted {
-            continue;
-        }
-        let updaters = updaters(run, name, key)?;
+        // Read committed allows every cycle that the other edges could close.
+        let Some(updaters) = updaters.get(number) else { continue };
         for read in &key.reads {
             if key.is_list || read.version.is_none() {
                 add(read.call, writer_at(read.length), Kind::ReadWrite, None);
@@ -78,7 +84,7 @@ pub fn infer(run: &Run, keys: &Keys, level: Isolation) -> Checked<Dependencies> 
 }
 
 /// For each version, the one transaction that read it and wrote the next.
-fn updaters(run: &Run, name: Word, key: &Key) -> Checked<FxHashMap<Option<WriteId>, CallId>> {
+fn find_updaters(run: &Run, name: Word, key: &Key) -> Checked<FxHashMap<Option<WriteId>, CallId>> {
     let mut updaters = FxHashMap::default();
     for read in key.reads.iter().filter(|read| read.is_update) {
         if let Some(other) = updaters.insert(read.version, read.call) {
@@ -88,4 +94,13 @@ fn updaters(run: &Run, name: Word, key: &Key) -> Checked<FxHashMap<Option<WriteI
         }
     }
     Ok(updaters)
+}
+
+fn check_reads_repeat(run: &Run, name: Word, key: &Key) -> Checked {
+    // A transaction's equal reads have been merged.
+    let mut readers = FxHashSet::default();
+    let Some(read) = key.reads.iter().find(|it| !readers.insert(it.call)) else { return Ok(()) };
+    let summary =
+        format!("`{}` changed between two reads of one transaction.", run.history.text(name));
+    Err(run.anomaly("non-repeatable read", summary, [read.call]))
 }

@@ -19,7 +19,7 @@ use crate::run::Run;
 use reads::Key;
 
 pub fn check(run: &Run, level: Isolation) -> Checked {
-    let keys = reads::resolve(run, level)?;
+    let keys = reads::resolve(run)?;
     cycles::check(run, &dependencies::infer(run, &keys, level)?, level)?;
     if level == Isolation::StrictSerializable {
         // Real time also orders a register's blind writes, which no dependency does.

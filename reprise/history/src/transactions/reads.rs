@@ -2,7 +2,6 @@
 
 use crate::grammar::{BRACKETS, Kind, NIL, Step, Verb, WriteId};
 use crate::history::{CallId, Word};
-use crate::promises::Isolation;
 use crate::report::{Checked, Failure};
 use crate::run::Run;
 use indexmap::IndexMap;
@@ -49,7 +48,7 @@ struct Resolver<'a> {
     is_committed: Vec<bool>,
 }
 
-pub fn resolve<'a>(run: &'a Run, level: Isolation) -> Checked<Keys<'a>> {
+pub fn resolve<'a>(run: &'a Run) -> Checked<Keys<'a>> {
     let mut resolver = Resolver {
         run,
         siblings: vec![Sibling::default(); run.write_count()],
@@ -57,7 +56,7 @@ pub fn resolve<'a>(run: &'a Run, level: Isolation) -> Checked<Keys<'a>> {
         is_committed: run.confirmed.iter().map(Option::is_some).collect(),
     };
     let mut keys = Keys::default();
-    run.calls(Verb::Txn).try_for_each(|call| resolver.replay(call, level, &mut keys))?;
+    run.calls(Verb::Txn).try_for_each(|call| resolver.replay(call, &mut keys))?;
     for (&name, key) in &mut keys {
         key.is_list = run.history.names.kinds[&name] == Kind::TxnList;
         if key.is_list {
@@ -86,7 +85,7 @@ fn is_prefix(list: &str, of: &str) -> bool {
 
 impl<'a> Resolver<'a> {
     /// Follows one transaction's steps, and takes its own writes out of what it read.
-    fn replay(&mut self, call: CallId, level: Isolation, keys: &mut Keys<'a>) -> Checked {
+    fn replay(&mut self, call: CallId, keys: &mut Keys<'a>) -> Checked {
         let (run, history) = (self.run, self.run.history);
         let mut outputs = history.output(call).iter().filter(|_| run.confirmed[call].is_some());
         let (mut last_writes, mut reads) = (FxHashMap::default(), Vec::new());
@@ -107,16 +106,8 @@ impl<'a> Resolver<'a> {
         }
         for (key, text) in reads {
             let reads = &mut keys.entry(key).or_default().reads;
-            match reads.last().filter(|earlier| earlier.call == call) {
-                Some(earlier) if earlier.text == text => continue,
-                Some(_) if level > Isolation::ReadCommitted => {
-                    let summary = format!(
-                        "`{}` changed between two reads of one transaction.",
-                        history.text(key)
-                    );
-                    return Err(run.anomaly("non-repeatable read", summary, [call]));
-                }
-                _ => {}
+            if reads.last().is_some_and(|it| (it.call, it.text) == (call, text)) {
+                continue;
             }
             let length =
                 text.bytes().filter(|&it| it == b',').count() + usize::from(!text.is_empty());

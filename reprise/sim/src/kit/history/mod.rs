@@ -10,7 +10,7 @@ pub use reprise_history::*;
 
 use crate::{Inspector, Setup};
 use reprise_host::NodeId;
-use reprise_plan::Violation;
+use reprise_plan::{FaultKind, PlanError, Violation};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
@@ -28,8 +28,8 @@ pub struct Recorder {
 
 impl Recorder {
     /// An empty history.
-    pub fn new(setup: &Setup<'_>, promises: Promises) -> Result<Recorder, reprise_plan::PlanError> {
-        let history = History::new(promises).map_err(|problem| reprise_plan::PlanError {
+    pub fn new(setup: &Setup<'_>, promises: Promises) -> Result<Recorder, PlanError> {
+        let history = History::new(promises).map_err(|problem| PlanError {
             field: "promises".into(),
             problem: problem.to_string(),
         })?;
@@ -135,14 +135,18 @@ impl Recorder {
     }
 
     fn faults(&self, world: &dyn Inspector) -> Faults {
-        let struck = world.fired_faults().into_iter().map(|fired| Fault {
+        let fired = world.fired_faults();
+        // An operator's step may keep nodes down well into the calm.
+        let steps = fired.iter().filter(|it| it.action.kind() == FaultKind::Operator);
+        let calm_at = steps.map(|it| it.until).fold(self.calm_at, Span::max);
+        let struck = fired.iter().map(|fired| Fault {
             kind: fired.action.kind().name().into(),
             from: fired.from,
             until: fired.until,
         });
         let restores = world.allowed_losses().iter();
         let rolled_back = restores.map(|it| it.since..=it.until.unwrap_or(world.now())).collect();
-        Faults { calm_at: self.calm_at, struck: struck.collect(), rolled_back }
+        Faults { calm_at, struck: struck.collect(), rolled_back }
     }
 
     fn violation(&self, anomaly: &Anomaly) -> Violation {
