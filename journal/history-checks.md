@@ -57,4 +57,23 @@ At first, `READ COMMITTED` showed only `non-repeatable read`, since a history ge
 
 ## Speed
 
-SPEED
+CPU seconds to parse, record and check, from two runs of `examples/speed.rs` in `reprise/history`. The machine had 32 cores and a load of 70 to 240, so
+treat a ratio under 1.5 as noise. A transaction has 2.5 steps on average.
+
+| Check | 100,000 calls | A million |
+|---|--:|--:|
+| Lists, read committed | 1.06, 0.66 | 10.5, 10.3 |
+| Lists, snapshot isolation | 0.70, 1.00 | 10.2, 12.0 |
+| Lists, serializable | 0.64, 0.60 | 10.1, 11.2 |
+| Lists, strict | 0.97, 0.99 | 13.3, 11.9 |
+| Registers, snapshot isolation | 0.50, 0.63 | 9.1, 8.1 |
+| Registers, strict | 0.69, 0.84 | 13.0, 11.0 |
+| Weak registers | 0.60, 0.31 | 7.7, 7.2 |
+| Sets | 0.39, 0.36 | 5.2, 5.3 |
+| Queues | 0.14, 0.10 | 2.0, 1.8 |
+| Logs | 0.23, 0.31 | 6.5, 4.9 |
+| Ledger | 0.33, 0.18 | 3.2, 3.2 |
+
+The aim was under a second, and about ten times that for a million. The checks alone took at most 0.57 s and 8.8 s. With parsing, lists are at the limit, and once over it.
+A million calls cost 10 to 28 times as much as 100,000, probably because the tables leave the cache. A profile of lists is flat: 14% to number words, 9% to split lines, and 8% to resolve reads.
+Reads of a list are compared as text, so each appended value is looked up only once. No other speed work was done.
