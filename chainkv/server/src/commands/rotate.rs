@@ -57,15 +57,15 @@ pub fn run(Arguments { step, dir }: &Arguments) -> Result<ExitCode> {
     let rotation =
         Rotation { dir, next: dir.join(NEXT), nodes: (0..NODES).map(read).collect::<Result<_>>()? };
     let then = match step {
-        Step::Prepare => rotation.prepare().map(|()| {
-            "Give every client the new `client` folder. Only then run `chainkv rotate switch`."
-        }),
-        Step::Switch => rotation.switch().map(|()| {
-            "Give every operator the new `operator` folder. Then run `chainkv rotate finish`."
-        }),
-        Step::Finish => rotation.finish().map(|()| {
-            "Give out `client` and `operator` again, so that nobody trusts the old authority."
-        }),
+        Step::Prepare => rotation.prepare().map(
+            |()| "Give out the new `client` and `operator`. Only then run `chainkv rotate switch`.",
+        ),
+        Step::Switch => rotation.switch().map(
+            |()| "Give every operator the new `operator` folder. Then run `chainkv rotate finish`.",
+        ),
+        Step::Finish => rotation.finish().map(
+            |()| "Give out `client` and `operator` again, so that nobody trusts the old authority.",
+        ),
     }?;
     println!(
         "1. For one node at a time: copy {}/nodeN over the folder on its machine, restart it with\n   \
