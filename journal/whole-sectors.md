@@ -28,7 +28,9 @@ All ten plans in `examples/published` fail with the same symptom on the new defa
 The three rows there that have no plan were not seen again in short hunts: LMDB's in 718 short runs, canopydb's in 2,401 and 124 seeds, and redb's length in 1,004.
 They were found in hunts about a hundred times as long, so that proves little.
 
-## LMDB can still fail, rightly
+## LMDB's stale read was ours
 
-The small LMDB program no longer fails to start, but both of two default hunts found a stale read, after 1,675 and 889 short runs. Its cause is that of Redis's: a kill between the write of the meta page and its sync, a read
-of that commit, and a power loss. We first suspected the new disk. With `mdb_env_sync` after opening, a profile that showed it in 3 of 79 short runs shows it in none of 929.
+The small LMDB program no longer failed to start, but both of two default hunts found a stale read, after 1,675 and 889 short runs: a kill between the write of the meta page and its sync, a read
+of that commit, and a power loss. We first suspected the new disk, and then blamed LMDB, since `mdb_env_sync` after opening made it go away. Both were wrong. LMDB writes that page with `O_DSYNC`,
+and on Linux a process dies only once its call is over. Such a sync is now finished before the next boot, unless the power fails first. The same hunt then passes 214 seeds and 4,095 short runs.
+A plain write and its `fsync` are two calls, and can still be parted.
