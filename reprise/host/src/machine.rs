@@ -7,6 +7,7 @@ use crate::{DiskError, File, NodeId, Span};
 use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
+use core::any::Any;
 use core::net::Ipv4Addr;
 
 /// A simulated machine's IP address: node 0 is 10.0.0.1.
@@ -141,6 +142,10 @@ pub trait Machine: crate::Scheduling {
 
     /// The machine's disk.
     fn files(&mut self) -> Arc<dyn FileTree>;
+
+    /// A place for what an operating system keeps in memory. It outlives a process, and a power
+    /// loss empties it.
+    fn volatile_state(&mut self) -> &mut Option<Arc<dyn Any + Send + Sync>>;
 
     /// Listens on a port, or on a free one if `port` is zero.
     fn listen(&mut self, port: u16) -> Result<SocketId, SocketError>;

@@ -2,7 +2,7 @@
 //! through `::1` and IPv4-mapped addresses.
 
 use crate::errno::{EAFNOSUPPORT, EINVAL, Result};
-use crate::kernel::{Answer, Kernel, unsupported};
+use crate::kernel::Kernel;
 use libc::{AF_INET, AF_INET6, AF_NETLINK, AF_UNIX};
 use reprise_host::{NodeId, address_of, node_at};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -72,17 +72,6 @@ pub(super) fn on_network_of(other: Ipv4Addr, node: NodeId) -> Ipv4Addr {
 /// Whether a socket with this address can be reached only from its own machine.
 pub(super) fn is_private(ip: IpAddr) -> bool {
     ip.is_loopback() && !matches!(ip, IpAddr::V4(ip) if node_at(ip).is_some())
-}
-
-/// Fails for an address that stands for many machines, since the network delivers only to one.
-pub(super) fn require_unicast(ip: IpAddr) -> Answer {
-    match ip {
-        _ if ip.is_multicast() => unsupported("a multicast address"),
-        IpAddr::V4(ip) if matches!(ip.octets(), [255 | 127, 255, 255, 255] | [10, 0, 0, 255]) => {
-            unsupported("a broadcast address")
-        }
-        _ => Ok(0),
-    }
 }
 
 impl Kernel {

@@ -5,6 +5,7 @@ use crate::errno::{EAGAIN, EBADF, EPERM, EPIPE, Errno, Result};
 use crate::kernel::{Answer, Kernel, fail};
 use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP, O_ACCMODE, O_RDONLY, O_WRONLY};
 use std::collections::VecDeque;
+use std::ops::Range;
 
 const CAPACITY: usize = 65_536;
 /// The most to which a process without privileges can enlarge a pipe.
@@ -17,6 +18,10 @@ pub(super) struct Channel {
     capacity: usize,
     /// The length of each message in `input`, if the channel keeps messages apart.
     messages: Option<VecDeque<usize>>,
+    /// How much has been read: in messages if it keeps those apart, and otherwise in bytes.
+    consumed: usize,
+    /// The objects in flight, with the part of the input that they came with, counted likewise.
+    passed: VecDeque<(Range<usize>, Vec<ObjectId>)>,
     /// The other end, until that is closed.
     peer: Option<ObjectId>,
     input_ended: bool,
@@ -31,6 +36,19 @@ impl Channel {
     /// The length of the next message, if the channel keeps messages apart and has one.
     pub fn next_message(&self) -> Option<usize> {
         self.messages.as_ref()?.front().copied()
+    }
+
+    pub fn objects_in_flight(&self) -> impl Iterator<Item = ObjectId> {
+        self.passed.iter().flat_map(|(_, objects)| objects).copied()
+    }
+
+    pub fn take_objects_in_flight(&mut self) -> impl Iterator<Item = ObjectId> {
+        self.passed.drain(..).flat_map(|(_, objects)| objects)
+    }
+
+    /// Whether objects come with the very next input.
+    pub fn has_objects_next(&self) -> bool {
+        self.passed.front().is_some_and(|(part, _)| part.start == self.consumed)
     }
 
     fn has_room(&self) -> bool {
@@ -109,8 +127,23 @@ impl Kernel {
         else {
             return if channel.input_ended { Ok(()) } else { Err(EAGAIN) };
         };
-        bytes.extend(channel.input.iter().take(available.min(most)));
-        if !peeks {
+        let (mut count, mut objects) = (available.min(most), Vec::new());
+        let reach = if channel.messages.is_some() { 1 } else { count.max(1) };
+        if let Some((part, passed)) =
+            channel.passed.front().filter(|it| it.0.start < channel.consumed + reach)
+        {
+            objects.clone_from(passed);
+            // A read of a stream ends with the bytes that brought objects.
+            if channel.messages.is_none() {
+                count = count.min(part.end - channel.consumed);
+            }
+        }
+        bytes.extend(channel.input.iter().take(count));
+        if peeks {
+            objects.iter().for_each(|&it| self.io.objects[it].references += 1);
+        } else {
+            channel.passed.pop_front_if(|_| !objects.is_empty());
+            channel.consumed += if channel.messages.is_some() { 1 } else { count };
             let was_full = !channel.has_room();
             let message = channel.messages.as_mut().and_then(VecDeque::pop_front);
             channel.input.drain(..message.unwrap_or(bytes.len()));
@@ -118,13 +151,19 @@ impl Kernel {
                 self.notify(peer);
             }
         }
+        self.io.arrivals.extend(objects);
         Ok(())
     }
 
-    pub(super) fn write_channel(&mut self, id: ObjectId, bytes: &[u8]) -> Result<usize> {
+    pub(super) fn write_channel(
+        &mut self,
+        id: ObjectId,
+        bytes: &[u8],
+        objects: &[ObjectId],
+    ) -> Result<usize> {
         let channel = self.channel(id);
         let peer = channel.peer.filter(|_| !channel.output_ended).ok_or(EPIPE)?;
-        let Channel { input, messages, capacity, .. } = self.channel(peer);
+        let Channel { input, messages, capacity, consumed, passed, .. } = self.channel(peer);
         let room = capacity.saturating_sub(input.len());
         let count = match messages {
             // A short write is never split.
@@ -136,6 +175,12 @@ impl Kernel {
             None => bytes.len().min(room),
         };
         input.extend(&bytes[..count]);
+        let (queued, added) = messages.as_ref().map_or((input.len(), count), |it| (it.len(), 1));
+        if !objects.is_empty() && added > 0 {
+            passed.push_back((*consumed + queued - added..*consumed + queued, objects.into()));
+            objects.iter().for_each(|&it| self.io.objects[it].references += 1);
+            self.io.may_have_objects_in_flight = true;
+        }
         self.notify(peer);
         Ok(count)
     }

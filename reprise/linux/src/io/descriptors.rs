@@ -117,6 +117,7 @@ impl Running<'_> {
     /// Drops what a thread's call has held, now that the call is over.
     #[inline]
     pub fn release_held(&mut self, thread: ThreadId) {
+        self.release_arrivals();
         if let Some((_, object)) = self.threads.get_mut(thread).and_then(|it| it.held.take()) {
             self.release(object);
         }
@@ -124,6 +125,23 @@ impl Running<'_> {
 
     /// Drops one reference to an object, and ends the object with its last.
     pub fn release(&mut self, id: ObjectId) {
+        let mut in_flight = Vec::new();
+        self.release_one(id, &mut in_flight);
+        self.release_all(in_flight);
+        if self.io.may_have_objects_in_flight {
+            self.collect_unreachable_sockets();
+        }
+    }
+
+    /// A chain of sockets that are in flight to each other may be too long for recursion.
+    pub(super) fn release_all(&mut self, mut objects: Vec<ObjectId>) {
+        while let Some(id) = objects.pop() {
+            self.release_one(id, &mut objects);
+        }
+    }
+
+    /// Adds to `in_flight` the objects that can no longer be received.
+    fn release_one(&mut self, id: ObjectId, in_flight: &mut Vec<ObjectId>) {
         let object = &mut self.io.objects[id];
         object.references = object.references.saturating_sub(1);
         if object.references > 0 {
@@ -134,7 +152,10 @@ impl Running<'_> {
         self.begin_time_wait(id);
         let object = self.io.objects.remove(id).expect("the object exists");
         match object.kind {
-            Kind::Channel(channel) => self.close_channel(channel),
+            Kind::Channel(mut channel) => {
+                in_flight.extend(channel.take_objects_in_flight());
+                self.close_channel(channel);
+            }
             Kind::Timer(_) => self.io.timers.retain(|&timer| timer != id),
             Kind::Tcp(connection) => {
                 if object.socket.is_some_and(|it| it.resets_on_close()) {
@@ -143,7 +164,7 @@ impl Running<'_> {
                 self.close_connection(connection);
             }
             Kind::Listener(waiting) => {
-                waiting.into_iter().for_each(|connection| self.release(connection));
+                waiting.into_iter().for_each(|connection| self.release_one(connection, in_flight));
                 self.close_unused_listeners();
             }
             _ => {}

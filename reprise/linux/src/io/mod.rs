@@ -11,8 +11,10 @@ mod counters;
 mod descriptors;
 mod files;
 mod locks;
+mod multicast;
 mod netlink;
 mod output;
+mod passing;
 mod paths;
 mod permissions;
 mod poll;
@@ -22,7 +24,9 @@ mod sockets;
 mod stat;
 mod syncs;
 mod synthetic;
+mod system_v;
 mod tcp;
+mod tmpfs;
 mod transfer;
 mod udp;
 
@@ -33,11 +37,11 @@ pub(crate) use transfer::{Buffers, Transfer};
 
 use crate::Stream;
 use crate::slab::Slab;
-use reprise_host::{FileTree, SocketId};
+use reprise_host::{FileTree, Machine, SocketId};
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 /// A place in [`Io::objects`].
 pub(crate) type ObjectId = usize;
@@ -85,10 +89,21 @@ enum Kind {
     Udp(udp::Inbox),
 }
 
+/// What the machine keeps in memory from one life of the node to the next, until it loses power.
+#[derive(Default)]
+struct Volatile {
+    files: Arc<tmpfs::Tmpfs>,
+    segments: Mutex<system_v::Segments>,
+}
+
 /// One node's objects.
 pub(crate) struct Io {
     pub tree: Arc<dyn FileTree>,
+    volatile: Arc<Volatile>,
     pub objects: Slab<Object>,
+    /// The objects that were passed with what the present call has read.
+    arrivals: Vec<ObjectId>,
+    may_have_objects_in_flight: bool,
     /// The object of each of the simulator's connections.
     connections: BTreeMap<SocketId, ObjectId>,
     /// The simulator's listener on each port. Sockets with different addresses may share one.
@@ -118,9 +133,19 @@ pub(crate) struct Io {
 }
 
 impl Io {
-    pub fn new(tree: Arc<dyn FileTree>) -> Io {
+    pub fn new(machine: &mut dyn Machine) -> Io {
+        let kept = machine.volatile_state().get_or_insert_with(|| Arc::new(Volatile::default()));
+        let volatile: Arc<Volatile> = kept.clone().downcast().expect("only this crate sets it");
+        let mut tree = machine.files();
+        // A system that starts with files there has that directory on its disk.
+        if tree.peek(tmpfs::MOUNT_POINT).is_none() {
+            tree = Arc::new(tmpfs::Mounts { disk: tree, memory: volatile.files.clone() });
+        }
         Io {
             tree,
+            volatile,
+            arrivals: Vec::new(),
+            may_have_objects_in_flight: false,
             objects: Slab::default(),
             connections: BTreeMap::new(),
             listeners: BTreeMap::new(),

@@ -2,9 +2,10 @@
 //! `getifaddrs`, `getaddrinfo` and Go's `net.Interfaces` do.
 
 use super::ObjectId;
+use super::udp::Envelope;
 use crate::errno::{EINVAL, Result};
 use crate::kernel::Kernel;
-use libc::{IFF_BROADCAST, IFF_LOOPBACK, IFF_RUNNING, IFF_UP};
+use libc::{IFF_BROADCAST, IFF_LOOPBACK, IFF_MULTICAST, IFF_RUNNING, IFF_UP};
 use reprise_host::address_of;
 use std::net::Ipv4Addr;
 
@@ -34,7 +35,7 @@ impl Kernel {
         };
         let interfaces = [
             (1u32, "lo\0", IFF_LOOPBACK, Ipv4Addr::LOCALHOST, 8),
-            (2, "eth0\0", IFF_BROADCAST, address_of(self.node), 24),
+            (2, "eth0\0", IFF_BROADCAST | IFF_MULTICAST, address_of(self.node), 24),
         ];
         let mut answer = Vec::new();
         for (index, name, flags, address, prefix) in interfaces {
@@ -60,7 +61,7 @@ impl Kernel {
             }
         }
         answer.extend(message(libc::NLMSG_DONE as u16, &[0; 4]));
-        self.queue_datagram(id, (Ipv4Addr::UNSPECIFIED, 0).into(), &answer);
+        self.queue_datagram(id, Envelope::plain((Ipv4Addr::UNSPECIFIED, 0).into()), &answer);
         Ok(())
     }
 }

@@ -3,8 +3,9 @@
 use super::Kind;
 use super::files::OpenFile;
 use super::synthetic::Synthetic;
+use super::tmpfs::require_one_file_system;
 use crate::errno::*;
-use crate::kernel::{Answer, Kernel, Stop, fail, unsupported};
+use crate::kernel::{Answer, Kernel, Stop, fail};
 use crate::memory::raw_bytes;
 use libc::{AT_FDCWD, O_ACCMODE, O_CREAT, O_DIRECTORY, O_EXCL, O_RDONLY, O_TMPFILE, O_TRUNC};
 use reprise_host::{File, Metadata, PathError};
@@ -137,13 +138,6 @@ impl Kernel {
                 Some(handle)
             }
             Err(_) if synthetic.is_some() => None,
-            Err(_)
-                if flags & O_CREAT != 0
-                    && path.starts_with("/dev/shm/")
-                    && found(self.io.tree.stat("/dev/shm"))?.is_none() =>
-            {
-                return unsupported("a file in /dev/shm");
-            }
             Err(PathError::NotFound) if flags & O_CREAT != 0 => {
                 self.check_naming(&path)?;
                 let handle = self.io.tree.create(&path).map_err(errno)?;
@@ -226,6 +220,7 @@ impl Kernel {
     pub fn rename(&mut self, from: (i32, u64), to: (i32, u64), flags: u32) -> Answer {
         let needs_directory = self.ends_with_slash(to.1)?;
         let (from, to) = (self.path_on_disk(from)?, self.path_on_disk(to)?);
+        require_one_file_system(&from, &to)?;
         if let Some(moved) = self.io.tree.peek(&from) {
             if needs_directory && !moved.is_directory {
                 return fail(ENOTDIR);
@@ -262,6 +257,7 @@ impl Kernel {
             return fail(ENOENT);
         }
         self.check_naming_if(&to, false)?;
+        require_one_file_system(&from, &to)?;
         match self.io.tree.link(&from, &to) {
             Err(PathError::IsDirectory) => fail(EPERM),
             result => result.map(|()| 0).map_err(|error| errno(error).into()),

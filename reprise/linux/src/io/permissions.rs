@@ -7,7 +7,7 @@ use libc::{W_OK, X_OK};
 use reprise_host::Metadata;
 
 /// `wanted` is made of `R_OK`, `W_OK` and `X_OK`.
-fn permit(mode: u32, wanted: i32) -> Result<()> {
+pub(super) fn permit(mode: u32, wanted: i32) -> Result<()> {
     if wanted as u32 & !(mode >> 6) & 7 == 0 { Ok(()) } else { Err(EACCES) }
 }
 

@@ -58,6 +58,30 @@ fn overlap(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {
 }
 
 impl SharedMapping {
+    /// An attachment of System V memory.
+    pub(super) fn of_segment(range: Range<u64>, file: OpenFile, writes: bool) -> SharedMapping {
+        SharedMapping {
+            range,
+            size: file.size(),
+            file,
+            allowed: if writes { Access::All } else { Access::Read },
+            is_private: false,
+            may_be_writable: writes,
+            watched: BTreeMap::new(),
+            has_hidden_pages: false,
+        }
+    }
+
+    pub(super) fn inode(&self) -> u64 {
+        self.file.inode
+    }
+
+    /// Its pages, if the file's first byte is at this address, or was before it was unmapped.
+    pub(super) fn pages_if_based_at(&self, address: u64) -> Option<Range<u64>> {
+        (self.range.start.checked_sub(self.file.offset) == Some(address))
+            .then(|| self.range.clone())
+    }
+
     fn offset_of(&self, address: u64) -> u64 {
         self.file.offset + (address - self.range.start)
     }

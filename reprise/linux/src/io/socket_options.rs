@@ -44,7 +44,7 @@ fn number(level: i32, name: i32) -> Option<Number> {
     use Number::{Amount, Fixed, Switch};
     Some(match (level, name) {
         // These take effect.
-        (SOL_SOCKET, SO_REUSEADDR | SO_REUSEPORT | SO_KEEPALIVE)
+        (SOL_SOCKET, SO_REUSEADDR | SO_REUSEPORT | SO_KEEPALIVE | SO_BROADCAST)
         | (IPPROTO_IP, IP_FREEBIND)
         | (IPPROTO_IPV6, IPV6_V6ONLY) => Switch,
         option if control_messages::OPTIONS.contains(&option) => Switch,
@@ -64,12 +64,13 @@ fn number(level: i32, name: i32) -> Option<Number> {
         (IPPROTO_TCP, TCP_DEFER_ACCEPT | TCP_FASTOPEN | TCP_NOTSENT_LOWAT | TCP_WINDOW_CLAMP)
         | (SOL_SOCKET, SO_PRIORITY | SO_BUSY_POLL | SO_INCOMING_CPU) => Amount(0),
 
-        // The network has no routers, broadcasts or ICMP, and urgent data is unsupported.
-        (SOL_SOCKET, SO_BROADCAST | SO_DONTROUTE | SO_OOBINLINE)
+        // The network has no routers or ICMP, and urgent data is unsupported.
+        (SOL_SOCKET, SO_DONTROUTE | SO_OOBINLINE)
         | (IPPROTO_IP, IP_RECVERR | IP_BIND_ADDRESS_NO_PORT)
         | (IPPROTO_IPV6, IPV6_RECVERR | IPV6_DONTFRAG)
         | (SOL_NETLINK, NETLINK_EXT_ACK | NETLINK_CAP_ACK | NETLINK_GET_STRICT_CHK) => Switch,
-        (IPPROTO_IP, IP_TOS) | (IPPROTO_IPV6, IPV6_TCLASS) => Amount(0),
+        (IPPROTO_IP, IP_TOS | IP_MULTICAST_IF)
+        | (IPPROTO_IPV6, IPV6_TCLASS | IPV6_MULTICAST_IF) => Amount(0),
         (IPPROTO_IP, IP_TTL) | (IPPROTO_IPV6, IPV6_UNICAST_HOPS) => Amount(64),
         (IPPROTO_IP, IP_MTU_DISCOVER | IP_MULTICAST_TTL | IP_MULTICAST_LOOP | IP_MULTICAST_ALL)
         | (
@@ -78,9 +79,7 @@ fn number(level: i32, name: i32) -> Option<Number> {
         ) => Amount(1),
 
         (SOL_SOCKET, SO_RCVLOWAT | SO_SNDLOWAT) => Fixed(1),
-        (SOL_SOCKET, SO_DEBUG | SO_INCOMING_NAPI_ID)
-        | (IPPROTO_IP, IP_MULTICAST_IF)
-        | (IPPROTO_IPV6, IPV6_MULTICAST_IF) => Fixed(0),
+        (SOL_SOCKET, SO_DEBUG | SO_INCOMING_NAPI_ID) => Fixed(0),
         _ => return None,
     })
 }
@@ -135,6 +134,12 @@ impl Running<'_> {
             (SOL_SOCKET, SO_MARK | SO_RCVBUFFORCE | SO_SNDBUFFORCE, _) => {
                 return fail(errno::EPERM);
             }
+            (
+                IPPROTO_IP,
+                IP_ADD_MEMBERSHIP | IP_DROP_MEMBERSHIP | MCAST_JOIN_GROUP | MCAST_LEAVE_GROUP,
+                _,
+            ) => self.change_membership(id, name, value, length)?,
+            (IPPROTO_IP, IP_MULTICAST_IF, _) => self.set_multicast_interface(id, value, length)?,
             (IPPROTO_TCP, TCP_CONGESTION, 0) => return fail(errno::EINVAL),
             (IPPROTO_TCP, TCP_CONGESTION, _) => {
                 let mut bytes = Vec::new();
@@ -164,6 +169,11 @@ impl Running<'_> {
                     {
                         return fail(errno::EINVAL);
                     }
+                    (Number::Amount(first), IPPROTO_IP, IP_TTL | IP_MULTICAST_TTL) => match value {
+                        -1 => first,
+                        0..=255 if (name, value) != (IP_TTL, 0) => value,
+                        _ => return fail(errno::EINVAL),
+                    },
                     _ => value,
                 };
                 self.socket_at(id).options.insert((level, name), value);

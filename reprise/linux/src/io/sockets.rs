@@ -1,6 +1,7 @@
 //! The calls that all kinds of socket share, and Unix sockets' names.
 
 use super::addresses::Address;
+use super::multicast::{Multicast, is_group, refuse_ipv6_group};
 use super::udp::Inbox;
 use super::{Buffers, Kind, ObjectId, Transfer};
 use crate::errno::*;
@@ -29,6 +30,7 @@ pub(super) struct Socket {
     pub backlog: u32,
     /// The options that are numbers, by level and name.
     pub options: BTreeMap<(i32, i32), i32>,
+    pub multicast: Multicast,
 }
 
 impl Socket {
@@ -42,6 +44,7 @@ impl Socket {
             linger: None,
             backlog: 0,
             options: BTreeMap::new(),
+            multicast: Multicast::default(),
         }
     }
 
@@ -197,8 +200,11 @@ impl Kernel {
                 return fail(EINVAL);
             }
             Address::Unix(name) if name.is_empty() => socket.local = Some(Address::Unix(name)),
+            Address::Ip(address) if is_group(address.ip()) => {
+                refuse_ipv6_group(address.ip())?;
+                self.bind_to(id, address)?;
+            }
             Address::Ip(address) if self.machine_at(address.ip()) != Some(self.node) => {
-                super::addresses::require_unicast(address.ip())?;
                 let is_free = self.socket_at(id).option(libc::IPPROTO_IP, libc::IP_FREEBIND) != 0;
                 return if is_free { unsupported("IP_FREEBIND") } else { fail(EADDRNOTAVAIL) };
             }
@@ -392,6 +398,17 @@ impl Running<'_> {
         pointer: u64,
         length: u64,
     ) -> Answer {
+        let transfer = self.prepare_sending(descriptor, flags, pointer, length)?;
+        self.write(descriptor, buffers, transfer)
+    }
+
+    fn prepare_sending(
+        &mut self,
+        descriptor: i32,
+        flags: i32,
+        pointer: u64,
+        length: u64,
+    ) -> std::result::Result<Transfer, Stop> {
         let id = self.socket_of(descriptor)?;
         if flags & libc::MSG_FASTOPEN != 0 {
             return Err(Stop::Refused(EOPNOTSUPP));
@@ -406,7 +423,7 @@ impl Running<'_> {
         if let (Some(Address::Unix(name)), SOCK_DGRAM) = (&to, self.socket_at(id).style) {
             self.connect_unix(id, name)?;
         }
-        self.write(descriptor, buffers, Transfer { flags, to, ..Transfer::default() })
+        Ok(Transfer { flags, to, ..Transfer::default() })
     }
 
     /// Stops at the flags of `recv` that are not emulated.
@@ -458,26 +475,33 @@ impl Running<'_> {
     pub fn sendmsg(&mut self, descriptor: i32, header: u64, flags: i32) -> Answer {
         let [name, name_length, array, count, control, control_length]: [u64; 6] =
             self.memory().read(header)?;
-        self.check_control_messages(control, control_length)?;
-        self.send_to(descriptor, Buffers::Many(array, count), flags, name, name_length)
+        let id = self.socket_of(descriptor)?;
+        let ancillary = self.read_control_messages(id, control, control_length)?;
+        let transfer = self.prepare_sending(descriptor, flags, name, name_length)?;
+        self.write(descriptor, Buffers::Many(array, count), Transfer { ancillary, ..transfer })
     }
 
     pub fn recvmsg(&mut self, descriptor: i32, header: u64, flags: i32) -> Answer {
         self.check_receiving(descriptor, flags)?;
         let [name, _, array, count, control, room]: [u64; 6] = self.memory().read(header)?;
         let (id, room) = (self.socket_of(descriptor)?, if control == 0 { 0 } else { room });
-        let (messages, is_cut) = self.control_messages(id, room as usize)?;
+        let mut received = self.control_messages(id, room as usize)?;
         let (buffers, capacity) =
             (Buffers::Many(array, count), self.capacity(Buffers::Many(array, count))? as u64);
         let whole =
             self.receive_from(descriptor, buffers, flags | libc::MSG_TRUNC, name, header + 8)?;
+        self.add_arrivals(&mut received, flags)?;
+        let (messages, is_cut) = (received.bytes, received.is_cut);
         if !messages.is_empty() {
             self.memory().write_bytes(control, &messages)?;
         }
         let cuts = if whole > capacity { libc::MSG_TRUNC } else { 0 }
             | if is_cut { libc::MSG_CTRUNC } else { 0 };
         // The length of the control data, and the flags.
-        self.memory().write(header + 40, [messages.len() as i32, 0, cuts])?;
+        self.memory().write(
+            header + 40,
+            [messages.len() as i32, 0, cuts | flags & libc::MSG_CMSG_CLOEXEC],
+        )?;
         Ok(if flags & libc::MSG_TRUNC != 0 { whole } else { whole.min(capacity) })
     }
 

@@ -1,9 +1,10 @@
 //! `stat` and its relatives.
 
 use super::synthetic::Synthetic;
+use super::tmpfs::is_in_memory;
 use super::{Kind, ObjectId};
 use crate::errno::{EROFS, Result};
-use crate::kernel::{Answer, Kernel, fail, timespec};
+use crate::kernel::{Answer, Kernel, MEMORY_BYTES, fail, timespec};
 use libc::{S_IFCHR, S_IFDIR, S_IFIFO, S_IFMT, S_IFREG, S_IFSOCK};
 use reprise_host::{Attributes, Metadata};
 use xxhash_rust::xxh3::xxh3_64;
@@ -14,7 +15,7 @@ const OWNER: u64 = crate::kernel::USER_ID;
 
 #[derive(Default)]
 pub(super) struct Status {
-    /// 1 for the simulated disk, and 2 for everything else.
+    /// 1 for the simulated disk, 3 for files in memory, and 2 for everything else.
     device: u64,
     inode: u64,
     pub mode: u32,
@@ -62,7 +63,7 @@ impl Kernel {
             if metadata.is_directory { (S_IFDIR, 0o700) } else { (S_IFREG, 0o600) };
         let mode = attributes.mode.unwrap_or(private);
         Status {
-            device: 1,
+            device: if is_in_memory(metadata.inode) { 3 } else { 1 },
             inode: metadata.inode + 1,
             mode: if mode & S_IFMT == 0 { kind | mode } else { mode },
             size: if metadata.is_directory { BLOCK_BYTES } else { metadata.size },
@@ -168,14 +169,17 @@ impl Kernel {
 
     pub fn statfs(&mut self, directory: i32, pointer: u64, out: u64) -> Answer {
         const EXT4: u64 = 0xef53;
-        self.status_unless_null(directory, pointer)?;
-        let (blocks, inodes) = (DISK_BYTES / BLOCK_BYTES, 1 << 24);
-        let free =
-            (self.io.tree.free_bytes().unwrap_or(u64::MAX) / BLOCK_BYTES).min(blocks / 8 * 7);
+        const TMPFS: u64 = 0x0102_1994;
+        let (kind, bytes, free) = match self.status_unless_null(directory, pointer)?.device {
+            3 => (TMPFS, MEMORY_BYTES / 2, None),
+            _ => (EXT4, DISK_BYTES, self.io.tree.free_bytes()),
+        };
+        let (blocks, inodes) = (bytes / BLOCK_BYTES, 1 << 24);
+        let free = (free.unwrap_or(u64::MAX) / BLOCK_BYTES).min(blocks / 8 * 7);
         self.memory().write(
             out,
             [
-                EXT4,
+                kind,
                 BLOCK_BYTES,
                 blocks,
                 free,
@@ -214,14 +218,15 @@ impl Kernel {
                 _ => self.read_time(times + 16, unit)?,
             },
         };
-        if status.device == 1 {
+        if status.device != 2 {
             self.io.tree.change_attributes(status.inode - 1, &|it| it.modified = Some(modified));
         }
         Ok(0)
     }
 
     pub fn chmod(&mut self, directory: i32, pointer: u64, permissions: u32) -> Answer {
-        let Status { device: 1, inode, mode, .. } = self.status_unless_null(directory, pointer)?
+        let Status { device: 1 | 3, inode, mode, .. } =
+            self.status_unless_null(directory, pointer)?
         else {
             // Pipes and sockets are the program's own, but nobody else can reach them.
             return if pointer == 0 { Ok(0) } else { fail(EROFS) };

@@ -5,6 +5,7 @@
 
 use super::Kind;
 use super::files::{OpenFile, errno};
+use super::tmpfs::is_in_memory;
 use crate::errno::{EINVAL, EIO, Result};
 use crate::kernel::{Answer, Kernel, Running, Stop, Wait, fail};
 use reprise_host::{DiskError, File};
@@ -116,7 +117,8 @@ impl Running<'_> {
     }
 
     /// Makes the calling thread wait for these syncs while the others run on.
-    pub(super) fn sync_and_answer(&mut self, syncs: Vec<Sync>, answer: u64) -> Answer {
+    pub(super) fn sync_and_answer(&mut self, mut syncs: Vec<Sync>, answer: u64) -> Answer {
+        syncs.retain(|it| !it.file.metadata().is_some_and(|it| is_in_memory(it.inode)));
         if syncs.is_empty() {
             return Ok(answer);
         }

@@ -9,6 +9,13 @@ use crate::memory::STACK_BYTES;
 use std::borrow::Cow;
 use std::sync::Arc;
 
+/// Each file system's source, mount point and type, and the device that `stat` gives for it.
+const MOUNTS: [(&str, &str, &str, u32); 3] = [
+    ("/dev/sda", "/", "ext4", 1),
+    ("proc", "/proc", "proc", 2),
+    ("tmpfs", super::tmpfs::MOUNT_POINT, "tmpfs", 3),
+];
+
 pub(super) enum Synthetic {
     File(ReadOnlyFile),
     Device(Kind),
@@ -101,6 +108,12 @@ impl Kernel {
                 let top = process.memory.stack_top();
                 format!("{:x}-{top:x} rw-p 00000000 00:00 0 [stack]\n", top - STACK_BYTES)
             }
+            "/proc/mounts" | "/proc/self/mounts" | "/etc/mtab" => {
+                MOUNTS.map(|(source, path, kind, _)| format!("{source} {path} {kind} rw,relatime 0 0\n")).concat()
+            }
+            "/proc/self/mountinfo" => MOUNTS
+                .map(|(source, path, kind, device)| format!("{device} 1 0:{device} / {path} rw,relatime - {kind} {source} rw\n"))
+                .concat(),
             "/proc/meminfo" => format!(
                 "MemTotal: {kilobytes} kB\nMemFree: {0} kB\nMemAvailable: {0} kB\nBuffers: 0 kB\nCached: 0 kB\nSwapTotal: 0 kB\nSwapFree: 0 kB\n",
                 kilobytes / 2

@@ -1,6 +1,7 @@
 //! Reading and writing, for every kind of object.
 
 use super::addresses::Address;
+use super::control_messages::Ancillary;
 use super::{Kind, ObjectId};
 use crate::errno::{
     EAGAIN, EBADF, EINVAL, EISDIR, ENOTCONN, EOPNOTSUPP, EPIPE, ESPIPE, Errno, Result,
@@ -37,6 +38,7 @@ pub(crate) struct Transfer {
     pub(super) appends: bool,
     /// Where a datagram goes.
     pub(super) to: Option<Address>,
+    pub(super) ancillary: Ancillary,
 }
 
 impl Transfer {
@@ -110,7 +112,7 @@ impl Kernel {
             return fail(EBADF);
         }
         if let (Kind::Udp(_), Some(Address::Ip(to))) = (&object.kind, &transfer.to) {
-            super::addresses::require_unicast(to.ip())?;
+            super::multicast::refuse_ipv6_group(to.ip())?;
         }
         let Kind::File(file) = &object.kind else {
             return if transfer.flags & libc::MSG_OOB == 0 {
@@ -182,7 +184,12 @@ impl Running<'_> {
                 (result.and_then(|()| self.scatter(buffers, done, &bytes)), bytes.len());
             self.io.scratch = bytes;
             match result {
-                Ok(()) if fills && count > 0 && done + count < capacity => {
+                Ok(())
+                    if fills
+                        && count > 0
+                        && done + count < capacity
+                        && self.io.arrivals.is_empty() =>
+                {
                     self.call().progress += count
                 }
                 Ok(()) => return Ok((done + count) as u64),
@@ -218,7 +225,9 @@ impl Running<'_> {
                 self.read_datagram(id, most, peeks, bytes)?;
                 self.report_input(from);
             }
-            Kind::Tcp(_) | Kind::Channel(_) if most == 0 => {}
+            Kind::Tcp(_) if most == 0 => {}
+            // Unlike `read`, `recvmsg` always has a flag, and takes objects even with no room for bytes.
+            Kind::Channel(it) if most == 0 && !(it.has_objects_next() && transfer.flags != 0) => {}
             Kind::Tcp(_) => self.read_connection(id, most, peeks, bytes)?,
             Kind::Channel(_) => self.read_channel(id, most, peeks, bytes)?,
             Kind::Counter(_) | Kind::Timer(_) | Kind::Signals(_) => {
@@ -306,8 +315,8 @@ impl Running<'_> {
             Kind::Null | Kind::Zero | Kind::Random | Kind::ReadOnly(_) => {}
             _ if transfer.offset.is_some() => return Err(ESPIPE),
             Kind::Tcp(_) => return self.write_connection(id, bytes),
-            Kind::Channel(_) => return self.write_channel(id, bytes),
-            Kind::Udp(_) => self.send_datagram(id, transfer.to.as_ref(), bytes)?,
+            Kind::Channel(_) => return self.write_channel(id, bytes, &transfer.ancillary.passed),
+            Kind::Udp(_) => self.send_datagram(id, transfer, bytes)?,
             Kind::Counter(_) => self.add_to_counter(id, bytes)?,
             Kind::Unconnected | Kind::Listener(_) => return Err(EPIPE),
             _ => return Err(EINVAL),

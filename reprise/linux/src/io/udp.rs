@@ -1,21 +1,72 @@
 //! UDP sockets. A datagram between machines is one of the simulator's messages, with the two port
 //! numbers in front, so every fault that affects messages affects it.
 
-use super::addresses::{Address, is_private, require_unicast};
-use super::{Kind, ObjectId};
+use super::addresses::{Address, is_private};
+use super::multicast::{Interface, is_group, refuse_ipv6_group};
+use super::sockets::Socket;
+use super::{Kind, ObjectId, Transfer};
 use crate::errno::*;
 use crate::kernel::{Answer, Kernel, Running};
 use reprise_host::{NodeId, address_of};
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 const DATAGRAM_BYTES_MAX: usize = 65_507;
 /// A socket drops what arrives while it holds this many datagrams.
 const QUEUED_MAX: usize = 4_096;
+const DEFAULT_TTL: u8 = 64;
+
+/// What a receiver can learn about a datagram.
+#[derive(Clone, Copy)]
+pub(super) struct Envelope {
+    pub from: SocketAddr,
+    /// The broadcast or multicast address that it was sent to, and where it arrived.
+    pub group: Option<(IpAddr, Interface)>,
+    pub ttl: u8,
+}
+
+impl Envelope {
+    pub fn plain(from: SocketAddr) -> Envelope {
+        Envelope { from, group: None, ttl: DEFAULT_TTL }
+    }
+
+    /// Unless the envelope is plain, the ports come after two zeros, which are no sender's port,
+    /// the time to live, and the group or zeros.
+    pub fn encode(&self, port: u16, payload: &[u8]) -> Vec<u8> {
+        let [a, b, c, d] = match self.group {
+            Some((IpAddr::V4(group), _)) => group.octets(),
+            _ => [0; 4],
+        };
+        let is_plain = self.group.is_none() && self.ttl == DEFAULT_TTL;
+        let prefix: &[u8] = if is_plain { &[] } else { &[0, 0, self.ttl, a, b, c, d] };
+        [prefix, &self.from.port().to_be_bytes(), &port.to_be_bytes(), payload].concat()
+    }
+
+    fn decode(sender: NodeId, message: &[u8]) -> Option<(Envelope, u16, &[u8])> {
+        let (ttl, group, rest) = match *message {
+            [0, 0, ttl, a, b, c, d, ref rest @ ..] => (ttl, Some([a, b, c, d].into()), rest),
+            _ => (DEFAULT_TTL, None, message),
+        };
+        let (&[a, b, c, d], payload) = rest.split_first_chunk()?;
+        let from = (address_of(sender), u16::from_be_bytes([a, b])).into();
+        let group = group.filter(|&it| is_group(it)).map(|it| (it, Interface::Ethernet));
+        Some((Envelope { from, group, ttl }, u16::from_be_bytes([c, d]), payload))
+    }
+}
+
+impl Socket {
+    pub fn time_to_live(&self) -> u8 {
+        self.options.get(&(libc::IPPROTO_IP, libc::IP_TTL)).map_or(DEFAULT_TTL, |&it| it as u8)
+    }
+
+    pub fn takes_datagrams_from(&self, from: SocketAddr) -> bool {
+        self.style == libc::SOCK_DGRAM && self.peer.as_ref().is_none_or(|it| it.ip() == Some(from))
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Inbox {
-    datagrams: VecDeque<(SocketAddr, Vec<u8>)>,
+    datagrams: VecDeque<(Envelope, Vec<u8>)>,
     /// A buffer to use again.
     spare: Vec<u8>,
     pub error: Option<Errno>,
@@ -26,7 +77,11 @@ pub(super) struct Inbox {
 
 impl Inbox {
     pub fn next_sender(&self) -> Option<SocketAddr> {
-        self.datagrams.front().map(|(from, _)| *from)
+        self.next_envelope().map(|it| it.from)
+    }
+
+    pub fn next_envelope(&self) -> Option<Envelope> {
+        self.datagrams.front().map(|(envelope, _)| *envelope)
     }
 
     pub fn next_length(&self) -> usize {
@@ -50,50 +105,55 @@ impl Kernel {
     }
 
     pub(super) fn connect_udp(&mut self, id: ObjectId, to: SocketAddr) -> Answer {
-        require_unicast(to.ip())?;
-        self.machine_at(to.ip()).ok_or(ENETUNREACH)?;
+        refuse_ipv6_group(to.ip())?;
+        let source = if is_group(to.ip()) {
+            self.route_to_group(id, to.ip()).map(|it| self.address_on(it))?.into()
+        } else {
+            self.machine_at(to.ip()).ok_or(ENETUNREACH)?;
+            self.source_for(to.ip())
+        };
         let local = self.bind_anywhere(id)?;
         if local.ip().is_unspecified() {
-            self.socket_at(id).local =
-                Some(Address::Ip((self.source_for(to.ip()), local.port()).into()));
+            self.socket_at(id).local = Some(Address::Ip((source, local.port()).into()));
         }
         self.socket_at(id).peer = Some(Address::Ip(to));
         Ok(0)
     }
 
     pub fn receive_datagram(&mut self, from: NodeId, message: &[u8]) {
-        if let Some((&[a, b, c, d], payload)) = message.split_first_chunk() {
-            let from = (address_of(from), u16::from_be_bytes([a, b])).into();
-            self.deliver_datagram(from, u16::from_be_bytes([c, d]), payload, false);
+        let Some((envelope, port, payload)) = Envelope::decode(from, message) else { return };
+        if envelope.group.is_some() {
+            self.deliver_to_group(envelope, port, payload);
+        } else {
+            self.deliver_datagram(envelope, port, payload, false);
         }
     }
 
     /// Says whether any socket has the port.
     fn deliver_datagram(
         &mut self,
-        from: SocketAddr,
+        envelope: Envelope,
         port: u16,
         payload: &[u8],
         is_local: bool,
     ) -> bool {
         let receiver = self.bound_sockets().find(|(_, socket)| {
-            socket.style == libc::SOCK_DGRAM
-                && socket
-                    .local_ip()
-                    .is_some_and(|it| it.port() == port && (is_local || !is_private(it.ip())))
-                && socket.peer.as_ref().is_none_or(|peer| peer.ip() == Some(from))
+            socket.takes_datagrams_from(envelope.from)
+                && socket.local_ip().is_some_and(|it| {
+                    it.port() == port && !is_group(it.ip()) && (is_local || !is_private(it.ip()))
+                })
         });
         let Some((id, _)) = receiver else { return false };
-        self.queue_datagram(id, from, payload);
+        self.queue_datagram(id, envelope, payload);
         true
     }
 
-    pub(super) fn queue_datagram(&mut self, id: ObjectId, from: SocketAddr, payload: &[u8]) {
+    pub(super) fn queue_datagram(&mut self, id: ObjectId, envelope: Envelope, payload: &[u8]) {
         let inbox = self.inbox(id);
         if inbox.datagrams.len() < QUEUED_MAX {
             let mut bytes = std::mem::take(&mut inbox.spare);
             payload.clone_into(&mut bytes);
-            inbox.datagrams.push_back((from, bytes));
+            inbox.datagrams.push_back((envelope, bytes));
             self.notify(id);
         }
     }
@@ -124,16 +184,18 @@ impl Running<'_> {
     pub(super) fn send_datagram(
         &mut self,
         id: ObjectId,
-        to: Option<&Address>,
+        transfer: &Transfer,
         payload: &[u8],
     ) -> Result<()> {
         if self.socket_at(id).family == libc::AF_NETLINK {
             return self.answer_netlink(id, payload);
         }
         let peer = self.socket_at(id).peer.as_ref().and_then(Address::ip);
-        let to = to.and_then(Address::ip).or(peer).ok_or(EDESTADDRREQ)?;
-        let (node, port) =
-            (self.machine_at(to.ip()).ok_or(ENETUNREACH)?, self.bind_anywhere(id)?.port());
+        let to = transfer.to.as_ref().and_then(Address::ip).or(peer).ok_or(EDESTADDRREQ)?;
+        let node = (!is_group(to.ip()))
+            .then(|| self.machine_at(to.ip()).ok_or(ENETUNREACH))
+            .transpose()?;
+        let port = self.bind_anywhere(id)?.port();
         self.inbox(id).error.take().map_or(Ok(()), Err)?;
         if self.inbox(id).is_output_shut {
             return Err(EPIPE);
@@ -141,16 +203,19 @@ impl Running<'_> {
         if payload.len() > DATAGRAM_BYTES_MAX {
             return Err(EMSGSIZE);
         }
+        let Some(node) = node else {
+            return self.send_to_group(id, to, &transfer.ancillary, payload);
+        };
+        let ttl = transfer.ancillary.ttl.unwrap_or(self.socket_at(id).time_to_live());
+        let envelope = Envelope { from: (self.source_for(to.ip()), port).into(), group: None, ttl };
         if node == self.node {
-            let from = (self.source_for(to.ip()), port).into();
             // A resolver with no name server relies on this refusal to fail at once.
-            if !self.deliver_datagram(from, to.port(), payload, true) && peer.is_some() {
+            if !self.deliver_datagram(envelope, to.port(), payload, true) && peer.is_some() {
                 self.inbox(id).error = Some(ECONNREFUSED);
                 self.notify(id);
             }
         } else if node.index() < self.machine().machines() {
-            self.host
-                .send(node, &[&port.to_be_bytes(), &to.port().to_be_bytes(), payload].concat());
+            self.host.send(node, &envelope.encode(to.port(), payload));
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Futexes, on which every lock and condition variable is built.
 
-use super::{Answer, Running, Thread, ThreadId, Wait, fail, unsupported};
+use super::{Answer, GuestProcess, Running, Thread, ThreadId, Wait, fail, unsupported};
 use crate::errno::{EAGAIN, EINVAL, ETIMEDOUT};
 use crate::sys::switch::Registers;
 use libc::{
@@ -64,19 +64,24 @@ impl Running<'_> {
 
     /// Up to `most` of the threads that wait on a futex. Linux promises no order, so luck chooses.
     fn waiters(&mut self, futex: u64, most: u32, mask: u32) -> Vec<ThreadId> {
-        // Unless its caller says that it is private, a futex in a file is known by its place there.
-        let place = |thread: &Thread, address| {
+        // Unless its caller says that it is private, a futex in shared memory is known by its place there.
+        let sharer = |thread: &Thread| {
             let Registers { rax: call, rsi: flags, .. } = thread.registers;
             let is_private =
                 call as i64 == libc::SYS_futex && flags as i32 & FUTEX_PRIVATE_FLAG != 0;
-            self.processes[thread.process].shared_byte(address).filter(|_| !is_private)
+            (!is_private).then(|| &self.processes[thread.process])
         };
-        let shared = place(&self.threads[self.current], futex);
+        let waker = sharer(&self.threads[self.current]);
+        let in_file = waker.and_then(|it| it.shared_byte(futex));
         let mut waiters = self.threads.find_all(|thread| {
             let Some(Wait::Futex { address, bits }) = thread.wait else { return false };
+            let is_same = |(waker, waiter): (&GuestProcess, &GuestProcess)| match in_file {
+                Some(_) => waiter.shared_byte(address) == in_file,
+                None => address == futex && waker.memory.shares_page_with(&waiter.memory, futex),
+            };
             bits & mask != 0
                 && (thread.process == self.current_process && address == futex
-                    || shared.is_some() && place(thread, address) == shared)
+                    || waker.zip(sharer(thread)).is_some_and(is_same))
         });
         if waiters.len() > most as usize {
             let first = self.machine().scheduling_luck() as usize % waiters.len();

@@ -37,7 +37,7 @@ impl Kernel {
     }
 
     /// Notes that the current process may write to so many more bytes.
-    pub(super) fn note_mapping(&mut self, bytes: u64) {
+    pub fn note_mapping(&mut self, bytes: u64) {
         let usage = &mut self.process_mut().usage;
         usage.mapped_since_count += bytes;
         if usage.mapped_since_count >= BYTES_PER_COUNT {

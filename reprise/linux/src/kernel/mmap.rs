@@ -11,6 +11,7 @@ use std::ops::Range;
 
 /// Linux would grant it, so a program has no reason to cope with a refusal.
 const FOREIGN_ADDRESS: &str = "a fixed address that the simulator keeps for other uses";
+pub(super) const SHARED_CODE: &str = "code in anonymous memory that processes share";
 
 pub(super) fn pages(start: u64, length: u64) -> Result<Range<u64>> {
     let end = length.checked_next_multiple_of(PAGE).and_then(|length| start.checked_add(length));
@@ -144,6 +145,9 @@ impl Running<'_> {
         if self.memory().marks.dropped.overlaps(&range) {
             return unsupported(OVER_CAPACITY);
         }
+        if protection as i32 & libc::PROT_EXEC != 0 && self.memory().has_shared(&range) {
+            return unsupported(SHARED_CODE);
+        }
         // The dynamic linker shuts a whole library, and expects to map its segments over that.
         if access == Access::None
             && self.memory().module_at(start).is_some()
@@ -187,6 +191,9 @@ impl Running<'_> {
         let memory = &mut self.process_mut().memory;
         if memory.has_pages_for(Purpose::WritableFile, old.clone()) {
             return unsupported("a writable copy of a file");
+        }
+        if memory.has_shared(&old) {
+            return unsupported("anonymous memory that processes share");
         }
         if memory.marks.dropped.overlaps(&old) {
             return unsupported(OVER_CAPACITY);
@@ -242,8 +249,6 @@ impl Running<'_> {
             {
                 return unsupported("MADV_DONTNEED on static data");
             }
-            // Shared memory keeps its contents.
-            libc::MADV_DONTNEED if memory.marks.shared.contains(start) => {}
             libc::MADV_DONTNEED => {
                 memory.discard(range);
                 self.note_mapping(length);
@@ -257,6 +262,7 @@ impl Running<'_> {
                 memory.marks.not_inherited.set(range, advice == libc::MADV_DONTFORK)
             }
             libc::MADV_REMOVE => return unsupported("MADV_REMOVE"),
+            libc::MADV_WIPEONFORK if memory.marks.shared.overlaps(&range) => return fail(EINVAL),
             libc::MADV_WIPEONFORK => {
                 memory.change_purpose(range, Purpose::Data, Purpose::WipedOnFork)
             }

@@ -5,6 +5,7 @@
 //! returns [`Stop::Wait`], and is made again from the start when its thread is woken.
 
 mod address_hints;
+mod approximations;
 mod arguments;
 mod cpuid;
 mod deadlock;
@@ -136,6 +137,8 @@ pub(crate) struct Thread {
     /// How many time slices, and how many yields, it has used since it last waited for something.
     busy_slices: u32,
     yields: u32,
+    /// What `busy_slices` was when it last asked for the time.
+    slice_of_last_reading: u32,
     /// The simulated nanoseconds that it has spent in a loop with no way out.
     looping_nanos: u64,
     computation: hangs::Computation,
@@ -252,7 +255,7 @@ impl Kernel {
             hostname: hostname.into(),
             processes: Slab::default(),
             threads: Slab::default(),
-            io: Io::new(machine(host).files()),
+            io: Io::new(machine(host)),
             clock: Clock::default(),
             current: 0,
             current_process: MAIN,

@@ -82,6 +82,7 @@ impl Kernel {
             priorities: Default::default(),
             busy_slices: 0,
             yields: 0,
+            slice_of_last_reading: 0,
             looping_nanos: 0,
             computation: Default::default(),
         }));
@@ -209,8 +210,8 @@ impl Running<'_> {
         let process = if has(CLONE_THREAD) {
             self.process_mut().memory.guard_stack(stack);
             self.current_process
-        } else if !self.memory().marks.shared.is_empty() && !has(CLONE_VFORK) {
-            return unsupported("a process that has shared anonymous memory");
+        } else if self.memory().has_shared_code() && !has(CLONE_VFORK) {
+            return unsupported(super::mmap::SHARED_CODE);
         } else if !self.memory().marks.dropped.is_empty() {
             return unsupported(super::memory_limits::OVER_CAPACITY);
         } else {

@@ -70,6 +70,23 @@ impl Kernel {
         self.scheduler.slice = self.scheduler.slice.saturating_sub(work).max(1);
     }
 
+    /// Called at a reading of the clock. Time steps only between slices, so if those had one length,
+    /// a loop that waits for two readings to differ could have every step fall elsewhere. This cuts
+    /// each slice of such a loop short, and returns a number that varies, once for each slice.
+    pub(super) fn vary_slice(&mut self) -> Option<u64> {
+        const EVEN_SLICES: u32 = 16;
+        let thread = self.thread();
+        let count = thread.busy_slices;
+        if std::mem::replace(&mut thread.slice_of_last_reading, count) == count
+            || count < EVEN_SLICES
+        {
+            return None;
+        }
+        let number = xxhash_rust::xxh3::xxh3_64(&count.to_le_bytes());
+        self.charge(number % (TIME_SLICE / 8));
+        Some(number >> 32)
+    }
+
     /// Counts work that may end the time slice. Says whether any of that is left.
     pub(super) fn use_slice(&mut self, work: u64) -> bool {
         self.scheduler.slice = self.scheduler.slice.saturating_sub(work);
@@ -199,6 +216,7 @@ impl Running<'_> {
                     self.halt_as_unsupported(call, self.detailed_stack(self.current));
                     return false;
                 }
+                Exit::Unportable if self.approximate().is_some() => {}
                 Exit::Unportable => {
                     let call = "an instruction whose result depends on the real processor".into();
                     self.halt_as_unsupported(call, self.detailed_stack(self.current));

@@ -22,6 +22,8 @@ pub(crate) struct Clock {
     reading: u64,
     /// The reading from which the guest's own count of readings starts.
     offered: u64,
+    /// How many fewer free readings than usual it gets, until it next asks for the time.
+    withheld: u64,
     /// The wall clock less the monotonic clock.
     wall_offset: u64,
     /// `CLOCK_BOOTTIME` less the monotonic clock.
@@ -43,7 +45,7 @@ impl Clock {
     #[inline]
     fn offer(&mut self, processor: &Processor) {
         self.offered = self.reading;
-        processor.offer_clocks([self.wall(), self.reading], FREE_READINGS);
+        processor.offer_clocks([self.wall(), self.reading], FREE_READINGS - self.withheld);
     }
 
     pub fn wall(&self) -> u64 {
@@ -180,6 +182,7 @@ impl Kernel {
     fn read_clock(&mut self, clock: i32) -> Result<u64> {
         use libc::*;
         self.clock.reading += 1;
+        self.clock.withheld = self.vary_slice().unwrap_or(0) % FREE_READINGS;
         self.clock.offer(&self.arena.processor);
         match clock {
             CLOCK_REALTIME | CLOCK_REALTIME_COARSE | CLOCK_TAI => Ok(self.clock.wall()),

@@ -20,7 +20,7 @@ mod unwind;
 pub use elf::{Dependencies, dependencies};
 pub(crate) use lines::Lines;
 pub(crate) use patches::{Landing, RELAY_OFFSET, is_patch};
-pub(crate) use unportable::{OPCODE_BYTES_MAX, asks_the_processor, opcodes_in};
+pub(crate) use unportable::{OPCODE_BYTES_MAX, asks_the_processor, is_approximation, opcodes_in};
 pub(crate) use unwind::Frame;
 
 use crate::sys::pages::{self, Access};

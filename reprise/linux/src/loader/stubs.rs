@@ -140,7 +140,13 @@ impl Stubs {
                     self.map.call_returns.push(self.here());
                 }
                 Some(Site::Syscall32) => self.leave(Reason::Syscall32, None),
-                Some(Site::Unportable) => self.leave(Reason::Unportable, None),
+                Some(Site::Unportable) => {
+                    self.leave(Reason::Unportable, None);
+                    // This copy never runs: the kernel reads it, and resumes the thread after it.
+                    if super::is_approximation(instruction.mnemonic()) {
+                        self.encode(instruction)?;
+                    }
+                }
                 Some(Site::Cpuid) => self.leave(Reason::Cpuid, None),
                 Some(Site::Rdtsc) => self.leave(Reason::Rdtsc, None),
                 Some(Site::Rdtscp) => self.leave(Reason::Rdtscp, None),

@@ -10,6 +10,11 @@ pub(super) fn is_unportable(mnemonic: Mnemonic) -> bool {
     reprise_host::unportable_instructions!(Mnemonic).contains(&mnemonic)
 }
 
+/// Those of them that the simulator carries out itself.
+pub(crate) fn is_approximation(mnemonic: Mnemonic) -> bool {
+    matches!(mnemonic, Mnemonic::Rcpps | Mnemonic::Rcpss | Mnemonic::Rsqrtps | Mnemonic::Rsqrtss)
+}
+
 pub(crate) fn asks_the_processor(instruction: &Instruction) -> bool {
     instruction.mnemonic() == Mnemonic::Cpuid || is_unportable(instruction.mnemonic())
 }

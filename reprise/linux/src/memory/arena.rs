@@ -219,12 +219,19 @@ impl Arena {
         Some((id, start))
     }
 
-    /// Puts an address space's pages at their own addresses.
+    /// Puts an address space's pages at their own addresses. Says whether another was active before.
     #[inline]
-    pub fn activate(&self, id: SpaceId) {
-        if self.active.replace(Some(id)) != Some(id) {
+    pub fn activate(&self, id: SpaceId) -> bool {
+        let is_change = self.active.replace(Some(id)) != Some(id);
+        if is_change {
             self.move_in(id);
         }
+        is_change
+    }
+
+    /// Where an address of a parked address space's slot really is.
+    pub fn parked_address(&self, id: SpaceId, address: u64) -> u64 {
+        parking(id) + (address - slot_start(self.state.borrow_mut().space(id).slot))
     }
 
     fn move_in(&self, id: SpaceId) {

@@ -1,10 +1,12 @@
 //! A process's memory: its executables, stack, heap and mappings, and checked access to them.
 
+mod access;
 mod arena;
 mod copies;
 mod fixed_code;
 mod mappings;
 mod ranges;
+mod sharing;
 mod strings;
 mod usage;
 
@@ -13,12 +15,11 @@ pub(crate) use copies::SOURCE_BYTES_MAX;
 pub(crate) use mappings::Purpose;
 pub(crate) use strings::raw_bytes;
 
-use crate::errno::{EFAULT, ENAMETOOLONG, ENOMEM, Result};
+use crate::errno::{ENOMEM, Result};
 use crate::loader::{Executable, owners};
 use crate::sys::PAGE;
 use crate::sys::pages::{self, Access};
 use arena::{ANONYMOUS, SLOT_BYTES, SpaceId, stagger};
-use bytemuck::Pod;
 use mappings::Mappings;
 use ranges::Ranges;
 use reprise_host::Patches;
@@ -52,7 +53,7 @@ pub(crate) struct Marks {
     pub runnable: Ranges,
     /// It has asked for `MADV_DONTFORK`.
     pub not_inherited: Ranges,
-    /// Anonymous memory that a child would have to share.
+    /// Anonymous memory that a child is to share.
     pub shared: Ranges,
     /// The simulator had no room for them, and has thrown their contents away.
     pub dropped: Ranges,
@@ -95,6 +96,7 @@ pub(crate) struct AddressSpace {
     heap_end: u64,
     mappings: Mappings,
     pub marks: Marks,
+    segments: Vec<sharing::Segment>,
     /// The pages of generated code that must not run freely, until they next change.
     doubtful: Ranges,
     /// The end of the anonymous memory that the arena has given it.
@@ -124,6 +126,7 @@ impl AddressSpace {
             mappings: Mappings::new(slot + MAPPINGS + stagger(node)..slot + SLOT_BYTES),
             anonymous_end: slot + ANONYMOUS,
             marks: Marks::default(),
+            segments: Vec::new(),
             doubtful: Ranges::default(),
             protected: Vec::new(),
             tracked_writes: RefCell::default(),
@@ -134,6 +137,7 @@ impl AddressSpace {
     }
 
     fn extend(&mut self, end: u64) {
+        self.activate();
         let added = self.arena.extend(self.id, end);
         self.anonymous_end = added.end;
         self.record_protection(added, Access::None);
@@ -142,8 +146,8 @@ impl AddressSpace {
     /// Puts the pages in place, so that the process can run.
     #[inline]
     pub fn activate(&self) {
-        if self.takes_turns {
-            self.arena.activate(self.id);
+        if self.takes_turns && self.arena.activate(self.id) && !self.segments.is_empty() {
+            self.fetch_shared_pages();
         }
     }
 
@@ -153,6 +157,7 @@ impl AddressSpace {
 
     /// Maps an executable, and returns its base.
     pub fn load(&mut self, executable: &Arc<Executable>, patches: Patches) -> Result<u64> {
+        self.activate();
         let base = self.arena.place(self.id, executable).ok_or(ENOMEM)?;
         executable.choose_patches(base, patches);
         self.takes_turns |= executable.is_fixed;
@@ -204,11 +209,14 @@ impl AddressSpace {
         self.activate();
         let unreadable = self.protected.iter().filter(|(.., access)| *access == Access::None);
         unreadable.clone().for_each(|&(start, end, _)| pages::protect(start..end, Access::All));
-        let id = self.arena.fork(self.id, &self.used());
+        let private = Ranges::from_iter(self.used()).without(&self.pages_to_share());
+        let id = self.arena.fork(self.id, &Vec::from_iter(private.iter()));
         unreadable.for_each(|&(start, end, _)| pages::protect(start..end, Access::None));
+        let id = id.ok_or(ENOMEM)?;
         let mut child = AddressSpace {
             arena: self.arena.clone(),
-            id: id.ok_or(ENOMEM)?,
+            id,
+            segments: self.share_with(id),
             modules: self.modules.clone(),
             mappings: self.mappings.clone(),
             marks: self.marks.clone(),
@@ -252,6 +260,7 @@ impl AddressSpace {
             return Err(ENOMEM);
         }
         self.extend(range.end);
+        self.stop_sharing(&range);
         self.unprotect(range.clone());
         self.mappings.remove(range.clone()).into_iter().for_each(pages::clear);
         self.marks.forget(&range);
@@ -305,6 +314,7 @@ impl AddressSpace {
     }
 
     pub fn unmap(&mut self, range: Range<u64>) {
+        self.stop_sharing(&range);
         self.marks.forget(&range);
         let heap =
             range.start.max(self.stack_top)..range.end.min(self.heap_end.next_multiple_of(PAGE));
@@ -352,11 +362,12 @@ impl AddressSpace {
         self.module_at(range.start).is_some_and(|it| !it.covers(&it.executable.writable, range))
     }
 
-    /// Zeroes the anonymous pages in a range. A file's pages would read the same afterwards.
+    /// Zeroes the private anonymous pages in a range. Others would read the same afterwards.
     pub fn discard(&mut self, range: Range<u64>) {
         let heap = range.start.max(self.slot + ANONYMOUS)
             ..range.end.min(self.heap_end.next_multiple_of(PAGE));
-        for part in self.mappings.anonymous_in(range).into_iter().chain([heap]) {
+        let anonymous = Ranges::from_iter(self.mappings.anonymous_in(range));
+        for part in anonymous.without(&self.marks.shared).iter().chain([heap]) {
             if !part.is_empty() {
                 let protected = Vec::from_iter(self.protected_pages(part.clone()));
                 self.unprotect(part.clone());
@@ -524,91 +535,11 @@ impl AddressSpace {
         self.clear(range.clone());
         self.protect(range, Access::None);
     }
-
-    /// Makes sure that the simulator can touch these bytes on the program's behalf.
-    #[inline]
-    fn check(&self, address: u64, length: usize, writes: bool) -> Result<()> {
-        self.activate();
-        let range = address..address.checked_add(length as u64).ok_or(EFAULT)?;
-        let is_mapped = self.slot + ANONYMOUS <= range.start && range.end <= self.anonymous_end
-            || self.modules.iter().any(|it| {
-                it.covers(
-                    if writes { &it.executable.writable } else { &it.executable.span },
-                    &range,
-                ) || !writes
-                    && it.executable.relay_pages().is_some_and(|pages| it.covers(&pages, &range))
-            });
-        let allows = |access| {
-            matches!(access, Access::Tracked | Access::Guarded) || access == Access::Read && !writes
-        };
-        let is_allowed = is_mapped && self.protected_pages(range).all(|(_, access)| allows(access));
-        if is_allowed { Ok(()) } else { Err(EFAULT) }
-    }
-
-    #[inline]
-    pub fn read_bytes(&self, address: u64, buffer: &mut [u8]) -> Result<()> {
-        if !buffer.is_empty() {
-            self.check(address, buffer.len(), false)?;
-            pages::read(address, buffer);
-        }
-        Ok(())
-    }
-
-    #[inline]
-    pub fn write_bytes(&self, address: u64, bytes: &[u8]) -> Result<()> {
-        if !bytes.is_empty() {
-            self.check(address, bytes.len(), true)?;
-            if self.overwrite(address, bytes) {
-                self.tracked_writes.borrow_mut().push(address..address + bytes.len() as u64);
-            }
-        }
-        Ok(())
-    }
-
-    #[inline]
-    pub fn read<T: Pod>(&self, address: u64) -> Result<T> {
-        let mut value = T::zeroed();
-        self.read_bytes(address, bytemuck::bytes_of_mut(&mut value))?;
-        Ok(value)
-    }
-
-    #[inline]
-    pub fn write<T: Pod>(&self, address: u64, value: T) -> Result<()> {
-        self.write_bytes(address, bytemuck::bytes_of(&value))
-    }
-
-    /// Writes a value unless the address is null.
-    pub fn write_if_asked<T: Pod>(&self, address: u64, value: T) -> Result<()> {
-        if address == 0 { Ok(()) } else { self.write(address, value) }
-    }
-
-    /// Appends bytes to a buffer.
-    pub fn append(&self, address: u64, length: usize, buffer: &mut Vec<u8>) -> Result<()> {
-        if length > 0 {
-            self.check(address, length, false)?;
-        }
-        let start = buffer.len();
-        buffer.resize(start + length, 0);
-        self.read_bytes(address, &mut buffer[start..])
-    }
-
-    /// Reads a C string. [`raw_bytes`] gives its bytes back.
-    pub fn string(&self, address: u64) -> Result<String> {
-        const LONGEST: usize = 128 << 10;
-        let mut bytes = Vec::new();
-        while bytes.len() < LONGEST {
-            let (start, at) = (bytes.len(), address.wrapping_add(bytes.len() as u64));
-            self.append(at, 64 - at as usize % 64, &mut bytes)?;
-            if let Some(end) = bytes[start..].iter().position(|&byte| byte == 0) {
-                return Ok(strings::from_bytes(&bytes[..start + end]));
-            }
-        }
-        Err(ENAMETOOLONG)
-    }
 }
 
 impl Drop for AddressSpace {
     fn drop(&mut self) {
+        self.stop_sharing(&(0..u64::MAX));
         self.arena.destroy(self.id, || {
             // Static data is made ready by the next program that has it.
             for range in self.used() {

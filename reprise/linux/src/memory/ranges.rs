@@ -6,6 +6,13 @@ use std::ops::Range;
 #[derive(Clone, Default)]
 pub(crate) struct Ranges(Vec<Range<u64>>);
 
+/// The ranges must not overlap.
+impl FromIterator<Range<u64>> for Ranges {
+    fn from_iter<T: IntoIterator<Item = Range<u64>>>(ranges: T) -> Ranges {
+        Ranges(ranges.into_iter().collect())
+    }
+}
+
 impl Ranges {
     /// Puts a range in the set, or takes it out.
     pub fn set(&mut self, range: Range<u64>, is_member: bool) {
@@ -13,6 +20,18 @@ impl Ranges {
         let rests = Vec::from_iter(cut.flat_map(|it| [it.start..range.start, range.end..it.end]));
         let kept = rests.into_iter().chain(is_member.then_some(range));
         self.0.extend(kept.filter(|it| !it.is_empty()));
+    }
+
+    pub fn without(&self, other: &Ranges) -> Ranges {
+        let mut rest = self.clone();
+        other.iter().for_each(|it| rest.set(it, false));
+        rest
+    }
+
+    /// Takes out what is in another set too, and returns that.
+    pub fn take(&mut self, other: &Ranges) -> Vec<Range<u64>> {
+        let before = std::mem::replace(self, self.without(other));
+        before.without(self).0
     }
 
     pub fn contains(&self, address: u64) -> bool {

@@ -96,7 +96,7 @@ impl AddressSpace {
             let start = run.start + KEPT_BYTES.saturating_sub(before);
             let end = run.end.saturating_sub(KEPT_BYTES.saturating_sub(after));
             before += run.end - run.start;
-            if start + RUN_BYTES_MIN <= end {
+            if start + RUN_BYTES_MIN <= end && !self.has_shared(&(start..end)) {
                 for part in self.mappings.parts(start..end, |it| it == Purpose::Data) {
                     self.withdraw(part.clone());
                     self.marks.dropped.set(part, true);

@@ -5,7 +5,13 @@ use crate::lab::Program;
 use reprise_linux::Report;
 use serde_json::json;
 
-const SUITES: [&str; 29] = [
+const SUITES: [&str; 35] = [
+    "passed_descriptors",
+    "shared_memory",
+    "system_v_memory",
+    "files_in_memory",
+    "multicast",
+    "approximations",
     "files",
     "directories",
     "locks",

@@ -146,14 +146,16 @@ fn a_store_to_a_shared_mapping_survives_a_crash_but_not_always_a_power_loss() {
 #[test]
 fn what_is_not_emulated_is_never_ignored() {
     for case in [
-        "rsqrtss",
+        "misaligned_rcpps",
         "rdrand",
         "fsin",
         "urgent_data",
         "stop",
         "size_limit",
         "patch_constant",
-        "shm",
+        "shared_code",
+        "growing_shared_memory",
+        "ipv6_multicast",
         "huge_file",
         "file_limit",
         "store_across_a_ring",
@@ -170,7 +172,7 @@ fn what_is_not_emulated_is_never_ignored() {
         "low_mapping",
         "generated_rdrand",
         "generated_among_code",
-        "generated_rsqrtss",
+        "generated_fsin",
         "generated_across_pages",
         "rdrand_among_constants",
         "foreign_address",
@@ -184,7 +186,7 @@ fn what_is_not_emulated_is_never_ignored() {
 
 #[test]
 fn an_instruction_that_is_hidden_inside_another_does_not_show_the_real_processor() {
-    let generated = ["hidden_rdrand", "hidden_rsqrtss", "hidden_behind_a_pointer"];
+    let generated = ["hidden_rdrand", "hidden_fsin", "hidden_behind_a_pointer"];
     let loaded = ["jump_into_own_instruction", "pointer_into_own_instruction"];
     for case in generated.into_iter().chain(loaded) {
         let reports = plainly(&C, case).reports;
@@ -242,20 +244,6 @@ fn a_program_that_has_coped_with_another_address_is_blamed_for_its_crash() {
     {
         let reports = plainly(&C, case).reports;
         assert!(matches!(reports[..], [Report::Killed { .. }]), "{case}: {reports:?}");
-    }
-}
-
-#[test]
-fn broadcast_and_multicast_are_unsupported_and_not_an_error_of_the_network() {
-    for call in ["sendto", "connect", "bind"] {
-        assert_eq!(plainly(&C, &format!("{call} 10.0.0.1")).reports, [SUCCESS]);
-        for address in ["255.255.255.255", "10.0.0.255", "239.1.2.3"] {
-            let reports = plainly(&C, &format!("{call} {address}")).reports;
-            assert!(
-                matches!(reports[..], [Report::Unsupported { .. }]),
-                "{call} {address}: {reports:?}"
-            );
-        }
     }
 }
 

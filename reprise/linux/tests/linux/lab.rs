@@ -68,6 +68,16 @@ impl Program {
     }
 
     pub fn simulate_with(&self, argument: &str, luck: u64, faults: Value, is_traced: bool) -> Run {
+        self.simulate_on::<1>(argument, luck, faults, is_traced)
+    }
+
+    pub fn simulate_on<const NODES: u8>(
+        &self,
+        argument: &str,
+        luck: u64,
+        faults: Value,
+        is_traced: bool,
+    ) -> Run {
         let plan = json!({
             "luck": luck.to_string(), "calm_at": "8s", "calm_for": "2s", "faults": faults,
             "workload": {
@@ -84,7 +94,7 @@ impl Program {
         // The seccomp backstop stays with its thread, and with any compiler that the thread starts.
         let simulate = || {
             STARTS.set(Some((self.image.clone(), command)));
-            let outcome = reprise::run::<Lab>(
+            let outcome = reprise::run::<Lab<NODES>>(
                 &Plan::from_json(&plan.to_string()).unwrap(),
                 &mut Tracer(is_traced),
             );
@@ -109,15 +119,15 @@ impl reprise::Watcher for Tracer {
     }
 }
 
-struct Lab;
+struct Lab<const NODES: u8>;
 
-impl System for Lab {
+impl<const NODES: u8> System for Lab<NODES> {
     type Node = Process;
 
     fn spec() -> Spec {
         Spec {
             name: "lab",
-            nodes: 1,
+            nodes: NODES,
             operations: &["none"],
             properties: &[("ended", "")],
             ..Spec::default()
@@ -134,7 +144,7 @@ impl System for Lab {
         }
     }
 
-    fn new(_: &Setup<'_>) -> Result<Lab, PlanError> {
+    fn new(_: &Setup<'_>) -> Result<Self, PlanError> {
         Ok(Lab)
     }
 

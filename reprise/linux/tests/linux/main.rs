@@ -4,3 +4,4 @@ mod conformance;
 mod failures;
 mod hangs;
 mod lab;
+mod machines;

@@ -137,6 +137,7 @@ impl Simulation<'_, '_> {
             self.world.close_sockets(node);
         } else {
             self.world.forget_sockets(node);
+            self.world.machine(node).volatile_state = None;
         }
         let restart = self.world.begin_effect(index, self.world.now);
         self.restart_at(node, restart);

@@ -3,6 +3,7 @@
 use super::Context;
 use crate::digest::hash_bytes;
 use reprise_host::{FileTree, Machine, NodeId, Party, SocketError, SocketId, SocketState, Span};
+use std::any::Any;
 use std::sync::Arc;
 
 impl Context<'_, '_> {
@@ -61,6 +62,10 @@ impl Machine for Context<'_, '_> {
 
     fn files(&mut self) -> Arc<dyn FileTree> {
         self.world.machine(self.node).mount.tree()
+    }
+
+    fn volatile_state(&mut self) -> &mut Option<Arc<dyn Any + Send + Sync>> {
+        &mut self.world.machine(self.node).volatile_state
     }
 
     fn listen(&mut self, port: u16) -> Result<SocketId, SocketError> {

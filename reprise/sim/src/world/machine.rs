@@ -78,6 +78,8 @@ pub(crate) struct Machine {
     pub processor: super::resources::Processor,
     pub threads: super::scheduling::Threads,
 
+    /// What its operating system keeps until the power fails.
+    pub volatile_state: Option<Arc<dyn Any + Send + Sync>>,
     pub mount: Arc<Mount>,
     pub directory: Arc<dyn Disk>,
     pub stray_write: Option<StrayWrite>,
@@ -131,6 +133,7 @@ impl Machine {
             settings: BTreeMap::new(),
             is_held_down: false,
             tool_for: None,
+            volatile_state: None,
             has_exited: false,
             booted_at: 0,
             restart_at: 0,

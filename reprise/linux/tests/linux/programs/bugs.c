@@ -106,14 +106,19 @@ __asm__(".pushsection .text; yields: .cfi_startproc; mov $24, %eax; syscall; ret
 
 static void use_rare_feature(const char *name) {
     static const char constant[4096] __attribute__((aligned(4096))) = "x";
-    if (IS("rsqrtss")) __asm__ volatile("rsqrtss %%xmm0, %%xmm0" ::: "xmm0");
+    if (IS("misaligned_rcpps")) __asm__ volatile("rcpps 1(%0), %%xmm0" :: "r"(constant) : "xmm0");
     if (IS("rdrand")) __asm__ volatile("rdrand %%rax" ::: "rax");
     if (IS("fsin")) __asm__ volatile("fld1; fsin; fstp %st(0)");
     if (IS("urgent_data")) send(socket(AF_INET, SOCK_STREAM, 0), "!", 1, MSG_OOB);
     if (IS("stop")) raise(SIGSTOP);
     if (IS("size_limit")) setrlimit(RLIMIT_FSIZE, &(struct rlimit){4096, -1});
     if (IS("patch_constant")) mprotect((void *)constant, 4096, PROT_READ | PROT_WRITE);
-    if (IS("shm")) shm_open("/name", O_RDWR | O_CREAT, 0600);
+    if (IS("shared_code")) mmap(NULL, 4096, PROT_WRITE | PROT_EXEC, MAP_SHARED | MAP_ANONYMOUS, -1, 0), fork();
+    if (IS("growing_shared_memory")) {
+        void *shared = mmap(NULL, 4096, PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+        if (fork()) syscall(SYS_mremap, shared, 4096, 8192, 1);
+    }
+    if (IS("ipv6_multicast")) connect(socket(AF_INET6, SOCK_DGRAM, 0), &(struct sockaddr_in6){AF_INET6, 1, 0, {0xff, 2}}, 28);
     if (IS("huge_file")) ftruncate(creat("file", 0600), 64L << 30);
     if (IS("file_limit") && !setrlimit(RLIMIT_NOFILE, &(struct rlimit){3, 3})) dup(0);
     if (!strncmp(name, "generated", 9)) {
@@ -122,13 +127,13 @@ static void use_rare_feature(const char *name) {
         char *code = page + (IS("generated_across_pages") ? 4094 : 100);
         // The page has run before, with other code.
         ((void (*)(void))memcpy(page, "\xc3", 1))();
-        ((void (*)(void))memcpy(code, IS("generated_rsqrtss") ? "\xf3\x0f\x52\xc0\xc3" : "\x48\x0f\xc7\xf0\xc3", 5))();
+        ((void (*)(void))memcpy(code, IS("generated_fsin") ? "\xd9\xe8\xd9\xfe\xc3" : "\x48\x0f\xc7\xf0\xc3", 5))();
     }
     if (!strncmp(name, "hidden", 6)) {
         char *page = mmap(NULL, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-        // A jump to `rdrand` or `rsqrtss`, and a `ret`, which are the constant of a `mov`.
+        // A jump to `rdrand` or `fsin`, and a `ret`, which are the constant of a `mov`.
         memcpy(memset(page, 0x90, 4096) + 200, "\xeb\x02\x48\xb8\x48\x0f\xc7\xf0\xc3\x90\x90\x90\xc3", 13);
-        if (IS("hidden_rsqrtss")) memcpy(page + 204, "\xf3\x0f\x52\xc0", 4);
+        if (IS("hidden_fsin")) memcpy(page + 204, "\xd9\xe8\xd9\xfe", 4);
         // The page first runs as a disassembler would read it.
         ((void (*)(void))page + 202)();
         ((void (*)(void))page + (IS("hidden_behind_a_pointer") ? 204 : 0))();
@@ -218,21 +223,11 @@ static void choose_address(const char *name) {
     if (IS("gives_up_hinting")) munmap(reserve(wanted, 4096, PROT_NONE, 0), 4096), reserve(0, 8192, PROT_NONE, 0), abort();
 }
 
-// The name is a call and an address, such as `sendto 10.0.0.255`.
-static void use_address(const char *name) {
-    if (!strchr(name, ' ')) return;
-    struct sockaddr_in to = {AF_INET, htons(7000), {inet_addr(strchr(name, ' ') + 1)}};
-    int fd = socket(AF_INET, SOCK_DGRAM, 0);
-    setsockopt(fd, SOL_SOCKET, SO_BROADCAST, &(int){1}, 4);
-    exit(0 > (*name == 's' ? sendto(fd, "", 1, 0, &to, 16) : *name == 'b' ? bind(fd, &to, 16) : connect(fd, &to, 16)));
-}
-
 int main(int count, char **arguments) {
     pthread_t thread;
     use_clock(arguments[1]);
     use_rare_feature(arguments[1]);
     choose_address(arguments[1]);
-    use_address(arguments[1]);
     if (!strcmp(arguments[1], "await_sigterm")) {
         signal(SIGTERM, tell);
         pthread_create(&thread, NULL, await_telling, NULL), pthread_join(thread, NULL);

@@ -1208,6 +1208,8 @@ static void server_settings(void) {
     SHOW(malloc(64 << 20) != NULL);
 }
 
+#include "conformance_sharing.h"
+
 static void child(void) {
     printf("%s", getenv("GREETING"));
     exit(5);
@@ -1223,5 +1225,7 @@ int main(int count, char **arguments) {
     SUITE(families) SUITE(private_mappings) SUITE(ports) SUITE(child)
     SUITE(permissions) SUITE(bad_arguments) SUITE(socket_options) SUITE(static_data) SUITE(generated_code)
     SUITE(server_settings) SUITE(doubtful_code) SUITE(main_stack) SUITE(wild_pointers)
+    SUITE(passed_descriptors) SUITE(shared_memory) SUITE(system_v_memory) SUITE(files_in_memory)
+    SUITE(multicast) SUITE(approximations)
     return 0;
 }
