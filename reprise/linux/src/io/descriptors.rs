@@ -79,7 +79,8 @@ impl Running<'_> {
         use syscalls::x86_64::Sysno::*;
         let lowest = match call {
             open | openat | creat | socket | accept | accept4 | dup | epoll_create
-            | epoll_create1 | eventfd | eventfd2 | timerfd_create | memfd_create => 0,
+            | epoll_create1 | eventfd | eventfd2 | timerfd_create | memfd_create
+            | io_uring_setup => 0,
             pipe | pipe2 | socketpair => self.process().descriptors.first_free(0) + 1,
             _ => return Ok(()),
         };
@@ -156,6 +157,7 @@ impl Running<'_> {
                 in_flight.extend(channel.take_objects_in_flight());
                 self.close_channel(channel);
             }
+            Kind::Ring(ring) => in_flight.extend(self.close_ring(id, *ring)),
             Kind::Timer(_) => self.io.timers.retain(|&timer| timer != id),
             Kind::Tcp(connection) => {
                 if object.socket.is_some_and(|it| it.resets_on_close()) {

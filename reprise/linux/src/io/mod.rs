@@ -29,11 +29,13 @@ mod tcp;
 mod tmpfs;
 mod transfer;
 mod udp;
+mod uring;
 
 pub(crate) use files::FILE_BYTES_MAX;
 pub(crate) use locks::Lock;
 pub(crate) use shared_mappings::{MappingFault, SharedMapping};
 pub(crate) use transfer::{Buffers, Transfer};
+pub(crate) use uring::Work;
 
 use crate::Stream;
 use crate::slab::Slab;
@@ -87,6 +89,7 @@ enum Kind {
     Tcp(tcp::Connection),
     /// A UDP or netlink socket.
     Udp(udp::Inbox),
+    Ring(Box<uring::Ring>),
 }
 
 /// What the machine keeps in memory from one life of the node to the next, until it loses power.

@@ -123,7 +123,7 @@ impl Kernel {
 impl Running<'_> {
     /// The events that hold for an object now.
     #[inline]
-    fn events(&mut self, id: ObjectId) -> i32 {
+    pub(super) fn events(&mut self, id: ObjectId) -> i32 {
         let readable_if = |condition: bool| if condition { EPOLLIN } else { 0 };
         let events = match self.kernel.io.kind(id) {
             Kind::Tcp(_) => self.connection_events(id),
@@ -140,6 +140,7 @@ impl Running<'_> {
                 });
                 readable_if(is_ready)
             }
+            Kind::Ring(_) => readable_if(self.completions(id).is_ok_and(|it| it > 0)) | EPOLLOUT,
             Kind::Unconnected => EPOLLOUT | EPOLLHUP,
             Kind::Output(_) => EPOLLOUT,
             _ => EPOLLIN | EPOLLOUT,

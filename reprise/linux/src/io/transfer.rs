@@ -154,12 +154,16 @@ impl Running<'_> {
         let object = &self.io.objects[id];
         let timeout =
             object.socket.as_ref().map_or(0, |socket| socket.timeouts[usize::from(writes)]);
-        let is_nonblocking = object.flags & libc::O_NONBLOCK != 0 || flags & MSG_DONTWAIT != 0;
+        let is_nonblocking = match self.threads[self.current].work {
+            // io_uring waits whatever the object's flags are, but only until it has moved something.
+            Some(_) => self.call().progress > 0 && flags & MSG_WAITALL == 0,
+            None => object.flags & libc::O_NONBLOCK != 0,
+        };
         let so_far = match self.call().progress {
             0 => fail(EAGAIN),
             progress => Ok(progress as u64),
         };
-        if is_nonblocking {
+        if is_nonblocking || flags & MSG_DONTWAIT != 0 {
             return so_far;
         }
         self.set_deadline(|kernel| {
@@ -234,7 +238,7 @@ impl Running<'_> {
                 self.read_counter(id, most, bytes)?
             }
             Kind::Unconnected | Kind::Listener(_) => return Err(ENOTCONN),
-            Kind::Epoll(_) => return Err(EINVAL),
+            Kind::Epoll(_) | Kind::Ring(_) => return Err(EINVAL),
         }
         Ok(())
     }

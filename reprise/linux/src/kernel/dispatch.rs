@@ -88,7 +88,7 @@ impl Running<'_> {
             }
             Err(Stop::Error(Errno(error))) => -i64::from(error) as u64,
             Err(Stop::Wait(wait)) => {
-                if let Wait::Object(object) = wait {
+                if let (Wait::Object(object), None) = (wait, &self.thread().work) {
                     self.hold(object, arguments);
                 }
                 return self.wait_or_interrupt(wait, call);
@@ -113,6 +113,10 @@ impl Running<'_> {
             }
         };
         self.hash(u64::from(number) << 48 ^ result);
+        if self.thread().work.is_some() {
+            self.complete(self.current, result as i32);
+            return false;
+        }
         self.release_held(self.current);
         let thread = self.thread();
         (thread.registers.rax, thread.call) = (result, None);
@@ -235,6 +239,11 @@ impl Running<'_> {
                 self.mask_during_call(mask)?;
                 self.select(i, [b, c, d], e, 1)
             }
+
+            io_uring_setup => self.io_uring_setup(a as u32, b),
+            io_uring_enter if self.thread().work.is_some() => self.carry_out(),
+            io_uring_enter => self.io_uring_enter(arguments),
+            io_uring_register => self.io_uring_register(i, b as u32, c, d as u32),
 
             // Sockets.
             socket => self.socket(i, j, k),
@@ -432,10 +441,8 @@ impl Running<'_> {
             // A real Linux 5.10 without NUMA lacks these too.
             futex_waitv | get_mempolicy | set_mempolicy | mbind => fail(ENOSYS),
             splice => Err(Stop::Refused(EINVAL)),
-            io_uring_setup | io_setup | inotify_init | inotify_init1 | perf_event_open
-            | userfaultfd | bpf | seccomp | capget | timer_create | openat2 | pidfd_open => {
-                Err(Stop::Refused(ENOSYS))
-            }
+            io_setup | inotify_init | inotify_init1 | perf_event_open | userfaultfd | bpf
+            | seccomp | capget | timer_create | openat2 | pidfd_open => Err(Stop::Refused(ENOSYS)),
             _ => unsupported(""),
         }
     }

@@ -49,7 +49,7 @@ impl Kernel {
 impl Running<'_> {
     /// Makes a call that changes mappings, if there is room. Counts them afterwards too, so that
     /// what it has freed is not held against other processes.
-    pub(super) fn change_mappings<T>(
+    pub fn change_mappings<T>(
         &mut self,
         call: impl FnOnce(&mut Self) -> Result<T, Stop>,
     ) -> Result<T, Stop> {

@@ -11,7 +11,8 @@ use std::ops::Range;
 
 /// Linux would grant it, so a program has no reason to cope with a refusal.
 const FOREIGN_ADDRESS: &str = "a fixed address that the simulator keeps for other uses";
-pub(super) const SHARED_CODE: &str = "code in anonymous memory that processes share";
+const OVERHANG: &str = "more than the first 32 GiB of a huge reservation";
+const SHARED_CODE: &str = "code in anonymous memory that processes share";
 
 pub(super) fn pages(start: u64, length: u64) -> Result<Range<u64>> {
     let end = length.checked_next_multiple_of(PAGE).and_then(|length| start.checked_add(length));
@@ -60,6 +61,15 @@ impl Running<'_> {
             Access::None => Purpose::Reserved,
             _ => Purpose::Data,
         };
+        let memory = &mut self.process_mut().memory;
+        memory.borrow(hint..hint.saturating_add(length));
+        if purpose == Purpose::Reserved
+            && !has(MAP_FIXED | MAP_FIXED_NOREPLACE | MAP_SHARED)
+            && let Some(start) = memory.reserve_with_overhang(length)
+        {
+            self.note_placement(hint, start..start + length);
+            return Ok(start);
+        }
         let start = if has(MAP_FIXED | MAP_FIXED_NOREPLACE) {
             let range = pages(hint, length)?;
             if !has(MAP_FIXED) && !self.memory().is_free(&range) {
@@ -102,8 +112,9 @@ impl Running<'_> {
             if access != Access::All {
                 self.process_mut().memory.protect(start..start + length, access);
             }
-        } else if let Err(error) =
-            self.map_file(start..start + length, descriptor, offset, has(MAP_SHARED), access)
+        } else if !self.map_ring(descriptor, offset, start..start + length)?
+            && let Err(error) =
+                self.map_file(start..start + length, descriptor, offset, has(MAP_SHARED), access)
         {
             self.process_mut().memory.unmap(start..start + length);
             return fail(error);
@@ -142,6 +153,9 @@ impl Running<'_> {
         let (asked, access) = (pages(start, length)?, access_of(protection));
         let range = self.memory().before_hole(&asked);
         self.note_use_of(start);
+        if access != Access::None && self.memory().marks.overhang.overlaps(&asked) {
+            return unsupported(OVERHANG);
+        }
         if self.memory().marks.dropped.overlaps(&range) {
             return unsupported(OVER_CAPACITY);
         }
@@ -191,6 +205,9 @@ impl Running<'_> {
         let memory = &mut self.process_mut().memory;
         if memory.has_pages_for(Purpose::WritableFile, old.clone()) {
             return unsupported("a writable copy of a file");
+        }
+        if memory.marks.overhang.overlaps(&old) {
+            return unsupported(OVERHANG);
         }
         if memory.has_shared(&old) {
             return unsupported("anonymous memory that processes share");

@@ -28,6 +28,7 @@ mod stacks;
 mod system_info;
 mod time;
 mod ways_out;
+mod workers;
 
 pub(crate) use cpuid::check_processor;
 pub(crate) use system_info::{MEMORY_BYTES, PROCESSORS, USER_ID};
@@ -128,6 +129,8 @@ pub(crate) struct Thread {
     /// The descriptor on which that call has waited, and its object. The call keeps that open, and
     /// goes on using it, even if another thread closes the descriptor.
     pub held: Option<(i32, ObjectId)>,
+    /// Present if it is one of the kernel's workers.
+    pub work: Option<Box<crate::io::Work>>,
     /// The head of its list of robust mutexes.
     robust_list: u64,
     /// The futex that is cleared and woken when it exits.
@@ -166,6 +169,12 @@ pub(crate) struct Unfinished {
     pub wanted_lock: Option<crate::io::Lock>,
     /// The result that whoever woke it has decided.
     pub answer: Option<Result<u64>>,
+}
+
+impl Unfinished {
+    pub fn has_deadline(&self) -> bool {
+        self.deadline.is_some()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -66,6 +66,18 @@ impl Kernel {
         name: String,
         signals: ThreadSignals,
     ) -> ThreadId {
+        let id = self.add_sleeping_thread(process, registers, name, signals);
+        self.wake(id);
+        id
+    }
+
+    pub(super) fn add_sleeping_thread(
+        &mut self,
+        process: ProcessId,
+        registers: Registers,
+        name: String,
+        signals: ThreadSignals,
+    ) -> ThreadId {
         let id = self.threads.insert(Box::new(Thread {
             registers,
             process,
@@ -76,6 +88,7 @@ impl Kernel {
             wakes_at: NEVER,
             call: None,
             held: None,
+            work: None,
             robust_list: 0,
             clear_on_exit: 0,
             signals,
@@ -87,7 +100,6 @@ impl Kernel {
             computation: Default::default(),
         }));
         (self.next_tid, self.threads_started) = (self.next_tid + 1, self.threads_started + 1);
-        self.wake(id);
         id
     }
 
@@ -210,8 +222,8 @@ impl Running<'_> {
         let process = if has(CLONE_THREAD) {
             self.process_mut().memory.guard_stack(stack);
             self.current_process
-        } else if self.memory().has_shared_code() && !has(CLONE_VFORK) {
-            return unsupported(super::mmap::SHARED_CODE);
+        } else if !self.memory().can_share_all() && !has(CLONE_VFORK) {
+            return unsupported("shared anonymous memory that holds code or lies at a far address");
         } else if !self.memory().marks.dropped.is_empty() {
             return unsupported(super::memory_limits::OVER_CAPACITY);
         } else {
@@ -249,7 +261,9 @@ impl Running<'_> {
 
     pub(super) fn exit_thread(&mut self, code: u8) -> Answer {
         let process = self.current_process;
-        if self.threads.iter().filter(|(_, thread)| thread.process == process).count() == 1 {
+        if self.threads.iter().filter(|(_, it)| it.process == process && it.work.is_none()).count()
+            == 1
+        {
             return self.exit_process(code);
         }
         self.abandon_robust_mutexes(self.current);

@@ -115,6 +115,10 @@ impl ProcessSignals {
 }
 
 impl ThreadSignals {
+    pub fn all_blocked() -> ThreadSignals {
+        ThreadSignals { mask: !0, ..ThreadSignals::default() }
+    }
+
     pub fn inherited(&self) -> ThreadSignals {
         ThreadSignals { mask: self.mask, ..ThreadSignals::default() }
     }

@@ -12,6 +12,7 @@ impl AddressSpace {
         self.activate();
         let range = address..address.checked_add(length as u64).ok_or(EFAULT)?;
         let is_mapped = self.slot + ANONYMOUS <= range.start && range.end <= self.anonymous_end
+            || self.mappings.borrowed.covers(&range)
             || self.modules.iter().any(|it| {
                 it.covers(
                     if writes { &it.executable.writable } else { &it.executable.span },

@@ -26,7 +26,9 @@ const SLOTS: usize = 16 * SLOTS_PER_NODE;
 /// a chunk at a time.
 const FIXED_PARKING: u64 = 2 << 30;
 pub const ANONYMOUS: u64 = 4 << 30;
-const CHUNK: u64 = 1 << 30;
+pub const CHUNK: u64 = 1 << 30;
+/// The addresses below the slots. A chunk of them goes to the first family of processes that asks.
+pub const LENT: Range<u64> = GUEST_RANGE.start..16 << 40;
 const CODE_PARKING: u64 = GUEST_RANGE.end - SLOT_BYTES;
 const COPIES: u64 = GUEST_RANGE.end - (32 << 20);
 
@@ -51,6 +53,8 @@ struct Space {
     /// The writable pages of its position-independent executables.
     data: Vec<Range<u64>>,
     anonymous_end: u64,
+    /// The chunks that it has been lent.
+    borrowed: Vec<u64>,
     fixed: Option<Arc<Executable>>,
     /// The libraries that it has closed. Their code stays mapped for its relatives and for the next boot.
     unloaded: Vec<Module>,
@@ -87,7 +91,7 @@ pub struct Arena {
 }
 
 fn slot_start(slot: usize) -> u64 {
-    GUEST_RANGE.start + slot as u64 * SLOT_BYTES
+    LENT.end + slot as u64 * SLOT_BYTES
 }
 
 /// How far a node's memory is moved up within its slot. Nodes that run the same program would
@@ -101,7 +105,7 @@ fn parking(space: SpaceId) -> u64 {
 }
 
 impl Space {
-    /// Its pages in the slot, each range with the address at which it is parked.
+    /// Its pages in the slot and those that it was lent, each range with the address at which it is parked.
     fn ranges(&self, id: SpaceId) -> impl Iterator<Item = (Range<u64>, u64)> {
         let start = slot_start(self.slot);
         let chunks = (start + ANONYMOUS..self.anonymous_end).step_by(CHUNK as usize);
@@ -110,7 +114,10 @@ impl Space {
             .iter()
             .flat_map(|data| self.pieces(data))
             .chain(chunks.map(|at| at..at + CHUNK));
-        all.map(move |range| (range.clone(), parking(id) + (range.start - start)))
+        let borrowed = (1..)
+            .zip(&self.borrowed)
+            .map(move |(count, &at)| (at..at + CHUNK, parking(id + 1) - count * CHUNK));
+        all.map(move |range| (range.clone(), parking(id) + (range.start - start))).chain(borrowed)
     }
 
     fn fixed_ranges(&self, id: SpaceId) -> impl Iterator<Item = (Range<u64>, u64)> {
@@ -131,6 +138,13 @@ fn park((range, parked): (Range<u64>, u64)) {
 
 fn unpark((range, parked): (Range<u64>, u64)) {
     pages::relocate(parked..parked + (range.end - range.start), range.start);
+}
+
+fn map_without_access(range: Range<u64>) {
+    // Linux joins the parts of a mapping again only if it was written before it was split.
+    pages::map(range.clone(), Access::All, None);
+    pages::write(range.start, &[0]);
+    pages::protect(range, Access::None);
 }
 
 fn shut(module: &Module) {
@@ -206,6 +220,7 @@ impl Arena {
             slot,
             data: Vec::new(),
             anonymous_end: 0,
+            borrowed: Vec::new(),
             fixed: None,
             unloaded: Vec::new(),
             edges: BTreeSet::new(),
@@ -290,13 +305,23 @@ impl Arena {
         space.anonymous_end = added.end;
         let slot = state.slot_of(id);
         if slot.mapped_end < end {
-            // Linux joins the parts of a mapping again only if it was written before it was split.
-            pages::map(slot.mapped_end..end, Access::All, None);
-            pages::write(slot.mapped_end, &[0]);
-            pages::protect(slot.mapped_end..end, Access::None);
+            map_without_access(slot.mapped_end..end);
             slot.mapped_end = end;
         }
         added
+    }
+
+    /// Maps chunks for the active address space, unless one of another slot has any. Says whether so.
+    pub fn lend(&self, id: SpaceId, chunks: &[u64]) -> bool {
+        let mut state = self.state.borrow_mut();
+        let slot = state.space(id).slot;
+        let strangers = state.spaces.iter().flatten().filter(|it| it.slot != slot);
+        let is_free = !strangers.flat_map(|it| &it.borrowed).any(|it| chunks.contains(it));
+        if is_free {
+            chunks.iter().for_each(|&at| map_without_access(at..at + CHUNK));
+            state.space(id).borrowed.extend(chunks);
+        }
+        is_free
     }
 
     /// Maps an executable with fresh data, and returns its base, unless there is no room.
@@ -349,12 +374,16 @@ impl Arena {
         let mut state = self.state.borrow_mut();
         let space = state.space(id).clone();
         let child = state.add(space.clone())?;
-        let parked = |address: u64| parking(child) + (address - slot_start(space.slot));
         for (range, at) in space.ranges(child) {
             pages::map(at..at + (range.end - range.start), Access::All, None);
-        }
-        for range in space.data.iter().chain(used) {
-            pages::copy_touched(range.clone(), parked(range.start));
+            let parts = space
+                .data
+                .iter()
+                .chain(used)
+                .map(|it| it.start.max(range.start)..it.end.min(range.end));
+            for part in parts.filter(|it| !it.is_empty()) {
+                pages::copy_touched(part.clone(), at + (part.start - range.start));
+            }
         }
         for (range, at) in space.fixed_ranges(child) {
             pages::map(at..at + (range.end - range.start), Access::All, None);
@@ -392,6 +421,7 @@ impl Arena {
             None => space.fixed_ranges(id).for_each(discard),
         }
         space.ranges(id).filter(|_| was_parked).for_each(discard);
+        space.borrowed.iter().filter(|_| !was_parked).for_each(|&at| pages::unmap(at..at + CHUNK));
         space.unloaded.iter().filter(|_| !was_parked).for_each(reopen);
         state.slot_of(id).occupant.take_if(|it| *it == id);
         state.spaces[id] = None;

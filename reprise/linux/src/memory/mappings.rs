@@ -1,5 +1,6 @@
 //! The record of which addresses `mmap` has handed out.
 
+use super::ranges::Ranges;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -22,17 +23,29 @@ pub(crate) enum Purpose {
 #[derive(Clone)]
 pub(super) struct Mappings {
     bounds: Range<u64>,
+    /// Addresses below the bounds, which are handed out only to a program that names them.
+    pub borrowed: Ranges,
     /// By start, with their ends.
     all: BTreeMap<u64, (u64, Purpose)>,
 }
 
 impl Mappings {
     pub fn new(bounds: Range<u64>) -> Mappings {
-        Mappings { bounds, all: BTreeMap::new() }
+        Mappings { bounds, borrowed: Ranges::default(), all: BTreeMap::new() }
+    }
+
+    pub fn end(&self) -> u64 {
+        self.bounds.end
+    }
+
+    pub fn set_end(&mut self, end: u64) {
+        self.cut(end..self.bounds.end);
+        self.bounds.end = end;
     }
 
     pub fn may_hold(&self, range: &Range<u64>) -> bool {
         self.bounds.start <= range.start && range.end <= self.bounds.end
+            || self.borrowed.covers(range)
     }
 
     fn last_in(&self, range: &Range<u64>) -> Option<(Range<u64>, Purpose)> {
@@ -50,7 +63,7 @@ impl Mappings {
             return Some(hint);
         }
         let mut free_from = self.bounds.start;
-        for (&start, &(end, _)) in &self.all {
+        for (&start, &(end, _)) in self.all.range(free_from..) {
             if start - free_from >= length {
                 break;
             }

@@ -2,6 +2,7 @@
 
 mod access;
 mod arena;
+mod beyond_the_slot;
 mod copies;
 mod fixed_code;
 mod mappings;
@@ -57,18 +58,24 @@ pub(crate) struct Marks {
     pub shared: Ranges,
     /// The simulator had no room for them, and has thrown their contents away.
     pub dropped: Ranges,
+    /// They hold an io_uring's queues, or its copies of requests' arguments.
+    pub rings: Ranges,
+    /// The program has reserved them, but they are not its own.
+    pub overhang: Ranges,
     /// The program has unmapped them from the heap, which lasts until that shrinks past them.
     holes: Ranges,
 }
 
 impl Marks {
-    fn all(&mut self) -> [&mut Ranges; 5] {
+    fn all(&mut self) -> [&mut Ranges; 7] {
         [
             &mut self.runnable,
             &mut self.not_inherited,
             &mut self.shared,
             &mut self.dropped,
             &mut self.holes,
+            &mut self.rings,
+            &mut self.overhang,
         ]
     }
 
@@ -412,7 +419,7 @@ impl AddressSpace {
 
     /// Static data is moved in pieces that each have one protection.
     fn note_edges(&self, range: &Range<u64>) {
-        if range.start < self.slot + ANONYMOUS {
+        if range.start < self.slot + ANONYMOUS && !arena::LENT.contains(&range.start) {
             self.arena.split_at(self.id, [range.start, range.end]);
         }
     }

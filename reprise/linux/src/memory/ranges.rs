@@ -38,6 +38,11 @@ impl Ranges {
         self.0.iter().any(|it| it.contains(&address))
     }
 
+    #[inline]
+    pub fn covers(&self, range: &Range<u64>) -> bool {
+        self.contains(range.start) && Ranges(vec![range.clone()]).without(self).is_empty()
+    }
+
     pub fn overlaps(&self, range: &Range<u64>) -> bool {
         self.0.iter().any(|it| it.start < range.end && range.start < it.end)
     }

@@ -5,7 +5,7 @@
 //! Relatives have it at the same address.
 
 use super::AddressSpace;
-use super::arena::SpaceId;
+use super::arena::{LENT, SpaceId};
 use super::ranges::Ranges;
 use crate::sys::pages::{self, Access};
 use std::cell::RefCell;
@@ -30,13 +30,13 @@ fn hand_over(from: u64, to: u64, length: u64) {
 
 impl AddressSpace {
     /// The pages that a child is to share. Code is left out, since one process could change it
-    /// after it had been searched for another.
+    /// after it had been searched for another. So are the addresses outside the slot.
     pub(super) fn pages_to_share(&self) -> Ranges {
-        self.marks.shared.without(&self.marks.runnable)
+        self.marks.shared.without(&self.marks.runnable).without(&Ranges::from_iter([LENT]))
     }
 
-    pub fn has_shared_code(&self) -> bool {
-        self.marks.shared.iter().any(|it| self.marks.runnable.overlaps(&it))
+    pub fn can_share_all(&self) -> bool {
+        self.marks.shared.without(&self.pages_to_share()).is_empty()
     }
 
     /// Gives a new child its views, and returns its segments.

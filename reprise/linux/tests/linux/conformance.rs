@@ -5,7 +5,10 @@ use crate::lab::Program;
 use reprise_linux::Report;
 use serde_json::json;
 
-const SUITES: [&str; 35] = [
+const SUITES: [&str; 38] = [
+    "uring_files",
+    "uring_sockets",
+    "far_addresses",
     "passed_descriptors",
     "shared_memory",
     "system_v_memory",
@@ -86,6 +89,14 @@ fn compute_as_on_linux(cases: &[&str]) {
         let wrong = Vec::from_iter(cases.iter().filter(differs));
         assert!(wrong.is_empty(), "with {options:?}: {wrong:?}");
     }
+}
+
+#[test]
+fn requests_of_io_uring_that_are_not_linked_take_effect_in_every_order() {
+    let program = Program::compile("conformance.c", &["-lm"]);
+    let orders = (0..60).flat_map(|luck| program.simulate("uring_order", luck, json!([])).lines);
+    let orders = Vec::from_iter(std::collections::BTreeSet::from_iter(orders));
+    assert_eq!(orders, ["abc", "acb", "bac", "bca", "cab", "cba"]);
 }
 
 #[test]

@@ -154,6 +154,7 @@ fn what_is_not_emulated_is_never_ignored() {
         "size_limit",
         "patch_constant",
         "shared_code",
+        "far_end_of_reservation",
         "growing_shared_memory",
         "ipv6_multicast",
         "huge_file",

@@ -20,6 +20,12 @@ fn the_clock_steps_at_every_place_in_a_loop_that_reads_it() {
     assert_eq!(PROGRAM.simulate("clock", 1, json!([])).lines, ["measured"]);
 }
 
+#[test]
+fn only_one_machine_gets_an_address_that_all_hint_at() {
+    assert_eq!(heard("hint", json!([])), ["0", "0", "1"]);
+}
+
+/// The sorted lines of three machines.
 fn heard(case: &str, faults: Value) -> Vec<String> {
     let mut lines = PROGRAM.simulate_on::<3>(case, 1, faults, false).lines;
     lines.sort();

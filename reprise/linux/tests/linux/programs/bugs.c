@@ -113,6 +113,7 @@ static void use_rare_feature(const char *name) {
     if (IS("stop")) raise(SIGSTOP);
     if (IS("size_limit")) setrlimit(RLIMIT_FSIZE, &(struct rlimit){4096, -1});
     if (IS("patch_constant")) mprotect((void *)constant, 4096, PROT_READ | PROT_WRITE);
+    if (IS("far_end_of_reservation")) mprotect(mmap(NULL, 8L << 40, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) + (7L << 40), 4096, PROT_WRITE);
     if (IS("shared_code")) mmap(NULL, 4096, PROT_WRITE | PROT_EXEC, MAP_SHARED | MAP_ANONYMOUS, -1, 0), fork();
     if (IS("growing_shared_memory")) {
         void *shared = mmap(NULL, 4096, PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
@@ -211,12 +212,12 @@ static char *reserve(long hint, long bytes, int access, int flags) {
 
 // Those that need their address abort only without it. The others make do, and then abort anyway.
 static void choose_address(const char *name) {
-    const long wanted = 1L << 40;
+    const long wanted = 60L << 40;
     char *given;
     if (IS("needs_hint") && (given = reserve(wanted, 1 << 30, PROT_NONE, 0)) != (char *)wanted) munmap(given, 1 << 30), abort();
     if (IS("needs_low_hint") && reserve(1 << 30, 4096, PROT_WRITE, 0) != (char *)(1 << 30)) exit(1);
     if (IS("needs_free_address") && reserve(wanted, 4096, PROT_NONE, MAP_FIXED_NOREPLACE) == MAP_FAILED) abort();
-    if (IS("needs_many_addresses") && reserve(0, 8L << 40, PROT_NONE, 0) == MAP_FAILED) abort();
+    if (IS("needs_many_addresses") && reserve(0, 8L << 40, PROT_READ, MAP_NORESERVE) == MAP_FAILED) abort();
     if (IS("uses_other_address")) *reserve(wanted, 4096, PROT_WRITE, 0) = 1, abort();
     if (IS("used_other_address")) *(given = reserve(wanted, 4096, PROT_WRITE, 0)) = 1, munmap(given, 4096), abort();
     if (IS("opens_other_address")) mprotect(reserve(wanted, 8192, PROT_NONE, 0), 4096, PROT_WRITE), abort();
@@ -242,7 +243,7 @@ int main(int count, char **arguments) {
         printf("%d\n", fd >= 0), fsync(fd), fsync(open(".", O_RDONLY)), pause();
     }
     if (!strcmp(arguments[1], "wild")) scribble((int *)16);
-    if (!strcmp(arguments[1], "io_uring")) return syscall(SYS_io_uring_setup, 8, NULL) < 0;
+    if (!strcmp(arguments[1], "io_uring")) return syscall(SYS_io_uring_setup, 8, (int[30]){[2] = 2 /* SQPOLL */}) < 0;
     if (!strcmp(arguments[1], "pidfd")) return syscall(SYS_pidfd_open, getpid(), 0) < 0;
     if (!strcmp(arguments[1], "openat2")) return syscall(SYS_openat2, AT_FDCWD, ".", (long[3]){0}, 24) < 0;
     if (!strcmp(arguments[1], "int_0x80")) __asm__ volatile("mov $20, %%eax; int $0x80" ::: "rax");

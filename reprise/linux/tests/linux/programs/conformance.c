@@ -1209,6 +1209,7 @@ static void server_settings(void) {
 }
 
 #include "conformance_sharing.h"
+#include "conformance_rings.h"
 
 static void child(void) {
     printf("%s", getenv("GREETING"));
@@ -1226,6 +1227,6 @@ int main(int count, char **arguments) {
     SUITE(permissions) SUITE(bad_arguments) SUITE(socket_options) SUITE(static_data) SUITE(generated_code)
     SUITE(server_settings) SUITE(doubtful_code) SUITE(main_stack) SUITE(wild_pointers)
     SUITE(passed_descriptors) SUITE(shared_memory) SUITE(system_v_memory) SUITE(files_in_memory)
-    SUITE(multicast) SUITE(approximations)
+    SUITE(multicast) SUITE(approximations) SUITE(uring_files) SUITE(uring_sockets) SUITE(uring_order) SUITE(far_addresses)
     return 0;
 }

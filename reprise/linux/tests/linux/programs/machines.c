@@ -55,6 +55,7 @@ static void announce(const char *ip, int joins, int loops) {
 int main(int count, char **arguments) {
     const char *name = arguments[1];
     if (!strcmp(name, "lives")) count_lives();
+    else if (!strcmp(name, "hint")) printf("%d\n", mmap((void *)(2L << 40), 1 << 30, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) == (void *)(2L << 40));
     else if (!strcmp(name, "clock")) measure_clock();
     else if (!strcmp(name, "no_members")) announce("239.1.2.3", 0, 1);
     else if (!strcmp(name, "no_loop")) announce("239.1.2.3", 1, 0);

@@ -1,0 +1,51 @@
+//! The two ways in which a process can have addresses outside its slot.
+
+use super::arena::{CHUNK, LENT, SLOT_BYTES};
+use super::{AddressSpace, Purpose};
+use crate::sys::pages::Access;
+use std::ops::Range;
+
+/// Half of what Linux has to give.
+const RESERVATION_BYTES_MAX: u64 = 64 << 40;
+/// How much of a reservation that is larger than a slot can be used.
+const USABLE_BYTES: u64 = 32 << 30;
+const BORROWED_CHUNKS_MAX: u64 = 64;
+
+impl AddressSpace {
+    /// Makes a range one where `mmap` may map, if it consists of whole chunks that can be lent, and
+    /// that no unrelated process has. Each takes a chunk off the slot's end, to be parked there.
+    pub fn borrow(&mut self, range: Range<u64>) {
+        let is_whole = (range.start | range.end).is_multiple_of(CHUNK);
+        if !is_whole || range.start < LENT.start || LENT.end < range.end {
+            return;
+        }
+        let chunks =
+            range.step_by(CHUNK as usize).filter(|&it| !self.mappings.may_hold(&(it..it + CHUNK)));
+        let chunks = Vec::from_iter(chunks);
+        let end = self.mappings.end().saturating_sub(chunks.len() as u64 * CHUNK);
+        self.activate();
+        if end >= self.anonymous_end.max(self.slot + SLOT_BYTES - BORROWED_CHUNKS_MAX * CHUNK)
+            && self.arena.lend(self.id, &chunks)
+        {
+            self.mappings.set_end(end);
+            for chunk in chunks {
+                self.mappings.borrowed.set(chunk..chunk + CHUNK, true);
+                self.record_protection(chunk..chunk + CHUNK, Access::None);
+            }
+        }
+    }
+
+    /// Reserves more addresses than a slot has, once. Only the start is really the process's own.
+    /// The rest is its *overhang*, in which nothing can be mapped or given access.
+    pub fn reserve_with_overhang(&mut self, length: u64) -> Option<u64> {
+        let start = self.anonymous_end + USABLE_BYTES;
+        let usable = start..start + USABLE_BYTES;
+        (SLOT_BYTES..=RESERVATION_BYTES_MAX).contains(&length).then_some(())?;
+        (usable.end < self.mappings.end() && self.is_free(&(start..self.mappings.end())))
+            .then_some(())?;
+        self.map_at(usable.clone(), Purpose::Reserved).ok()?;
+        self.marks.overhang.set(usable.end..start + length, true);
+        self.mappings.insert(usable.end..self.mappings.end(), Purpose::Reserved);
+        Some(start)
+    }
+}
