@@ -1,13 +1,17 @@
 //! What the store needs of an embedded engine: atomic checkpoints, and frozen views of them.
 
+use crate::Settings;
+use crate::codec::layout;
 use crate::command::RESERVED_PREFIX;
 use alloc::boxed::Box;
+use alloc::format;
 use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use bytes::Bytes;
+use core::any::Any;
 use core::ops::Range;
-use reprise_host::{DiskError, File};
+use reprise_host::{Disk, DiskError};
 
 /// Why stored data could not be read or written.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,10 +33,18 @@ pub enum StorageError {
     Outdated,
 }
 
-/// Opens the engine in a file, with a cache of this many bytes. An empty file becomes an empty
-/// engine, which need not survive a crash until its first checkpoint has returned. The last number
-/// is the size from which the file counts as large.
-pub type OpenEngine = fn(Arc<dyn File>, usize, u64) -> Result<Box<dyn Engine>, StorageError>;
+/// Opens the engine whose manifest has this name. If there is none, the engine is empty, and has no
+/// file until its first checkpoint. The number is the [`FileId::origin`] of the files that it makes.
+///
+/// The directory must have been synced since the last process wrote to it. Files that a crash left
+/// behind are the caller's to remove, since several engines may share the directory.
+pub type OpenEngine =
+    fn(Arc<dyn Disk>, &str, &Settings, u64) -> Result<Box<dyn Engine>, StorageError>;
+
+/// Where an engine writes its next manifest, before it renames that to `manifest`.
+pub fn draft_name(manifest: &str) -> String {
+    format!("{manifest}.next")
+}
 
 /// The keys that are the store's own.
 pub const RESERVED_KEYS: Range<&[u8]> = RESERVED_PREFIX..b"\xffchainkv;";
@@ -40,51 +52,98 @@ pub const RESERVED_KEYS: Range<&[u8]> = RESERVED_PREFIX..b"\xffchainkv;";
 /// A key with its new value, or `None` if it was deleted.
 pub type Change = (Bytes, Option<Bytes>);
 
-/// The one writer of an engine file. Dropping it is as safe as a crash, and writes nothing.
+/// Names an immutable file. On any node and in any backup, the same name means the same bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct FileId {
+    /// Drawn at random each time that an engine is opened.
+    pub origin: u64,
+    /// Rises with each file that an engine makes.
+    pub number: u64,
+}
+
+layout!(struct FileId { origin, number });
+
+impl FileId {
+    /// The file's name in a directory.
+    pub fn name(self) -> String {
+        format!("table.{:08}.{:016x}", self.number, self.origin)
+    }
+
+    /// The file that has this name, if it is one of an engine's.
+    pub fn from_name(name: &str) -> Option<FileId> {
+        let (number, origin) = name.strip_prefix("table.")?.split_once('.')?;
+        let (number, origin) = (number.parse().ok()?, u64::from_str_radix(origin, 16).ok()?);
+        Some(FileId { origin, number }).filter(|id| id.name() == name)
+    }
+}
+
+/// All that is needed to copy or verify an immutable file without understanding it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileInfo {
+    /// Which file it is.
+    pub id: FileId,
+    /// Its length.
+    pub bytes: u64,
+    /// The 64-bit XXH3 of all of it.
+    pub checksum: u64,
+}
+
+layout!(struct FileInfo { id, bytes, checksum });
+
+/// A bounded amount of merging. It only adds files, so it may run beside checkpoints.
+pub type Merge = Box<dyn FnOnce() -> Result<Merged, StorageError> + Send>;
+
+/// What a [`Merge`] has made, for [`Engine::commit_merge`].
+pub type Merged = Box<dyn Any + Send>;
+
+/// The one writer of a manifest. Dropping it is as safe as a crash, and writes nothing. After an
+/// error it gives that error for every further change.
 pub trait Engine: Send {
+    /// Makes a checkpoint and a merge durable, in one atomic step. Either may be left out.
+    fn commit(
+        &mut self,
+        checkpoint: Option<(Vec<Change>, &[u8])>,
+        merged: Option<Merged>,
+    ) -> Result<(), StorageError>;
+
     /// Makes `changes`, which are sorted by key, and a new `summary` durable, all or none.
     /// Of several changes to one key, the last counts.
     fn checkpoint(&mut self, changes: Vec<Change>, summary: &[u8]) -> Result<(), StorageError> {
-        let due = self.begin(changes)?;
-        self.finish(&due, summary)
+        self.commit(Some((changes, summary)), None)
     }
 
-    /// Begins a checkpoint that is made in steps. A large engine buffers some of `changes`, and
-    /// returns earlier buffered ones in their place. All that it returns must be passed, in order,
-    /// to `stage` or `finish`. Until then a crash undoes the whole checkpoint, and no view may be
-    /// requested.
-    fn begin(&mut self, changes: Vec<Change>) -> Result<Vec<Change>, StorageError>;
+    /// The merging that is due, if any. It must be committed or dropped before more is asked for.
+    /// Asking makes no disk call.
+    fn next_merge(&self) -> Option<Merge>;
 
-    /// Writes some of those changes.
-    fn stage(&mut self, changes: &[Change]) -> Result<(), StorageError>;
+    /// Takes a merge's files into use. That changes no key, and not the summary.
+    fn commit_merge(&mut self, merged: Merged) -> Result<(), StorageError> {
+        self.commit(None, Some(merged))
+    }
 
-    /// Writes the rest, and makes the checkpoint durable.
-    fn finish(&mut self, changes: &[Change], summary: &[u8]) -> Result<(), StorageError>;
+    /// Whether merging has fallen so far behind that checkpoints should wait for it.
+    fn is_behind(&self) -> bool;
 
-    /// The latest checkpoint.
-    fn view(&self) -> Result<Arc<dyn View>, StorageError>;
+    /// Does all the merging that is due, for a caller that has nothing to do meanwhile.
+    fn merge_all(&mut self) -> Result<(), StorageError> {
+        while let Some(merge) = self.next_merge() {
+            self.commit_merge(merge()?)?;
+            self.view().release()?;
+        }
+        Ok(())
+    }
+
+    /// Renames the manifest durably. An engine that had the name is replaced, in one atomic step.
+    fn rename(&mut self, manifest: &str) -> Result<(), StorageError>;
+
+    /// The latest checkpoint. This makes no disk call.
+    fn view(&self) -> Arc<dyn View>;
 }
 
-/// One checkpoint, which later ones do not change. Damage is an error, never a wrong answer. Once
-/// its engine is dropped, a view must not be used.
-pub trait View: Send + Sync {
-    /// The summary saved with it; empty if there has been no checkpoint.
-    fn summary(&self) -> Result<Vec<u8>, StorageError>;
-
-    /// Roughly the size of the engine's file at that time.
-    fn file_bytes(&self) -> u64;
-
+/// Keys that can be read in order.
+pub trait Keys {
     /// The number of keys, or somewhat more: one that was changed lately may be counted twice.
     fn keys_estimate(&self) -> u64;
-
-    /// The number of keys, less those in [`RESERVED_KEYS`]. Its first call may read the disk.
-    fn count(&self) -> Result<u64, StorageError>;
-
-    /// A key's value.
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
-
-    /// Fetches into a cache what [`Engine::stage`] would have to read for this key.
-    fn prepare(&self, key: &[u8]) -> Result<(), StorageError>;
 
     /// Visits keys and values in key order, from `first` on, until `visit` answers false.
     fn scan(
@@ -92,4 +151,26 @@ pub trait View: Send + Sync {
         first: &[u8],
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<(), StorageError>;
+}
+
+/// One checkpoint, which later ones do not change. Its engine removes none of its files while it
+/// lives. Damage is an error, never a wrong answer. Dropping it makes no disk call.
+pub trait View: Keys + Send + Sync {
+    /// The summary saved with it; empty if there has been no checkpoint.
+    fn summary(&self) -> &[u8];
+
+    /// Its files, other than the manifest.
+    fn files(&self) -> Vec<FileInfo>;
+
+    /// Roughly their size.
+    fn file_bytes(&self) -> u64;
+
+    /// The number of keys, less those in [`RESERVED_KEYS`]. Its first call may read most of the data.
+    fn count(&self) -> Result<u64, StorageError>;
+
+    /// A key's value.
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
+
+    /// Drops it, and removes the files that nothing needs any more. That may take long.
+    fn release(self: Arc<Self>) -> Result<(), DiskError>;
 }

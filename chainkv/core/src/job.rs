@@ -1,7 +1,7 @@
 //! Work that is done off the event loop, and what it hands back.
 
-use crate::engine::StorageError;
-use crate::storage::{Found, Growth, Incoming, Opened, ReadError, Staging};
+use crate::engine::{Engine, Merged, StorageError};
+use crate::storage::{Found, Growth, Incoming, ReadError};
 use crate::{Message, ReadId};
 use alloc::boxed::Box;
 use alloc::sync::Arc;
@@ -12,19 +12,20 @@ use reprise_host::{DiskError, File, Host, JobHost, NodeId};
 pub(crate) enum JobOutput {
     /// The log's next file exists durably.
     SegmentCreated(Result<Arc<dyn File>, DiskError>),
-    /// Trimmed log files are gone.
-    SegmentsRemoved(Result<(), DiskError>),
+    /// Trimmed log files, or stray tables, are gone.
+    FilesRemoved(Result<(), DiskError>),
     /// So is the mark of a restored directory.
     RestoreForgotten(Result<(), DiskError>),
     /// The room on the disk.
     FreeSpace(Option<u64>),
     /// A read that was made only to be timed has ended.
     DiskProbed,
-    /// One step of a large checkpoint is done, and more are to come.
-    Staged(Staging),
-    Checkpointed(Result<Opened, StorageError>),
-    /// Pages are in the cache, or something that held a view of the engine has been freed.
-    ViewReleased,
+    Checkpointed(Result<Box<dyn Engine>, StorageError>),
+    /// A merge has written its files, and then the engine has taken them into use.
+    Merged(Result<Merged, StorageError>),
+    MergeCommitted(Result<Box<dyn Engine>, StorageError>),
+    /// A view that was replaced has been freed, with its files.
+    ViewReleased(Result<(), DiskError>),
     /// Keys for the next entries to be applied.
     WritesLookedUp(Found),
     /// Keys for a read at the tail.
@@ -41,7 +42,7 @@ pub(crate) enum JobOutput {
     /// That file holds an empty state, which is to replace an outdated one.
     EmptyStateMade(Result<Incoming, StorageError>),
     /// That file has taken the place of this node's state.
-    SnapshotAdopted(Result<(), DiskError>),
+    SnapshotAdopted(Result<Box<dyn Engine>, StorageError>),
 }
 
 impl JobOutput {
@@ -54,7 +55,10 @@ impl JobOutput {
     pub(crate) fn held_view(&self) -> bool {
         matches!(
             self,
-            Self::ViewReleased | Self::Scanned(..) | Self::GrowthCounted(_) | Self::ChunkRead(..)
+            Self::ViewReleased(_)
+                | Self::Scanned(..)
+                | Self::GrowthCounted(_)
+                | Self::ChunkRead(..)
         )
     }
 }

@@ -17,7 +17,7 @@ extern crate alloc;
 mod backup;
 mod chain;
 mod check_event;
-mod codec;
+pub mod codec;
 mod command;
 mod deadlines;
 pub mod engine;
@@ -51,6 +51,6 @@ pub use replica::Replica;
 pub use settings::{Config, SettingError, SettingInfo, Settings};
 pub use storage::{
     BackupError, Batch, Chunk, Contents, Cursor, DISK_VERSION, Entry, Lane, Provenance, Recovered,
-    RequestId, SegmentFormat, Session, Summary, import, is_backup, is_half_restored, recover,
-    restore, salvage, segment_number,
+    RequestId, SegmentFormat, Session, Summary, import, import_checkpoint, is_backup,
+    is_half_restored, mark_damaged, recover, restore, salvage, segment_number,
 };

@@ -87,10 +87,15 @@ settings! {
     checkpoint_bytes = 32 * MIB, KIB, 4 * GIB;
     /// Changed keys that trigger a checkpoint too. Each costs some 300 bytes, however small it is.
     checkpoint_keys = 1 << 18, 16, 1 << 26;
-    /// The engine's page cache.
-    cache_bytes = 128 * MIB, 16 * KIB, 64 * GIB;
-    /// Once the engine's file is this large, it buffers changes in sorted runs, and jobs prefetch
-    /// its pages for reads and checkpoints.
+    /// The engine's cache of data, indexes and filters. With a hundredth of the data's size, a key
+    /// that is not cached takes one read.
+    cache_bytes = 128 * MIB, 16 * KIB, 1024 * GIB;
+    /// The size of the engine's files while the data fills 32 to 256 of them. It scales with the data
+    /// outside that range.
+    table_bytes = 2 * MIB, 256, GIB;
+    /// How many times larger each level of the engine is than the one before.
+    level_ratio = 8, 2, 16;
+    /// From this size the data counts as large: a new chain keeps the tail, whose cache is warm.
     background_bytes = 128 * MIB, 0, u64::MAX >> 1;
     /// The size at which a new log file is begun.
     segment_bytes = 16 * MIB, KIB, GIB;

@@ -1,55 +1,107 @@
-//! Times the engine's calls at the size of a simulated run, on a file in memory:
-//! `cargo run --release -p chainkv-engine --example cost`.
+//! Measures the engine alone, on records of 116 bytes with a cache of 1.5% of the data:
+//! `cargo run --release -p chainkv-engine --example cost -- DIRECTORY KEYS BATCH uniform|zipf [NAME=VALUE]...`
+//!
+//! It loads the keys in order, and then writes as many again twice, in checkpoints of `BATCH` writes.
+//! Only the second round is counted. A write's cost depends on `KEYS / BATCH`, so a small batch
+//! stands for a large store. `rocksdb.cc` does the same to RocksDB.
 
-#![allow(clippy::disallowed_types, reason = "this does not run in a simulation")]
+#![allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it is not simulated")]
 
 use bytes::Bytes;
-use chainkv_core::engine::{Change, StorageError};
+use chainkv_core::Settings;
+use chainkv_core::engine::Change;
 use reprise::Rng;
+use reprise_host::os::Directory;
+use std::sync::Arc;
 use std::time::Instant;
 
-#[allow(dead_code, reason = "the tests use the rest")]
-#[path = "../tests/engine/device.rs"]
-mod device;
+const RECORD_BYTES: u64 = 116;
+const GETS: u64 = 200_000;
 
-const KEYS: u64 = 1_000;
-const CACHE_BYTES: usize = 1 << 20;
-
-fn time(
-    what: &str,
-    calls: u32,
-    mut call: impl FnMut() -> Result<(), StorageError>,
-) -> Result<(), StorageError> {
-    let start = Instant::now();
-    (0..calls).try_for_each(|_| call())?;
-    println!("{what:40} {:.2?}", start.elapsed() / calls);
-    Ok(())
+fn record(key: u64) -> Change {
+    (format!("{key:016}").into(), Some(Bytes::from(format!("{key:0100}"))))
 }
 
-fn main() -> Result<(), StorageError> {
-    let mut rng = Rng::new(0);
-    let keys: Vec<Bytes> = (0..KEYS).map(|key| format!("key{key:04}").into()).collect();
-    let values = [16, 24, 32, 40].map(|length| Bytes::from(vec![7; length]));
-    let device = device::Device::new();
-    let mut engine = chainkv_engine::open(device.clone(), CACHE_BYTES, u64::MAX)?;
-    for step in [1, 2, 10] {
-        time(&format!("checkpoint of {} keys", keys.len() / step), 1_000, || {
-            let change = |key: &Bytes| (key.clone(), Some(values[rng.below(4) as usize].clone()));
-            let changes: Vec<Change> = keys.iter().step_by(step).map(change).collect();
-            engine.checkpoint(changes, &[1; 200])
-        })?;
+/// The seconds that some work takes, and what it adds to one of the kernel's counts of IO.
+fn measure(counter: &str, work: impl FnOnce()) -> (f64, f64) {
+    let count = || -> f64 {
+        let text = std::fs::read_to_string("/proc/self/io").unwrap();
+        text.lines().find_map(|line| line.strip_prefix(counter)?[2..].parse().ok()).unwrap()
+    };
+    let (began, before) = (Instant::now(), count());
+    work();
+    (began.elapsed().as_secs_f64(), count() - before)
+}
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let words: Vec<String> = std::env::args().skip(1).collect();
+    let [directory, keys, batch, distribution, changed @ ..] = &words[..] else {
+        return Err("usage: cost DIRECTORY KEYS BATCH uniform|zipf [NAME=VALUE]...".into());
+    };
+    let (keys, batch): (u64, u64) = (keys.parse()?, batch.parse()?);
+    let (data, checkpoint_bytes) = ((keys * RECORD_BYTES) as f64, batch * RECORD_BYTES);
+    let cache_bytes = (0.015 * data) as u64;
+    let mut settings = Settings { cache_bytes, checkpoint_bytes, ..Settings::default() };
+    for (name, value) in changed.iter().filter_map(|it| it.split_once('=')) {
+        settings.set(name, value.parse()?)?;
     }
-    let view = engine.view()?;
-    time("get", 1_000_000, || view.get(&keys[rng.below(KEYS) as usize]).map(drop))?;
-    drop((view, engine));
-    let size = device.state().durable.len();
-    time("the device's share of an opening", 1_000, || {
-        Ok(reprise_host::File::drop_cache(&*device)?)
-    })?;
-    time("open, read the summary and drop", 1_000, || {
-        let engine = chainkv_engine::open(device.clone(), CACHE_BYTES, u64::MAX)?;
-        engine.view()?.summary().map(drop)
-    })?;
-    println!("the file has {} KiB", size / 1024);
+    let disk = Arc::new(Directory::lock(directory.as_ref())?);
+    let (mut engine, mut rng) = (chainkv_engine::open(disk, "state", &settings, 0)?, Rng::new(1));
+    let mut write_round = |key: &mut dyn FnMut(u64) -> u64| {
+        measure("wchar", || {
+            for first in (0..keys).step_by(batch as usize) {
+                let mut keys = Vec::from_iter((first..keys.min(first + batch)).map(&mut *key));
+                keys.sort_unstable();
+                engine.checkpoint(keys.into_iter().map(record).collect(), b"").unwrap();
+                engine.merge_all().unwrap();
+            }
+        })
+    };
+    let report = |what, (seconds, bytes): (f64, f64)| {
+        println!(
+            "{what}: {:.1} bytes written for each, {:.0} MB/s",
+            bytes / data,
+            data / seconds / 1e6
+        )
+    };
+    report("load in order", write_round(&mut |key| key));
+    // Zipf's law with an exponent of one, and the hot keys scattered.
+    let mut pick = |_| match distribution.as_str() {
+        "zipf" => {
+            (keys as f64).powf(rng.next_u64() as f64 / 2f64.powi(64)) as u64 * 2_654_435_761 % keys
+        }
+        _ => rng.below(keys),
+    };
+    write_round(&mut pick);
+    report("updates", write_round(&mut pick));
+
+    let view = engine.view();
+    println!(
+        "space over data: {:.2}, in {} files",
+        view.file_bytes() as f64 / data,
+        view.files().len()
+    );
+    let get_many = |seed| {
+        let mut rng = Rng::new(seed);
+        for (key, value) in (0..GETS).map(|_| record(rng.below(keys))) {
+            assert_eq!(view.get(&key), Ok(value));
+        }
+    };
+    get_many(0);
+    for threads in [1, 4] {
+        let (seconds, reads) = measure("syscr", || {
+            std::thread::scope(|scope| {
+                (threads..2 * threads).for_each(|seed| _ = scope.spawn(move || get_many(seed)))
+            })
+        });
+        let gets = (threads * GETS) as f64;
+        println!(
+            "cold GET, {threads} threads: {:.2} reads, {:.0} a second",
+            reads / gets,
+            gets / seconds
+        );
+    }
+    let (seconds, _) = measure("syscr", || assert_eq!(view.count(), Ok(keys)));
+    println!("count: {:.0} MB/s", data / seconds / 1e6);
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! A Bloom filter, which spares a lookup nearly all the runs that lack its key.
+//! A Bloom filter, which spares a lookup nearly all the tables that lack its key.
 //!
 //! All of a key's bits lie in one block, so asking costs one cache miss. Filters are saved, so the
 //! hash is part of the file's format.
@@ -29,35 +29,27 @@ impl Fingerprint {
     }
 }
 
-pub struct Filter(pub Box<[u8]>);
-
-impl Filter {
-    pub fn of<'a>(keys: impl ExactSizeIterator<Item = &'a [u8]>) -> Filter {
-        let mut bytes = vec![0; (keys.len() / KEYS_PER_BLOCK + 1) * BLOCK_BYTES];
-        for key in keys {
-            for (byte, mask) in Fingerprint::of(key).places(bytes.len()) {
-                bytes[byte] |= mask;
-            }
+/// The filter of these keys.
+pub fn build(keys: &[Fingerprint]) -> Vec<u8> {
+    let mut filter = vec![0; (keys.len() / KEYS_PER_BLOCK + 1) * BLOCK_BYTES];
+    for key in keys {
+        for (byte, mask) in key.places(filter.len()) {
+            filter[byte] |= mask;
         }
-        Filter(bytes.into())
     }
-
-    pub fn may_hold(&self, key: Fingerprint) -> bool {
-        key.places(self.0.len()).iter().all(|&(byte, mask)| self.0[byte] & mask != 0)
-    }
+    filter
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+pub fn may_hold(filter: &[u8], key: Fingerprint) -> bool {
+    key.places(filter.len()).iter().all(|&(byte, mask)| filter[byte] & mask != 0)
+}
 
-    #[test]
-    fn it_holds_its_keys_and_few_others() {
-        let keys: Vec<_> = (0..200_000u32).map(u32::to_le_bytes).collect();
-        let (ours, others) = keys.split_at(100_000);
-        let filter = Filter::of(ours.iter().map(|key| &key[..]));
-        let may_hold = |key: &&[u8; 4]| filter.may_hold(Fingerprint::of(*key));
-        assert_eq!(ours.iter().filter(may_hold).count(), ours.len());
-        assert!(others.iter().filter(may_hold).count() < others.len() / 400);
-    }
+#[test]
+fn it_holds_its_keys_and_few_others() {
+    let keys: Vec<_> = (0..200_000u32).map(|key| Fingerprint::of(&key.to_le_bytes())).collect();
+    let (ours, others) = keys.split_at(100_000);
+    let filter = build(ours);
+    let may_hold = |key: &&Fingerprint| may_hold(&filter, **key);
+    assert_eq!(ours.iter().filter(may_hold).count(), ours.len());
+    assert!(others.iter().filter(may_hold).count() < others.len() / 400);
 }

@@ -1,31 +1,45 @@
-//! chainkv's storage engine: redb, over a file in which every byte read is verified.
-//!
-//! redb trusts what it reads, so one flipped bit can give a wrong answer or a panic. It is
-//! therefore handed a virtual file, whose pages are checked against a tree of checksums:
+//! chainkv's storage engine: a levelled LSM tree of immutable files.
 //!
 //! ```text
-//! database    Engine, on redb
-//! view        View, on redb
-//! runs        a large state's newer changes, kept beside its tree; with `filter` and `merge`
-//! pages       the file that redb sees; turns redb's commits into ours
-//! unwritten   a large checkpoint's pages, gathered to be written in order
-//! checksums   a copy-on-write tree with a checksum for every page
-//! header      the root of that tree and redb's own header, in two copies
-//! layout      where all of these lie in the real file
+//! tree       Engine: commits checkpoints and merges
+//! merge      which tables to merge next, and the merging
+//! manifest   the one file that changes, which names all the others
+//! version    View: the runs of one checkpoint
+//! run        tables whose keys do not overlap
+//! cursor     reading runs in key order
+//! writer     writing tables
+//! table      a table's layout, and looking a key up; with `block` and `filter`
+//! files      verified reads, and when a file is removed; with `cache`
 //! ```
+//!
+//! Whatever points to some bytes holds their checksum, so the manifest vouches for every byte, and a
+//! lost write fails like any other damage. `docs/chainkv/storage.md` has the format and the costs.
 //!
 //! The crate starts no thread, reads no clock and draws no random number, so the same calls
 //! always make the same disk operations.
 
-mod checksums;
-mod database;
-mod filter;
-mod header;
-mod layout;
-mod merge;
-mod pages;
-mod runs;
-mod unwritten;
-mod view;
+extern crate alloc;
 
-pub use database::open;
+mod block;
+mod cache;
+mod cursor;
+mod files;
+mod filter;
+mod manifest;
+mod merge;
+mod run;
+mod table;
+mod tree;
+mod version;
+mod writer;
+
+pub use tree::open;
+
+use std::sync::{Mutex, MutexGuard};
+
+type Result<T, E = chainkv_core::engine::StorageError> = std::result::Result<T, E>;
+
+/// No lock is ever held across a disk call.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
+}

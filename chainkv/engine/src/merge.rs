@@ -1,61 +1,184 @@
-//! Merges several runs into one sorted stream.
+//! Merging, which keeps the runs few and drops what newer entries have replaced.
+//!
+//! Each level's target is `level_ratio` times smaller than the next one's, counted back from the
+//! size of the last. Whatever is furthest over its target goes first: the fresh runs into the first
+//! level, or one table of a level into the next. Entries only ever move to the next older run, so a
+//! key's newer entry stays ahead of its older ones.
 
-use crate::runs::{Key, Value};
-use bytes::Bytes;
-use chainkv_core::engine::Change;
-use redb::{Range, ReadableTable, StorageError};
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use crate::cursor::walk;
+use crate::run::{Run, bytes_of};
+use crate::table::{BLOCK_BYTES, Table};
+use crate::version::Version;
+use crate::writer::Writer;
+use crate::{Result, manifest};
+use chainkv_core::engine::View;
+use std::ops::Range;
+use std::sync::Arc;
 
-/// Each key's newest change, in key order.
-pub struct Merge<'a> {
-    runs: Vec<Range<'a, Key, Value>>,
-    /// The next change of each run. Among those to one key, the run's age decides.
-    heads: BinaryHeap<Reverse<(Bytes, usize, Option<Bytes>)>>,
+/// Checkpoints wait once there are this many more fresh runs than call for a merge.
+const FRESH_SLACK: usize = 8;
+/// A job begins no further step once it has merged this many times `checkpoint_bytes`.
+const JOB_CHECKPOINTS: u64 = 4;
+/// While the data fills from `TABLES_FEW` to `TABLES_MANY` tables, each has `table_bytes`.
+const TABLES_FEW: u64 = 32;
+const TABLES_MANY: u64 = 256;
+
+#[derive(Clone, Copy)]
+enum Source {
+    Fresh,
+    Level(usize),
 }
 
-impl<'a> Merge<'a> {
-    /// Reads `runs`, of which the newest comes first, from the key `first` on.
-    pub fn new(
-        runs: &'a [impl ReadableTable<Key, Value>],
-        first: &[u8],
-    ) -> Result<Merge<'a>, StorageError> {
-        let runs = runs.iter().map(|run| run.range(first..)).collect::<Result<_, _>>()?;
-        let mut merge = Merge { runs, heads: BinaryHeap::new() };
-        (0..merge.runs.len()).try_for_each(|age| merge.advance(age))?;
-        Ok(merge)
+/// What a job has made.
+pub struct Outcome {
+    /// How many of the oldest fresh runs are now in the levels.
+    pub fresh_merged: usize,
+    pub levels: Vec<Arc<Run>>,
+}
+
+impl Version {
+    pub fn needs_merge(&self) -> bool {
+        self.most_urgent().is_some()
     }
 
-    pub fn next_key(&self) -> Option<&Bytes> {
-        self.heads.peek().map(|Reverse((key, ..))| key)
+    pub fn is_behind(&self) -> bool {
+        self.fresh.len() >= self.fresh_target() + FRESH_SLACK
     }
 
-    /// The next change, if its key is wanted.
-    pub fn pop_if(
+    /// One job's worth of steps.
+    pub fn merge(mut self) -> Result<Outcome> {
+        let fresh = self.fresh.len();
+        let mut budget = JOB_CHECKPOINTS * self.files.settings.checkpoint_bytes;
+        while let Some(source) = self.most_urgent().filter(|_| budget > 0) {
+            budget = budget.saturating_sub(match source {
+                Source::Fresh => self.merge_fresh()?,
+                Source::Level(level) => self.merge_level(level)?,
+            });
+            self.levels.retain(|run| !run.tables.is_empty());
+            // A step may replace what the one before it wrote.
+            self.files.remove_unneeded()?;
+        }
+        self.levels.iter().try_for_each(|run| manifest::write_list(&self.files, run))?;
+        Ok(Outcome { fresh_merged: fresh - self.fresh.len(), levels: self.levels })
+    }
+
+    fn ratio(&self) -> u64 {
+        self.files.settings.level_ratio
+    }
+
+    fn fresh_target(&self) -> usize {
+        self.ratio() as usize / 2
+    }
+
+    /// Little data gets smaller tables, since a step needs room for what it rewrites. Much data gets
+    /// tables that grow in size as fast as in number, so that neither the files nor a step's length
+    /// are in proportion to it: by default, 12 TB is 38,000 tables of 314 MB.
+    fn table_bytes(&self) -> u64 {
+        let (usual, data) = (self.files.settings.table_bytes, self.file_bytes());
+        let small = (data / TABLES_FEW).max(2 * BLOCK_BYTES).min(usual);
+        (data / TABLES_MANY).saturating_mul(usual).isqrt().min(data / TABLES_MANY).max(small)
+    }
+
+    fn most_urgent(&self) -> Option<Source> {
+        let mut worst = ((100 * self.fresh.len() / self.fresh_target()) as u64, Source::Fresh);
+        if let Some((last, upper)) = self.levels.split_last() {
+            // A deletion is small, but is likely to free as much as the usual entry takes.
+            let entry_bytes = last.bytes / (last.counts.values + last.counts.deletions);
+            let mut target = last.bytes;
+            for (level, run) in upper.iter().enumerate().rev() {
+                target = (target / self.ratio()).max(1);
+                let percent = 100 * (run.bytes + run.counts.deletions * entry_bytes) / target;
+                if percent > worst.0 {
+                    worst = (percent, Source::Level(level));
+                }
+            }
+        }
+        (worst.0 >= 100).then_some(worst.1)
+    }
+
+    /// Merges the oldest fresh runs into the first level, or into a new one if that has grown too
+    /// large for them. Returns the bytes that it took in.
+    fn merge_fresh(&mut self) -> Result<u64> {
+        let table_bytes = self.table_bytes();
+        let runs = self.fresh.split_off(self.fresh.len().saturating_sub(self.ratio() as usize));
+        let upper: Vec<_> = runs.iter().flat_map(|run| run.tables.clone()).collect();
+        let is_small = |run: &Arc<Run>| {
+            bytes_of(&run.tables[rewritten(run, &upper, table_bytes)])
+                <= self.ratio() * bytes_of(&upper)
+        };
+        if !self.levels.first().is_some_and(is_small) {
+            self.levels.insert(0, Arc::default());
+        }
+        let lower = rewritten(&self.levels[0], &upper, table_bytes);
+        let bytes = bytes_of(&upper) + bytes_of(&self.levels[0].tables[lower.clone()]);
+        self.merge_into(0, &upper, lower, None, table_bytes)?;
+        Ok(bytes)
+    }
+
+    /// Merges into the next level the table that rewrites least of it for its own size. Returns the
+    /// bytes that it took in.
+    fn merge_level(&mut self, level: usize) -> Result<u64> {
+        let (run, next) = (self.levels[level].clone(), self.levels[level + 1].clone());
+        let cost = |&index: &usize| {
+            let table = &run.tables[index];
+            let overlap = next.overlap(&table.info.first, &table.info.last);
+            100 * bytes_of(&next.tables[overlap]) / table.bytes()
+        };
+        let index = (0..run.tables.len()).min_by_key(cost).expect("no run is empty");
+        let (upper, table_bytes) = (&run.tables[index..=index], self.table_bytes());
+        let mut lower = rewritten(&next, upper, table_bytes);
+
+        // A sparse table may span any number of others. It is then merged a part at a time.
+        let end = lower.start + 2 * self.ratio() as usize;
+        let last_key = (end < lower.end).then(|| &next.tables[end - 1].info.last[..]);
+        lower.end = lower.end.min(end);
+
+        let bytes = bytes_of(upper) + bytes_of(&next.tables[lower.clone()]);
+        let rest = if lower.is_empty() && upper[0].info.counts.deletions == 0 {
+            self.levels[level + 1] = next.replace(lower, upper);
+            Vec::new()
+        } else {
+            self.merge_into(level + 1, upper, lower, last_key, table_bytes)?
+        };
+        self.levels[level] = run.replace(index..index + 1, &rest);
+        Ok(bytes)
+    }
+
+    /// Merges `upper`, of which the newest comes first, with the tables `lower` of a level. Returns
+    /// tables of the entries after `last_key`, which it leaves out.
+    fn merge_into(
         &mut self,
-        is_wanted: impl FnOnce(&[u8]) -> bool,
-    ) -> Result<Option<Change>, StorageError> {
-        if !self.next_key().is_some_and(|key| is_wanted(key)) {
-            return Ok(None);
-        }
-        let newest = self.pop()?;
-        while self.next_key() == Some(&newest.0) {
-            self.pop()?;
-        }
-        Ok(Some(newest))
+        level: usize,
+        upper: &[Arc<Table>],
+        lower: Range<usize>,
+        last_key: Option<&[u8]>,
+        table_bytes: u64,
+    ) -> Result<Vec<Arc<Table>>> {
+        let (run, is_last) = (&self.levels[level], level + 1 == self.levels.len());
+        // Equal shares leave no tiny table at the end.
+        let bytes = bytes_of(upper) + bytes_of(&run.tables[lower.clone()]);
+        let share = bytes / ((bytes + table_bytes / 2) / table_bytes).max(1);
+        let [mut merged, mut rest] = [share, u64::MAX].map(|it| Writer::new(&self.files, it));
+        walk(upper.chunks(1).chain([&run.tables[lower.clone()]]), &[], |(key, value)| {
+            if last_key.is_some_and(|last| key > last) {
+                rest.add((key, value))?;
+            } else if value.is_some() || !is_last {
+                merged.add((key, value))?;
+            }
+            Ok(true)
+        })?;
+        self.levels[level] = run.replace(lower, &merged.finish()?);
+        rest.finish()
     }
+}
 
-    fn pop(&mut self) -> Result<Change, StorageError> {
-        let Reverse((key, age, value)) = self.heads.pop().expect("there is a next key");
-        self.advance(age)?;
-        Ok((key, value))
-    }
-
-    fn advance(&mut self, age: usize) -> Result<(), StorageError> {
-        if let Some((key, value)) = self.runs[age].next().transpose()? {
-            let owned = Bytes::copy_from_slice;
-            self.heads.push(Reverse((owned(key.value()), age, value.value().map(owned))));
-        }
-        Ok(())
-    }
+/// The tables of a run that merging `upper` into it replaces. A small neighbour is among them, or
+/// keys that come in order would leave ever more small files.
+fn rewritten(run: &Run, upper: &[Arc<Table>], table_bytes: u64) -> Range<usize> {
+    let first = upper.iter().map(|table| &table.info.first).min().expect("there is a table");
+    let last = upper.iter().map(|table| &table.info.last).max().expect("there is a table");
+    let Range { start, end } = run.overlap(first, last);
+    let small = |it: Option<&Arc<Table>>| it.is_some_and(|it| it.bytes() < table_bytes / 2);
+    start - usize::from(small(run.tables[..start].last()))
+        ..end + usize::from(small(run.tables.get(end)))
 }

@@ -4,12 +4,14 @@
 //! | Data | What becomes of it |
 //! |---|---|
 //! | Format 1 | It does not say which history it holds. An operator picks one [`OldReplica`], and converts it. |
-//! | Format 2, with log files left from format 1 | [`upgrade`] rewrites those in place. |
+//! | Format 2 | [`upgrade`] rewrites its checkpoint in place, and any log files left from format 1. A backup is converted as it is restored. |
 
 mod layouts;
 mod log;
+mod pages;
 mod replica;
 mod segment;
+mod state;
 mod upgrade;
 
 pub use replica::{OldReplica, Relation, is_old};

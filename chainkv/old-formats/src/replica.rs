@@ -2,17 +2,16 @@
 
 use crate::layouts::{self, Lane1, Lane2, Owner};
 use crate::log::Log;
-use crate::{unknown, upgrade};
-use chainkv_core::engine::{Engine, StorageError, View};
+use crate::state::{self, OldState};
+use crate::unknown;
+use chainkv_core::engine::StorageError;
 use chainkv_core::{BackupError, Chain, Config, Contents, Position, Provenance, Summary};
-use reprise_host::{Disk, NodeId};
+use reprise_host::{Disk, DiskError, NodeId};
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-const STATE: &str = "state";
 /// While one of these exists, the other files may be only a part of the data.
 const MARKS: [&str; 4] = ["damaged", "superseded", "outdated", "restoring"];
-const CACHE_BYTES: usize = 16 << 20;
 
 /// The data of format 1 or 2 in a directory or a backup. Nothing here writes to that.
 pub struct OldReplica<'a> {
@@ -25,9 +24,7 @@ pub struct OldReplica<'a> {
     disk: &'a dyn Disk,
     summary: Summary,
     log: Log,
-    keys: Arc<dyn View>,
-    /// Declared after its view, which must be dropped first.
-    _engine: Box<dyn Engine>,
+    keys: OldState,
 }
 
 /// How one log compares with another.
@@ -41,46 +38,53 @@ pub enum Relation {
     Unknown,
 }
 
-/// Whether some of these files are of an earlier format, so that the store cannot open them as they are.
+/// Whether these files are of an earlier format, so that the store cannot open them as they are.
 pub fn is_old(disk: &dyn Disk) -> Result<bool, StorageError> {
-    // The store reports a missing or damaged checkpoint, whatever its format.
-    let saved = open_engine(disk).and_then(|engine| engine.view()?.summary());
-    Ok(saved.is_ok_and(|it| it.starts_with(&[1])) || upgrade::has_old_segments(disk)?)
+    Ok(state::is_old(disk)?)
 }
 
-fn open_engine(disk: &dyn Disk) -> Result<Box<dyn Engine>, StorageError> {
-    // The engine would begin a database in an empty file.
-    if !disk.list()?.iter().any(|name| name == STATE) || disk.open(STATE)?.size()? == 0 {
-        return Err(StorageError::Damaged(format!("the file `{STATE}` is missing or empty")));
+pub(crate) fn mark(disk: &dyn Disk) -> Result<Option<String>, DiskError> {
+    Ok(disk.list()?.into_iter().find(|name| MARKS.contains(&name.as_str())))
+}
+
+pub(crate) fn read_checkpoint(disk: &dyn Disk) -> Result<(Owner, Summary, OldState), StorageError> {
+    let keys = OldState::open(disk)?;
+    let (owner, rest): (Owner, _) = postcard::take_from_bytes(&keys.summary)
+        .map_err(|_| StorageError::Damaged("the checkpoint has no summary".into()))?;
+    let summary = match owner.format {
+        1 => layouts::decode::<layouts::Summary<Lane1>>(rest).map(Summary::from),
+        2 => layouts::decode::<layouts::Summary<Lane2>>(rest).map(Summary::from),
+        _ => None,
+    };
+    Ok((owner, summary.ok_or_else(|| unknown("the checkpoint"))?, keys))
+}
+
+pub(crate) fn check_owner(cluster: u64, node: NodeId, config: &Config) -> Result<(), StorageError> {
+    if (cluster, node) == (config.cluster, config.node) {
+        return Ok(());
     }
-    chainkv_engine::open(disk.open(STATE)?, CACHE_BYTES, u64::MAX)
+    Err(StorageError::Foreign(format!(
+        "the data belongs to node {node} of cluster {cluster:#x}, but this is node {} of cluster {:#x}; \
+         check the configuration",
+        config.node, config.cluster
+    )))
 }
 
 impl<'a> OldReplica<'a> {
     /// Reads the log, and the summary of the checkpoint.
     pub fn read(disk: &'a dyn Disk) -> Result<OldReplica<'a>, StorageError> {
-        if let Some(mark) = disk.list()?.iter().find(|name| MARKS.contains(&name.as_str())) {
+        if let Some(mark) = mark(disk)? {
             return Err(StorageError::Damaged(format!("the directory is marked as `{mark}`")));
         }
-        let engine = open_engine(disk)?;
-        let keys = engine.view()?;
-        let saved = keys.summary()?;
-        let (Owner { format, cluster, node }, rest) = postcard::take_from_bytes(&saved)
-            .map_err(|_| StorageError::Damaged("the checkpoint has no summary".into()))?;
-        let summary = match format {
-            1 => layouts::decode::<layouts::Summary<Lane1>>(rest).map(Summary::from),
-            2 => layouts::decode::<layouts::Summary<Lane2>>(rest).map(Summary::from),
-            _ => None,
-        };
-        let summary = summary.ok_or_else(|| unknown("the checkpoint"))?;
+        let (Owner { format, cluster, node }, summary, keys) = read_checkpoint(disk)?;
         let (log, node) = (Log::read(disk, summary.applied)?, NodeId(node));
-        Ok(OldReplica { format, cluster, node, disk, summary, log, keys, _engine: engine })
+        Ok(OldReplica { format, cluster, node, disk, summary, log, keys })
     }
 
     /// All that it holds, up to any [damage](Self::damage).
     pub fn contents(&self) -> Contents<'_> {
         let Log { promised, lineage, blank, unapplied: ref entries, .. } = self.log;
-        Contents { keys: &*self.keys, summary: &self.summary, entries, promised, lineage, blank }
+        Contents { keys: &self.keys, summary: &self.summary, entries, promised, lineage, blank }
     }
 
     /// Where the log breaks off, if acknowledged writes may have followed.
@@ -119,14 +123,7 @@ impl<'a> OldReplica<'a> {
         salvage: bool,
         random: &mut dyn FnMut() -> u64,
     ) -> Result<(Position, Provenance), BackupError> {
-        if (self.cluster, self.node) != (config.cluster, config.node) {
-            let why = format!(
-                "the data belongs to node {} of cluster {:#x}, but this is node {} of cluster {:#x}; \
-                 check the configuration",
-                self.node, self.cluster, config.node, config.cluster
-            );
-            return Err(StorageError::Foreign(why).into());
-        }
+        check_owner(self.cluster, self.node, config)?;
         if let Some(damage) = self.damage().filter(|_| !salvage) {
             let why =
                 format!("{damage}; use another copy, or add --salvage to keep what comes before");

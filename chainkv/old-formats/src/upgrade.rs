@@ -1,38 +1,66 @@
 //! The upgrade in place, of a directory whose history is recorded.
 
-use crate::OldReplica;
+use crate::log::Log;
 use crate::segment::{self, Segment};
-use chainkv_core::SegmentFormat;
+use crate::{replica, state};
 use chainkv_core::engine::StorageError;
-use reprise_host::Disk;
+use chainkv_core::{Config, Contents, DISK_VERSION, SegmentFormat};
+use reprise_host::{Disk, DiskError, NodeId};
+use std::sync::Arc;
 
 const UNFINISHED: &str = "log.upgrading";
 
-/// Brings a node's directory to the present format, before it boots. It may be interrupted anywhere.
+/// Brings a node's directory to the present format, before it boots. It may be interrupted anywhere,
+/// and until its last step the program that wrote the directory can still use it.
 ///
 /// What needs a conversion is refused unchanged. What is damaged is left for the boot to set aside.
-pub fn upgrade(disk: &dyn Disk, random: &mut dyn FnMut() -> u64) -> Result<(), StorageError> {
-    if !has_old_segments(disk)? {
+pub fn upgrade(
+    disk: &Arc<dyn Disk>,
+    config: &Config,
+    random: &mut dyn FnMut() -> u64,
+    report: &dyn Fn(&str),
+) -> Result<(), StorageError> {
+    // An earlier upgrade may have left its last step unsynced.
+    disk.sync()?;
+    if replica::mark(&**disk)?.is_some() || !state::is_old(&**disk)? {
         return Ok(());
     }
-    let replica = match OldReplica::read(disk) {
-        Err(StorageError::Damaged(_)) => return Ok(()),
-        read => read?,
-    };
-    replica.contents().check_history_is_recorded()?;
-    // The oldest goes last, since it is the sign that work is left.
-    for number in segment::numbers(disk)?.into_iter().rev() {
-        let segment = Segment::read(disk, number)?;
-        if segment.is_of_format_1() {
-            rewrite(disk, &segment, SegmentFormat::keyed(number, [random(), random()]))?;
+    match rewrite_all(disk, config, random, report) {
+        Err(StorageError::Damaged(what)) => {
+            report(&format!("the data cannot be upgraded, because {what}"));
+            Ok(chainkv_core::mark_damaged(&**disk)?)
         }
+        Err(StorageError::Disk(DiskError::Full)) => Err(StorageError::Foreign(
+            "the upgrade needs room for a second copy of the data, and the disk is full; nothing \
+             was lost. Make room, or start this node on an empty directory once the others serve"
+                .into(),
+        )),
+        upgraded => upgraded,
     }
-    Ok(())
 }
 
-pub(crate) fn has_old_segments(disk: &dyn Disk) -> Result<bool, StorageError> {
-    let Some(&oldest) = segment::numbers(disk)?.first() else { return Ok(false) };
-    Ok(Segment::read(disk, oldest)?.is_of_format_1())
+fn rewrite_all(
+    disk: &Arc<dyn Disk>,
+    config: &Config,
+    random: &mut dyn FnMut() -> u64,
+    report: &dyn Fn(&str),
+) -> Result<(), StorageError> {
+    let (owner, summary, keys) = replica::read_checkpoint(&**disk)?;
+    replica::check_owner(owner.cluster, NodeId(owner.node), config)?;
+    let Log { promised, lineage, blank, unapplied: ref entries, .. } =
+        Log::read(&**disk, summary.applied)?;
+    Contents { keys: &keys, summary: &summary, entries, promised, lineage, blank }
+        .check_history_is_recorded()?;
+
+    report(&format!("upgrading the data to format {DISK_VERSION}, which rewrites all of it"));
+    for number in segment::numbers(&**disk)? {
+        let segment = Segment::read(&**disk, number)?;
+        if segment.is_of_format_1() {
+            rewrite(&**disk, &segment, SegmentFormat::keyed(number, [random(), random()]))?;
+        }
+    }
+    // The checkpoint goes last, since it is the sign that work is left.
+    chainkv_core::import_checkpoint(&keys, &summary, disk, config, random())
 }
 
 fn rewrite(disk: &dyn Disk, segment: &Segment, format: SegmentFormat) -> Result<(), StorageError> {

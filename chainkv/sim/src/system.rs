@@ -28,11 +28,12 @@ const ROLES: [&str; Role::ALL.len()] = {
 
 /// A run writes about a megabyte. With production's sizes, a plan that mentions no settings would
 /// never checkpoint, trim or send a snapshot in more than one piece.
-const SMALL_DEFAULTS: [(&str, u64); 5] = [
+const SMALL_DEFAULTS: [(&str, u64); 6] = [
     ("checkpoint_bytes", 64 << 10),
     ("segment_bytes", 32 << 10),
     ("log_retain_bytes", 64 << 10),
     ("cache_bytes", 256 << 10),
+    ("table_bytes", 16 << 10),
     ("chunk_bytes", 4 << 10),
 ];
 

@@ -56,6 +56,14 @@ pub trait Disk: Send + Sync {
     /// Removes a name. Open handles keep working.
     fn remove(&self, name: &str) -> Result<(), DiskError>;
 
+    /// As [`remove`](Self::remove), except that a missing file is no error.
+    fn remove_if_present(&self, name: &str) -> Result<(), DiskError> {
+        match self.remove(name) {
+            Err(DiskError::NotFound) => Ok(()),
+            removed => removed,
+        }
+    }
+
     /// Makes every creation, renaming and removal so far durable.
     fn sync(&self) -> Result<(), DiskError>;
 

@@ -9,7 +9,8 @@ mod primitives;
 use alloc::vec::Vec;
 
 /// A value that can be written.
-pub(crate) trait Encode: Sized {
+pub trait Encode: Sized {
+    /// Appends it to `buffer`.
     fn put(&self, buffer: &mut Vec<u8>);
 
     /// Lets bytes be copied all at once.
@@ -19,7 +20,7 @@ pub(crate) trait Encode: Sized {
 }
 
 /// A value that can be read, and that may borrow from its bytes.
-pub(crate) trait Decode<'a>: Sized {
+pub trait Decode<'a>: Sized {
     /// Reads one from the front of `bytes`, and moves past it.
     fn take(bytes: &mut &'a [u8]) -> Option<Self>;
 
@@ -35,24 +36,25 @@ pub(crate) trait Decode<'a>: Sized {
 }
 
 /// Appends `value` to `buffer`.
-pub(crate) fn encode(value: &impl Encode, buffer: &mut Vec<u8>) {
+pub fn encode(value: &impl Encode, buffer: &mut Vec<u8>) {
     value.put(buffer);
 }
 
 /// Reads one value that fills `bytes` exactly.
-pub(crate) fn decode<'a, T: Decode<'a>>(mut bytes: &'a [u8]) -> Option<T> {
+pub fn decode<'a, T: Decode<'a>>(mut bytes: &'a [u8]) -> Option<T> {
     let value = take(&mut bytes);
     if bytes.is_empty() { value } else { None }
 }
 
 /// Reads one value from the front of `bytes`, and moves past it.
-pub(crate) fn take<'a, T: Decode<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
+pub fn take<'a, T: Decode<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
     T::take(bytes)
 }
 
 /// Encodes a type as the listed fields, in that order, or as a tag and that variant's fields. It
 /// does not compile if one is left out. A struct may add a condition for decoding. Call a borrowed
 /// type's lifetime `'a`.
+#[macro_export]
 macro_rules! layout {
     (struct $type:ty { $($field:tt),+ $(,)? } $(if $is_valid:expr)?) => {
         impl<'a> $crate::codec::Encode for $type {
@@ -101,4 +103,4 @@ macro_rules! layout {
     };
 }
 
-pub(crate) use layout;
+pub use crate::layout;

@@ -10,7 +10,7 @@
 
 use super::{Keyspace, RESERVED_PREFIX, Reply, WHOLE};
 use crate::codec::{self, Decode, Encode, layout};
-use crate::engine::{Change, StorageError, View};
+use crate::engine::{Change, Keys, StorageError, View};
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 use bytes::Bytes;
@@ -268,7 +268,7 @@ pub(crate) fn sweep(
 }
 
 /// The reserved keys in a checkpoint of format 1 that hold something other than these records.
-pub(crate) fn other_reserved_keys(view: &dyn View) -> Result<BTreeSet<Vec<u8>>, StorageError> {
+pub(crate) fn other_reserved_keys(view: &dyn Keys) -> Result<BTreeSet<Vec<u8>>, StorageError> {
     let (mut others, mut count, mut recorded) = (BTreeSet::new(), None, None);
     view.scan(RESERVED_PREFIX, &mut |key, value| {
         let records: Vec<Record<'_>> = codec::decode(value).unwrap_or_default();

@@ -29,7 +29,7 @@ use crate::chain::all_nodes;
 use crate::engine::StorageError;
 use crate::io::{Io, info, warning};
 use crate::job::JobOutput;
-use crate::storage::{self, Incoming, Store};
+use crate::storage::{Incoming, Store};
 use crate::{Epoch, Member, Message, Processes, Route, Settings, Status};
 use catch_up::{CatchUp, Fetched, Need, Sender};
 use health::{Health, Sample, Verdict};
@@ -227,7 +227,7 @@ impl Protocol {
             is_voter: self.voted_in.is_some(),
             is_congested: store.is_congested(),
             checkpoint_step: store.checkpoint_step(),
-            step_age: now.since(store.step_began),
+            step_age: now.since(store.step_began()),
             lookup_round: store.lookup_round(),
             lookups: store.lookups_under_way() as u64,
             has_late_read,
@@ -270,7 +270,7 @@ impl Protocol {
     fn time_a_read(&mut self, io: &mut Io<'_>, now: Instant) {
         if self.health.reads.start(now) {
             sometimes!(io.host, "health.times_a_read");
-            storage::probe_disk(io.host);
+            self.store.probe_disk(io.host);
         }
     }
 
@@ -293,18 +293,19 @@ impl Protocol {
         match output {
             JobOutput::SegmentCreated(Ok(file)) => store.log.segment_created(io.host, file),
             JobOutput::SegmentCreated(Err(error)) => self.on_log_error(io, error)?,
-            JobOutput::SegmentsRemoved(removed) | JobOutput::RestoreForgotten(removed) => removed?,
+            JobOutput::FilesRemoved(removed) | JobOutput::RestoreForgotten(removed) => removed?,
             JobOutput::FreeSpace(bytes) => store.free_space.measured(bytes),
             JobOutput::DiskProbed => {
                 let now = io.host.now();
                 self.health.reads.stop(now);
                 self.time_a_read(io, now);
             }
-            JobOutput::Staged(staging) => store.stage(io.host, staging),
             JobOutput::Checkpointed(done) => {
                 store.end_checkpoint(io.host, done?, self.sender.pinned())
             }
-            JobOutput::ViewReleased => {}
+            JobOutput::Merged(merged) => store.merged(io.host, merged?),
+            JobOutput::MergeCommitted(engine) => store.merge_committed(io.host, engine?),
+            JobOutput::ViewReleased(released) => released?,
             JobOutput::WritesLookedUp(found) => store.writes_looked_up(io.host, found)?,
             JobOutput::ReadLookedUp(id, found) => self.read_looked_up(io, id, found)?,
             JobOutput::Scanned(to, id, result) => {
@@ -329,9 +330,8 @@ impl Protocol {
             }
             JobOutput::EmptyStateMade(empty) => self.empty_state_made(empty?),
             JobOutput::SnapshotWritten(file) => self.catch_up.snapshot.written(io, file?),
-            JobOutput::SnapshotAdopted(adopted) => {
-                adopted?;
-                store.adopted(io.host);
+            JobOutput::SnapshotAdopted(engine) => {
+                store.adopted(io.host, engine?);
                 self.catch_up.snapshot.written(io, Incoming::default());
             }
         }

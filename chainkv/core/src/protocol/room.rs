@@ -97,7 +97,7 @@ impl Protocol {
                 "the disk is too full for a snapshot; waiting until a chain needs it"
             );
             self.room = Room::Lacking;
-            Incoming::default().discard(io.host);
+            Incoming::default().discard(io.host, &self.store.config);
         }
         Ok(())
     }
@@ -120,7 +120,7 @@ impl Protocol {
                     self.catch_up.stop();
                     self.store.delete_outdated(io.host, *empty);
                 } else {
-                    empty.discard(io.host);
+                    empty.discard(io.host, &self.store.config);
                 }
             }
             _ => {}
@@ -134,7 +134,7 @@ impl Protocol {
         }
         storage::remove_set_aside(&*host.disk(), host);
         if self.outdated_by().is_some() {
-            match self.store.mark_outdated(&*host.disk()) {
+            match self.store.mark_outdated(&host.disk()) {
                 Ok(()) => warning!(host, "restart this node; it will delete its outdated data"),
                 Err(error) => warning!(host, "the data could not be marked as outdated: {error}"),
             }

@@ -3,7 +3,7 @@
 //! The files check their own contents, but cannot tell that a copy is incomplete: a log that was
 //! cut short looks like a write that a crash interrupted. The manifest can.
 
-use super::directory::{INCOMING, RESTORED, STATE, is_data_file, remove_incoming};
+use super::directory::{RESTORED, STATE, is_data_file, is_incoming, remove_incoming};
 use super::offline::{Recovered, recover};
 use super::{Contents, sealed};
 use crate::engine::StorageError;
@@ -117,7 +117,7 @@ pub(crate) fn finish_backup(
     copied: Result<Option<Position>, BackupError>,
 ) -> Result<Position, BackupError> {
     let finished = copied.and_then(|confirmed| {
-        remove_incoming(&*backup)?;
+        remove_incoming(&backup, config)?;
         // Recovery may write, so the checksums are taken after it.
         let position = verify(backup.clone(), config, confirmed)?;
         let mut manifest = checksums(&*backup)?;
@@ -173,7 +173,7 @@ pub fn import(
         contents.lineage =
             Lineage::default().child(random(), Epoch::default(), Position::default());
     }
-    let write = || Ok(contents.write(&*data, config, random)?);
+    let write = || Ok(contents.write(&data, config, random)?);
     Ok((fill_once(&manifest, &data, config, write)?, provenance))
 }
 
@@ -210,9 +210,7 @@ fn fill_once(
         return Ok(position);
     }
     let is_leftover = |name: &String| {
-        [RESTORING, INCOMING].contains(&&**name)
-            || name.starts_with(UNFINISHED)
-            || is_data_file(name)
+        name == RESTORING || is_incoming(name) || name.starts_with(UNFINISHED) || is_data_file(name)
     };
     if is_half_restored(&**data)? && data.list()?.iter().all(is_leftover) {
         clear(&**data)?;
@@ -293,15 +291,19 @@ fn copy_back(
     Ok(())
 }
 
-/// Recovers as a boot would, and reads every key, since the engine finds damage only where it
+/// Recovers as a boot would, and reads every table, since the engine finds damage only where it
 /// reads. The files must lead to `committed`.
 fn verify(
     disk: Arc<dyn Disk>,
     config: &Config,
     committed: Option<Position>,
 ) -> Result<Position, BackupError> {
-    let Recovered { store, last_position, .. } = recover_whole(disk, config)?;
-    store.table.view().scan(&[], &mut |_, _| true)?;
+    let Recovered { store, last_position, .. } = recover_whole(disk.clone(), config)?;
+    for file in store.table.view().files() {
+        if checksum(&*disk.open(&file.id.name())?, None)? != file.checksum {
+            return Err(damaged(&file.id.name(), "fails its checksum"));
+        }
+    }
     match committed.filter(|&position| !store.reaches(position)) {
         Some(needed) => Err(BackupError::Incomplete { found: last_position, needed: needed.index }),
         None => Ok(last_position),

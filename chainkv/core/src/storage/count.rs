@@ -16,6 +16,8 @@ use reprise_host::Host;
 
 /// Fewer keys are quickly counted afresh.
 const MANY_KEYS: u64 = 1 << 16;
+/// That is, unless their values are long.
+const MANY_BYTES: u64 = 64 << 20;
 /// A count is kept up for this many checkpoints after it was last made or asked for.
 const CHECKPOINTS_KEPT: u32 = 64;
 /// Each job holds a checkpoint's changes. If they fall this far behind, the count is given up.
@@ -94,7 +96,7 @@ impl Store {
     pub(crate) fn count(&mut self, host: &mut dyn Host) -> Option<Count> {
         let index = self.checkpoint.index;
         let (saved, mut to_keep) = (self.counts.at(index), None);
-        if self.table.view().keys_estimate() >= MANY_KEYS {
+        if self.table.view().keys_estimate() >= MANY_KEYS || self.state_bytes() >= MANY_BYTES {
             if !self.counts.ask(index) {
                 return None;
             } else if saved.is_none() {

@@ -3,18 +3,19 @@
 use super::segment_format::segment_number;
 use super::summary::{Owner, Summary};
 use crate::Config;
-use crate::engine::{Engine, StorageError};
+use crate::engine::{Engine, FileId, StorageError, View, draft_name};
 use crate::io::warning;
 use alloc::boxed::Box;
+use alloc::collections::BTreeSet;
 use alloc::format;
 use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use reprise_host::{Disk, DiskError, File, Instruments, sometimes};
 
-/// The engine's file.
+/// The engine's manifest.
 pub(super) const STATE: &str = "state";
-/// An engine file that is still being filled.
+/// That of an engine which is still being filled.
 pub(super) const INCOMING: &str = "state.incoming";
 /// While this exists, nothing else in the directory can be trusted.
 const DAMAGED: &str = "damaged";
@@ -41,9 +42,10 @@ pub(super) fn trust(file: &dyn File) -> Result<(), DiskError> {
 /// Opens the engine, first making an empty one if the directory is new. Also returns whether part
 /// of a snapshot lies beside it.
 pub(super) fn open_engine(
-    disk: &dyn Disk,
+    disk: &Arc<dyn Disk>,
     instruments: &mut dyn Instruments,
     config: &Config,
+    origin: u64,
 ) -> Result<(Box<dyn Engine>, bool), StorageError> {
     disk.sync()?;
     let names = disk.list()?;
@@ -58,67 +60,96 @@ pub(super) fn open_engine(
         return Err(StorageError::Damaged("an earlier process found damage".into()));
     }
     if exists(STATE) {
-        let file = disk.open(STATE)?;
-        trust(&*file)?;
-        return Ok((engine_in(file, config)?, exists(INCOMING)));
+        let engine = (config.open_engine)(disk.clone(), STATE, &config.settings, origin)?;
+        return Ok((engine, exists(INCOMING)));
     }
-    if names.iter().any(|name| segment_number(name).is_some()) {
-        return Err(StorageError::Damaged("there is a log but no checkpoint".into()));
+    if names.iter().any(|name| holds_data(name)) {
+        return Err(StorageError::Damaged("there is a log or a table but no checkpoint".into()));
     }
     sometimes!(instruments, "recovery.empty_disk");
-    let engine = create_empty(disk, config)?;
-    adopt_incoming(disk)?;
+    let mut engine = create_empty(disk, config, origin)?;
+    engine.rename(STATE)?;
     Ok((engine, false))
 }
 
 /// An engine beside the present one, with a checkpoint of nothing.
 pub(super) fn create_empty(
-    disk: &dyn Disk,
+    disk: &Arc<dyn Disk>,
     config: &Config,
+    origin: u64,
 ) -> Result<Box<dyn Engine>, StorageError> {
-    let mut engine = create_incoming(disk, config)?;
+    let mut engine = create_incoming(disk, config, origin)?;
     engine.checkpoint(Vec::new(), &Summary::default().encode(Owner::of(config)))?;
     Ok(engine)
 }
 
-/// An empty engine beside the present one.
+/// An empty engine beside the present one. `origin` must be random.
 pub(super) fn create_incoming(
-    disk: &dyn Disk,
+    disk: &Arc<dyn Disk>,
     config: &Config,
+    origin: u64,
 ) -> Result<Box<dyn Engine>, StorageError> {
-    engine_in(disk.create(INCOMING)?, config)
+    remove_incoming(disk, config)?;
+    open_incoming(disk, config, origin)
 }
 
 /// The engine that an earlier process left beside the present one.
 pub(super) fn open_incoming(
-    disk: &dyn Disk,
+    disk: &Arc<dyn Disk>,
     config: &Config,
+    origin: u64,
 ) -> Result<Box<dyn Engine>, StorageError> {
-    let file = disk.open(INCOMING)?;
-    trust(&*file)?;
-    engine_in(file, config)
+    (config.open_engine)(disk.clone(), INCOMING, &config.settings, origin)
 }
 
-pub(super) fn remove_incoming(disk: &dyn Disk) -> Result<(), DiskError> {
-    match disk.remove(INCOMING) {
-        Err(DiskError::NotFound) => Ok(()),
-        removed => removed,
+/// Its tables. If it cannot be understood it has none, since it is only a partial copy.
+fn incoming_tables(disk: &Arc<dyn Disk>, config: &Config) -> Result<Vec<FileId>, DiskError> {
+    match open_incoming(disk, config, 0) {
+        Ok(engine) => Ok(engine.view().files().iter().map(|file| file.id).collect()),
+        Err(StorageError::Disk(error)) => Err(error),
+        Err(_) => Ok(Vec::new()),
     }
 }
 
-fn engine_in(file: Arc<dyn File>, config: &Config) -> Result<Box<dyn Engine>, StorageError> {
-    let settings = &config.settings;
-    (config.open_engine)(file, settings.cache_bytes as usize, settings.background_bytes)
+pub(super) fn remove_incoming(disk: &Arc<dyn Disk>, config: &Config) -> Result<(), DiskError> {
+    let tables = incoming_tables(disk, config)?;
+    disk.list()?.iter().filter(|name| is_incoming(name)).try_for_each(|name| disk.remove(name))?;
+    remove_tables(&**disk, tables)
 }
 
-/// Puts that engine, which must have checkpointed, in the present one's place.
-pub(super) fn adopt_incoming(disk: &dyn Disk) -> Result<(), DiskError> {
-    disk.rename(INCOMING, STATE)?;
-    disk.sync()
+/// Whether this is its manifest, or the draft of one.
+pub(super) fn is_incoming(name: &str) -> bool {
+    name.starts_with(INCOMING) && (name == INCOMING || name == draft_name(INCOMING))
+}
+
+/// The tables that belong neither to `state` nor to the incoming engine. Neither may be writing.
+pub(super) fn strays(
+    disk: &Arc<dyn Disk>,
+    config: &Config,
+    state: &dyn View,
+) -> Result<Vec<FileId>, DiskError> {
+    let mut named = BTreeSet::from_iter(incoming_tables(disk, config)?);
+    named.extend(state.files().iter().map(|file| file.id));
+    let tables = disk.list()?.into_iter().filter_map(|name| FileId::from_name(&name));
+    Ok(tables.filter(|table| !named.contains(table)).collect())
+}
+
+pub(super) fn remove_tables(disk: &dyn Disk, tables: Vec<FileId>) -> Result<(), DiskError> {
+    tables.into_iter().try_for_each(|table| disk.remove_if_present(&table.name()))
+}
+
+/// Puts the incoming engine, which must have checkpointed, in the present one's place.
+pub(super) fn adopt_incoming(
+    disk: &Arc<dyn Disk>,
+    config: &Config,
+    engine: &mut dyn Engine,
+) -> Result<(), StorageError> {
+    engine.rename(STATE)?;
+    Ok(remove_tables(&**disk, strays(disk, config, &*engine.view())?)?)
 }
 
 /// Tells every later process that the directory is damaged.
-pub(crate) fn mark_damaged(disk: &dyn Disk) -> Result<(), DiskError> {
+pub fn mark_damaged(disk: &dyn Disk) -> Result<(), DiskError> {
     mark(disk, DAMAGED)
 }
 
@@ -149,20 +180,31 @@ fn mark(disk: &dyn Disk, name: &str) -> Result<(), DiskError> {
 /// Moves the engine and the log under `prefix`, leaving a blank disk. The mark stays until all
 /// have moved, since half of a directory could pass for a whole one.
 pub(super) fn set_aside(
-    disk: &dyn Disk,
+    disk: &Arc<dyn Disk>,
     instruments: &mut dyn Instruments,
+    config: &Config,
     prefix: &str,
 ) -> Result<(), DiskError> {
     let marker = if prefix == ASIDE { DAMAGED } else { SUPERSEDED };
-    mark(disk, marker)?;
+    mark(&**disk, marker)?;
+    remove_incoming(disk, config)?;
     let names = disk.list()?;
-    let earlier = next_number(names.iter(), prefix);
-    for name in names.iter().filter(|name| holds_data(name)) {
-        disk.rename(name, &format!("{prefix}{earlier}.{name}"))?;
-        sometimes!(instruments, "recovery.file_set_aside");
+    let moving = || names.iter().filter(|name| holds_data(name));
+    let moved = |number: u64, name: &str| format!("{prefix}{number}.{name}");
+    // The manifest goes last, so a set without one was interrupted, and the rest belong in it.
+    let is_unfinished = |&number: &u64| {
+        let is_free = |name: &str| names.binary_search(&moved(number, name)).is_err();
+        is_free(STATE) && moving().all(|name| is_free(name))
+    };
+    let next = next_number(names.iter(), prefix);
+    let number = next.checked_sub(1).filter(is_unfinished).unwrap_or(next);
+    for is_last in [false, true] {
+        for name in moving().filter(|&name| (name == STATE) == is_last) {
+            disk.rename(name, &moved(number, name))?;
+            sometimes!(instruments, "recovery.file_set_aside");
+        }
+        disk.sync()?;
     }
-    remove_incoming(disk)?;
-    disk.sync()?;
     disk.remove(marker)?;
     disk.sync()
 }
@@ -186,9 +228,9 @@ pub(crate) fn remove_set_aside(disk: &dyn Disk, host: &mut dyn Instruments) {
     }
 }
 
-/// Whether this is the engine's file or one of the log's.
+/// Whether this is one of the engine's files or of the log's.
 pub(super) fn holds_data(name: &str) -> bool {
-    name == STATE || segment_number(name).is_some()
+    name == STATE || segment_number(name).is_some() || FileId::from_name(name).is_some()
 }
 
 /// Whether this file belongs in a backup.

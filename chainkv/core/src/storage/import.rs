@@ -4,10 +4,11 @@ use super::segment_format::{SegmentFormat, segment_name};
 use super::summary::{Owner, Summary};
 use super::{Batch, directory, version};
 use crate::command::{RESERVED_PREFIX, transfer_ids};
-use crate::engine::{StorageError, View};
+use crate::engine::{Keys, StorageError};
 use crate::{Command, Config, Entry, Epoch, Lineage, Position};
 use alloc::collections::BTreeSet;
 use alloc::format;
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 use bytes::Bytes;
 use reprise_host::{Disk, DiskError};
@@ -15,7 +16,7 @@ use reprise_host::{Disk, DiskError};
 /// All that a replica stores, in no particular format.
 pub struct Contents<'a> {
     /// The keys of its checkpoint.
-    pub keys: &'a dyn View,
+    pub keys: &'a dyn Keys,
     /// The rest of its checkpoint.
     pub summary: &'a Summary,
     /// The entries after the checkpoint, committed or not.
@@ -42,31 +43,12 @@ impl Contents<'_> {
     /// Fills a directory that has no data. The caller must keep nodes off it until this has returned.
     pub(super) fn write(
         &self,
-        disk: &dyn Disk,
+        disk: &Arc<dyn Disk>,
         config: &Config,
         random: &mut dyn FnMut() -> u64,
     ) -> Result<(), StorageError> {
-        self.write_checkpoint(disk, config)?;
-        Ok(self.write_log(disk, config, random)?)
-    }
-
-    fn write_checkpoint(&self, disk: &dyn Disk, config: &Config) -> Result<(), StorageError> {
-        let mut engine = directory::create_incoming(disk, config)?;
-        let (summary, settings) = (self.summary.encode(Owner::of(config)), &config.settings);
-        let (mut changes, mut bytes, mut saved) = (Vec::new(), 0, Ok(()));
-        self.keys.scan(&[], &mut |key, value| {
-            changes.push((Bytes::copy_from_slice(key), Some(Bytes::copy_from_slice(value))));
-            bytes += (key.len() + value.len()) as u64;
-            if bytes >= settings.checkpoint_bytes
-                || changes.len() as u64 >= settings.checkpoint_keys
-            {
-                (bytes, saved) = (0, engine.checkpoint(core::mem::take(&mut changes), &summary));
-            }
-            saved.is_ok()
-        })?;
-        saved?;
-        engine.checkpoint(changes, &summary)?;
-        Ok(directory::adopt_incoming(disk)?)
+        import_checkpoint(self.keys, self.summary, disk, config, random())?;
+        Ok(self.write_log(&**disk, config, random)?)
     }
 
     /// One batch to a segment. The first is written even if it is empty, for the promise and the lineage.
@@ -119,6 +101,36 @@ impl Contents<'_> {
             RESERVED_PREFIX.escape_ascii(),
         )))
     }
+}
+
+/// Gives a directory that has no checkpoint of the present format this one, in one atomic step at
+/// the end. It may be repeated, wherever it was interrupted.
+pub fn import_checkpoint(
+    keys: &dyn Keys,
+    summary: &Summary,
+    disk: &Arc<dyn Disk>,
+    config: &Config,
+    random: u64,
+) -> Result<(), StorageError> {
+    let mut engine = directory::create_incoming(disk, config, random)?;
+    directory::remove_tables(&**disk, directory::strays(disk, config, &*engine.view())?)?;
+    let (summary, settings) = (summary.encode(Owner::of(config)), &config.settings);
+    let mut save = |changes| engine.checkpoint(changes, &summary).and_then(|()| engine.merge_all());
+    let (mut changes, mut bytes, mut saved) = (Vec::new(), 0, Ok(()));
+    let scanned = keys.scan(&[], &mut |key, value| {
+        changes.push((Bytes::copy_from_slice(key), Some(Bytes::copy_from_slice(value))));
+        bytes += (key.len() + value.len()) as u64;
+        if bytes >= settings.checkpoint_bytes || changes.len() as u64 >= settings.checkpoint_keys {
+            (bytes, saved) = (0, save(core::mem::take(&mut changes)));
+        }
+        saved.is_ok()
+    });
+    if let Err(error) = scanned.and(saved).and_then(|()| save(changes)) {
+        // This only frees the space, which the next try would do too.
+        _ = directory::remove_incoming(disk, config);
+        return Err(error);
+    }
+    directory::adopt_incoming(disk, config, &mut *engine)
 }
 
 fn end_of(entries: &[Entry], after: Position) -> Position {

@@ -3,22 +3,22 @@
 
 use super::outgoing::{Chunk, Cursor};
 use super::summary::{Owner, Summary};
-use super::table::Opened;
 use super::{Store, directory};
 use crate::engine::{Engine, StorageError};
 use crate::job::{self, JobOutput};
 use crate::{Config, codec};
 use alloc::boxed::Box;
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 use reprise_host::{Disk, Host, JobHost, sometimes};
 
-/// The file of a snapshot that is being received, if there is one.
+/// The files of a snapshot that is being received, if there is one.
 #[derive(Default)]
 pub(crate) struct Incoming {
     cursor: Cursor,
     engine: Option<Box<dyn Engine>>,
     /// In its place, once the last chunk is durable.
-    pub(super) complete: Option<(Opened, Summary)>,
+    pub(super) complete: Option<(Box<dyn Engine>, Summary)>,
 }
 
 impl Incoming {
@@ -28,30 +28,33 @@ impl Incoming {
             return Some(Incoming::default());
         }
         sometimes!(host, "recovery.unfinished_snapshot");
-        let config = store.config.clone();
+        let (config, origin) = (store.config.clone(), host.random());
         job::spawn(host, move |host| {
             let disk = host.disk();
-            // Power loss may have torn the file before its first checkpoint. It can be copied
-            // again.
-            JobOutput::SnapshotWritten(match Incoming::reopen(&*disk, &config) {
-                Err(StorageError::Damaged(_)) => Incoming::default().remove(&*disk),
+            // Power loss may have interrupted its removal. It can be copied again.
+            JobOutput::SnapshotWritten(match Incoming::reopen(&disk, &config, origin) {
+                Err(StorageError::Damaged(_)) => Incoming::default().remove(&disk, &config),
                 reopened => reopened,
             })
         });
         None
     }
 
-    fn reopen(disk: &dyn Disk, config: &Config) -> Result<Incoming, StorageError> {
-        let (engine, owner) = (directory::open_incoming(disk, config)?, Owner::of(config));
-        let saved = engine.view()?.summary()?;
-        match codec::decode::<((u8, Owner), Cursor)>(&saved) {
+    fn reopen(
+        disk: &Arc<dyn Disk>,
+        config: &Config,
+        origin: u64,
+    ) -> Result<Incoming, StorageError> {
+        let (engine, owner) = (directory::open_incoming(disk, config, origin)?, Owner::of(config));
+        let view = engine.view();
+        match codec::decode::<((u8, Owner), Cursor)>(view.summary()) {
             Some((stamp, cursor)) if stamp == (PARTIAL, owner) => {
                 Incoming::new(engine, cursor, None)
             }
             _ => {
-                let summary = Summary::decode(&saved, owner)
+                let summary = Summary::decode(view.summary(), owner)
                     .map_err(|_| StorageError::Damaged("the snapshot has no cursor".into()))?;
-                let (newest, bytes) = (summary.applied, engine.view()?.file_bytes());
+                let (newest, bytes) = (summary.applied, view.file_bytes());
                 let log_index = newest.index;
                 let cursor = Cursor { next_key: None, log_index, keys_done: 0, newest, bytes };
                 Incoming::new(engine, cursor, Some(summary))
@@ -68,7 +71,7 @@ impl Incoming {
             return Ok(Incoming { cursor, engine: Some(engine), complete: None });
         };
         assert!(cursor.is_complete() && cursor.newest == summary.applied);
-        Ok(Incoming { cursor, engine: None, complete: Some((Opened::new(engine)?, summary)) })
+        Ok(Incoming { cursor, engine: None, complete: Some((engine, summary)) })
     }
 
     /// How far it is durable.
@@ -78,20 +81,23 @@ impl Incoming {
 
     /// Adds a chunk in a job, which hands the file back.
     pub(crate) fn write(self, host: &mut dyn Host, config: &Config, chunk: Chunk) {
-        let config = config.clone();
-        job::spawn(host, move |host| JobOutput::SnapshotWritten(self.add(host, &config, chunk)));
+        let (config, origin) = (config.clone(), host.random());
+        job::spawn(host, move |host| {
+            JobOutput::SnapshotWritten(self.add(host, &config, origin, chunk))
+        });
     }
 
     fn add(
         self,
         host: &mut dyn JobHost,
         config: &Config,
+        origin: u64,
         Chunk { is_first, mut changes, next, summary, .. }: Chunk,
     ) -> Result<Incoming, StorageError> {
         sometimes!(host, "snapshot.writing_chunk");
         let mut engine = match self.engine.filter(|_| !is_first) {
             Some(engine) => engine,
-            None => directory::create_incoming(&*host.disk(), config)?,
+            None => directory::create_incoming(&host.disk(), config, origin)?,
         };
         // The sort is stable, so a key's last change stays last.
         changes.sort_by(|a, b| a.0.cmp(&b.0));
@@ -102,21 +108,19 @@ impl Incoming {
             Some(summary) => saved = summary.encode(owner),
             None => codec::encode(&((PARTIAL, owner), &next), &mut saved),
         }
+        engine.merge_all()?;
         engine.checkpoint(changes, &saved)?;
-        if is_first && summary.is_none() {
-            host.disk().sync()?;
-        }
         Incoming::new(engine, next, summary)
     }
 
     /// Replaces the file with a snapshot of nothing, in a job. Damaged files go too.
     pub(crate) fn make_empty(host: &mut dyn Host, config: &Config) {
-        let config = config.clone();
+        let (config, origin) = (config.clone(), host.random());
         job::spawn(host, move |host| {
             let disk = host.disk();
             directory::remove_set_aside(&*disk, host);
             let cursor = Cursor { next_key: None, ..Cursor::default() };
-            let engine = directory::create_empty(&*disk, &config);
+            let engine = directory::create_empty(&disk, &config, origin);
             JobOutput::EmptyStateMade(
                 engine.and_then(|engine| Incoming::new(engine, cursor, Some(Summary::default()))),
             )
@@ -124,13 +128,16 @@ impl Incoming {
     }
 
     /// Removes the file in an IO task, which hands back an empty one.
-    pub(crate) fn discard(self, host: &mut dyn Host) {
-        job::spawn_io(host, move |host| JobOutput::SnapshotWritten(self.remove(&*host.disk())));
+    pub(crate) fn discard(self, host: &mut dyn Host, config: &Config) {
+        let config = config.clone();
+        job::spawn_io(host, move |host| {
+            JobOutput::SnapshotWritten(self.remove(&host.disk(), &config))
+        });
     }
 
-    fn remove(self, disk: &dyn Disk) -> Result<Incoming, StorageError> {
+    fn remove(self, disk: &Arc<dyn Disk>, config: &Config) -> Result<Incoming, StorageError> {
         drop(self);
-        directory::remove_incoming(disk)?;
+        directory::remove_incoming(disk, config)?;
         // The node may change its lineage next, and the file must not come back then.
         disk.sync()?;
         Ok(Incoming::default())

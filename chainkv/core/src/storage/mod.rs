@@ -5,6 +5,7 @@
 
 mod backup;
 mod batch;
+mod checkpoints;
 mod count;
 mod directory;
 mod entry;
@@ -17,7 +18,6 @@ mod lookups;
 mod offline;
 mod outdated;
 mod outgoing;
-mod prefetch;
 mod probe;
 mod replies;
 mod scan;
@@ -35,24 +35,24 @@ pub use backup::{BackupError, Provenance, import, is_backup, is_half_restored, r
 pub(crate) use backup::{copy_files, ensure_empty, finish_backup};
 pub use batch::Batch;
 pub(crate) use count::Growth;
-pub(crate) use directory::{mark_damaged, mark_superseded, remove_set_aside};
+pub use directory::mark_damaged;
+pub(crate) use directory::{mark_superseded, remove_set_aside};
 pub use entry::{Entry, RequestId};
-pub use import::Contents;
+pub use import::{Contents, import_checkpoint};
 pub(crate) use incoming::Incoming;
 pub(crate) use lookups::Found;
 pub use offline::{Recovered, recover};
 pub use outgoing::{Chunk, Cursor};
-pub(crate) use probe::probe_disk;
 pub use segment_format::{SegmentFormat, segment_number};
 pub(crate) use segments::ReadError;
 pub use summary::{Lane, Session, Summary};
-pub(crate) use table::{Opened, Staging};
 pub use version::DISK_VERSION;
 
-use crate::engine::{StorageError, View};
+use crate::engine::{Engine, FileId, Merged, StorageError, View};
 use crate::io::{info, warning};
 use crate::job::{self, JobOutput};
 use crate::{Chain, CheckEvent, Config, Member, Position, command};
+use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::cmp::Ordering;
@@ -61,7 +61,9 @@ use directory::trust;
 use free_space::FreeSpace;
 use log::Log;
 use lookups::Lookups;
-use reprise_host::{Disk, DiskError, Host, Instant, Instruments, Span, buggify, emit, sometimes};
+use reprise_host::{Disk, Host, Instant, Instruments, buggify, emit, sometimes};
+use segments::Segment;
+use siphasher::sip::SipHasher13;
 use summary::Owner;
 use table::Table;
 use trial::Trial;
@@ -73,6 +75,9 @@ const BACKLOG_MAX: u64 = 256;
 /// A restart executes all entries since the checkpoint again, and a short one can read megabytes. So
 /// an entry counts towards the next checkpoint as no less than this fraction of what it has read.
 const READ_BYTES_DIVISOR: u64 = 32;
+
+/// See [`Store::is_full`].
+const MERGES_FOR_HALF_SLACK: u64 = 8;
 
 pub(crate) struct Store {
     pub(crate) log: Log,
@@ -90,12 +95,10 @@ pub(crate) struct Store {
     next_checkpoint: Position,
     /// The weight of the entries applied since the latest checkpoint began.
     unsaved_bytes: u64,
-    /// How much of the checkpoint under way has been handed to the engine.
-    staged_percent: u64,
-    /// Counts the jobs that checkpoints have started.
-    checkpoint_steps: u64,
-    /// When the latest of them was.
-    pub(crate) step_began: Instant,
+    /// How many merges have ended with memory full, since the latest checkpoint began.
+    merges_awaited: u64,
+    /// The files that the boot found, and that no manifest names, until they are removed.
+    strays: Vec<FileId>,
     /// Whether the boot found part of a snapshot.
     found_incoming: bool,
     /// An outdated state whose file stays until the log has been voided; see `outdated.rs`.
@@ -125,23 +128,30 @@ impl Store {
             Err(StorageError::Damaged(what)) => {
                 emit!(host, CheckEvent::DamageFound);
                 warning!(host, "setting the data aside to start blank, because {what}");
-                directory::set_aside(&*disk, host, directory::ASIDE)?;
+                directory::set_aside(&disk, host, config, directory::ASIDE)?;
                 Store { found_damage: true, ..Store::recover(disk, host, config, hash_key)? }
             }
             Err(StorageError::Superseded(why)) => {
-                let kept = superseded::set_aside(host, &why)?;
+                let kept = superseded::set_aside(host, config, &why)?;
                 let mut store = Store::recover(disk, host, config, hash_key)?;
                 kept.into_iter().for_each(|kept| store.resume(kept));
                 store
             }
             Err(StorageError::Outdated) => {
-                let kept = outdated::delete(host)?;
+                let kept = outdated::delete(host, config)?;
                 let mut store = Store::recover(disk, host, config, hash_key)?;
                 kept.into_iter().for_each(|kept| store.resume(kept));
                 store
             }
             recovered => recovered?,
         };
+        let strays = core::mem::take(&mut store.strays);
+        if !strays.is_empty() {
+            sometimes!(host, "recovery.stray_tables");
+            job::spawn_io(host, move |host| {
+                JobOutput::FilesRemoved(directory::remove_tables(&*host.disk(), strays))
+            });
+        }
         store.free_space.measured(host.disk().free_bytes());
         Ok(store)
     }
@@ -152,16 +162,18 @@ impl Store {
         config: &Config,
         hash_key: u64,
     ) -> Result<Store, StorageError> {
-        let (engine, found_incoming) = directory::open_engine(&*disk, instruments, config)?;
-        let table = Table::new(Opened::new(engine)?, hash_key);
-        let saved = table.view().summary()?;
-        let summary = Summary::decode(&saved, Owner::of(config))?;
+        // The names of files must not give the key away.
+        let origin = SipHasher13::new_with_keys(hash_key, 0).hash(&[]);
+        let (engine, found_incoming) = directory::open_engine(&disk, instruments, config, origin)?;
+        let table = Table::new(engine, hash_key);
+        let summary = Summary::decode(table.view().summary(), Owner::of(config))?;
         let checkpoint = summary.applied;
         let log = Log::recover(disk.clone(), instruments, checkpoint)?;
         version::check_history_is_recorded(log.lineage(), log.last(), log.is_blank())?;
         Ok(Store {
             is_restored: directory::is_restored(&*disk)?,
             found_damage: false,
+            strays: directory::strays(&disk, config, &**table.view())?,
             log,
             config: config.clone(),
             table,
@@ -170,9 +182,7 @@ impl Store {
             checkpoint,
             next_checkpoint: checkpoint,
             unsaved_bytes: 0,
-            staged_percent: 100,
-            checkpoint_steps: 0,
-            step_began: Instant(Span::ZERO),
+            merges_awaited: 0,
             found_incoming,
             deleted: None,
             viewers: 0,
@@ -201,9 +211,14 @@ impl Store {
         self.table.view().keys_estimate() + (recent.len() + frozen.map_or(0, |it| it.len())) as u64
     }
 
-    /// Roughly the size of the engine's file.
+    /// Roughly the size of the engine's files.
     pub(crate) fn state_bytes(&self) -> u64 {
         self.table.view().file_bytes()
+    }
+
+    /// Whether a cold cache would make reads much slower.
+    pub(crate) fn is_large(&self) -> bool {
+        self.state_bytes() >= self.config.settings.background_bytes
     }
 
     /// The chain named by the log's last START.
@@ -236,9 +251,14 @@ impl Store {
         snapshot.index <= self.committed || self.log.contains(snapshot)
     }
 
-    /// A number that changes with each job of a checkpoint, while one is under way.
+    /// A number that changes with each step of checkpointing and merging, while one is under way.
     pub(crate) fn checkpoint_step(&self) -> Option<u64> {
-        self.table.is_checkpointing().then_some(self.checkpoint_steps)
+        let checkpoints = &self.table.checkpoints;
+        (!checkpoints.is_idle()).then_some(checkpoints.step.0)
+    }
+
+    pub(crate) fn step_began(&self) -> Instant {
+        self.table.checkpoints.step.1
     }
 
     /// Whether applying has fallen so far behind that no entries should be taken for now.
@@ -250,15 +270,19 @@ impl Store {
 
     /// Whether memory is full until the checkpoint gets further.
     ///
-    /// There is slack for a second checkpoint's worth. It is given out slice by slice, so that a
-    /// slow checkpoint slows writes down, where it would otherwise stop them until its end.
+    /// There is slack for a second checkpoint's worth. While the first waits for merges, that is given
+    /// out merge by merge. So they slow writes down, where they would otherwise stop them until the last.
     pub(crate) fn is_full(&self) -> bool {
-        self.holds_percent_of_a_checkpoint(100 + self.staged_percent)
+        let is_waiting = self.table.checkpoints.has_one_waiting();
+        let withheld =
+            || 100 * MERGES_FOR_HALF_SLACK / (MERGES_FOR_HALF_SLACK + self.merges_awaited);
+        self.holds_percent_of_a_checkpoint(if is_waiting { 200 - withheld() } else { 200 })
     }
 
     fn holds_percent_of_a_checkpoint(&self, percent: u64) -> bool {
         let settings = &self.config.settings;
-        100 * self.unsaved_bytes >= percent * settings.checkpoint_bytes
+        // A short entry may store a long value, such as a transaction's replies.
+        100 * self.unsaved_bytes.max(self.table.recent_bytes) >= percent * settings.checkpoint_bytes
             || 100 * self.table.changed_keys() >= percent * settings.checkpoint_keys
     }
 
@@ -358,17 +382,10 @@ impl Store {
         if self.table.is_checkpointing() || self.unsaved_bytes == 0 {
             return;
         }
-        let in_slices = self.is_large();
-        self.table.begin_checkpoint(host, self.summary.encode(Owner::of(&self.config)), in_slices);
-        self.staged_percent = if in_slices { 0 } else { 100 };
-        self.count_step(host);
+        self.table.begin_checkpoint(host, self.summary.encode(Owner::of(&self.config)));
         self.next_checkpoint = self.summary.applied;
-        self.unsaved_bytes = 0;
+        (self.unsaved_bytes, self.merges_awaited) = (0, 0);
         self.count_growth(host);
-    }
-
-    fn count_step(&mut self, host: &mut dyn Host) {
-        (self.checkpoint_steps, self.step_began) = (self.checkpoint_steps + 1, host.now());
     }
 
     /// Takes a finished checkpoint into use and trims the log, sparing if it can what follows
@@ -376,11 +393,11 @@ impl Store {
     pub(crate) fn end_checkpoint(
         &mut self,
         host: &mut dyn Host,
-        done: Opened,
+        engine: Box<dyn Engine>,
         pinned: Option<u64>,
     ) {
-        let changes = self.table.frozen().clone();
-        self.table.end_checkpoint(done);
+        let changes = self.table.end_checkpoint();
+        self.replace_view(host, engine.view(), changes);
         self.lookups.last_round = None;
         self.checkpoint = self.next_checkpoint;
         sometimes!(host, self.is_full(), "checkpoint.held_up_writes");
@@ -401,17 +418,41 @@ impl Store {
             emit!(host, CheckEvent::LogTrimmed);
             job::spawn_io(host, move |host| {
                 let disk = host.disk();
-                JobOutput::SegmentsRemoved(trimmed.into_iter().try_for_each(|it| it.remove(&*disk)))
+                JobOutput::FilesRemoved(trimmed.into_iter().try_for_each(|it| it.remove(&*disk)))
             });
         }
-        if self.is_large() {
-            // Freeing a checkpoint's changes would hold up the event loop for many milliseconds.
-            let garbage = (changes, self.acquire_view());
-            job::spawn(host, move |_| {
-                drop(garbage);
-                JobOutput::ViewReleased
-            });
+        // If the next is due already, a merge that has ended is committed with it, and not before it.
+        if self.holds_percent_of_a_checkpoint(100) {
+            self.begin_checkpoint(host);
         }
+        self.table.checkpoints.give_back(host, engine);
+    }
+
+    pub(crate) fn merged(&mut self, host: &mut dyn Host, merged: Merged) {
+        self.table.checkpoints.merged(host, merged);
+    }
+
+    pub(crate) fn merge_committed(&mut self, host: &mut dyn Host, engine: Box<dyn Engine>) {
+        sometimes!(host, self.is_full(), "merge.held_up_writes");
+        self.merges_awaited += u64::from(self.is_full());
+        self.replace_view(host, engine.view(), ());
+        self.table.checkpoints.give_back(host, engine);
+    }
+
+    /// Goes on with the engine's new view. An IO task frees the old one, with its files, and
+    /// `garbage`, which could hold up the event loop for many milliseconds.
+    fn replace_view(
+        &mut self,
+        host: &mut dyn Host,
+        view: Arc<dyn View>,
+        garbage: impl Send + 'static,
+    ) {
+        let old = self.table.replace_view(view);
+        self.viewers += 1;
+        job::spawn_io(host, move |_| {
+            drop(garbage);
+            JobOutput::ViewReleased(old.release())
+        });
     }
 
     /// The last checkpoint, for a job. Until [`Store::view_released`] has been called for it, no
@@ -429,7 +470,7 @@ impl Store {
     /// state.
     pub(crate) fn can_install(&self) -> bool {
         let is_viewed = self.viewers > 0 || self.is_looking_up();
-        self.log.is_settled() && !self.table.is_checkpointing() && !is_viewed
+        self.log.is_settled() && self.table.checkpoints.is_idle() && !is_viewed
     }
 
     /// Replaces the state and the log with a complete snapshot that the log does not reach.
@@ -440,7 +481,7 @@ impl Store {
     pub(crate) fn install(&mut self, host: &mut dyn Host, incoming: Incoming) {
         assert!(!self.reaches(incoming.cursor().newest));
         let outdated = self.replace_in_memory(host, incoming);
-        self.adopt(host, outdated, directory::adopt_incoming);
+        self.adopt(host, outdated, Vec::new());
     }
 
     /// Gives the state that was replaced.
@@ -456,23 +497,23 @@ impl Store {
         outdated
     }
 
-    fn adopt(
-        &mut self,
-        host: &mut dyn Host,
-        outdated: Table,
-        swap_files: impl FnOnce(&dyn Disk) -> Result<(), DiskError> + Send + 'static,
-    ) {
+    /// Removes `segments`, and then puts the new state's files in the place of the outdated ones.
+    fn adopt(&mut self, host: &mut dyn Host, outdated: Table, segments: Vec<Segment>) {
         self.log.awaits_snapshot = true;
+        let (mut engine, config) = (self.table.checkpoints.lend(host), self.config.clone());
+        let swap_files = move |disk: Arc<dyn Disk>| {
+            drop(outdated);
+            segments.into_iter().try_for_each(|segment| segment.remove(&*disk))?;
+            directory::adopt_incoming(&disk, &config, &mut *engine).map(|()| engine)
+        };
         job::spawn_io(host, move |host| {
             sometimes!(host, "snapshot.installing");
-            let adopted = swap_files(&*host.disk());
-            // Closing the old file frees its blocks, which takes the disk too.
-            drop(outdated);
-            JobOutput::SnapshotAdopted(adopted)
+            JobOutput::SnapshotAdopted(swap_files(host.disk()))
         });
     }
 
-    pub(crate) fn adopted(&mut self, host: &mut dyn Host) {
+    pub(crate) fn adopted(&mut self, host: &mut dyn Host, engine: Box<dyn Engine>) {
+        self.table.checkpoints.give_back(host, engine);
         self.log.awaits_snapshot = false;
         emit!(host, CheckEvent::SnapshotInstalled);
         if self.checkpoint.index > 0 {

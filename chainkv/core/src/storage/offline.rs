@@ -1,6 +1,6 @@
 //! Recovery without a running node, for tools and checks that ask what a disk really holds.
 
-use super::Store;
+use super::{Store, directory};
 use crate::engine::StorageError;
 use crate::{Config, Entry, Epoch, Lineage, Position};
 use alloc::collections::BTreeMap;
@@ -29,7 +29,8 @@ pub struct Recovered {
 
 /// Runs a boot's recovery, which may write, so give it a copy. Damage is an error here.
 pub fn recover(disk: Arc<dyn Disk>, config: &Config) -> Result<Recovered, StorageError> {
-    let store = Store::recover(disk, &mut Unwatched, config, 0)?;
+    let mut store = Store::recover(disk.clone(), &mut Unwatched, config, 0)?;
+    directory::remove_tables(&*disk, core::mem::take(&mut store.strays))?;
     let (checkpoint, log) = (store.applied(), &store.log);
     Ok(Recovered {
         checkpoint,

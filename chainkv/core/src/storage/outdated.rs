@@ -8,7 +8,8 @@
 use super::directory::{self, OUTDATED};
 use super::{Incoming, Store, sealed};
 use crate::io::warning;
-use crate::{CheckEvent, Epoch, Lineage};
+use crate::{CheckEvent, Config, Epoch, Lineage};
+use alloc::sync::Arc;
 use reprise_host::{Disk, DiskError, Host, emit, sometimes};
 
 /// What outlasts the data: the promise and the lineage. The flag is only part of the mark's layout.
@@ -37,15 +38,12 @@ impl Store {
         let Some(deleted) = self.deleted.take() else { return };
         let segments = self.log.trim(0, 0);
         self.log.touch();
-        self.adopt(host, deleted, |disk| {
-            segments.into_iter().try_for_each(|segment| segment.remove(disk))?;
-            directory::adopt_incoming(disk)
-        });
+        self.adopt(host, deleted, segments);
     }
 
     /// Tells the next process to delete the data. This one must end now.
-    pub(crate) fn mark_outdated(&self, disk: &dyn Disk) -> Result<(), DiskError> {
-        directory::remove_incoming(disk)?;
+    pub(crate) fn mark_outdated(&self, disk: &Arc<dyn Disk>) -> Result<(), DiskError> {
+        directory::remove_incoming(disk, &self.config)?;
         let kept: Kept = ((self.log.promised(), *self.log.lineage()), true);
         let mark = disk.create(OUTDATED)?;
         let written = sealed::write(&*mark, &kept).and_then(|()| mark.sync());
@@ -63,7 +61,7 @@ impl Store {
 
 /// Deletes the marked data. The mark goes last, since half of a directory could pass for a
 /// whole one.
-pub(super) fn delete(host: &mut dyn Host) -> Result<Option<Kept>, DiskError> {
+pub(super) fn delete(host: &mut dyn Host, config: &Config) -> Result<Option<Kept>, DiskError> {
     let disk = host.disk();
     let kept = sealed::read(&*disk.open(OUTDATED)?)?;
     announce(host);
@@ -71,7 +69,7 @@ pub(super) fn delete(host: &mut dyn Host) -> Result<Option<Kept>, DiskError> {
         disk.remove(name)?;
         sometimes!(host, "recovery.outdated_file_deleted");
     }
-    directory::remove_incoming(&*disk)?;
+    directory::remove_incoming(&disk, config)?;
     disk.sync()?;
     disk.remove(OUTDATED)?;
     disk.sync()?;

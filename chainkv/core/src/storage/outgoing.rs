@@ -1,6 +1,6 @@
 //! Reading the state for a peer, in chunks, while checkpoints go on changing it.
 //!
-//! While a view is held the engine reuses no page, and under load its file would soon double. So
+//! While a view is held its files stay, and under load the space in use would soon double. So
 //! each chunk is read from the latest checkpoint. Before it goes on to new keys, it repeats the
 //! keys already sent that the log has written to since. The sender thus needs no memory of the
 //! transfer: the [`Cursor`] and the log are enough, and any replica has both.
@@ -146,7 +146,7 @@ impl Outgoing {
     /// ends.
     pub(crate) fn read(mut self, disk: &dyn Disk) -> Result<Chunk, ReadError> {
         let (is_first, mut changes, mut size) = (!self.cursor.has_begun(), Vec::new(), 0);
-        let (log, summary) = (self.log.take(), Summary::decode(&self.view.summary()?, self.owner)?);
+        let (log, summary) = (self.log.take(), Summary::decode(self.view.summary(), self.owner)?);
         let is_up_to_date = match log {
             Some(log) => {
                 self.repeat_written_keys(&log.read(disk)?, &summary, &mut changes, &mut size)?

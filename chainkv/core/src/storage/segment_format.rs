@@ -9,7 +9,7 @@
 //! value must never pass for one. The signature is therefore made with the segment's random key. It
 //! covers the frame's place too, so a batch that was written to the wrong place does not pass.
 
-use super::version::{self, DISK_VERSION};
+use super::version;
 use crate::engine::StorageError;
 use alloc::format;
 use alloc::string::String;
@@ -19,6 +19,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Every version keeps the header's length, magic, version and checksum as they are.
 const MAGIC: [u8; 4] = *b"\xc7kvL";
+/// The format in which the layout of segments last changed.
+const VERSION: u32 = 2;
 pub(super) const HEADER_BYTES: usize = 32;
 pub(super) const MARKER: [u8; 4] = *b"\xc7kv1";
 /// What comes before a frame's body, without and with the signature.
@@ -58,7 +60,7 @@ impl SegmentFormat {
             return Ok(None);
         }
         match u32::from_le_bytes(field(header, 4)) {
-            DISK_VERSION => Ok(Some(SegmentFormat::keyed(number, [word(8), word(16)]))),
+            VERSION => Ok(Some(SegmentFormat::keyed(number, [word(8), word(16)]))),
             other => Err(version::unknown(&segment_name(number), other)),
         }
     }
@@ -66,7 +68,7 @@ impl SegmentFormat {
     /// What the segment begins with.
     pub fn header(&self) -> Vec<u8> {
         let key = self.key.map(u64::to_le_bytes);
-        let mut header = [&MAGIC[..], &DISK_VERSION.to_le_bytes(), key.as_flattened()].concat();
+        let mut header = [&MAGIC[..], &VERSION.to_le_bytes(), key.as_flattened()].concat();
         header.extend(xxh3_64_with_seed(&header, self.number).to_le_bytes());
         header
     }

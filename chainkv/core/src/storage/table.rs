@@ -1,35 +1,25 @@
 //! The keys: recent changes in memory, over the engine's last checkpoint.
 
+use super::checkpoints::Checkpoints;
 use super::key::Key;
 use super::values::Values;
 use crate::command::{Keyspace, transfer_ids};
 use crate::engine::{Change, Engine, StorageError, View};
-use crate::job::{self, JobOutput};
 use alloc::borrow::ToOwned;
 use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use reprise_host::{Host, sometimes};
+use reprise_host::Host;
 
 /// Never iterated without sorting, so its order cannot leak into a run.
 pub(super) type Changes = hashbrown::HashMap<Key, Option<Vec<u8>>, FixedState>;
 
-/// An engine with a view of its latest checkpoint. Making one reads the disk, so jobs do that.
-pub(crate) struct Opened {
-    view: Arc<dyn View>,
-    engine: Box<dyn Engine>,
-}
-
-impl Opened {
-    pub(super) fn new(engine: Box<dyn Engine>) -> Result<Opened, StorageError> {
-        Ok(Opened { view: engine.view()?, engine })
-    }
-}
-
 pub(super) struct Table {
     recent: Changes,
+    /// Roughly the length of its values.
+    pub(super) recent_bytes: u64,
     /// The changes that a checkpoint job is writing.
     frozen: Option<Arc<Changes>>,
     /// What lookups have lately found in `view`.
@@ -37,25 +27,16 @@ pub(super) struct Table {
     /// What they have found for the next entries. Other lookups cannot push it out.
     held: Values,
     view: Arc<dyn View>,
-    /// `None` while that job owns it. Declared after `view`, which must be dropped first.
-    engine: Option<Box<dyn Engine>>,
-}
-
-/// A large checkpoint between two of its jobs.
-pub(crate) struct Staging {
-    pub(super) engine: Box<dyn Engine>,
-    pub(super) changes: Arc<Vec<Change>>,
-    /// How many of them the engine has been given.
-    pub(super) staged: usize,
-    pub(super) summary: Vec<u8>,
+    pub(super) checkpoints: Checkpoints,
 }
 
 impl Table {
     /// `hash_key` should be secret, so that clients cannot choose keys that collide.
-    pub(super) fn new(Opened { view, engine }: Opened, hash_key: u64) -> Table {
+    pub(super) fn new(engine: Box<dyn Engine>, hash_key: u64) -> Table {
         let recent = Changes::with_hasher(FixedState::with_seed(hash_key));
         let [found, held] = [(); 2].map(|()| Values::new(FixedState::with_seed(hash_key)));
-        Table { recent, frozen: None, found, held, view, engine: Some(engine) }
+        let (view, checkpoints) = (engine.view(), Checkpoints::new(engine));
+        Table { recent, recent_bytes: 0, frozen: None, found, held, view, checkpoints }
     }
 
     pub(super) fn view(&self) -> &Arc<dyn View> {
@@ -63,7 +44,7 @@ impl Table {
     }
 
     pub(super) fn is_checkpointing(&self) -> bool {
-        self.engine.is_none()
+        self.frozen.is_some()
     }
 
     /// Whether a key can be read without the engine, for as long as the view stays.
@@ -127,54 +108,34 @@ impl Table {
         sorted(&self.recent)
     }
 
-    /// Hands the recent changes and the engine to a job, which answers with
-    /// [`JobOutput::Checkpointed`]. With `in_slices` it only begins, and answers with
-    /// [`JobOutput::Staged`].
-    pub(super) fn begin_checkpoint(
-        &mut self,
-        host: &mut dyn Host,
-        summary: Vec<u8>,
-        in_slices: bool,
-    ) {
-        let mut engine = self.engine.take().expect("one checkpoint at a time");
+    /// Freezes the recent changes, for a job to write.
+    pub(super) fn begin_checkpoint(&mut self, host: &mut dyn Host, summary: Vec<u8>) {
         let next =
             Changes::with_capacity_and_hasher(self.recent.len(), self.recent.hasher().clone());
         let frozen = Arc::new(core::mem::replace(&mut self.recent, next));
-        self.frozen = Some(frozen.clone());
-        job::spawn(host, move |host| {
-            sometimes!(host, "checkpoint.writing");
-            let changes = match with_expired_ids(&frozen, &*engine) {
-                Ok(changes) => changes,
-                Err(error) => return JobOutput::Checkpointed(Err(error)),
-            };
-            if !in_slices {
-                let written = engine.checkpoint(changes, &summary);
-                return JobOutput::Checkpointed(written.and_then(|()| Opened::new(engine)));
-            }
-            match engine.begin(changes) {
-                Ok(due) => {
-                    JobOutput::Staged(Staging { engine, changes: due.into(), staged: 0, summary })
-                }
-                Err(error) => JobOutput::Checkpointed(Err(error)),
-            }
-        });
+        (self.frozen, self.recent_bytes) = (Some(frozen.clone()), 0);
+        let sort = move |view: &dyn View| with_expired_ids(&frozen, view);
+        self.checkpoints.begin(host, Box::new(sort), summary);
     }
 
-    pub(super) fn end_checkpoint(&mut self, Opened { view, engine }: Opened) {
-        self.view = view;
+    /// Gives the changes that are now saved. The view must be replaced next.
+    pub(super) fn end_checkpoint(&mut self) -> Option<Arc<Changes>> {
         (self.found, self.held) = (self.no_values(), self.no_values());
-        self.frozen = None;
-        self.engine = Some(engine);
+        self.frozen.take()
+    }
+
+    pub(super) fn replace_view(&mut self, view: Arc<dyn View>) -> Arc<dyn View> {
+        core::mem::replace(&mut self.view, view)
     }
 }
 
 /// The changes in order, and deletions of expired transfer IDs. The search for those covers twice
 /// as many as the changes can add.
-fn with_expired_ids(changes: &Changes, engine: &dyn Engine) -> Result<Vec<Change>, StorageError> {
+fn with_expired_ids(changes: &Changes, view: &dyn View) -> Result<Vec<Change>, StorageError> {
     let mut all = sorted(changes);
     let count = changes.get(&Key::new(transfer_ids::COUNT_KEY)).and_then(Option::as_deref);
     if let Some(count) = count.filter(|count| transfer_ids::has_expired_any(count)) {
-        let swept = transfer_ids::sweep(&*engine.view()?, count, 2 * changes.len())?;
+        let swept = transfer_ids::sweep(view, count, 2 * changes.len())?;
         all.extend(swept.into_iter().filter(|(key, _)| !changes.contains_key(&Key::new(key))));
         all.sort_by(|a, b| a.0.cmp(&b.0));
     }
@@ -205,10 +166,17 @@ impl Keyspace for Table {
 
     fn put(&mut self, key: &[u8], value: Option<&[u8]>) {
         let key = Key::new(key);
+        let length = value.map_or(0, <[u8]>::len);
         match (self.recent.get_mut(&key), value) {
             // A hot key's buffer is used again.
-            (Some(Some(old)), Some(new)) => new.clone_into(old),
-            _ => drop(self.recent.insert(key.into_owned(), value.map(Vec::from))),
+            (Some(Some(old)), Some(new)) => {
+                self.recent_bytes += length.saturating_sub(old.capacity()) as u64;
+                new.clone_into(old);
+            }
+            _ => {
+                self.recent_bytes += length as u64;
+                self.recent.insert(key.into_owned(), value.map(Vec::from));
+            }
         }
     }
 }

@@ -14,7 +14,7 @@ use crate::{Lineage, Position};
 use alloc::format;
 
 /// The format that this program writes.
-pub const DISK_VERSION: u32 = 2;
+pub const DISK_VERSION: u32 = 3;
 
 /// Refuses a file of another version.
 pub(super) fn unknown(file: &str, version: u32) -> StorageError {

@@ -1,19 +1,21 @@
 //! Crashes, power losses and refusals are not damage, and leave the last checkpoint or the next.
 
 use crate::device::DeviceFault;
-use super::model::{Contents, SMALL_CACHE, open, used_device};
+use crate::model::{Contents, key, open, tiny, used_device};
 use chainkv_core::engine::StorageError;
-use reprise::Rng;
+use reprise::{Disk, Rng};
 
 #[test]
-fn a_checkpoint_cut_short_at_any_call_is_all_or_nothing() {
-    for (seed, fault) in (0..12).zip([DeviceFault::Crash, DeviceFault::FailedSync, DeviceFault::Full].repeat(4)) {
+fn a_checkpoint_or_merge_cut_short_at_any_call_is_all_or_nothing() {
+    for (seed, fault) in
+        (0..12).zip([DeviceFault::Crash, DeviceFault::FailedSync, DeviceFault::Full].repeat(4))
+    {
         let mut rng = Rng::new(seed);
         let (original, last) = used_device(&mut rng);
         let changes = rng.clone();
         for call in 0.. {
             let (device, mut next) = (original.copy(), last.clone());
-            let mut engine = open(device.clone(), SMALL_CACHE).unwrap();
+            let mut engine = open(device.clone(), tiny()).unwrap();
             device.plan(call, fault);
             let result = next.checkpoint(&mut *engine, &mut changes.clone());
             drop(engine);
@@ -32,7 +34,7 @@ fn a_checkpoint_cut_short_at_any_call_is_all_or_nothing() {
     }
 }
 
-/// One file suffers defect after defect, also while it is being opened, with or without a power
+/// One directory suffers defect after defect, also while it is being opened, with or without a power
 /// loss after each. Whatever an engine has once shown must stay.
 #[test]
 fn a_long_life_of_crashes_never_goes_back() {
@@ -42,17 +44,17 @@ fn a_long_life_of_crashes_never_goes_back() {
         let (device, mut last) = used_device(&mut rng);
         let mut next = last.clone();
         for _ in 0..60 {
-            let fault = [DeviceFault::Crash, DeviceFault::FailedSync, DeviceFault::Full][rng.below(3) as usize];
+            let fault = [DeviceFault::Crash, DeviceFault::FailedSync, DeviceFault::Full]
+                [rng.below(3) as usize];
             let horizon = if rng.below(3) == 0 { 4 } else { 100 };
             device.plan(rng.below(horizon) as usize, fault);
-            let cache = if rng.below(2) == 0 { SMALL_CACHE } else { 1 << 20 };
-            let error = match open(device.clone(), cache) {
+            let error = match open(device.clone(), tiny()) {
                 Err(error) => {
                     cut_opens += 1;
                     error
                 }
                 Ok(mut engine) => {
-                    let found = Contents::of(&*engine.view().unwrap()).unwrap();
+                    let found = Contents::of(&*engine.view()).unwrap();
                     assert!(found == last || found == next, "seed {seed}");
                     kept_unfinished += usize::from(found != last);
                     next = found;
@@ -74,25 +76,52 @@ fn a_long_life_of_crashes_never_goes_back() {
 }
 
 #[test]
-fn an_engine_that_failed_makes_no_more_checkpoints() {
-    let mut rng = Rng::new(0);
-    let (device, mut contents) = used_device(&mut rng);
-    let mut engine = open(device.clone(), SMALL_CACHE).unwrap();
-    device.plan(0, DeviceFault::FailedSync);
-    let failure = contents.checkpoint(&mut *engine, &mut rng);
-    assert!(matches!(failure, Err(StorageError::Disk(_))));
-    assert_eq!(contents.checkpoint(&mut *engine, &mut rng), failure);
+fn an_engine_whose_sync_has_failed_changes_nothing_more() {
+    let (original, _) = used_device(&mut Rng::new(0));
+    let change = || vec![("key".into(), Some("value".into()))];
+    for call in 0.. {
+        let device = original.copy();
+        let mut engine = open(device.clone(), tiny()).unwrap();
+        device.plan(call, DeviceFault::FailedSync);
+        let failure = engine.checkpoint(change(), b"");
+        if device.state().fault.is_some() {
+            return assert!(call > 3);
+        }
+        assert!(matches!(failure, Err(StorageError::Disk(_))));
+        let calls = device.state().calls;
+        assert_eq!(engine.checkpoint(change(), b""), failure);
+        assert_eq!(engine.rename("other"), failure);
+        assert_eq!(device.state().calls, calls);
+    }
 }
 
 #[test]
-fn staged_changes_go_with_an_engine_that_is_dropped() {
+fn a_merge_that_is_not_committed_changes_nothing() {
     let (device, contents) = used_device(&mut Rng::new(0));
-    let mut engine = open(device.clone(), SMALL_CACHE).unwrap();
-    let view = engine.view().unwrap();
-    let deletions: Vec<_> = contents.values.keys().map(|key| (key.clone(), None)).collect();
-    let due = engine.begin(deletions).unwrap();
-    engine.stage(&due[1..]).unwrap();
-    assert!(Contents::of(&*view).unwrap() == contents);
-    drop((view, engine));
-    assert!(Contents::on(&device).unwrap() == contents);
+    let mut engine = open(device.clone(), tiny()).unwrap();
+    engine.checkpoint(vec![("absent".into(), None)], &contents.summary).unwrap();
+    let (view, before) = (engine.view(), device.image());
+    let merged = engine.next_merge().unwrap()().unwrap();
+    assert!(Contents::on(&device.copy()).unwrap() == contents && device.image() != before);
+    drop(merged);
+    engine.view().release().unwrap();
+    drop(engine);
+    view.release().unwrap();
+    assert!(device.image() == before);
+}
+
+#[test]
+fn a_merge_that_finds_the_disk_full_frees_what_it_took() {
+    let (original, _) = used_device(&mut Rng::new(0));
+    let changes = Vec::from_iter((100..900).map(|it| (key(it), Some(vec![0; 99].into()))));
+    open(original.clone(), tiny()).unwrap().checkpoint(changes, b"").unwrap();
+    for call in 0.. {
+        let device = original.copy();
+        let engine = open(device.clone(), tiny()).unwrap();
+        device.plan(call, DeviceFault::Full);
+        if engine.next_merge().unwrap()().is_ok() {
+            return assert!(call > 3);
+        }
+        assert_eq!(device.list(), original.list());
+    }
 }

@@ -3,7 +3,6 @@
 use chainkv_core::engine::StorageError;
 use chainkv_core::{DISK_VERSION, Recovered, SegmentFormat, Settings, segment_number};
 use chainkv_fuzz::{Memory, Rig, config};
-use reprise_host::Disk;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -68,21 +67,21 @@ fn rewrite_last_batch(files: &mut Files, change: impl FnOnce(&mut Vec<u8>)) {
 #[test]
 fn a_checkpoint_of_a_later_format_is_refused_unharmed() {
     let disk = Memory::of(written_by(b"SET a 1\n"));
-    let mut engine = chainkv_engine::open(disk.open("state").unwrap(), 1 << 20, u64::MAX).unwrap();
+    let mut engine = chainkv_engine::open(disk.clone(), "state", &Settings::default(), 0).unwrap();
     engine.checkpoint(Vec::new(), &[DISK_VERSION as u8 + 1]).unwrap();
     drop(engine);
-    assert_refused_unharmed(&disk.files(), "`state` is in format 3");
+    assert_refused_unharmed(&disk.files(), "`state` is in format 4");
 }
 
 #[test]
 fn a_log_file_of_a_later_format_is_refused_unharmed() {
     let mut files = written_by(b"SET a 1\n");
     let mut later = files[FIRST_LOG][..24].to_vec();
-    later[4] += 1;
+    later[4] = DISK_VERSION as u8 + 1;
     later.extend(xxh3_64_with_seed(&later, 2).to_le_bytes());
     later.extend(b"whatever the future holds");
     files.insert("log.000000000002".into(), later);
-    assert_refused_unharmed(&files, "`log.000000000002` is in format 3");
+    assert_refused_unharmed(&files, "`log.000000000002` is in format 4");
 }
 
 #[test]

@@ -1,9 +1,11 @@
 //! Directories that earlier versions wrote, whole, torn and damaged. The server's `fixtures/` says how.
 
-use chainkv_core::engine::StorageError;
-use chainkv_core::{BackupError, NODES, Position, Settings, is_half_restored, segment_number};
+use chainkv_core::engine::{Keys, StorageError};
+use chainkv_core::{
+    BackupError, Contents, NODES, Position, Settings, is_half_restored, segment_number,
+};
 use chainkv_fuzz::{Memory, Rig, config, unpack};
-use chainkv_old_formats::{OldReplica, Relation, upgrade};
+use chainkv_old_formats::{OldReplica, Relation};
 use reprise_host::Disk;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -13,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 type Files = BTreeMap<String, Vec<u8>>;
 
 static FORMAT_1: LazyLock<[Files; NODES]> = LazyLock::new(|| unpack("format-1.tar.gz", "data"));
+static FORMAT_2: LazyLock<[Files; NODES]> = LazyLock::new(|| unpack("format-2.tar.gz", "data"));
 
 /// Converts node 0's files, in many small steps, and checks that they stay as they were.
 fn convert(files: &Files, data: &Arc<Memory>, salvage: bool) -> Result<Position, BackupError> {
@@ -32,9 +35,16 @@ fn end_of(files: &Files) -> Result<Position, StorageError> {
     damage.map_or(Ok(replica.contents().last_position()), Err)
 }
 
+/// Upgrades node 0's files, in many small steps.
+fn upgrade(disk: &Arc<Memory>) -> Result<(), StorageError> {
+    let small = Settings { checkpoint_keys: 500, table_bytes: 256 << 10, ..Settings::default() };
+    let disk: Arc<dyn Disk> = disk.clone();
+    chainkv_old_formats::upgrade(&disk, &config(0, small), &mut || fastrand::u64(..), &|_| {})
+}
+
 /// Boots node 0 as the server does.
 fn boot(disk: &Arc<Memory>) -> Result<Rig, StorageError> {
-    upgrade(&**disk, &mut || fastrand::u64(..))?;
+    upgrade(disk)?;
     let disk_of = |node| if node == 0 { disk.clone() } else { Arc::default() };
     Rig::boot(std::array::from_fn(disk_of), Settings::default())
 }
@@ -97,7 +107,7 @@ fn log_files_that_format_1_left_in_an_upgraded_directory_are_rewritten_wherever_
     for steps in 0.. {
         let disk = Memory::of(files.clone());
         disk.stop_after(steps);
-        let is_complete = upgrade(&*disk, &mut || 7).is_ok();
+        let is_complete = upgrade(&disk).is_ok();
         let disk = Memory::of(disk.files());
         let status = boot(&disk).unwrap().status(0);
         assert!(status.contains(&format!("last_position:{:?}\r", end_of(&files).unwrap())));
@@ -106,6 +116,69 @@ fn log_files_that_format_1_left_in_an_upgraded_directory_are_rewritten_wherever_
             return assert!(steps > 10);
         }
     }
+}
+
+#[track_caller]
+fn assert_has_all_of_format_2(disk: &Memory) {
+    assert_is_whole(disk);
+    let copy = Memory::of(disk.files());
+    let recovered = chainkv_core::recover(copy.clone(), &config(0, Settings::default()));
+    let keys = recovered.unwrap().contents_at(u64::MAX).unwrap();
+    for n in 0..3_000 {
+        let expected = (n % 3 > 0).then_some(["new", "old"][n % 2].as_bytes());
+        assert_eq!(keys.get(format!("n{n}").as_bytes()).map(|it| &it[..]), expected, "n{n}");
+    }
+    assert!((0..50).all(|n| keys[format!("long{n}").as_bytes()] == n.to_string().repeat(30_000)));
+    assert_eq!(copy.list(), disk.list(), "stray tables were left");
+}
+
+#[test]
+fn an_upgrade_from_format_2_that_is_killed_at_any_step_leaves_the_old_files_or_the_new() {
+    for steps in 0.. {
+        let disk = Memory::of(FORMAT_2[0].clone());
+        disk.stop_after(steps);
+        let is_complete = upgrade(&disk).is_ok();
+        let disk = Memory::of(disk.files());
+        if chainkv_old_formats::is_old(&*disk).unwrap() {
+            assert!(FORMAT_2[0].iter().all(|(name, bytes)| disk.get(name) == *bytes));
+        }
+        upgrade(&disk).unwrap();
+        assert_has_all_of_format_2(&disk);
+        if is_complete {
+            return assert!(steps > 50, "{steps}");
+        }
+    }
+}
+
+#[test]
+fn an_upgrade_without_room_or_of_another_nodes_data_changes_nothing() {
+    for (node, room, reason) in [(0, 1 << 20, "the disk is full"), (1, 1 << 30, "belongs to node")]
+    {
+        let disk = Memory::of(FORMAT_2[node].clone());
+        disk.leave_room(room);
+        let error = upgrade(&disk).unwrap_err();
+        assert!(matches!(&error, StorageError::Foreign(why) if why.contains(reason)), "{error}");
+        assert!(disk.files() == FORMAT_2[node]);
+    }
+}
+
+#[test]
+fn a_damaged_checkpoint_of_format_2_is_upgraded_whole_or_set_aside() {
+    let (sound, mut set_aside) = (&FORMAT_2[0]["state"], 0);
+    let places = (100..sound.len()).step_by(4096).filter(|&at| sound[at] != 0);
+    for at in [20, 4096 + 20].into_iter().chain(places.step_by(23)) {
+        let mut files = FORMAT_2[0].clone();
+        files.get_mut("state").unwrap()[at] ^= 1;
+        files.insert("state.incoming".into(), sound.clone());
+        let disk = Memory::of(files.clone());
+        boot(&disk).unwrap();
+        match disk.files().get("aside.0.state") {
+            Some(kept) => set_aside += usize::from(*kept == files["state"]),
+            None => assert_has_all_of_format_2(&disk),
+        }
+        assert!(set_aside == 0 || at > 2 * 4096, "one sound header is enough");
+    }
+    assert!(set_aside > 10, "{set_aside}");
 }
 
 #[test]
@@ -160,6 +233,24 @@ fn a_last_batch_that_lacks_only_its_marker_is_converted() {
     }
 }
 
+/// Stands for a checkpoint of format 1, which nothing can write any more.
+struct OneKey(&'static [u8], &'static [u8]);
+
+impl Keys for OneKey {
+    fn keys_estimate(&self) -> u64 {
+        1
+    }
+
+    fn scan(
+        &self,
+        first: &[u8],
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), StorageError> {
+        _ = first <= self.0 && visit(self.0, self.1);
+        Ok(())
+    }
+}
+
 #[test]
 fn a_conversion_refuses_a_clients_key_that_is_now_reserved() {
     let count = &b"\xffchainkv:"[..];
@@ -167,13 +258,10 @@ fn a_conversion_refuses_a_clients_key_that_is_now_reserved() {
         [(count, "mine"), (count, "5"), (b"\xffchainkv:abc", ""), (b"\xffchainkv:other", "1")]
     {
         let disk = Memory::of(FORMAT_1[0].clone());
-        let mut engine =
-            chainkv_engine::open(disk.open("state").unwrap(), 1 << 20, u64::MAX).unwrap();
-        let summary = engine.view().unwrap().summary().unwrap();
-        engine.checkpoint(vec![(key.into(), Some(value.into()))], &summary).unwrap();
-        drop(engine);
-        assert_refused_unharmed(&disk.files(), "are now reserved");
-        assert_refused_unharmed(&disk.files(), "would undo transfers");
+        let (old, keys) = (OldReplica::read(&*disk).unwrap(), OneKey(key, value.as_bytes()));
+        let contents = Contents { keys: &keys, ..old.contents() };
+        let error = contents.check_reserved_keys().unwrap_err().to_string();
+        assert!(error.contains("are now reserved") && error.contains("would undo transfers"));
     }
 }
 

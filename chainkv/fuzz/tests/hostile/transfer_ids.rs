@@ -2,7 +2,7 @@
 
 use chainkv_core::Settings;
 use chainkv_fuzz::{Memory, Rig, config};
-use reprise_host::{ConnId, Disk, Span};
+use reprise_host::{ConnId, Span};
 use std::time::{Duration, Instant};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -97,8 +97,8 @@ impl Bank {
         let disks = self.0.disks().map(|disk| Memory::of(disk.files()));
         for disk in &disks {
             let mut engine =
-                chainkv_engine::open(disk.open("state").unwrap(), 1 << 20, u64::MAX).unwrap();
-            let summary = engine.view().unwrap().summary().unwrap();
+                chainkv_engine::open(disk.clone(), "state", &Settings::default(), 0).unwrap();
+            let summary = engine.view().summary().to_vec();
             let change = |(key, value): &(&[u8], Vec<u8>)| {
                 ([PREFIX, key].concat().into(), Some(value.clone().into()))
             };

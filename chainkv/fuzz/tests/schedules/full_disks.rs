@@ -51,7 +51,8 @@ fn a_node_deletes_its_outdated_data_to_make_room() {
 #[test]
 fn a_node_with_no_room_even_for_an_empty_state_exits_once_to_delete_it() {
     let mut lab = with_outdated_node();
-    lab.leave_room(4, 1);
+    // Less than a manifest's header.
+    lab.leave_bytes(4, 500);
     lab.start(&[4]);
     lab.until(|lab| !lab.exits().is_empty());
     assert_eq!([lab.field(4, "last_index"), lab.field(4, "blank")], ["0", "1"]);
@@ -87,7 +88,7 @@ fn a_crash_at_any_step_of_the_deletion_keeps_the_promise_and_empties_no_used_dis
 
 #[test]
 fn half_deleted_data_is_never_used() {
-    for deleted in ["state", "log."] {
+    for deleted in ["state", "table.", "log."] {
         let mut lab = with_outdated_node();
         let mut files = lab.disk(4).files();
         let last = files.keys().rfind(|name| name.starts_with(deleted)).unwrap().clone();
@@ -172,13 +173,14 @@ fn no_recovery_goes_on_from_that_disk_alone() {
 #[test]
 fn nothing_is_deleted_while_no_chain_serves() {
     let mut lab = with_outdated_node();
-    let last = lab.disk(4).files()["state"].clone();
+    let mut tables = lab.disk(4).files();
+    tables.retain(|name, _| name.starts_with("table."));
     lab.kill(&[2, 3]);
     lab.wait(Span::secs(5));
     lab.start(&[4]);
     lab.until(|lab| lab.field(4, "rebuild_bytes") != "0");
     lab.wait(Span::secs(30));
-    assert!(lab.disk(4).files()["state"].len() >= last.len());
+    assert!(tables.len() > 1 && tables.iter().all(|(name, it)| lab.disk(4).get(name) == *it));
     assert_ne!(lab.field(4, "last_index"), "0");
 
     lab.start(&[2, 3]);
@@ -343,8 +345,10 @@ fn with_three_deletions() -> (Lab, [Arc<Memory>; 2]) {
     lab.lose(|_, _, kind| kind == "seal");
     lab.start(&ALL);
     assert_eq!(lab.force(&ALL), "+OK");
-    lab.lose(|_, _, _| false);
+    // One of those three, as the proposer, would finish its own copy before the others began theirs.
+    lab.lose(|from, _, kind| kind == "seal" && from >= 2);
     lab.until(|lab| (2..5).all(|it| lab.field(it, "last_index") == "0"));
+    lab.lose(|_, _, _| false);
     let intact = lab.disk(0);
     lab.wipe(&[0, 1]);
     lab.wait(Span::secs(1));

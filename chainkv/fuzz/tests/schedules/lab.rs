@@ -175,6 +175,10 @@ impl Lab {
         );
     }
 
+    pub fn leave_bytes(&mut self, machine: usize, bytes: u64) {
+        self.world.machines[machine].disk.leave_room(bytes);
+    }
+
     pub fn pause(&mut self, machines: &[usize]) {
         machines.iter().for_each(|&it| _ = self.world.machines[it].held.get_or_insert_default());
     }

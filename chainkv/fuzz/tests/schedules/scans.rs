@@ -45,7 +45,7 @@ fn a_count_that_outlasts_its_client_and_its_checkpoint_serves_later_ones() {
     lab.start(&ALL);
     lab.await_chain(&ALL);
     lab.wait(Span::secs(3));
-    lab.read_time = Span::millis(6);
+    lab.read_time = Span::millis(250);
     let replies = (0..16).map(|round| {
         let pairs: String = (0..20).map(|key| format!(" new{round:02}-{key} v")).collect();
         assert_eq!(lab.ask(0, &format!("MSET{pairs} 39999 again")), "+OK");
@@ -63,9 +63,8 @@ fn a_count_that_outlasts_its_client_and_its_checkpoint_serves_later_ones() {
 
 #[test]
 fn the_count_is_exact_wherever_the_keys_lie_and_however_many_are_the_stores_own() {
-    for (seed, background_bytes) in (0..4).zip([0, u64::MAX].into_iter().cycle()) {
-        let settings =
-            Settings { checkpoint_bytes: 1 << 10, background_bytes, ..Settings::default() };
+    for (seed, table_bytes) in (0..4).zip([256, 1 << 20].into_iter().cycle()) {
+        let settings = Settings { checkpoint_bytes: 1 << 10, table_bytes, ..Settings::default() };
         let (mut rig, mut random) = (Rig::serving(settings), Rng::with_seed(seed));
         let (conn, mut keys) = (rig.log_in(), BTreeSet::from([b"founded".to_vec()]));
         for step in 0..400 {

@@ -76,7 +76,8 @@ fn boot(host: &mut dyn Host, config: Config) -> Result<Replica, StorageError> {
         let why = "a restore into the data directory was interrupted; run `chainkv restore` again";
         return Err(StorageError::Foreign(why.into()));
     }
-    chainkv_old_formats::upgrade(&*host.disk(), &mut || host.random())?;
+    let report = |what: &str| Log(config.node).warn(format_args!("{what}"));
+    chainkv_old_formats::upgrade(&host.disk(), &config, &mut || host.random(), &report)?;
     host.raise_unsent_max(config.settings.client_bytes as usize);
     Replica::try_boot(host, config)
 }

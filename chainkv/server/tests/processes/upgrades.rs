@@ -96,3 +96,27 @@ fn backups_with_files_of_format_1_are_restored_with_every_key_and_id() {
         assert_has_every_key_and_id(port);
     }
 }
+
+fn assert_has_all_of_format_2(port: u16) {
+    assert_has_every_key_and_id(port);
+    assert_eq!(read(port, "MGET n2996 n2997 n2999"), "new\n\nold");
+    assert_eq!(read(port, "DBSIZE"), (2 + 300 + 2_000 + 50).to_string());
+}
+
+#[test]
+fn directories_of_format_2_open_with_every_key_and_id() {
+    let (folder, port) = (unpack("format-2.tar.gz", &["data"]), free_ports(5));
+    for _ in 0..2 {
+        let nodes = start(&folder, port);
+        assert_has_all_of_format_2(port);
+        drop(nodes);
+        std::fs::remove_dir_all(folder.path().join("data/4")).unwrap();
+    }
+}
+
+#[test]
+fn a_backup_of_format_2_is_restored_with_every_key_and_id() {
+    let (folder, port) = (unpack("format-2.tar.gz", &["backup"]), free_ports(5));
+    let _nodes = recover_after(&folder, port, "restore 2.toml backup");
+    assert_has_all_of_format_2(port);
+}

@@ -26,7 +26,7 @@ const SOON_FULL: &str = "
     settings.job_latency_us = 1000
 ";
 
-/// Checkpoints take up to ten seconds, and a node's memory fills in half of that. The slowest job
+/// Each checkpoint leads to more jobs of merging than end while a node's memory fills. The slowest job
 /// takes 1.6 s, which is less than a client waits, and than the stall for which a member is rightly
 /// dropped.
 const TOO_SLOW: &str = "
@@ -35,9 +35,10 @@ const TOO_SLOW: &str = "
     workload.rate = 1200
     workload.value_bytes_max = 16
     settings.checkpoint_keys = 1536
-    settings.checkpoint_bytes = 1000000
+    settings.checkpoint_bytes = 4096
     settings.job_latency_us = 200000
-    settings.background_bytes = 0
+    settings.table_bytes = 1024
+    settings.level_ratio = 4
     settings.cache_bytes = 65536
     settings.request_keys = 8
     settings.lanes = 1
@@ -72,8 +73,8 @@ fn a_chain_that_is_congested_throughout_is_left_as_it_is() {
 }
 
 #[test]
-fn a_slow_checkpoint_slows_writes_down_and_does_not_stop_them() {
-    for outcome in play(&Story::new().wait("20s").reaches("checkpoint.held_up_writes"), TOO_SLOW) {
+fn slow_merging_slows_writes_down_and_does_not_stop_them() {
+    for outcome in play(&Story::new().wait("20s").reaches("merge.held_up_writes"), TOO_SLOW) {
         assert_eq!((outcome.stats["ops_unknown"], outcome.stats["chain_changes"]), (0, 0));
     }
 }

@@ -7,7 +7,7 @@
 use crate::chain::all_nodes;
 use crate::io::Io;
 use crate::storage::{Chunk, Cursor, Incoming, Store};
-use crate::{CheckEvent, Message, Position};
+use crate::{CheckEvent, Config, Message, Position};
 use reprise_host::{emit, sometimes};
 
 pub(in crate::protocol) struct SnapshotReceiver {
@@ -22,6 +22,7 @@ pub(in crate::protocol) struct SnapshotReceiver {
     total_bytes: u64,
     /// `None` while a job owns the file.
     file: Option<Incoming>,
+    config: Config,
 }
 
 impl SnapshotReceiver {
@@ -34,6 +35,7 @@ impl SnapshotReceiver {
             gathered: None,
             total_bytes: 0,
             file,
+            config: store.config.clone(),
         }
     }
 
@@ -116,7 +118,7 @@ impl SnapshotReceiver {
     pub(in crate::protocol) fn discard(&mut self, io: &mut Io<'_>) {
         if let Some(file) = self.file.take() {
             self.forget(io);
-            file.discard(io.host);
+            file.discard(io.host, &self.config);
         }
     }
 

@@ -102,9 +102,9 @@ impl Node {
         Ok(fs::remove_dir_all(&self.data)?)
     }
 
-    /// Flips a bit in the log, or enough bits in the engine's file to hit a page that is in use.
+    /// Flips a bit in the log, or some in the manifest or a table.
     pub fn rot(&self, rng: &mut Rng) -> Result<()> {
-        let (prefix, flips) = if rng.bool() { ("log.", 1) } else { ("state", 64) };
+        let (prefix, flips) = [("log.", 1), ("state", 64), ("table.", 64)][rng.usize(..3)];
         let mut files = Vec::new();
         for entry in fs::read_dir(&self.data)? {
             let entry = entry?;

@@ -1,0 +1,146 @@
+//! The manifest: a header, and then the next file number, the summary and the runs.
+//!
+//! It is replaced whole, by a rename, so it is never torn and any flaw in it is damage. It stays
+//! small because a run of more than a few tables is listed in an immutable file of its own, which
+//! the merge that made the run writes.
+
+use crate::Result;
+use crate::files::{Files, Pointer, damaged};
+use crate::run::Run;
+use crate::table::{Table, TableInfo};
+use crate::version::Version;
+use crate::writer::Output;
+use bytes::Bytes;
+use chainkv_core::codec::{self, layout};
+use chainkv_core::engine::{FileInfo, StorageError, View};
+use reprise_host::DiskError;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Every format keeps the header's length, magic, version and final checksum where they are, so
+/// that every program can refuse a format that it does not know.
+const HEADER_WORDS: usize = 64;
+const MAGIC: u64 = u64::from_le_bytes(*b"chainkvE");
+const VERSION: u64 = 3;
+/// The most tables of one run that the manifest lists itself.
+const INLINE_TABLES: usize = 8;
+
+struct Body {
+    next_number: u64,
+    summary: Bytes,
+    fresh: Vec<SavedRun>,
+    levels: Vec<SavedRun>,
+}
+
+layout!(struct Body { next_number, summary, fresh, levels });
+
+/// Either way, an encoded list of [`TableInfo`].
+enum SavedRun {
+    Inline(Bytes),
+    Listed(FileInfo),
+}
+
+layout!(enum SavedRun { 0: Inline(tables), 1: Listed(file) });
+
+fn header(version: u64, body: &[u8]) -> Vec<u8> {
+    let mut header = [MAGIC, version, xxh3_64(body)].map(u64::to_le_bytes).concat();
+    header.resize(8 * (HEADER_WORDS - 1), 0);
+    header.extend(xxh3_64(&header).to_le_bytes());
+    header
+}
+
+fn encode_tables(run: &Run, out: &mut Vec<u8>) {
+    codec::encode(&Vec::from_iter(run.tables.iter().map(|table| &table.info)), out);
+}
+
+/// Gives a run its list, if it needs one and has none.
+pub fn write_list(files: &Arc<Files>, run: &Run) -> Result<()> {
+    if run.tables.len() > INLINE_TABLES && run.list.get().is_none() {
+        let mut output = Output::create(files)?;
+        output.append(|out| encode_tables(run, out));
+        _ = run.list.set(output.finish()?);
+    }
+    Ok(())
+}
+
+impl SavedRun {
+    fn of(run: &Arc<Run>) -> SavedRun {
+        if let Some((file, _)) = run.list.get() {
+            return SavedRun::Listed(*file);
+        }
+        let mut tables = Vec::new();
+        encode_tables(run, &mut tables);
+        SavedRun::Inline(tables.into())
+    }
+
+    fn load(self, files: &Arc<Files>) -> Result<Arc<Run>> {
+        let (tables, list) = match self {
+            SavedRun::Inline(tables) => (tables, None),
+            SavedRun::Listed(file @ FileInfo { id, bytes, checksum }) => {
+                let pin = files.pin(id);
+                (pin.read(Pointer { offset: 0, length: bytes, checksum })?, Some((file, pin)))
+            }
+        };
+        let tables: Vec<TableInfo> = codec::decode(&tables).ok_or_else(unknown_layout)?;
+        let pinned = |info: TableInfo| Arc::new(Table { file: files.pin(info.file.id), info });
+        let run = Run::new(tables.into_iter().map(pinned).collect());
+        list.into_iter().for_each(|list| _ = run.list.set(list));
+        Ok(run)
+    }
+}
+
+/// Writes a manifest under a name that nothing reads. Once this returns, it and all that it names
+/// are durable, so a rename commits it.
+pub fn write(version: &Version, name: &str) -> Result<()> {
+    let Version { files, fresh, levels, summary, .. } = version;
+    let [fresh, levels] = [fresh, levels].map(|runs| runs.iter().map(SavedRun::of).collect());
+    let (next_number, mut body) = (files.next_number.load(Ordering::Relaxed), Vec::new());
+    codec::encode(&Body { next_number, summary: summary.clone(), fresh, levels }, &mut body);
+    let file = files.disk.create(name)?;
+    file.write(0, &[header(VERSION, &body), body].concat())?;
+    file.sync()?;
+    Ok(files.disk.sync()?)
+}
+
+/// The version that a manifest names, or an empty one if there is no such file.
+pub fn read(files: Arc<Files>, name: &str) -> Result<Version> {
+    let file = match files.disk.open(name) {
+        Err(DiskError::NotFound) => return Ok(Version::empty(files)),
+        opened => opened?,
+    };
+    let unsound = || StorageError::Damaged(format!("`{name}` fails its checksum"));
+    let body_bytes = file.size()?.checked_sub(8 * HEADER_WORDS as u64).ok_or_else(unsound)?;
+    let mut words = [[0; 8]; HEADER_WORDS];
+    file.read(0, words.as_flattened_mut())?;
+    let [magic, format, body_checksum, .., checksum] = words.map(u64::from_le_bytes);
+    if magic != MAGIC || checksum != xxh3_64(words[..HEADER_WORDS - 1].as_flattened()) {
+        return Err(unsound());
+    } else if format != VERSION {
+        return Err(StorageError::Foreign(format!(
+            "`{name}` is in format {format}, and this program's is {VERSION}; nothing was changed, \
+             so run the version of chainkv that wrote it, or a later one"
+        )));
+    }
+    let mut body = vec![0; body_bytes as usize];
+    file.read(8 * HEADER_WORDS as u64, &mut body)?;
+    if xxh3_64(&body) != body_checksum {
+        return Err(unsound());
+    }
+
+    let Body { next_number, summary, fresh, levels } =
+        codec::decode(&body).ok_or_else(unknown_layout)?;
+    files.next_number.store(next_number, Ordering::Relaxed);
+    let [fresh, levels]: [Result<_>; 2] =
+        [fresh, levels].map(|runs| runs.into_iter().map(|run| run.load(&files)).collect());
+    let version = Version { fresh: fresh?, levels: levels?, summary, ..Version::empty(files) };
+    let names = version.files.disk.list()?;
+    match version.files().iter().find(|file| names.binary_search(&file.id.name()).is_err()) {
+        Some(file) => Err(damaged(file.id, "is missing")),
+        None => Ok(version),
+    }
+}
+
+fn unknown_layout() -> StorageError {
+    StorageError::Foreign("the manifest has an unknown layout; nothing was changed".into())
+}

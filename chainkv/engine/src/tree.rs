@@ -1,0 +1,120 @@
+//! The store's [`Engine`]. Every change writes new files, and then a manifest that names them.
+
+use crate::files::Files;
+use crate::merge::Outcome;
+use crate::run::Run;
+use crate::version::Version;
+use crate::writer::Writer;
+use crate::{Result, manifest};
+use bytes::Bytes;
+use chainkv_core::Settings;
+use chainkv_core::engine::{Change, Engine, Merge, Merged, StorageError, View, draft_name};
+use reprise_host::Disk;
+use std::sync::Arc;
+
+/// Opens an engine, as [`OpenEngine`](chainkv_core::engine::OpenEngine) describes.
+pub fn open(
+    disk: Arc<dyn Disk>,
+    name: &str,
+    settings: &Settings,
+    origin: u64,
+) -> Result<Box<dyn Engine>> {
+    let version = Arc::new(manifest::read(Files::new(disk, *settings, origin), name)?);
+    Ok(Box::new(Tree { name: name.into(), version, proposed: None, failure: None }))
+}
+
+struct Tree {
+    /// The manifest's.
+    name: String,
+    /// What the durable manifest names.
+    version: Arc<Version>,
+    /// What is taking its place. If that fails, the disk may hold either, so both stay pinned.
+    proposed: Option<Version>,
+    failure: Option<StorageError>,
+}
+
+impl Tree {
+    /// Makes a change, unless one has failed before.
+    fn change(&mut self, change: impl FnOnce(&mut Tree) -> Result<()>) -> Result<()> {
+        if self.failure.is_none() {
+            self.failure = change(self).inspect_err(|_| free_space(&self.version.files)).err();
+        }
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    fn save(&mut self, next: Version) -> Result<()> {
+        let (disk, draft) = (&self.version.files.disk, draft_name(&self.name));
+        manifest::write(&next, &draft)?;
+        self.proposed = Some(next);
+        disk.rename(&draft, &self.name)?;
+        disk.sync()?;
+        self.version = Arc::new(self.proposed.take().expect("it was just set"));
+        Ok(())
+    }
+}
+
+/// Removes what a failed job wrote, since it may have filled the disk. Its own error says more than
+/// any of this.
+fn free_space(files: &Files) {
+    _ = files.remove_unneeded();
+}
+
+impl Drop for Tree {
+    fn drop(&mut self) {
+        self.version.files.stop_removing();
+    }
+}
+
+impl Engine for Tree {
+    fn commit(
+        &mut self,
+        checkpoint: Option<(Vec<Change>, &[u8])>,
+        merged: Option<Merged>,
+    ) -> Result<()> {
+        self.change(|tree| {
+            let mut next = Version::clone(&tree.version);
+            if let Some(merged) = merged {
+                let Outcome { fresh_merged, levels } = *merged.downcast().expect("a merge made it");
+                // Checkpoints may have added newer runs since the merge began.
+                next.fresh.truncate(next.fresh.len() - fresh_merged);
+                next.levels = levels;
+            }
+            if let Some((changes, summary)) = checkpoint {
+                let mut writer = Writer::new(&next.files, u64::MAX);
+                for (key, value) in changes.chunk_by(|a, b| a.0 == b.0).filter_map(<[_]>::last) {
+                    writer.add((key, value.as_deref()))?;
+                }
+                let tables = writer.finish()?;
+                if !tables.is_empty() {
+                    next.fresh.insert(0, Run::new(tables));
+                }
+                (next.summary, next.count) = (Bytes::copy_from_slice(summary), Arc::default());
+            }
+            tree.save(next)
+        })
+    }
+
+    fn next_merge(&self) -> Option<Merge> {
+        let version = self.version.needs_merge().then(|| Version::clone(&self.version))?;
+        Some(Box::new(move || {
+            let files = version.files.clone();
+            Ok(Box::new(version.merge().inspect_err(|_| free_space(&files))?))
+        }))
+    }
+
+    fn is_behind(&self) -> bool {
+        self.version.is_behind()
+    }
+
+    fn rename(&mut self, name: &str) -> Result<()> {
+        self.change(|tree| {
+            let disk = &tree.version.files.disk;
+            disk.rename(&std::mem::replace(&mut tree.name, name.into()), name)?;
+            Ok(disk.sync()?)
+        })
+    }
+
+    fn view(&self) -> Arc<dyn View> {
+        self.version.clone()
+    }
+}

@@ -1,0 +1,98 @@
+//! The store's [`View`]: the runs that one manifest names. The newest that has a key decides.
+
+use crate::Result;
+use crate::cursor::walk;
+use crate::files::Files;
+use crate::filter::Fingerprint;
+use crate::run::Run;
+use bytes::Bytes;
+use chainkv_core::engine::{FileInfo, Keys, RESERVED_KEYS, View};
+use reprise_host::DiskError;
+use std::sync::{Arc, OnceLock};
+
+/// A copy shares the runs, so it costs the same at any size. No run is empty.
+#[derive(Clone)]
+pub struct Version {
+    pub files: Arc<Files>,
+    /// The checkpoints that have not been merged yet, newest first.
+    pub fresh: Vec<Arc<Run>>,
+    /// What they are merged into, newest and smallest first.
+    pub levels: Vec<Arc<Run>>,
+    pub summary: Bytes,
+    /// Kept, so that a count that outlasted its client serves the retry.
+    pub count: Arc<OnceLock<u64>>,
+}
+
+impl Version {
+    pub fn empty(files: Arc<Files>) -> Version {
+        let (summary, count) = Default::default();
+        Version { files, fresh: Vec::new(), levels: Vec::new(), summary, count }
+    }
+
+    /// Newest first.
+    fn runs(&self) -> impl DoubleEndedIterator<Item = &Arc<Run>> {
+        self.fresh.iter().chain(&self.levels)
+    }
+
+    /// The oldest run knows its count, so only the keys of the others are looked up.
+    fn count_afresh(&self) -> Result<u64> {
+        let mut newer = self.runs();
+        let Some(oldest) = newer.next_back() else { return Ok(0) };
+        let mut count = oldest.counts.values - oldest.counts.reserved;
+        walk(newer.map(|run| &run.tables[..]), &[], |(key, value)| {
+            if !RESERVED_KEYS.contains(&key) {
+                let old = oldest.get(key, Fingerprint::of(key), true)?.flatten();
+                count = count + u64::from(value.is_some()) - u64::from(old.is_some());
+            }
+            Ok(true)
+        })?;
+        Ok(count)
+    }
+}
+
+impl View for Version {
+    fn summary(&self) -> &[u8] {
+        &self.summary
+    }
+
+    fn files(&self) -> Vec<FileInfo> {
+        let tables = self.runs().flat_map(|run| &run.tables).map(|table| table.info.file);
+        tables.chain(self.runs().filter_map(|run| Some(run.list.get()?.0))).collect()
+    }
+
+    fn file_bytes(&self) -> u64 {
+        self.runs().map(|run| run.bytes).sum()
+    }
+
+    fn count(&self) -> Result<u64> {
+        let count = self.count.get().map_or_else(|| self.count_afresh(), |&count| Ok(count))?;
+        Ok(*self.count.get_or_init(|| count))
+    }
+
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        let (fingerprint, mut runs) = (Fingerprint::of(key), self.runs().peekable());
+        while let Some(run) = runs.next() {
+            if let Some(value) = run.get(key, fingerprint, runs.peek().is_none())? {
+                return Ok(value);
+            }
+        }
+        Ok(None)
+    }
+
+    fn release(self: Arc<Self>) -> Result<(), DiskError> {
+        let files = self.files.clone();
+        drop(self);
+        files.remove_unneeded()
+    }
+}
+
+impl Keys for Version {
+    fn keys_estimate(&self) -> u64 {
+        self.runs().map(|run| run.counts.values).sum()
+    }
+
+    fn scan(&self, first: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<()> {
+        let runs = self.runs().map(|run| &run.tables[..]);
+        walk(runs, first, |(key, value)| Ok(value.is_none_or(|value| visit(key, value))))
+    }
+}

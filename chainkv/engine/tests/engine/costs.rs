@@ -1,0 +1,115 @@
+//! What must not grow with the data, counted in disk calls and bytes.
+
+use crate::device::Device;
+use crate::model::{open, tiny};
+use bytes::Bytes;
+use chainkv_core::Settings;
+use chainkv_core::engine::{Change, Engine};
+use reprise::{Disk, Rng};
+use std::sync::Arc;
+
+const RECORD_BYTES: u64 = 116;
+
+fn record(key: u64) -> Change {
+    (format!("{key:016}").into(), Some(Bytes::from_static(&[7; 100])))
+}
+
+fn random_records(rng: &mut Rng, count: u64, keys: u64) -> Vec<Change> {
+    let mut changes = Vec::from_iter((0..count).map(|_| record(rng.below(keys))));
+    changes.sort();
+    changes
+}
+
+/// Loads the keys in order, a hundred at a time.
+fn loaded(keys: u64, settings: Settings) -> (Arc<Device>, Box<dyn Engine>) {
+    let device = Device::new();
+    let mut engine = open(device.clone(), settings).unwrap();
+    for first in (0..keys).step_by(100) {
+        engine.checkpoint((first..first + 100).map(record).collect(), b"").unwrap();
+        engine.merge_all().unwrap();
+    }
+    (device, engine)
+}
+
+fn bytes_written(device: &Device, work: impl FnOnce()) -> u64 {
+    let before = device.state().bytes_written;
+    work();
+    (device.state().bytes_written - before) as u64
+}
+
+fn scaled_down(keys: u64) -> Settings {
+    let cache_bytes = keys * RECORD_BYTES * 15 / 1000;
+    Settings { table_bytes: 64 << 10, level_ratio: 8, cache_bytes, ..tiny() }
+}
+
+#[test]
+fn a_checkpoint_costs_the_same_with_a_hundred_times_the_data() {
+    for keys in [200, 20_000] {
+        let (device, mut engine) = loaded(keys, tiny());
+        let reads = device.state().reads;
+        let written = bytes_written(&device, || engine.checkpoint(vec![record(0)], b"").unwrap());
+        assert!(written < 4_000 && device.state().reads == reads, "{written} bytes");
+    }
+}
+
+#[test]
+fn under_uniform_writes_traffic_space_and_cold_reads_stay_small() {
+    const KEYS: u64 = 200_000;
+    let ((device, mut engine), mut rng) = (loaded(KEYS, scaled_down(KEYS)), Rng::new(0));
+    let (data_bytes, files) = (KEYS * RECORD_BYTES, device.list().unwrap().len() as u64);
+    assert!(
+        data_bytes / files > scaled_down(KEYS).table_bytes / 2,
+        "keys in order leave {files} files"
+    );
+    let written = bytes_written(&device, || {
+        for _ in 0..KEYS / 500 {
+            engine.checkpoint(random_records(&mut rng, 500, KEYS), b"").unwrap();
+            engine.merge_all().unwrap();
+        }
+    });
+    assert!(written < 18 * data_bytes, "{} bytes for each", written / data_bytes);
+    assert!((device.bytes_used() as u64) < data_bytes * 13 / 10);
+
+    let view = engine.view();
+    let [_, reads] = [(); 2].map(|()| {
+        device.state().reads = 0;
+        (0..5_000).for_each(|_| drop(view.get(&record(rng.below(KEYS)).0).unwrap().unwrap()));
+        device.state().reads
+    });
+    assert!(reads <= 6_000, "{reads} reads");
+    assert!(device.state().open_files_max <= 3);
+}
+
+/// Each checkpoint spans all the keys, and its deletions make it urgent.
+#[test]
+fn no_merge_rewrites_much_of_the_data_for_a_sparse_table() {
+    const KEYS: u64 = 20_000;
+    let ((device, mut engine), mut longest) = (loaded(KEYS, tiny()), 0);
+    for round in 0..4 {
+        let keys = (round..KEYS).step_by(4);
+        engine.checkpoint(keys.map(|key| (record(key).0, None)).collect(), b"").unwrap();
+        // Those of a checkpoint's own size come first.
+        engine.commit_merge(engine.next_merge().unwrap()().unwrap()).unwrap();
+        while let Some(merge) = engine.next_merge() {
+            device.state().bytes_read = 0;
+            engine.commit_merge(merge().unwrap()).unwrap();
+            longest = longest.max(device.state().bytes_read);
+        }
+    }
+    assert!(longest < 60_000, "{longest} bytes");
+    engine.view().release().unwrap();
+    let left = device.bytes_used();
+    assert!(left < 100_000, "deleted keys still take {left} bytes");
+}
+
+#[test]
+fn checkpoints_are_told_to_wait_until_merging_has_caught_up() {
+    let (_, mut engine) = loaded(1_000, tiny());
+    let is_behind_after = |key| {
+        engine.checkpoint(vec![record(key)], b"").unwrap();
+        engine.is_behind()
+    };
+    assert!((0..20).any(is_behind_after));
+    engine.merge_all().unwrap();
+    assert!(!engine.is_behind());
+}
