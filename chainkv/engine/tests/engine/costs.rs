@@ -39,7 +39,7 @@ fn bytes_written(device: &Device, work: impl FnOnce()) -> u64 {
 
 fn scaled_down(keys: u64) -> Settings {
     let cache_bytes = keys * RECORD_BYTES * 15 / 1000;
-    Settings { table_bytes: 64 << 10, level_ratio: 8, cache_bytes, ..tiny() }
+    Settings { table_bytes: 256 << 10, level_ratio: 8, cache_bytes, ..tiny() }
 }
 
 #[test]

@@ -80,8 +80,14 @@ fn a_transaction_with_an_id_reads_at_most_64_kib_and_still_writes() {
 #[test]
 fn transfers_that_format_2_logged_without_ids_replay_with_the_same_results() {
     let disks = unpack("format-2-transfers.tar.gz", "data").map(Memory::of);
-    for disk in &disks {
-        chainkv_old_formats::upgrade(&**disk, &mut || 7).unwrap();
+    for (node, disk) in disks.iter().enumerate() {
+        chainkv_old_formats::upgrade(
+            &(disk.clone() as _),
+            &chainkv_fuzz::config(node, Default::default()),
+            &mut || 7,
+            &|_| {},
+        )
+        .unwrap();
     }
     let mut rig = Rig::boot(disks, Settings::default()).unwrap();
     assert!(rig.status(0).contains("checkpoint_index:0\r"), "there is nothing to replay");

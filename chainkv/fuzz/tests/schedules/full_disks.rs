@@ -250,10 +250,12 @@ fn a_copy_that_takes_the_last_byte_does_not_cost_a_node_its_vote() {
     for (seed, copied) in (1..).zip([100_000, 200_000, 300_000, 400_000]) {
         let mut lab = with_outdated_voter(seed, 200);
         lab.split(&[&[0, 4]]);
+        lab.lose(|_, to, kind| to == 4 && kind == "seal");
         lab.until(|lab| lab.field(4, "rebuild_bytes").parse::<u64>().unwrap() > copied);
-        lab.lose(|_, _, kind| kind == "snapshot_chunk");
+        lab.lose(|_, to, kind| to == 4 && ["seal", "snapshot_chunk"].contains(&kind));
         lab.wait(Span::secs(1));
         lab.leave_room(4, 0);
+        lab.lose(|_, _, kind| kind == "snapshot_chunk");
         let promised = lab.field(4, "promised");
         lab.split(&[&ALL]);
         lab.until(|lab| lab.field(4, "promised") != promised);
