@@ -19,6 +19,7 @@ pub(super) struct Checkpoints {
     /// A checkpoint that has begun, and has no job yet, with its summary.
     waiting: Option<(Sort, Vec<u8>)>,
     merging: Merging,
+    is_back: bool,
     /// Counts the jobs that writes may have to wait for, and says when the latest began.
     pub(super) step: (u64, Instant),
 }
@@ -45,11 +46,17 @@ impl Checkpoints {
     /// Nothing is merged before the first checkpoint, so a node can boot and vote on a full disk.
     pub(super) fn new(engine: Box<dyn Engine>) -> Checkpoints {
         let step = (0, Instant(Span::ZERO));
-        Checkpoints { engine: Some(engine), waiting: None, merging: Merging::Idle, step }
+        Checkpoints {
+            engine: Some(engine),
+            waiting: None,
+            merging: Merging::Idle,
+            is_back: false,
+            step,
+        }
     }
 
     pub(super) fn is_idle(&self) -> bool {
-        self.engine.is_some() && matches!(self.merging, Merging::Idle)
+        self.engine.is_some() && self.waiting.is_none() && matches!(self.merging, Merging::Idle)
     }
 
     pub(super) fn has_one_waiting(&self) -> bool {
@@ -77,9 +84,16 @@ impl Checkpoints {
         self.engine.take().expect("no job has it")
     }
 
-    pub(super) fn give_back(&mut self, host: &mut dyn Host, engine: Box<dyn Engine>) {
-        self.engine = Some(engine);
-        self.advance(host);
+    /// Its next job waits for [`Checkpoints::resume`]. By then another checkpoint may have begun, and
+    /// a merge that has ended can share that one's syncs.
+    pub(super) fn give_back(&mut self, engine: Box<dyn Engine>) {
+        (self.engine, self.is_back) = (Some(engine), true);
+    }
+
+    pub(super) fn resume(&mut self, host: &mut dyn Host) {
+        if core::mem::take(&mut self.is_back) {
+            self.advance(host);
+        }
     }
 
     fn count_step(&mut self, host: &mut dyn Host) {

@@ -97,6 +97,9 @@ pub(crate) struct Store {
     unsaved_bytes: u64,
     /// How many merges have ended with memory full, since the latest checkpoint began.
     merges_awaited: u64,
+    /// One more is to be counted. That waits for the next entry, since room that a backlog is about to
+    /// take must not look like room for more.
+    has_awaited_merge: bool,
     /// The files that the boot found, and that no manifest names, until they are removed.
     strays: Vec<FileId>,
     /// Whether the boot found part of a snapshot.
@@ -183,6 +186,7 @@ impl Store {
             next_checkpoint: checkpoint,
             unsaved_bytes: 0,
             merges_awaited: 0,
+            has_awaited_merge: false,
             found_incoming,
             deleted: None,
             viewers: 0,
@@ -302,6 +306,7 @@ impl Store {
 
     /// Whether an entry can be applied now. If not, starts whatever it must wait for.
     pub(crate) fn prepare_next(&mut self, host: &mut dyn Host) -> bool {
+        self.merges_awaited += u64::from(core::mem::take(&mut self.has_awaited_merge));
         // Checked before each entry, so that all members checkpoint at the same entry, however they
         // batch.
         if self.holds_percent_of_a_checkpoint(100) {
@@ -372,8 +377,9 @@ impl Store {
         command::read_some(&Trial::of(&self.table), commands, limit)
     }
 
-    /// Starts to make the log's changes durable.
+    /// Starts to make the log's changes durable, and any job that the engine was waiting for.
     pub(crate) fn flush(&mut self, host: &mut dyn Host) {
+        self.table.checkpoints.resume(host);
         self.log.flush(host, self.config.settings.segment_bytes);
     }
 
@@ -421,11 +427,7 @@ impl Store {
                 JobOutput::FilesRemoved(trimmed.into_iter().try_for_each(|it| it.remove(&*disk)))
             });
         }
-        // If the next is due already, a merge that has ended is committed with it, and not before it.
-        if self.holds_percent_of_a_checkpoint(100) {
-            self.begin_checkpoint(host);
-        }
-        self.table.checkpoints.give_back(host, engine);
+        self.table.checkpoints.give_back(engine);
     }
 
     pub(crate) fn merged(&mut self, host: &mut dyn Host, merged: Merged) {
@@ -434,9 +436,9 @@ impl Store {
 
     pub(crate) fn merge_committed(&mut self, host: &mut dyn Host, engine: Box<dyn Engine>) {
         sometimes!(host, self.is_full(), "merge.held_up_writes");
-        self.merges_awaited += u64::from(self.is_full());
+        self.has_awaited_merge = self.is_full();
         self.replace_view(host, engine.view(), ());
-        self.table.checkpoints.give_back(host, engine);
+        self.table.checkpoints.give_back(engine);
     }
 
     /// Goes on with the engine's new view. An IO task frees the old one, with its files, and
@@ -513,7 +515,7 @@ impl Store {
     }
 
     pub(crate) fn adopted(&mut self, host: &mut dyn Host, engine: Box<dyn Engine>) {
-        self.table.checkpoints.give_back(host, engine);
+        self.table.checkpoints.give_back(engine);
         self.log.awaits_snapshot = false;
         emit!(host, CheckEvent::SnapshotInstalled);
         if self.checkpoint.index > 0 {

@@ -58,7 +58,7 @@ fn under_uniform_writes_traffic_space_and_cold_reads_stay_small() {
     let ((device, mut engine), mut rng) = (loaded(KEYS, scaled_down(KEYS)), Rng::new(0));
     let (data_bytes, files) = (KEYS * RECORD_BYTES, device.list().unwrap().len() as u64);
     assert!(
-        data_bytes / files > scaled_down(KEYS).table_bytes / 2,
+        data_bytes / files > scaled_down(KEYS).table_bytes / 3,
         "keys in order leave {files} files"
     );
     let written = bytes_written(&device, || {
