@@ -76,13 +76,11 @@ static IS_REBUILDING: AtomicBool = AtomicBool::new(false);
 static PICKED: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];
 
 #[derive(Default)]
-struct JoinLag<const ENTRIES: u64> {
+struct JoinLag {
     is_rebuilt: bool,
 }
 
-impl<const ENTRIES: u64> InjectedBug for JoinLag<ENTRIES> {
-    const SETTINGS: &[(&str, u64)] = &[("join_lag_entries", ENTRIES)];
-
+impl InjectedBug for JoinLag {
     fn before_boot(&mut self, me: NodeId, _: &dyn Disk) {
         self.is_rebuilt = me == NodeId(4);
         if self.is_rebuilt {
@@ -122,8 +120,9 @@ fn a_new_chain_does_not_wait_for_a_node_that_lacks_over_join_lag_entries() {
     let mut plan = slow_copies(faults, Span::secs(70));
     plan.settings.insert("join_lag_entries".into(), 256);
 
-    assert_eq!(run::<WithBug<JoinLag<256>>>(&plan).violation, None);
+    assert_eq!(run::<WithBug<JoinLag>>(&plan).violation, None);
     assert_eq!(PICKED.each_ref().map(|it| it.swap(false, Relaxed)), [true, false]);
-    run::<WithBug<JoinLag<1_000_000>>>(&plan);
+    plan.settings.insert("join_lag_entries".into(), 1_000_000);
+    run::<WithBug<JoinLag>>(&plan);
     assert!(PICKED[1].load(Relaxed));
 }
