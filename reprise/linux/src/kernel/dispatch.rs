@@ -156,6 +156,7 @@ impl Running<'_> {
         let unfinished = self.thread().call.take().unwrap_or_default();
         let is_poll =
             matches!(call, Some(Sysno::epoll_wait | Sysno::epoll_pwait | Sysno::epoll_pwait2))
+                || call == Some(Sysno::io_uring_enter)
                 || matches!(wait, Wait::AnyObject | Wait::Signal | Wait::Sleep);
         let may_restart = !is_poll && unfinished.deadline.is_none_or(|deadline| deadline == NEVER);
         if unfinished.progress > 0 {

@@ -73,6 +73,8 @@ static void uring_files(void) {
     usleep(5000), SHOW(SQ(flags) & IORING_SQ_CQ_OVERFLOW), show_results("overflow");
 }
 
+static void do_nothing(int signal) {}
+
 static void uring_sockets(void) {
     struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
     int listener = socket(AF_INET, SOCK_STREAM, 0), client = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), server = 0, ends[2];
@@ -93,6 +95,7 @@ static void uring_sockets(void) {
     QUEUE(TIMEOUT, AFTER(200)), SHOW(enter(1, 5)), SHOW(millis() - start >= 200), show_results("ends a longer wait");
     struct io_uring_getevents_arg limit = {.ts = (long)&(struct timespec){0, 1000000}};
     SHOW(syscall(SYS_io_uring_enter, ring.fd, 0, 1, IORING_ENTER_GETEVENTS | IORING_ENTER_EXT_ARG, &limit, sizeof limit));
+    signal(SIGALRM, do_nothing), ualarm(20000, 20000), SHOW(enter(0, 1)), ualarm(0, 0);
     QUEUE(RECV, .fd = server, BYTES(buffer, 9)), submit(), close(server), QUEUE(SHUTDOWN, .fd = client, .len = SHUT_WR), show_results("outlives its descriptor");
 
     pipe(ends), QUEUE(READ, .fd = ends[0], BYTES(buffer, 9)), submit(), close(ends[0]), SHOW(events(ends[1]));
