@@ -19,7 +19,10 @@ The new operator had the same gate at first, and the saved plan still failed. Th
 
 **Keeping an ancestor.** Three used disks of it, beside two emptied ones, are a quorum, and would go on in the old lineage. Three disks rolled back to the abandoned descendant
 would then supersede the intact two, and serve old values. So kept nodes count as restored while the order stands, and the next chain begins a lineage.
-That mark is in memory. If the command is killed between its two orders and not run again within ten seconds, the old lineage goes on, as it does after directories are emptied by hand.
+At first that mark was only in memory. If the command was killed between its two orders, the old lineage went on after ten seconds, and a schedule then read the abandoned value in place of an acknowledged one.
+Now the mark is the file `restored`, and a node obeys only once that is durable. Writing it in the handler would be simpler, but a stuck disk must not silence a node; the command repeats its order anyway.
+A member used to drop the mark whenever it passed on a sync. Now that takes a new or a sound chain, or a member that is cut off could never be marked.
+Hunts cannot find this kind, so it is not in the zoo: the simulated operator chooses only once faults have stopped, and is never killed. The bug needs both, and then three rollbacks.
 
 **A wait that no document had:** all five run, but one is a replaced process, and under three are voters.
 

@@ -16,6 +16,8 @@ pub(crate) enum JobOutput {
     FilesRemoved(Result<(), DiskError>),
     /// So is the mark of a restored directory.
     RestoreForgotten(Result<(), DiskError>),
+    /// That mark is durable.
+    MarkedRestored(Result<(), DiskError>),
     /// The room on the disk.
     FreeSpace(Option<u64>),
     /// A read that was made only to be timed has ended.

@@ -1,9 +1,9 @@
 //! An operator's order to keep one lineage, which ends any split between them.
 //!
 //! A node of another lineage follows it as it would by any rule of `lineages.rs`: in place if its log
-//! fits, and otherwise after setting its data aside. A node of the kept one follows no other, and
-//! counts as restored. So the next chain takes an order too, and begins a lineage, against which
-//! no disk of the abandoned side has a claim.
+//! fits, and otherwise after setting its data aside. A node of the kept one follows no other. Before
+//! either obeys, it marks its disk as restored. So the next chain takes an order too, however late
+//! that comes, and begins a lineage, against which no disk of the abandoned side has a claim.
 
 use super::Protocol;
 use super::timeouts::FORCE_STANDS;
@@ -26,6 +26,8 @@ pub(crate) enum KeepError {
     Serving,
     #[error("this node hears no used disk of that lineage")]
     NotHeard,
+    #[error("this node is marking its disk, and obeys if it is then told again")]
+    Marking,
 }
 
 impl Protocol {
@@ -46,6 +48,10 @@ impl Protocol {
             && !self.of_other_lineages(now).any(|(_, peer)| peer.lineage.id == lineage)
         {
             return Err(KeepError::NotHeard);
+        }
+        if !self.store.is_restored && !self.store.log.is_blank() && !self.knows_sound_chain(now) {
+            self.store.mark_restored(io.host);
+            return Err(KeepError::Marking);
         }
         let is_news = self.kept(now) != Some(lineage);
         self.keep = Some(Keep { lineage, until: now + FORCE_STANDS });

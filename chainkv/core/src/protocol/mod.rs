@@ -295,6 +295,7 @@ impl Protocol {
             JobOutput::SegmentCreated(Err(error)) => self.on_log_error(io, error)?,
             JobOutput::FilesRemoved(removed) | JobOutput::RestoreForgotten(removed) => removed?,
             JobOutput::FreeSpace(bytes) => store.free_space.measured(bytes),
+            JobOutput::MarkedRestored(marked) => marked.map(|()| store.marked_restored())?,
             JobOutput::DiskProbed => {
                 let now = io.host.now();
                 self.health.reads.stop(now);
@@ -389,7 +390,7 @@ impl Protocol {
             hears: health.peers.heard(now).map(|(node, _)| node).collect(),
             hears_on_time: health.peers.on_time(now).map(|(node, _)| node).collect(),
             missed_from: health.missed_from(now),
-            healthy: matches!(health.verdict(now), Some(Verdict::Healthy | Verdict::Overloaded)),
+            healthy: health.is_healthy(now),
             proposing: self.reconfiguration.is_public(),
             caught_up: self.membership.is_none() && is_supplied && !health.is_suspect(now),
             congested: self.store.is_congested(),

@@ -194,8 +194,11 @@ impl Protocol {
             return;
         };
         sometimes!(io.host, self.voted_in.is_none(), "start.makes_voter");
-        self.voted_in = Some(member.chain.epoch);
-        self.store.forget_restore(io.host);
+        let is_new = self.voted_in.replace(member.chain.epoch) != Some(member.chain.epoch);
+        // An operator may pick the disk of a member whose chain has fallen apart.
+        if self.store.is_restored && (is_new || self.health.is_healthy(io.host.now())) {
+            self.store.forget_restore(io.host);
+        }
         let index = durable.min(member.synced_upstream);
         if index <= member.synced_reported {
             return;

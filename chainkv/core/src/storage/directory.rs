@@ -20,7 +20,8 @@ pub(super) const INCOMING: &str = "state.incoming";
 /// While this exists, nothing else in the directory can be trusted.
 const DAMAGED: &str = "damaged";
 /// The data came from a backup, and no voter has used it since. The file holds the backup's manifest
-/// and the directory's, so that a repeated restore can tell that nothing is left to do.
+/// and the directory's, so that a repeated restore can tell that nothing is left to do. It is empty
+/// if an operator has instead picked one side of a split.
 pub(super) const RESTORED: &str = "restored";
 /// While this exists, the data is of a lineage that the node has given up; see `superseded.rs`.
 pub(super) const SUPERSEDED: &str = "superseded";
@@ -155,6 +156,10 @@ pub fn mark_damaged(disk: &dyn Disk) -> Result<(), DiskError> {
 
 pub(super) fn is_restored(disk: &dyn Disk) -> Result<bool, DiskError> {
     Ok(disk.list()?.iter().any(|name| name == RESTORED))
+}
+
+pub(super) fn mark_restored(disk: &dyn Disk) -> Result<(), DiskError> {
+    mark(disk, RESTORED)
 }
 
 pub(super) fn forget_restore(disk: &dyn Disk) -> Result<(), DiskError> {

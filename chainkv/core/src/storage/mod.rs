@@ -84,8 +84,10 @@ pub(crate) struct Store {
     pub(crate) config: Config,
     /// Whether this process set damaged data aside as it booted.
     pub(crate) found_damage: bool,
-    /// Whether the data came from a backup, and no voter has used it since.
+    /// Whether an operator has picked the data, and no voter has used it since.
     pub(crate) is_restored: bool,
+    /// Whether an IO task is recording that.
+    is_marking: bool,
     table: Table,
     summary: Summary,
     /// The last index known to be committed. A restart forgets it back to the checkpoint.
@@ -175,6 +177,7 @@ impl Store {
         version::check_history_is_recorded(log.lineage(), log.last(), log.is_blank())?;
         Ok(Store {
             is_restored: directory::is_restored(&*disk)?,
+            is_marking: false,
             found_damage: false,
             strays: directory::strays(&disk, config, &**table.view())?,
             log,
@@ -234,6 +237,19 @@ impl Store {
     pub(crate) fn has_had_clients(&self) -> bool {
         let mut unapplied = self.log.unapplied_after(self.applied().index);
         self.summary.has_sessions() || unapplied.any(|entry| !matches!(entry, Entry::Start(_)))
+    }
+
+    /// Makes the data count as restored, once an IO task has made that durable.
+    pub(crate) fn mark_restored(&mut self, host: &mut dyn Host) {
+        if !core::mem::replace(&mut self.is_marking, true) {
+            job::spawn_io(host, |host| {
+                JobOutput::MarkedRestored(directory::mark_restored(&*host.disk()))
+            });
+        }
+    }
+
+    pub(crate) fn marked_restored(&mut self) {
+        (self.is_restored, self.is_marking) = (true, false);
     }
 
     /// The node has become a voter, so its data is as good as any other's.

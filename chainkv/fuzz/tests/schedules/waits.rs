@@ -16,6 +16,14 @@ pub fn assert_waits(lab: &mut Lab, machines: &[usize], expected: &str) {
 
 /// Does as `chainkv recover --keep` does.
 fn keep(lab: &mut Lab, kept: usize) {
+    unite(lab, kept);
+    lab.ask(kept, &lab.order(&ALL));
+    lab.await_chain(&ALL);
+    assert_waits(lab, &ALL, "none");
+}
+
+/// Gives the first of that command's two orders.
+fn unite(lab: &mut Lab, kept: usize) {
     let lineage = lab.field(kept, "lineage");
     for round in 0.. {
         assert!(round < 100, "the nodes stay split");
@@ -28,9 +36,6 @@ fn keep(lab: &mut Lab, kept: usize) {
             break;
         }
     }
-    lab.ask(kept, &lab.order(&ALL));
-    lab.await_chain(&ALL);
-    assert_waits(lab, &ALL, "none");
 }
 
 /// What a scratch cluster reads from the files that a machine has set aside, by the documented steps.
@@ -139,6 +144,47 @@ fn disks_of_a_recovery_that_was_given_up_do_not_undo_later_writes() {
     assert_waits(&mut lab, &ALL, "split");
     keep(&mut lab, 0);
     assert_eq!(lab.get(4, "key"), "late");
+}
+
+#[test]
+fn a_choice_outlasts_a_command_that_is_killed_between_its_two_orders() {
+    for restarted in [&[][..], &ALL] {
+        let mut lab = Lab::founded(1);
+        let [old, recovered, ..] = histories(&mut lab);
+        (0..3).for_each(|it| lab.put_disk(it, &old[it]));
+        (3..5).for_each(|it| lab.put_disk(it, &recovered[it]));
+        lab.start(&ALL);
+        assert_waits(&mut lab, &ALL, "split");
+        unite(&mut lab, 0);
+        lab.start(restarted);
+        lab.wait(Span::secs(30));
+        if lab.field(0, "wait") == "blank_disks" {
+            lab.recover(&ALL);
+        }
+        lab.set(0, "key", "late");
+        // The choice has done its work, so an outage needs no operator.
+        lab.start(&ALL);
+        lab.await_chain(&ALL);
+
+        (2..5).for_each(|it| lab.put_disk(it, &recovered[it]));
+        lab.start(&ALL);
+        lab.wait(Span::secs(20));
+        assert_eq!(lab.persist(0, "GET key"), None, "the abandoned history serves");
+        keep(&mut lab, 0);
+        assert_eq!(lab.get(4, "key"), "late");
+    }
+}
+
+#[test]
+fn a_chain_that_goes_on_after_a_choice_needs_no_order_after_an_outage() {
+    let mut lab = Lab::founded(1);
+    lab.split(&[&[0], &[1], &[2], &[3], &[4]]);
+    lab.wait(Span::secs(5));
+    unite(&mut lab, 0);
+    lab.split(&[&ALL]);
+    assert_waits(&mut lab, &ALL, "none");
+    lab.start(&ALL);
+    lab.await_chain(&ALL);
 }
 
 #[test]

@@ -184,12 +184,12 @@ fn unite(confirmed: &[Status], kept: &str, wait: Duration) -> Result<Vec<Status>
         // The others must give nothing up unless the kept disks are there, and will not follow them.
         let mut is_kept_safe = true;
         for then in confirmed.iter().filter(|it| it.field("lineage") == kept && !it.is("blank")) {
-            match admin::keep(then, kept) {
-                Err(error) if error.is::<Refusal>() => {
-                    return Err(error.context(then.address.to_string()));
-                }
-                told => is_kept_safe &= told.is_ok(),
-            }
+            let has_restarted = present.iter().any(|now| {
+                now.field("node") == then.field("node")
+                    && now.field("boot_id") != then.field("boot_id")
+            });
+            ensure!(!has_restarted, "{} restarted meanwhile", then.address);
+            is_kept_safe &= admin::keep(then, kept).is_ok();
         }
         for node in present.iter().filter(|_| is_kept_safe) {
             if let Err(error) = admin::keep(node, kept)

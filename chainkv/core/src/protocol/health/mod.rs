@@ -457,6 +457,11 @@ impl Health {
         self.sample.is_congested || congested.any(|(node, _)| chain.nodes().any(|it| it == node))
     }
 
+    /// Whether this node is in a chain that it finds no fault with.
+    pub(super) fn is_healthy(&self, now: Instant) -> bool {
+        matches!(self.verdict(now), Some(Verdict::Healthy | Verdict::Overloaded))
+    }
+
     /// `None` if this node is in no chain.
     pub(super) fn verdict(&self, now: Instant) -> Option<Verdict> {
         let Watched { chain, since, progress_at, has_served, .. } = self.watched.as_ref()?;
