@@ -283,3 +283,10 @@ fn a_run_that_tracing_changes_is_reported_as_that() {
     let failure = failure.expect("some run is traced");
     assert_eq!(failure.symptom, "tracing changes the run", "{failure:#?}");
 }
+
+#[test]
+fn a_static_is_named_even_if_the_run_abandons_an_attempt() {
+    let input = Input::seed(Seed(4609168780943719505), Some("settings.leak_static_counter = 1"));
+    let failure = runner(&TESTBED).check(&input).unwrap().failure.unwrap();
+    assert!(failure.symptom.ends_with("leak_static_counter::NEXT"), "{failure:#?}");
+}

@@ -69,7 +69,6 @@ impl Runner {
                 Err(RunError::Process(_)) => continue,
                 started => started?,
             };
-            process.limit_waits(self.wait_max);
             for patches in [Patches::Noting, Patches::Noted] {
                 let request =
                     Request::Run(input.subject(), Tracing::Off, Limits { patches, ..self.limits });

@@ -9,7 +9,7 @@ use super::experiments::Verdict;
 use super::process::Process;
 use super::runner::FRESH;
 use crate::runner::build::Static;
-use reprise_plan::protocol::{Reply, Request};
+use reprise_plan::protocol::{Reply, Request, Tracing};
 
 /// A used process whose digest after `event` differs from `fresh`, which fresh processes have.
 struct Suspect {
@@ -26,10 +26,14 @@ impl Check<'_> {
         fresh: Option<u32>,
         slots: [usize; 2],
     ) -> Option<Diagnosis> {
+        // A run may abandon an attempt and begin again. `fresh` comes from trials, which stop in the
+        // first attempt, but a suspect makes whole runs, which leave the digests of the last.
+        self.attempt(FRESH, Tracing::Off, &mut |_| Ok(())).ok()?;
+        let of_whole_run = self.runner.recording(FRESH).digest_after(event);
         slots.into_iter().filter(|&slot| slot != FRESH).find_map(|slot| {
             // It is not put back, since its variables are about to be tampered with.
             let process = self.runner.processes[slot].take()?;
-            let mut suspect = Suspect { process, event, fresh };
+            let mut suspect = Suspect { process, event, fresh: of_whole_run };
             // A rare nondeterminism of another kind can make one run differ, so it must differ
             // twice.
             let mut differs = || self.acts_fresh(&mut suspect, &[]).map(|fresh| !fresh);

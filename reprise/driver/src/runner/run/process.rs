@@ -104,10 +104,6 @@ impl Process {
         Ok(process)
     }
 
-    pub fn limit_waits(&mut self, limit: Option<Duration>) {
-        self.watch.iter_mut().for_each(|watch| watch.wait_max = limit);
-    }
-
     /// Gives `None` if the process ends without a message.
     pub fn ask(
         &mut self,

@@ -47,8 +47,6 @@ pub struct Runner {
     /// The executable, after the emulator and its arguments if there is one.
     program: Vec<OsString>,
     pub(super) limits: Limits,
-    /// See [`Runner::limit_waits`].
-    pub(super) wait_max: Option<Duration>,
     pub(super) processes: [Option<Process>; PERSISTENT + 1],
     /// Counts checked runs, to rotate the processes.
     pub(super) checks: usize,
@@ -79,13 +77,12 @@ impl Runner {
         // an amount that was not measured. Set it to check a replay, and not to hunt. See
         // journal/bug-executables-18-real-processor-shows.md.
         let emulator = std::env::var("REPRISE_EMULATOR").unwrap_or_default();
-        let (program, limits, wait_max, processes, checks, counted) = Default::default();
+        let (program, limits, processes, checks, counted) = Default::default();
         let (build, has_handlers) = (build.clone(), !build.holds_executables());
         let runner = Runner {
             build,
             program,
             limits,
-            wait_max,
             processes,
             checks,
             has_handlers,
@@ -105,12 +102,6 @@ impl Runner {
     /// Replaces the default limits.
     pub fn with_limits(self, limits: Limits) -> Runner {
         Runner { limits, ..self }
-    }
-
-    /// From now on, a supervised build's run is [ended](RunError::Ended) after this long, even if its
-    /// supervisor would allow more.
-    pub fn limit_waits(&mut self, limit: Option<Duration>) {
-        self.wait_max = limit;
     }
 
     /// The build that it runs.
@@ -323,7 +314,6 @@ impl Runner {
                 }
             }
             let process = self.processes[slot].as_mut().expect("it was just started");
-            process.limit_waits(self.wait_max);
             let mut seen = 0;
             let mut only_new_lines = |line: &[u8]| {
                 seen += 1;

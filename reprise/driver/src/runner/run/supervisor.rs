@@ -52,8 +52,6 @@ pub enum Wait {
 pub(super) struct Watch {
     supervisor: Arc<dyn Supervisor>,
     wait: Wait,
-    /// A limit on that besides the supervisor's.
-    pub wait_max: Option<Duration>,
     inspected: Instant,
     /// How many requests it has had.
     requests: u64,
@@ -84,7 +82,6 @@ impl Watch {
         Ok(Watch {
             supervisor,
             wait,
-            wait_max: None,
             inspected,
             requests: 0,
             idle_after,
@@ -125,9 +122,6 @@ impl Watch {
         self.inspected += passed;
         let (Wait::ToStart(waited) | Wait::ToAnswer(waited)) = &mut self.wait;
         *waited += passed.min(3 * TICK);
-        if let Some(limit) = self.wait_max.filter(|limit| *waited > *limit) {
-            return Err(RunError::Ended(format!("one run took over {limit:?}")));
-        }
         self.supervisor.check_wait(self.wait).map_err(RunError::Ended)
     }
 }
