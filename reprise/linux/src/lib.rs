@@ -27,4 +27,4 @@ pub use image::Image;
 pub use loader::{Dependencies, LoadError, dependencies};
 pub use log_line::{is_rust_panic, readable_line};
 pub use process::{Command, Process};
-pub use report::{Frame, Report, Stack, Stream};
+pub use report::{Frame, LongComputation, Report, Stack, Stream};

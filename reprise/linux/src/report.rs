@@ -1,6 +1,7 @@
 //! What a process tells the system's checks, through `Instruments::emit`.
 
 use std::fmt;
+use std::rc::Weak;
 
 /// Something that a process did, or that happened to it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,6 +74,22 @@ pub enum Report {
         /// If the call was only refused, how the process then failed.
         then: Option<Box<Report>>,
     },
+}
+
+/// Emitted when a thread has run for long with no system call. It may yet end, or turn out to be a
+/// hang, so a run must not pass while it goes on.
+#[derive(Clone, Debug)]
+pub struct LongComputation {
+    /// That thread, early in the computation.
+    pub stack: Stack,
+    pub(crate) alive: Weak<()>,
+}
+
+impl LongComputation {
+    /// False once the thread has made a system call, has begun to wait for another, or is gone.
+    pub fn goes_on(&self) -> bool {
+        self.alive.strong_count() > 0
+    }
 }
 
 /// Where a line was printed.

@@ -1,5 +1,6 @@
 //! The [`System`] behind every TOML file.
 
+use crate::checks::computations::Computations;
 use crate::checks::exits::{Exits, is_client};
 use crate::checks::liveness::{Finish, LIVENESS, Liveness};
 use crate::checks::{assertions, disk_model};
@@ -15,7 +16,7 @@ use reprise::{
     Arrival, ClientEvent, Clients, Damage, Host, Inspector, Machines, NodeId, Observation,
     PlanError, Rng, Setting, Setup, Span, Spec, Survival, System, Violation,
 };
-use reprise_linux::{Report, Stream};
+use reprise_linux::{LongComputation, Report, Stream};
 use reprise_plan::Catalog;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +31,7 @@ const DESCRIBED_CHARACTERS: usize = 160;
 pub struct Programs {
     pending: Rc<RefCell<Pending>>,
     exits: Exits,
+    computations: Computations,
     /// It outlives the processes that print it, so a storage engine can be its own client.
     history: Recorder,
     liveness: Liveness,
@@ -96,6 +98,7 @@ impl System for Programs {
             pending: Rc::new(
                 Pending { planned_length: setup.ends_at, ..Pending::default() }.into(),
             ),
+            computations: Computations::default(),
             exits: Exits::new(setup, description.machines.len()),
             history: Recorder::new(setup, description.promises.clone())?,
             liveness: Liveness::new(setup),
@@ -164,7 +167,9 @@ impl System for Programs {
     fn lengthen_calm(&mut self, world: &dyn Inspector) -> Option<Span> {
         let is_ending = self.pending.borrow().final_phase.is_some();
         let for_clients = if is_ending { None } else { self.time_for_clients(world) };
-        for_clients.or_else(|| self.time_for_final_commands(world))
+        for_clients
+            .or_else(|| self.time_for_final_commands(world))
+            .or_else(|| self.time_for_computations(world))
     }
 
     fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
@@ -192,6 +197,10 @@ impl System for Programs {
                 return Err(violation);
             }
             self.history.check_all_was_tested(world)
+        });
+        let checked = checked.and_then(|()| match self.computations.undecided() {
+            Some((node, report)) => self.exits.check(world, node, &report),
+            None => Ok(()),
         });
         checked.map_err(|violation| self.with_disk_model(world, violation))
     }
@@ -266,11 +275,8 @@ impl Programs {
             world.reports(LIVENESS.0)
         } else {
             self.is_live = true;
-            // A set-up may outlast the trial run, which must not miss its end.
-            let may_yet_call = trial::note(|it| it.uses_sdk && !it.completed_setup) == Some(true);
-            let left = description.ready_within.saturating_sub(world.since_boot());
-            if may_yet_call && description.setup_complete.is_none() && left > Span::ZERO {
-                return Some(left.min(world.since_boot()));
+            if let Some(more) = trial::wait_for_set_up(world.since_boot()) {
+                return Some(more);
             }
             !description.trial.has_final_calls && self.history.check_all_was_tested(world).is_err()
         };
@@ -295,6 +301,13 @@ impl Programs {
         (left > Span::ZERO).then(|| (now - phase.began).max(finally::POLL_EVERY).min(left))
     }
 
+    /// A run that fails anyway need not wait for them.
+    fn time_for_computations(&mut self, world: &dyn Inspector) -> Option<Span> {
+        let more = self.computations.wait()?;
+        world.reported(self.check_liveness(world)).ok()?;
+        self.check_histories(world).is_ok().then_some(more)
+    }
+
     fn check(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
         self.exits.report_panic(Some(world.now()))?;
         self.exits.report_exception(Some(world.since_boot()))?;
@@ -313,6 +326,12 @@ impl Programs {
                 Ok(())
             }
             Observation::Down { node, .. } => self.exits.report_exception_of(node),
+            Observation::Emitted { node, event }
+                if let Some(computation) = event.downcast_ref::<LongComputation>() =>
+            {
+                self.computations.begin(node, computation);
+                Ok(())
+            }
             Observation::Emitted { node, event } => match event.downcast_ref() {
                 // One thread may end the process while another is half way through a line. What is
                 // left of that line could read as another key or value.

@@ -2,6 +2,7 @@
 
 use crate::workdir::{Workdir, text};
 use crate::{compile_source, run};
+use serde_json::Value;
 
 fn system(source: &str, argument: &str) -> Workdir {
     let workdir = Workdir::new();
@@ -64,4 +65,50 @@ fn a_ring_of_tail_calls_that_seldom_changes_function_goes_by_the_first_of_their_
         __attribute__((noipa)) void second(void) { states[++turns % 1000000 != 0](); }
         int main(void) { second(); }";
     assert_eq!(run(&system(source, ""), 1, "replay 1")["violation"]["symptom"], "in first");
+}
+
+/// Replays a node that runs some code just before the planned end. The trial run does not.
+#[track_caller]
+fn ending_with(code: &str, status: i32) -> Value {
+    let source = format!(
+        "volatile unsigned flag = 1, turns; volatile long pthread;
+         void lower(int signal) {{ flag = 0; }}
+         void *tick(void *unused) {{ for (;;) sleep(1); }}
+         int main(int count, char **words) {{ usleep(7900000); if (*words[1] == '1') {{ {code} }} tick(0); }}"
+    );
+    let workdir = system(&source, "{late}");
+    let setting = "settings.late = { default = 0, range = [0, 1], percent = 0 }\n";
+    workdir.write("reprise.toml", &(setting.to_owned() + &workdir.read("reprise.toml")));
+    workdir.write("late.toml", "settings.late = 1");
+    run(&workdir, status, "replay 1 --profile late.toml")
+}
+
+#[test]
+fn waiting_for_a_flag_or_a_lock_is_a_hang_if_nothing_else_can_run() {
+    for wait in [
+        "volatile int own = 1; while (own);",
+        "while (flag);",
+        "while (__sync_lock_test_and_set(&flag, 1)) __builtin_ia32_pause();",
+    ] {
+        let violation = &ending_with(wait, 1)["violation"];
+        assert_eq!([&violation["property"], &violation["symptom"]], ["program_hang", "in main"]);
+    }
+    ending_with("signal(14, lower), alarm(3); while (flag);", 0);
+    ending_with("pthread_create(&pthread, 0, tick, 0); while (flag);", 0);
+}
+
+#[test]
+fn a_run_does_not_pass_while_a_computation_is_undecided() {
+    for code in ["while (flag) turns++;", "signal(15, lower); while (flag);"] {
+        let symptom = &ending_with(code, 2)["violation"]["symptom"];
+        assert_eq!(symptom, "a computation that takes too long in main", "{code}");
+    }
+}
+
+#[test]
+fn a_run_waits_for_the_computations_that_began_before_its_planned_end() {
+    let count = "for (long it = 0; it < 200000000; it++) turns = it;";
+    ending_with(&format!("{count} abort();"), 1);
+    assert_eq!(ending_with(count, 0)["simulated_seconds"], 9.0);
+    ending_with(&format!("for (;; usleep(1)) {count}"), 0);
 }

@@ -5,12 +5,13 @@
 //! fixed counts of its turns, so every machine finds the same. `journal/hangs-by-evidence.md` has the
 //! rules that were rejected.
 
-use super::scheduler::{ENDLESS_LOOP_MAX, TURNS_PER_SLICE};
+use super::scheduler::{ENDLESS_LOOP_MAX, TIME_SLICE, TURNS_PER_SLICE};
 use super::{Kernel, NEVER, Running, Wait};
 use crate::loader::Landing;
 use crate::sys::switch::{Exit, Registers};
-use crate::{Report, Stack};
+use crate::{LongComputation, Report, Stack};
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 /// A thread is first watched turn by turn after so many time slices. One that is stuck is watched
 /// again after each such number.
@@ -29,12 +30,32 @@ pub(super) struct Computation {
     slices: u32,
     /// When it was first found to be in a loop that it cannot end itself.
     stuck_since: Option<u64>,
+    /// Whether it only repeated itself when its turns were last watched.
+    repeats: bool,
+    /// Its time slices since it last made a system call, or was taken to wait for other code.
+    silent_slices: u32,
+    /// Whether it is next to be watched, a preemption point at a time.
+    pub is_spin_suspect: bool,
+    /// Lives for as long as the [`LongComputation`] that was emitted goes on.
+    announced: Option<Rc<()>>,
 }
 
 impl Computation {
     pub fn is_stuck(&self) -> bool {
         self.stuck_since.is_some()
     }
+
+    #[inline]
+    pub fn end_silence(&mut self) {
+        (self.silent_slices, self.repeats, self.announced) = (0, false, None);
+    }
+}
+
+/// Where a watched thread is stopped.
+#[derive(Clone, Copy, PartialEq)]
+enum Stride {
+    Turn,
+    PreemptionPoint,
 }
 
 /// What was seen of a thread that was stopped at every turn.
@@ -151,7 +172,8 @@ impl Running<'_> {
             return Exit::Turns;
         }
         let to_watch = if slices < SLICES_TO_WATCH { 0 } else { turns / TURNS_PER_WATCHED_TURN };
-        let (watched, exit) = self.watch_turns(to_watch.min(WATCHED_TURNS_MAX));
+        let (watched, exit) = self.watch(Stride::Turn, to_watch.min(WATCHED_TURNS_MAX));
+        self.thread().computation.repeats = watched.repeats;
         if watched.repeats {
             if is_overdue && !self.may_be_interrupted() {
                 self.halt(&Report::Hung { stack: self.outermost_loop(&watched).0 });
@@ -170,17 +192,64 @@ impl Running<'_> {
         exit
     }
 
-    /// Runs the current thread a turn at a time, until it repeats itself or has another exit.
-    fn watch_turns(&mut self, turns: u64) -> (Watched, Exit) {
-        let (mut watched, mut exit, mut turn) = (Watched::default(), Exit::Turns, 0);
+    /// Called when preemption points have used up the current thread's time slice. Those lie in
+    /// loops that wait for flags and locks, so the thread may be waiting for any code that can run.
+    pub(super) fn note_slice_of_spinning(&mut self) {
+        self.note_slice(self.may_be_interrupted());
+        let computation = &mut self.thread().computation;
+        let slices = computation.silent_slices;
+        computation.is_spin_suspect = slices >= SLICES_TO_WATCH && slices.is_power_of_two();
+    }
+
+    pub(super) fn note_slice_of_turns(&mut self) {
+        let is_waiting = self.thread().computation.repeats && self.may_be_interrupted();
+        self.note_slice(is_waiting);
+    }
+
+    fn note_slice(&mut self, is_waiting: bool) {
+        let computation = &mut self.thread().computation;
+        computation.silent_slices += 1;
+        if is_waiting {
+            (computation.silent_slices, computation.announced) = (0, None);
+        } else if computation.silent_slices == SLICES_TO_WATCH {
+            let alive = Rc::downgrade(computation.announced.insert(Rc::new(())));
+            let stack = self.stack(self.current);
+            self.host.emit(&LongComputation { stack, alive });
+        }
+    }
+
+    /// Runs a thread that has been spinning alone for long, and gives its latest exit.
+    #[cold]
+    pub(super) fn check_spin_for_hang(&mut self) -> Exit {
+        let computation = &mut self.thread().computation;
+        computation.is_spin_suspect = false;
+        let points = u64::from(computation.silent_slices) * TIME_SLICE / TURNS_PER_WATCHED_TURN;
+        let (watched, exit) = self.watch(Stride::PreemptionPoint, points.min(WATCHED_TURNS_MAX));
+        // The flag may be one that the handler of SIGTERM sets.
+        let may_be_told = self.may_be_interrupted() || self.process().signals.awaits_requests();
+        if watched.repeats && !may_be_told {
+            self.halt(&Report::Hung { stack: self.outermost_loop(&watched).0 });
+        }
+        exit
+    }
+
+    /// Runs the current thread a stride at a time, until it repeats itself or has another exit.
+    fn watch(&mut self, stride: Stride, turns: u64) -> (Watched, Exit) {
+        let expected = if stride == Stride::Turn { Exit::Turns } else { Exit::Countdown };
+        let (mut watched, mut exit, mut turn) = (Watched::default(), expected, 0);
         // Brent's search for a cycle. Memory is slow to hash, so few states of the registers are
         // tried, and it is hashed only at the first two returns to each.
         let (mut earlier, mut hashes) = (self.thread().registers.clone(), Vec::new());
         while turn < turns && !watched.repeats {
-            self.arena.processor.allow_turns(1);
-            exit = self.run_guest();
+            exit = match stride {
+                Stride::Turn => {
+                    self.arena.processor.allow_turns(1);
+                    self.run_guest()
+                }
+                Stride::PreemptionPoint => self.run_to_preemption_point(),
+            };
             match exit {
-                Exit::Turns => turn += 1,
+                _ if exit == expected => turn += 1,
                 Exit::Fault { signal: libc::SIGILL, .. }
                     if matches!(self.land_in_patch(), Some(Landing::GoOn(_))) =>
                 {

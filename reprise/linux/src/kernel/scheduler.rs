@@ -13,7 +13,7 @@ use crate::sys::switch::Exit;
 use reprise_host::{Host, Interest, Span};
 
 /// Work is counted in preemption points, and a system call counts as several.
-const TIME_SLICE: u64 = 16_384;
+pub(super) const TIME_SLICE: u64 = 16_384;
 const SYSTEM_CALL_WORK: u64 = 16;
 /// What a time slice costs in nanoseconds. The cost grows while a thread stays busy, so that a spin
 /// loop that lasts for simulated seconds is cheap to run.
@@ -164,6 +164,7 @@ impl Running<'_> {
         loop {
             if in_call {
                 self.arena.processor.allow_turns(TURNS_PER_SLICE);
+                self.thread().computation.end_silence();
                 let goes_on = self.system_call();
                 self.charge(SYSTEM_CALL_WORK);
                 if !goes_on || self.is_halted {
@@ -188,7 +189,15 @@ impl Running<'_> {
             if crate::sys::debugger::is_waiting() {
                 self.stop_in_debugger();
             }
-            let mut exit = self.run_guest();
+            let mut exit = if self.thread().computation.is_spin_suspect {
+                let exit = self.check_spin_for_hang();
+                if self.is_halted {
+                    return false;
+                }
+                exit
+            } else {
+                self.run_guest()
+            };
             if exit == Exit::Turns {
                 exit = self.check_for_hang();
                 if self.is_halted {
@@ -208,6 +217,7 @@ impl Running<'_> {
                 Exit::Cpuid => super::cpuid::answer(&mut self.thread().registers),
                 Exit::Rdtsc | Exit::Rdtscp => {
                     self.read_cycle_counter(exit == Exit::Rdtscp);
+                    self.thread().computation.end_silence();
                     self.charge(SYSTEM_CALL_WORK);
                     self.scheduler.slice -= 1;
                 }
@@ -252,6 +262,15 @@ impl Running<'_> {
         exit
     }
 
+    /// Ends the time slice at the next preemption point, at which no fault strikes.
+    pub(super) fn run_to_preemption_point(&mut self) -> Exit {
+        let until_fault = self.scheduler.until_fault;
+        self.scheduler.slice = 1;
+        let exit = self.run_guest();
+        self.scheduler.until_fault = until_fault;
+        exit
+    }
+
     /// Applies the fault that is due at this preemption point. Says whether the thread stops.
     #[cold]
     fn strike(&mut self) -> bool {
@@ -274,12 +293,14 @@ impl Running<'_> {
     fn end_time_slice(&mut self) {
         let cost = self.growing_cost();
         self.pay_for_slice(cost);
+        self.note_slice_of_spinning();
         self.check_for_endless_loop(cost);
     }
 
     /// Real work must not grow dearer, or a long computation would miss its deadlines.
     fn end_slice_of_turns(&mut self) {
         self.leave_stub();
+        self.note_slice_of_turns();
         let is_stuck = self.thread().computation.is_stuck();
         let cost = if is_stuck { self.growing_cost() } else { SLICE_COST };
         self.pay_for_slice(cost);

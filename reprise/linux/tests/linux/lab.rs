@@ -159,7 +159,7 @@ impl<const NODES: u8> System for Lab<NODES> {
 
     fn observe(&mut self, _: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
         let Observation::Emitted { event, .. } = seen else { return Ok(()) };
-        let report = event.downcast_ref::<Report>().unwrap();
+        let Some(report) = event.downcast_ref::<Report>() else { return Ok(()) };
         REPORTS.with_borrow_mut(|reports| reports.push(report.clone()));
         match report {
             Report::Line { .. } | Report::Received | Report::ChildCrashed { .. } => Ok(()),

@@ -296,7 +296,7 @@ impl Exits {
                 let symptom = format!("a computation that takes too long in {}", stack.culprit());
                 let summary = format!(
                     "A thread of {node} was still computing, in {}, when the simulator gave up. It \
-                     may be in an endless loop, but that has a way out and does not repeat itself.",
+                     may be in an endless loop, but nothing proves that.",
                     stack.culprit()
                 );
                 (

@@ -1,6 +1,7 @@
 //! Checking programs by what they print and how they end.
 
 pub mod assertions;
+pub mod computations;
 pub mod disk_model;
 mod exceptions;
 pub mod exits;

@@ -9,8 +9,9 @@ use super::PackError;
 use crate::checks::assertions::{Assertion, completes_setup};
 use crate::checks::liveness;
 use crate::description::Trial;
+use crate::loaded::loaded;
 use crate::system::Programs;
-use reprise::Profile;
+use reprise::{Profile, Span};
 use reprise_plan::{Outcome, PlanError, Seed, Violation};
 
 use std::sync::Mutex;
@@ -36,6 +37,16 @@ pub fn note_sdk_line(line: &str) {
         trial.uses_sdk = true;
         trial.completed_setup |= completes_setup(line);
     });
+}
+
+/// How much longer to go on, if this is a trial. It must not miss the end of a set-up that outlasts
+/// its plan.
+pub fn wait_for_set_up(since_boot: Span) -> Option<Span> {
+    let description = &loaded().description;
+    let may_yet_call = note(|it| it.uses_sdk && !it.completed_setup)?;
+    let left = description.ready_within.saturating_sub(since_boot);
+    (may_yet_call && description.setup_complete.is_none() && left > Span::ZERO)
+        .then(|| left.min(since_boot))
 }
 
 pub fn run_and_print() -> Result<(), PackError> {
