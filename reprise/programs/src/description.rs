@@ -62,7 +62,7 @@ pub struct Trial {
     pub showed_work: bool,
     /// When a call first succeeded.
     pub first_success: Option<Span>,
-    /// Whether any of them uses an SDK, and whether any called its `setup_complete`.
+    /// Whether any of them may use an SDK, and whether any called its `setup_complete`.
     pub uses_sdk: bool,
     pub completed_setup: bool,
 }

@@ -38,7 +38,7 @@ int main(int count, char **arguments) {
     if (IS("fragile")) {
         if (is_restart && access("set-up", F_OK)) puts("panic: the set-up was cut short");
         if (is_restart && getenv("BUG")) puts("panic: a later restart");
-        if (getenv("SDK")) tell_sdk("{\"antithesis_sdk\":{}}");
+        if (getenv("SDK") && !getenv("SILENT")) tell_sdk("{\"antithesis_sdk\":{}}");
         if (!is_restart) sleep(seconds), creat("set-up", 0600);
         if (getenv("SDK")) tell_sdk("{\"antithesis_setup\":{\"status\":\"complete\",\"details\":null}}");
         puts("now listening");

@@ -40,6 +40,7 @@ fn every_fault_comes_after_the_system_is_ready_however_it_says_so() {
         node(6) + "env.SDK = \"yes\"\n",
         // This set-up outlasts the plan of the trial run.
         node(50) + "env.SDK = \"yes\"\n",
+        node(50) + "env.SDK = \"yes\"\nenv.SILENT = \"yes\"\n",
         node(6) + "count = 2\nready = \"listening\"\n",
         machine("client", "command", 7) + "sets_up = true\n" + &node(6),
         "warm_up = \"7s\"\n".to_string() + &node(6),

@@ -49,6 +49,16 @@ pub fn wait_for_set_up(since_boot: Span) -> Option<Span> {
         .then(|| left.min(since_boot))
 }
 
+/// Whether the build may hold an SDK, which need write nothing before its `setup_complete`. It must
+/// name its variable or its message somewhere, and an archive has the SDK's name uncompressed.
+fn mentions_sdk() -> bool {
+    let bundle = crate::bundle::own().expect("only a build makes a trial run");
+    let arguments = bundle.description.machines.iter().flat_map(|it| &it.arguments);
+    let mut texts = bundle.blobs.iter().copied().chain(arguments.map(String::as_bytes));
+    let names = ["ANTITHESIS_", "antithesis_", "antithesis/"].map(memchr::memmem::Finder::new);
+    texts.any(|text| names.iter().any(|name| name.find(text).is_some()))
+}
+
 pub fn run_and_print() -> Result<(), PackError> {
     let profile = Profile::parse::<Programs>("").map_err(|error| {
         let problem = error.problem.trim_start_matches("in the reference profile: ");
@@ -57,7 +67,8 @@ pub fn run_and_print() -> Result<(), PackError> {
     let mut plan = reprise::expand::<Programs>(&profile, Seed(0));
     plan.faults.clear();
 
-    *SEEN.lock().expect("no run has begun") = Some(Trial::default());
+    let seen = Trial { uses_sdk: mentions_sdk(), ..Trial::default() };
+    *SEEN.lock().expect("no run has begun") = Some(seen);
     let finish = |outcome: Result<Outcome, PlanError>| {
         crate::exit_status(outcome.map_err(PackError::invalid).and_then(print_seen))
     };
