@@ -25,6 +25,9 @@ pub enum Report {
     /// The line that it has just printed begins the traceback of a Python exception that nothing
     /// caught. It may live on.
     Uncaught,
+    /// The line that it has just printed begins a traceback, and the Python script that printed it
+    /// is still running. So that is no `sys.excepthook`'s report of the script's end.
+    Caught,
     /// It exited. The node's supervisor will start it again.
     Exited {
         /// The exit status.

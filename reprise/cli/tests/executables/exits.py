@@ -1,4 +1,4 @@
-"""Raises an exception once, in the way that its argument picks. Only the first way catches it."""
+"""Raises an exception once, in the way that its argument picks."""
 
 import os
 import sys
@@ -53,7 +53,28 @@ def through_a_hook():
     fail()
 
 
+def in_a_request(work=fail):
+    import socket
+    import socketserver
+
+    server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), lambda *_: work())
+    client = socket.socket()
+    client.connect(server.server_address)
+    server.handle_request()
+
+
+def in_a_request_whose_peer_has_gone():
+    import socket
+
+    in_a_request(lambda: socket.socketpair()[0].send(b"reply"))
+
+
+def caught_at_the_top():
+    raise InterruptedError("the lease is lost")
+
+
 WAYS = [time.time, alone, in_a_thread, while_a_thread_goes_on, in_a_fork, in_a_worker, in_a_task, through_a_hook]
+WAYS += [in_a_request, in_a_request_whose_peer_has_gone, caught_at_the_top]
 
 if not os.path.exists("started"):
     os.mkdir("started")
@@ -61,5 +82,11 @@ if not os.path.exists("started"):
         fail()
     except KeyError:
         traceback.print_exc()
-    WAYS[int(sys.argv[1])]()
+    try:
+        WAYS[int(sys.argv[1])]()
+    except InterruptedError:
+        import logging
+
+        logging.exception("stopping")
+        sys.exit(1)
 time.sleep(9999)

@@ -88,7 +88,7 @@ fn pythons_uncaught_exceptions_are_told_from_those_that_it_logs() {
     let library = String::from_utf8(asked.unwrap().stdout).unwrap();
     let machines = format!(
         "read_only = {{ {0:?} = {0:?}, \"/exits.py\" = \"exits.py\" }}\n\
-         settings.way = {{ default = 0, range = [0, 9], percent = 0 }}\n{1}",
+         settings.way = {{ default = 0, range = [0, 10], percent = 0 }}\n{1}",
         library.trim(),
         machine("node", PYTHON, &["-S", "/exits.py", "{way}"])
     );
@@ -96,7 +96,7 @@ fn pythons_uncaught_exceptions_are_told_from_those_that_it_logs() {
     workdir.write("exits.py", source);
     let build = run(&workdir, 0, "build");
     let line = source.lines().position(|line| line.contains("raise KeyError")).unwrap() + 1;
-    for (way, status) in [0, 1, 1, 1, 1, 1, 1, 1].into_iter().enumerate() {
+    for (way, status) in [0, 1, 1, 1, 1, 1, 1, 1, 1, 0, 0].into_iter().enumerate() {
         workdir.write("way.toml", &format!("settings.way = {way}"));
         let words = format!("replay 1 --profile way.toml --build {}", text(&build["build_id"]));
         let symptom = workdir.json(status, &words)["violation"]["symptom"].clone();

@@ -40,16 +40,19 @@ impl Running<'_> {
         if is_panic && let Some(stack) = self.kernel.panicking_stack() {
             self.host.emit(&Report::Panicked { stack });
         }
-        if is_traceback && self.is_in_pythons_last_resort() {
-            self.host.emit(&Report::Uncaught);
+        if is_traceback && let Some(report) = self.judge_traceback() {
+            self.host.emit(&report);
         }
     }
 
     /// Python code that logs an exception prints the very text that the interpreter does for an
     /// uncaught one, so only the native stack tells them apart.
-    fn is_in_pythons_last_resort(&self) -> bool {
+    fn judge_traceback(&self) -> Option<Report> {
         let frames = self.kernel.stack(self.kernel.current).frames;
-        let names = ["PyErr_Display", "PyErr_Print"];
-        frames.iter().any(|frame| names.iter().any(|name| frame.function.contains(name)))
+        let is_in = |name| frames.iter().any(|frame| frame.function.contains(name));
+        if is_in("PyErr_Display") || is_in("PyErr_Print") {
+            return Some(Report::Uncaught);
+        }
+        frames.iter().any(|it| it.function == "PyEval_EvalCode").then_some(Report::Caught)
     }
 }

@@ -3,7 +3,7 @@
 //! Programs also log the exceptions that they do catch, with the same stack traces. So a trace
 //! alone means nothing: only the runtime's own words around it count.
 
-const TRACEBACK: &str = "Traceback (most recent call last):";
+pub const TRACEBACK: &str = "Traceback (most recent call last):";
 
 /// The starts of lines that runtimes print only for an uncaught exception.
 const BANNERS: [&str; 6] = [
@@ -27,6 +27,27 @@ const BANNER_ENDS: [&str; 6] = [
     "terminated with exception (report_on_exception is true):",
 ];
 
+/// Python's `socketserver` prints this, between two rules, for what a request's handler let through.
+const FAILED_REQUEST: &str = " during processing of request from ";
+const RULE: &str = "----------------------------------------";
+
+/// A handler is meant to let these through, for the server to drop the connection. Those of Python's
+/// own library do.
+const CONNECTION_ERRORS: [&str; 11] = [
+    "BrokenPipeError",
+    "ConnectionAbortedError",
+    "ConnectionRefusedError",
+    "ConnectionResetError",
+    "TimeoutError",
+    "socket.timeout",
+    "ssl.SSL",
+    "http.client.RemoteDisconnected",
+    // ENETUNREACH, ENOTCONN and EHOSTUNREACH have no class of their own.
+    "OSError: [Errno 101]",
+    "OSError: [Errno 107]",
+    "OSError: [Errno 113]",
+];
+
 /// If the last of these lines shows that an exception was not caught, where its report begins.
 pub fn uncaught(lines: &[String]) -> Option<usize> {
     let (line, earlier) = lines.split_last()?;
@@ -46,10 +67,22 @@ pub fn uncaught(lines: &[String]) -> Option<usize> {
     {
         return Some(earlier.len() - 1);
     }
+    if line == RULE {
+        return failed_request(earlier);
+    }
     // Node marks the place in the source first, and signs with its version last.
     let version = line.strip_prefix("Node.js v")?;
     let marks_place = |it: &String| it.trim().chars().all(|it| it == '^');
     earlier.iter().rposition(marks_place).map(|it| it + 1).filter(|_| !version.contains(' '))
+}
+
+/// Where `socketserver`'s report begins, if it ends with these lines and no connection is to blame.
+fn failed_request(lines: &[String]) -> Option<usize> {
+    let start = lines.iter().rposition(|it| it.contains(FAILED_REQUEST) || it == RULE)?;
+    let report = &lines[start..];
+    let is_excused = |line: &String| CONNECTION_ERRORS.iter().any(|it| line.starts_with(it));
+    (report[0] != RULE && python(report).is_some() && !report.iter().any(is_excused))
+        .then_some(start)
 }
 
 /// As [`uncaught`], for the last words of a process that has exited with status 1. That is what
@@ -93,6 +126,7 @@ fn exception(message: &str, place: &str) -> Exception {
 
 /// Of a chain of exceptions, the last is the one that was not caught.
 fn python(report: &[String]) -> Option<Exception> {
+    let report = report.split(|it| it == RULE).next()?;
     let start = report.iter().rposition(|it| it.ends_with(TRACEBACK))?;
     // The members of an exception group have a margin.
     let lines =

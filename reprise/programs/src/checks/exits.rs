@@ -48,6 +48,8 @@ struct Watched {
     last_lines: Vec<String>,
     /// When it printed the last of them, since the boot.
     printed_at: Span,
+    /// Whether its latest Python traceback is known to be of an exception that it caught.
+    has_caught: bool,
     failed_starts: u32,
 }
 
@@ -147,6 +149,7 @@ impl Exits {
         let machine = &mut self.machines[node.index()];
         (machine.booted_at, machine.is_setting_up) = (world.now(), self.is_setting_up);
         machine.last_lines.clear();
+        machine.has_caught = false;
         self.failed_start.take_if(|failure| failure.nodes == [node]);
     }
 
@@ -177,6 +180,7 @@ impl Exits {
         }
         machine.last_lines.push(line.into());
         machine.printed_at = world.since_boot();
+        machine.has_caught &= !line.ends_with(exceptions::TRACEBACK);
         if let Some((exception, _)) = self.exception.as_mut().filter(|it| it.0.nodes == [node]) {
             exception.evidence.extend((exception.evidence.len() < KEPT_LINES).then(|| line.into()));
         } else if let Some(start) = exceptions::uncaught(&machine.last_lines) {
@@ -244,11 +248,16 @@ impl Exits {
             self.panic.take_if(|panic| panic.nodes == [node]);
             self.exception.take_if(|(exception, _)| exception.nodes == [node]);
         }
-        let lines = &self.machines[node.index()].last_lines;
-        if let Report::Uncaught = report {
-            self.begin_exception(world, node, lines.len().saturating_sub(1));
+        let Watched { last_lines: lines, has_caught, .. } = &mut self.machines[node.index()];
+        if let Report::Caught = report {
+            *has_caught = true;
+            return Ok(());
+        } else if let Report::Uncaught = report {
+            let start = lines.len().saturating_sub(1);
+            self.begin_exception(world, node, start);
             return Ok(());
         } else if let Report::Exited { code: 1, .. } = report
+            && !*has_caught
             && let Some(start) = exceptions::fatal(lines)
         {
             self.begin_exception(world, node, start);
@@ -339,6 +348,7 @@ impl Exits {
             | Report::Received
             | Report::Panicked { .. }
             | Report::Uncaught
+            | Report::Caught
             | Report::Exited { .. }
             | Report::Killed { .. } => return Ok(()),
         };
