@@ -399,6 +399,13 @@ impl Running<'_> {
             clock_nanosleep => self.sleep(i, j, c, d),
             setitimer => self.setitimer(i, b, c),
             getitimer => self.setitimer(i, 0, b),
+            timer_create => self.timer_create(i, b, c),
+            timer_settime if c == 0 => fail(EINVAL),
+            timer_settime => self.timer_settime(i, j, c, d),
+            timer_gettime => self.timer_settime(i, 0, 0, b),
+            timer_getoverrun => self.timer_getoverrun(i),
+            timer_delete => self.timer_delete(i),
+            capget => self.capget(a, b),
             alarm => self.alarm(a as u32),
             getrandom => {
                 let mut bytes = vec![0; b.min(1 << 20) as usize];
@@ -443,7 +450,7 @@ impl Running<'_> {
             futex_waitv | get_mempolicy | set_mempolicy | mbind => fail(ENOSYS),
             splice => Err(Stop::Refused(EINVAL)),
             io_setup | inotify_init | inotify_init1 | perf_event_open | userfaultfd | bpf
-            | seccomp | capget | timer_create | openat2 | pidfd_open => Err(Stop::Refused(ENOSYS)),
+            | seccomp | openat2 | pidfd_open => Err(Stop::Refused(ENOSYS)),
             _ => unsupported(""),
         }
     }

@@ -171,6 +171,7 @@ impl Running<'_> {
         }
         let process = self.process_mut();
         process.signals.forget_handlers();
+        process.signals.timers.clear();
         (process.memory, process.shared_mappings) = (memory, Vec::new());
         (process.program, process.arguments) = (path.clone(), arguments);
         let (pid, thread) = (process.pid, self.thread());

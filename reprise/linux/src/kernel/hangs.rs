@@ -82,7 +82,7 @@ impl Kernel {
         let waits_for_ever = |it: &super::Thread| {
             matches!(it.wait, Some(Wait::Futex { .. } | Wait::Child)) && it.wakes_at == NEVER
         };
-        !self.other_threads().all(waits_for_ever) || self.process().alarm.due.is_some()
+        !self.other_threads().all(waits_for_ever) || self.process().next_alarm().is_some()
     }
 
     /// The current thread's stack from the frame that holds a loop. Tail calls can spread a loop
@@ -166,7 +166,7 @@ impl Running<'_> {
 
         if let Some(stack) = self.loop_with_no_way_out() {
             // A program may wait in such a loop for its alarm's handler.
-            if !self.may_be_interrupted() || is_overdue && self.process().alarm.due.is_none() {
+            if !self.may_be_interrupted() || is_overdue && self.process().next_alarm().is_none() {
                 self.halt(&Report::Hung { stack });
             }
             return Exit::Turns;
@@ -275,7 +275,9 @@ impl Running<'_> {
     pub(super) fn report_lack_of_time(&mut self) {
         let stack = self.stack(self.current);
         match self.loop_with_no_way_out() {
-            Some(stack) if self.process().alarm.due.is_none() => self.halt(&Report::Hung { stack }),
+            Some(stack) if self.process().next_alarm().is_none() => {
+                self.halt(&Report::Hung { stack })
+            }
             // On Linux other threads would have had their turns by now, and might have ended the loop.
             _ if self.may_be_interrupted() && self.thread().computation.slices == 0 => {
                 let call = "a switch of threads in a loop that only computes";

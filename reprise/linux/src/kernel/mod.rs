@@ -18,6 +18,7 @@ mod hangs;
 mod memory_limits;
 mod mmap;
 mod observation;
+mod posix_timers;
 mod priorities;
 mod processes;
 mod robust_mutexes;

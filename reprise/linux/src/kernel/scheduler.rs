@@ -322,7 +322,7 @@ impl Running<'_> {
         let place = self.frames(self.current).next();
         let is_in_loop = place.is_some_and(|(it, at)| it.executable.is_in_endless_loop(at));
         // A program may wait in such a loop for its alarm's handler.
-        let is_stuck = is_in_loop && self.process().alarm.due.is_none();
+        let is_stuck = is_in_loop && self.process().next_alarm().is_none();
         let thread = self.thread();
         thread.looping_nanos = if is_stuck { thread.looping_nanos + slice_cost } else { 0 };
         if thread.looping_nanos >= ENDLESS_LOOP_MAX {

@@ -1,10 +1,12 @@
 //! Sending, masking and waiting for signals. Signals of one number merge.
 
+use super::posix_timers::PosixTimer;
 use super::processes::End;
 use super::{Answer, Kernel, MAIN, ProcessId, Running, Stop, ThreadId, Wait, fail, unsupported};
 use crate::Stack;
 use crate::errno::{EAGAIN, EINVAL, ESRCH, Result};
 use libc::{SIGABRT, SIGCHLD, SIGCONT, SIGKILL, SIGSTOP, SIGTERM, SIGURG, SIGWINCH};
+use std::collections::BTreeMap;
 
 /// A set of signals.
 pub(super) type Set = u64;
@@ -45,6 +47,10 @@ pub(super) struct ProcessSignals {
     pub from_others: Set,
     /// The `siginfo_t` of the latest SIGCHLD that a child's end raised.
     child_info: Option<[u64; 16]>,
+    /// Its timers, by their IDs.
+    pub timers: Vec<Option<PosixTimer>>,
+    /// The `siginfo_t` of each signal that a timer was the last to raise.
+    pub timer_infos: BTreeMap<i32, [u64; 16]>,
 }
 
 #[derive(Clone, Default)]
@@ -65,6 +71,8 @@ impl Default for ProcessSignals {
             origin: None,
             from_others: 0,
             child_info: None,
+            timers: Vec::new(),
+            timer_infos: BTreeMap::new(),
         }
     }
 }
@@ -103,7 +111,9 @@ impl ProcessSignals {
     /// The `siginfo_t` of a signal that has been taken.
     pub fn info(&self, signal: i32, code: i32, sender: u32) -> [u64; 16] {
         let of_child = self.child_info.filter(|_| signal == SIGCHLD);
-        of_child.unwrap_or_else(|| super::signal_frames::info(signal, code, sender.into()))
+        let of_timer = self.timer_infos.get(&signal).copied().filter(|_| code != libc::SI_TKILL);
+        let own = of_timer.or(of_child);
+        own.unwrap_or_else(|| super::signal_frames::info(signal, code, sender.into()))
     }
 
     pub fn ignores(&self, signal: i32) -> bool {
@@ -272,6 +282,7 @@ impl Running<'_> {
             return;
         }
         self.processes[id].signals.pending |= bit(signal);
+        self.processes[id].signals.timer_infos.remove(&signal);
         self.wake_all(|wait| wait == Wait::Signal);
         self.notify_signal_descriptors();
         threads.into_iter().find(|&thread| takes_it(self, thread) && self.interrupt(thread));

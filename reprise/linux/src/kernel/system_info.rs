@@ -21,6 +21,24 @@ pub(super) const FIRST_LIMITS: [[u64; 2]; 16] = {
 };
 
 impl Kernel {
+    /// No process has any capability.
+    pub(super) fn capget(&mut self, header: u64, out: u64) -> Answer {
+        const VERSIONS: [u32; 3] = [0x1998_0330, 0x2007_1026, 0x2008_0522];
+        let version: u32 = self.memory().read(header)?;
+        if version == VERSIONS[0] {
+            self.memory().write_if_asked(out, [0u32; 3])?;
+        } else if VERSIONS.contains(&version) {
+            self.memory().write_if_asked(out, [0u32; 6])?;
+        } else {
+            // With no `out`, this is how a program asks for the kernel's version.
+            self.memory().write(header, VERSIONS[2])?;
+            if out != 0 {
+                return fail(EINVAL);
+            }
+        }
+        Ok(0)
+    }
+
     pub(super) fn uname(&mut self, out: u64) -> Answer {
         let mut fields = [[0u8; 65]; 6];
         let texts = ["Linux", &self.hostname, "5.10.0", "#1 SMP reprise", "x86_64", "(none)"];

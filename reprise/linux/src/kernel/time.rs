@@ -304,6 +304,7 @@ impl Running<'_> {
         }
         self.wake_overdue();
         self.expire_timer_descriptors();
+        self.expire_posix_timers();
         let now = self.clock.monotonic;
         for process in self.processes.find_all(|it| it.alarm.due.is_some_and(|due| due <= now)) {
             if self.processes.get_mut(process).is_some_and(|it| it.alarm.expirations(now) > 0) {
@@ -320,7 +321,7 @@ impl Running<'_> {
             due = due.min(thread.wakes_at);
         }
         for (_, process) in self.processes.iter() {
-            due = due.min(process.alarm.due.unwrap_or(NEVER));
+            due = due.min(process.next_alarm().unwrap_or(NEVER));
         }
         if due == NEVER {
             self.check_for_total_deadlock();

@@ -5,3 +5,4 @@ mod failures;
 mod hangs;
 mod lab;
 mod machines;
+mod posix_timers;
