@@ -21,6 +21,11 @@ traceback from the outermost frame, followed at once by status 1, also counts.
 Python 3.11, Node 20 and Java 17 were run. The words of .NET and Deno were not checked against those runtimes. A later check with real programs added what had been missed:
 asyncio's callbacks and protocols, Ruby's messages of several lines, and PHP 8.2 without a log.
 
-**What remains.** A script that catches an exception at its top level, prints the traceback and exits with 1 looks the same as one with a hook. A node whose own
-handler of uncaught exceptions writes to a file, or in its own format, looks like one that exits on purpose. An exception that a server's framework catches for a request,
-as Python's `socketserver` does, is no finding.
+**One rule: an exception counts if the program's own code did not catch it.** Two cases broke it.
+- A script that catches an exception at its top level, logs it and exits with 1 prints what one with a hook does. But a hook runs after the script has ended, so `PyEval_EvalCode` has left the native stack.
+  A traceback that is printed under that frame was caught.
+- `socketserver` is a last resort as `threading` is, and as Go's `net/http` is for a panic, so its report counts. The errors of a connection do not: Python's own `http.server` lets
+  those through, and every fault causes them.
+
+**What remains.** A node whose own handler of uncaught exceptions writes to a file, or in its own format, looks like one that exits on purpose. So does a framework
+outside the standard library that logs a request's exception. A script whose last traceback is printed by a logging thread looks like one with a hook.

@@ -34,10 +34,23 @@ The search that overwrote return addresses and planted breakpoints is gone, and 
 CPU time is a backstop: 60 s for one event, and 240 s for a counted handler or for a run's long computations together. It gives `unsupported`, unless proof 1 holds where the thread stopped.
 A check does not compare such a run with another, since that would be a false mismatch.
 
+## Two false passes that this brought
+- `volatile int x = 1; while (x);` passed in a program of one thread. Such a loop gets a preemption point in place of a count of turns, so nothing examined it.
+  Now a thread that spins for 64 slices, with no system call and no other code able to run, is watched a preemption point at a time, and proof 2 applies.
+  A handler for SIGTERM could set the flag, so with one there is no proof.
+- A run could end before any rule had judged a loop. Now the kernel announces each stretch of 64 slices with no system call, and the calm is lengthened until it is over (`checks/computations.rs`).
+
+| At the planned end, with a thread still computing | Result |
+|---|---|
+| `unsupported` at once | It refuses a correct recovery that began late, and misses a crash at the computation's end. |
+| Wait until no thread computes | A correct program that runs one job after another never passes. |
+| **Wait for the computations that have begun** | Chosen. The wait ends after 60 s, since a polling loop never reaches rule 4. |
+
 ## What is left
+- While another thread can run, a loop that repeats itself or has preemption points is taken to be waiting, as an idle worker that polls a queue is. With no client, a real hang of that kind passes.
 - Rule 3 blames a correct machine of tail calls that has no visible exit in any state that it passes, and runs for over 8.6 billion turns.
 - An endless loop that has a way out and keeps changing something, such as a count of the links in a ring, was a hang after 5 s. It now fails `liveness` or is `unsupported`, after a minute or more of CPU.
-  In a run of under 26 s with no client it passes. Nothing tells it from a search that will succeed.
+  Nothing tells it from a search that will succeed.
 - A handler's endless loop that only waits for memory or the kernel was a `spin` after a minute ([review-210](bug-review-sim-210-slow-endless-loop.md)). It is now `unsupported` after four, and is still named.
 
 ## Wrong guesses

@@ -33,6 +33,12 @@ The choice is a setting whose default is off, so a saved plan keeps its meaning,
 
 That loses 18% of the hits, where it lost 91%. The runs that do not wait account for about half of that.
 
+## Knowing that `setup_complete` will come
+
+The trial run went on to `ready_within` only if an SDK had written something, so a silent set-up of 50 s met faults. Going on always would multiply the cost of every build.
+Going on once the SDK's file is open misses a program that opens it only to write that line. So the trial also goes on if any of the build's files or arguments names
+the SDK, as a program must to find its output. A wrong match costs only a longer trial. A program that hides the name, as by compression, needs `setup_complete = true`.
+
 ## The calm
 
 Raising every calm to 150 s would make each passing run five times as long. `last_progress` needs a measure of progress, which an unknown program lacks.
