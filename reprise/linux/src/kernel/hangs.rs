@@ -251,7 +251,10 @@ impl Running<'_> {
             match exit {
                 _ if exit == expected => turn += 1,
                 Exit::Fault { signal: libc::SIGILL, .. }
-                    if matches!(self.land_in_patch(), Some(Landing::GoOn(_))) =>
+                    if matches!(
+                        self.land_in_patch(),
+                        Some(Landing::GoOn(_) | Landing::GoOnWaiting(_))
+                    ) =>
                 {
                     continue;
                 }
