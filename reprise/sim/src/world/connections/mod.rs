@@ -8,6 +8,7 @@
 mod client_end;
 mod listener;
 mod output;
+mod table;
 
 use super::clients::LUCK_SLOTS;
 use super::{Due, Flow, Input, World};
@@ -18,12 +19,13 @@ use crate::luck::{Draws, Purpose};
 use reprise_host::{HALF_CLOSE_WITHIN, NodeId};
 use reprise_plan::Span;
 use std::collections::VecDeque;
+use table::Table;
 
 /// The most that a node reads at once from what it had left unread.
 const READ_BYTES: usize = 16 << 10;
 
 pub(super) struct Connections {
-    all: Vec<Connection>,
+    all: Table,
     /// By direction and client.
     draws: [Vec<Draws>; 2],
     /// By node.
@@ -59,7 +61,8 @@ struct Connection {
     broken: bool,
     /// By direction.
     last_arrival: [u64; 2],
-    backlog: VecDeque<u8>,
+    #[expect(clippy::box_collection, reason = "few connections have one, and all are kept")]
+    backlog: Option<Box<VecDeque<u8>>>,
     /// The client's close waits behind the backlog.
     close_waits: bool,
     /// What the client has written, and the process has not been given.
@@ -94,10 +97,17 @@ pub(crate) enum Direction {
     ToClient,
 }
 
+impl Connection {
+    #[inline]
+    fn has_backlog(&self) -> bool {
+        self.backlog.as_ref().is_some_and(|bytes| !bytes.is_empty())
+    }
+}
+
 impl Connections {
     pub fn new() -> Connections {
         let draws = || vec![Draws::default(); LUCK_SLOTS];
-        Connections { all: Vec::new(), draws: [draws(), draws()], ports: Default::default() }
+        Connections { all: Table::default(), draws: [draws(), draws()], ports: Default::default() }
     }
 }
 
@@ -115,8 +125,7 @@ impl World<'_> {
     pub(super) fn open_connection(&mut self, client: u32, node: NodeId) -> u32 {
         assert!(node.0 < self.first_replaced, "there is no node {node}");
         let node = self.route(reprise_host::Party::Client(client), node);
-        let conn = u32::try_from(self.connections.all.len()).expect("too many connections");
-        self.connections.all.push(Connection {
+        let number = self.connections.all.push(Connection {
             client,
             node,
             client_listens: true,
@@ -124,7 +133,7 @@ impl World<'_> {
             reading: true,
             broken: false,
             last_arrival: [0; 2],
-            backlog: VecDeque::new(),
+            backlog: None,
             close_waits: false,
             unread: 0,
             received_at: None,
@@ -136,6 +145,7 @@ impl World<'_> {
             inbox: None,
             is_half_closed: false,
         });
+        let conn = u32::try_from(number).expect("too many connections");
         self.signal(conn, Direction::ToNode, Flow::Open);
         conn
     }
@@ -157,7 +167,7 @@ impl World<'_> {
     /// The node hears no more of it. Telling the client is a separate matter.
     pub(super) fn close_at_node(&mut self, conn: u32) {
         let connection = self.connection(conn);
-        (connection.server, connection.backlog) = (Server::Gone, VecDeque::new());
+        (connection.server, connection.backlog) = (Server::Gone, None);
         let node = connection.node;
         self.connections.ports[node.index()].open.retain(|&other| other != conn);
         self.port(node).accepted -= 1;
@@ -238,7 +248,7 @@ impl World<'_> {
     #[inline]
     pub fn reaches_process(&mut self, conn: u32, flow: Flow, bytes: &mut Vec<u8>) -> Option<Flow> {
         let (now, connection) = (self.now, self.connection(conn));
-        let ready = connection.reading && connection.backlog.is_empty();
+        let ready = connection.reading && !connection.has_backlog();
         match (connection.server, flow) {
             (Server::Accepted, Flow::Open) => self.admit(conn).then_some(Flow::Open),
             (Server::Open, Flow::Close) if ready || connection.broken => {
@@ -255,7 +265,7 @@ impl World<'_> {
                 Some(Flow::Room)
             }
             (Server::Accepted | Server::Open, Flow::Bytes) => {
-                connection.backlog.extend(bytes.iter());
+                connection.backlog.get_or_insert_default().extend(bytes.iter());
                 None
             }
             (Server::Accepted | Server::Open, Flow::Close) => {
@@ -295,19 +305,20 @@ impl World<'_> {
 
     pub(super) fn is_silent(&mut self, conn: u32) -> bool {
         let connection = self.connection(conn);
-        connection.received_at.is_none() && connection.backlog.is_empty() && !connection.close_waits
+        connection.received_at.is_none() && !connection.has_backlog() && !connection.close_waits
     }
 
     fn read_backlog(&mut self, conn: u32, bytes: &mut Vec<u8>) -> Option<Flow> {
         let (now, connection) = (self.now, self.connection(conn));
-        if connection.backlog.is_empty() {
+        if !connection.has_backlog() {
             return connection
                 .close_waits
                 .then(|| self.reaches_process(conn, Flow::Close, bytes))?;
         }
-        let count = connection.backlog.len().min(READ_BYTES);
-        bytes.extend_from_slice(&connection.backlog.make_contiguous()[..count]);
-        connection.backlog.drain(..count);
+        let backlog = connection.backlog.as_mut()?;
+        let count = backlog.len().min(READ_BYTES);
+        bytes.extend_from_slice(&backlog.make_contiguous()[..count]);
+        backlog.drain(..count);
         connection.unread -= count;
         connection.received_at = Some(now);
         self.set_reading(conn, true, self.now);
@@ -320,7 +331,7 @@ impl World<'_> {
             connection.received_at = connection.received_at.and(Some(at));
         }
         connection.reading = reading;
-        if reading && (!connection.backlog.is_empty() || connection.close_waits) {
+        if reading && (connection.has_backlog() || connection.close_waits) {
             let (node, client) = (connection.node, connection.client);
             self.schedule(
                 at,
@@ -337,7 +348,7 @@ impl World<'_> {
         self.lose_unsent(node);
         for &conn in &self.connections.ports[node.index()].open {
             let connection = &mut self.connections.all[conn as usize];
-            (connection.server, connection.backlog) = (Server::Gone, VecDeque::new());
+            (connection.server, connection.backlog) = (Server::Gone, None);
         }
     }
 
