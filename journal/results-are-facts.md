@@ -39,6 +39,8 @@ a profile's rule cannot be matched against a digest. Without that, audit-4 remai
 
 **A sync for each failure** would cost a core two `fsync`s for a run that may take a millisecond. Even one a second on the core's thread was wrong: on a busy disk the next failures wait in the executor's pipe,
 where a kill loses them. The audit's FARM-19 failed on that version, on a very busy machine, and held on the next. A thread of its own now syncs the first failure at once, and the others half a second later, if they are still there.
+That alone let a failure be sent before its sync, which broke a promise (the audit's F10). So the thread of each request also syncs the files that it carries, 32 at a time so that they share commits; that number was not measured.
+`syncfs` would be one call, but waits for every other program's writes. A heartbeat waits for no disk, since a name that comes early can only keep a hunt from passing.
 
 **No row for each piece.** At 10,000 workers that would be 5,000 rows a second, for ever. Seeds and failures have keys already. Only the cost of a piece with no seeds could be counted twice, so an open lease keeps its pieces' random IDs.
 

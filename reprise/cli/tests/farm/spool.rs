@@ -59,9 +59,27 @@ fn kill_when(cluster: &Cluster, condition: impl Fn(&[PathBuf]) -> bool) -> Strin
 
 #[test]
 fn a_failure_is_spooled_before_it_is_due_to_be_sent() {
-    let cluster = Cluster::on_sqlite();
-    // Failures are sent once a second, so some of these had not been.
-    let name = kill_when(&cluster, |files| spooled(files).len() > 1);
+    let mut cluster = Cluster::on_sqlite();
+    let log = cluster.workdir.path("east.log");
+    let outages =
+        move || fs::read_to_string(&log).unwrap_or_default().matches("trying again").count();
+    // The failures that have been sent, and the count of outages if the last of them were swallowed.
+    let state = Arc::new(Mutex::new((BTreeSet::new(), None)));
+    let (shared, outages_so_far) = (Arc::clone(&state), outages.clone());
+    let swallows_every_other = move |body: &[u8]| {
+        let (sent, swallowed) = &mut *shared.lock().unwrap();
+        sent.extend(Some(failures(body)).filter(|seeds| !seeds.is_empty())?);
+        *swallowed = swallowed.is_none().then(&outages_so_far);
+        swallowed.map(|_| NO_ANSWER)
+    };
+    let through_proxy = proxy(&cluster.url, swallows_every_other);
+    let direct = std::mem::replace(&mut cluster.url, through_proxy);
+    // No failure is due while the worker still waits for the answer to earlier ones.
+    let name = kill_when(&cluster, |files| {
+        let (sent, swallowed) = &*state.lock().unwrap();
+        !spooled(files).is_subset(sent) && *swallowed == Some(outages())
+    });
+    cluster.url = direct;
     let seeds = spooled(&files(&cluster, "east/workers/0/spool"));
     let _worker = cluster.work("east");
     wait_until(|| seeds.is_subset(&recorded(&cluster, &name)));

@@ -47,6 +47,7 @@ impl Courier {
                 std::thread::sleep(TICK);
                 continue;
             }
+            self.spool.sync(&files);
             match self.deliver(&entries) {
                 Ok(()) => self.forget(&files, &entries[0].contents.key),
                 // The uploader tells of an outage. Only these may be blocked, so others go first.

@@ -163,8 +163,10 @@ impl Uploader {
         let builds = if want > 0 { self.builds.cached() } else { Vec::new() };
         let sent = Exchange { want, holding, failures, builds, pieces, ..self.identity.clone() };
         let (client, identity) = (self.client.clone(), self.identity.clone());
+        let spool = Arc::clone(&self.spool);
         self.sent = Instant::now();
         thread::spawn(move || {
+            spool.sync(files.iter().flatten());
             let answer = client.exchange(&sent).or_else(|error| match error {
                 // If the token is good for an empty request, a proxy has refused what this one carried.
                 Error::Refused { status: 401 | 403, message } if !sent.pieces.is_empty() => {

@@ -2,15 +2,17 @@
 
 use super::{Contents, Entry, Spool};
 use reprise_campaign::Lock;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-/// When runs keep failing, most are on record by the next sync, and need none.
+/// When runs keep failing, their files share a sync of the folder.
 const SYNC_INTERVAL: Duration = Duration::from_millis(500);
+/// A file system commits concurrent syncs together. One by one, a request's could outlast its leases.
+const SYNCS_AT_ONCE: usize = 32;
 /// How long a file is left alone after it could not be read or deleted.
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 const FOLDER: &str = "spool";
@@ -25,7 +27,8 @@ pub struct Disk {
 
 #[derive(Default)]
 struct State {
-    unsynced: Vec<PathBuf>,
+    /// A file is here until its sync has ended.
+    unsynced: BTreeSet<PathBuf>,
     is_failing: bool,
     /// When each file that is in trouble was last tried.
     troubled: BTreeMap<PathBuf, Instant>,
@@ -53,21 +56,24 @@ impl Disk {
             fs::rename(&draft, file)
         };
         self.note(write().inspect_err(|_| drop(fs::remove_file(&draft))));
-        self.state().unsynced.push(file.into());
+        self.sync_soon(file);
+    }
+
+    fn sync_soon(&self, file: &Path) {
+        self.state().unsynced.insert(file.into());
         self.written.notify_one();
     }
 
-    /// Waits until there is something to sync.
-    fn sync(&self) {
+    fn wait_for_unsynced(&self) -> BTreeSet<PathBuf> {
         let state = self.written.wait_while(self.state(), |state| state.unsynced.is_empty());
-        let mut files = std::mem::take(&mut state.expect("nothing panics over the spool").unsynced);
-        files.push(self.folder.clone());
-        for file in files {
-            if let error @ Err(_) = sync(&file)
-                && file.exists()
-            {
-                self.note(error);
-            }
+        state.expect("nothing panics over the spool").unsynced.clone()
+    }
+
+    fn sync(&self, path: &Path) {
+        if let error @ Err(_) = sync(path)
+            && path.exists()
+        {
+            self.note(error);
         }
     }
 
@@ -76,6 +82,11 @@ impl Disk {
         if let (false, Err(error)) = (was_failing, written) {
             tracing::warn!(%error, "cannot write the spool; results wait in memory");
         }
+    }
+
+    #[cfg(test)]
+    pub fn unsynced(&self) -> usize {
+        self.state().unsynced.len()
     }
 
     pub fn remove(&self, file: &Path) {
@@ -96,8 +107,28 @@ impl Spool {
     /// Makes each file outlast a power cut: at once, unless it follows another closely.
     pub fn keep_syncing(&self) -> ! {
         loop {
-            self.disk.sync();
+            self.sync(&self.disk.wait_for_unsynced());
             std::thread::sleep(SYNC_INTERVAL);
+        }
+    }
+
+    /// Returns once these files would outlast a power cut, or the disk has refused them. Whoever sends
+    /// failures calls this first.
+    pub fn sync<'a>(&self, files: impl IntoIterator<Item = &'a PathBuf>) {
+        let disk = &self.disk;
+        let files =
+            Vec::from_iter(files.into_iter().filter(|it| disk.state().unsynced.contains(*it)));
+        if files.is_empty() {
+            return;
+        }
+        std::thread::scope(|scope| {
+            for share in files.chunks(files.len().div_ceil(SYNCS_AT_ONCE)) {
+                scope.spawn(move || share.iter().for_each(|file| disk.sync(file)));
+            }
+        });
+        disk.sync(&disk.folder);
+        for file in files {
+            disk.state().unsynced.remove(file);
         }
     }
 
@@ -127,7 +158,11 @@ impl Spool {
     fn adopt_file(&self, file: &Path) -> Result<(), String> {
         let text = fs::read(file).map_err(|error| error.to_string())?;
         match Contents::decode(&text) {
-            Ok(it) => drop(self.entries().insert(file.into(), Entry::new(it, text.len(), true))),
+            Ok(it) => {
+                // Its writer may have been killed before the sync.
+                self.disk.sync_soon(file);
+                self.entries().insert(file.into(), Entry::new(it, text.len(), true));
+            }
             // A kill or a power cut ended its writing.
             Err(_) if text.is_empty() || file.extension() == Some(DRAFT.as_ref()) => {
                 self.disk.remove(file)

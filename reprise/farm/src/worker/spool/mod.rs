@@ -5,6 +5,8 @@
 
 mod disk;
 mod file;
+#[cfg(test)]
+mod tests;
 
 pub use file::Contents;
 

@@ -1,0 +1,78 @@
+//! A failure is synced before it is sent. No thread syncs in the background here.
+
+use super::Spool;
+use crate::api::{Assignment, Client, Exchange, FarmId, Key, LeaseId, Piece, Task};
+use crate::fixtures::fake;
+use crate::worker::builds::Builds;
+use crate::worker::courier::Courier;
+use crate::worker::lease::{Lease, SizedPiece};
+use crate::worker::lease_table::LeaseTable;
+use crate::worker::uploader::Uploader;
+use reprise_plan::Seed;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::thread;
+use std::time::Duration;
+
+const LEASE: LeaseId = LeaseId(1);
+
+fn fail(spool: &Spool) -> SizedPiece {
+    let mut piece = Piece::new(LEASE);
+    fake::check(&mut piece.batch, Seed(0), Duration::ZERO, Some("stale read"));
+    let files = vec![spool.keep(piece.clone(), &fake::submission("old", "0..9").goal)];
+    SizedPiece { piece, bytes: 100, files }
+}
+
+fn assert_syncs_first(
+    spool: Spool,
+    send: impl FnOnce(Client, Exchange, Arc<Spool>) + Send + 'static,
+) {
+    let (farm, spool) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(spool));
+    let client =
+        Client::new(&format!("http://{}", farm.local_addr().unwrap()), "token", None).unwrap();
+    let (identity, shared) = (Exchange::new("east".into(), "east".into(), 1), Arc::clone(&spool));
+    assert_eq!(spool.disk.unsynced(), 1);
+    thread::spawn(move || send(client, identity, shared));
+    let _request = farm.accept().unwrap();
+    // The sender goes on trying, so nothing else may get this port.
+    std::mem::forget(farm);
+    assert_eq!(spool.disk.unsynced(), 0);
+}
+
+#[test]
+fn the_uploader_syncs_a_failure_before_sending_it() {
+    let (folder, submission) = (tempfile::tempdir().unwrap(), fake::submission("old", "0..9"));
+    let (spool, path) = (Spool::new(folder.path(), Key::random()), folder.path().to_owned());
+    let mut lease = Lease::new(Assignment {
+        lease: LEASE,
+        campaign: FarmId(1),
+        task: Task::Seeds { seeds: submission.goal.seeds, known: Vec::new() },
+        build_id: submission.build_id,
+        goal: submission.goal,
+        limits: Default::default(),
+        plan: None,
+        allowance: None,
+        corpus: None,
+        corpus_room: 0,
+        expected: Duration::ZERO,
+    });
+    lease.add(fail(&spool));
+    let table = Arc::new(LeaseTable::default());
+    table.leases().insert(LEASE, lease);
+    assert_syncs_first(spool, move |client, identity, spool| {
+        let builds = Arc::new(Builds::new(client.clone(), None, &path));
+        let _ = Uploader::new(client, identity, table, builds, spool).run(&AtomicBool::new(true));
+    });
+}
+
+#[test]
+fn the_courier_syncs_a_dead_workers_failure_before_sending_it() {
+    let workers = tempfile::tempdir().unwrap();
+    let [dead, heir] = ["0", "1"].map(|it| Spool::new(&workers.path().join(it), Key::random()));
+    fail(&dead);
+    assert!(heir.adopt(workers.path()));
+    assert_syncs_first(heir, |client, identity, spool| {
+        Courier::new(client, identity, spool, None).work()
+    });
+}
