@@ -21,6 +21,7 @@ on_both_databases!(
     a_running_campaign_lists_every_failure_of_a_crash_whose_symptom_gains_a_site,
     a_crash_that_old_and_new_workers_report_is_ignored_still_and_is_no_nondeterminism,
     a_backup_that_was_restored_over_an_upgraded_database_is_upgraded_again,
+    a_campaign_whose_symptoms_were_merged_is_not_complete,
 );
 
 /// Fills a database, and gives the report that one of its workers has yet to make.
@@ -197,4 +198,21 @@ fn a_backup_that_was_restored_over_an_upgraded_database_is_upgraded_again(databa
     let late = restore(&database, layout_7);
     database.execute("CREATE TABLE closed_leases (id BIGINT PRIMARY KEY)");
     assert_taken_over(database, &late);
+}
+
+fn a_campaign_whose_symptoms_were_merged_is_not_complete(database: TestDatabase) {
+    restore(&database, layout_7);
+    let merged = "'stale read', 'too many ways of failing to tell apart'";
+    database.execute(&format!(
+        r#"UPDATE failure_types SET failure_type = replace(failure_type, {merged}),
+               example = replace(example, {merged}) WHERE campaign IN (1, 3);
+           UPDATE progress SET state = replace(state, '"complete"', '"cancelled"') WHERE campaign = 3"#
+    ));
+    let mut farm = Farm::on(database);
+    let endings = |farm: &Farm| [1, 2, 3].map(|id| farm.status(FarmId(id)).ending);
+    let expected = [Ending::TooManyFailures, Ending::Complete, Ending::Cancelled].map(Some);
+    assert_eq!(endings(&farm), expected);
+    let mut workers = fake_workers(2, sevenths);
+    (0..5).for_each(|_| farm.round(&mut workers));
+    assert_eq!(endings(&farm), expected);
 }
