@@ -18,7 +18,7 @@ submits the local tasks with the campaign. Whatever fails becomes a finding, and
 | Only the plan and the sample? | The variations cost about a second. | They stay. A shrunk plan often passes after any edit, and a finding would lose its ID. |
 | Another profile's finding | Failing the hunt was tried in the last round, and failed a hunt that had no faults. | It runs as it is. A failure counts if it survives being fitted to this profile, and is otherwise listed apart. The same rule covers a profile that an edit has narrowed. That alone passed an edited build on which the finding still failed, so its own symptom always counts on a build on which no search has met it. |
 | Colleagues' findings | Fitting and timing their plans took `Borrowed`, and three fixes. | They are not run unless the user has copied them with `report`. One bug can therefore have an ID for each user, which is only a cost. |
-| The owner's findings on the farm | Leave it all to the client. | The farm adds up to 64, since a state directory in CI starts empty. If one that was never rechecked is left over, the hunt does not pass. |
+| The owner's findings on the farm | Leave it all to the client. | The farm adds them, since a state directory in CI starts empty. At first it added 64, and objected only if one that was never rechecked was left over. That was a false pass: a recheck on an earlier build says nothing of this one. Objecting at 65 would stop CI too soon, since findings stay open until `verify`. So it adds open ones up to a submission's own limit of 1,000, or 16 MiB, and a hunt that leaves one out does not pass. |
 | A closed finding | Never run it again. | Its shrunk plan still runs, since a fix on one branch says nothing of another. |
 | The sample's limit | It was 8 s of CPU time. | 12 million events, so that no verdict depends on the machine. |
 

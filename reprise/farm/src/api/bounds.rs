@@ -31,8 +31,6 @@ pub const FEATURES_MAX: usize = 512;
 /// JSON is read to a depth of 128, and what is stored is later sent inside other messages.
 pub(crate) const DEPTH_MAX: usize = 100;
 
-/// Each is a job, and every transaction reads every job.
-const RECHECKS_MAX: usize = 1000;
 const CORES_MAX: u32 = 1024;
 const TIME_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 const NAMES_MAX: usize = 4096;
@@ -86,6 +84,9 @@ impl NewToken {
 }
 
 impl Submission {
+    /// Each is a job, and every transaction reads every job.
+    pub(crate) const RECHECKS_MAX: usize = 1000;
+
     /// Halves the samples of its rechecks until they fit in a request, or are empty.
     pub fn shorten_samples(&mut self) {
         let has_any = |it: &RecheckTask| it.gone_on.is_none() && !it.sample.is_empty();
@@ -108,9 +109,12 @@ impl Submission {
         self.corpus.iter().try_for_each(|corpus| name("corpus", corpus))?;
         let findings = BTreeSet::from_iter(self.rechecks.iter().map(|it| &it.finding.id));
         require(findings.len() == self.rechecks.len(), "a finding may be rechecked once")?;
-        require(findings.len() <= RECHECKS_MAX, "a hunt may begin with 1000 earlier findings")
-            .and_then(|()| self.check_size_of_rechecks())
-            .map_err(|why| format!("{why}; hunt from another --state"))?;
+        require(
+            findings.len() <= Self::RECHECKS_MAX,
+            "a hunt may begin with 1000 earlier findings",
+        )
+        .and_then(|()| self.check_size_of_rechecks())
+        .map_err(|why| format!("{why}; hunt from another --state"))?;
         require(self.priority != crate::api::Priority::Canary, "only the farm submits canaries")?;
         within(64 << 10, "the goal, with its profile,", &self.goal)?;
         within(1 << 20, "the catalog", &self.catalog)

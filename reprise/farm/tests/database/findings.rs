@@ -20,7 +20,6 @@ on_both_databases!(
     a_finding_is_not_gone_by_a_recheck_that_came_before_some_of_its_failures,
     rechecks_spend_neither_the_budget_nor_the_time,
     closed_findings_do_not_crowd_out_an_open_one,
-    a_hunt_that_cannot_recheck_every_open_finding_says_so_and_the_next_goes_on,
     an_ignored_finding_is_counted_and_does_not_end_a_search_for_the_first_failure,
     an_unsupported_run_does_not_end_a_search_for_the_first_bug,
     machines_that_disagree_make_a_finding,
@@ -157,25 +156,6 @@ fn submit_after_verifying(farm: &Farm, owner: &str, campaign: FarmId) -> FarmId 
 
 fn overall_label(farm: &Farm) -> Label {
     farm.db.overview().unwrap().findings[0].label
-}
-
-fn a_hunt_that_cannot_recheck_every_open_finding_says_so_and_the_next_goes_on(
-    database: TestDatabase,
-) {
-    let mut farm = Farm::on(database);
-    let old = farm.submit_with("ann", "0..70", |it| it.goal.shrink = false);
-    farm.finish(old, &mut fake_workers(4, |seed| Some(format!("bug {seed}"))));
-    let mut made = std::collections::BTreeSet::new();
-    for is_short in [true, false] {
-        let id = farm.submit_with("ann", "0..1", |it| {
-            (it.build_id, it.goal.recheck) = (fake::build("new").0, true);
-        });
-        farm.finish(id, &mut fake_workers(8, never));
-        let rechecks = farm.db.export(id).unwrap().rechecks;
-        assert_eq!(rechecks.iter().any(|it| it.error.is_some()), is_short);
-        made.extend(rechecks.into_iter().filter(|it| it.error.is_none()).map(|it| it.id));
-    }
-    assert_eq!(made.len(), 70);
 }
 
 fn closed_findings_do_not_crowd_out_an_open_one(database: TestDatabase) {

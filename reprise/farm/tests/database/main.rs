@@ -11,6 +11,7 @@ mod late_answers;
 mod leases;
 mod limits;
 mod maintenance;
+mod many_findings;
 mod named_failures;
 mod old_rechecks;
 mod server_settings;

@@ -13,8 +13,12 @@ use reprise_plan::{Catalog, Plan, Seed};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The most of its own findings that the farm adds to a campaign. Tasks are written under the lock.
-const ADDED_MAX: usize = 64;
+/// The farm adds so many of its own findings to a campaign, open or closed, whatever their size.
+const ALWAYS_ADDED: usize = 64;
+/// It adds further open ones up to this size. Tasks are written under the lock.
+const ADDED_BYTES_MAX: usize = 16 << 20;
+const TOO_MANY: &str = "too many findings are open for one hunt, so this one was not run, and \
+                        others may not have been; close those that are fixed with `verify`";
 /// A finding's plan and sample come from so many of its latest occurrences.
 const OCCURRENCES_MAX: usize = 20;
 /// A deeper task could not be read within a worker's reply. Earlier versions stored such plans.
@@ -44,16 +48,12 @@ pub(crate) fn due_rechecks(
 ) -> Result<Vec<DueRecheck>, Error> {
     let Submission { goal, catalog, build_id, rechecks, .. } = submission;
     let mut submitted = BTreeMap::from_iter(rechecks.iter().map(|it| (it.finding.id.clone(), it)));
-    let (mut due, mut added) = (Vec::new(), 0);
+    let (mut due, mut added, mut bytes, mut is_cut_short) = (Vec::new(), 0, 0, false);
     for own in if goal.recheck { own_findings(sql, owner, catalog)? } else { Vec::new() } {
         let (seen_in, finding) = (own.campaigns[0], own.id.clone());
         let submitted = submitted.remove(&finding);
-        added += usize::from(submitted.is_none());
-        if submitted.is_none() && added > ADDED_MAX {
-            if added == ADDED_MAX + 1 && own.rechecked_in.is_none() {
-                let why = "too many findings are open for one hunt; the next goes on with them";
-                due.push(DueRecheck { seen_in, finding, task: Err(why) });
-            }
+        let is_added = submitted.is_none();
+        if is_added && is_cut_short {
             continue;
         }
         let task = match (submitted, task(sql, &own)) {
@@ -70,10 +70,7 @@ pub(crate) fn due_rechecks(
                 }
                 Some(task).filter(|it| is_shallow(it, TASK_DEPTH_MAX))
             }
-            (_, Ok(None)) => {
-                added -= usize::from(submitted.is_none());
-                continue;
-            }
+            (_, Ok(None)) => continue,
             (_, Err(Error::Inconsistent(_))) => None,
             (_, Err(error)) => return Err(error),
         };
@@ -83,6 +80,21 @@ pub(crate) fn due_rechecks(
             && super::progress(sql, seen_in)?.finished.is_none()
         {
             task.gone_on = None;
+        }
+        if is_added {
+            // Only its task tells whether a finding is closed for this build.
+            if added >= ALWAYS_ADDED && task.as_ref().is_ok_and(|it| it.gone_on.is_some()) {
+                continue;
+            }
+            added += 1;
+            bytes += serde_json::to_vec(&task).expect("a task is plain data").len();
+            let fits =
+                rechecks.len() + added <= Submission::RECHECKS_MAX && bytes <= ADDED_BYTES_MAX;
+            if added > ALWAYS_ADDED && !fits {
+                task = Err(TOO_MANY);
+                // One is enough to keep the hunt from passing, unless the hunt ignores it.
+                is_cut_short = goal.ignore.iter().all(|it| it.id != finding);
+            }
         }
         due.push(DueRecheck { seen_in, finding, task });
     }

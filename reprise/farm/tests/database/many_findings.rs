@@ -1,0 +1,68 @@
+//! A hunt from an empty state directory runs every open finding of its owner's, or does not pass.
+
+use crate::farm::*;
+use reprise_campaign::{Recheck, RecheckTask};
+use reprise_driver::triage::FindingId;
+use reprise_farm::api::{FarmId, Submission, Task};
+use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
+
+on_both_databases!(
+    every_hunt_rechecks_every_open_finding,
+    a_hunt_that_has_no_room_for_an_open_finding_says_so_although_that_was_rechecked_before,
+);
+
+const OPEN: usize = 70;
+
+fn hunt(farm: &Farm, build: &str, edit: impl Fn(&mut Submission)) -> FarmId {
+    farm.submit_with("ann", "100..101", |it| {
+        (it.build_id, it.goal.recheck) = (fake::build(build).0, true);
+        edit(it);
+    })
+}
+
+fn with_open_findings(database: TestDatabase) -> (Farm, Vec<FakeWorker>) {
+    let mut farm = Farm::on(database);
+    let mut workers = fake_workers(16, |seed| Some(format!("symptom {seed}")));
+    let id = farm.submit_with("ann", &format!("0..{OPEN}"), |it| it.goal.shrink = false);
+    farm.finish(id, &mut workers);
+    workers.iter_mut().for_each(|it| it.symptom = never);
+    (farm, workers)
+}
+
+fn every_hunt_rechecks_every_open_finding(database: TestDatabase) {
+    let (mut farm, mut workers) = with_open_findings(database);
+    let made = ["edited", "new"].map(|build| {
+        let id = hunt(&farm, build, |_| {});
+        farm.finish(id, &mut workers);
+        farm.db.export(id).unwrap().rechecks.iter().filter(|it| it.error.is_none()).count()
+    });
+    assert_eq!(made, [OPEN; 2]);
+}
+
+fn a_hunt_that_has_no_room_for_an_open_finding_says_so_although_that_was_rechecked_before(
+    database: TestDatabase,
+) {
+    let (mut farm, mut workers) = with_open_findings(database);
+    farm.finish(hunt(&farm, "edited", |_| {}), &mut workers);
+    let second = hunt(&farm, "edited", |_| {});
+    let task = (0..100).find_map(|_| {
+        farm.round(&mut workers);
+        workers.iter().find_map(|it| match it.task() {
+            Some(Task::Recheck(task)) => Some(RecheckTask::clone(task)),
+            _ => None,
+        })
+    });
+    farm.finish(second, &mut workers);
+
+    let mut submitted = vec![task.unwrap(); 1001];
+    for (number, task) in submitted.iter_mut().enumerate() {
+        task.finding.id = FindingId(format!("F-{number:06x}"));
+    }
+    let too_many = Submission { rechecks: submitted.clone(), ..fake::submission("new", "0..1") };
+    assert!(too_many.check().unwrap_err().contains("1000 earlier findings"));
+
+    let id = hunt(&farm, "new", |it| it.rechecks = submitted[1..].to_vec());
+    let rechecks = farm.db.results(id).unwrap().rechecks;
+    let [Recheck { error: Some(why), .. }] = &rechecks[..] else { panic!("{rechecks:?}") };
+    assert!(why.contains("too many findings are open"));
+}
