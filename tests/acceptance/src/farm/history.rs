@@ -131,12 +131,13 @@ impl Reader {
 
     fn take(&mut self, Line { sent, answered, call }: Line) {
         let status = match call {
-            Call::Exchange { worker, key, holding, pieces, orders } => {
+            Call::Exchange { worker, key, holding, pieces, orders, only_names } => {
                 let is_open = |lease: &u64| {
                     let orders = orders.as_ref().filter(|_| holding.contains(lease));
                     orders.is_some_and(|orders| !orders.withdrawn.contains(lease))
                 };
-                self.short_runs(key, &holding, &pieces, orders.is_some().then_some(answered));
+                let covers = orders.is_some() && !only_names;
+                self.short_runs(key, &holding, &pieces, covers.then_some(answered));
                 for piece in pieces {
                     let open = orders.is_some().then(|| is_open(&piece.lease));
                     self.report(&worker, sent..answered, piece, open);
@@ -237,4 +238,35 @@ fn every_later_answer_covers_a_short_run_except_a_heartbeat_for_its_lease() {
     // A worker that has dropped the failure, or its whole lease, does not get away with that.
     assert_eq!(covered_at(&[1], &[piece(Vec::new())]), Some(2.0));
     assert_eq!(covered_at(&[], &[]), Some(2.0));
+}
+
+#[test]
+fn the_answer_to_a_heartbeat_that_only_names_failures_covers_no_short_run() {
+    use serde_json::{Value, json};
+    let ask = |want: u64, holding: &[u64], pieces: &[Value], names: usize| {
+        json!({"name": "east", "key": "k", "want": want, "holding": holding, "pieces": pieces,
+               "failures": vec![json!({}); names]})
+    };
+    let covered_at = |later: Value| {
+        let batch = json!({"failures": [["7", 0]], "plans": {"7": {}}, "checked": [],
+                           "tally": {"totals": {"cpu": {"secs": 0, "nanos": 0}}}});
+        let mut reader = Reader::default();
+        for (at, asked, granted) in [
+            (0.0, ask(1, &[], &[], 0), Some(json!([{"lease": 1, "campaign": "farm-1"}]))),
+            (1.0, ask(0, &[1], &[json!({"lease": 1, "id": 1, "batch": batch})], 0), None),
+            (2.0, later, Some(json!([]))),
+        ] {
+            let answer = granted.map(|it| json!({"assignments": it, "withdrawn": []}));
+            let call = super::record::exchange(&asked, answer);
+            let line = Line { sent: at, answered: at, call };
+            reader.look_ahead(&line);
+            reader.take(line);
+        }
+        reader.campaign("farm-1").short_runs[&7]
+    };
+    assert_eq!(covered_at(ask(0, &[], &[], 1)), None);
+    // These are from a worker that has dropped the failure.
+    for later in [ask(0, &[], &[], 0), ask(1, &[], &[], 1), ask(0, &[2], &[], 1)] {
+        assert_eq!(covered_at(later), Some(2.0));
+    }
 }

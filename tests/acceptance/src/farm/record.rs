@@ -30,6 +30,9 @@ pub enum Call {
         holding: Vec<u64>,
         pieces: Vec<Piece>,
         orders: Option<Orders>,
+        /// Whether it only names failures. Another thread sends those, and lists no leases.
+        #[serde(default)]
+        only_names: bool,
     },
     Submit {
         key: u64,
@@ -120,7 +123,7 @@ impl Call {
     }
 }
 
-fn exchange(asked: &Value, answer: Option<Value>) -> Call {
+pub(super) fn exchange(asked: &Value, answer: Option<Value>) -> Call {
     let piece = |it: &Value| {
         let cpu = &it["batch"]["tally"]["totals"]["cpu"];
         let plans = &it["batch"]["plans"];
@@ -141,7 +144,12 @@ fn exchange(asked: &Value, answer: Option<Value>) -> Call {
         campaign: text(&it["campaign"]),
         seeds: it.pointer("/task/seeds/seeds").map(range).unwrap_or_default(),
     };
+    let is_empty = |field: &str| asked[field].as_array().is_none_or(Vec::is_empty);
     Call::Exchange {
+        only_names: !is_empty("failures")
+            && is_empty("holding")
+            && is_empty("pieces")
+            && asked["want"] == 0,
         worker: text(&asked["name"]),
         key: digest(&asked["key"]),
         holding: each(&asked["holding"], number),
