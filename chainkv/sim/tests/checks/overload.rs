@@ -80,28 +80,28 @@ fn slow_merging_slows_writes_down_and_does_not_stop_them() {
 }
 
 /// The zoo proves that these plans fail without their fixes, but tries few lucks on the clean store.
-fn passes_under_many_lucks(name: &str) {
-    let text = std::fs::read_to_string(format!("../../zoo/{name}.plan.json")).unwrap();
+fn passes_under_many_lucks(path: &str) {
+    let text = std::fs::read_to_string(path).unwrap();
     let plan = Plan::from_json(&text).unwrap();
     for luck in 1..=8 {
         let outcome = run::<ChainKv>(&Plan { luck: Seed(luck), ..plan.clone() });
-        assert_eq!(outcome.violation, None, "{name} under luck {luck}");
+        assert_eq!(outcome.violation, None, "{path} under luck {luck}");
     }
 }
 
 #[test]
 fn everyone_gets_a_turn_behind_a_small_window() {
-    passes_under_many_lucks("saturated-window-leaves-a-client-out");
+    passes_under_many_lucks("../../zoo/saturated-window-leaves-a-client-out.plan.json");
 }
 
 #[test]
 fn keys_can_be_read_back_from_slow_disks() {
-    passes_under_many_lucks("lookup-has-no-time-limit");
+    passes_under_many_lucks("regressions/long-values-are-read-from-slow-disks.json");
 }
 
 #[test]
 fn many_lanes_leave_no_backlog_behind() {
-    passes_under_many_lucks("many-lanes-outlast-the-load");
+    passes_under_many_lucks("../../zoo/many-lanes-outlast-the-load.plan.json");
 }
 
 /// With the window always taken, most turns once ended in an answer that was just too late.
