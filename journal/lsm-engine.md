@@ -14,7 +14,7 @@ wrote 1.47 GB of allocator state. One file also stops at 16 TiB on ext4.
 | slatedb 0.18 | It needs tokio and an object store. |
 | coordinode-lsm-tree 7.4 | Pluggable IO, but 340,000 lines. |
 | A trial of 565 lines, with tables as extents of one file | 18 to 61 bytes for each byte set. It merged inside the checkpoint, and rewrote its whole manifest each time. |
-| A file for each table (chosen) | 1.29 to 1.34 times RocksDB's bytes on uniform keys, and 1.00 to 1.12 on Zipf keys, at three sizes; 1.01 reads. `docs/chainkv/storage.md` has the table. |
+| A file for each table (chosen) | 1.15 to 1.29 times RocksDB's bytes on uniform keys, and 0.93 to 1.12 on Zipf keys, at three sizes; 1.01 reads. `docs/chainkv/storage.md` has the table. |
 
 The first five rows are from the study that preceded this work. These choices were reasoned, and their alternatives were not built:
 
@@ -33,3 +33,6 @@ The model test, the damage tests, `CrashTest` and 150 reference seeds found no w
    and was never helped by the head. Room now appears only where entries are applied.
 
 I had guessed that reference seeds would meet back-pressure. None of the 150 reached `checkpoint.waits_for_merge`; `overload::slow_merging_slows_writes_down_and_does_not_stop_them` does.
+
+Those seeds ran before the three fixes, and so did the measurement at 1.16 GB. The fixes changed the bytes written on uniform keys from 8.3 to 7.1 at 11.6 MB, and from 15.2 to 15.1 at 116 MB.
+The final build passed 16,888 guided short runs in 400 core-seconds, which reached every probe.
