@@ -15,6 +15,17 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Answering reaches for entropy and the time](answered-reaches.md)
 - [Playing the kernel for an unmodified program](playing-the-kernel.md): preemption, deadlocks, shared mappings, and a missed speed target
 - [Executables in the same world as handlers](executables-in-one-world.md): TCP, directories, and builds that hold their programs
+- [Rates, resources and I/O errors](rates-and-resources.md)
+- [Machines apart from nodes, and operators](machines-and-operators.md)
+- [Faults count from readiness, and a slow recovery gets a longer calm](readiness.md)
+- [Executables get a disk that writes whole sectors](whole-sectors.md)
+- [A hang needs evidence, and CPU time is none](hangs-by-evidence.md)
+- [Patches that are safe when the rewriter has guessed wrong](patches-that-are-safe-when-wrong.md)
+- [Address hints and broadcast: gaps for which the program was blamed](address-hints.md)
+- [Addresses outside a process's slot](addresses-beyond-the-slot.md)
+- [Shared memory between simulated processes](shared-memory-of-executables.md)
+- [io_uring on the kernel's own threads](io-uring-workers.md)
+- [One x86 decoder](one-x86-decoder.md)
 
 ## The cost of a seed
 
@@ -28,6 +39,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [From an edit to a checked seed](rebuilds.md)
 - [A build must follow contents, not dates](stale-builds.md)
 - [The seed that took 300 MiB](offer-storm.md)
+- [Tracing a patched compilation](tracing-patched-builds.md)
 
 ## Hunting
 
@@ -40,6 +52,8 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [One hunt, and a corpus that outlasts it](corpus.md)
 - [Specialists](specialists.md): finding bugs with only the checks that a client can make
 - [What the search costs on 30 held-out bugs](held-out-bugs.md)
+- [A campaign's own runs decide its verdict](rechecks-as-work.md)
+- [Ignoring a bug, and not its symptom](ignoring-a-bug.md)
 
 ## From a failure to a fix
 
@@ -60,6 +74,11 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Planting leaks and bugs](planting-leaks-and-bugs.md)
 - [Thirteen bugs written without reading the fault generator](zoo-bugs-written-blind.md)
 - [What mechanical mutants showed](mutants.md)
+- [Checking more than linearizability](history-checks.md)
+- [Final commands, and the user's own checker](final-commands.md)
+- [A client's exit and an uncaught exception are findings](exits-and-exceptions.md)
+- [An assertion that is never hit is no pass](unreached-assertions.md)
+- [Tiers of tests](tiers-of-tests.md)
 
 ## Other teams' systems
 
@@ -77,6 +96,9 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [The dashboard](dashboard.md)
 - [Database failover, and disks that cannot be trusted](database-failover.md)
 - [Auditing the farm from outside](farm-audit.md)
+- [Results are facts, and leases only share out work](results-are-facts.md)
+- [What the farm trusted PostgreSQL with, and where it sent clear text](trusting-postgresql.md)
+- [A coordinator that computes is not frozen](a-busy-coordinator.md)
 
 ## The store's design
 
@@ -87,6 +109,13 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Rejoining under load](rejoining-under-load.md), and where it fails
 - [When checkpoints cannot keep up](overload.md): slow down, drop a straggler, or wait
 - [Slow disks are not stuck disks](slow-disks.md)
+- [An LSM tree in place of redb](lsm-engine.md)
+- [An ID for every write](ids-for-every-write.md)
+- [Drained output, and how a connection ends](ending-a-connection.md)
+- [The store says when it waits, and one command ends every split](waits-for-a-person.md)
+- [A voter writes its batch again when the disk is full](full-log-is-written-again.md)
+- [Format 1 is converted offline](format-1-is-converted-offline.md)
+- [Replacing certificates and passwords](replacing-credentials.md)
 
 ## The store on real machines
 
