@@ -53,6 +53,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Specialists](specialists.md): finding bugs with only the checks that a client can make
 - [What the search costs on 30 held-out bugs](held-out-bugs.md)
 - [A campaign's own runs decide its verdict](rechecks-as-work.md)
+- [A new benchmark for the search](search-benchmark.md)
 - [Ignoring a bug, and not its symptom](ignoring-a-bug.md)
 
 ## From a failure to a fix
