@@ -3,9 +3,10 @@
 use rustix::process::{Pid, Signal, kill_process};
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener};
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
-use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
@@ -21,14 +22,17 @@ pub fn chainkv() -> Command {
 
 /// The first of some free ports in a row, below those that the kernel hands out.
 pub fn free_ports(count: u16) -> u16 {
-    static TAKEN: AtomicU16 = AtomicU16::new(0);
-    let base = 10_000 + (std::process::id() % 100) as u16 * 200;
-    loop {
-        let first = base + TAKEN.fetch_add(count, Ordering::Relaxed);
-        if (first..first + count).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok()) {
-            return first;
-        }
-    }
+    // Each test may be a process. A socket's name reserves the port until this one ends.
+    let reserve = |port: u16| {
+        let name = SocketAddr::from_abstract_name(format!("chainkv-test-port-{port}"))?;
+        let reservation = UnixListener::bind_addr(&name)?;
+        TcpListener::bind(("127.0.0.1", port)).map(|_| reservation)
+    };
+    let is_ours = |&first: &u16| {
+        let reservations: std::io::Result<Vec<_>> = (first..first + count).map(reserve).collect();
+        reservations.map(std::mem::forget).is_ok()
+    };
+    (10_000..30_000).step_by(count.into()).find(is_ours).expect("no ports are free")
 }
 
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
