@@ -27,3 +27,5 @@ Attachments are counted from the processes' mappings when asked for. A stored co
 - A segment's file first had the size that was asked for. Stores past a file's end are dropped, but Linux shares the whole last page.
 - The multicast test expected nothing to arrive after the last member had left. On loopback real Linux delivered in 7 of 8 runs, probably from a cached
   route. The test now turns `IP_MULTICAST_ALL` off first.
+- Under qemu, a forked process that stored to a segment never finished. Setting each protection again after a move mended that, so qemu had probably
+  taken the moved pages to be writable. Only runs under an emulator pay for this.

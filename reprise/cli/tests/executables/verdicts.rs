@@ -134,6 +134,22 @@ fn emulate(workdir: &Workdir) -> Value {
 }
 
 #[test]
+fn under_an_emulator_forked_processes_can_store_to_a_shared_mapping() {
+    const SOURCE: &str = "#include <sys/shm.h>
+        int main(void) {
+            int *count = shmat(shmget(IPC_PRIVATE, 4, 0600), 0, 0);
+            if (!fork()) _exit(++*count);
+            wait(0);
+            if (++*count != 2) abort();
+            pause();
+        }";
+    let workdir = system(&machine("node", &[]), NO_FAULTS);
+    compile_source(&workdir, SOURCE, &["-w", "-std=gnu89", "-o", "verdicts"]);
+    let replay = emulate(&workdir);
+    assert_eq!(replay.get("violation"), Some(&Value::Null), "{replay}");
+}
+
+#[test]
 fn under_an_emulator_code_that_was_not_rewritten_makes_no_real_system_call() {
     let outside = Workdir::new();
     let marker = outside.path("marker");

@@ -153,8 +153,17 @@ impl AddressSpace {
     /// Puts the pages in place, so that the process can run.
     #[inline]
     pub fn activate(&self) {
-        if self.takes_turns && self.arena.activate(self.id) && !self.segments.is_empty() {
-            self.fetch_shared_pages();
+        if self.takes_turns && self.arena.activate(self.id) {
+            self.finish_moving_in();
+        }
+    }
+
+    fn finish_moving_in(&self) {
+        self.fetch_shared_pages();
+        // An emulator takes moved pages to have the protection of the first. It would retry a store
+        // to a protected one for ever.
+        if !crate::sys::traps::has_backstop() {
+            self.protected.iter().for_each(|&(start, end, it)| pages::protect(start..end, it));
         }
     }
 

@@ -55,7 +55,6 @@ impl AddressSpace {
     }
 
     /// Takes the shared pages from the relatives that hold them, now that those are parked.
-    #[cold]
     pub(super) fn fetch_shared_pages(&self) {
         for segment in &self.segments {
             let mut views = segment.borrow_mut();
