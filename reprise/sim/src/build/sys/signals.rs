@@ -32,22 +32,23 @@ pub fn catch_signals(stack_bytes: usize) {
     STACK_START.store((&raw const stack_bytes).addr(), Relaxed);
     STACK_END.store((&raw const stack_bytes).addr() - stack_bytes, Relaxed);
     PROCESS_ID.store(std::process::id() as i32, Relaxed);
-    let spare = Box::leak(Box::<[u8]>::new_uninit_slice(SIGNAL_STACK_BYTES));
-    let stack =
-        libc::stack_t { ss_sp: spare.as_mut_ptr().cast(), ss_flags: 0, ss_size: spare.len() };
-    // SAFETY: the spare stack lives forever.
-    assert_eq!(unsafe { libc::sigaltstack(&stack, null_mut()) }, 0);
+    catch_system_calls();
     catch(&[SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP]);
     catch(&[SPINNING, BLOCKED, MEMORY_EXCEEDED]);
-    catch_system_calls();
     // A mask is inherited from whatever started the driver, and would change how a run dies.
     // SAFETY: all zeros is the empty set.
     let unmasked = unsafe { libc::sigprocmask(libc::SIG_SETMASK, &std::mem::zeroed(), null_mut()) };
     assert_eq!(unmasked, 0);
 }
 
-/// Handles the signal with which a filter stops a system call.
+/// Handles the signal with which a filter stops a system call. It also gives this thread a stack for
+/// signals, since the standard library's is too small for the handler.
 pub fn catch_system_calls() {
+    let spare = Box::leak(Box::<[u8]>::new_uninit_slice(SIGNAL_STACK_BYTES));
+    let stack =
+        libc::stack_t { ss_sp: spare.as_mut_ptr().cast(), ss_flags: 0, ss_size: spare.len() };
+    // SAFETY: the spare stack lives forever.
+    assert_eq!(unsafe { libc::sigaltstack(&stack, null_mut()) }, 0);
     catch(&[SIGSYS]);
 }
 
