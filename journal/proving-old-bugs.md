@@ -52,3 +52,24 @@ a store that believed heartbeats which newer ones had overtaken. The other was a
 
 After the fixes, on the store of `0eecbd9`, 6,034 reference seeds with no fault had no chain change. The default hunt then checked 4,241 seeds
 and 389,000 short runs, and found one more false alarm, from the same `buggify!` site.
+
+## After the change of engine
+
+With the LSM tree in place of redb, 88 of 95 plans still proved their bugs. The other seven had relied on what redb cost.
+A block now holds dozens of short values, a long value takes one read, and the same data takes less of the disk.
+Random variations of timing, load and settings were tried on four of them, and mended none in 45 to 798 runs each.
+Six were mended by hand, with their patches unchanged. Each passes under 16 lucks on the clean store.
+
+| Bug | What its plan needed |
+|---|---|
+| `cold-read-outlasts-its-client`, `long-lookup-taken-for-stall` | Values of 4,000 bytes, so that few share a block. |
+| `lookup-has-no-time-limit` | Values of 5,000 bytes, reads of 40 ms, and a calm of 15 s. Its test keeps the old plan, as a regression. |
+| `damaged-copy-fills-disk`, `outdated-copy-fills-disk` | Smaller disks, with small tables and few overwrites. A smaller disk alone filled before any fault. |
+| `slow-checkpoints-keep-changing-the-chain` | Slow reads, which slow the merges. Slow jobs and slow syncs no longer stalled the chain. |
+
+With reads of 150 to 300 ms, the clean store changed its chain with no fault. In the one run that was traced, the head
+took its own disk for far slower than the others, though all were alike. That is open. The profiles stop at 8 ms.
+
+`cold-read-cut-too-little` is unproved. Its code remains, but its eight keys now take about eight reads, and the check of
+liveness asks for an answer only if ten fit in the timeout. With slow jobs as well the lookups do time out, but the first
+`GET` of each retry travels alone and succeeds. A hunt of 200 core-seconds with the `bad-disks` profile found nothing.
