@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 fn submit(cluster: &Cluster) -> String {
@@ -21,7 +21,11 @@ fn submit(cluster: &Cluster) -> String {
 }
 
 fn files(cluster: &Cluster, folder: &str) -> Vec<PathBuf> {
-    let entries = fs::read_dir(cluster.workdir.path(folder)).into_iter().flatten().flatten();
+    files_in(&cluster.workdir.path(folder))
+}
+
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
     entries.map(|entry| entry.path()).collect()
 }
 
@@ -60,24 +64,22 @@ fn kill_when(cluster: &Cluster, condition: impl Fn(&[PathBuf]) -> bool) -> Strin
 #[test]
 fn a_failure_is_spooled_before_it_is_due_to_be_sent() {
     let mut cluster = Cluster::on_sqlite();
-    let log = cluster.workdir.path("east.log");
-    let outages =
-        move || fs::read_to_string(&log).unwrap_or_default().matches("trying again").count();
-    // The failures that have been sent, and the count of outages if the last of them were swallowed.
-    let state = Arc::new(Mutex::new((BTreeSet::new(), None)));
-    let (shared, outages_so_far) = (Arc::clone(&state), outages.clone());
-    let swallows_every_other = move |body: &[u8]| {
-        let (sent, swallowed) = &mut *shared.lock().unwrap();
-        sent.extend(Some(failures(body)).filter(|seeds| !seeds.is_empty())?);
-        *swallowed = swallowed.is_none().then(&outages_so_far);
-        swallowed.map(|_| NO_ANSWER)
-    };
-    let through_proxy = proxy(&cluster.url, swallows_every_other);
-    let direct = std::mem::replace(&mut cluster.url, through_proxy);
+    let spool = cluster.workdir.path("east/workers/0/spool");
+    // The failures that have been sent, and whether the last of them were swallowed.
+    let state = Arc::new(Mutex::new((BTreeSet::new(), false)));
+    let shared = Arc::clone(&state);
     // No failure is due while the worker still waits for the answer to earlier ones.
+    let swallows_if_more_are_spooled = move |body: &[u8]| {
+        let (sent, is_swallowed) = &mut *shared.lock().unwrap();
+        sent.extend(Some(failures(body)).filter(|seeds| !seeds.is_empty())?);
+        *is_swallowed = !spooled(&files_in(&spool)).is_subset(sent);
+        is_swallowed.then_some(NO_ANSWER)
+    };
+    let through_proxy = proxy(&cluster.url, swallows_if_more_are_spooled);
+    let direct = std::mem::replace(&mut cluster.url, through_proxy);
     let name = kill_when(&cluster, |files| {
-        let (sent, swallowed) = &*state.lock().unwrap();
-        !spooled(files).is_subset(sent) && *swallowed == Some(outages())
+        let (sent, is_swallowed) = &*state.lock().unwrap();
+        *is_swallowed && !spooled(files).is_subset(sent)
     });
     cluster.url = direct;
     let seeds = spooled(&files(&cluster, "east/workers/0/spool"));
