@@ -24,4 +24,7 @@ nextest's set-up scripts are experimental, and would compile the driver again wi
 - With the machine at a load of over 200, 18 of 82 acceptance tests timed out. They all started at once, and ran at a niceness of 5, so that the store's nodes would win, and so did all other work on the machine.
   The nodes are now raised instead, and the tests that hunt take three threads each.
 - One of those 18 was taken for load, and was a bug: connections had grown, and a long run of a correct system failed `memory`.
+- Once that was fixed, the same test still timed out at a load of 140: its longest replay takes 50 s of CPU, against a limit of 120 s. It now has the nodes' priority.
+- The store's tests chose ports by process ID modulo 100, which can collide once each test is a process. One failed in its set-up, most likely for that reason. Ports are now reserved.
+- A farm stayed ready on a disk that its test had filled once, and recorded 3,000 more seeds, so room had come back. The likely source is SQLite's log. The test now keeps the disk full.
 - Plain `cargo nextest run` covers only the default members. The simulator's crates cannot be among them, since their feature would put `buggify!` into the real store.

@@ -83,8 +83,11 @@ fn while_the_farms_disk_is_full_clients_retry_and_nothing_is_lost() {
         let farm = Farm::up(t, 2);
         let hunt = farm.start(format!("hunt {words}"));
         farm.await_progress();
-        disk.fill(0);
-        wait_until("it to be unready", 60, || farm.status_of("/readyz", "") == Some(503));
+        // The farm may give room back, as when SQLite cuts its log after a build's upload.
+        wait_until("it to be unready", 60, || {
+            disk.fill(0);
+            farm.status_of("/readyz", "") == Some(503)
+        });
         assert!(hunt.is_running(), "the hunt ended on a full disk");
         send(farm.parts("work")[0], Signal::KILL);
         sleep(3000);

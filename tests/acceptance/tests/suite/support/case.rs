@@ -33,9 +33,11 @@ pub fn isolated(test: impl FnOnce(&Case)) {
     command.args([format!("PATH={path}"), format!("REPRISE={}/reprise", programs.display())]);
     command.args([format!("ACCEPTANCE_CASE={}", directory.display()), format!("ROOT={ROOT}")]);
     // Hunts take every core that they can get. The store's and the database's nodes must not wait for them.
+    // Nor must the single replays of `bad_input`, which have a short time limit.
     // Lowering the hunts instead would starve them on a machine that has other work.
-    let niceness =
-        if name.starts_with("store") || name.contains("postgres") { "-n-5" } else { "-n0" };
+    let is_timed =
+        name.starts_with("store") || name.contains("postgres") || name.contains("bad_input");
+    let niceness = if is_timed { "-n-5" } else { "-n0" };
     command.args(["CARGO_NET_OFFLINE=true", "nice", niceness, "setpriv", "--pdeathsig=KILL"]);
     command.args(["unshare", "--pid", "--net", "--fork", "--kill-child", "--mount-proc"]);
     // The shell stays, to reap orphans.
