@@ -27,4 +27,5 @@ nextest's set-up scripts are experimental, and would compile the driver again wi
 - Once that was fixed, the same test still timed out at a load of 140: its longest replay takes 50 s of CPU, against a limit of 120 s. It now has the nodes' priority.
 - The store's tests chose ports by process ID modulo 100, which can collide once each test is a process. One failed in its set-up, most likely for that reason. Ports are now reserved.
 - A farm stayed ready on a disk that its test had filled once, and recorded 3,000 more seeds, so room had come back. The likely source is SQLite's log. The test now keeps the disk full.
+- Four acceptance tests of building took over their 400 s for one compilation, at a load of 140. Those now have the fixtures' limit.
 - Plain `cargo nextest run` covers only the default members. The simulator's crates cannot be among them, since their feature would put `buggify!` into the real store.

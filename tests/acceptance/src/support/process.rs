@@ -12,6 +12,8 @@ pub use rustix::process::Signal;
 
 /// In seconds. Only a program that is stuck takes this long: no test judges speed.
 pub const TIMEOUT: u64 = 400;
+/// Replaces that for commands, in a test whose commands run a compiler.
+pub static COMMAND_TIMEOUT: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
 
 /// A running program whose output goes to two files. It is killed when dropped.
 pub struct Process {
@@ -92,7 +94,7 @@ impl Process {
     /// As `wait_within`, with the usual timeout.
     #[track_caller]
     pub fn wait(&self) -> i32 {
-        self.wait_within(TIMEOUT)
+        self.wait_within(*COMMAND_TIMEOUT.get().unwrap_or(&TIMEOUT))
     }
 }
 

@@ -164,9 +164,7 @@ impl Case {
                 _ => format!("--patch={}", self.patch(build)),
             };
             let words = format!("build --optimised {choice} --state={}/state", shared());
-            let compiler = self.start_reprise(&prefix, words);
-            compiler.wait_within(COMPILING);
-            fs::copy(compiler.answer(0)["path"].text(), path).unwrap();
+            fs::copy(self.start_reprise(&prefix, words).answer(0)["path"].text(), path).unwrap();
         })
     }
 

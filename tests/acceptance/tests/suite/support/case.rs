@@ -7,9 +7,15 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicU32, Ordering};
 
+/// Compiling is what these test, so no fixture can do it for them. No promise bounds its time.
+const TESTS_THAT_COMPILE: [&str; 4] =
+    ["::builds::", "zoo_finds_a_planted_bug", "the_readmes_example", "a_copy_of_the_state"];
+
 /// Runs the test again as root in new namespaces, so that it may use any port, mount disks and
 /// set firewall rules, and so that nothing outlives it. A failed test's directory is kept.
 pub fn isolated(test: impl FnOnce(&Case)) {
+    let name = std::thread::current().name().unwrap().to_owned();
+    let compiles = TESTS_THAT_COMPILE.iter().any(|part| name.contains(part));
     if let Some(directory) = std::env::var_os("ACCEPTANCE_CASE") {
         std::env::set_current_dir(&directory).unwrap();
         // A panic on any thread fails the test, and ends it at once.
@@ -18,12 +24,12 @@ pub fn isolated(test: impl FnOnce(&Case)) {
             report(panic);
             std::process::exit(1);
         }));
+        COMMAND_TIMEOUT.set(if compiles { COMPILING } else { TIMEOUT }).unwrap();
         fs::create_dir("logs").unwrap();
         let history = fs::File::create("history").unwrap();
         return test(&Case { directory: directory.into(), history, started: 0.into() });
     }
     prepare_run();
-    let name = std::thread::current().name().unwrap().to_owned();
     let directory = tempfile::Builder::new().prefix("acceptance-").tempdir().unwrap().keep();
     fs::set_permissions(&directory, fs::Permissions::from_mode(0o755)).unwrap();
 
@@ -46,7 +52,7 @@ pub fn isolated(test: impl FnOnce(&Case)) {
     command.args(["bash", "-c", script, "-"]);
     command.arg(std::env::current_exe().unwrap()).args(["--exact", &name, "--nocapture"]);
     let run = Process::start(&mut command, &directory.join("test")).unwrap();
-    run.wait_within(if name.ends_with("every_fixture_compiles") { COMPILING } else { 3 * TIMEOUT });
+    run.wait_within(if compiles { COMPILING } else { 3 * TIMEOUT });
     let passed = run.stdout().contains("ok. 1 passed");
     assert!(passed, "{}\nThe history and logs are in {}", run.stderr(), directory.display());
     print!("{}", run.stderr());
