@@ -97,6 +97,7 @@ fn everyone_gets_a_turn_behind_a_small_window() {
 #[test]
 fn keys_can_be_read_back_from_slow_disks() {
     passes_under_many_lucks("regressions/long-values-are-read-from-slow-disks.json");
+    passes_under_many_lucks("../../zoo/lookup-has-no-time-limit.plan.json");
 }
 
 #[test]
