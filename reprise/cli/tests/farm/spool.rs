@@ -72,14 +72,21 @@ fn a_failure_is_spooled_before_it_is_due_to_be_sent() {
     let swallows_if_more_are_spooled = move |body: &[u8]| {
         let (sent, is_swallowed) = &mut *shared.lock().unwrap();
         sent.extend(Some(failures(body)).filter(|seeds| !seeds.is_empty())?);
-        *is_swallowed = !spooled(&files_in(&spool)).is_subset(sent);
+        // The worker may have no further seed, so the request is held only for a while.
+        *is_swallowed = (0..200).any(|_| {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+            !spooled(&files_in(&spool)).is_subset(sent)
+        });
         is_swallowed.then_some(NO_ANSWER)
     };
     let through_proxy = proxy(&cluster.url, swallows_if_more_are_spooled);
     let direct = std::mem::replace(&mut cluster.url, through_proxy);
     let name = kill_when(&cluster, |files| {
-        let (sent, is_swallowed) = &*state.lock().unwrap();
-        *is_swallowed && !spooled(files).is_subset(sent)
+        // The worker is stopped meanwhile, so this must not wait for the proxy.
+        state.try_lock().is_ok_and(|state| {
+            let (sent, is_swallowed) = &*state;
+            *is_swallowed && !spooled(files).is_subset(sent)
+        })
     });
     cluster.url = direct;
     let seeds = spooled(&files(&cluster, "east/workers/0/spool"));
