@@ -39,6 +39,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [From an edit to a checked seed](rebuilds.md)
 - [A build must follow contents, not dates](stale-builds.md)
 - [The seed that took 300 MiB](offer-storm.md)
+- [What the new faults and the LSM tree cost](costs-of-new-faults-and-engine.md)
 - [Tracing a patched compilation](tracing-patched-builds.md)
 
 ## Hunting
