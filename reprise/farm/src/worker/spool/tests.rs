@@ -2,6 +2,7 @@
 
 use super::Spool;
 use crate::api::{Assignment, Client, Exchange, FarmId, Key, LeaseId, Piece, Task};
+#[cfg(test)]
 use crate::fixtures::fake;
 use crate::worker::builds::Builds;
 use crate::worker::courier::Courier;
