@@ -21,4 +21,5 @@ One short run failed `liveness`, as "writes fail through every node, and no whol
 The command did not print the plan, which was lost with the machine. The symptom is that of [review-493](bug-review-493-one-recovered-disk-is-left.md), whose own plan passes.
 
 A later hunt of 77,876 short runs had one like it, in which a chain of four serves while `status` names the wait `split`.
-[Its plan](split-outlasts-the-calm.plan.json) has four faults, and has not been diagnosed.
+[Its plan](../chainkv/sim/regressions/replaced-machine-begins-a-lineage.json) has four faults. The store was right: a machine that a spare had replaced began a second lineage, and two unrelated
+lineages wait for a person. The checks heard nothing of replaced machines, so the simulated operator took that wait for an undocumented one, and withheld `recover --keep`.

@@ -260,10 +260,11 @@ impl System for ChainKv {
         world: &dyn Inspector,
         seen: Observation<'_>,
     ) -> Result<(), Violation> {
-        if let Observation::Emitted { event, .. } = seen
+        if let Observation::Emitted { node, event } = seen
             && let Some(event) = event.downcast_ref()
         {
             self.record.learn(event, world.now());
+            self.checks.chains.emitted_by_replaced(world, node, event);
         }
         Ok(())
     }

@@ -209,6 +209,13 @@ impl Chains {
         }
     }
 
+    /// A machine that a spare has replaced can still begin a chain or a lineage for the others.
+    pub fn emitted_by_replaced(&mut self, world: &dyn Inspector, node: NodeId, event: &CheckEvent) {
+        if matches!(event, CheckEvent::ChainStarted(_) | CheckEvent::LineageBegun) {
+            self.emitted(world, node, event);
+        }
+    }
+
     fn superseded(&mut self, node: NodeId) {
         let is_last_copy = self.intact().all(|intact| intact == node);
         let machine = &mut self.machines[node.index()];
