@@ -27,5 +27,22 @@ asyncio's callbacks and protocols, Ruby's messages of several lines, and PHP 8.2
 - `socketserver` is a last resort as `threading` is, and as Go's `net/http` is for a panic, so its report counts. The errors of a connection do not: Python's own `http.server` lets
   those through, and every fault causes them.
 
-**What remains.** A node whose own handler of uncaught exceptions writes to a file, or in its own format, looks like one that exits on purpose. So does a framework
-outside the standard library that logs a request's exception. A script whose last traceback is printed by a logging thread looks like one with a hook.
+**A logging thread.** That test looked at the printing thread's stack, which for a `QueueListener` never has `PyEval_EvalCode`, so a caught exception was blamed.
+It now looks at the main thread's whole stack, and wants evidence for an uncaught exception, where it wanted evidence against: the script has ended, `Py_Exit` is not on the stack,
+and the traceback begins in the script that the arguments name. The last is for `-m`, whose `sys.exit` returns from `main` as an exception does.
+
+**A framework that catches and logs.** No tool can decide this in general. Take two Flask servers whose handlers end in `raise RuntimeError("no quorum")`. One author means it, to answer 500,
+and the other forgot a retry. The code, the output and the replies are the same, and only the intent differs.
+
+| Rule | Result |
+|---|---|
+| Every logged trace fails | Any server that logs a lost connection fails. |
+| Every exception that a library caught fails | The deliberate 500 fails, and so does a database driver's error under a partition. |
+| Each framework's banner | A list without end, with the same false alarms. |
+| **A library caught it, it passed through the program's code, and its type means a mistake** | Chosen. A Python traceback begins at the frame that caught it, so this needs no banner. |
+
+Java's and Node's traces hold the whole stack at the throw, and say nothing of who caught them. Those, and Python's other types, are counted by type and place in reference seeds and short runs,
+and the summary lists them. `expected_exceptions` supplies the intent: with it, every other type fails.
+
+**What remains.** A node whose own handler of uncaught exceptions writes to a file, or in its own format, looks like one that exits on purpose.
+So does a hook that queues its report and calls `sys.exit`, though that exception is listed.

@@ -192,12 +192,15 @@ impl Tally {
         }
     }
 
-    /// Counts the faults and probes of a short run. Its stats are left out, so that medians
+    /// Counts the faults and probes of a short run. Its other stats are left out, so that medians
     /// describe reference seeds.
     pub fn add_guided_coverage(&mut self, run: &GuidedRun) {
         let count = |times: u32| Count { seeds: 0, total: times.into() };
         for (kind, times) in &run.faults {
             slot(&mut self.totals.faults, kind).add(count(*times));
+        }
+        for &(ref name, total) in &run.stats {
+            slot(&mut self.totals.stats, name).add(Count { seeds: 0, total });
         }
         self.totals.add_probes(run.probe_hits.iter().map(|&hits| count(hits)));
     }
@@ -260,6 +263,12 @@ impl Totals {
         let name = symptom_name(&failure_type.property, &failure_type.symptom);
         let seeds = self.also_ignored_seeds.get(&name).map_or(&[][..], Vec::as_slice);
         (self.also_ignored.get(&name).copied().unwrap_or(0), seeds)
+    }
+
+    /// Each exception that a program logged and that is no finding, and how often it did.
+    pub fn logged_exceptions(&self) -> impl Iterator<Item = (&str, u64)> {
+        let prefix = reprise_plan::Catalog::LOGGED_EXCEPTION;
+        self.stats.iter().filter_map(move |(name, it)| Some((name.strip_prefix(prefix)?, it.total)))
     }
 
     /// The seeds of the goal's range that are done, whichever kind of run they stood for.

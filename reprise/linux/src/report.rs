@@ -25,9 +25,12 @@ pub enum Report {
     /// The line that it has just printed begins the traceback of a Python exception that nothing
     /// caught. It may live on.
     Uncaught,
-    /// The line that it has just printed begins a traceback, and the Python script that printed it
-    /// is still running. So that is no `sys.excepthook`'s report of the script's end.
-    Caught,
+    /// The line that it has just printed begins a traceback, and Python's script has ended, though
+    /// not by `sys.exit`. So that may be a `sys.excepthook`'s report of the script's end.
+    AfterScript {
+        /// The interpreter's arguments.
+        arguments: Vec<String>,
+    },
     /// It exited. The node's supervisor will start it again.
     Exited {
         /// The exit status.

@@ -46,6 +46,13 @@ impl Catalog {
     /// A required probe that a run comes across, and that the catalog lacks, is counted as a
     /// statistic whose name has this before its own.
     pub const LATE_PROBE: &str = "assertion: ";
+    /// An exception that a program logged, and that is no finding, is counted in the same way.
+    pub const LOGGED_EXCEPTION: &str = "logged exception: ";
+
+    /// Whether a statistic is one of those two kinds, which count in short runs too.
+    pub fn is_coverage(stat: &str) -> bool {
+        [Catalog::LATE_PROBE, Catalog::LOGGED_EXCEPTION].iter().any(|it| stat.starts_with(it))
+    }
 
     /// Whether both may describe one system. Two packages can give theirs the same name.
     pub fn is_of_same_system(&self, other: &Catalog) -> bool {

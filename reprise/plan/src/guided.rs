@@ -59,6 +59,9 @@ pub struct GuidedRun {
     pub probe_hits: Vec<u32>,
     /// Each kind of fault that made a difference, and how often it did.
     pub faults: Vec<(String, u32)>,
+    /// Its statistics that are [coverage](crate::Catalog::is_coverage).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stats: Vec<(String, u64)>,
     /// The search's shares, which are sent only now and then.
     pub shares: Option<Shares>,
 }

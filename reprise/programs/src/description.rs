@@ -32,6 +32,8 @@ pub struct Description {
     pub promises: reprise::history::Promises,
     /// The messages of SDK assertions that a hunt need not hit.
     pub may_not_reach: Vec<String>,
+    /// If given, the only types of exception that a program may log.
+    pub expected_exceptions: Option<Vec<String>>,
     /// The programs' own settings, which each plan may give other values.
     pub settings: Vec<reprise::Setting>,
     /// Those of them in which nodes may differ.

@@ -221,6 +221,7 @@ impl System for Programs {
         }
         self.history.stats(stats);
         stats.extend(self.late_probes.clone());
+        stats.extend(self.exits.logged.clone());
         stats.insert("log_lines".into(), self.log_lines);
     }
 
@@ -311,6 +312,7 @@ impl Programs {
     fn check(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
         self.exits.report_panic(Some(world.now()))?;
         self.exits.report_exception(Some(world.since_boot()))?;
+        self.exits.report_logged(world, Some(world.since_boot()))?;
         if self.readiness.is_ready() {
             self.exits.end_set_up();
         }
@@ -427,6 +429,7 @@ impl Programs {
     fn check_so_far(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
         self.exits.report_panic(None)?;
         self.exits.report_exception(None)?;
+        self.exits.report_logged(world, None)?;
         self.check_histories(world)
     }
 

@@ -141,6 +141,15 @@ fn overview(state: &State, Report { campaign, totals, coverage, .. }: &Report) -
         let seeds = counted(seeds, "seed");
         text += &line("also ignored", &format!("{symptom}, in {seeds} that showed another first"));
     }
+    for (exception, times) in totals.logged_exceptions() {
+        let exception = reprise_driver::explain::printable(exception);
+        text += &line("logged", &format!("{exception}, {}", counted(times, "time")));
+    }
+    if totals.logged_exceptions().next().is_some() {
+        let advice =
+            "those exceptions may be bugs; to fail on any, list the rest in `expected_exceptions`";
+        text += &line("warning", &style(advice).yellow().to_string());
+    }
     let shrinking = match totals.shrink_cpu {
         Duration::ZERO => String::new(),
         cpu => format!(", of which {} shrinking", time(cpu)),

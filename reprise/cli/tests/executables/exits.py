@@ -73,8 +73,53 @@ def caught_at_the_top():
     raise InterruptedError("the lease is lost")
 
 
+def log_from_a_thread():
+    import atexit
+    import logging.handlers
+    import queue
+
+    records = queue.Queue()
+    logging.getLogger().addHandler(logging.handlers.QueueHandler(records))
+    listener = logging.handlers.QueueListener(records, logging.StreamHandler())
+    listener.start()
+    atexit.register(listener.stop)
+    return records
+
+
+def caught_and_logged_at_exit():
+    log_from_a_thread()
+    caught_at_the_top()
+
+
+def caught_and_logged_before_exit():
+    records = log_from_a_thread()
+    sys.exit = lambda status: records.join() or os._exit(status)
+    caught_at_the_top()
+
+
+def through_a_hook_and_a_logging_thread():
+    import logging
+
+    log_from_a_thread()
+    sys.excepthook = lambda *error: logging.error("dying", exc_info=error)
+    fail()
+
+
+def in_a_framework(work=fail):
+    sys.path.append("/site-packages")
+    import framework
+
+    framework.serve(work)
+
+
+def refused_through_a_framework():
+    in_a_framework(caught_at_the_top)
+
+
 WAYS = [time.time, alone, in_a_thread, while_a_thread_goes_on, in_a_fork, in_a_worker, in_a_task, through_a_hook]
 WAYS += [in_a_request, in_a_request_whose_peer_has_gone, caught_at_the_top]
+WAYS += [caught_and_logged_at_exit, caught_and_logged_before_exit, through_a_hook_and_a_logging_thread]
+WAYS += [in_a_framework, refused_through_a_framework]
 
 if not os.path.exists("started"):
     os.mkdir("started")

@@ -81,22 +81,51 @@ fn an_uncaught_exception_is_a_sound_answer_to_a_disk_that_fails() {
 }
 
 #[test]
+fn a_hunt_lists_logged_exceptions_and_fails_on_those_that_are_not_expected() {
+    let node = machine("node", "./say", &[JAVA.split_once("\" ").unwrap().1]);
+    let symptom = "java.lang.IllegalStateException at Bank.audit(Bank.java:12)";
+    let summary = |lines: &str, hunt: &str| {
+        let workdir = system(&format!("{lines}\n{node}"), "");
+        run(&workdir, 0, &format!("hunt --jobs 1 {hunt}"));
+        workdir.run("report").text(0)
+    };
+    assert!(summary("", "--seeds 0..2").contains(&format!("{symptom}, 2 times")));
+    assert!(summary("", "--guided --budget 1").contains(symptom));
+    let expected = "expected_exceptions = [\"IllegalStateException\"]";
+    assert!(!summary(expected, "--seeds 0..2").contains(symptom));
+    let others = "expected_exceptions = [\"IOException\"]\n";
+    assert_eq!(violation(&format!("{others}{node}"), 1)["symptom"], symptom);
+}
+
+#[test]
 fn pythons_uncaught_exceptions_are_told_from_those_that_it_logs() {
+    check_python(&["-S", "/exits.py", "{way}"], 0);
+}
+
+#[test]
+fn so_are_those_of_a_python_module() {
+    check_python(&["-S", "-m", "exits", "{way}"], 10);
+}
+
+fn check_python(arguments: &[&str], first_way: usize) {
     let asked = Command::new(PYTHON)
         .args(["-c", "import os; print(os.path.dirname(os.__file__))"])
         .output();
     let library = String::from_utf8(asked.unwrap().stdout).unwrap();
     let machines = format!(
-        "read_only = {{ {0:?} = {0:?}, \"/exits.py\" = \"exits.py\" }}\n\
-         settings.way = {{ default = 0, range = [0, 10], percent = 0 }}\n{1}",
+        "read_only = {{ {0:?} = {0:?}, \"/exits.py\" = \"exits.py\", \"/site-packages/framework.py\" = \"framework.py\" }}\n\
+         settings.way = {{ default = 0, range = [0, 15], percent = 0 }}\n{1}env.PYTHONPATH = \"/\"",
         library.trim(),
-        machine("node", PYTHON, &["-S", "/exits.py", "{way}"])
+        machine("node", PYTHON, arguments)
     );
     let (workdir, source) = (system(&machines, ""), include_str!("exits.py"));
     workdir.write("exits.py", source);
+    let framework = "import traceback\ndef serve(f):\n try: f()\n except: traceback.print_exc()\n";
+    workdir.write("framework.py", framework);
     let build = run(&workdir, 0, "build");
     let line = source.lines().position(|line| line.contains("raise KeyError")).unwrap() + 1;
-    for (way, status) in [0, 1, 1, 1, 1, 1, 1, 1, 1, 0, 0].into_iter().enumerate() {
+    let statuses = [0, 1, 1, 1, 1, 1, 1, 1, 1, 0, 0, 0, 0, 1, 1, 0];
+    for (way, status) in statuses.into_iter().enumerate().skip(first_way) {
         workdir.write("way.toml", &format!("settings.way = {way}"));
         let words = format!("replay 1 --profile way.toml --build {}", text(&build["build_id"]));
         let symptom = workdir.json(status, &words)["violation"]["symptom"].clone();

@@ -48,11 +48,16 @@ impl Running<'_> {
     /// Python code that logs an exception prints the very text that the interpreter does for an
     /// uncaught one, so only the native stack tells them apart.
     fn judge_traceback(&self) -> Option<Report> {
-        let frames = self.kernel.stack(self.kernel.current).frames;
-        let is_in = |name| frames.iter().any(|frame| frame.function.contains(name));
-        if is_in("PyErr_Display") || is_in("PyErr_Print") {
+        // `sys.exit` goes through `PyErr_Print` too, and what runs at exit is above that.
+        let is_exit =
+            |it: &String| ["Py_Exit", "handle_system_exit"].iter().any(|n| it.contains(n));
+        let mut own = self.functions(self.current).take_while(|it| !it.contains("Py_Finalize"));
+        if own.any(|it| it.contains("PyErr_Display") || it.contains("PyErr_Print")) {
             return Some(Report::Uncaught);
         }
-        frames.iter().any(|it| it.function == "PyEval_EvalCode").then_some(Report::Caught)
+        // A logger may print from a thread of its own, so it is the main thread that tells.
+        let is_accounted_for = |it: String| it == "PyEval_EvalCode" || is_exit(&it);
+        let has_ended = !self.functions(self.main_thread()?).any(is_accounted_for);
+        has_ended.then(|| Report::AfterScript { arguments: self.process().arguments.clone() })
     }
 }

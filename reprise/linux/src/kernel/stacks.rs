@@ -6,6 +6,8 @@ use crate::loader::{Frame, Lines};
 use crate::memory::Module;
 
 const FRAMES_MAX: usize = 48;
+/// A damaged stack may lead round in a circle.
+const WHOLE_STACK_FRAMES_MAX: usize = 4096;
 const CALLERS_MAX: usize = 3;
 /// How the names of standard libraries' files start, and those of their functions.
 const SYSTEM_FILES: [&str; 6] =
@@ -20,10 +22,20 @@ const LIBRARY_NAMES: &str = "_ std:: core:: alloc:: rust_ rustix:: mio:: tokio::
 impl Kernel {
     /// Each frame of a thread's stack, innermost first, as an address in an executable.
     pub fn frames(&self, id: ThreadId) -> impl Iterator<Item = (&Module, u64)> {
-        self.unwind(id).map(|(module, address, _)| (module, address))
+        self.unwind(id).take(FRAMES_MAX).map(|(module, address, _)| (module, address))
     }
 
-    /// The same, each with the registers of its caller.
+    /// The functions on a thread's whole stack, innermost first.
+    pub fn functions(&self, id: ThreadId) -> impl Iterator<Item = String> {
+        self.unwind(id).map(|(module, address, _)| module.executable.function_name(address))
+    }
+
+    /// The first thread of the running process.
+    pub fn main_thread(&self) -> Option<ThreadId> {
+        self.threads.iter().find(|(_, it)| it.tid == self.process().pid).map(|(id, _)| id)
+    }
+
+    /// Each frame, with the registers of its caller.
     fn unwind(&self, id: ThreadId) -> impl Iterator<Item = (&Module, u64, Option<Frame>)> {
         let (registers, memory) =
             (&self.threads[id].registers, &self.processes[self.threads[id].process].memory);
@@ -38,12 +50,15 @@ impl Kernel {
             next = module.executable.caller(address, frame, &|at| memory.read(at).ok());
             Some((module, address, next))
         })
-        .take(FRAMES_MAX)
+        .take(WHOLE_STACK_FRAMES_MAX)
     }
 
     /// How many of a thread's frames lie wholly below a place on its stack.
     pub(super) fn frames_below(&self, id: ThreadId, place: u64) -> usize {
-        self.unwind(id).take_while(|(.., caller)| caller.is_some_and(|it| it.rsp <= place)).count()
+        self.unwind(id)
+            .take(FRAMES_MAX)
+            .take_while(|(.., caller)| caller.is_some_and(|it| it.rsp <= place))
+            .count()
     }
 
     /// The function at an address in a thread's process.

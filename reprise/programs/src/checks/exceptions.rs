@@ -3,6 +3,8 @@
 //! Programs also log the exceptions that they do catch, with the same stack traces. So a trace
 //! alone means nothing: only the runtime's own words around it count.
 
+use std::path::Path;
+
 pub const TRACEBACK: &str = "Traceback (most recent call last):";
 
 /// The starts of lines that runtimes print only for an uncaught exception.
@@ -87,7 +89,9 @@ fn failed_request(lines: &[String]) -> Option<usize> {
 
 /// As [`uncaught`], for the last words of a process that has exited with status 1. That is what
 /// Python does after a program's own `sys.excepthook` has logged the exception, and what Ruby does.
-pub fn fatal(lines: &[String]) -> Option<usize> {
+///
+/// `ended` has Python's arguments, if its script had ended, and not by `sys.exit`, when it printed.
+pub fn fatal(lines: &[String], ended: Option<&[String]>) -> Option<usize> {
     // Ruby's frames begin with a tab, and follow the rest of the message and any hints.
     const MESSAGE_LINES_MAX: usize = 12;
     let is_frame = |(_, line): &(usize, &String)| line.starts_with('\t');
@@ -99,9 +103,12 @@ pub fn fatal(lines: &[String]) -> Option<usize> {
     let last = lines.iter().rposition(|it| !it.starts_with([' ', '\t']))?;
     let start = lines[..last].iter().rposition(|it| !it.starts_with(' '))?;
     // The traceback of a caught exception begins at the function that caught it.
-    let is_whole =
-        ["in <module>", "in _run_module_as_main"].map(|it| lines[start + 1].ends_with(it));
-    (lines[start].ends_with(TRACEBACK) && is_whole.contains(&true)).then_some(start)
+    let (file, function) = lines[start + 1].strip_prefix("  File \"")?.split_once('"')?;
+    let is_script = |it: &String| Path::new(it).file_name() == Path::new(file).file_name();
+    let is_in_script = ended?.iter().any(is_script) || ["<string>", "<stdin>"].contains(&file);
+    let is_whole = function.ends_with("in _run_module_as_main")
+        || function.ends_with("in <module>") && is_in_script;
+    (lines[start].ends_with(TRACEBACK) && is_whole).then_some(start)
 }
 
 /// An exception, as its report describes it.
@@ -149,7 +156,7 @@ fn java_or_node(report: &[String]) -> Option<Exception> {
 }
 
 /// Ruby prints `FILE:LINE:in 'METHOD': MESSAGE (TYPE)`.
-fn ruby(line: &str) -> Option<Exception> {
+pub fn ruby(line: &str) -> Option<Exception> {
     let (place, _) = line.split_once(":in ").filter(|(place, _)| !place.contains(' '))?;
     let (_, kind) = line.strip_suffix(')')?.rsplit_once(" (")?;
     Some(Exception { symptom: format!("{kind} at {place}"), message: line.into() })
@@ -161,6 +168,10 @@ mod tests {
 
     fn lines(text: &str) -> Vec<String> {
         text.lines().map(String::from).collect()
+    }
+
+    fn fatal(lines: &[String]) -> Option<usize> {
+        super::fatal(lines, Some(&["./a.py".into()]))
     }
 
     #[test]

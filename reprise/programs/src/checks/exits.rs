@@ -5,12 +5,14 @@
 //! supervisor starts it again, but it must stay up once the faults have stopped. A client is the
 //! test, so its exit with an error is a failed check. See journal/exits-and-exceptions.md.
 
+use super::logged::{Logged, Traces};
 use super::{exceptions, violation_on};
 use crate::finally::{self, FINAL_CHECK};
 use crate::loaded::loaded;
 use reprise::{Inspector, NodeId, Setup, Span, Violation};
 use reprise_linux::{Report, Stack, readable_line};
-use reprise_plan::Action;
+use reprise_plan::{Action, Catalog};
+use std::collections::BTreeMap;
 
 pub const CLIENT_EXIT: (&str, &str) = ("client_exit", "No client program exits with an error.");
 
@@ -26,6 +28,9 @@ const QUOTED_LINES: usize = 8;
 const PANIC_LINES: usize = 24;
 /// A node has failed to restart when this many processes that began in the calm have failed.
 const FAILED_STARTS_MAX: u32 = 3;
+/// A run counts so many kinds of logged exception, under names this long, to fit a farm's tally.
+const LOGGED_KINDS_MAX: usize = 16;
+const LOGGED_NAME_BYTES: usize = 200;
 
 pub struct Exits {
     calm_at: Span,
@@ -37,6 +42,10 @@ pub struct Exits {
     panic_stack: Option<String>,
     /// An uncaught exception, with its report so far as evidence, and when that must be complete.
     exception: Option<(Violation, Span)>,
+    /// A logged exception that is a finding.
+    unexpected: Option<Violation>,
+    /// How often each other one was logged, as statistics.
+    pub logged: BTreeMap<String, u64>,
     failed_start: Option<Violation>,
 }
 
@@ -48,8 +57,9 @@ struct Watched {
     last_lines: Vec<String>,
     /// When it printed the last of them, since the boot.
     printed_at: Span,
-    /// Whether its latest Python traceback is known to be of an exception that it caught.
-    has_caught: bool,
+    /// The arguments of the Python that printed its latest traceback, if the script had ended.
+    ended_script: Option<Vec<String>>,
+    traces: Traces,
     failed_starts: u32,
 }
 
@@ -135,6 +145,8 @@ impl Exits {
             panic: None,
             panic_stack: None,
             exception: None,
+            unexpected: None,
+            logged: BTreeMap::new(),
             failed_start: None,
         }
     }
@@ -146,10 +158,11 @@ impl Exits {
     }
 
     pub fn booting(&mut self, world: &dyn Inspector, node: NodeId) {
+        self.end_trace(world, node, None);
         let machine = &mut self.machines[node.index()];
         (machine.booted_at, machine.is_setting_up) = (world.now(), self.is_setting_up);
         machine.last_lines.clear();
-        machine.has_caught = false;
+        machine.ended_script = None;
         self.failed_start.take_if(|failure| failure.nodes == [node]);
     }
 
@@ -174,17 +187,66 @@ impl Exits {
         if line.trim().is_empty() {
             return;
         }
+        let Watched { traces, last_lines, .. } = &mut self.machines[node.index()];
+        if let Some(logged) = traces.read(last_lines.last(), line, world.since_boot()) {
+            self.judge_logged(world, node, logged);
+        }
         let machine = &mut self.machines[node.index()];
         if machine.last_lines.len() == 2 * KEPT_LINES {
             machine.last_lines.drain(..KEPT_LINES);
         }
         machine.last_lines.push(line.into());
         machine.printed_at = world.since_boot();
-        machine.has_caught &= !line.ends_with(exceptions::TRACEBACK);
+        machine.ended_script.take_if(|_| line.ends_with(exceptions::TRACEBACK));
         if let Some((exception, _)) = self.exception.as_mut().filter(|it| it.0.nodes == [node]) {
             exception.evidence.extend((exception.evidence.len() < KEPT_LINES).then(|| line.into()));
         } else if let Some(start) = exceptions::uncaught(&machine.last_lines) {
             self.begin_exception(world, node, start);
+        }
+    }
+
+    fn judge_logged(&mut self, world: &dyn Inspector, node: NodeId, logged: Logged) {
+        let expected = &loaded().description.expected_exceptions;
+        let is_uncaught = self.exception.as_ref().is_some_and(|it| it.0.nodes == [node]);
+        if is_uncaught || expected.iter().flatten().any(|name| logged.is_a(name)) {
+            return;
+        }
+        let exceptions::Exception { symptom, message } = &logged.exception;
+        let is_wrong = expected.is_some() || logged.is_escaped_mistake();
+        if is_wrong && !may_fail(node) && !self.met_disk_error(world, node) {
+            let which = match expected {
+                Some(_) => "is not expected",
+                None => "its own code did not catch",
+            };
+            let summary = format!(
+                "{node} logged an exception that {which}: {message}. If it is meant to, list its \
+                 type in `expected_exceptions`."
+            );
+            let mut violation = Violation::new(Violation::PROGRAM_PANIC, symptom, summary);
+            violation.evidence = around_message(&logged.report, message);
+            self.unexpected.get_or_insert(violation_on(world, node, violation));
+            return;
+        }
+        let symptom = &symptom[..symptom.floor_char_boundary(LOGGED_NAME_BYTES)];
+        let name = format!("{}{symptom}", Catalog::LOGGED_EXCEPTION);
+        if self.logged.len() < LOGGED_KINDS_MAX || self.logged.contains_key(&name) {
+            *self.logged.entry(name).or_default() += 1;
+        }
+    }
+
+    /// Reports a logged exception, unless its trace may not be complete so long after the boot.
+    pub fn report_logged(
+        &mut self,
+        world: &dyn Inspector,
+        since_boot: Option<Span>,
+    ) -> Result<(), Violation> {
+        (0..self.machines.len() as u8).for_each(|it| self.end_trace(world, NodeId(it), since_boot));
+        self.unexpected.take().map_or(Ok(()), Err)
+    }
+
+    fn end_trace(&mut self, world: &dyn Inspector, node: NodeId, since_boot: Option<Span>) {
+        if let Some(logged) = self.machines[node.index()].traces.finish(since_boot) {
+            self.judge_logged(world, node, logged);
         }
     }
 
@@ -207,10 +269,8 @@ impl Exits {
             (violation.symptom, message) = (exception.symptom, exception.message);
         }
         violation.summary = format!("{} had an uncaught exception: {message}", violation.nodes[0]);
-        // Python prints the message after the frames, and the others before them.
-        let place = violation.evidence.iter().rposition(|line| line.contains(&message));
-        violation.evidence.drain(..place.unwrap_or_default().saturating_sub(PANIC_LINES - 1));
-        violation.evidence.truncate(PANIC_LINES);
+        violation.evidence = around_message(&violation.evidence, &message);
+        self.machines[violation.nodes[0].index()].traces = Traces::default();
         Err(violation)
     }
 
@@ -248,17 +308,16 @@ impl Exits {
             self.panic.take_if(|panic| panic.nodes == [node]);
             self.exception.take_if(|(exception, _)| exception.nodes == [node]);
         }
-        let Watched { last_lines: lines, has_caught, .. } = &mut self.machines[node.index()];
-        if let Report::Caught = report {
-            *has_caught = true;
+        let Watched { last_lines: lines, ended_script, .. } = &mut self.machines[node.index()];
+        if let Report::AfterScript { arguments } = report {
+            *ended_script = Some(arguments.clone());
             return Ok(());
         } else if let Report::Uncaught = report {
             let start = lines.len().saturating_sub(1);
             self.begin_exception(world, node, start);
             return Ok(());
         } else if let Report::Exited { code: 1, .. } = report
-            && !*has_caught
-            && let Some(start) = exceptions::fatal(lines)
+            && let Some(start) = exceptions::fatal(lines, ended_script.as_deref())
         {
             self.begin_exception(world, node, start);
         }
@@ -348,7 +407,7 @@ impl Exits {
             | Report::Received
             | Report::Panicked { .. }
             | Report::Uncaught
-            | Report::Caught
+            | Report::AfterScript { .. }
             | Report::Exited { .. }
             | Report::Killed { .. } => return Ok(()),
         };
@@ -430,6 +489,12 @@ impl Exits {
                     && fired.last_effect.is_some_and(|at| at >= booted_at)
             })
     }
+}
+
+/// The part of a report to quote. Python prints the message after the frames, and the others before.
+fn around_message(report: &[String], message: &str) -> Vec<String> {
+    let place = report.iter().rposition(|line| line.contains(message)).unwrap_or_default();
+    report.iter().skip(place.saturating_sub(PANIC_LINES - 1)).take(PANIC_LINES).cloned().collect()
 }
 
 pub fn is_client(node: NodeId) -> bool {

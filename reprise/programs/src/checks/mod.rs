@@ -6,6 +6,7 @@ pub mod disk_model;
 mod exceptions;
 pub mod exits;
 pub mod liveness;
+mod logged;
 
 use reprise::{Inspector, NodeId, Violation};
 

@@ -39,6 +39,12 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
         return Err(PackError::Invalid(format!("redis.nodes must be from 1 to {nodes}")));
     }
     check_phases(&file)?;
+    let is_no_type = |name: &&String| name.is_empty() || name.contains([' ', '*']);
+    if let Some(name) = file.expected_exceptions.iter().flatten().find(is_no_type) {
+        return Err(PackError::Invalid(format!(
+            "`{name}` in `expected_exceptions` must be the name of a type, such as `TimeoutError`"
+        )));
+    }
     check_promises(&file)
         .map_err(|problem| PackError::Invalid(format!("[promises]: {problem}")))?;
     check_runbook(&file, nodes + clients)?;
@@ -99,6 +105,7 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
         redis: file.redis,
         damaged_disks: file.damaged_disks,
         may_not_reach: file.may_not_reach,
+        expected_exceptions: file.expected_exceptions,
         warm_up: file.warm_up,
         setup_complete: file.setup_complete,
         ready_within: file.ready_within,

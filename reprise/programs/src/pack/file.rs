@@ -52,6 +52,10 @@ pub struct SystemFile {
     /// The messages of SDK assertions that a hunt need not hit.
     #[serde(default)]
     pub may_not_reach: Vec<String>,
+    // Makes every other logged exception a finding. Unset because correct servers log the errors
+    // that faults cause. Set it once you have read a hunt's list of them. See
+    // journal/exits-and-exceptions.md.
+    pub expected_exceptions: Option<Vec<String>>,
     /// Words that stand in braces for the program's own purposes.
     #[serde(default)]
     pub not_placeholders: Vec<String>,

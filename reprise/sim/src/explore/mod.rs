@@ -158,6 +158,9 @@ impl Search {
             diverged,
             probe_hits: outcome.probe_hits,
             faults: faults.map(|fault| (fault.kind, fault.count)).collect(),
+            stats: Vec::from_iter(
+                outcome.stats.into_iter().filter(|it| reprise_plan::Catalog::is_coverage(&it.0)),
+            ),
             shares: reports_shares.then(|| self.strategy.shares()),
         })))
     }
