@@ -79,6 +79,16 @@ impl System for ChainKv {
         ("snapshot.loan_ended", "snapshot.log_too_short"),
     ];
 
+    const VARIANTS: &'static [(&'static str, &'static str)] = &[
+        ("bad-clocks", include_str!("../profiles/bad-clocks.toml")),
+        ("bad-disks", include_str!("../profiles/bad-disks.toml")),
+        ("forced-recovery", include_str!("../profiles/forced-recovery.toml")),
+        ("hot-keys", include_str!("../profiles/hot-keys.toml")),
+        ("large-data", include_str!("../profiles/large-data.toml")),
+        ("slow-links", include_str!("../profiles/slow-links.toml")),
+        ("steady-load", include_str!("../profiles/steady-load.toml")),
+    ];
+
     fn spec() -> Spec {
         let small = |name| SMALL_DEFAULTS.into_iter().find(|&(known, _)| known == name);
         let settings = Settings::ALL.iter().map(|info| Setting {

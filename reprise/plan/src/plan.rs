@@ -36,6 +36,9 @@ pub struct Plan {
     /// Which violations the run reports, if not all.
     #[serde(default, skip_serializing_if = "crate::fault::is_default")]
     pub report: Reporting,
+    /// The variant of the profile that it was drawn from, if any. A search keeps the plan within that.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub variant: String,
     /// The settings that the profile gives to every seed. The shrinker leaves these as they are.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub fixed_settings: Vec<String>,
@@ -132,14 +135,15 @@ impl Plan {
 
     /// The plan without the fields that only the driver reads, which older builds would refuse.
     pub fn for_build(&self) -> Cow<'_, Plan> {
-        if self.fixed_settings.is_empty()
+        if self.variant.is_empty()
+            && self.fixed_settings.is_empty()
             && self.forbidden_faults.is_empty()
             && self.recorded.is_none()
         {
             return Cow::Borrowed(self);
         }
-        let (fixed_settings, forbidden_faults, recorded) = Default::default();
-        Cow::Owned(Plan { fixed_settings, forbidden_faults, recorded, ..self.clone() })
+        let (variant, fixed_settings, forbidden_faults, recorded) = Default::default();
+        Cow::Owned(Plan { variant, fixed_settings, forbidden_faults, recorded, ..self.clone() })
     }
 
     /// Writes the plan for people to read and edit.

@@ -3,6 +3,7 @@
 use chainkv_sim::ChainKv;
 use reprise::plan::{Plan, SearchStep, Seed};
 use reprise::{Attempt, Profile, Search};
+use std::collections::BTreeSet;
 
 /// The first plans of a search that could be mutations.
 fn steered_by(signals: &str) -> Vec<Plan> {
@@ -28,4 +29,18 @@ fn probes_and_sequences_each_steer_a_search_and_removed_signals_are_ignored() {
     assert!(steered_by("['probes']") != unsteered);
     assert!(steered_by("['sequences']") != unsteered);
     assert!(steered_by("['states', 'ignorance', 'echoes']") == unsteered);
+}
+
+#[test]
+fn a_search_draws_on_every_shipped_profile_unless_the_user_limits_the_runs() {
+    let variants = |profile: &str| -> BTreeSet<String> {
+        let profile = Profile::parse::<ChainKv>(profile).unwrap();
+        let mut search = Search::new::<ChainKv>(profile, Seed(0), &Default::default());
+        let mut next = || search.prepare(SearchStep::Propose).unwrap().plan().variant.clone();
+        (0..10_000).map(|_| next()).filter(|name| !name.is_empty()).collect()
+    };
+    let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/profiles")).unwrap();
+    let names = files.map(|it| it.unwrap().file_name().to_str().unwrap().replace(".toml", ""));
+    assert_eq!(variants("name = 'mine'"), names.collect());
+    assert_eq!(variants("faults.freeze.percent = 0"), BTreeSet::new());
 }

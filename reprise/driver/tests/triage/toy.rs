@@ -355,6 +355,7 @@ pub fn plan(seed: u64, extra: impl IntoIterator<Item = Fault>) -> Plan {
         calm_at: Span::secs(570),
         calm_for: Span::secs(30),
         settings: [("batch", 9), ("cache", 2), ("window", 5)].map(|(k, v)| (k.into(), v)).into(),
+        variant: String::new(),
         fixed_settings: Vec::new(),
         forbidden_faults: Vec::new(),
         recorded: None,

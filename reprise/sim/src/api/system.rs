@@ -20,6 +20,10 @@ pub trait System: Sized {
     /// `(old, new)`. Plans and profiles may go on using the old names.
     const RENAMED: &'static [(&'static str, &'static str)] = &[];
 
+    /// Variants of the reference profile that are kept in files of their own, each as its name and
+    /// its TOML. They mean the same as `[variants.NAME]` tables in that profile.
+    const VARIANTS: &'static [(&'static str, &'static str)] = &[];
+
     /// The names that plans and profiles may use.
     fn spec() -> Spec;
 

@@ -22,7 +22,11 @@ use std::collections::BTreeMap;
 
 /// The plan that a seed stands for. It depends only on the build, the profile and the seed.
 pub fn expand<S: System>(profile: &Profile, seed: Seed) -> Plan {
-    Expansion { rules: &profile.0, catalog: &catalog::<S>(), seed }.plan()
+    expand_in(&profile.0, &catalog::<S>(), seed)
+}
+
+pub(crate) fn expand_in(rules: &Rules, catalog: &Catalog, seed: Seed) -> Plan {
+    Expansion { rules, catalog, seed }.plan()
 }
 
 #[derive(Clone, Copy)]
@@ -46,6 +50,7 @@ impl Expansion<'_> {
             calm_at: self.rules.duration,
             calm_for: self.rules.calm,
             settings: self.settings(),
+            variant: self.rules.variant.clone(),
             fixed_settings: self.rules.fixed_settings(),
             forbidden_faults: self.rules.forbidden_faults(),
             recorded: None,

@@ -9,6 +9,7 @@ mod features;
 mod fingerprint;
 mod repair;
 mod shares;
+mod size;
 mod specialists;
 mod strategy;
 
@@ -23,6 +24,7 @@ use reprise_plan::{
     Catalog, Fingerprint, GuidedRun, NodeId, Plan, PlanError, RunPoint, SearchStep, Seed, Shares,
     Span,
 };
+use std::collections::BTreeMap;
 use strategy::{Candidate, Strategy};
 
 /// One run in this many is given the whole calm at once, in case the harm shows only late in it.
@@ -41,8 +43,8 @@ pub struct Search {
     strategy: Strategy,
     runs: u64,
     /// How long a run is at first given to recover. The profile's calm is generous, and would be
-    /// most of a short run, so a run gets all of it only if it fails with less.
-    short_calm: Span,
+    /// most of a short run, so a run gets all of it only if it fails with less. Each variant has its own.
+    short_calms: BTreeMap<String, Span>,
 }
 
 /// A short run that is ready to be made.
@@ -65,7 +67,7 @@ pub enum Attempt {
 /// shorter one can fail a correct system.
 pub(crate) fn fit<S: System>(mut plan: Plan, Profile(rules): &Profile) -> Result<Plan, PlanError> {
     cap(&mut plan, rules, &catalog::<S>())?;
-    Ok(Plan { calm_for: rules.calm, ..plan })
+    Ok(Plan { calm_for: rules.of(&plan).calm, ..plan })
 }
 
 impl PreparedRun {
@@ -82,7 +84,9 @@ impl Search {
         let catalog = catalog::<S>();
         let mut strategy = Strategy::new(rules.clone(), catalog.clone(), Seed(rng.next_u64()));
         strategy.set_shares(shares);
-        Search { short_calm: rules.calm / 8, rules, catalog, rng, strategy, runs: 0 }
+        let all = rules.variants.iter().chain([&rules]);
+        let short_calms = all.map(|it| (it.variant.clone(), it.calm / 8)).collect();
+        Search { short_calms, rules, catalog, rng, strategy, runs: 0 }
     }
 
     /// Makes the plan for a step. It is an error if a saved plan cannot be repaired.
@@ -105,7 +109,8 @@ impl Search {
             SearchStep::Propose => self.strategy.propose(),
         };
         let is_whole = self.rng.below(RUNS_PER_WHOLE_CALM) == 0;
-        candidate.plan.calm_for = if is_whole { self.rules.calm } else { self.short_calm };
+        let Rules { variant, calm, .. } = self.rules.of(&candidate.plan);
+        candidate.plan.calm_for = if is_whole { *calm } else { self.short_calms[variant] };
         Ok(PreparedRun { candidate, earlier: Fingerprint::default(), repaired: false })
     }
 
@@ -123,24 +128,26 @@ impl Search {
         let (outcome, observation) = self.strategy.run::<S>(&prepared.candidate, &mut watcher)?;
         let Fingerprinter { fingerprint, diverged, .. } = watcher;
 
-        let step = self.short_calm / 256 + Span::micros(1);
-        let longer = (self.short_calm + step * PASSES_PER_RETRY).min(self.rules.calm);
+        let Rules { variant, calm, .. } = self.rules.of(prepared.plan());
+        let (calm, short_calm) = (*calm, self.short_calms.get_mut(variant).expect("each has one"));
+        let step = *short_calm / 256 + Span::micros(1);
+        let longer = (*short_calm + step * PASSES_PER_RETRY).min(calm);
         let failed = outcome.violation.is_some();
-        if failed && prepared.plan().calm_for < self.rules.calm {
-            self.short_calm = longer;
-            prepared.candidate.plan.calm_for = self.rules.calm;
+        if failed && prepared.plan().calm_for < calm {
+            *short_calm = longer;
+            prepared.candidate.plan.calm_for = calm;
             return Ok(Attempt::Again(Box::new(prepared)));
         }
         self.runs += 1;
         let mut features = Vec::new();
         if failed {
             // The short calm was not to blame, so a common failure must not lengthen it.
-            let shorter = self.short_calm.saturating_sub(step * (PASSES_PER_RETRY - 1));
-            self.short_calm = shorter.max(self.rules.calm / 64);
+            let shorter = short_calm.saturating_sub(step * (PASSES_PER_RETRY - 1));
+            *short_calm = shorter.max(calm / 64);
         } else if outcome.ignored.is_none() {
-            self.short_calm = match outcome.stats.contains_key(crate::run::LENGTHENED_CALMS) {
+            *short_calm = match outcome.stats.contains_key(crate::run::LENGTHENED_CALMS) {
                 true => longer,
-                false => self.short_calm.saturating_sub(step).max(self.rules.calm / 64),
+                false => short_calm.saturating_sub(step).max(calm / 64),
             };
             features = self.strategy.learn(prepared.candidate, observation, &outcome);
         }

@@ -16,6 +16,7 @@ const PILED_BURSTS_MAX: u32 = 16;
 
 /// As [`cap`], but also raises what is lighter than the profile allows, as a search's plans never are.
 pub(super) fn repair(plan: &mut Plan, rules: &Rules, catalog: &Catalog) -> Result<bool, PlanError> {
+    let rules = rules.of(plan);
     let was_capped = cap(plan, rules, catalog)?;
     if plan.starts_at > Span::ZERO {
         return Err(PlanError::new("starts_at", "a search's runs start at zero"));
@@ -30,6 +31,8 @@ pub(super) fn repair(plan: &mut Plan, rules: &Rules, catalog: &Catalog) -> Resul
 /// Removes what the build no longer knows, and what the profile no longer allows: a failure that
 /// needs a forbidden fault, setting or load would be a false alarm. Returns whether anything changed.
 pub(super) fn cap(plan: &mut Plan, rules: &Rules, catalog: &Catalog) -> Result<bool, PlanError> {
+    let rules = rules.of(plan);
+    plan.variant = rules.variant.clone();
     plan.report = rules.report.clone();
     plan.fixed_settings = rules.fixed_settings();
     plan.forbidden_faults = rules.forbidden_faults();

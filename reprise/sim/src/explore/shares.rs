@@ -6,7 +6,8 @@
 //! is narrow because new features are only a rough guide to bugs.
 
 use super::specialists::SPECIALISTS;
-use crate::profile::GuidedRules;
+use crate::Rng;
+use crate::profile::Rules;
 use std::collections::BTreeMap;
 
 /// The factor, in percent, by which yield can scale a base share.
@@ -17,12 +18,35 @@ const RECENT_EVENTS: u64 = 4_000_000;
 /// A factor is moved a quarter of the way to what the yields say, once in this many runs.
 const RUNS_PER_UPDATE: u64 = 128;
 
+/// What somebody who takes turns has used.
+#[derive(Default)]
+pub(super) struct Spent {
+    /// The total, with each run's cost divided by the share at the time.
+    weighted_cost: u64,
+    /// Each starts as if it had made this part of a run. Otherwise processes that make few runs
+    /// would all give one to everybody, in the same order, whatever the shares.
+    handicap_percent: u64,
+}
+
+impl Spent {
+    pub fn new(rng: &mut Rng) -> Spent {
+        Spent { weighted_cost: 0, handicap_percent: rng.between(1, 100) }
+    }
+
+    pub fn add(&mut self, events: u64, share: u64) {
+        self.weighted_cost += events * 10_000 / share.max(1);
+    }
+
+    /// The lowest has the next turn.
+    pub fn place(&self, usual_cost: u64, share: u64) -> u64 {
+        self.weighted_cost + usual_cost * self.handicap_percent * 100 / share
+    }
+}
+
 struct Account {
     base: u32,
     factor_percent: u32,
-    /// Its total cost, with each run's cost divided by its share at the time. The lowest total runs
-    /// next.
-    weighted_cost: u64,
+    spent: Spent,
     recent_cost: u64,
     recent_reward: u64,
 }
@@ -40,28 +64,29 @@ pub(super) struct Shares {
 }
 
 impl Shares {
-    pub fn new(rules: &GuidedRules) -> Shares {
-        let older = |name| rules.fresh_percent.filter(|_| name == "random");
-        let accounts = SPECIALISTS.iter().map(|it| Account {
-            base: rules.shares.get(it.name).copied().or(older(it.name)).unwrap_or(it.share),
-            factor_percent: 100,
-            weighted_cost: 0,
-            recent_cost: 0,
-            recent_reward: 0,
+    pub fn new(Rules { guided, variant, .. }: &Rules, rng: &mut Rng) -> Shares {
+        let older = |name| guided.fresh_percent.filter(|_| name == "random");
+        let accounts = SPECIALISTS.iter().map(|it| {
+            let usual = if variant.is_empty() { it.share } else { it.share_in_variants };
+            let base = guided.shares.get(it.name).copied().or(older(it.name)).unwrap_or(usual);
+            let spent = Spent::new(rng);
+            Account { base, factor_percent: 100, spent, recent_cost: 0, recent_reward: 0 }
         });
         Shares { accounts: accounts.collect(), runs: 0 }
     }
 
     /// The specialist that is furthest behind its share, unless all are switched off.
-    pub fn next(&self) -> Option<usize> {
+    pub fn next(&self, usual_cost: u64) -> Option<usize> {
         let enabled = self.accounts.iter().enumerate().filter(|(_, it)| it.base > 0);
-        enabled.min_by_key(|(_, it)| it.weighted_cost).map(|(specialist, _)| specialist)
+        enabled
+            .min_by_key(|(_, it)| it.spent.place(usual_cost, it.share()))
+            .map(|(specialist, _)| specialist)
     }
 
     /// Charges a specialist this many events.
     pub fn charge(&mut self, specialist: usize, events: u64) {
         let account = &mut self.accounts[specialist];
-        account.weighted_cost += events * 10_000 / account.share().max(1);
+        account.spent.add(events, account.share());
         account.recent_cost += events;
         if account.recent_cost > RECENT_EVENTS {
             (account.recent_cost, account.recent_reward) =
@@ -114,14 +139,14 @@ mod tests {
         let account = |&base| Account {
             base,
             factor_percent: 100,
-            weighted_cost: 0,
+            spent: Spent::default(),
             recent_cost: 0,
             recent_reward: 0,
         };
         let mut shares = Shares { accounts: bases.iter().map(account).collect(), runs: 0 };
         let mut runs = vec![0; bases.len()];
         for _ in 0..20_000 {
-            let specialist = shares.next().unwrap();
+            let specialist = shares.next(5_000).unwrap();
             runs[specialist] += 1;
             shares.charge(specialist, 5_000);
             shares.reward(specialist, u64::from(specialist == 0));

@@ -5,7 +5,8 @@
 
 use super::feature_map::{FeatureMap, OVERHEAD};
 use super::features::{Extractor, Hit};
-use super::shares::Shares;
+use super::shares::{Shares, Spent};
+use super::size::UsualSize;
 use super::specialists::{Context, SPECIALISTS};
 use crate::expand::{Moment, Mutator, reaction_time};
 use crate::profile::{Rules, Signal};
@@ -27,9 +28,25 @@ const RUNS_BEFORE_COUNTER_ORDER: u64 = 1_000;
 /// A plan that is about to run. The search loop may change its `calm_for`, and nothing else.
 pub(super) struct Candidate {
     pub plan: Plan,
-    /// The specialist that made it, if one did.
-    specialist: Option<usize>,
+    /// Who pays for it, unless it came from the corpus.
+    turn: Option<Turn>,
     compares_counters: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Turn {
+    family: usize,
+    /// None for one of the extra random plans.
+    specialist: Option<usize>,
+    /// How many turns share the cost of the run.
+    shared_by: u64,
+}
+
+/// The account of the profile, or of one of its variants.
+struct Family {
+    share: u64,
+    spent: Spent,
+    specialists: Shares,
 }
 
 /// What a run showed, apart from its outcome.
@@ -40,42 +57,91 @@ pub(super) struct Strategy {
     catalog: Catalog,
     rng: Rng,
     features: FeatureMap,
-    shares: Shares,
+    /// The profile's, and then its variants'.
+    families: Vec<Family>,
+    usual_size: UsualSize,
+    /// A running mean of what a turn costs, in events.
+    usual_cost: u64,
     runs: u64,
 }
 
 impl Strategy {
     pub fn new(rules: Rules, catalog: Catalog, seed: Seed) -> Strategy {
-        let (rng, shares) = (Rng::new(seed.0), Shares::new(&rules.guided));
-        Strategy { rules, catalog, rng, features: FeatureMap::default(), shares, runs: 0 }
+        let mut rng = Rng::new(seed.0);
+        let variants = rules.variants.iter().map(|it| (u64::from(it.share), it));
+        let families = [(100, &rules)].into_iter().chain(variants).map(|(share, rules)| Family {
+            share,
+            spent: Spent::new(&mut rng),
+            specialists: Shares::new(rules, &mut rng),
+        });
+        Strategy {
+            families: families.collect(),
+            usual_size: UsualSize::new(&rules, &catalog),
+            usual_cost: OVERHEAD,
+            features: FeatureMap::default(),
+            runs: 0,
+            rules,
+            catalog,
+            rng,
+        }
     }
 
-    /// A plan from the specialist whose turn it is. If that has nothing to work on, the turn is
-    /// spent on a random plan, which may give it something.
+    /// A plan from the family and the specialist whose turn it is.
     pub fn propose(&mut self) -> Candidate {
-        let Strategy { rules, catalog, rng, features, shares, runs } = self;
+        loop {
+            let (plan, turn) = self.take_turn();
+            let Some(shared_by) = self.usual_size.admit(&plan, &mut self.rng) else {
+                self.charge(turn, self.usual_cost);
+                continue;
+            };
+            // Charged now, so that a specialist whose runs end in a panic does not keep the turn.
+            self.charge(turn, OVERHEAD);
+            return Candidate { turn: Some(Turn { shared_by, ..turn }), ..self.adopt(plan) };
+        }
+    }
+
+    /// If the specialist has nothing to work on, its turn is spent on a random plan, which may give
+    /// it something.
+    fn take_turn(&mut self) -> (Plan, Turn) {
+        let Strategy { rules, catalog, rng, features, families, runs, usual_cost, .. } = self;
+        let enabled = (0..families.len()).filter(|&it| families[it].share > 0);
+        let place = |&it: &usize| families[it].spent.place(*usual_cost, families[it].share);
+        let family = enabled.min_by_key(place).unwrap_or(0);
         let early = u64::from(RUNS_AT_HALF_RANDOM);
         let is_random = *runs < RUNS_BEFORE_MUTATIONS || rng.below(early + *runs) < early;
-        let specialist = shares.next().filter(|_| !is_random);
+        let specialist =
+            families[family].specialists.next(*usual_cost).filter(|_| family > 0 || !is_random);
+        let (rules, features) = match family.checked_sub(1) {
+            Some(variant) => (&rules.variants[variant], &mut FeatureMap::default()),
+            None => (&*rules, features),
+        };
         let mut context = Context { rules, catalog, features, rng };
         let plan = specialist.and_then(|it| (SPECIALISTS[it].propose)(&mut context));
         let plan = plan.unwrap_or_else(|| context.new_plan().fresh());
-        // Charged now, so that a specialist whose runs end in a panic does not keep the turn.
-        specialist.into_iter().for_each(|it| shares.charge(it, OVERHEAD));
-        Candidate { specialist, ..self.adopt(plan) }
+        (plan, Turn { family, specialist, shared_by: 1 })
+    }
+
+    fn charge(&mut self, turn: Turn, events: u64) {
+        let family = &mut self.families[turn.family];
+        family.spent.add(events, family.share);
+        turn.specialist.into_iter().for_each(|it| family.specialists.charge(it, events));
     }
 
     /// A plan from the corpus, to be run as it is. It is valid for this build.
     pub fn adopt(&mut self, plan: Plan) -> Candidate {
         let compares_counters =
             self.runs >= RUNS_BEFORE_COUNTER_ORDER && self.rng.percent(COUNTER_ORDER_PERCENT);
-        Candidate { plan, specialist: None, compares_counters }
+        Candidate { plan, turn: None, compares_counters }
     }
 
     /// A mutation of `parent` around something that happened on `node` at time `at`.
     pub fn branch(&mut self, parent: &Plan, at: Span, node: NodeId) -> Candidate {
-        let mut mutator =
-            Mutator::new(&self.rules, &self.catalog, Seed(self.rng.next_u64()), Some(parent));
+        let mut mutator = Mutator::new(
+            self.rules.of(parent),
+            &self.catalog,
+            Seed(self.rng.next_u64()),
+            Some(parent),
+        );
         mutator.read_after_write_from(at);
         let plan = match self.rng.percent(20) {
             true => mutator.small_mutation(&Moment::plain(at, node)),
@@ -96,8 +162,14 @@ impl Strategy {
         let (plan, idle_gap) = (&candidate.plan, reaction_time(&self.rules) / 8);
         let mut extractor = Extractor::new(watcher, &self.catalog, &signals, plan, idle_gap);
         let outcome = run_in::<S>(&self.catalog, plan, &mut extractor)?;
-        candidate.specialist.into_iter().for_each(|it| self.shares.charge(it, extractor.cost()));
-        Ok((outcome, RunFeatures(extractor.hits)))
+        let (cost, hits) = (extractor.cost(), extractor.hits);
+        if let Some(turn) = candidate.turn {
+            self.charge(turn, cost / turn.shared_by);
+            let earlier = self.runs.min(31);
+            self.usual_cost =
+                (self.usual_cost * earlier + OVERHEAD + cost / turn.shared_by) / (earlier + 1);
+        }
+        Ok((outcome, RunFeatures(hits)))
     }
 
     /// Learns from a run that passed. Returns the features that no earlier run had shown. The
@@ -105,23 +177,24 @@ impl Strategy {
     pub fn learn(&mut self, candidate: Candidate, seen: RunFeatures, _: &Outcome) -> Vec<u64> {
         self.runs += 1;
         let new = self.features.add(candidate.plan, seen.0, &mut self.rng);
-        if let Some(specialist) = candidate.specialist {
+        if let Some(Turn { family, specialist: Some(specialist), .. }) = candidate.turn {
             // A new feature is worth less the more of its kind there are.
             let worth =
                 |&(signal, _): &(Signal, u64)| 1_000_000 / (100 + self.features.count(signal));
-            self.shares.reward(specialist, new.iter().map(worth).max().unwrap_or(0) as u64);
+            let reward = new.iter().map(worth).max().unwrap_or(0) as u64;
+            self.families[family].specialists.reward(specialist, reward);
         }
         new.into_iter().map(|(_, id)| id).collect()
     }
 
     /// What each specialist has earned, by name, for a later search to start from.
     pub fn shares(&self) -> BTreeMap<String, u32> {
-        self.shares.factors()
+        self.families[0].specialists.factors()
     }
 
     /// Starts from an earlier search's [`Strategy::shares`], whose names and values may be
     /// anything.
     pub fn set_shares(&mut self, shares: &BTreeMap<String, u32>) {
-        self.shares.set_factors(shares);
+        self.families[0].specialists.set_factors(shares);
     }
 }

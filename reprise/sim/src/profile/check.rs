@@ -32,6 +32,7 @@ fn span(field: impl Display, range: Range<Span>) -> Checked {
 pub(super) fn check(rules: &Rules, catalog: &Catalog) -> Checked {
     within("duration", rules.duration, Span::millis(1), MAX_SPAN)?;
     within("calm", rules.calm, Span::ZERO, MAX_SPAN)?;
+    percent("share", rules.share)?;
     reporting(&rules.report, catalog)?;
     if catalog.runbook.is_empty() && rules.allows(FaultKind::Operator) {
         return Err(PlanError::new("only_faults", "this system has no runbook for an `operator`"));

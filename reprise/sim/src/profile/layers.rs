@@ -3,6 +3,7 @@
 use super::Rules;
 use crate::validate::one_of;
 use reprise_plan::PlanError;
+use std::collections::BTreeMap;
 use toml::{Table, Value};
 
 const DEFAULTS: &str = include_str!("defaults.toml");
@@ -10,18 +11,58 @@ const DEFAULTS: &str = include_str!("defaults.toml");
 /// Tables that older profiles have under another name: the old name, then the new one.
 const RENAMED_TABLES: [(&str, &str); 2] = [("spells", "load_windows"), ("siege", "long_fault")];
 
+/// The fields that say how to search and what to report, but not what a run may contain.
+const SEARCH_FIELDS: [&str; 3] = ["name", "report", "guided"];
+
+/// One profile as it was written.
+pub(super) struct Layer {
+    pub fields: Table,
+    pub variants: BTreeMap<String, Table>,
+}
+
+impl Layer {
+    /// `files` has more variants, each as its name and its text.
+    pub fn parse(text: &str, files: &[(&str, &str)]) -> Result<Layer, PlanError> {
+        let mut fields = parse(text)?;
+        let tables = fields.remove("variants").unwrap_or(Table::new().into());
+        let tables: BTreeMap<String, Table> = (tables.try_into())
+            .map_err(|_| PlanError::new("variants", "write each as a table, [variants.NAME]"))?;
+        let files = files.iter().map(|&(name, text)| (name.to_string(), parse(text)));
+        let mut variants = BTreeMap::new();
+        for (name, table) in files.chain(tables.into_iter().map(|(name, it)| (name, normal(it)))) {
+            let table = table.map_err(in_variant(&name))?;
+            if name.is_empty() || variants.insert(name, table).is_some() {
+                return Err(PlanError::new("variants", "each needs a name of its own"));
+            }
+        }
+        Ok(Layer { fields, variants })
+    }
+
+    pub fn changes_runs(&self) -> bool {
+        self.fields.keys().any(|field| !SEARCH_FIELDS.contains(&field.as_str()))
+    }
+}
+
+pub(super) fn in_variant(name: &str) -> impl Fn(PlanError) -> PlanError {
+    move |error| PlanError::new(format!("variants.{name}.{}", error.field), error.problem)
+}
+
 /// Reads the defaults with each of `layers` laid on top in turn.
-pub(super) fn read(layers: &[&str]) -> Result<Rules, PlanError> {
+pub(super) fn read(layers: &[&Table]) -> Result<Rules, PlanError> {
     let mut merged = parse(DEFAULTS)?;
-    for layer in layers {
-        overlay(&mut merged, parse(layer)?, "")?;
+    for &layer in layers {
+        overlay(&mut merged, layer.clone(), "")?;
     }
     serde_path_to_error::deserialize(merged)
         .map_err(|error| PlanError::new(error.path(), error.inner().message()))
 }
 
 fn parse(text: &str) -> Result<Table, PlanError> {
-    let mut table: Table = text.parse().map_err(|error| syntax_error(text, &error))?;
+    normal(text.parse().map_err(|error| syntax_error(text, &error))?)
+}
+
+/// Replaces old names and short forms.
+fn normal(mut table: Table) -> Result<Table, PlanError> {
     for (old, new) in RENAMED_TABLES {
         if let Some(fields) = table.remove(old) {
             overlay(&mut table, Table::from_iter([(new.into(), fields)]), "")?;

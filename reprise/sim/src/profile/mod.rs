@@ -8,9 +8,11 @@ pub(crate) use range::Range;
 
 use crate::renamed::Renamed;
 use crate::{System, catalog};
-use reprise_plan::{Action, FaultChoice, FaultKind, PlanError, Reporting, Span};
+use layers::Layer;
+use reprise_plan::{Action, FaultChoice, FaultKind, Plan, PlanError, Reporting, Span};
 use serde::Deserialize;
 use std::collections::BTreeMap;
+use toml::Table;
 
 /// The ranges and rates from which [`expand`](crate::expand) draws a plan.
 #[derive(Clone, Debug)]
@@ -28,8 +30,8 @@ impl Profile {
 
     /// Reads a profile, which need only say how it differs from the system's reference profile.
     pub fn parse<S: System>(toml: &str) -> Result<Profile, PlanError> {
-        let (catalog, reference) = (catalog::<S>(), S::spec().reference_profile);
-        let read = |layers: &[&str], reference: Option<&Rules>| {
+        let catalog = catalog::<S>();
+        let read = |layers: &[&Table], reference: Option<&Rules>| {
             let (mut rules, renamed) = (layers::read(layers)?, Renamed(S::RENAMED));
             rules.aim.roles.iter_mut().for_each(|role| renamed.update(role));
             renamed.update_keys(&mut rules.settings);
@@ -38,12 +40,29 @@ impl Profile {
                 rules.faults.entry(FaultKind::Operator).and_modify(|rule| rule.percent = 0);
             }
             check::check(&rules, &catalog)?;
-            check::calm(&rules, reference, &catalog).map(|()| Profile(rules))
+            check::calm(&rules, reference, &catalog).map(|()| rules)
         };
-        let Profile(own) = read(&[reference], None).map_err(|error| {
+        let in_reference = |error: PlanError| {
             PlanError::new(error.field, format!("in the reference profile: {}", error.problem))
-        })?;
-        read(&[reference, toml], Some(&own))
+        };
+        let reference =
+            Layer::parse(S::spec().reference_profile, S::VARIANTS).map_err(in_reference)?;
+        let own = read(&[&reference.fields], None).map_err(in_reference)?;
+        let user = Layer::parse(toml, &[])?;
+        let mut rules = read(&[&reference.fields, &user.fields], Some(&own))?;
+
+        // The system's variants could bring back what the user's profile rules out.
+        let shipped = reference.variants.iter().filter(|_| !user.changes_runs());
+        let mut variants: BTreeMap<_, _> =
+            shipped.map(|(name, it)| (name, vec![&reference.fields, it, &user.fields])).collect();
+        for (name, variant) in &user.variants {
+            variants.entry(name).or_insert(vec![&reference.fields, &user.fields]).push(variant);
+        }
+        for (name, layers) in variants {
+            let variant = read(&layers, Some(&own)).map_err(layers::in_variant(name))?;
+            rules.variants.push(Rules { variant: name.clone(), ..variant });
+        }
+        Ok(Profile(rules))
     }
 }
 
@@ -53,6 +72,14 @@ pub(crate) struct Rules {
     /// It changes no run. Each profile has its own corpus, so a new name starts an empty one.
     #[serde(default, rename = "name")]
     _name: String,
+    /// Its name, if it is a variant of a profile.
+    #[serde(skip)]
+    pub variant: String,
+    /// Its variants, if it is not one.
+    #[serde(skip)]
+    pub variants: Vec<Rules>,
+    /// A variant's share of the search, where the profile's own is 100.
+    pub share: u32,
     pub duration: Span,
     pub calm: Span,
     pub only_faults: Option<Vec<FaultKind>>,
@@ -171,6 +198,11 @@ pub(crate) enum Signal {
 }
 
 impl Rules {
+    /// The variant that a plan was drawn from, or these rules if they have no such variant.
+    pub fn of(&self, plan: &Plan) -> &Rules {
+        self.variants.iter().find(|it| it.variant == plan.variant).unwrap_or(self)
+    }
+
     /// The settings that every seed takes from the profile. Their defaults may be outside it.
     pub fn fixed_settings(&self) -> Vec<String> {
         let fixed = self.settings.iter().filter(|(_, rule)| rule.percent.unwrap_or(100) == 100);

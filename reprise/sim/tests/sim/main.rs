@@ -19,4 +19,5 @@ mod shortages;
 mod specialists;
 mod tcp;
 mod ticker;
+mod variants;
 mod waits;

@@ -86,8 +86,18 @@ impl<'a> Mutator<'a> {
             let lasts = rounded(lengths.log_uniform(&mut self.rng));
             let at = at.saturating_sub(self.share_of(lasts, 0, 50));
             let rate = load_windows.rate.log_uniform(&mut self.rng);
-            self.plan.workload.bursts.push(Burst { at, lasts, rate });
+            self.add_window(Burst { at, lasts, rate });
         }
+    }
+
+    /// Adds the part of a load window that follows those it overlaps. Together they would be more
+    /// load than the profile asks the system to bear.
+    pub fn add_window(&mut self, Burst { at, lasts, rate }: Burst) {
+        let (all, end) = (&mut self.plan.workload.bursts, at + lasts);
+        let most = self.swarm.rules.load_windows.rate.high;
+        let others = all.iter().filter(|it| it.rate <= most && it.at < end);
+        let at = others.map(|it| it.at + it.lasts).fold(at, Span::max);
+        all.extend((at < end).then(|| Burst { at, lasts: end - at, rate }));
     }
 
     /// A trigger on this probe, or on any.

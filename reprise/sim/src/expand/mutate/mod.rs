@@ -196,6 +196,7 @@ impl<'a> Expansion<'a> {
             calm_at: Span::ZERO,
             calm_for: self.rules.calm,
             settings: Default::default(),
+            variant: self.rules.variant.clone(),
             fixed_settings: self.rules.fixed_settings(),
             forbidden_faults: self.rules.forbidden_faults(),
             recorded: None,

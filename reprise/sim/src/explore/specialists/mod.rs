@@ -6,6 +6,9 @@
 //! `propose` gets a [`Mutator`] from its [`Context`], adds faults with the helpers in
 //! `expand/mutate/draws.rs`, and ends with `close`.
 //!
+//! Each variant of the profile has shares of its own. In a variant's turn, the context has its rules
+//! and no features, so only new plans are made. Those are later mutated like any others.
+//!
 //! To try it, set the other shares to 0 under `[guided.shares]` in a profile, and run
 //! `hunt --guided`. Some plans are random even then. No report counts runs by specialist, but the
 //! first line of a corpus file has each one's present share, as a percentage of its base share.
@@ -16,32 +19,39 @@ use crate::expand::Mutator;
 use crate::profile::{Rules, Signal};
 use reprise_plan::{Catalog, Plan, Seed};
 
-/// Declares each specialist's module, and lists it with its base share of the CPU.
+/// Declares each specialist's module, and lists it with its base shares of the CPU: under the
+/// profile itself, and under a variant.
 macro_rules! specialists {
-    ($($name:ident: $share:literal,)*) => {
+    ($($name:ident: [$share:literal, $variants:literal],)*) => {
         $(mod $name;)*
-        pub(crate) const SPECIALISTS: &[Specialist] =
-            &[$(Specialist { name: stringify!($name), share: $share, propose: $name::propose }),*];
+        pub(crate) const SPECIALISTS: &[Specialist] = &[$(Specialist {
+            name: stringify!($name),
+            share: $share,
+            share_in_variants: $variants,
+            propose: $name::propose,
+        }),*];
     };
 }
 
 specialists! {
-    random: 21,
-    extreme_settings: 10,
-    unreliable_cluster: 5,
-    rare_features: 22,
-    role_changes: 5,
-    message_races: 6,
-    stale_reads: 6,
-    near_misses: 7,
-    crash_points: 6,
-    lost_writes: 12,
-    long_faults: 8,
+    random: [19, 40],
+    extreme_settings: [10, 15],
+    unreliable_cluster: [5, 5],
+    rare_features: [22, 0],
+    role_changes: [5, 0],
+    message_races: [6, 0],
+    stale_reads: [6, 0],
+    near_misses: [7, 0],
+    crash_points: [6, 0],
+    lost_writes: [12, 0],
+    long_faults: [8, 20],
+    seeds: [2, 20],
 }
 
 pub(crate) struct Specialist {
     pub name: &'static str,
     pub(super) share: u32,
+    pub(super) share_in_variants: u32,
     /// Makes a plan, unless it has nothing to work on.
     pub(super) propose: fn(&mut Context<'_>) -> Option<Plan>,
 }
@@ -74,7 +84,7 @@ impl<'a> Context<'a> {
     }
 
     pub fn mutate_plan(&mut self, parent: &Plan) -> Mutator<'a> {
-        Mutator::new(self.rules, self.catalog, Seed(self.rng.next_u64()), Some(parent))
+        Mutator::new(self.rules.of(parent), self.catalog, Seed(self.rng.next_u64()), Some(parent))
     }
 
     /// A feature that few runs have shown. Signals take turns, so that one with countless features
