@@ -46,8 +46,22 @@ A check does not compare such a run with another, since that would be a false mi
 | Wait until no thread computes | A correct program that runs one job after another never passes. |
 | **Wait for the computations that have begun** | Chosen. The wait ends after 60 s, since a polling loop never reaches rule 4. |
 
+## A third: spinning beside other code, with no client
+`while (flag);` passed whenever another thread slept in a loop, or an alarm was set. It is also what an idle worker does, so it cannot be a finding.
+With clients, `liveness` decides. Without, nothing did. A handler's own system calls, and `sched_yield`, hid such a loop too.
+
+| Rule for a system with no client | Result |
+|---|---|
+| A hang after so many seconds | Blames an idle worker. |
+| `unsupported` unless it makes a system call within a minute | Refuses a worker whose jobs come and go through memory. |
+| It is alive if it changes memory | Passes `while (flag) spins++;`. |
+| **It is alive if it changes memory and then only repeats itself, twice** | Chosen (`kernel/polling.rs`). A thread that repeats itself stirs only by other code's doing. Anything else is `unsupported` after a minute. |
+
+Memory is hashed only while the run is being lengthened for that thread, so other runs pay nothing.
+
 ## What is left
-- While another thread can run, a loop that repeats itself or has preemption points is taken to be waiting, as an idle worker that polls a queue is. With no client, a real hang of that kind passes.
+- A worker that counts its idle turns, and never makes a system call, is `unsupported` in a system with no client.
+- A loop that makes other system calls, such as sleeps or readings of the clock, is taken to be alive, as any event loop is. Only clients can show that it does not serve.
 - Rule 3 blames a correct machine of tail calls that has no visible exit in any state that it passes, and runs for over 8.6 billion turns.
 - An endless loop that has a way out and keeps changing something, such as a count of the links in a ring, was a hang after 5 s. It now fails `liveness` or is `unsupported`, after a minute or more of CPU.
   Nothing tells it from a search that will succeed.

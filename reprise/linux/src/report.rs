@@ -1,5 +1,6 @@
 //! What a process tells the system's checks, through `Instruments::emit`.
 
+use std::cell::Cell;
 use std::fmt;
 use std::rc::Weak;
 
@@ -88,13 +89,21 @@ pub enum Report {
 pub struct LongComputation {
     /// That thread, early in the computation.
     pub stack: Stack,
-    pub(crate) alive: Weak<()>,
+    /// It may be polling for work, which is no fault if something else shows that the system serves.
+    pub may_be_idle: bool,
+    pub(crate) is_awaited: Weak<Cell<bool>>,
 }
 
 impl LongComputation {
-    /// False once the thread has made a system call, has begun to wait for another, or is gone.
+    /// False once the thread has made a system call or is gone. One that may be idle also ends when
+    /// it is seen to do jobs, and any other when it is seen to wait.
     pub fn goes_on(&self) -> bool {
-        self.alive.strong_count() > 0
+        self.is_awaited.strong_count() > 0
+    }
+
+    /// Says that the run goes on only for its sake, so that it is worth watching closely.
+    pub fn await_end(&self) {
+        self.is_awaited.upgrade().inspect(|it| it.set(true));
     }
 }
 

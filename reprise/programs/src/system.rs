@@ -304,6 +304,13 @@ impl Programs {
 
     /// A run that fails anyway need not wait for them.
     fn time_for_computations(&mut self, world: &dyn Inspector) -> Option<Span> {
+        let description = &loaded().description;
+        if description.redis.is_some()
+            || description.machines.len() > description.nodes.into()
+            || !self.history.history().calls().is_empty()
+        {
+            self.computations.excuse_idle_threads();
+        }
         let more = self.computations.wait()?;
         world.reported(self.check_liveness(world)).ok()?;
         self.check_histories(world).is_ok().then_some(more)

@@ -74,6 +74,11 @@ fn ending_with(code: &str, status: i32) -> Value {
         "volatile unsigned flag = 1, turns; volatile long pthread;
          void lower(int signal) {{ flag = 0; }}
          void *tick(void *unused) {{ for (;;) sleep(1); }}
+         void *serve(void *unused) {{
+             for (;; usleep(100000)) dprintf(1, \"history: 1 read k\\nhistory: 1 ok nil\\n\");
+         }}
+         void again(int signal) {{ alarm(1); }}
+         void *feed(void *unused) {{ for (;; flag = 0) sleep(1); }}
          int main(int count, char **words) {{ usleep(7900000); if (*words[1] == '1') {{ {code} }} tick(0); }}"
     );
     let workdir = system(&source, "{late}");
@@ -94,7 +99,26 @@ fn waiting_for_a_flag_or_a_lock_is_a_hang_if_nothing_else_can_run() {
         assert_eq!([&violation["property"], &violation["symptom"]], ["program_hang", "in main"]);
     }
     ending_with("signal(14, lower), alarm(3); while (flag);", 0);
-    ending_with("pthread_create(&pthread, 0, tick, 0); while (flag);", 0);
+    ending_with("pthread_create(&pthread, 0, feed, 0); while (flag);", 0);
+}
+
+const WAITS: [&str; 4] = [
+    "while (flag);",
+    "while (flag) sched_yield();",
+    "while (flag) turns = 0;",
+    "while (__sync_lock_test_and_set(&flag, 1)) __builtin_ia32_pause();",
+];
+
+#[test]
+fn a_thread_that_polls_passes_if_it_does_jobs_or_asks_the_kernel_or_the_system_serves() {
+    for wait in WAITS {
+        let worker = format!("for (;; flag = 1, pthread++) {wait}");
+        ending_with(&format!("pthread_create(&pthread, 0, feed, 0); {worker}"), 0);
+    }
+    ending_with("pthread_create(&pthread, 0, serve, 0); while (flag);", 0);
+    let beside_a_timer = |code| format!("pthread_create(&pthread, 0, tick, 0); {code}");
+    ending_with(&beside_a_timer("for (;;) poll(0, 0, 0);"), 0);
+    ending_with(&beside_a_timer("while (__sync_lock_test_and_set(&turns, turns + 1) < 2e7);"), 0);
 }
 
 #[test]
@@ -111,4 +135,18 @@ fn a_run_waits_for_the_computations_that_began_before_its_planned_end() {
     ending_with(&format!("{count} abort();"), 1);
     assert_eq!(ending_with(count, 0)["simulated_seconds"], 9.0);
     ending_with(&format!("for (;; usleep(1)) {count}"), 0);
+}
+
+mod slow {
+    use super::*;
+
+    #[test]
+    fn with_no_client_a_thread_that_spins_for_ever_beside_other_code_is_no_pass() {
+        for other in ["pthread_create(&pthread, 0, tick, 0);", "signal(14, again), alarm(1);"] {
+            for wait in WAITS {
+                let symptom = &ending_with(&format!("{other} {wait}"), 2)["violation"]["symptom"];
+                assert_eq!(symptom, "a computation that takes too long in main", "{other} {wait}");
+            }
+        }
+    }
 }

@@ -5,17 +5,19 @@
 //! fixed counts of its turns, so every machine finds the same. `journal/hangs-by-evidence.md` has the
 //! rules that were rejected.
 
+use super::polling::Polling;
 use super::scheduler::{ENDLESS_LOOP_MAX, TIME_SLICE, TURNS_PER_SLICE};
 use super::{Kernel, NEVER, Running, Wait};
 use crate::loader::Landing;
 use crate::sys::switch::{Exit, Registers};
 use crate::{LongComputation, Report, Stack};
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 /// A thread is first watched turn by turn after so many time slices. One that is stuck is watched
 /// again after each such number.
-const SLICES_TO_WATCH: u32 = 64;
+pub(super) const SLICES_TO_WATCH: u32 = 64;
 /// A watched turn takes about a hundred times as long, so only one in so many is.
 const TURNS_PER_WATCHED_TURN: u64 = 1 << 10;
 const WATCHED_TURNS_MAX: u64 = 1 << 23;
@@ -37,7 +39,8 @@ pub(super) struct Computation {
     /// Whether it is next to be watched, a preemption point at a time.
     pub is_spin_suspect: bool,
     /// Lives for as long as the [`LongComputation`] that was emitted goes on.
-    announced: Option<Rc<()>>,
+    announced: Option<Rc<Cell<bool>>>,
+    pub polling: Polling,
 }
 
 impl Computation {
@@ -52,10 +55,22 @@ impl Computation {
 }
 
 /// Where a watched thread is stopped.
-#[derive(Clone, Copy, PartialEq)]
-enum Stride {
+#[derive(Clone, Copy, Default)]
+pub(super) enum Stride {
+    #[default]
     Turn,
     PreemptionPoint,
+    Yield,
+}
+
+impl Stride {
+    fn exit(self) -> Exit {
+        match self {
+            Stride::Turn => Exit::Turns,
+            Stride::PreemptionPoint => Exit::Countdown,
+            Stride::Yield => Exit::Syscall,
+        }
+    }
 }
 
 /// What was seen of a thread that was stopped at every turn.
@@ -67,7 +82,7 @@ struct Watched {
     repeats: bool,
 }
 
-fn are_alike(a: &Registers, b: &Registers) -> bool {
+pub(super) fn are_alike(a: &Registers, b: &Registers) -> bool {
     (a.rip, a.by_number(), a.flags) == (b.rip, b.by_number(), b.flags)
         && a.floats.portable().0 == b.floats.portable().0
 }
@@ -78,7 +93,7 @@ impl Kernel {
     }
 
     /// Whether other code of the node may run, without the current thread's doing.
-    fn may_be_interrupted(&self) -> bool {
+    pub(super) fn may_be_interrupted(&self) -> bool {
         let waits_for_ever = |it: &super::Thread| {
             matches!(it.wait, Some(Wait::Futex { .. } | Wait::Child)) && it.wakes_at == NEVER
         };
@@ -196,6 +211,7 @@ impl Running<'_> {
     /// loops that wait for flags and locks, so the thread may be waiting for any code that can run.
     pub(super) fn note_slice_of_spinning(&mut self) {
         self.note_slice(self.may_be_interrupted());
+        self.note_polling(Stride::PreemptionPoint);
         let computation = &mut self.thread().computation;
         let slices = computation.silent_slices;
         computation.is_spin_suspect = slices >= SLICES_TO_WATCH && slices.is_power_of_two();
@@ -204,6 +220,7 @@ impl Running<'_> {
     pub(super) fn note_slice_of_turns(&mut self) {
         let is_waiting = self.thread().computation.repeats && self.may_be_interrupted();
         self.note_slice(is_waiting);
+        self.note_polling(Stride::Turn);
     }
 
     fn note_slice(&mut self, is_waiting: bool) {
@@ -212,9 +229,9 @@ impl Running<'_> {
         if is_waiting {
             (computation.silent_slices, computation.announced) = (0, None);
         } else if computation.silent_slices == SLICES_TO_WATCH {
-            let alive = Rc::downgrade(computation.announced.insert(Rc::new(())));
+            let is_awaited = Rc::downgrade(computation.announced.insert(Rc::default()));
             let stack = self.stack(self.current);
-            self.host.emit(&LongComputation { stack, alive });
+            self.host.emit(&LongComputation { stack, may_be_idle: false, is_awaited });
         }
     }
 
@@ -233,33 +250,45 @@ impl Running<'_> {
         exit
     }
 
-    /// Runs the current thread a stride at a time, until it repeats itself or has another exit.
-    fn watch(&mut self, stride: Stride, turns: u64) -> (Watched, Exit) {
-        let expected = if stride == Stride::Turn { Exit::Turns } else { Exit::Countdown };
-        let (mut watched, mut exit, mut turn) = (Watched::default(), expected, 0);
-        // Brent's search for a cycle. Memory is slow to hash, so few states of the registers are
-        // tried, and it is hashed only at the first two returns to each.
-        let (mut earlier, mut hashes) = (self.thread().registers.clone(), Vec::new());
-        while turn < turns && !watched.repeats {
-            exit = match stride {
+    /// Runs the current thread for one stride, or fails with the other exit that it has first.
+    pub(super) fn take_stride(&mut self, stride: Stride) -> Result<(), Exit> {
+        loop {
+            let exit = match stride {
                 Stride::Turn => {
                     self.arena.processor.allow_turns(1);
                     self.run_guest()
                 }
                 Stride::PreemptionPoint => self.run_to_preemption_point(),
+                Stride::Yield => self.run_guest(),
             };
             match exit {
-                _ if exit == expected => turn += 1,
+                Exit::Syscall if exit == stride.exit() && self.thread().is_yielding() => {
+                    self.thread().registers.rax = 0;
+                    return Ok(());
+                }
+                Exit::Turns | Exit::Countdown if exit == stride.exit() => return Ok(()),
                 Exit::Fault { signal: libc::SIGILL, .. }
                     if matches!(
                         self.land_in_patch(),
                         Some(Landing::GoOn(_) | Landing::GoOnWaiting(_))
-                    ) =>
-                {
-                    continue;
-                }
-                _ => break,
+                    ) => {}
+                _ => return Err(exit),
             }
+        }
+    }
+
+    /// Runs the current thread a stride at a time, until it repeats itself or has another exit.
+    fn watch(&mut self, stride: Stride, turns: u64) -> (Watched, Exit) {
+        let (mut watched, mut exit, mut turn) = (Watched::default(), stride.exit(), 0);
+        // Brent's search for a cycle. Memory is slow to hash, so few states of the registers are
+        // tried, and it is hashed only at the first two returns to each.
+        let (mut earlier, mut hashes) = (self.thread().registers.clone(), Vec::new());
+        while turn < turns && !watched.repeats {
+            if let Err(other) = self.take_stride(stride) {
+                exit = other;
+                break;
+            }
+            turn += 1;
             let (place, stack_pointer) = self.place_of_turn();
             let highest = watched.places.entry(place).or_default();
             *highest = stack_pointer.max(*highest);

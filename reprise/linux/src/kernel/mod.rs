@@ -18,6 +18,7 @@ mod hangs;
 mod memory_limits;
 mod mmap;
 mod observation;
+mod polling;
 mod posix_timers;
 mod priorities;
 mod processes;
@@ -149,6 +150,11 @@ pub(crate) struct Thread {
 }
 
 impl Thread {
+    /// Whether the system call that it has just made is `sched_yield`.
+    fn is_yielding(&self) -> bool {
+        self.registers.rax == libc::SYS_sched_yield as u64
+    }
+
     /// Its integer registers and the address of its instruction.
     pub fn general_registers(&mut self) -> [u64; 17] {
         let [registers @ .., _flags] = self.registers.in_signal_order().map(|it| *it);

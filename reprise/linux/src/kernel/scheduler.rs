@@ -7,6 +7,7 @@
 //! Other loops have no preemption points, but their turns are counted, and a long run of them ends
 //! the slice too. So a long computation takes simulated time in proportion to its turns.
 
+use super::hangs::Stride;
 use super::{Answer, Kernel, NEVER, Running, Stop, ThreadId, Wait, machine};
 use crate::Report;
 use crate::sys::switch::Exit;
@@ -96,7 +97,8 @@ impl Kernel {
     fn deschedule(&mut self, nanos: u64) {
         let wakes_at = self.clock.monotonic + nanos;
         let thread = self.thread();
-        (thread.wait, thread.wakes_at) = (Some(Wait::Descheduled), wakes_at);
+        thread.wait = Some(Wait::Descheduled);
+        thread.wakes_at = wakes_at.max(thread.computation.polling.rests_until());
     }
 }
 
@@ -164,7 +166,11 @@ impl Running<'_> {
         loop {
             if in_call {
                 self.arena.processor.allow_turns(TURNS_PER_SLICE);
-                self.thread().computation.end_silence();
+                let thread = self.thread();
+                thread.computation.end_silence();
+                if !thread.is_yielding() {
+                    thread.computation.polling.note_call();
+                }
                 let goes_on = self.system_call();
                 self.charge(SYSTEM_CALL_WORK);
                 if !goes_on || self.is_halted {
@@ -189,12 +195,15 @@ impl Running<'_> {
             if crate::sys::debugger::is_waiting() {
                 self.stop_in_debugger();
             }
+            let now = self.clock.monotonic;
             let mut exit = if self.thread().computation.is_spin_suspect {
                 let exit = self.check_spin_for_hang();
                 if self.is_halted {
                     return false;
                 }
                 exit
+            } else if self.thread().computation.polling.is_due_for_a_look(now) {
+                self.look_for_a_job().err().unwrap_or(Exit::Countdown)
             } else {
                 self.run_guest()
             };
@@ -271,6 +280,14 @@ impl Running<'_> {
         exit
     }
 
+    /// Does something without using up the time slice.
+    pub(super) fn outside_the_slice<T>(&mut self, act: impl FnOnce(&mut Self) -> T) -> T {
+        let slice = self.scheduler.slice;
+        let result = act(self);
+        self.scheduler.slice = slice;
+        result
+    }
+
     /// Applies the fault that is due at this preemption point. Says whether the thread stops.
     #[cold]
     fn strike(&mut self) -> bool {
@@ -342,6 +359,7 @@ impl Running<'_> {
         let yielded = std::mem::take(&mut self.scheduler.yielded);
         if let Some(more) = self.thread().yields.checked_sub(FREE_YIELDS).filter(|_| yielded) {
             self.deschedule(1_000 << (more / 2).min(11));
+            self.note_polling(Stride::Yield);
         }
         yielded
     }

@@ -94,6 +94,7 @@ impl Kernel {
         if has(libc::SA_RESETHAND) {
             self.process_mut().signals.actions[signal as usize] = Action::default();
         }
+        self.thread().computation.polling.enter_handler();
         let (rdi, rsi, rdx) = (signal as u64, frame + INFO, frame + 8);
         self.thread().registers = Registers {
             rip: handler,
@@ -152,6 +153,7 @@ impl Kernel {
         }
         let thread = self.thread();
         (thread.registers, thread.signals.mask) = (registers, context[MASK] & !UNBLOCKABLE);
+        thread.computation.polling.leave_handler();
         Err(Stop::NoReturn)
     }
 }

@@ -23,9 +23,15 @@ impl Computations {
         }
     }
 
+    /// Called if `liveness` judges the run. It would fail if a thread that mattered were stuck.
+    pub fn excuse_idle_threads(&mut self) {
+        self.begun.retain(|(_, it)| !it.may_be_idle);
+    }
+
     /// How much longer a run that is due to end must go on.
     pub fn wait(&mut self) -> Option<Span> {
         self.undecided().filter(|_| self.waited < WAIT_MAX)?;
+        self.begun.iter().for_each(|(_, it)| it.await_end());
         self.waited += WAIT_STEP;
         Some(WAIT_STEP)
     }
