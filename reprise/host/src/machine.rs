@@ -245,6 +245,10 @@ pub struct Attributes {
     pub mode: Option<u32>,
     /// By the wall clock, in nanoseconds.
     pub modified: Option<u64>,
+    /// The installed file or directory for which it stands, by the operating system's numbering.
+    pub origin: Option<u32>,
+    /// Whether the contents of that origin have been put on the disk.
+    pub has_own_contents: bool,
 }
 
 /// Nested directories. Paths are absolute, with no `.` or `..` in them.
@@ -263,6 +267,16 @@ pub trait FileTree: Send + Sync {
 
     /// Changes the attributes of an inode that is named or open, also as part of another call.
     fn change_attributes(&self, inode: u64, change: &dyn Fn(&mut Attributes));
+
+    /// A small file's bytes, also as part of another call.
+    fn peek_contents(&self, path: &str) -> Vec<u8>;
+
+    /// Adds an empty file or directory as if it had always been there, so durably and with no
+    /// fault. Its name must be free, and its directory must exist.
+    fn install(&self, path: &str, is_directory: bool, attributes: Attributes);
+
+    /// In the same way, gives its first contents to a file that has never been written.
+    fn install_contents(&self, inode: u64, bytes: &[u8]);
 
     /// Opens an existing file or directory.
     fn open(&self, path: &str) -> Result<Arc<dyn File>, PathError>;

@@ -1,60 +1,76 @@
-//! The read-only files that every node sees: programs, libraries and the like.
+//! What a build has installed: its roots, and the code in them that has been rewritten.
 
 use crate::loader::{Executable, LoadError, dependencies};
+use crate::root::{Branch, Roots, Table, Tree};
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
-/// Read-only files, laid over each node's disk. Cloning an image is cheap.
+/// Rewritten files, by the address of their bytes.
+pub(crate) type Rewritten = BTreeMap<usize, Arc<Executable>>;
+
+/// The files that lie beneath the nodes' disks. Cloning an image is cheap.
 #[derive(Clone)]
-pub struct Image(Arc<BTreeMap<String, ImageFile>>);
-
-#[derive(Clone)]
-pub(crate) struct ImageFile {
-    pub bytes: &'static [u8],
-    pub executable: Option<Arc<Executable>>,
-}
-
-impl ImageFile {
-    /// Whether it is an ELF file that Linux might run, although the simulator cannot.
-    pub fn is_foreign_program(&self) -> bool {
-        self.executable.is_none() && self.bytes.starts_with(&object::elf::ELFMAG)
-    }
+pub struct Image {
+    pub(crate) roots: Arc<dyn Roots>,
+    pub(crate) code: Arc<Rewritten>,
+    /// What runs have rewritten, if that is kept.
+    pub(crate) unexpected: Option<Arc<Mutex<Rewritten>>>,
 }
 
 impl Image {
-    /// Takes files by absolute path, and rewrites those that are executables or libraries. That
-    /// takes about 30 ms for each megabyte of code, and makes real system calls, so do it once and
-    /// before any run.
-    pub fn new(files: BTreeMap<String, &'static [u8]>) -> Result<Image, LoadError> {
+    /// Takes roots, and the executables and libraries in them that runs are expected to load, each
+    /// with its path. Rewriting those takes about 30 ms for each megabyte of code, and makes real
+    /// system calls, so do it once and before any run. Each run rewrites any others for itself.
+    pub fn with_roots<'a>(
+        roots: Arc<dyn Roots>,
+        expected: impl IntoIterator<Item = (&'a str, &'static [u8])>,
+    ) -> Result<Image, LoadError> {
         crate::kernel::check_processor()?;
         crate::sys::pages::prepare();
-        let mut loaded: BTreeMap<String, ImageFile> = BTreeMap::new();
-        for (path, bytes) in files {
-            let same = loaded.values().find(|file| file.bytes == bytes).cloned();
-            let name = path.rsplit('/').next().unwrap_or_default();
-            let executable = match same.map_or_else(|| load(name, bytes), |it| Ok(it.executable)) {
-                Ok(executable) => executable,
-                Err(error) => return Err(LoadError::InFile { path, source: error.into() }),
-            };
-            loaded.insert(path, ImageFile { bytes, executable });
+        let mut code = Rewritten::new();
+        for (path, bytes) in expected {
+            let executable = Executable::load(file_name(path), bytes, true)
+                .map_err(|error| LoadError::InFile { path: path.into(), source: error.into() })?;
+            code.insert(bytes.as_ptr().addr(), Arc::new(executable));
         }
-        Ok(Image(Arc::new(loaded)))
+        Ok(Image { roots, code: Arc::new(code), unexpected: None })
     }
 
-    pub(crate) fn file(&self, path: &str) -> Option<&ImageFile> {
-        self.0.get(path)
+    /// Has it keep what runs rewrite, for a process that makes only one run.
+    pub fn keep_unexpected_code(&mut self) {
+        self.unexpected = Some(Arc::default());
     }
 
-    /// The names in a directory, each with whether it is a directory itself. Names may repeat.
-    pub(crate) fn list(&self, directory: &str) -> impl Iterator<Item = (&str, bool)> {
-        let prefix = format!("{}/", directory.trim_end_matches('/'));
-        let inside = self.0.range(prefix.clone()..).map_while(move |it| it.0.strip_prefix(&prefix));
-        inside.map(|rest| rest.split_once('/').map_or((rest, false), |(name, _)| (name, true)))
+    /// The name and the bytes of each file that it has kept.
+    pub fn unexpected_code(&self) -> Vec<(String, &'static [u8])> {
+        let Some(kept) = &self.unexpected else { return Vec::new() };
+        let kept = kept.lock().expect("the run is over");
+        kept.values().map(|it| (it.name.clone(), it.original)).collect()
+    }
+
+    /// An image with one root, to which it adds these read-only files, by absolute path.
+    ///
+    /// # Panics
+    ///
+    /// If one file lies inside another.
+    pub fn new(
+        mut tree: Tree,
+        files: &BTreeMap<String, &'static [u8]>,
+    ) -> Result<Image, LoadError> {
+        let mut blobs = Vec::new();
+        for (path, bytes) in files {
+            tree.put(path, Branch::read_only(bytes)).expect("the paths do not clash");
+        }
+        let table = Table::encode(&[&tree], |bytes| {
+            blobs.push(bytes);
+            blobs.len() - 1
+        });
+        let code = files.iter().filter(|(_, bytes)| dependencies(bytes).is_ok());
+        let roots = Arc::new(Table::new(table.leak(), blobs));
+        Image::with_roots(roots, code.map(|(path, &bytes)| (&**path, bytes)))
     }
 }
 
-fn load(name: &str, bytes: &'static [u8]) -> Result<Option<Arc<Executable>>, LoadError> {
-    // Any other file is only data, even an object file or a program for another processor.
-    let is_loadable = dependencies(bytes).is_ok();
-    is_loadable.then(|| Executable::load(name, bytes).map(Arc::new)).transpose()
+pub(crate) fn file_name(path: &str) -> &str {
+    path.rsplit('/').next().unwrap_or_default()
 }

@@ -9,6 +9,7 @@
 //! - `memory` lays out each process's address space.
 //! - `kernel` runs threads as coroutines, and answers calls about threads, signals, time and memory.
 //! - `io` answers calls about descriptors: files, sockets, pipes and polling.
+//! - `root` has the installed files that lie beneath each node's disk.
 //! - `sys` holds all the `unsafe` code.
 
 mod errno;
@@ -20,11 +21,15 @@ mod log_line;
 mod memory;
 mod process;
 mod report;
+mod root;
 mod slab;
 mod sys;
 
 pub use image::Image;
+pub use kernel::{User, interpreter_of};
 pub use loader::{Dependencies, LoadError, dependencies};
 pub use log_line::{is_rust_panic, readable_line};
+pub use memory::{from_bytes, raw_bytes};
 pub use process::{Command, Process};
 pub use report::{Frame, LongComputation, Report, Stack, Stream};
+pub use root::{Branch, Entry, EntryId, Roots, Table, Tree, TreeError};

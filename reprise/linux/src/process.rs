@@ -1,14 +1,14 @@
 //! A running program as a node of the simulator.
 
 use crate::kernel::{Kernel, Running};
-use crate::{Image, Stack};
+use crate::{EntryId, Image, Stack, User};
 use reprise_host::{Event, Host, Node, NodeId, SocketId};
 use std::collections::BTreeMap;
 
 /// How to start a process.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Command {
-    /// The executable's path in the [`Image`].
+    /// The path of an executable in the [`Image`], or of a script.
     pub program: String,
     /// Its arguments, after its own name.
     pub arguments: Vec<String>,
@@ -18,6 +18,10 @@ pub struct Command {
     pub directory: String,
     /// The machine's name.
     pub hostname: String,
+    /// Which of the image's roots the machine has.
+    pub root: EntryId,
+    /// Whom it runs as.
+    pub user: User,
 }
 
 /// A running program, with its threads and child processes. It emits each
@@ -34,7 +38,7 @@ impl Process {
     ///
     /// If the host is not the simulator, or has no directory tree.
     pub fn boot(image: &Image, node: NodeId, command: &Command, host: &mut dyn Host) -> Process {
-        let mut kernel = Box::new(Kernel::new(image, node, &command.hostname, host));
+        let mut kernel = Box::new(Kernel::new(image, node, command, host));
         Running::handle(&mut kernel, host, |running| running.start(command));
         Process(kernel)
     }

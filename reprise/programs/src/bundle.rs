@@ -4,27 +4,44 @@
 //! the executable, which Linux maps along with the code. It takes the program header of a note.
 
 use crate::description::{BlobId, Description};
+use reprise_linux::Table;
 use reprise_plan::protocol::EXECUTABLES_MARK;
+use std::collections::BTreeMap;
+use std::io::{self, Write};
 use std::ops::Range;
+use xxhash_rust::xxh3::xxh3_128;
 
-/// Blobs start on page boundaries, since an ELF file must be aligned to be read in place.
+/// Large blobs start on page boundaries, so that they can be mapped.
 const PAGE: usize = 4096;
+const PAGED_BYTES_MIN: usize = 4 * PAGE;
+/// An ELF file must be aligned to be read in place.
+const ALIGNMENT: usize = 16;
 const HEADER_BYTES: usize = size_of::<libc::Elf64_Phdr>();
 
 /// A description, with the contents of the files that it names.
-pub struct Bundle<Bytes> {
+pub struct Bundle {
     pub description: Description,
-    pub blobs: Vec<Bytes>,
+    pub blobs: Vec<&'static [u8]>,
 }
 
-impl Bundle<&'static [u8]> {
-    pub fn blob(&self, id: BlobId) -> &'static [u8] {
-        self.blobs[id.0]
+/// The contents for a new bundle. Equal ones are stored once.
+#[derive(Clone, Default)]
+pub struct Blobs {
+    pub list: Vec<&'static [u8]>,
+    pub by_hash: BTreeMap<u128, BlobId>,
+    /// By address and length, so that nothing is hashed twice.
+    by_place: BTreeMap<(usize, usize), BlobId>,
+}
+
+impl Blobs {
+    pub fn add(&mut self, bytes: &'static [u8]) -> BlobId {
+        *self.by_place.entry((bytes.as_ptr().addr(), bytes.len())).or_insert_with(|| {
+            *self.by_hash.entry(xxh3_128(bytes)).or_insert_with(|| {
+                self.list.push(bytes);
+                BlobId(self.list.len() - 1)
+            })
+        })
     }
-}
-
-fn pad_to_page(bytes: &mut Vec<u8>) {
-    bytes.resize(bytes.len().next_multiple_of(PAGE), 0);
 }
 
 /// A little-endian number of at most eight bytes.
@@ -32,26 +49,34 @@ fn number(bytes: &[u8]) -> usize {
     bytes.iter().rev().fold(0, |number, &byte| number << 8 | usize::from(byte))
 }
 
-impl Bundle<Vec<u8>> {
-    /// The blobs, a table of contents in JSON, that table's length, and the mark.
-    fn encode(&self) -> Vec<u8> {
-        let (mut bytes, mut places) = (Vec::new(), Vec::new());
-        for blob in &self.blobs {
-            pad_to_page(&mut bytes);
-            places.push(bytes.len()..bytes.len() + blob.len());
-            bytes.extend(blob);
-        }
-        let contents = serde_json::to_vec(&(&self.description, places)).expect("it is plain data");
-        bytes.extend(&contents);
-        bytes.extend(contents.len().to_le_bytes());
-        bytes.extend(EXECUTABLES_MARK);
-        bytes
+impl Bundle {
+    pub fn blob(&self, id: BlobId) -> &'static [u8] {
+        self.blobs[id.0]
     }
 
-    /// A build: the runtime's executable with this bundle in it.
-    pub fn added_to(&self, runtime: &[u8]) -> Vec<u8> {
-        let (mut build, bundle) = (runtime.to_vec(), self.encode());
-        pad_to_page(&mut build);
+    pub fn roots(&self) -> Table {
+        Table::new(self.blob(self.description.roots), self.blobs.clone())
+    }
+
+    /// Writes a build: the runtime's executable, the blobs, a table of contents in JSON, that
+    /// table's length, and the mark.
+    pub fn write_build(&self, runtime: &[u8], output: &mut impl Write) -> io::Result<()> {
+        let (mut places, mut length) = (Vec::new(), 0_usize);
+        for blob in &self.blobs {
+            let start = length.next_multiple_of(if blob.len() < PAGED_BYTES_MIN {
+                ALIGNMENT
+            } else {
+                PAGE
+            });
+            length = start + blob.len();
+            places.push(start..length);
+        }
+        let contents = serde_json::to_vec(&(&self.description, &places)).expect("it is plain data");
+        let ending = [&contents, &contents.len().to_le_bytes()[..], EXECUTABLES_MARK].concat();
+        length += ending.len();
+
+        let mut build = runtime.to_vec();
+        build.resize(build.len().next_multiple_of(PAGE), 0);
         let (first, count) = (number(&build[32..40]), number(&build[56..58]));
         let table = first..first + count * HEADER_BYTES;
         let mut headers: Vec<Vec<u8>> =
@@ -65,18 +90,24 @@ impl Bundle<Vec<u8>> {
         let end = number(&headers[last][16..24]) + number(&headers[last][40..48]);
         let address = end.next_multiple_of(PAGE) + PAGE;
         let kind_and_access = libc::PT_LOAD as usize | (libc::PF_R as usize) << 32;
-        let words =
-            [kind_and_access, build.len(), address, address, bundle.len(), bundle.len(), PAGE];
+        let words = [kind_and_access, build.len(), address, address, length, length, PAGE];
         headers.insert(last + 1, words.into_iter().flat_map(usize::to_le_bytes).collect());
 
         build[table].copy_from_slice(&headers.concat());
-        build.extend(bundle);
-        build
+        output.write_all(&build)?;
+        let mut written = 0;
+        for (blob, place) in self.blobs.iter().zip(places) {
+            output.write_all(&[0; PAGE][..place.start - written])?;
+            output.write_all(blob)?;
+            written = place.end;
+        }
+        output.write_all(&ending)?;
+        output.flush()
     }
 }
 
 /// The bundle in this executable, if it is a build.
-pub fn own() -> Option<Bundle<&'static [u8]>> {
+pub fn own() -> Option<Bundle> {
     let bytes = last_read_only_segment()?.strip_suffix(EXECUTABLES_MARK)?;
     let (rest, length) = bytes.split_at(bytes.len() - size_of::<usize>());
     let (description, places): (Description, Vec<Range<usize>>) =

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A file's contents, by their place in the bundle's list.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlobId(pub usize);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -15,8 +15,10 @@ pub struct Description {
     /// The nodes, and after them the machines of client programs and of final commands.
     pub machines: Vec<Machine>,
     pub nodes: u8,
-    /// Programs, libraries and other read-only files that every machine sees, by absolute path.
-    pub read_only: BTreeMap<String, BlobId>,
+    /// The encoded [`reprise_linux::Table`] of the machines' roots.
+    pub roots: BlobId,
+    /// The executables and libraries that runs are expected to load.
+    pub code: Vec<Code>,
     pub redis: Option<RedisClients>,
     /// On how many nodes faults may destroy synced data.
     pub damaged_disks: usize,
@@ -45,6 +47,12 @@ pub struct Description {
     pub trial: Trial,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Code {
+    pub name: String,
+    pub blob: BlobId,
+}
+
 /// What the programs did in the trial run. Times count from the boot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Trial {
@@ -71,6 +79,12 @@ pub struct Trial {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Machine {
+    pub root: reprise_linux::EntryId,
+    /// The IDs of its user and of that one's group.
+    pub user: [u32; 2],
+    pub hostname: String,
+    /// Further names by which it can be looked up.
+    pub aliases: Vec<String>,
     /// The program's path, for each version from the oldest to the newest.
     pub programs: Vec<String>,
     pub arguments: Vec<String>,

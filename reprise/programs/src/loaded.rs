@@ -11,8 +11,8 @@ use reprise::InitialEntry;
 use reprise::history::Property;
 use reprise::registers::LINEARIZABILITY;
 use reprise_host::{Site, SiteKind};
-use reprise_linux::Image;
-use std::sync::OnceLock;
+use reprise_linux::{Image, Roots};
+use std::sync::{Arc, OnceLock};
 
 /// Nothing listens here, so a client that is sent to a node which it must not use is refused.
 const CLOSED_PORT: u16 = 1;
@@ -33,10 +33,13 @@ pub struct Loaded {
     pub required_probes: Vec<String>,
 }
 
-pub fn load(bundle: Bundle<&'static [u8]>) -> Result<(), PackError> {
+pub fn image(bundle: &Bundle, roots: Arc<dyn Roots>) -> Result<Image, PackError> {
+    let code = bundle.description.code.iter().map(|it| (&*it.name, bundle.blob(it.blob)));
+    Image::with_roots(roots, code).map_err(PackError::invalid)
+}
+
+pub fn load(bundle: Bundle, image: Image) {
     let description = bundle.description.clone();
-    let read_only = description.read_only.iter().map(|(path, &id)| (path.clone(), bundle.blob(id)));
-    let image = Image::new(read_only.collect()).map_err(PackError::invalid)?;
 
     let initial_files = |machine: &Machine| {
         let entries = machine.files.iter().map(|(path, id)| InitialEntry {
@@ -82,7 +85,6 @@ pub fn load(bundle: Bundle<&'static [u8]>) -> Result<(), PackError> {
         description,
     };
     assert!(LOADED.set(loaded).is_ok(), "a process loads one bundle");
-    Ok(())
 }
 
 impl Loaded {

@@ -23,6 +23,7 @@ mod system;
 
 use std::path::Path;
 use std::process::exit;
+use std::sync::Arc;
 
 const USAGE: &str = "\
 This is reprise's runtime for unmodified executables. `reprise --system FILE` runs it as:
@@ -39,14 +40,17 @@ fn main() {
             pack::pack(Path::new(file), Path::new(build), Path::new(cache))
         }
         (None, _) => Err(pack::PackError::Invalid(USAGE.into())),
-        (Some(bundle), [command]) if command == pack::trial::COMMAND => {
-            loaded::load(bundle).and_then(|()| pack::trial::run_and_print())
+        (Some(bundle), [command, installed]) if command == pack::trial::COMMAND => {
+            pack::trial::run_and_print(bundle, &installed.to_string_lossy())
         }
         (Some(bundle), _) => {
-            let Err(error) = loaded::load(bundle) else { reprise::main::<system::Programs>() };
-            // The driver quotes what a build that cannot start says here.
-            eprintln!("{error}");
-            exit(2)
+            let image = loaded::image(&bundle, Arc::new(bundle.roots())).unwrap_or_else(|error| {
+                // The driver quotes what a build that cannot start says here.
+                eprintln!("{error}");
+                exit(2)
+            });
+            loaded::load(bundle, image);
+            reprise::main::<system::Programs>()
         }
     };
     exit(exit_status(result))

@@ -7,7 +7,7 @@ use crate::loaded::loaded;
 use crate::runbook;
 use reprise::{Errand, Finished, Tool};
 use reprise_host::{Event, Host, Node, NodeId, Site, SocketId, Span, TimerId};
-use reprise_linux::{Command, Process};
+use reprise_linux::{Command, Process, User};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -145,7 +145,10 @@ fn command(
             .map(|(name, it)| (name.clone(), fill(it)))
             .collect(),
         directory: machine.directory.clone(),
-        hostname: node.to_string(),
+        hostname: (loaded().description.machines.get(node.index()))
+            .map_or(node.to_string(), |it| it.hostname.clone()),
+        root: machine.root,
+        user: User { id: machine.user[0], group: machine.user[1] },
     }
 }
 

@@ -5,11 +5,13 @@
 mod workdir;
 
 mod assertions;
+mod compose;
 mod exits;
 mod histories;
 mod operators;
 mod phases;
 mod rewriting;
+mod roots;
 mod saved_data;
 mod verdicts;
 
@@ -273,12 +275,12 @@ fn a_bad_file_is_refused_before_the_hunt_with_what_to_do() {
     let workdir = workdir_with("");
     compile(&workdir, &["-shared", "-fPIC", "-o", "libgone.so"]);
     compile(&workdir, &["-o", "needy", "-L.", "-Wl,--no-as-needed", "-lgone"]);
-    workdir.write("script", "#!/bin/sh\n");
+    workdir.write("script", "#!/bin/gone\n");
     for (from, to, naming) in [
         ("./store", "./needy", "needs the library libgone.so"),
         ("./store", "./missing", "cannot read"),
         ("./store", "./store.c", "cannot run"),
-        ("./store", "./script", "is a script"),
+        ("./store", "./script", "needs the interpreter \"/bin/gone\""),
         ("./store", "store-in-no-path", "is in PATH"),
         ("args", "arguments", "unknown field `arguments`"),
         ("{name}.conf", "other.conf", "usage: store CONFIGURATION"),

@@ -11,9 +11,11 @@ mod counters;
 mod descriptors;
 mod files;
 mod locks;
+mod lookup;
 mod multicast;
 mod netlink;
 mod output;
+mod overlay;
 mod passing;
 mod paths;
 mod permissions;
@@ -33,6 +35,7 @@ mod uring;
 
 pub(crate) use files::FILE_BYTES_MAX;
 pub(crate) use locks::Lock;
+pub(crate) use lookup::Last;
 pub(crate) use shared_mappings::{MappingFault, SharedMapping};
 pub(crate) use transfer::{Buffers, Transfer};
 pub(crate) use uring::Work;
@@ -97,6 +100,8 @@ enum Kind {
 struct Volatile {
     files: Arc<tmpfs::Tmpfs>,
     segments: Mutex<system_v::Segments>,
+    /// The code that the image did not have ready.
+    rewritten: Mutex<crate::image::Rewritten>,
 }
 
 /// One node's objects.

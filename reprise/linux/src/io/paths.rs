@@ -1,25 +1,25 @@
-//! Calls that take paths. There are no symbolic links, so a path is resolved as text.
+//! Calls that take paths.
 
-use super::Kind;
 use super::files::OpenFile;
-use super::synthetic::Synthetic;
+use super::stat::{inode_number, number_in_root};
+use super::synthetic::{ReadOnlyFile, Synthetic};
 use super::tmpfs::require_one_file_system;
+use super::{Kind, Last};
 use crate::errno::*;
 use crate::kernel::{Answer, Kernel, Stop, fail};
 use crate::memory::raw_bytes;
 use libc::{AT_FDCWD, O_ACCMODE, O_CREAT, O_DIRECTORY, O_EXCL, O_RDONLY, O_TMPFILE, O_TRUNC};
-use reprise_host::{File, Metadata, PathError};
+use libc::{O_CLOEXEC, O_NOFOLLOW, O_PATH};
+use reprise_host::{File, PathError};
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-const NAME_BYTES_MAX: usize = 255;
-
 pub(super) struct OpenDirectory {
     pub path: String,
-    /// A directory that only the image has is not on the disk.
+    /// A directory such as `/proc` is not on the disk.
     pub handle: Option<Arc<dyn File>>,
-    /// Each entry's name and inode and whether it is a directory, as of the first reading.
-    pub entries: Option<Vec<(String, u64, bool)>>,
+    /// Each entry's name, inode and mode, as of the first reading.
+    pub entries: Option<Vec<(String, u64, u32)>>,
     pub position: u64,
 }
 
@@ -58,88 +58,68 @@ pub(super) fn join(directory: &str, path: &str) -> String {
 }
 
 impl Kernel {
-    /// Reads a path from the program, and resolves it from a directory's descriptor.
-    pub fn path_at(&self, directory: i32, pointer: u64) -> Result<String> {
-        let path = self.memory().string(pointer)?;
-        if path
-            .split('/')
-            .any(|name| name.len() > NAME_BYTES_MAX && raw_bytes(name).len() > NAME_BYTES_MAX)
-        {
-            return Err(ENAMETOOLONG);
-        }
-        let start = match path.as_str() {
-            "" => return Err(ENOENT),
-            _ if path.starts_with('/') || directory == AT_FDCWD => &self.process().directory,
-            _ => self.directory_of(directory)?,
-        };
-        // What the text drops must be a directory all the same.
-        let is_directory =
-            |path| self.status_of_path(&join(start, path)).map(|it| it.is_directory());
-        for (end, _) in path.match_indices("/..") {
-            if matches!(path.as_bytes().get(end + 3), None | Some(b'/'))
-                && end > 0
-                && !is_directory(&path[..end])?
-            {
-                return Err(ENOTDIR);
-            }
-        }
-        if (path.ends_with('/') || path.ends_with("/.")) && is_directory(&path) == Ok(false) {
-            return Err(ENOTDIR);
-        }
-        let joined = join(start, &path);
-        self.check_search(if path.starts_with('/') { "" } else { start }, &joined)?;
-        Ok(joined)
-    }
-
-    /// Whether a path, as the program wrote it, can name only a directory.
-    fn ends_with_slash(&self, pointer: u64) -> Result<bool> {
-        self.memory().string(pointer).map(|it| it.ends_with('/') || it.ends_with("/."))
-    }
-
-    fn directory_of(&self, descriptor: i32) -> Result<&str> {
-        match &self.io.objects[self.object_of(descriptor)?].kind {
-            Kind::Directory(directory) => Ok(&directory.path),
-            _ => Err(ENOTDIR),
-        }
-    }
-
-    /// The same, for a path that is to be changed.
-    fn path_on_disk(&self, (directory, pointer): (i32, u64)) -> Result<String> {
-        let path = self.path_at(directory, pointer)?;
-        if self.image.file(&path).is_some() { Err(EROFS) } else { Ok(path) }
+    /// The path of a name that is to be made, changed or removed.
+    fn name_at(&self, (directory, pointer): (i32, u64)) -> Result<String> {
+        self.path_at(directory, pointer, Last::Keep)
     }
 
     pub fn open(&mut self, directory: i32, pointer: u64, flags: i32, mode: u32) -> Answer {
-        let is_path = flags & libc::O_PATH != 0;
+        let is_path = flags & O_PATH != 0;
         let flags =
-            if is_path { flags & (libc::O_PATH | O_DIRECTORY | libc::O_CLOEXEC) } else { flags };
+            if is_path { flags & (O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC) } else { flags };
         if flags & O_CREAT != 0 && self.ends_with_slash(pointer)? {
             return fail(EISDIR);
         }
-        let (path, writes) = (self.path_at(directory, pointer)?, flags & O_ACCMODE != O_RDONLY);
+        let writes = flags & O_ACCMODE != O_RDONLY;
         let is_exclusive = flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL;
+        let last = if is_exclusive || flags & O_NOFOLLOW != 0 { Last::Keep } else { Last::Follow };
+        let path = self.path_at(directory, pointer, self.last_unless_slash(pointer, last)?)?;
         if flags & O_TMPFILE == O_TMPFILE {
             return Err(Stop::Refused(EOPNOTSUPP));
         }
+        if let Some(descriptor) = self.descriptor_at(&path) {
+            return match &self.io.objects[self.object_of(descriptor)?].kind {
+                Kind::File(it) => {
+                    self.open_object(Kind::File(OpenFile { offset: 0, ..it.clone() }), flags)
+                }
+                _ => self.duplicate(descriptor, 0, flags & O_CLOEXEC != 0),
+            };
+        }
         let synthetic = match self.synthetic(&path) {
-            Some(Synthetic::Directory) => Some(()),
+            Some(Synthetic::Directory) => {
+                // One that may yet get new names needs a handle through which to sync them.
+                let beneath = self.place(&path).beneath;
+                if beneath.is_some_and(|(_, it)| self.permit(it.mode, libc::W_OK).is_ok()) {
+                    self.adopt(&path);
+                }
+                Some(())
+            }
             Some(_) if is_exclusive => return fail(EEXIST),
             Some(_) if flags & O_DIRECTORY != 0 => return fail(ENOTDIR),
             Some(Synthetic::Device(kind)) => return self.open_object(kind, flags),
-            Some(Synthetic::File(_)) if writes || flags & O_TRUNC != 0 => return fail(EROFS),
-            Some(Synthetic::File(file)) => return self.open_object(Kind::ReadOnly(file), flags),
+            Some(Synthetic::File(file)) if writes || flags & O_TRUNC != 0 => {
+                file.entry.ok_or(EROFS)?;
+                self.take_contents(&path)?;
+                None
+            }
+            Some(Synthetic::File(file)) => {
+                if !is_path {
+                    self.check_opening(self.status_of_read_only(&file).mode, flags)?;
+                }
+                return self.open_object(Kind::ReadOnly(self.with_code(file)?), flags);
+            }
             None => None,
         };
         let handle = match self.io.tree.open(&path) {
             Ok(_) if is_exclusive => return fail(EEXIST),
             Ok(handle) if is_path => Some(handle),
             Ok(handle) => {
-                self.check_opening(handle.metadata().ok_or(EIO)?, flags)?;
+                self.check_opening(self.status_on_disk(handle.metadata().ok_or(EIO)?).mode, flags)?;
                 Some(handle)
             }
-            Err(_) if synthetic.is_some() => None,
+            Err(_) if synthetic.is_some() && self.io.tree.peek(&path).is_none() => None,
             Err(PathError::NotFound) if flags & O_CREAT != 0 => {
-                self.check_naming(&path)?;
+                self.prepare_to_add(&path)?;
                 let handle = self.io.tree.create(&path).map_err(errno)?;
                 self.record_creation(handle.metadata(), mode & 0o7777);
                 Some(handle)
@@ -164,15 +144,16 @@ impl Kernel {
         self.open_object(kind, flags)
     }
 
-    fn check_opening(&self, file: Metadata, flags: i32) -> Result<()> {
+    fn check_opening(&self, mode: u32, flags: i32) -> Result<()> {
         let reads = if flags & O_ACCMODE == libc::O_WRONLY { 0 } else { libc::R_OK };
         let writes = if flags & (O_ACCMODE | O_TRUNC) == O_RDONLY { 0 } else { libc::W_OK };
-        if file.is_directory && writes != 0 {
-            return Err(EISDIR);
+        match mode & libc::S_IFMT {
+            libc::S_IFDIR if writes != 0 => Err(EISDIR),
+            libc::S_IFLNK if flags & O_DIRECTORY != 0 => Err(ENOTDIR),
+            libc::S_IFLNK => Err(ELOOP),
+            libc::S_IFSOCK => self.permit(mode, reads | writes).and(Err(ENXIO)),
+            _ => self.permit(mode, reads | writes),
         }
-        self.check_permission(Some(file), reads | writes)?;
-        let is_socket = self.status_on_disk(file).mode & libc::S_IFMT == libc::S_IFSOCK;
-        if is_socket { Err(ENXIO) } else { Ok(()) }
     }
 
     /// A file without a name stands in for one in memory.
@@ -181,7 +162,7 @@ impl Kernel {
         let handle = self.io.tree.create(&path).map_err(errno)?;
         self.io.tree.remove_file(&path).map_err(errno)?;
         let inode = handle.metadata().ok_or(EIO)?.inode;
-        let closes = if flags & libc::MFD_CLOEXEC != 0 { libc::O_CLOEXEC } else { 0 };
+        let closes = if flags & libc::MFD_CLOEXEC != 0 { O_CLOEXEC } else { 0 };
         let failures = self.sync_failures(inode);
         self.open_object(
             Kind::File(OpenFile { handle, inode, offset: 0, path, failures }),
@@ -190,25 +171,28 @@ impl Kernel {
     }
 
     pub fn truncate(&mut self, pointer: u64, size: u64) -> Answer {
-        let file = self.io.tree.open(&self.path_on_disk((AT_FDCWD, pointer))?).map_err(errno)?;
+        let path = self.path_at(AT_FDCWD, pointer, Last::Follow)?;
+        self.take_contents(&path)?;
+        let file = self.io.tree.open(&path).map_err(errno)?;
         self.check_permission(file.metadata().filter(|it| !it.is_directory), libc::W_OK)?;
         self.resize(&*file, super::files::supported_size(size)?)?;
         Ok(0)
     }
 
     pub fn mkdir(&mut self, directory: i32, pointer: u64, mode: u32) -> Answer {
-        let path = self.path_on_disk((directory, pointer))?;
-        self.check_naming_if(&path, false)?;
+        let path = self.name_at((directory, pointer))?;
+        self.prepare_to_add(&path)?;
         self.io.tree.make_directory(&path).map_err(errno)?;
         self.record_creation(self.io.tree.stat(&path).ok(), mode & 0o1777);
         Ok(0)
     }
 
     pub fn unlink(&mut self, directory: i32, pointer: u64, flags: i32) -> Answer {
-        let path = self.path_on_disk((directory, pointer))?;
+        let path = self.name_at((directory, pointer))?;
         if flags != 0 && self.memory().string(pointer)?.rsplit('/').next() == Some(".") {
             return fail(EINVAL);
         }
+        self.prepare_to_remove(&path)?;
         self.check_naming_if(&path, true)?;
         match flags & libc::AT_REMOVEDIR {
             0 => self.io.tree.remove_file(&path).map_err(errno)?,
@@ -219,8 +203,10 @@ impl Kernel {
 
     pub fn rename(&mut self, from: (i32, u64), to: (i32, u64), flags: u32) -> Answer {
         let needs_directory = self.ends_with_slash(to.1)?;
-        let (from, to) = (self.path_on_disk(from)?, self.path_on_disk(to)?);
+        let (from, to) = (self.name_at(from)?, self.name_at(to)?);
         require_one_file_system(&from, &to)?;
+        self.prepare_to_move(&from)?;
+        self.prepare_to_remove(&to)?;
         if let Some(moved) = self.io.tree.peek(&from) {
             if needs_directory && !moved.is_directory {
                 return fail(ENOTDIR);
@@ -236,9 +222,9 @@ impl Kernel {
         self.io.tree.rename(&from, &to).map_err(errno)?;
         // Open directories and working directories are known by their paths, so those follow.
         let open = self.io.objects.iter_mut().filter_map(|(_, object)| match &mut object.kind {
-            Kind::Directory(OpenDirectory { path, .. }) | Kind::File(OpenFile { path, .. }) => {
-                Some(path)
-            }
+            Kind::Directory(OpenDirectory { path, .. })
+            | Kind::File(OpenFile { path, .. })
+            | Kind::ReadOnly(ReadOnlyFile { path, .. }) => Some(path),
             _ => None,
         });
         for path in open.chain(self.processes.iter_mut().map(|(_, it)| &mut it.directory)) {
@@ -250,37 +236,20 @@ impl Kernel {
         Ok(0)
     }
 
-    pub fn link(&mut self, from: (i32, u64), to: (i32, u64)) -> Answer {
+    pub fn link(&mut self, from: (i32, u64), to: (i32, u64), flags: i32) -> Answer {
         let needs_directory = self.ends_with_slash(to.1)?;
-        let (from, to) = (self.path_on_disk(from)?, self.path_on_disk(to)?);
+        let last = if flags & libc::AT_SYMLINK_FOLLOW != 0 { Last::Follow } else { Last::Keep };
+        let (from, to) = (self.path_at(from.0, from.1, last)?, self.name_at(to)?);
         if needs_directory && self.io.tree.peek(&to).is_none() {
             return fail(ENOENT);
         }
-        self.check_naming_if(&to, false)?;
+        self.prepare_to_add(&to)?;
         require_one_file_system(&from, &to)?;
+        self.take_contents(&from)?;
         match self.io.tree.link(&from, &to) {
             Err(PathError::IsDirectory) => fail(EPERM),
             result => result.map(|()| 0).map_err(|error| errno(error).into()),
         }
-    }
-
-    pub fn readlink(&mut self, directory: i32, pointer: u64, out: u64, room: u64) -> Answer {
-        let path = self.path_at(directory, pointer)?;
-        let descriptor = path.strip_prefix("/proc/self/fd/").and_then(|it| it.parse().ok());
-        let target = match descriptor.map(|it| self.object_of(it)) {
-            Some(id) => match &self.io.objects[id.or(Err(ENOENT))?].kind {
-                Kind::Directory(OpenDirectory { path, .. }) | Kind::File(OpenFile { path, .. }) => {
-                    path
-                }
-                _ => "anon_inode:[simulated]",
-            },
-            None if path == "/proc/self/exe" => &self.process().program,
-            None => return self.access(directory, pointer, 0, 0).and(fail(EINVAL)),
-        };
-        let target = raw_bytes(target);
-        let target = &target[..target.len().min(room as usize)];
-        self.memory().write_bytes(out, target)?;
-        Ok(target.len() as u64)
     }
 
     /// A null path means the directory's descriptor itself.
@@ -288,7 +257,7 @@ impl Kernel {
         let path = if pointer == 0 {
             self.directory_of(directory)?.into()
         } else {
-            self.path_at(directory, pointer)?
+            self.path_at(directory, pointer, Last::Follow)?
         };
         if !self.status_of_path(&path)?.is_directory() {
             return fail(ENOTDIR);
@@ -307,13 +276,19 @@ impl Kernel {
         Ok(path.len() as u64)
     }
 
-    fn list(&self, path: &str) -> Result<Vec<(String, u64, bool)>> {
-        let on_disk = found(self.io.tree.list(path))?.unwrap_or_default();
-        let mut entries: Vec<_> =
-            on_disk.into_iter().map(|(name, it)| (name, it.inode + 1, it.is_directory)).collect();
-        let others = self.image.list(path).chain([(".", true), ("..", true)]);
-        entries.extend(others.map(|(name, is_directory)| (name.into(), 1, is_directory)));
-        entries.extend(self.synthetic_entries(path).into_iter().map(|name| (name, 1, false)));
+    fn list(&self, path: &str) -> Result<Vec<(String, u64, u32)>> {
+        let (place, roots) = (self.place(path), &self.image.roots);
+        let mut entries = Vec::new();
+        if place.disk.is_some() {
+            for (name, it) in found(self.io.tree.list(path))?.unwrap_or_default() {
+                entries.push((name, inode_number(it), self.status_on_disk(it).mode));
+            }
+        }
+        for (name, id) in place.beneath.map(|(id, _)| roots.children(id)).unwrap_or_default() {
+            entries.push((name, number_in_root(id), roots.entry(id).mode));
+        }
+        entries.extend([".", ".."].map(|name| (name.into(), 1, libc::S_IFDIR)));
+        entries.extend(self.synthetic_entries(path).into_iter().map(|it| (it, 1, libc::S_IFLNK)));
         entries.sort_by(|a, b| a.0.cmp(&b.0));
         entries.dedup_by(|a, b| a.0 == b.0);
         // ext4 lists names by a hash of them.
@@ -334,7 +309,7 @@ impl Kernel {
             return fail(ENOTDIR);
         };
         let mut records = Vec::new();
-        for (name, inode, is_directory) in
+        for (name, inode, mode) in
             entries.get_or_insert(fresh.unwrap_or_default()).iter().skip(*position as usize)
         {
             let name = raw_bytes(name);
@@ -349,7 +324,7 @@ impl Kernel {
             *position += 1;
             records.extend(inode.to_le_bytes().into_iter().chain(position.to_le_bytes()));
             records.extend((length as u16).to_le_bytes());
-            records.push(if *is_directory { libc::DT_DIR } else { libc::DT_REG });
+            records.push((mode >> 12) as u8);
             records.extend(name);
             records.resize(start + length, 0);
         }

@@ -183,11 +183,10 @@ impl Kernel {
     }
 
     /// A Unix socket's name in the form by which sockets are matched.
-    fn absolute_name(&self, name: &str) -> String {
-        if name.starts_with('\0') {
-            name.into()
-        } else {
-            super::paths::join(&self.process().directory, name)
+    fn absolute_name(&self, name: &str) -> Result<String> {
+        match name.starts_with('\0') {
+            true => Ok(name.into()),
+            false => self.resolve(&self.process().directory, name, super::Last::Follow),
         }
     }
 
@@ -210,7 +209,7 @@ impl Kernel {
             }
             Address::Ip(address) => self.bind_to(id, address)?,
             Address::Unix(name) => {
-                let name = self.absolute_name(&name);
+                let name = self.absolute_name(&name)?;
                 // An empty file stands for the socket on the disk, and outlives it as a real one does.
                 let is_taken = match name.starts_with('/') {
                     true => self.create_socket_file(&name).err(),
@@ -226,7 +225,7 @@ impl Kernel {
     }
 
     fn create_socket_file(&mut self, path: &str) -> Result<()> {
-        self.check_naming_if(path, false)?;
+        self.prepare_to_add(path)?;
         let file = self.io.tree.create(path).map_err(super::paths::errno)?;
         self.record_creation(file.metadata(), libc::S_IFSOCK | 0o777);
         Ok(())
@@ -243,7 +242,7 @@ impl Kernel {
     }
 
     fn connect_unix(&mut self, id: ObjectId, name: &str) -> Answer {
-        let name = self.absolute_name(name);
+        let name = self.absolute_name(name)?;
         if name.starts_with('/') && super::paths::found(self.io.tree.stat(&name))?.is_none() {
             return fail(ENOENT);
         }

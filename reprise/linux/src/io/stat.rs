@@ -1,17 +1,37 @@
 //! `stat` and its relatives.
 
-use super::synthetic::Synthetic;
+use super::synthetic::{ReadOnlyFile, Synthetic};
 use super::tmpfs::is_in_memory;
-use super::{Kind, ObjectId};
+use super::{Kind, Last, ObjectId};
 use crate::errno::{EROFS, Result};
 use crate::kernel::{Answer, Kernel, MEMORY_BYTES, fail, timespec};
+use crate::root::EntryId;
 use libc::{S_IFCHR, S_IFDIR, S_IFIFO, S_IFMT, S_IFREG, S_IFSOCK};
 use reprise_host::{Attributes, Metadata};
 use xxhash_rust::xxh3::xxh3_64;
 
 const BLOCK_BYTES: u64 = 4_096;
 const DISK_BYTES: u64 = 256 << 30;
-const OWNER: u64 = crate::kernel::USER_ID;
+
+/// The disk's own inodes have lower numbers.
+pub(super) fn number_in_root(id: EntryId) -> u64 {
+    (1 << 30) + u64::from(id)
+}
+
+/// The number that programs see, which stays the same when the disk adopts an entry of the root.
+pub(super) fn inode_number(metadata: Metadata) -> u64 {
+    metadata.attributes.origin.map_or(metadata.inode + 1, number_in_root)
+}
+
+/// Where a change of a file's mode or time goes.
+#[derive(Default)]
+enum Keeper {
+    Inode(u64),
+    /// The disk must first adopt what has this path.
+    Root(String),
+    #[default]
+    Nobody,
+}
 
 #[derive(Default)]
 pub(super) struct Status {
@@ -22,6 +42,7 @@ pub(super) struct Status {
     size: u64,
     modified: u64,
     links: u64,
+    keeper: Keeper,
 }
 
 impl Status {
@@ -37,6 +58,7 @@ impl Status {
             size,
             modified: 0,
             links: 1,
+            keeper: Keeper::Nobody,
         }
     }
 }
@@ -46,6 +68,7 @@ impl Kernel {
         let new = Attributes {
             mode: Some(mode & !self.process().umask),
             modified: Some(self.clock.wall()),
+            ..Attributes::default()
         };
         if let Some(metadata) = metadata {
             self.io.tree.change_attributes(metadata.inode, &|it| *it = new);
@@ -64,7 +87,8 @@ impl Kernel {
         let mode = attributes.mode.unwrap_or(private);
         Status {
             device: if is_in_memory(metadata.inode) { 3 } else { 1 },
-            inode: metadata.inode + 1,
+            inode: inode_number(metadata),
+            keeper: Keeper::Inode(metadata.inode),
             mode: if mode & S_IFMT == 0 { kind | mode } else { mode },
             size: if metadata.is_directory { BLOCK_BYTES } else { metadata.size },
             modified: attributes.modified.unwrap_or(self.clock.wall_at_boot()),
@@ -72,18 +96,44 @@ impl Kernel {
         }
     }
 
-    pub(super) fn status_of_path(&self, path: &str) -> Result<Status> {
-        match self.synthetic(path) {
-            Some(Synthetic::File(file)) => {
-                Ok(Status::synthetic(path, S_IFREG | 0o555, file.size()))
-            }
-            Some(Synthetic::Device(_)) => Ok(Status::synthetic(path, S_IFCHR | 0o666, 0)),
-            directory => match self.io.tree.stat(path) {
-                Ok(metadata) => Ok(self.status_on_disk(metadata)),
-                Err(_) if directory.is_some() => Ok(Status::synthetic(path, S_IFDIR | 0o555, 0)),
-                Err(error) => Err(super::paths::errno(error)),
-            },
+    fn status_in_root(&self, id: EntryId, path: &str) -> Status {
+        let entry = self.image.roots.entry(id);
+        let size = match entry.is_directory() {
+            true => BLOCK_BYTES,
+            false => self.image.roots.contents(id).len() as u64,
+        };
+        let adopted = self.io.tree.peek(path).filter(|it| it.attributes.origin == Some(id));
+        let keeper = match adopted {
+            _ if entry.is_read_only => Keeper::Nobody,
+            Some(adopted) => return Status { size, ..self.status_on_disk(adopted) },
+            None => Keeper::Root(path.into()),
+        };
+        let (inode, mode, modified) = (number_in_root(id), entry.mode, entry.modified);
+        Status { device: 1, inode, mode, size, modified, links: 1, keeper }
+    }
+
+    pub(super) fn status_of_read_only(&self, file: &ReadOnlyFile) -> Status {
+        match file.entry {
+            Some(id) => self.status_in_root(id, &file.path),
+            None => Status::synthetic(&file.path, S_IFREG | 0o444, file.size()),
         }
+    }
+
+    pub(super) fn status_of_path(&self, path: &str) -> Result<Status> {
+        if let Some(descriptor) = self.descriptor_at(path) {
+            return self.status_of_object(self.object_of(descriptor)?);
+        }
+        Ok(match self.synthetic(path) {
+            Some(Synthetic::File(file)) => self.status_of_read_only(&file),
+            Some(Synthetic::Device(_)) => Status::synthetic(path, S_IFCHR | 0o666, 0),
+            Some(Synthetic::Directory) if self.io.tree.peek(path).is_none() => {
+                match self.place(path).beneath {
+                    Some((id, _)) => self.status_in_root(id, path),
+                    None => Status::synthetic(path, S_IFDIR | 0o555, 0),
+                }
+            }
+            _ => self.status_on_disk(self.io.tree.stat(path).map_err(super::paths::errno)?),
+        })
     }
 
     fn status_of_object(&self, id: ObjectId) -> Result<Status> {
@@ -105,7 +155,7 @@ impl Kernel {
                     None => self.status_of_path(&directory.path)?,
                 }
             }
-            Kind::ReadOnly(file) => Status::synthetic(&file.path, S_IFREG | 0o555, file.size()),
+            Kind::ReadOnly(file) => self.status_of_read_only(file),
             _ if object.socket.is_some() => other(S_IFSOCK | 0o777),
             Kind::Channel(_) => other(S_IFIFO | 0o600),
             // Standard output is like a terminal, so that C programs flush each line of it.
@@ -119,28 +169,46 @@ impl Kernel {
         let is_empty = pointer == 0 || self.memory().read::<u8>(pointer)? == 0;
         match directory {
             _ if !is_empty || flags & libc::AT_EMPTY_PATH == 0 => {
-                self.status_of_path(&self.path_at(directory, pointer)?)
+                let last =
+                    if flags & libc::AT_SYMLINK_NOFOLLOW == 0 { Last::Follow } else { Last::Keep };
+                let last = self.last_unless_slash(pointer, last)?;
+                self.status_of_path(&self.path_at(directory, pointer, last)?)
             }
             libc::AT_FDCWD => self.status_of_path(&self.process().directory),
             _ => self.status_of_object(self.object_of(directory)?),
         }
     }
 
-    fn status_unless_null(&self, directory: i32, pointer: u64) -> Result<Status> {
-        self.status(directory, pointer, if pointer == 0 { libc::AT_EMPTY_PATH } else { 0 })
+    fn status_unless_null(&self, directory: i32, pointer: u64, flags: i32) -> Result<Status> {
+        self.status(directory, pointer, if pointer == 0 { libc::AT_EMPTY_PATH } else { flags })
+    }
+
+    /// Says whether the file is one whose attributes can change.
+    fn change_attributes(&self, file: &Status, change: &dyn Fn(&mut Attributes)) -> bool {
+        let inode = match &file.keeper {
+            Keeper::Inode(inode) => Some(*inode),
+            Keeper::Root(path) => self.adopt(path).map(|it| it.inode),
+            Keeper::Nobody => None,
+        };
+        inode.inspect(|&inode| self.io.tree.change_attributes(inode, change)).is_some()
+    }
+
+    fn owners(&self) -> [u64; 2] {
+        [self.user().id.into(), self.user().group.into()]
     }
 
     pub fn stat(&mut self, directory: i32, pointer: u64, out: u64, flags: i32) -> Answer {
         // glibc takes a character device with this number for a pseudo-terminal.
         const TERMINAL: u64 = 136 << 8;
-        let Status { device, inode, mode, size, modified, links } =
+        let Status { device, inode, mode, size, modified, links, .. } =
             self.status(directory, pointer, flags)?;
         let special = if mode & S_IFMT == S_IFCHR { TERMINAL } else { 0 };
+        let [user, group] = self.owners();
         let (owner_and_mode, blocks) =
-            (OWNER << 32 | u64::from(mode), size.next_multiple_of(BLOCK_BYTES) / 512);
+            (user << 32 | u64::from(mode), size.next_multiple_of(BLOCK_BYTES) / 512);
         self.memory().write(
             out,
-            [device, inode, links, owner_and_mode, OWNER, special, size, BLOCK_BYTES, blocks],
+            [device, inode, links, owner_and_mode, group, special, size, BLOCK_BYTES, blocks],
         )?;
         self.memory().write(out + 72, [timespec(modified); 3])?;
         Ok(0)
@@ -148,14 +216,15 @@ impl Kernel {
 
     pub fn statx(&mut self, directory: i32, pointer: u64, flags: i32, out: u64) -> Answer {
         const ALL_FIELDS: u64 = 0xfff;
-        let Status { device, inode, mode, size, modified, links } =
+        let Status { device, inode, mode, size, modified, links, .. } =
             self.status(directory, pointer, flags)?;
         let (mut record, blocks) = ([0u64; 32], size.next_multiple_of(BLOCK_BYTES) / 512);
+        let [user, group] = self.owners();
         let start = [
             BLOCK_BYTES << 32 | ALL_FIELDS,
             0,
-            OWNER << 32 | links,
-            u64::from(mode) << 32 | OWNER,
+            user << 32 | links,
+            u64::from(mode) << 32 | group,
             inode,
             size,
             blocks,
@@ -170,7 +239,7 @@ impl Kernel {
     pub fn statfs(&mut self, directory: i32, pointer: u64, out: u64) -> Answer {
         const EXT4: u64 = 0xef53;
         const TMPFS: u64 = 0x0102_1994;
-        let (kind, bytes, free) = match self.status_unless_null(directory, pointer)?.device {
+        let (kind, bytes, free) = match self.status_unless_null(directory, pointer, 0)?.device {
             3 => (TMPFS, MEMORY_BYTES / 2, None),
             _ => (EXT4, DISK_BYTES, self.io.tree.free_bytes()),
         };
@@ -207,8 +276,9 @@ impl Kernel {
         pointer: u64,
         times: u64,
         unit: Option<u64>,
+        flags: i32,
     ) -> Answer {
-        let status = self.status_unless_null(directory, pointer)?;
+        let status = self.status_unless_null(directory, pointer, flags)?;
         let modified = match unit {
             _ if times == 0 => self.clock.wall(),
             None => self.memory().read::<[u64; 2]>(times)?[1].saturating_mul(1_000_000_000),
@@ -218,21 +288,15 @@ impl Kernel {
                 _ => self.read_time(times + 16, unit)?,
             },
         };
-        if status.device != 2 {
-            self.io.tree.change_attributes(status.inode - 1, &|it| it.modified = Some(modified));
-        }
+        self.change_attributes(&status, &|it| it.modified = Some(modified));
         Ok(0)
     }
 
     pub fn chmod(&mut self, directory: i32, pointer: u64, permissions: u32) -> Answer {
-        let Status { device: 1 | 3, inode, mode, .. } =
-            self.status_unless_null(directory, pointer)?
-        else {
-            // Pipes and sockets are the program's own, but nobody else can reach them.
-            return if pointer == 0 { Ok(0) } else { fail(EROFS) };
-        };
-        let mode = Some(mode & S_IFMT | permissions & 0o7777);
-        self.io.tree.change_attributes(inode - 1, &|it| it.mode = mode);
-        Ok(0)
+        let status = self.status_unless_null(directory, pointer, 0)?;
+        let mode = Some(status.mode & S_IFMT | permissions & 0o7777);
+        let is_changed = self.change_attributes(&status, &|it| it.mode = mode);
+        // Pipes and sockets are the program's own, but nobody else can reach them.
+        if is_changed || pointer == 0 { Ok(0) } else { fail(EROFS) }
     }
 }

@@ -1,11 +1,15 @@
-//! The files that are not on the simulated disk: the image's, devices, and a little of `/proc`.
+//! The files that are not on the simulated disk: the root's, devices, and a little of `/proc`.
 
 use super::Kind;
 use crate::Stream;
-use crate::errno::Result;
-use crate::kernel::{Kernel, MEMORY_BYTES, PROCESSORS};
-use crate::loader::Executable;
+use crate::errno::{EACCES, Result};
+use crate::image::file_name;
+use crate::kernel::{
+    FIRST_LINE_BYTES_MAX, Kernel, MEMORY_BYTES, PROCESSORS, Runnable, Stop, fail, unsupported,
+};
+use crate::loader::{Executable, dependencies};
 use crate::memory::STACK_BYTES;
+use crate::root::EntryId;
 use std::borrow::Cow;
 use std::sync::Arc;
 
@@ -26,6 +30,8 @@ pub(super) enum Synthetic {
 pub(super) struct ReadOnlyFile {
     pub path: String,
     pub offset: u64,
+    /// Present if it is one of the root's.
+    pub entry: Option<EntryId>,
     bytes: Cow<'static, [u8]>,
     executable: Option<Arc<Executable>>,
 }
@@ -46,20 +52,21 @@ impl ReadOnlyFile {
 }
 
 impl Kernel {
+    /// The rest of a path that lies in the caller's own directory of `/proc`.
+    pub(super) fn within_own_process<'a>(&self, path: &'a str) -> Option<&'a str> {
+        let inside = path.strip_prefix("/proc/")?;
+        let (name, rest) = inside.split_at(inside.find('/').unwrap_or(inside.len()));
+        let pid = self.processes.get(self.current_process)?.pid;
+        (name == "self" || name.parse() == Ok(pid)).then_some(rest)
+    }
+
     pub(super) fn synthetic(&self, path: &str) -> Option<Synthetic> {
-        let file = |bytes, executable| {
-            Synthetic::File(ReadOnlyFile { path: path.into(), offset: 0, bytes, executable })
+        let file = |bytes, entry| {
+            let path = path.into();
+            Synthetic::File(ReadOnlyFile { path, offset: 0, entry, bytes, executable: None })
         };
-        let own = path
-            .strip_prefix("/proc/")
-            .and_then(|it| it.strip_prefix(&self.process().pid.to_string()));
-        let alias = own.map(|rest| format!("/proc/self{rest}"));
+        let alias = self.within_own_process(path).map(|rest| format!("/proc/self{rest}"));
         let path = alias.as_deref().unwrap_or(path);
-        if let Some(found) =
-            self.image.file(if path == "/proc/self/exe" { &self.process().program } else { path })
-        {
-            return Some(file(found.bytes.into(), found.executable.clone()));
-        }
         Some(match path {
             "/dev/null" | "/dev/stdin" => Synthetic::Device(Kind::Null),
             "/dev/zero" => Synthetic::Device(Kind::Zero),
@@ -70,9 +77,61 @@ impl Kernel {
             "/dev" | "/proc" | "/proc/self" | "/proc/self/fd" | "/proc/self/task" => {
                 Synthetic::Directory
             }
-            _ if self.image.list(path).next().is_some() => Synthetic::Directory,
-            _ => file(self.kernel_file(path)?.into_bytes().into(), None),
+            _ => match self.place(path).beneath {
+                Some((_, entry)) if entry.is_directory() => Synthetic::Directory,
+                Some((id, _)) => file(self.image.roots.contents(id).into(), Some(id)),
+                None => file(self.kernel_file(path)?.into_bytes().into(), None),
+            },
         })
+    }
+
+    /// A file of the root as the simulator runs it. Anything but an executable or a library is only
+    /// data, even an object file or a program for another processor.
+    fn code_of(&self, file: &ReadOnlyFile) -> std::result::Result<Option<Arc<Executable>>, Stop> {
+        let Cow::Borrowed(bytes) = file.bytes else { return Ok(None) };
+        let late = self.image.unexpected.as_deref().unwrap_or(&self.io.volatile.rewritten);
+        let (key, mut late) = (bytes.as_ptr().addr(), super::tmpfs::lock(late));
+        if let Some(known) = self.image.code.get(&key).or(late.get(&key)) {
+            return Ok(Some(known.clone()).filter(|it| it.original.len() == bytes.len()));
+        }
+        if dependencies(bytes).is_err() {
+            return Ok(None);
+        }
+        let executable = Executable::load(file_name(&file.path), bytes, false)
+            .or_else(|error| unsupported(format_args!("{}: {error}", file.path)))?;
+        Ok(Some(late.entry(key).or_insert(Arc::new(executable)).clone()))
+    }
+
+    /// Readies a file that the dynamic linker is opening to be loaded.
+    pub(super) fn with_code(&self, file: ReadOnlyFile) -> std::result::Result<ReadOnlyFile, Stop> {
+        let is_for_linker =
+            file.bytes.starts_with(&object::elf::ELFMAG) && self.is_called_by_linker();
+        let executable = if is_for_linker { self.code_of(&file)? } else { None };
+        Ok(ReadOnlyFile { executable, ..file })
+    }
+
+    /// The file at a resolved path, if the caller may run it.
+    pub fn runnable(&self, path: &str) -> std::result::Result<Runnable, Stop> {
+        let (mode, mut start) = (self.status_of_path(path)?.mode, Vec::new());
+        if mode & libc::S_IFMT != libc::S_IFREG {
+            return fail(EACCES);
+        }
+        if let Some(Synthetic::File(mut file)) = self.synthetic(path) {
+            self.permit(mode, libc::X_OK)?;
+            file.read(None, FIRST_LINE_BYTES_MAX, &mut start);
+            return Ok(self.code_of(&file)?.map_or(Runnable::Other(start), Runnable::Code));
+        }
+        let file = self.io.tree.open(path).map_err(super::paths::errno)?;
+        // The files that a disk starts with have no modes of their own.
+        if file.metadata().is_some_and(|it| it.attributes.mode.is_some()) {
+            self.permit(mode, libc::X_OK)?;
+        }
+        start.resize(FIRST_LINE_BYTES_MAX.min(super::files::size_of(&*file) as usize), 0);
+        file.read(0, &mut start).map_err(super::files::errno)?;
+        if start.starts_with(&object::elf::ELFMAG) {
+            return unsupported(format_args!("{path}, which is not one of the build's programs"));
+        }
+        Ok(Runnable::Other(start))
     }
 
     pub(super) fn synthetic_entries(&self, directory: &str) -> Vec<String> {
@@ -87,7 +146,7 @@ impl Kernel {
     /// The files of `/proc` and `/sys` that runtimes and servers commonly read.
     fn kernel_file(&self, path: &str) -> Option<String> {
         const RESIDENT_PAGES: u64 = 16_384;
-        let (process, kilobytes) = (self.process(), MEMORY_BYTES >> 10);
+        let (process, kilobytes) = (self.processes.get(self.current_process)?, MEMORY_BYTES >> 10);
         let threads =
             || self.threads.iter().filter(|(_, it)| it.process == self.current_process).count();
         Some(match path {

@@ -8,7 +8,7 @@ use super::files::{OpenFile, errno, size_of, supported_size};
 use super::permissions::permit;
 use super::tmpfs::lock;
 use crate::errno::{EEXIST, EINVAL, EIO, ENOENT, ENOSPC, Result};
-use crate::kernel::{Answer, Kernel, Running, USER_ID, fail, unsupported};
+use crate::kernel::{Answer, Kernel, Running, fail, unsupported};
 use crate::memory::Purpose;
 use crate::sys::PAGE;
 use libc::{IPC_CREAT, IPC_EXCL, IPC_PRIVATE, R_OK, W_OK};
@@ -103,12 +103,13 @@ impl Kernel {
     }
 
     pub fn shmctl(&mut self, id: i32, command: i32, record: u64) -> Answer {
-        const OWNER: u32 = USER_ID as u32;
+        let crate::User { id: owner, group: its_group } = self.user();
         match command {
             libc::IPC_STAT => {
                 let segment = self.segment(id, R_OK)?;
                 let Segment { key, mode, times: [attached, detached, changed], .. } = segment;
-                let permissions = [key as u32, OWNER, OWNER, OWNER, OWNER, mode, 0, 0, 0, 0, 0, 0];
+                let permissions =
+                    [key as u32, owner, its_group, owner, its_group, mode, 0, 0, 0, 0, 0, 0];
                 let users = u64::from(segment.last_user) << 32 | u64::from(segment.creator);
                 let (size, count) = (segment.size, self.attachments(&segment));
                 self.memory().write(record, permissions)?;
@@ -118,7 +119,7 @@ impl Kernel {
             libc::IPC_SET => {
                 let [_, user, group, _, _, mode]: [u32; 6] = self.memory().read(record)?;
                 self.segment(id, 0)?;
-                if [user, group] != [OWNER; 2] {
+                if [user, group] != [owner, its_group] {
                     return unsupported("another owner");
                 }
                 self.change_segment(id, |it, now, _| {

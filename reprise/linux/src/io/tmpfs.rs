@@ -182,6 +182,24 @@ impl FileTree for Tmpfs {
         }
     }
 
+    fn peek_contents(&self, path: &str) -> Vec<u8> {
+        let mut bytes = vec![0; self.peek(path).map_or(0, |it| it.size as usize)];
+        if let Ok(file) = self.find(path) {
+            file.read(0, &mut bytes).expect("memory does not fail");
+        }
+        bytes
+    }
+
+    fn install(&self, path: &str, is_directory: bool, attributes: Attributes) {
+        let inode = self.new_inode(is_directory);
+        lock(&inode.0).metadata.attributes = attributes;
+        self.name(path, inode);
+    }
+
+    fn install_contents(&self, inode: u64, bytes: &[u8]) {
+        lock(&self.inodes).get(&inode).and_then(Weak::upgrade).inspect(|it| it.store(0, bytes));
+    }
+
     fn open(&self, path: &str) -> Result<Arc<dyn File>, PathError> {
         Ok(self.find(path)?)
     }
@@ -255,6 +273,10 @@ pub(super) struct Mounts {
 }
 
 impl Mounts {
+    fn with_inode(&self, inode: u64) -> &dyn FileTree {
+        self.at(if is_in_memory(inode) { MOUNT_POINT } else { "/" })
+    }
+
     fn at(&self, path: &str) -> &dyn FileTree {
         if is_within(path, MOUNT_POINT) { &*self.memory } else { &*self.disk }
     }
@@ -275,8 +297,19 @@ impl FileTree for Mounts {
     }
 
     fn change_attributes(&self, inode: u64, change: &dyn Fn(&mut Attributes)) {
-        self.at(if is_in_memory(inode) { MOUNT_POINT } else { "/" })
-            .change_attributes(inode, change);
+        self.with_inode(inode).change_attributes(inode, change);
+    }
+
+    fn peek_contents(&self, path: &str) -> Vec<u8> {
+        self.at(path).peek_contents(path)
+    }
+
+    fn install(&self, path: &str, is_directory: bool, attributes: Attributes) {
+        self.at(path).install(path, is_directory, attributes);
+    }
+
+    fn install_contents(&self, inode: u64, bytes: &[u8]) {
+        self.with_inode(inode).install_contents(inode, bytes);
     }
 
     fn open(&self, path: &str) -> Result<Arc<dyn File>, PathError> {

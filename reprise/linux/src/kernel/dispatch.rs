@@ -4,12 +4,14 @@ use super::memory_limits::OVER_CAPACITY;
 use super::priorities::priority_bound;
 use super::processes::Refusal;
 use super::signals::DEFAULT;
-use super::system_info::USER_ID;
+use super::users::Ids::{OfGroup, OfUser};
 use super::{Answer, NEVER, Running, Stop, Wait, fail, unsupported};
-use crate::errno::{EAGAIN, EFAULT, EINTR, EINVAL, ENOSYS, EOPNOTSUPP, EPERM, Errno};
+use crate::errno::{EAGAIN, EFAULT, EINTR, EINVAL, ENOSYS, EOPNOTSUPP, Errno};
 use crate::io::{Buffers, Transfer};
 use crate::sys::PAGE;
-use libc::{AT_EMPTY_PATH, AT_FDCWD, AT_REMOVEDIR, O_CREAT, O_TRUNC, O_WRONLY};
+use libc::{
+    AT_EMPTY_PATH, AT_FDCWD, AT_REMOVEDIR, AT_SYMLINK_NOFOLLOW, O_CREAT, O_TRUNC, O_WRONLY,
+};
 use syscalls::x86_64::Sysno;
 
 impl Running<'_> {
@@ -294,17 +296,19 @@ impl Running<'_> {
             openat => self.open(i, b, k, d as u32),
             creat => self.open(AT_FDCWD, a, O_CREAT | O_WRONLY | O_TRUNC, b as u32),
             memfd_create => self.memfd_create(b as u32),
-            stat | lstat => self.stat(AT_FDCWD, a, b, 0),
+            stat => self.stat(AT_FDCWD, a, b, 0),
+            lstat => self.stat(AT_FDCWD, a, b, AT_SYMLINK_NOFOLLOW),
             newfstatat => self.stat(i, b, c, l),
             statx => self.statx(i, b, k, e),
             statfs => self.statfs(AT_FDCWD, a, b),
             fstatfs => self.statfs(i, 0, b),
             access => self.access(AT_FDCWD, a, j, 0),
-            chown | lchown => self.chown(AT_FDCWD, a, [b, c], 0),
-            utime => self.set_times(AT_FDCWD, a, b, None),
-            utimes => self.set_times(AT_FDCWD, a, b, Some(1_000)),
-            futimesat => self.set_times(i, b, c, Some(1_000)),
-            utimensat => self.set_times(i, b, c, Some(1)),
+            chown => self.chown(AT_FDCWD, a, [b, c], 0),
+            lchown => self.chown(AT_FDCWD, a, [b, c], AT_SYMLINK_NOFOLLOW),
+            utime => self.set_times(AT_FDCWD, a, b, None, 0),
+            utimes => self.set_times(AT_FDCWD, a, b, Some(1_000), 0),
+            futimesat => self.set_times(i, b, c, Some(1_000), 0),
+            utimensat => self.set_times(i, b, c, Some(1), l),
             faccessat => self.access(i, b, k, 0),
             faccessat2 => self.access(i, b, k, l),
             fchownat => self.chown(i, b, [c, d], e as i32),
@@ -319,8 +323,10 @@ impl Running<'_> {
             rename => self.rename((AT_FDCWD, a), (AT_FDCWD, b), 0),
             renameat => self.rename((i, b), (k, d), 0),
             renameat2 => self.rename((i, b), (k, d), e as u32),
-            link => self.link((AT_FDCWD, a), (AT_FDCWD, b)),
-            linkat => self.link((i, b), (k, d)),
+            link => self.link((AT_FDCWD, a), (AT_FDCWD, b), 0),
+            linkat => self.link((i, b), (k, d), e as i32),
+            symlink => self.symlink(a, AT_FDCWD, b),
+            symlinkat => self.symlink(a, j, c),
             readlink => self.readlink(AT_FDCWD, a, b, c),
             readlinkat => self.readlink(i, b, c, d),
             chdir => self.chdir(AT_FDCWD, a),
@@ -405,7 +411,6 @@ impl Running<'_> {
             timer_gettime => self.timer_settime(i, 0, 0, b),
             timer_getoverrun => self.timer_getoverrun(i),
             timer_delete => self.timer_delete(i),
-            capget => self.capget(a, b),
             alarm => self.alarm(a as u32),
             getrandom => {
                 let mut bytes = vec![0; b.min(1 << 20) as usize];
@@ -436,13 +441,26 @@ impl Running<'_> {
             sched_get_priority_max => priority_bound(i, 99),
             getpriority | setpriority => self.nice(i, j, (call == setpriority).then_some(k)),
             ioprio_get | ioprio_set => self.io_priority(i, j, (call == ioprio_set).then_some(k)),
-            getuid | geteuid | getgid | getegid => Ok(USER_ID),
-            getresuid | getresgid => {
-                [a, b, c].into_iter().try_fold(0, |_, at| self.answer_with(at, USER_ID as u32))
-            }
 
-            setuid | setgid if a != USER_ID => fail(EPERM),
-            setuid | setgid | getgroups => Ok(0),
+            // Users.
+            getuid => Ok(self.ids(OfUser)[0].into()),
+            getgid => Ok(self.ids(OfGroup)[0].into()),
+            geteuid => Ok(self.user().id.into()),
+            getegid => Ok(self.user().group.into()),
+            getresuid | getresgid => {
+                let ids = self.ids(if call == getresuid { OfUser } else { OfGroup });
+                [a, b, c].into_iter().zip(ids).try_fold(0, |_, (at, id)| self.answer_with(at, id))
+            }
+            setuid => self.set_id(OfUser, a as u32),
+            setgid => self.set_id(OfGroup, a as u32),
+            setreuid => self.set_two_ids(OfUser, a as u32, b as u32),
+            setregid => self.set_two_ids(OfGroup, a as u32, b as u32),
+            setresuid => self.set_ids(OfUser, [a as u32, b as u32, c as u32]),
+            setresgid => self.set_ids(OfGroup, [a as u32, b as u32, c as u32]),
+            capget => self.capget(a, b),
+            capset => self.capset(a, b),
+            getgroups => self.getgroups(i, b),
+            setgroups => self.setgroups(a as u32, b),
 
             // The C library tries these in every program, so a later failure is not blamed on them.
             clone3 | rseq => fail(ENOSYS),

@@ -1,9 +1,11 @@
 //! Starting a program: the first one, and `execve`.
 
+use super::programs::Program;
 use super::signals::{ProcessSignals, ThreadSignals};
-use super::system_info::{FIRST_LIMITS, USER_ID};
+use super::system_info::FIRST_LIMITS;
+use super::users::Credentials;
 use super::{Answer, GuestProcess, MAIN, Running, Stop, Timer, Wait, unsupported};
-use crate::errno::{E2BIG, EACCES, ENOENT, ENOEXEC, ENOMEM, Result};
+use crate::errno::{E2BIG, ENOMEM, Result};
 use crate::memory::{AddressSpace, STACK_BYTES, raw_bytes};
 use crate::slab::Slab;
 use crate::sys::PAGE;
@@ -11,14 +13,12 @@ use crate::sys::switch::Registers;
 use crate::{Command, Stack};
 
 /// Settings that a program gets unless its command has its own.
-const DEFAULT_ENVIRONMENT: [(&str, &str); 3] = [
+const DEFAULT_ENVIRONMENT: [(&str, &str); 2] = [
     // One arena, and few requests to the kernel, since mapping memory is the most expensive part of a run.
     (
         "GLIBC_TUNABLES",
         "glibc.malloc.arena_max=1:glibc.malloc.trim_threshold=0x4000000:glibc.malloc.mmap_threshold=0x400000",
     ),
-    // Another distribution's dynamic linker would not look here by itself.
-    ("LD_LIBRARY_PATH", "/lib/x86_64-linux-gnu"),
     ("PATH", "/usr/local/bin:/usr/bin:/bin"),
 ];
 
@@ -32,10 +32,18 @@ impl Running<'_> {
         let environment: Vec<_> =
             environment.iter().map(|(name, value)| format!("{name}={value}")).collect();
         let arguments = [std::slice::from_ref(&command.program), &command.arguments].concat();
-        let (memory, registers) = match self.load(&command.program, &arguments, &environment) {
+        let found = self.find_program(&command.directory, &command.program, arguments);
+        let loaded = found.and_then(|it| Ok((self.load(&command.program, &it, &environment)?, it)));
+        let ((memory, registers), program) = match loaded {
             Ok(loaded) => loaded,
-            Err(error) => {
-                let reason = std::io::Error::from_raw_os_error(error.0);
+            Err(stop) => {
+                let reason = match stop {
+                    Stop::Error(error) | Stop::Refused(error) => {
+                        std::io::Error::from_raw_os_error(error.0).to_string()
+                    }
+                    Stop::Unsupported(reason) => reason,
+                    Stop::Wait(_) | Stop::NoReturn => unreachable!("no thread has started"),
+                };
                 let call = format!("execve of {}: {reason}", command.program);
                 return self.halt_as_unsupported(call, Stack::default());
             }
@@ -52,8 +60,9 @@ impl Running<'_> {
             memory,
             descriptors: Slab::default(),
             directory: command.directory.clone(),
-            program: command.program.clone(),
-            arguments,
+            program: program.path,
+            arguments: program.arguments,
+            credentials: Credentials::of(command.user),
             umask: 0o022,
             shared_mappings: Vec::new(),
             usage: Default::default(),
@@ -71,14 +80,10 @@ impl Running<'_> {
     fn load(
         &mut self,
         path: &str,
-        arguments: &[String],
+        Program { executable: program, linker, arguments, .. }: &Program,
         environment: &[String],
     ) -> Result<(AddressSpace, Registers)> {
-        let image = self.image.clone();
-        let executable =
-            |path: &str| image.file(path).ok_or(ENOENT)?.executable.as_ref().ok_or(ENOEXEC);
-        let program = executable(path)?;
-        let interpreter = program.interpreter.as_deref().map(executable).transpose()?;
+        let (interpreter, user) = (linker.as_ref(), self.user());
         let mut memory = AddressSpace::new(self.node.index())?;
         let base = memory.load(program, self.patches)?;
         let interpreter_base = interpreter.map(|it| memory.load(it, self.patches)).transpose()?;
@@ -109,10 +114,10 @@ impl Running<'_> {
             [libc::AT_PAGESZ, PAGE],
             [libc::AT_BASE, interpreter_base.unwrap_or(0)],
             [libc::AT_ENTRY, base + program.entry],
-            [libc::AT_UID, USER_ID],
-            [libc::AT_EUID, USER_ID],
-            [libc::AT_GID, USER_ID],
-            [libc::AT_EGID, USER_ID],
+            [libc::AT_UID, user.id.into()],
+            [libc::AT_EUID, user.id.into()],
+            [libc::AT_GID, user.group.into()],
+            [libc::AT_EGID, user.group.into()],
             [libc::AT_SECURE, 0],
             [libc::AT_CLKTCK, 100],
             [libc::AT_PLATFORM, platform],
@@ -130,32 +135,10 @@ impl Running<'_> {
     }
 
     pub(super) fn execve(&mut self, path: u64, arguments: u64, environment: u64) -> Answer {
-        let mut path = self.path_at(libc::AT_FDCWD, path)?;
-        let (mut arguments, environment) = (self.strings(arguments)?, self.strings(environment)?);
-        if path == "/proc/self/exe" {
-            path = self.process().program.clone();
-        }
-        let Some(file) = self.image.file(&path) else {
-            return match self.io.tree.stat(&path) {
-                Ok(found) if found.is_directory => Err(EACCES.into()),
-                Ok(_) => {
-                    unsupported(format_args!("{path}, which is not one of the build's programs"))
-                }
-                // A shell tries each directory on its path in turn.
-                Err(_) => Err(Stop::Refused(ENOENT)),
-            };
-        };
-        if let Some(script) = file.bytes.strip_prefix(b"#!") {
-            let line =
-                String::from_utf8_lossy(script.split(|&it| it == b'\n').next().unwrap_or_default());
-            let words = line.trim().splitn(2, ' ').map(String::from);
-            arguments.splice(..arguments.len().min(1), words.chain([path]));
-            path = arguments[0].clone();
-        }
-        if self.image.file(&path).is_some_and(|it| it.is_foreign_program()) {
-            return unsupported(format_args!("{path}, which the simulator cannot load"));
-        }
-        let (memory, registers) = match self.load(&path, &arguments, &environment) {
+        let path = self.memory().string(path)?;
+        let (arguments, environment) = (self.strings(arguments)?, self.strings(environment)?);
+        let program = self.find_program(&self.process().directory, &path, arguments)?;
+        let (memory, registers) = match self.load(&path, &program, &environment) {
             Err(ENOMEM) => return unsupported("too many programs running on one machine"),
             loaded => loaded?,
         };
@@ -170,10 +153,12 @@ impl Running<'_> {
             self.close(descriptor as i32)?;
         }
         let process = self.process_mut();
+        process.credentials.begin_program();
+        process.preferences.remove(&libc::PR_SET_KEEPCAPS);
         process.signals.forget_handlers();
         process.signals.timers.clear();
         (process.memory, process.shared_mappings) = (memory, Vec::new());
-        (process.program, process.arguments) = (path.clone(), arguments);
+        (process.program, process.arguments) = (program.path, program.arguments);
         let (pid, thread) = (process.pid, self.thread());
         (thread.registers, thread.name, thread.tid) = (registers, file_name(&path), pid);
         (thread.clear_on_exit, thread.signals) = (0, thread.signals.inherited());
@@ -196,5 +181,5 @@ impl Running<'_> {
 }
 
 fn file_name(path: &str) -> String {
-    path.rsplit('/').next().unwrap_or_default().chars().take(15).collect()
+    crate::image::file_name(path).chars().take(15).collect()
 }

@@ -62,7 +62,7 @@ impl Running<'_> {
             _ => Purpose::Data,
         };
         let memory = &mut self.process_mut().memory;
-        memory.borrow(hint..hint.saturating_add(length));
+        memory.borrow(hint..hint.saturating_add(length), has(MAP_FIXED_NOREPLACE));
         if purpose == Purpose::Reserved
             && !has(MAP_FIXED | MAP_FIXED_NOREPLACE | MAP_SHARED)
             && let Some(start) = memory.reserve_with_overhang(length)

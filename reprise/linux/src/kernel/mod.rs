@@ -22,6 +22,7 @@ mod polling;
 mod posix_timers;
 mod priorities;
 mod processes;
+mod programs;
 mod robust_mutexes;
 mod scheduler;
 mod signal_frames;
@@ -29,12 +30,17 @@ mod signals;
 mod stacks;
 mod system_info;
 mod time;
+mod users;
 mod ways_out;
 mod workers;
 
 pub(crate) use cpuid::check_processor;
-pub(crate) use system_info::{MEMORY_BYTES, PROCESSORS, USER_ID};
+pub use programs::interpreter_of;
+pub(crate) use programs::{FIRST_LINE_BYTES_MAX, Runnable};
+pub(crate) use system_info::{MEMORY_BYTES, PROCESSORS};
 pub(crate) use time::{Clock, NEVER, Timer, timespec};
+pub(crate) use users::UNCHANGED;
+pub use users::User;
 
 use crate::errno::{Errno, Result};
 use crate::io::{Descriptor, Io, ObjectId, SharedMapping};
@@ -42,7 +48,7 @@ use crate::loader::Lines;
 use crate::memory::{AddressSpace, Arena};
 use crate::slab::Slab;
 use crate::sys::switch::Registers;
-use crate::{Image, Report, Stack};
+use crate::{Command, EntryId, Image, Report, Stack};
 use reprise_host::{Host, Machine, NodeId, Patches};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -58,6 +64,8 @@ const MAIN: ProcessId = 0;
 
 pub(crate) struct Kernel {
     pub image: Image,
+    pub root: EntryId,
+    first_user: User,
     patches: Patches,
     pub node: NodeId,
     pub hostname: String,
@@ -106,6 +114,7 @@ pub(crate) struct GuestProcess {
     pub program: String,
     pub arguments: Vec<String>,
     pub umask: u32,
+    credentials: users::Credentials,
     pub shared_mappings: Vec<SharedMapping>,
     usage: memory_limits::Usage,
     signals: signals::ProcessSignals,
@@ -261,14 +270,16 @@ pub(crate) fn machine(host: &mut dyn Host) -> &mut dyn Machine {
 }
 
 impl Kernel {
-    pub fn new(image: &Image, node: NodeId, hostname: &str, host: &mut dyn Host) -> Kernel {
+    pub fn new(image: &Image, node: NodeId, command: &Command, host: &mut dyn Host) -> Kernel {
         let luck = host.random();
         machine(host).allow_resident_bytes(memory_limits::RESIDENT_BYTES_MAX);
         Kernel {
             image: image.clone(),
             patches: machine(host).patches(),
             node,
-            hostname: hostname.into(),
+            hostname: command.hostname.clone(),
+            root: command.root,
+            first_user: command.user,
             processes: Slab::default(),
             threads: Slab::default(),
             io: Io::new(machine(host)),

@@ -193,6 +193,7 @@ impl Kernel {
             descriptors: parent.descriptors.clone(),
             directory: parent.directory.clone(),
             program: parent.program.clone(),
+            credentials: parent.credentials.clone(),
             arguments: parent.arguments.clone(),
             shared_mappings: Vec::new(),
             signals: parent.signals.inherited(),

@@ -253,7 +253,7 @@ impl Kernel {
         let code = if own & bit(signal) != 0 { libc::SI_TKILL } else { libc::SI_USER };
         let [_, code, sender, status, ..] =
             self.process().signals.info(signal, code, pid).map(|it| it as u32);
-        Some([signal as u32, 0, code, sender, super::USER_ID as u32, 0, 0, 0, 0, 0, status])
+        Some([signal as u32, 0, code, sender, self.user().id, 0, 0, 0, 0, 0, status])
     }
 
     pub fn has_pending_signal_in(&self, set: u64) -> bool {

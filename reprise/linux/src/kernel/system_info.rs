@@ -1,6 +1,7 @@
 //! Fixed facts about the machine.
 
 use super::time::timeval;
+use super::users::LAST_CAPABILITY;
 use super::{Answer, Kernel, Stop, fail, unsupported};
 use crate::errno::{EINVAL, EPERM};
 use crate::io::FILE_BYTES_MAX;
@@ -9,7 +10,6 @@ use crate::memory::STACK_BYTES;
 /// Runtimes start a worker thread for each processor. Two are enough for races, and cheap.
 pub(crate) const PROCESSORS: u64 = 2;
 pub(crate) const MEMORY_BYTES: u64 = 8 << 30;
-pub(crate) const USER_ID: u64 = 1000;
 pub(super) const FIRST_LIMITS: [[u64; 2]; 16] = {
     let mut limits = [[u64::MAX; 2]; 16];
     limits[libc::RLIMIT_STACK as usize] = [STACK_BYTES; 2];
@@ -21,24 +21,6 @@ pub(super) const FIRST_LIMITS: [[u64; 2]; 16] = {
 };
 
 impl Kernel {
-    /// No process has any capability.
-    pub(super) fn capget(&mut self, header: u64, out: u64) -> Answer {
-        const VERSIONS: [u32; 3] = [0x1998_0330, 0x2007_1026, 0x2008_0522];
-        let version: u32 = self.memory().read(header)?;
-        if version == VERSIONS[0] {
-            self.memory().write_if_asked(out, [0u32; 3])?;
-        } else if VERSIONS.contains(&version) {
-            self.memory().write_if_asked(out, [0u32; 6])?;
-        } else {
-            // With no `out`, this is how a program asks for the kernel's version.
-            self.memory().write(header, VERSIONS[2])?;
-            if out != 0 {
-                return fail(EINVAL);
-            }
-        }
-        Ok(0)
-    }
-
     pub(super) fn uname(&mut self, out: u64) -> Answer {
         let mut fields = [[0u8; 65]; 6];
         let texts = ["Linux", &self.hostname, "5.10.0", "#1 SMP reprise", "x86_64", "(none)"];
@@ -124,7 +106,6 @@ impl Kernel {
             (libc::PR_SET_TIMERSLACK, libc::PR_GET_TIMERSLACK, 50_000),
         ];
         const LAST_OPTION: i32 = 58;
-        const LAST_CAPABILITY: u64 = 40;
         match option {
             libc::PR_SET_NAME => {
                 let name = self.memory().string(argument)?;
@@ -146,10 +127,15 @@ impl Kernel {
             libc::PR_SET_CHILD_SUBREAPER | libc::PR_SET_PTRACER => {}
             libc::PR_GET_CHILD_SUBREAPER => self.memory().write(argument, 0)?,
             libc::PR_CAPBSET_READ if argument <= LAST_CAPABILITY => return Ok(1),
-            libc::PR_CAPBSET_READ | libc::PR_SET_SECCOMP | libc::PR_GET_SECCOMP => {
+            libc::PR_CAPBSET_DROP if !self.is_privileged() => return fail(EPERM),
+            libc::PR_CAPBSET_DROP if argument <= LAST_CAPABILITY => {}
+            libc::PR_CAPBSET_READ
+            | libc::PR_CAPBSET_DROP
+            | libc::PR_SET_SECCOMP
+            | libc::PR_GET_SECCOMP => {
                 return fail(EINVAL);
             }
-            // The process has no capabilities to ask about or to clear.
+            // The process has no ambient capabilities to ask about or to clear.
             libc::PR_GET_SECUREBITS => {}
             libc::PR_CAP_AMBIENT if argument != libc::PR_CAP_AMBIENT_RAISE as u64 => {}
             _ if PREFERENCES.iter().any(|it| it.0 == option) => {

@@ -118,7 +118,10 @@ enum Bytes {
 }
 
 impl Contents {
-    fn new(pages: Range<u64>, parts: Vec<(u64, Vec<u8>)>) -> Contents {
+    fn new(pages: Range<u64>, parts: Vec<(u64, Vec<u8>)>, may_share: bool) -> Contents {
+        if !may_share {
+            return Contents { pages, bytes: Bytes::Copied(parts) };
+        }
         let share = || {
             let file = pages::memory_file()?;
             file.set_len(pages.end - pages.start)?;
@@ -172,7 +175,12 @@ impl Executable {
         doubtful.for_each(|&page| protect(&(page..page + PAGE), Access::Read));
     }
 
-    pub fn load(name: &str, bytes: &'static [u8]) -> Result<Executable, LoadError> {
+    /// Sharing its pages takes real system calls, which are forbidden during a run.
+    pub fn load(
+        name: &str,
+        bytes: &'static [u8],
+        may_share: bool,
+    ) -> Result<Executable, LoadError> {
         let mut elf = Elf::parse(bytes)?;
         let mut memory = elf.lay_out()?;
         let unwinder = unwind::Unwinder::new(&elf);
@@ -187,7 +195,7 @@ impl Executable {
         let span = start..(elf.span.end + code.len() as u64).next_multiple_of(alignment);
         let relays = patches::relays(&stubs.patches).map(|(at, code)| {
             let end = (at + code.len() as u64).next_multiple_of(alignment);
-            Contents::new(at / alignment * alignment..end, vec![(at, code)])
+            Contents::new(at / alignment * alignment..end, vec![(at, code)], may_share)
         });
         let beyond = relays.as_ref().map_or(FIXED_END..FIXED_END, |it| it.pages.clone());
         if span.end > beyond.start || beyond.end > FIXED_END {
@@ -195,7 +203,7 @@ impl Executable {
         }
         let data = memory.at(elf.writable.start).into();
         let parts = vec![(memory.start, memory.bytes), (elf.span.end, code)];
-        let contents = Contents::new(span.clone(), parts);
+        let contents = Contents::new(span.clone(), parts, may_share);
 
         Ok(Executable {
             name: name.into(),

@@ -14,11 +14,13 @@ const BORROWED_CHUNKS_MAX: u64 = 64;
 impl AddressSpace {
     /// Makes a range one where `mmap` may map, if it consists of whole chunks that can be lent, and
     /// that no unrelated process has. Each takes a chunk off the slot's end, to be parked there.
-    pub fn borrow(&mut self, range: Range<u64>) {
+    /// A program that `insists` on part of a chunk gets all of it.
+    pub fn borrow(&mut self, range: Range<u64>, insists: bool) {
         let is_whole = (range.start | range.end).is_multiple_of(CHUNK);
-        if !is_whole || range.start < LENT.start || LENT.end < range.end {
+        if !(is_whole || insists) || range.start < LENT.start || LENT.end < range.end {
             return;
         }
+        let range = range.start / CHUNK * CHUNK..range.end;
         let chunks =
             range.step_by(CHUNK as usize).filter(|&it| !self.mappings.may_hold(&(it..it + CHUNK)));
         let chunks = Vec::from_iter(chunks);

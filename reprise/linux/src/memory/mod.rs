@@ -14,7 +14,7 @@ mod usage;
 pub(crate) use arena::Arena;
 pub(crate) use copies::SOURCE_BYTES_MAX;
 pub(crate) use mappings::Purpose;
-pub(crate) use strings::raw_bytes;
+pub use strings::{from_bytes, raw_bytes};
 
 use crate::errno::{ENOMEM, Result};
 use crate::loader::{Executable, owners};

@@ -9,7 +9,8 @@ fn escaped_byte(character: char) -> Option<u8> {
     u32::from(character).checked_sub(ESCAPES).map(|byte| byte as u8)
 }
 
-pub(super) fn from_bytes(bytes: &[u8]) -> String {
+/// The string by which the simulator knows a name or a path.
+pub fn from_bytes(bytes: &[u8]) -> String {
     let escape = |&byte: &u8| char::from_u32(ESCAPES + u32::from(byte)).expect("it is in range");
     let mut string = String::with_capacity(bytes.len());
     for chunk in bytes.utf8_chunks() {
@@ -25,7 +26,7 @@ pub(super) fn from_bytes(bytes: &[u8]) -> String {
 }
 
 /// The bytes that the program knows a string by.
-pub(crate) fn raw_bytes(string: &str) -> Vec<u8> {
+pub fn raw_bytes(string: &str) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(string.len());
     for character in string.chars() {
         match escaped_byte(character) {

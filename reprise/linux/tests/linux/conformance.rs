@@ -5,7 +5,9 @@ use crate::lab::Program;
 use reprise_linux::Report;
 use serde_json::json;
 
-const SUITES: [&str; 38] = [
+const SUITES: [&str; 40] = [
+    "symbolic_links",
+    "scripts",
     "uring_files",
     "uring_sockets",
     "far_addresses",
@@ -89,6 +91,33 @@ fn compute_as_on_linux(cases: &[&str]) {
         let wrong = Vec::from_iter(cases.iter().filter(differs));
         assert!(wrong.is_empty(), "with {options:?}: {wrong:?}");
     }
+}
+
+#[test]
+fn the_files_of_a_root_change_as_any_others_do() {
+    let program = Program::compile("conformance.c", &["-lm"]).with_installed_files();
+    assert_eq!(
+        program.simulate("installed_files", 1, json!([])).lines,
+        program.run_for_real("installed_files")
+    );
+}
+
+#[test]
+fn a_process_changes_its_user_as_on_linux() {
+    let program = Program::compile("conformance.c", &["-lm"]).with_the_real_user();
+    assert_eq!(program.simulate("users", 1, json!([])).lines, program.run_for_real("users"));
+}
+
+#[test]
+fn a_power_loss_brings_back_an_installed_file_unless_its_change_was_synced() {
+    let program = Program::compile("conformance.c", &["-lm"]).with_installed_files();
+    let cut = json!([{ "at": "1s", "lasts": "1s", "target": "all", "do": "power_loss" }]);
+    let after_the_cut = |luck| {
+        program.simulate("installed_files_in_a_power_loss", luck, cut.clone()).lines[3..].to_vec()
+    };
+    let seen =
+        Vec::from_iter(std::collections::BTreeSet::from_iter((0..30).flat_map(after_the_cut)));
+    assert_eq!(seen, ["etc/a: ", "etc/a: etc/a", "etc/b: ", "etc/b: etc/b", "var/lib/d: "]);
 }
 
 #[test]

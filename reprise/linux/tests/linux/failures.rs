@@ -115,7 +115,7 @@ fn a_call_that_is_not_emulated_is_named_with_its_caller() {
         [Report::Unsupported { call, stack, .. }] => format!("{call} in {}", stack.culprit()),
         other => panic!("not unsupported: {other:?}"),
     };
-    assert_eq!(unsupported(plainly(&RUST, "unsupported")), "symlink in bugs::make_link");
+    assert_eq!(unsupported(plainly(&RUST, "unsupported")), "chroot in bugs::change_root");
     assert_eq!(unsupported(plainly(&C, "int_0x80")), "a 32-bit system call (int 0x80) in main");
     // This one is only refused, but a program that then fails has not shown a bug of its own.
     assert_eq!(unsupported(plainly(&C, "io_uring")), "io_uring_setup in main");

@@ -2,18 +2,26 @@
 
 use reprise::{ClientEvent, Clients, Inspector, Machines, Observation, Setup, Spec, System};
 use reprise_host::{Host, NodeId};
-use reprise_linux::{Command, Image, Process, Report, dependencies};
+use reprise_linux::{Branch, Command, Image, Process, Report, Tree, User, dependencies};
 use reprise_plan::{Outcome, Plan, PlanError, Violation};
 use serde_json::{Value, json};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use tempfile::TempDir;
 
 pub struct Program {
     directory: TempDir,
     image: Image,
+    files: BTreeMap<String, &'static [u8]>,
+    has_installed_files: bool,
+    user: User,
 }
+
+/// Each holds its own name. Beside them, `link` leads to `etc`.
+const INSTALLED: [&str; 5] = ["etc/a", "etc/b", "etc/c", "var/lib/d", "var/log/e"];
+const INSTALLED_AT_SECONDS: u64 = 1_600_000_000;
 
 pub struct Run {
     pub outcome: Outcome,
@@ -50,12 +58,33 @@ impl Program {
         files.extend(
             libraries.chain(needs.interpreter).map(|path| (path.clone(), read(path.as_ref()))),
         );
-        Program { directory, image: Image::new(files).unwrap() }
+        let image = Image::new(Tree::default(), &files).unwrap();
+        Program { directory, image, files, has_installed_files: false, user: User::default() }
+    }
+
+    /// Gives its working directory some files, which in the simulation are those of its root.
+    pub fn with_installed_files(self) -> Program {
+        let mut tree = Tree::default();
+        for name in INSTALLED {
+            let mut file = Branch::new(libc::S_IFREG | 0o640, name.as_bytes());
+            file.entry.modified = INSTALLED_AT_SECONDS * 1_000_000_000;
+            tree.put(&format!("/data/{name}"), file).unwrap();
+        }
+        tree.put("/data/link", Branch::link(b"etc")).unwrap();
+        Program { image: Image::new(tree, &self.files).unwrap(), has_installed_files: true, ..self }
+    }
+
+    pub fn with_the_real_user(self) -> Program {
+        let own = self.directory.path().metadata().unwrap();
+        Program { user: User { id: own.uid(), group: own.gid() }, ..self }
     }
 
     /// What it prints on this machine, in an empty directory.
     pub fn run_for_real(&self, argument: &str) -> Vec<String> {
         let empty = TempDir::new().unwrap();
+        if self.has_installed_files {
+            install_for_real(empty.path()).unwrap();
+        }
         let mut command = std::process::Command::new(self.directory.path().join("program"));
         let output = command.arg(argument).current_dir(empty.path()).output().unwrap();
         assert!(output.status.success(), "{argument} fails on real Linux: {output:?}");
@@ -89,6 +118,7 @@ impl Program {
             program: "/bin/program".into(),
             arguments: vec![argument.into()],
             directory: "/data".into(),
+            user: self.user,
             ..Command::default()
         };
         // The seccomp backstop stays with its thread, and with any compiler that the thread starts.
@@ -109,6 +139,20 @@ impl Program {
         };
         std::thread::scope(|scope| scope.spawn(simulate).join().unwrap())
     }
+}
+
+fn install_for_real(directory: &Path) -> std::io::Result<()> {
+    for name in INSTALLED {
+        let path = directory.join(name);
+        std::fs::create_dir_all(path.parent().unwrap())?;
+        std::fs::write(&path, name)?;
+        let file = std::fs::File::open(path)?;
+        file.set_permissions(PermissionsExt::from_mode(0o640))?;
+        file.set_modified(
+            std::time::UNIX_EPOCH + std::time::Duration::from_secs(INSTALLED_AT_SECONDS),
+        )?;
+    }
+    std::os::unix::fs::symlink("etc", directory.join("link"))
 }
 
 struct Tracer(bool);

@@ -1,18 +1,18 @@
-//! From the user's file to a bundle: defaults, placeholders, and the files that Linux programs
+//! From the user's file to a description: defaults, placeholders, and the files that Linux programs
 //! expect to find.
 
 use super::file::{Group, SystemFile, VariedSetting};
-use super::gather::{Gatherer, LIBRARY_DIRECTORY};
+use super::machine::{Contents, absolute, machine};
+use super::roots::Roots;
 use super::{PackError, placeholders};
-use crate::bundle::Bundle;
-use crate::checks::assertions;
+use crate::bundle::Blobs;
 use crate::description::{BlobId, Description, Machine, Trial};
 use crate::finally;
 use crate::readiness::{WAIT_FOR_SERVICE, stated_conditions};
 use reprise::Setting;
 use reprise_host::{NodeId, Span, address_of};
+use reprise_linux::Branch;
 use reprise_plan::FaultKind;
-use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use toml::{Table, Value};
 
@@ -25,7 +25,7 @@ const WAITING_PERCENT: u32 = 90;
 const MACHINES_MAX: usize = 16;
 const DEFAULT_PROFILE: &str = include_str!("default_profile.toml");
 
-pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackError> {
+pub fn describe(file: SystemFile, base: &Path) -> Result<(Description, Contents), PackError> {
     let count = |groups: &[Group]| groups.iter().map(|it| usize::from(it.count)).sum::<usize>();
     let (nodes, clients) = (count(&file.node), count(&file.client) + count(&file.finally));
     if nodes == 0 || nodes + clients > MACHINES_MAX {
@@ -50,17 +50,21 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
     check_runbook(&file, nodes + clients)?;
     placeholders::check(&file)?;
 
-    let mut gatherer = Gatherer::new(base, &file.library_path);
+    let mut contents = Contents {
+        roots: Roots::new(base, &file.library_path)?,
+        blobs: Blobs::default(),
+        not_placeholders: file.not_placeholders.clone(),
+    };
     let mut machines = Vec::new();
     let groups = file.groups();
     let versions = 1 + groups.clone().map(|group| group.upgrades.len()).max().unwrap_or_default();
     for group in groups.flat_map(|group| std::iter::repeat_n(group, group.count.into())) {
         let id = NodeId(machines.len() as u8);
-        let machine = machine(group, id, versions, &mut gatherer);
+        let machine = machine(group, id, versions, &mut contents);
         machines.push(machine.map_err(|error| PackError::Machine(id, Box::new(error)))?);
     }
     let mut for_each_node = |command: &Group| {
-        (0..nodes as u8).map(|id| machine(command, NodeId(id), versions, &mut gatherer)).collect()
+        (0..nodes as u8).map(|id| machine(command, NodeId(id), versions, &mut contents)).collect()
     };
     let runbook = file
         .operator
@@ -76,14 +80,14 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
             return Err(PackError::Invalid(format!("{} {problem}", finally::HISTORY.1)));
         }
     }
-    gatherer.add_unwinder()?;
-    for (path, text) in system_files(machines.len()) {
-        let id = gatherer.add_blob(text.into());
-        gatherer.read_only.insert(path.into(), id);
+    contents.roots.common.add_unwinder()?;
+    for (path, text) in
+        [("/etc/hosts", hosts_file(&machines)?), ("/etc/resolv.conf", String::new())]
+    {
+        contents.roots.put_in_all(path, Branch::read_only(text.leak().as_bytes()))?;
     }
     for (place, source) in &file.read_only {
-        let copied = gatherer.copy(Path::new(source), &absolute("/", place)?)?;
-        gatherer.read_only.extend(copied.into_iter().filter_map(|(path, id)| Some((path, id?))));
+        contents.roots.share(&absolute("/", place)?, source)?;
     }
 
     let settings = settings(&file)?;
@@ -92,7 +96,8 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
         name: file.name.clone().unwrap_or_else(|| first_program.display().to_string()),
         machines,
         nodes: nodes as u8,
-        read_only: gatherer.read_only,
+        roots: BlobId::default(),
+        code: Vec::new(),
         settings,
         runbook,
         node_settings: file
@@ -115,7 +120,7 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
         finish_upgrades: file.finish_upgrades,
         trial: Trial::default(),
     };
-    Ok(Bundle { description, blobs: gatherer.blobs })
+    Ok((description, contents))
 }
 
 fn check_runbook(file: &SystemFile, machines: usize) -> Result<(), PackError> {
@@ -197,60 +202,6 @@ pub fn wait_for_a_slow_start(description: &mut Description) {
     }
 }
 
-fn machine(
-    group: &Group,
-    id: NodeId,
-    versions: usize,
-    gatherer: &mut Gatherer,
-) -> Result<Machine, PackError> {
-    let fill = |text: &String| placeholders::fill(text, id);
-    let names = std::iter::once(&group.program).chain(&group.upgrades);
-    let mut programs =
-        names.map(|name| gatherer.add_program(&fill(name))).collect::<Result<Vec<_>, _>>()?;
-    // A machine with fewer upgrades than another stays on its last version.
-    programs.resize(versions, programs[programs.len() - 1].clone());
-    for library in &group.libraries {
-        gatherer.add_library(library, Path::new(&group.program), &[])?;
-    }
-
-    let directory = absolute("/", &fill(&group.directory))?;
-    let mut files = BTreeMap::from([(directory.clone(), None), ("/tmp".into(), None)]);
-    for (place, source) in &group.files {
-        files
-            .extend(gatherer.copy(Path::new(&fill(source)), &absolute(&directory, &fill(place))?)?);
-    }
-    let mut text_files = BTreeSet::new();
-    for (place, text) in &group.text_files {
-        let path = absolute(&directory, &fill(place))?;
-        files.insert(path.clone(), Some(gatherer.add_blob(fill(text).into())));
-        text_files.insert(path);
-    }
-    check_nothing_is_inside_a_file(&files)?;
-
-    let usual = [
-        assertions::VARIABLE,
-        ("HOME", &directory),
-        ("HOSTNAME", &id.to_string()),
-        ("LD_LIBRARY_PATH", LIBRARY_DIRECTORY),
-        ("PATH", "/usr/bin"),
-    ]
-    .map(|(name, value)| (name.to_string(), value.to_string()));
-    let own = group.env.iter().map(|(name, value)| (name.clone(), fill(value)));
-    let environment = usual.into_iter().chain(own).collect();
-    Ok(Machine {
-        programs,
-        arguments: group.args.iter().map(fill).collect(),
-        environment,
-        directory,
-        files,
-        text_files,
-        may_fail: group.may_fail,
-        ready: group.ready.as_ref().map(fill),
-        sets_up: group.sets_up,
-        is_final: false,
-    })
-}
-
 fn settings(file: &SystemFile) -> Result<Vec<Setting>, PackError> {
     let groups = file.groups();
     let texts =
@@ -273,39 +224,22 @@ fn settings(file: &SystemFile) -> Result<Vec<Setting>, PackError> {
     file.settings.iter().map(setting).collect()
 }
 
-/// A path in the simulation, which is taken from `directory` unless it starts with a slash.
-fn absolute(directory: &str, path: &str) -> Result<String, PackError> {
-    let start = if path.starts_with('/') { "" } else { directory };
-    let parts = start.split('/').chain(path.split('/'));
-    let parts: Vec<&str> = parts.filter(|part| !["", "."].contains(part)).collect();
-    if parts.contains(&"..") || path.contains('\0') {
-        return Err(PackError::Invalid(format!("write the simulated path `{path}` without `..`")));
-    }
-    Ok(format!("/{}", parts.join("/")))
-}
-
-fn check_nothing_is_inside_a_file(
-    files: &BTreeMap<String, Option<BlobId>>,
-) -> Result<(), PackError> {
-    for (file, _) in files.iter().filter(|(_, contents)| contents.is_some()) {
-        let inside = format!("{}/", file.trim_end_matches('/'));
-        if let Some(other) = files.keys().find(|other| other.starts_with(&inside)) {
-            return Err(PackError::Invalid(format!("{file} is a file, so it cannot hold {other}")));
-        }
-    }
-    Ok(())
-}
-
 /// Name lookup needs no name server, since every machine is in the hosts file.
-fn system_files(machines: usize) -> [(&'static str, String); 5] {
-    let names = (0..machines as u8).map(NodeId).map(|id| format!("{} {id}\n", address_of(id)));
-    [
-        ("/etc/hosts", format!("127.0.0.1 localhost\n{}", names.collect::<String>())),
-        ("/etc/nsswitch.conf", "passwd: files\ngroup: files\nhosts: files\n".into()),
-        ("/etc/resolv.conf", String::new()),
-        ("/etc/passwd", "root:x:0:0::/:\nuser:x:1000:1000::/:\n".into()),
-        ("/etc/group", "root:x:0:\nuser:x:1000:\n".into()),
-    ]
+fn hosts_file(machines: &[Machine]) -> Result<String, PackError> {
+    let mut text = String::from("127.0.0.1 localhost\n");
+    for (machine, id) in machines.iter().zip((0..).map(NodeId)) {
+        let mut names =
+            [&[machine.hostname.clone(), id.to_string()], &machine.aliases[..]].concat();
+        names.dedup();
+        let is_odd = |it: char| !it.is_ascii_alphanumeric() && !"-._".contains(it);
+        if let Some(name) = names.iter().find(|it| it.is_empty() || it.contains(is_odd)) {
+            let problem =
+                format!("`{name}` is no host name; use letters, digits, `-`, `.` and `_`");
+            return Err(PackError::Machine(id, Box::new(PackError::Invalid(problem))));
+        }
+        text += &format!("{} {}\n", address_of(id), names.join(" "));
+    }
+    Ok(text)
 }
 
 fn table(text: &str) -> Table {

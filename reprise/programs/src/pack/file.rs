@@ -94,7 +94,22 @@ fn most() -> u32 {
 pub struct Group {
     #[serde(default = "one")]
     pub count: u8,
-    pub program: String,
+    /// An image may give this instead.
+    pub program: Option<String>,
+    /// A folder with all the files that the machine has installed.
+    pub root: Option<String>,
+    /// Or a container image with them, and its name if the archive has several.
+    pub image: Option<String>,
+    pub tag: Option<String>,
+    /// Files and directories to lay over either, by where they go.
+    #[serde(default)]
+    pub mounts: BTreeMap<String, String>,
+    /// `USER` or `USER:GROUP`.
+    pub user: Option<String>,
+    pub hostname: Option<String>,
+    /// Further names by which it can be looked up.
+    #[serde(default)]
+    pub aliases: Vec<String>,
     /// Later versions of the program, oldest first.
     #[serde(default)]
     pub upgrades: Vec<String>,
@@ -103,11 +118,13 @@ pub struct Group {
     #[serde(default)]
     pub env: BTreeMap<String, String>,
     /// The working directory.
-    #[serde(default = "data")]
-    pub directory: String,
+    pub directory: Option<String>,
     /// Files and directories to copy to the machine's disk, by where they go.
     #[serde(default)]
     pub files: BTreeMap<String, String>,
+    /// Directories that are to exist there.
+    #[serde(default)]
+    pub volumes: Vec<String>,
     /// Files to create there, with their text.
     #[serde(default)]
     pub text_files: BTreeMap<String, String>,
@@ -136,8 +153,4 @@ fn four_minutes() -> Span {
 
 fn one() -> u8 {
     1
-}
-
-fn data() -> String {
-    "/data".into()
 }

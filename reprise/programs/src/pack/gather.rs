@@ -1,16 +1,16 @@
-//! Collecting files from this machine: programs, the libraries that they need, and data.
+//! The common root, which machines have unless they name another. It is gathered from this
+//! machine: the programs, the libraries that they link, and what they use in the trial run.
 
-use super::PackError;
-use crate::description::BlobId;
-use reprise_linux::dependencies;
-use std::collections::BTreeMap;
-use std::fs;
+use super::installed::{Installed, directory_of, is_common, is_software, text_of, within};
+use super::{PackError, local};
+use reprise_linux::{Branch, Dependencies, Tree, dependencies, interpreter_of};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-/// Where the libraries appear in the simulation, whichever directories they came from.
-pub const LIBRARY_DIRECTORY: &str = "/lib/x86_64-linux-gnu";
-const SYSTEM_LIBRARY_DIRECTORIES: [&str; 7] = [
-    "/usr/local/lib",
+/// A project's own programs are in `/usr/bin`, so that comes first.
+pub const PATH: &str = "/usr/bin:/usr/sbin:/usr/local/bin:/usr/local/sbin:/bin:/sbin";
+/// A dynamic linker searches by itself those of these that its distribution uses.
+const LIBRARY_DIRECTORIES: [&str; 6] = [
     "/lib/x86_64-linux-gnu",
     "/usr/lib/x86_64-linux-gnu",
     "/lib64",
@@ -18,55 +18,72 @@ const SYSTEM_LIBRARY_DIRECTORIES: [&str; 7] = [
     "/lib",
     "/usr/lib",
 ];
+/// It knows this one only from its cache, which a build leaves out.
+const LOCAL_LIBRARIES: &str = "/usr/local/lib";
+/// A folder with one of these has its own path written in its files.
+const UNMOVABLE: [&str; 2] = ["conda-meta", "pyvenv.cfg"];
+/// A larger folder is packed only if the trial run used something in it.
+const UNUSED_FOLDER_BYTES_MAX: u64 = 16 << 20;
 
 pub struct Gatherer {
-    /// The TOML file's directory, from which relative paths start.
+    /// The description's directory, from which relative paths start.
     base: PathBuf,
     library_path: Vec<PathBuf>,
-    pub blobs: Vec<Vec<u8>>,
-    pub read_only: BTreeMap<String, BlobId>,
+    pub installed: Installed,
+    pub tree: Tree,
+    /// The programs, and the libraries that they link, by their places.
+    pub code: BTreeMap<String, &'static [u8]>,
+    /// The same for those that few runs will load.
+    spare_code: BTreeMap<String, &'static [u8]>,
 }
 
-fn read(path: &Path) -> Result<Vec<u8>, PackError> {
-    fs::read(path).map_err(|error| PackError::Unreadable(path.into(), error))
+/// A file or directory as this machine has it, and as the simulation does.
+#[derive(Clone)]
+struct Located {
+    path: PathBuf,
+    place: String,
+}
+
+impl Located {
+    fn as_it_is(path: &str) -> Located {
+        Located { path: path.into(), place: path.into() }
+    }
 }
 
 impl Gatherer {
-    pub fn new(base: &Path, library_path: &[String]) -> Gatherer {
+    pub fn new(base: &Path, library_path: &[String]) -> Result<Gatherer, PackError> {
         let library_path = library_path.iter().map(|directory| base.join(directory)).collect();
-        Gatherer { base: base.into(), library_path, blobs: Vec::new(), read_only: BTreeMap::new() }
+        let mut tree = Tree::default();
+        for directory in
+            ["/run/lock", "/var/cache", "/var/lib", "/var/log", "/var/spool", "/var/tmp"]
+        {
+            tree.directory(directory)?;
+        }
+        tree.put("/var/run", Branch::link(b"/run"))?;
+        let (installed, code, spare_code) = Default::default();
+        Ok(Gatherer { base: base.into(), library_path, installed, tree, code, spare_code })
     }
 
-    /// Equal contents are stored once.
-    pub fn add_blob(&mut self, bytes: Vec<u8>) -> BlobId {
-        BlobId(self.blobs.iter().position(|known| *known == bytes).unwrap_or_else(|| {
-            self.blobs.push(bytes);
-            self.blobs.len() - 1
-        }))
+    /// Where a path leads. Whatever is installed on the way there is added.
+    pub fn reach(&mut self, path: &str) -> Result<String, PackError> {
+        Ok(self.tree.resolve_with(path, &mut |place| self.installed.branch(place))?)
     }
 
-    /// A file, or a directory and all that is in it, by the paths that they have under `place`.
-    pub fn copy(
-        &mut self,
-        source: &Path,
-        place: &str,
-    ) -> Result<Vec<(String, Option<BlobId>)>, PackError> {
-        let source = self.base.join(source);
-        if !source.is_dir() {
-            return Ok(vec![(place.into(), Some(self.add_blob(read(&source)?)))]);
+    pub fn put(&mut self, path: &str, branch: Branch) -> Result<(), PackError> {
+        self.reach(directory_of(path))?;
+        Ok(self.tree.put(path, branch)?)
+    }
+
+    /// Makes a path lead to these bytes, and gives their place, unless other bytes are there.
+    fn settle(&mut self, path: &str, bytes: &'static [u8]) -> Result<Option<String>, PackError> {
+        self.reach(directory_of(path))?;
+        let place = self.tree.resolve(path)?;
+        match self.tree.get(&place) {
+            Some(known) if known.contents != bytes => return Ok(None),
+            Some(_) => {}
+            None => self.tree.put(&place, Branch::read_only(bytes))?,
         }
-        let names = fs::read_dir(&source).and_then(|entries| {
-            entries.map(|entry| Ok(entry?.file_name())).collect::<Result<Vec<_>, _>>()
-        });
-        let mut names = names.map_err(|error| PackError::Unreadable(source.clone(), error))?;
-        // The build's ID must not depend on the order in which a directory lists its files.
-        names.sort();
-        let mut copied = vec![(place.to_string(), None)];
-        for name in names {
-            let place = format!("{}/{}", place.trim_end_matches('/'), name.display());
-            copied.extend(self.copy(&source.join(name), &place)?);
-        }
-        Ok(copied)
+        Ok(Some(place))
     }
 
     /// Adds a program and its libraries, and gives its path in the simulation. As in a shell, a
@@ -80,80 +97,260 @@ impl Gatherer {
                 candidates.find(|it| it.is_file()).ok_or(PackError::NotInPath(name.into()))?
             }
         };
-        let id = self.add_elf(&path, &[])?;
+        let bytes = local::read(&path)?;
+        let is_of_project = name.contains('/') && !name.starts_with('/');
+        let as_installed = self.add_as_installed(&path, is_of_project)?;
+
+        // Any other program is moved, so that the build does not depend on where the project lies.
         // The name is kept, since some programs choose what to do by it. Two may share one.
-        let file_name = path.file_name().unwrap_or_default().display();
-        let mut places = (0..).map(|number| match number {
-            0 => format!("/usr/bin/{file_name}"),
-            _ => format!("/opt/{number}/{file_name}"),
-        });
-        let is_free = |place: &String| self.read_only.get(place).is_none_or(|&other| other == id);
-        let place = places.find(is_free).expect("there is no end of places");
-        self.read_only.insert(place.clone(), id);
-        Ok(place)
+        let file_name = text_of(path.file_name().unwrap_or_default().as_ref());
+        let usual = format!("/usr/bin/{file_name}");
+        let others = (1..).map(|number: u32| format!("/opt/{number}/{file_name}"));
+        for given in as_installed.into_iter().chain([usual.clone()]).chain(others) {
+            let Some(place) = self.settle(&given, bytes)? else { continue };
+            // Programs find each other by name.
+            if self.tree.get(&usual).is_none() && self.installed.entry(&usual).is_none() {
+                self.put(&usual, Branch::link(reprise_linux::raw_bytes(&given).leak()))?;
+            }
+            match interpreter_of(bytes) {
+                Some(words) => self.add_interpreter(&path, &words, bytes)?,
+                None => self.add_needs(&Located { path, place }, &[])?,
+            }
+            return Ok(given);
+        }
+        unreachable!("there is no end of places")
     }
 
-    /// Adds a library by its name or path. `search_first` are the run paths of those who need it.
-    pub fn add_library(
+    /// Adds a program under the path by which it finds its own files, if it is installed anywhere.
+    fn add_as_installed(
+        &mut self,
+        path: &Path,
+        is_of_project: bool,
+    ) -> Result<Option<String>, PackError> {
+        let real = |path: &Path| path.canonicalize().map_err(local::unreadable(path));
+        let named = real(path.parent().unwrap_or(path))?.join(path.file_name().unwrap_or_default());
+        self.note_home(&real(path)?, false);
+        let in_home = self.note_home(&named, is_of_project);
+        let given =
+            in_home.or(Some(text_of(&named)).filter(|it| !is_of_project && is_software(it)));
+        let Some(given) = given else { return Ok(None) };
+        let place = self.reach(&given)?;
+        Ok(self.tree.get(&place).is_some_and(|it| it.entry.mode & 0o100 != 0).then_some(given))
+    }
+
+    /// If a program is in the `bin` of a folder that has libraries or data too, shows that folder,
+    /// and gives the program's place.
+    fn note_home(&mut self, program: &Path, is_of_project: bool) -> Option<String> {
+        let bin = program.parent().filter(|it| it.ends_with("bin") || it.ends_with("sbin"))?;
+        let home = bin.parent().filter(|home| !self.base.starts_with(home))?;
+        let has_any = |names: &[&str]| names.iter().any(|it| home.join(it).exists());
+        let is_personal = std::env::home_dir().is_some_and(|it| it == home);
+        let path = text_of(home);
+        if is_common(&path)
+            || is_personal
+            || !has_any(&["lib", "lib64", "libexec", "libs", "share"])
+        {
+            return None;
+        }
+        let moved = format!("/opt/project/{}", text_of(home.file_name()?.as_ref()));
+        let may_move = (is_of_project || home.starts_with(&self.base))
+            && !has_any(&UNMOVABLE)
+            && self.installed.homes.get(&moved).is_none_or(|other| *other == path);
+        let place = if may_move { moved } else { path.clone() };
+        let given = text_of(program).replacen(&path, &place, 1);
+        self.installed.homes.insert(place, path);
+        Some(given)
+    }
+
+    fn add_interpreter(
+        &mut self,
+        script: &Path,
+        words: &[String],
+        text: &[u8],
+    ) -> Result<(), PackError> {
+        let interpreter = &words[0];
+        let is_runnable = |it: &[u8]| interpreter.starts_with('/') && it != text;
+        if !local::read(interpreter.as_ref()).is_ok_and(is_runnable) {
+            return Err(PackError::Invalid(format!(
+                "{} needs the interpreter {interpreter:?}; install it, or correct the script's first line",
+                script.display()
+            )));
+        }
+        let given = self.add_program(interpreter)?;
+        if self.reach(interpreter)? != self.reach(&given)? {
+            self.put(interpreter, Branch::link(reprise_linux::raw_bytes(&given).leak()))?;
+        }
+        // `env` would search the user's own PATH.
+        if let [_, name] = words
+            && interpreter.ends_with("/env")
+            && !name.starts_with('-')
+        {
+            self.add_program(name)?;
+        }
+        self.add_commands_of_script(text);
+        Ok(())
+    }
+
+    fn add_commands_of_script(&mut self, script: &[u8]) {
+        if interpreter_of(script).is_some_and(|words| words.iter().any(|it| it.ends_with("sh"))) {
+            self.add_commands(&String::from_utf8_lossy(script));
+        }
+    }
+
+    /// Adds the installed commands that a shell's text names, since it may run some only after a fault.
+    pub fn add_commands(&mut self, text: &str) {
+        const KEYWORDS: [&str; 10] =
+            ["!", "do", "elif", "else", "exec", "if", "then", "until", "while", "{"];
+        let lines = text.lines().filter(|line| !line.trim_start().starts_with('#'));
+        let commands = lines.flat_map(|line| line.split([';', '&', '|', '(', ')', '`']));
+        let is_name = |word: &&str| !KEYWORDS.contains(word) && !word.contains('=');
+        for name in
+            BTreeSet::from_iter(commands.filter_map(|it| it.split_whitespace().find(is_name)))
+        {
+            let mut paths = PATH.split(':').map(|directory| Path::new(directory).join(name));
+            if let Some(path) = paths.find(|it| it.is_file()) {
+                self.add_spare(&text_of(&path));
+            }
+        }
+    }
+
+    /// Adds a library that a program loads, by its name or its path.
+    pub fn add_library(&mut self, name: &str, needed_by: &Path) -> Result<(), PackError> {
+        self.add_linked(name, needed_by, &[])
+    }
+
+    /// Puts a library where the dynamic linker will look for it.
+    fn add_linked(
         &mut self,
         name: &str,
         needed_by: &Path,
-        search_first: &[PathBuf],
+        run_paths: &[Located],
     ) -> Result<(), PackError> {
-        let system = SYSTEM_LIBRARY_DIRECTORIES.map(PathBuf::from);
-        let mut directories = self.library_path.iter().chain(search_first).chain(&system);
+        let system = LIBRARY_DIRECTORIES.map(Located::as_it_is);
+        let file_name = name.rsplit('/').next().unwrap_or_default();
+        let has =
+            |directory: &Path, name: &str| Some(directory.join(name)).filter(|it| it.is_file());
+        let holder = run_paths.iter().chain(&system).find(|it| has(&it.path, file_name).is_some());
+        let found = holder.map(|it| it.path.join(file_name));
         let path = match name.contains('/') {
             true => Some(self.base.join(name)),
-            false => directories.find_map(|it| Some(it.join(name)).filter(|it| it.is_file())),
+            false => (self.library_path.iter().find_map(|it| has(it, name)))
+                .or(found.clone())
+                .or_else(|| has(LOCAL_LIBRARIES.as_ref(), name)),
         };
         let missing =
             || PackError::MissingLibrary { name: name.into(), needed_by: needed_by.into() };
         let path = path.ok_or_else(missing)?;
-        let place =
-            format!("{LIBRARY_DIRECTORY}/{}", path.file_name().unwrap_or_default().display());
-        let id = self.add_blob(read(&path)?);
-        match self.read_only.insert(place, id) {
-            None => self.add_elf(&path, search_first).map(drop),
-            Some(known) if known == id => Ok(()),
-            Some(_) => Err(PackError::Invalid(format!(
-                "the programs need two different libraries called {name}; link one statically"
-            ))),
+        let usual = || system.iter().find(|it| has(&it.path, "libc.so.6").is_some());
+        let given = format!("{}/{file_name}", holder.or_else(usual).unwrap_or(&system[0]).place);
+        if Some(&path) == found.as_ref() && self.is_installed_at(&path, &given) {
+            self.reach(&given)?;
         }
+        let place = self.settle(&given, local::read(&path)?)?.ok_or_else(|| {
+            PackError::Invalid(format!(
+                "the programs need two different libraries at {given}; give one a `root` of its own, or link it statically"
+            ))
+        })?;
+        self.add_needs(&Located { path, place }, run_paths)
+    }
+
+    fn is_installed_at(&self, path: &Path, place: &str) -> bool {
+        self.installed.path_of(place).canonicalize().ok() == path.canonicalize().ok()
     }
 
     /// glibc loads this library by itself, to end a thread or to make a backtrace.
     pub fn add_unwinder(&mut self) -> Result<(), PackError> {
-        const UNWINDER: &str = "libgcc_s.so.1";
-        let has = |name: &str| self.read_only.contains_key(&format!("{LIBRARY_DIRECTORY}/{name}"));
-        if !has("libc.so.6") || has(UNWINDER) {
+        let has = |name: &str| self.code.keys().any(|place| place.ends_with(name));
+        if !has("/libc.so.6") || has("/libgcc_s.so.1") {
             return Ok(());
         }
-        match self.add_library(UNWINDER, Path::new("libc.so.6"), &[]) {
+        match self.add_library("libgcc_s.so.1", Path::new("libc.so.6")) {
             // The program would not find it on this machine either.
             Err(PackError::MissingLibrary { .. }) => Ok(()),
             result => result,
         }
     }
 
-    fn add_elf(&mut self, path: &Path, inherited: &[PathBuf]) -> Result<BlobId, PackError> {
-        let bytes = read(path)?;
-        if bytes.starts_with(b"#!") {
-            return Err(PackError::Script(path.into()));
+    /// Adds what an ELF file links. `inherited` are the run paths of those who need it.
+    fn add_needs(
+        &mut self,
+        Located { path, place }: &Located,
+        inherited: &[Located],
+    ) -> Result<(), PackError> {
+        let bytes = self.tree.get(place).map_or(&[][..], |it| it.contents);
+        let Dependencies { interpreter, needed, run_paths } =
+            dependencies(bytes).map_err(|error| PackError::Unloadable(path.into(), error))?;
+        if self.code.insert(place.clone(), bytes).is_some() {
+            return Ok(());
         }
-        let needs =
-            dependencies(&bytes).map_err(|error| PackError::Unloadable(path.into(), error))?;
-        let id = self.add_blob(bytes);
-        if let Some(interpreter) = needs.interpreter {
-            let id = self.add_blob(read(Path::new(&interpreter))?);
-            self.read_only.insert(interpreter, id);
+        if let Some(linker) = interpreter {
+            self.reach(&linker)?;
+            let bytes = local::read(linker.as_ref())?;
+            let place = self.settle(&linker, bytes)?;
+            self.code.extend(place.map(|place| (place, bytes)));
         }
-        let real_path = path.canonicalize().unwrap_or_else(|_| path.into());
-        let origin = real_path.parent().unwrap_or(path).to_string_lossy();
+        let real_path = text_of(&path.canonicalize().map_err(local::unreadable(path))?);
+        let from = |file: &str, run_path: &str| {
+            run_path.replace("${ORIGIN}", "$ORIGIN").replace("$ORIGIN", directory_of(file))
+        };
         let expand =
-            |it: &String| it.replace("${ORIGIN}", &origin).replace("$ORIGIN", &origin).into();
-        let run_paths: Vec<PathBuf> =
-            needs.run_paths.iter().map(expand).chain(inherited.to_vec()).collect();
-        needs.needed.iter().try_for_each(|name| self.add_library(name, path, &run_paths))?;
-        Ok(id)
+            |it: &String| Located { path: from(&real_path, it).into(), place: from(place, it) };
+        let own = run_paths.iter().map(expand).filter(|it| it.place.starts_with('/'));
+        let run_paths = Vec::from_iter(own.chain(inherited.iter().cloned()));
+        needed.iter().try_for_each(|name| self.add_linked(name, path, &run_paths))
+    }
+
+    /// Adds an installed file that a run may need, with what it links, but leaves the rewriting to
+    /// such a run. If it is broken, it is broken on this machine too.
+    fn add_spare(&mut self, path: &str) {
+        let Ok(place) = self.reach(path) else { return };
+        if self.tree.get(&place).is_some_and(|it| dependencies(it.contents).is_ok()) {
+            let expected = std::mem::replace(&mut self.code, std::mem::take(&mut self.spare_code));
+            let _ = self.add_needs(&Located { path: self.installed.path_of(&place), place }, &[]);
+            self.spare_code = std::mem::replace(&mut self.code, expected);
+        }
+    }
+
+    /// Adds what the trial run used. A run with faults takes other paths through the same software,
+    /// so each file brings the rest of its folder.
+    pub fn add_used(&mut self, places: &BTreeSet<String>) {
+        let mut folders = BTreeSet::new();
+        for place in places {
+            self.add_spare(place);
+            let target = self.tree.resolve(place).ok();
+            let used =
+                target.and_then(|it| self.tree.get(&it)).filter(|it| !it.entry.is_directory());
+            if let Some(&Branch { contents, .. }) = used {
+                self.add_commands_of_script(contents);
+                folders.insert(directory_of(place));
+            }
+        }
+        // Settings that no program reads may hold passwords.
+        folders.retain(|it| !is_common(it) && within(it, "/etc").is_none());
+        let mut spares = BTreeSet::new();
+        for folder in folders {
+            for name in self.installed.list(folder).into_keys() {
+                spares.extend(self.all_unless_large(format!("{folder}/{name}")));
+            }
+        }
+        spares.iter().for_each(|place| self.add_spare(place));
+    }
+
+    /// A file's place, or the places in a folder unless that is large.
+    fn all_unless_large(&self, top: String) -> Vec<String> {
+        let (mut places, mut visited, mut bytes) = (vec![top], 0, 0);
+        while let Some(place) = places.get(visited).cloned() {
+            visited += 1;
+            let Ok(found) = self.installed.path_of(&place).symlink_metadata() else { continue };
+            if found.is_dir() {
+                places.extend(self.installed.list(&place).keys().map(|it| format!("{place}/{it}")));
+            } else if visited > 1 {
+                bytes += found.len();
+            }
+            if bytes > UNUSED_FOLDER_BYTES_MAX {
+                return Vec::new();
+            }
+        }
+        places
     }
 }

@@ -1,19 +1,32 @@
-//! Making a build from a TOML file.
+//! Making a build from a TOML file or a compose file.
 
+mod compose;
 mod describe;
 mod file;
 mod gather;
+mod installed;
+mod layers;
+mod local;
+mod machine;
+mod oci;
 mod placeholders;
+mod roots;
+mod survey;
 pub mod trial;
 
+use crate::bundle::Bundle;
+use crate::description::{Code, Description};
+use installed::Installed;
+use machine::Contents;
 use reprise_host::NodeId;
-use reprise_linux::LoadError;
+use reprise_linux::{LoadError, Table, TreeError};
 use reprise_plan::Violation;
 use reprise_plan::protocol::{REPLY_MARK, Reply};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::{fs, io};
+use trial::Findings;
 use xxhash_rust::xxh3::xxh3_128;
 
 /// The CPU seconds after which the trial run is given up.
@@ -32,8 +45,10 @@ pub enum PackError {
     Machine(NodeId, Box<PackError>),
     #[error("no program `{0}` is in PATH; install it, or write ./{0} for one beside this file")]
     NotInPath(String),
-    #[error("{0} is a script; name its interpreter as the program, and copy it in with `files`")]
-    Script(PathBuf),
+    #[error("{0} is no usable image: {1}. Make the archive with `docker save -o FILE IMAGE`")]
+    BadImage(PathBuf, String),
+    #[error(transparent)]
+    Misplaced(#[from] TreeError),
     #[error("cannot run {0} in the simulator: {1}")]
     Unloadable(PathBuf, LoadError),
     #[error(
@@ -59,31 +74,69 @@ fn indented(lines: &[String]) -> String {
 pub fn pack(file: &Path, output: &Path, cache: &Path) -> Result<(), PackError> {
     let unreadable = |path: &Path, error| PackError::Unreadable(path.into(), error);
     let text = fs::read_to_string(file).map_err(|error| unreadable(file, error))?;
-    let system: file::SystemFile = toml::from_str(&text).map_err(PackError::invalid)?;
     let base = file.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
     let base = &base.canonicalize().map_err(|error| unreadable(base, error))?;
-    if let Some(command) = &system.build {
-        run_build_command(command, base)?;
-    }
+    let run_build = |system: &file::SystemFile| {
+        system.build.iter().try_for_each(|it| run_build_command(it, base))
+    };
+    let system = if compose::is_compose_file(file) {
+        compose::read(&text, base, run_build)?
+    } else {
+        let system = toml::from_str(&text).map_err(PackError::invalid)?;
+        run_build(&system)?;
+        system
+    };
 
-    let mut bundle = describe::describe(system, base)?;
+    let (mut description, mut contents) = describe::describe(system, base)?;
     let own_path = std::env::current_exe().map_err(PackError::invalid)?;
     let runtime = fs::read(&own_path).map_err(|error| unreadable(&own_path, error))?;
-    let untried = bundle.added_to(&runtime);
-    let remembered = cache.join(format!("{:032x}.json", xxh3_128(&untried)));
-    let recall = || serde_json::from_slice(&fs::read(&remembered).ok()?).ok();
-    bundle.description.trial = match recall() {
-        Some(trial) => trial,
+    let (untried, installed) =
+        (bundle(&description, &mut contents, &[]), contents.roots.common.installed.clone());
+    let identity = (xxh3_128(&runtime), &untried.description, &contents.blobs.by_hash, &installed);
+    let remembered =
+        cache.join(format!("{:032x}.json", xxh3_128(format!("{identity:?}").as_bytes())));
+    let recall = || {
+        let (findings, fingerprint): (Findings, u64) =
+            serde_json::from_slice(&fs::read(&remembered).ok()?).ok()?;
+        (findings.sought.fingerprint(&installed) == fingerprint).then_some(findings)
+    };
+    let findings = match recall() {
+        Some(findings) => findings,
         None => {
-            write_executable(output, &untried)?;
-            let printed = run_trial(output)?;
+            write_build(output, &untried, &runtime)?;
+            let findings: Findings = serde_json::from_slice(&run_trial(output, &installed)?)
+                .map_err(PackError::invalid)?;
+            let kept = serde_json::to_vec(&(&findings, findings.sought.fingerprint(&installed)));
             // Without the cache, the next command only takes longer.
-            let _ = fs::create_dir_all(cache).and_then(|()| fs::write(&remembered, &printed));
-            serde_json::from_slice(&printed).map_err(PackError::invalid)?
+            let _ = fs::create_dir_all(cache).and_then(|()| fs::write(&remembered, kept?));
+            findings
         }
     };
-    describe::wait_for_a_slow_start(&mut bundle.description);
-    write_executable(output, &bundle.added_to(&runtime))
+    description.trial = findings.seen;
+    describe::wait_for_a_slow_start(&mut description);
+    contents.roots.common.add_used(&findings.sought.places);
+    write_build(output, &bundle(&description, &mut contents, &findings.loaded), &runtime)
+}
+
+/// Adds the roots as they now are. `loaded` has the name and the hash of further code in them.
+fn bundle(description: &Description, contents: &mut Contents, loaded: &[(String, u128)]) -> Bundle {
+    let Contents { roots, blobs, .. } = contents;
+    let table = Table::encode(&roots.trees(), |bytes| blobs.add(bytes).0);
+    let mut code = Vec::from_iter(
+        roots
+            .common
+            .code
+            .iter()
+            .map(|(name, bytes)| Code { name: name.clone(), blob: blobs.add(bytes) }),
+    );
+    let packed = |(name, hash): &(String, u128)| {
+        Some(Code { name: name.clone(), blob: *blobs.by_hash.get(hash)? })
+    };
+    code.extend(loaded.iter().filter_map(packed));
+    code.sort_by_key(|it| it.blob.0);
+    code.dedup_by_key(|it| it.blob);
+    let description = Description { roots: blobs.add(table.leak()), code, ..description.clone() };
+    Bundle { description, blobs: blobs.list.clone() }
 }
 
 fn run_build_command(command: &str, directory: &Path) -> Result<(), PackError> {
@@ -96,10 +149,13 @@ fn run_build_command(command: &str, directory: &Path) -> Result<(), PackError> {
     }
 }
 
-fn write_executable(path: &Path, bytes: &[u8]) -> Result<(), PackError> {
-    (fs::write(path, bytes)
-        .and_then(|()| fs::set_permissions(path, fs::Permissions::from_mode(0o755))))
-    .map_err(|error| PackError::Unwritable(path.into(), error))
+fn write_build(path: &Path, bundle: &Bundle, runtime: &[u8]) -> Result<(), PackError> {
+    let write = || {
+        let file = fs::File::create(path)?;
+        file.set_permissions(fs::Permissions::from_mode(0o755))?;
+        bundle.write_build(runtime, &mut io::BufWriter::with_capacity(1 << 20, file))
+    };
+    write().map_err(|error| PackError::Unwritable(path.into(), error))
 }
 
 /// Why the trial run was stopped, if it says so.
@@ -110,10 +166,14 @@ fn crash_report(stderr: &[u8]) -> Option<String> {
     Some(report.detail.into())
 }
 
-fn run_trial(build: &Path) -> Result<Vec<u8>, PackError> {
-    let script = format!("ulimit -t {TRIAL_CPU_SECONDS}; exec \"$0\" {}", trial::COMMAND);
+fn run_trial(build: &Path, installed: &Installed) -> Result<Vec<u8>, PackError> {
+    let script = format!("ulimit -t {TRIAL_CPU_SECONDS}; exec \"$0\" {} \"$1\"", trial::COMMAND);
     let mut shell = Command::new("/bin/sh");
-    let output = shell.args(["-c", &script]).arg(build).stdin(Stdio::null()).output();
+    shell
+        .args(["-c", &script])
+        .arg(build)
+        .arg(serde_json::to_string(installed).expect("it is plain data"));
+    let output = shell.stdin(Stdio::null()).output();
     let output = output.map_err(PackError::invalid)?;
     let said = String::from_utf8_lossy(&output.stderr);
     if let Some(crash) = crash_report(&output.stderr) {

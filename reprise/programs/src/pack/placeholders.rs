@@ -14,9 +14,10 @@ fn of_machine(id: NodeId) -> [(&'static str, String); 4] {
 }
 
 /// Fills in a machine's own placeholders. Settings are left for each run to fill in.
-pub fn fill(text: &str, id: NodeId) -> String {
+pub fn fill(text: &str, id: NodeId, not_placeholders: &[String]) -> String {
     let replace = |text: String, (word, value): (&str, String)| text.replace(&braced(word), &value);
-    of_machine(id).into_iter().fold(text.into(), replace)
+    let is_meant = |(word, _): &(&str, String)| not_placeholders.iter().all(|it| it != word);
+    of_machine(id).into_iter().filter(is_meant).fold(text.into(), replace)
 }
 
 /// Refuses a word in braces that nothing would fill in, since it is most likely misspelt.
@@ -38,12 +39,24 @@ pub fn check(file: &SystemFile) -> Result<(), PackError> {
     Ok(())
 }
 
+/// The words in braces, wherever a table may have placeholders.
+pub fn words_in(group: &Group) -> impl Iterator<Item = &str> {
+    texts(group).flat_map(|(.., text)| words(text))
+}
+
 /// Each text in which placeholders are filled in, with its key and whether settings are too.
 fn texts(group: &Group) -> impl Iterator<Item = (&'static str, bool, &String)> {
-    let keys: [(_, _, Vec<_>); 8] = [
-        ("program", false, vec![&group.program]),
+    let keys: [(_, _, Vec<_>); 15] = [
+        ("program", false, group.program.iter().collect()),
+        ("root", false, group.root.iter().collect()),
+        ("image", false, group.image.iter().collect()),
+        ("mounts", false, group.mounts.keys().chain(group.mounts.values()).collect()),
+        ("volumes", false, group.volumes.iter().collect()),
+        ("user", false, group.user.iter().collect()),
+        ("hostname", false, group.hostname.iter().collect()),
+        ("aliases", false, group.aliases.iter().collect()),
         ("upgrades", false, group.upgrades.iter().collect()),
-        ("directory", false, vec![&group.directory]),
+        ("directory", false, group.directory.iter().collect()),
         ("files", false, group.files.keys().chain(group.files.values()).collect()),
         ("text_files", false, group.text_files.keys().collect()),
         ("text_files", true, group.text_files.values().collect()),
@@ -104,7 +117,7 @@ mod tests {
         {
             assert_eq!(problem("", &format!("args = ['{text}']")), None);
         }
-        assert_eq!(fill(r#"{"a":{"id":{index}}}"#, NodeId(2)), r#"{"a":{"id":2}}"#);
+        assert_eq!(fill(r#"{"a":{"id":{index}}}"#, NodeId(2), &[]), r#"{"a":{"id":2}}"#);
     }
 
     #[test]

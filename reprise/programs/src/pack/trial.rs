@@ -3,24 +3,38 @@
 //! If it fails, the TOML file is most likely wrong, and one clear error serves the user better than
 //! a hunt in which every seed fails. It also lists the build's probes, since an Antithesis SDK
 //! declares all its assertions when the program starts, and the machines that print a history.
-//! And it shows how to tell when the system is ready.
+//! And it shows how to tell when the system is ready, and which installed files it uses.
 
 use super::PackError;
+use super::survey::{Sought, Survey};
+use crate::bundle::Bundle;
 use crate::checks::assertions::{Assertion, completes_setup};
 use crate::checks::liveness;
 use crate::description::Trial;
-use crate::loaded::loaded;
+use crate::loaded::{self, loaded};
 use crate::system::Programs;
 use reprise::{Profile, Span};
 use reprise_plan::{Outcome, PlanError, Seed, Violation};
-
-use std::sync::Mutex;
+use serde::{Deserialize, Serialize};
+use std::sync::{Arc, Mutex, OnceLock};
+use xxhash_rust::xxh3::xxh3_128;
 
 /// The build's command that makes the run, and prints what it saw as JSON.
 pub const COMMAND: &str = "trial";
 
 /// `None` except during a trial, so that an ordinary run leaves this as it found it.
 static SEEN: Mutex<Option<Trial>> = Mutex::new(None);
+
+static SURVEY: OnceLock<Arc<Survey>> = OnceLock::new();
+
+/// All that the trial run tells `pack`.
+#[derive(Serialize, Deserialize)]
+pub struct Findings {
+    pub seen: Trial,
+    pub sought: Sought,
+    /// The name and the hash of each executable or library that was loaded, but not expected.
+    pub loaded: Vec<(String, u128)>,
+}
 
 /// Notes or looks up what has been seen, if this is a trial.
 pub fn note<T>(note: impl FnOnce(&mut Trial) -> T) -> Option<T> {
@@ -43,10 +57,19 @@ pub fn note_sdk_line(line: &str) {
 /// its plan.
 pub fn wait_for_set_up(since_boot: Span) -> Option<Span> {
     let description = &loaded().description;
-    let may_yet_call = note(|it| it.uses_sdk && !it.completed_setup)?;
+    let may_yet_call = note(|it| (it.uses_sdk || has_sought_sdk()) && !it.completed_setup)?;
     let left = description.ready_within.saturating_sub(since_boot);
     (may_yet_call && description.setup_complete.is_none() && left > Span::ZERO)
         .then(|| left.min(since_boot))
+}
+
+fn sought() -> Sought {
+    SURVEY.get().expect("a trial begins with its survey").sought()
+}
+
+/// An SDK that is installed on this machine is not in the build yet.
+fn has_sought_sdk() -> bool {
+    sought().places.iter().any(|place| place.contains("antithesis"))
 }
 
 /// Whether the build may hold an SDK, which need write nothing before its `setup_complete`. It must
@@ -59,7 +82,14 @@ fn mentions_sdk() -> bool {
     texts.any(|text| names.iter().any(|name| name.find(text).is_some()))
 }
 
-pub fn run_and_print() -> Result<(), PackError> {
+/// `installed` says what the programs may see of this machine, in JSON.
+pub fn run_and_print(bundle: Bundle, installed: &str) -> Result<(), PackError> {
+    let installed = serde_json::from_str(installed).map_err(PackError::invalid)?;
+    let survey = SURVEY.get_or_init(|| Arc::new(Survey::begin(bundle.roots(), installed)));
+    let mut image = loaded::image(&bundle, survey.clone())?;
+    image.keep_unexpected_code();
+    loaded::load(bundle, image);
+
     let profile = Profile::parse::<Programs>("").map_err(|error| {
         let problem = error.problem.trim_start_matches("in the reference profile: ");
         PackError::Invalid(format!("field `profile.{}`: {problem}", error.field))
@@ -79,8 +109,12 @@ fn print_seen(outcome: Outcome) -> Result<(), PackError> {
     if let Some(violation) = outcome.violation.filter(is_bad_setup) {
         return Err(PackError::TrialFailed(Box::new(violation)));
     }
-    let seen = SEEN.lock().expect("the run is over").take();
-    println!("{}", serde_json::to_string(&seen).expect("it is plain data"));
+    let seen = SEEN.lock().expect("the run is over").take().expect("this is a trial");
+    let code = loaded().image.unexpected_code().into_iter();
+    let loaded = code.map(|(name, bytes)| (name, xxh3_128(bytes)));
+    let mut findings = Findings { seen, sought: sought(), loaded: loaded.collect() };
+    findings.loaded.sort();
+    println!("{}", serde_json::to_string(&findings).expect("it is plain data"));
     Ok(())
 }
 

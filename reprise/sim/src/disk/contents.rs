@@ -70,6 +70,11 @@ impl FileSystem {
     /// Every file, in order of path.
     pub fn file_states(&mut self, node: NodeId, with_bytes: bool) -> Vec<FileState> {
         let mut files = self.named_files();
+        // An installed file that has only been moved has no bytes on the disk.
+        files.retain(|&(.., ino)| {
+            let attributes = self.inode(ino).attributes;
+            attributes.origin.is_none() || attributes.has_own_contents
+        });
         files.sort();
         let state = |(path, name, ino): (String, Ino, Ino)| {
             let has_durable_name = self.durable_names.name(name) == self.names.name(name);

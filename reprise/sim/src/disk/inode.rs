@@ -102,7 +102,11 @@ impl Inode {
     }
 
     /// Replaces the contents with `image` and these unsynced changes to it, each with its number.
-    fn rebuild(&mut self, image: Image, changes: impl IntoIterator<Item = (u64, Change)>) {
+    pub(super) fn rebuild(
+        &mut self,
+        image: Image,
+        changes: impl IntoIterator<Item = (u64, Change)>,
+    ) {
         let count = self.changes;
         (self.cache, self.unsynced) = (image, Vec::new());
         for (number, change) in changes {

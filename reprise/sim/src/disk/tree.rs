@@ -163,6 +163,22 @@ impl FileSystem {
         Ok(self.add(&name.ok_or(PathError::Exists)?, inode))
     }
 
+    /// See [`FileTree::install`](reprise_host::FileTree::install).
+    pub(super) fn install(&mut self, path: &str, is_directory: bool, attributes: Attributes) {
+        let mut inode =
+            Inode::of_kind(if is_directory { InodeKind::Directory } else { InodeKind::File });
+        inode.attributes = attributes;
+        let ino = self.add_at(path, inode).expect("the name is free, and its directory exists");
+        self.sync_names_where(|change| change.ino == ino);
+    }
+
+    pub(super) fn install_contents(&mut self, number: u64, bytes: &[u8]) {
+        let mut image = Image::default();
+        image.write(0, bytes);
+        self.inode((number - FIRST_NUMBER) as Ino).rebuild(image, []);
+        self.generation += 1;
+    }
+
     pub(super) fn link(&mut self, from: &str, to: &str) -> Result<(), PathError> {
         let file = self.resolve(from)?;
         if self.is_directory(file) {

@@ -67,6 +67,22 @@ impl FileTree for TreeMount {
         change(self.0.inspect().view().attributes(inode));
     }
 
+    fn peek_contents(&self, path: &str) -> Vec<u8> {
+        let mut drive = self.0.inspect();
+        let files = drive.view();
+        let Ok(ino) = files.resolve(path) else { return Vec::new() };
+        let contents = files.inode(ino).cache();
+        contents.to_vec(0..contents.len())
+    }
+
+    fn install(&self, path: &str, is_directory: bool, attributes: Attributes) {
+        self.0.inspect().view().install(path, is_directory, attributes);
+    }
+
+    fn install_contents(&self, inode: u64, bytes: &[u8]) {
+        self.0.inspect().view().install_contents(inode, bytes);
+    }
+
     fn open(&self, path: &str) -> Result<Arc<dyn File>, PathError> {
         self.call(Impact::Read, "open", &[path], |drive| {
             let ino = drive.view().resolve(path)?;

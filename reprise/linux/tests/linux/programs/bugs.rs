@@ -33,8 +33,8 @@ fn recurse(depth: u64) -> u64 {
 }
 
 #[inline(never)]
-fn make_link() {
-    std::os::unix::fs::symlink("a", "b").unwrap();
+fn change_root() {
+    std::os::unix::fs::chroot(".").unwrap();
 }
 
 fn main() {
@@ -67,7 +67,7 @@ fn main() {
         }
         "overflow" => spawn("deep", || println!("{}", recurse(0))).join().unwrap(),
         "panic" => drop(spawn("doomed", || panic!("on purpose")).join()),
-        "unsupported" => make_link(),
+        "unsupported" => change_root(),
         _ => sleep(Duration::from_secs(60)),
     }
 }

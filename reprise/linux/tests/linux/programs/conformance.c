@@ -1210,6 +1210,7 @@ static void server_settings(void) {
 
 #include "conformance_sharing.h"
 #include "conformance_rings.h"
+#include "conformance_roots.h"
 
 static void child(void) {
     printf("%s", getenv("GREETING"));
@@ -1228,5 +1229,7 @@ int main(int count, char **arguments) {
     SUITE(server_settings) SUITE(doubtful_code) SUITE(main_stack) SUITE(wild_pointers)
     SUITE(passed_descriptors) SUITE(shared_memory) SUITE(system_v_memory) SUITE(files_in_memory)
     SUITE(multicast) SUITE(approximations) SUITE(uring_files) SUITE(uring_sockets) SUITE(uring_order) SUITE(far_addresses)
+    SUITE(symbolic_links) SUITE(scripts) SUITE(users) SUITE(installed_files) SUITE(installed_files_in_a_power_loss)
+    for (int at = 0; at < count && !strcmp(arguments[1], "echo"); at++) puts(arguments[at]);
     return 0;
 }

@@ -1,0 +1,99 @@
+//! A compose file as the description.
+
+use crate::RUNTIME;
+use crate::roots::{make_images, shell, with_base};
+use crate::workdir::{Running, Workdir, list, text};
+use serde_json::{Value, json};
+
+const COMPOSE: &str = r#"
+x-reprise:
+  profile: { duration: 5s, calm: 6s }
+x-common: &common
+  image: docker.io/library/store
+services:
+  store:
+    <<: *common
+    command: sh /start "{name}" $$HOSTNAME
+    working_dir: /data
+    env_file: store.env
+    environment:
+      - COLOUR=${COLOUR:-red}
+    volumes:
+      - data:/data
+      - ./start:/start:ro
+    ports: ["80:80"]
+    depends_on:
+      first: { condition: service_completed_successfully }
+  first:
+    <<: *common
+    entrypoint: [sh, -c, 'while read a b c; do test $$b = store && exit; done </etc/hosts']
+volumes:
+  data:
+"#;
+
+fn project() -> Workdir {
+    let workdir = with_base();
+    shell(&workdir, "tar -cf base.tar -C base .");
+    make_images(&workdir, &["base.tar"], json!({ "Cmd": ["false"] }));
+    workdir.write("store.env", "COLOUR=blue\nSIZE=2\n");
+    let check = r#"test "$HOSTNAME $COLOUR $SIZE $*" = 'store red 2 {name} $HOSTNAME'"#;
+    workdir.write("start", &format!("{check} && exec store ."));
+    workdir
+}
+
+fn command(workdir: &Workdir, compose: &str, words: &str) -> std::process::Command {
+    workdir.write("compose.yaml", compose);
+    let mut command = workdir.command(&format!("{words} --system compose.yaml --json"));
+    command.env("REPRISE_RUNTIME", &*RUNTIME);
+    command
+}
+
+#[track_caller]
+fn run(workdir: &Workdir, compose: &str, status: i32, words: &str) -> Value {
+    Running::start(&mut command(workdir, compose, words)).finish().json(status)
+}
+
+#[test]
+fn the_services_of_a_compose_file_are_hunted_and_what_is_left_out_is_named() {
+    let workdir = project();
+    run(&workdir, COMPOSE, 0, "hunt --seeds 0..20 --jobs 2");
+    let notes =
+        String::from_utf8(command(&workdir, COMPOSE, "build").output().unwrap().stderr).unwrap();
+    assert!(notes.contains("services.store.depends_on is not honoured"), "{notes}");
+
+    let broken = COMPOSE.replace("- COLOUR", "- BUG=unsynced_rename\n      - COLOUR");
+    let hunt = run(&workdir, &broken, 1, "hunt --seeds 0..200 --jobs 2 --first");
+    assert_eq!(list(&hunt["findings"])[0]["property"], "linearizability");
+}
+
+#[test]
+fn a_compose_file_that_cannot_be_honoured_is_refused_with_the_place_and_the_remedy() {
+    let workdir = project();
+    for (from, to, naming) in [
+        ("    ports", "   ports", "line 17"),
+        ("services:", "service:", "needs `services:`"),
+        (
+            "library/store",
+            "library/store:2",
+            "`docker save -o images/NAME.tar docker.io/library/store:2`",
+        ),
+        ("working_dir", "workdir", "services.store.workdir cannot be honoured"),
+        ("${COLOUR:-red}", "${COLOUR}", "services.store.environment: COLOUR is not set"),
+        ("\"{name}\"", "\"{name}", "services.store.command: a quote is never closed"),
+        ("store.env", "gone.env", "services.store.env_file: cannot read"),
+        ("    entrypoint", "    volumes: [data:/d]\n    entrypoint", "first has data too"),
+        ("  profile:", "  profil:", "x-reprise: unknown field `profil`"),
+        (
+            "ports: [\"80:80\"]",
+            "x-reprise: { kind: server }",
+            "services.store.x-reprise: unknown variant",
+        ),
+    ] {
+        let error = run(&workdir, &COMPOSE.replace(from, to), 2, "build")["error"].clone();
+        assert!(text(&error).contains(naming), "{to}: {error}");
+    }
+    let ignoring = COMPOSE
+        .replace("ports", "devices")
+        .replace("  profile", "  ignore: [services.store.devices]\n  profile");
+    run(&workdir, &ignoring, 0, "build");
+}

@@ -1,0 +1,325 @@
+//! One service of a compose file, as a table of a description.
+
+use super::{EXTENSION, Fields, Project, fields, items, text, texts, variables};
+use crate::pack::file::Group;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+
+/// These concern only the world outside the system, or grant what the simulator reports if it is used.
+const WITHOUT_EFFECT: [&str; 15] = [
+    "annotations",
+    "attach",
+    "build",
+    "cap_add",
+    "expose",
+    "init",
+    "labels",
+    "logging",
+    "platform",
+    "ports",
+    "privileged",
+    "pull_policy",
+    "security_opt",
+    "stdin_open",
+    "tty",
+];
+const LIMITS: [&str; 11] = [
+    "cap_drop",
+    "cpu_shares",
+    "cpus",
+    "cpuset",
+    "mem_limit",
+    "mem_reservation",
+    "memswap_limit",
+    "pids_limit",
+    "read_only",
+    "shm_size",
+    "ulimits",
+];
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Kind {
+    Node,
+    Client,
+    Finally,
+}
+
+pub struct Service<'a, 'b> {
+    name: &'a str,
+    project: &'a mut Project<'b>,
+    /// With the keys of a `[[node]]`.
+    table: Fields,
+    entrypoint: Option<Vec<String>>,
+    command: Vec<String>,
+    environment: BTreeMap<String, String>,
+    mounts: BTreeMap<String, String>,
+    volumes: Vec<String>,
+    aliases: Vec<String>,
+}
+
+impl Service<'_, '_> {
+    /// Gives nothing for a service that is switched off, or whose problems it has told the project.
+    pub fn read(name: &str, given: &Value, project: &mut Project<'_>) -> Option<(Kind, Group)> {
+        let place = format!("services.{name}");
+        let active = project.variables.get("COMPOSE_PROFILES").unwrap_or_default();
+        let profiles = items(&given["profiles"]);
+        if !profiles.is_empty() && !profiles.iter().any(|it| active.split(',').any(|on| it == on)) {
+            project.note(&place, "COMPOSE_PROFILES names none of its profiles");
+            return None;
+        }
+        let (table, entrypoint, command, environment, mounts, volumes) = Default::default();
+        let aliases = vec![name.into()];
+        let mut service = Service {
+            name,
+            project,
+            table,
+            entrypoint,
+            command,
+            environment,
+            mounts,
+            volumes,
+            aliases,
+        };
+        service.set("hostname", name);
+        if given["image"].is_null() {
+            service.project.problems.push(format!(
+                "{place} needs an `image`; build one, name it there, and save it in images/"
+            ));
+        }
+        for (key, value) in given.as_object().into_iter().flatten().filter(|(_, it)| !it.is_null())
+        {
+            let place = format!("{place}.{key}");
+            if let Err(problem) = service.take(key, value, &place) {
+                service.project.problems.push(format!("{place}: {problem}"));
+            }
+        }
+        let finished = service.finish(&given[EXTENSION]);
+        finished
+            .map_err(|problem| project.problems.push(format!("{place}.{EXTENSION}: {problem}")))
+            .ok()
+    }
+
+    fn set(&mut self, key: &str, value: impl Into<Value>) {
+        self.table.insert(key.into(), value.into());
+    }
+
+    fn take(&mut self, key: &str, value: &Value, place: &str) -> Result<(), String> {
+        match key {
+            "image" => {
+                self.set("image", self.project.archive_with(&text(value)?)?);
+                self.set("tag", text(value)?);
+            }
+            "entrypoint" => self.entrypoint = Some(words(value)?),
+            "command" => self.command = words(value)?,
+            "working_dir" => self.set("directory", text(value)?),
+            "hostname" | "user" => self.set(key, text(value)?),
+            "container_name" => self.aliases.push(text(value)?),
+            "environment" => self.take_environment(value)?,
+            "env_file" => items(value).iter().try_for_each(|it| self.take_file_of_variables(it))?,
+            "networks" => self.take_networks(value, place)?,
+            "volumes" => items(value).iter().try_for_each(|it| self.take_volume(it, place))?,
+            "configs" | "secrets" => {
+                items(value).iter().try_for_each(|it| self.take_file(key, it))?
+            }
+            "scale" => self.set("count", count(value)?),
+            "deploy" => {
+                for (key, value) in fields(value)? {
+                    match key.as_str() {
+                        "replicas" => self.set("count", count(&value)?),
+                        _ => self.project.note(&format!("{place}.{key}"), "all machines are alike"),
+                    }
+                }
+            }
+            "tmpfs" => {
+                self.volumes.extend(
+                    texts(value)?.iter().flat_map(|it| it.split(':').next()).map(String::from),
+                );
+                self.project
+                    .note(place, "those directories are on the disk, and outlive a restart");
+            }
+            "depends_on" => self
+                .project
+                .note(place, "all services start together, and one that fails is started again"),
+            "healthcheck" => self.project.note(
+                place,
+                "give x-reprise.ready some text that the service prints once it is ready",
+            ),
+            "restart" if value == "always" || value == "unless-stopped" => {}
+            "restart" => self
+                .project
+                .note(place, "a node is always started again, and a client until it succeeds"),
+            "stop_signal" | "stop_grace_period" => {
+                self.project.note(place, "faults stop a node with SIGTERM, or at once")
+            }
+            "links" if texts(value)?.iter().all(|it| !it.contains(':')) => {}
+            _ if LIMITS.contains(&key) => self.project.note(place, "all machines are alike"),
+            _ if WITHOUT_EFFECT.contains(&key) || key.starts_with("x-") => {}
+            _ => self.project.refuse(place, "the simulator has nothing like it"),
+        }
+        Ok(())
+    }
+
+    fn take_environment(&mut self, given: &Value) -> Result<(), String> {
+        let of_line = |line: String| match line.split_once('=') {
+            Some((name, value)) => (name.into(), value.into()),
+            None => (line, Value::Null),
+        };
+        let pairs = if given.is_array() {
+            texts(given)?.into_iter().map(of_line).collect()
+        } else {
+            fields(given)?
+        };
+        for (name, value) in pairs {
+            let value = match value {
+                Value::Null => self.project.variables.get(&name).map(String::from),
+                value => Some(text(&value)?),
+            };
+            self.environment.extend(value.map(|value| (name, value)));
+        }
+        Ok(())
+    }
+
+    /// Keys are read in order of name, so `environment` comes later and wins.
+    fn take_file_of_variables(&mut self, given: &Value) -> Result<(), String> {
+        let path = self.project.base.join(text(given.get("path").unwrap_or(given))?);
+        if path.exists() || given["required"] != false {
+            self.environment.extend(variables::read_file(&path)?);
+        }
+        Ok(())
+    }
+
+    fn take_networks(&mut self, given: &Value, place: &str) -> Result<(), String> {
+        if self
+            .project
+            .top
+            .get("networks")
+            .and_then(Value::as_object)
+            .is_some_and(|it| it.len() > 1)
+        {
+            self.project.note(place, "all machines are on one network");
+        }
+        for (network, settings) in given.as_object().into_iter().flatten() {
+            for (key, value) in fields(settings)? {
+                match key.as_str() {
+                    "aliases" => self.aliases.extend(texts(&value)?),
+                    _ => self.project.refuse(
+                        &format!("{place}.{network}.{key}"),
+                        "machines get the addresses from 10.0.0.1 on",
+                    ),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn take_volume(&mut self, given: &Value, place: &str) -> Result<(), String> {
+        let (source, target, is_read_only) = match given {
+            Value::Object(long) => (
+                long.get("source").map(text).transpose()?,
+                text(&given["target"])?,
+                given["read_only"] == true,
+            ),
+            short => match Vec::from_iter(text(short)?.split(':'))[..] {
+                [target] => (None, target.into(), false),
+                [source, target] => (Some(source.into()), target.into(), false),
+                [source, target, options] => {
+                    (Some(source.into()), target.into(), options.split(',').any(|it| it == "ro"))
+                }
+                _ => return Err(format!("write {short} as SOURCE:TARGET")),
+            },
+        };
+        if !target.starts_with('/') {
+            return Err(format!("write `{target}` as a path that starts with a slash"));
+        }
+        if let Some(source) = source.clone().filter(|it| !is_read_only || !is_path(it))
+            && let Some(other) = self.project.writers.insert(source.clone(), self.name.into())
+            && other != self.name
+        {
+            let reason =
+                format!("{other} has {source} too, but each machine gets a copy of its own");
+            if is_path(&source) {
+                self.project.note(place, &reason)
+            } else {
+                self.project.refuse(place, &reason)
+            }
+        }
+        match source.filter(|it| is_path(it) || given["type"] == "bind") {
+            Some(path) if path.starts_with('~') => {
+                return Err(format!("write `{path}` without `~`"));
+            }
+            Some(path) if self.project.base.join(&path).exists() => {
+                drop(self.mounts.insert(target, path))
+            }
+            Some(path) => {
+                self.project.note(
+                    place,
+                    &format!("{path} does not exist, so {target} is an ordinary directory"),
+                );
+                self.volumes.push(target);
+            }
+            None => self.volumes.push(target),
+        }
+        Ok(())
+    }
+
+    /// `section` is `configs` or `secrets`.
+    fn take_file(&mut self, section: &str, given: &Value) -> Result<(), String> {
+        let name = text(given.get("source").unwrap_or(given))?;
+        let file = self.project.top.get(section).and_then(|it| it[&name]["file"].as_str());
+        let file = file.ok_or(format!("give {section}.{name} a `file`"))?;
+        let directory =
+            std::path::Path::new(if section == "secrets" { "/run/secrets" } else { "/" });
+        let target = directory.join(given.get("target").map_or(Ok(name), text)?);
+        self.mounts.insert(target.display().to_string(), file.into());
+        Ok(())
+    }
+
+    /// Whether another service waits for this one to finish.
+    fn is_set_up_command(&self) -> bool {
+        let mut services =
+            self.project.top["services"].as_object().into_iter().flat_map(Fields::values);
+        services
+            .any(|it| it["depends_on"][self.name]["condition"] == "service_completed_successfully")
+    }
+
+    fn finish(mut self, extension: &Value) -> Result<(Kind, Group), String> {
+        let mut words = std::mem::take(&mut self.command);
+        if let Some(entrypoint) = self.entrypoint.take() {
+            words.splice(..0, entrypoint);
+            self.set("program", (!words.is_empty()).then(|| words.remove(0)));
+        }
+        let mut kind = Kind::Node;
+        if self.is_set_up_command() {
+            kind = Kind::Client;
+            self.set("sets_up", true);
+            self.set("may_fail", true);
+        }
+        let Service { mut table, environment, mounts, volumes, aliases, .. } = self;
+        let gathered = json!({ "args": words, "env": environment, "mounts": mounts, "volumes": volumes, "aliases": aliases });
+        table.extend(fields(&gathered)?.into_iter().chain(fields(extension)?));
+        let read = || {
+            let kind = table.remove("kind").map_or(Ok(kind), serde_json::from_value)?;
+            serde_json::Result::Ok((kind, serde_json::from_value(table.into())?))
+        };
+        read().map_err(|error| error.to_string())
+    }
+}
+
+/// A command as a list, or as a shell would split it.
+fn words(given: &Value) -> Result<Vec<String>, String> {
+    match given {
+        Value::String(line) => shlex::split(line).ok_or("a quote is never closed; close it".into()),
+        list => texts(list),
+    }
+}
+
+fn count(given: &Value) -> Result<u8, String> {
+    text(given)?.parse().or(Err(format!("write a small whole number, and not {given}")))
+}
+
+/// Whether a volume's source is a path on this machine, and not a name.
+fn is_path(source: &str) -> bool {
+    source.starts_with(['.', '/', '~'])
+}
