@@ -67,7 +67,8 @@ macro_rules! settings {
                 $(SettingInfo { name: stringify!($name), default: $default, min: $min, max: $max },)+
             ];
 
-            fn field(&mut self, name: &str) -> Option<&mut u64> {
+            /// A setting by name.
+            pub fn field(&mut self, name: &str) -> Option<&mut u64> {
                 match name {
                     $(stringify!($name) => Some(&mut self.$name),)+
                     _ => None,

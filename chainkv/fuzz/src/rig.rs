@@ -2,7 +2,7 @@
 
 use crate::disk::{Memory, READS};
 use chainkv_core::engine::StorageError;
-use chainkv_core::{Config, NODES, Replica, Secrets, Settings};
+use chainkv_core::{Config, LineageId, Message, NODES, Replica, Secrets, Settings};
 use reprise_host::{
     ConnId, Disk, Event, File, Host, Instant, Instruments, Job, JobHost, Level, Node, NodeId, Span,
     TimerId, WallTime,
@@ -32,7 +32,9 @@ pub(crate) struct World {
     timers: BTreeMap<(usize, u8), Span>,
     pending: VecDeque<(usize, Pending)>,
     clients: Vec<Client>,
-    is_partitioned: bool,
+    is_cut_off: [bool; NODES],
+    /// That of the last message.
+    lineage: LineageId,
     is_short_of_unsent_room: bool,
     longest_message: usize,
     /// One message of each kind that has been sent.
@@ -199,7 +201,19 @@ impl Rig {
 
     /// Loses all messages between nodes, or no longer does.
     pub fn partition(&mut self, is_partitioned: bool) {
-        self.world.is_partitioned = is_partitioned;
+        self.world.is_cut_off = [is_partitioned; NODES];
+    }
+
+    /// Cuts one node off from the others.
+    pub fn cut_off(&mut self, node: usize) {
+        self.world.is_cut_off[node] = true;
+    }
+
+    /// Delivers a message that its sender never made.
+    pub fn forge(&mut self, from: u8, to: usize, message: &Message) {
+        let mut bytes = Vec::new();
+        message.encode(self.world.lineage, &mut bytes);
+        self.handle(to, Event::Message { from: NodeId(from), bytes: &bytes });
     }
 
     /// Has other clients' unread replies use up half of the room for output, or no longer.
@@ -267,7 +281,8 @@ impl Host for World {
     fn send(&mut self, to: NodeId, bytes: &[u8]) {
         self.longest_message = self.longest_message.max(bytes.len());
         self.samples.entry(bytes[1]).or_insert_with(|| bytes.into());
-        if !self.is_partitioned {
+        self.lineage = Message::lineage(bytes).expect("a replica made it");
+        if !self.is_cut_off[self.node] && !self.is_cut_off[to.index()] {
             let message = Pending::Message(NodeId(self.node as u8), bytes.into());
             self.pending.push_back((to.index(), message));
         }

@@ -50,8 +50,6 @@ const PASSWORD: &str = "sesame";
 /// One run of five replicas under load.
 pub struct ChainKv {
     config: Config,
-    /// The share of boots at which a node is told that its machine is never frozen.
-    never_frozen_percent: u64,
     workload: Workload,
     record: Record,
     checks: Checks,
@@ -158,19 +156,19 @@ impl System for ChainKv {
             record: Record::new(),
             checks: Checks::new(setup, &config),
             stats: Stats::default(),
-            never_frozen_percent: setup.settings["never_frozen_percent"],
             config,
         })
     }
 
     fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Replica> + 'static {
-        let (config, percent) = (self.config.clone(), self.never_frozen_percent);
+        let config = self.config.clone();
         move |node, host| {
             // A machine's clock starts at random. Asking the host for a number would alter boot IDs.
-            let never_frozen = Rng::new(host.now().0.as_micros()).below(100) < percent;
-            let mut config = Config { node, never_frozen, ..config.clone() };
+            let draw = Rng::new(host.now().0.as_micros()).below(100);
             let machine = host.machine().expect("the simulator offers machines");
-            for name in NODE_SETTINGS {
+            let never_frozen = draw < machine.setting("never_frozen_percent");
+            let mut config = Config { node, never_frozen, ..config.clone() };
+            for name in Settings::ALL.iter().map(|info| info.name) {
                 config.settings.set(name, machine.setting(name)).expect("the plan is valid");
             }
             Replica::boot(host, config)
@@ -323,5 +321,9 @@ impl System for ChainKv {
 
     fn describe_node(node: &Replica) -> String {
         describe::node(node)
+    }
+
+    fn status(node: &Replica) -> String {
+        format!("proposing:{}\n{}", u8::from(node.has_role(Role::Proposer)), node.status())
     }
 }

@@ -75,6 +75,57 @@ fn a_story_fires_when_it_says() {
 }
 
 #[test]
+fn a_story_asks_and_waits() {
+    let story = Story::new().ask("leader", "t", [1]).until(2, "written", "1");
+    let story =
+        story.cut_power(Target::All).wait("1s").restart(Target::All).until(0, "written", "1");
+    testbed().alone().check_story(&story.clone().ask(0, "t", [2]), 0..8);
+
+    let told = |story: Story| complaint(|| testbed().alone().check_story(&story, 0..1));
+    let report = told(story.clone().ask(0, "t", [1]));
+    assert!(report.contains(r"got `\x02") && report.contains("Replay it"), "{report}");
+    assert!(told(story.clone().until(1, "written", "2")).contains("has not shown `written: 2`"));
+    assert!(told(story.clone().pause(0).ask(0, "t", [2])).contains("got ``"));
+    let broken = testbed_with("bug_unsynced_directory").alone().expect_failure();
+    broken.check_story(&story.ask(0, "t", [2]), 0..8);
+}
+
+#[test]
+fn a_live_story_sees_the_run_that_its_plan_replays() {
+    let mut story = testbed().alone().begin_story(3);
+    for ticket in 1..=3 {
+        let pause = story.inject(1, Action::Pause);
+        let connection = story.send(0, "t");
+        story.until(|story| story.field(2, "written") == ticket.to_string());
+        story.wait(Span::secs(1));
+        assert!(story.received(connection).bytes.is_empty());
+        story.end(pause);
+        assert_eq!(story.await_reply(connection, |it| it.len() == 4), [ticket, 0, 0, 0]);
+    }
+    let copy = story.load_files(2, story.files(1));
+    assert_eq!(story.field(2, "written"), "");
+    story.end(copy);
+    assert_eq!(story.field(2, "written"), "3");
+    let outcome = story.finish();
+    assert!(outcome.faults.iter().all(|fault| fault.count == 1), "{:?}", outcome.faults);
+    assert!(outcome.probe_hits.contains(&3) && outcome.stats["boots"] == 4, "{outcome:?}");
+}
+
+#[test]
+fn the_systems_checks_run_beside_a_story_that_waits() {
+    let story = Story::new().until(0, "written", "2").ask(1, "p", "").wait("100ms");
+    let story = story
+        .cut_power(Target::All)
+        .wait("1s")
+        .restart(Target::All)
+        .wait("2s")
+        .until(0, "waiting", "0");
+    testbed().check_story(&story, 0..4);
+    let report = complaint(|| testbed_with("bug_unsynced_directory").check_story(&story, 0..4));
+    assert!(report.contains("shrunk"), "{report}");
+}
+
+#[test]
 fn a_failing_story_shrinks_to_the_steps_that_matter() {
     let echo = Action::Duplicate(Pick { per_million: Chance(1_000), ..Pick::ALL });
     let story = Story::new().wait("1s").pause(2).wait("200ms").resume(2);

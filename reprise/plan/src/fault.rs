@@ -30,7 +30,7 @@ pub struct Fault {
     /// Varies this fault's own draws, such as which sectors tear or which messages are lost.
     #[serde(default, skip_serializing_if = "is_default")]
     pub salt: u32,
-    /// Places a timed `crash` or `power_loss` exactly, or names the call that a `sync_failure`,
+    /// Places a timed kill or pause exactly, or names the call that a `sync_failure`,
     /// `read_error` or `write_error` fails. Other faults ignore it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub crash_point: Option<CrashPoint>,
@@ -128,6 +128,8 @@ pub enum Target {
     AllBut(Box<Target>),
     /// The old machines of nodes that a `spare` has replaced. Only faults on links strike them.
     Replaced,
+    /// One of those, counting from zero in order of replacement. Kills and pauses strike it too.
+    OldMachine(u8),
 }
 
 /// A probability, in parts per million.
@@ -270,6 +272,9 @@ pub enum Action {
         pick: Pick,
         /// The longest hold.
         by: Span,
+        /// The shortest. If it is `by`, the link is merely slow.
+        #[serde(default, skip_serializing_if = "is_default")]
+        at_least: Span,
     },
     /// Messages from the target arrive with damaged bytes.
     Corrupt(Pick),
@@ -386,6 +391,11 @@ macro_rules! pick_in {
 }
 
 impl Action {
+    /// Holds each message for a random time of up to `by`.
+    pub fn reorder(pick: Pick, by: Span) -> Action {
+        Action::Reorder { pick, by, at_least: Span::ZERO }
+    }
+
     /// The messages that it affects, if it is a fault on individual messages.
     pub fn pick(&self) -> Option<&Pick> {
         pick_in!(self)

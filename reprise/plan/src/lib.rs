@@ -16,6 +16,7 @@ mod probability;
 pub mod protocol;
 pub mod recorder;
 mod reporting;
+pub mod script;
 mod seed;
 mod text;
 mod trace;

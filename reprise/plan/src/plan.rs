@@ -50,6 +50,9 @@ pub struct Plan {
     pub workload: Workload,
     /// What goes wrong. A fault's random choices do not depend on its place in this list.
     pub faults: Vec<Fault>,
+    /// What a story does besides.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub script: Option<Box<crate::script::Script>>,
     /// How the plan ran when it was saved. It has no effect on the run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recorded: Option<RecordedRun>,
@@ -144,6 +147,11 @@ impl Plan {
         }
         let (variant, fixed_settings, forbidden_faults, recorded) = Default::default();
         Cow::Owned(Plan { variant, fixed_settings, forbidden_faults, recorded, ..self.clone() })
+    }
+
+    /// Whether its story runs [alone](crate::script::Script::alone).
+    pub fn is_story_alone(&self) -> bool {
+        self.script.as_ref().is_some_and(|script| script.alone)
     }
 
     /// Writes the plan for people to read and edit.

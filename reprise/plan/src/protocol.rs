@@ -5,6 +5,7 @@
 //! reach and says [`Reply::Ready`]. Each [`Request`] is then a line of JSON, answered by any
 //! number of trace events, a line each, and one line that holds [`REPLY_MARK`] and a [`Reply`].
 
+use crate::script::{Cue, Scene};
 use crate::{Catalog, GuidedRun, Outcome, Plan, PlanError, SearchStep, Seed, Shares, TraceOptions};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
@@ -75,6 +76,10 @@ pub enum Request<'a> {
         /// What the run may use.
         limits: Limits,
     },
+    /// Begin the plan's run as a story's, which halts at once with a [`Reply::Scene`].
+    Tell(Box<Cow<'a, Plan>>, Limits),
+    /// Go on from a scene. Without a cue, end the run there.
+    Cue(Option<Cue>),
     /// Run the start of the plan with a chosen heap layout, and exit.
     Try(Subject<'a>, Tracing, Limits, Trial),
     /// Say which of these variables have changed since the process started.
@@ -265,6 +270,8 @@ pub enum Reply<'a> {
         /// The process's CPU time since it started.
         cpu_micros: u64,
     },
+    /// A story's run has halted, and waits for a [`Request::Cue`].
+    Scene(Scene),
     /// A [`Trial`] has gone as far as it was meant to, and the process is about to exit.
     Stopped {
         /// How many allocations it made.

@@ -51,7 +51,11 @@ impl Renamed {
             Target::Role(role) => self.update(role),
             Target::AnyOf(targets) => targets.iter_mut().for_each(|it| self.update_target(it)),
             Target::AllBut(target) => self.update_target(target),
-            Target::All | Target::Nodes(_) | Target::Prober | Target::Replaced => {}
+            Target::All
+            | Target::Nodes(_)
+            | Target::Prober
+            | Target::Replaced
+            | Target::OldMachine(_) => {}
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Checks that a plan makes sense for a build, so that a run never has to.
 
+use reprise_plan::script::Script;
 use reprise_plan::{
     Action, Catalog, Chance, Fault, Pick, Plan, PlanError, Reporting, Setting, SiteInfo, Span,
     Target, Workload,
@@ -36,10 +37,11 @@ pub(crate) fn validate(plan: &Plan, catalog: &Catalog) -> Result<BTreeMap<String
     workload(&plan.workload, plan.calm_at + plan.calm_for, catalog)?;
     for (index, fault) in plan.faults.iter().enumerate() {
         within(format_args!("faults[{index}].at"), fault.at, plan.starts_at, MAX_SPAN)?;
-        FaultCheck { fault, catalog }.all().map_err(|error| {
+        FaultCheck { fault, catalog, is_alone: plan.is_story_alone() }.all().map_err(|error| {
             PlanError::new(format_args!("faults[{index}].{}", error.field), error.problem)
         })?;
     }
+    plan.script.iter().try_for_each(|it| script(it, catalog))?;
 
     let mut values: BTreeMap<_, _> =
         catalog.settings.iter().map(|setting| (setting.name.clone(), setting.default)).collect();
@@ -49,6 +51,24 @@ pub(crate) fn validate(plan: &Plan, catalog: &Catalog) -> Result<BTreeMap<String
         values.insert(name.clone(), value);
     }
     Ok(values)
+}
+
+fn script(script: &Script, catalog: &Catalog) -> Checked {
+    for (index, request) in script.requests.iter().enumerate() {
+        let field = format!("script.requests[{index}].when");
+        for (at, to) in &request.when {
+            let fault = &Fault::timed(*at, Span::ZERO, to.clone(), Action::Pause);
+            span(&field, *at)
+                .and(FaultCheck { fault, catalog, is_alone: false }.target(&field, to))?;
+        }
+    }
+    let mut names = script.images.values().flat_map(|files| files.keys());
+    match names.find(|name| name.contains('/') || ["", ".", ".."].contains(&name.as_str())) {
+        Some(name) => {
+            Err(PlanError::new("script.images", format_args!("`{name}` is not a file's name")))
+        }
+        None => Ok(()),
+    }
 }
 
 /// An ignored symptom is not checked: one that this build cannot show does no harm.
@@ -161,6 +181,7 @@ fn workload(load: &Workload, duration: Span, catalog: &Catalog) -> Checked {
 struct FaultCheck<'a> {
     fault: &'a Fault,
     catalog: &'a Catalog,
+    is_alone: bool,
 }
 
 impl FaultCheck<'_> {
@@ -190,7 +211,7 @@ impl FaultCheck<'_> {
             | Action::Duplicate(pick)
             | Action::Corrupt(pick)
             | Action::Clog(pick) => self.pick("", pick),
-            Action::Reorder { pick, by } => self.pick("pick.", pick).and(span("by", *by)),
+            Action::Reorder { pick, by, .. } => self.pick("pick.", pick).and(span("by", *by)),
             Action::Rollback { by }
             | Action::DiskSlow { by }
             | Action::ReadSlow { by }
@@ -200,7 +221,9 @@ impl FaultCheck<'_> {
                 stale_peers.iter().try_for_each(|peers| self.target("stale_peers", peers))
             }
             Action::Reconfigure(settings) => settings.iter().try_for_each(|(name, &value)| {
-                named(name, name, &self.catalog.node_settings)?;
+                if !self.is_alone {
+                    named(name, name, &self.catalog.node_settings)?;
+                }
                 let limits = setting(name, self.catalog)?;
                 within(name, value, limits.min, limits.max)
             }),
@@ -271,7 +294,7 @@ impl FaultCheck<'_> {
             Target::Prober if self.fault.on.is_none() => {
                 Err(PlanError::new(field, "`prober` needs a trigger; add `on`, or name a node"))
             }
-            Target::All | Target::Prober | Target::Replaced => Ok(()),
+            Target::All | Target::Prober | Target::Replaced | Target::OldMachine(_) => Ok(()),
             Target::Nodes(nodes) => {
                 nodes.iter().try_for_each(|node| within(field, node.0, 0, self.catalog.nodes - 1))
             }

@@ -11,7 +11,7 @@ fn play_late_requests(mix: &str) {
         settings = {{ request_timeout_ms = 500, retry_ms = 2000, lanes = 4 }}"
     );
     let pick = Pick { per_million: Chance(300_000), kind: Some("submit".into()), ..Pick::ALL };
-    let late = Action::Reorder { pick, by: Span::millis(1_500) };
+    let late = Action::reorder(pick, Span::millis(1_500));
     let story = Story::new().wait("5s").inject(Target::All, late).wait("20s");
     let story = story.reaches("client.held_after_unknown").reaches("gateway.sends_empty_request");
     Simulation::new().profile(&profile).check_story(&story, 0..8);

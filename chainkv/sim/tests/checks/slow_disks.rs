@@ -80,7 +80,7 @@ fn a_member_whose_disk_gets_slower_step_by_step_is_dropped_all_the_same() {
 #[test]
 fn a_member_with_a_slow_link_is_dropped_and_stays_out_until_that_recovers() {
     let pick = Pick::ALL;
-    let slow = Action::Reorder { pick, by: Span::millis(400) };
+    let slow = Action::reorder(pick, Span::millis(400));
     for role in ["head", "middle", "tail"] {
         let story = Story::new().wait("3s").inject(role, slow.clone()).wait("30s");
         is_dropped_once(&story.reaches("proposal.to_drop_slow_link"), u64::MAX);

@@ -12,7 +12,9 @@ mod corpus;
 mod file;
 mod schedule;
 mod searcher;
+mod stories;
 
 pub use corpus::{Change, Corpus, Entry, EntryId};
 pub use file::CorpusFile;
 pub use searcher::{Searcher, Shared, failure_id, may_be_failure_id};
+pub use stories::read_stories;

@@ -1,7 +1,7 @@
 //! A local hunt's corpus: loaded at the start, shared between cores, and saved as the hunt goes on.
 
 use super::Resources;
-use crate::guided::{CorpusFile, Shared};
+use crate::guided::{CorpusFile, Shared, read_stories};
 use crate::{Campaign, Notice};
 use reprise_plan::Seed;
 use std::io::ErrorKind;
@@ -31,7 +31,10 @@ impl HuntCorpus {
         let mut new = || {
             let mut shared = Shared::new(&campaign.build_id, CHECKED_PER_FAILURE_TYPE);
             shared.recorded.extend(failed);
-            file.iter_mut().for_each(|file| file.load(&mut shared.corpus));
+            if let Some(file) = &mut file {
+                file.load(&mut shared.corpus);
+                shared.corpus.merge(read_stories(resources.corpus, &campaign.catalog.system));
+            }
             Arc::new(Mutex::new(shared))
         };
         let shared = match campaign.goal.isolated {

@@ -23,6 +23,7 @@ pub use build::{
 pub use reprise_plan::protocol::Limits;
 pub use reprise_plan::{Failure, FailureKind, HandlerInfo};
 pub(crate) use run::SITE;
+pub(crate) use run::StoryProcess;
 pub use run::{
     BisectStep, Input, MACHINE_MISMATCH, MISMATCH, ReplayDiffers, Run, RunError, RunHash, Runner,
     SPIN, SearchProcess, StepEnd, StepResult, Supervisor, Wait, unrepeated_in_search,

@@ -21,6 +21,13 @@ pub enum Error {
     /// Every run passed, but without doing what the test is about.
     #[error("the test proves nothing, since {0}")]
     Vacuous(String),
+    /// A story did not see what it expected.
+    #[error("{0}")]
+    Unmet(String),
+    #[error("the story cannot be told, since {0}")]
+    Story(String),
+    #[error("the run ended before the story did")]
+    RunEnded,
     #[error("{0} cannot be run: {1}")]
     Invalid(String, PlanError),
     #[error("{0}: {1}")]

@@ -20,11 +20,23 @@
 
 mod batch;
 mod error;
+mod live_story;
 mod own_package;
 mod project;
+mod schedule;
 mod simulation;
 mod story;
+mod teller;
 
-pub use reprise_plan::{Action, Chance, NodeId, Outcome, Pick, Span, Target};
+pub use live_story::{Connection, FaultId, LiveStory};
+pub use reprise_plan::script::{Bytes, Files};
+pub use reprise_plan::{Action, Chance, NodeId, Outcome, Pick, Span, Target, Throttle};
 pub use simulation::Simulation;
 pub use story::{Story, Who};
+pub use teller::Received;
+
+/// Where, in a corpus's directory, a system's stories leave their plans.
+#[doc(hidden)]
+pub fn stories_in(corpus: &std::path::Path, system: &str) -> std::path::PathBuf {
+    corpus.join(format!("stories-{:08x}", xxhash_rust::xxh3::xxh3_64(system.as_bytes()) as u32))
+}

@@ -1,8 +1,8 @@
 //! The build under test, and the state directory that tests share with the driver.
 
-use crate::runner::{Build, BuildCache, Source};
+use crate::runner::{Build, BuildCache, Runner, Source};
 use crate::test::error::Error;
-use reprise_plan::Plan;
+use reprise_plan::{Catalog, Plan};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
@@ -10,6 +10,7 @@ use std::sync::{Mutex, PoisonError};
 #[derive(Clone)]
 pub struct Project {
     pub build: Build,
+    pub catalog: Catalog,
     state: PathBuf,
     /// How the driver is started here.
     driver: &'static str,
@@ -31,16 +32,31 @@ impl Project {
         let state = root.join(crate::runner::DEFAULT_STATE);
         let build = BuildCache::new(&state).make(&complete)?;
         let driver = if is_aliased { "cargo reprise" } else { "reprise" };
-        let project = Project { build, state, driver };
+        let project = Project { catalog: Runner::new(&build).catalog()?, build, state, driver };
         made.push((source.clone(), project.clone()));
         Ok(project)
     }
 
     /// Keeps a plan under a name made from its contents, so that no test replaces another's.
     pub fn save(&self, plan: &Plan) -> Result<PathBuf, Error> {
-        let (directory, json) = (self.state.join("tests"), plan.to_json());
-        let contents = xxhash_rust::xxh3::xxh3_64(json.as_bytes()) as u32;
-        let path = directory.join(format!("{contents:08x}.json"));
+        let json = plan.to_json();
+        Project::write(self.state.join("tests"), &json, &json)
+    }
+
+    /// Leaves a story's faults for later hunts to start from. Its requests are left out, since they
+    /// mean nothing in a run that has been varied.
+    pub fn seed_corpus(&self, plan: Plan) -> Result<(), Error> {
+        let directory = crate::test::stories_in(&self.state.join("corpus"), &self.catalog.system);
+        // Times and targets change with every seed and edit, so they must not make a new file.
+        let mut kinds: Vec<_> = plan.faults.iter().map(|it| it.action.kind().name()).collect();
+        kinds.dedup();
+        Project::write(directory, &kinds.concat(), &Plan { script: None, ..plan }.to_json())
+            .map(drop)
+    }
+
+    fn write(directory: PathBuf, named_by: &str, json: &str) -> Result<PathBuf, Error> {
+        let name = xxhash_rust::xxh3::xxh3_64(named_by.as_bytes()) as u32;
+        let path = directory.join(format!("{name:08x}.json"));
         fs::create_dir_all(&directory)
             .and_then(|()| fs::write(directory.join(".gitignore"), "*\n"))
             .and_then(|()| crate::file::replace(&path, json.as_bytes()))

@@ -2,16 +2,18 @@
 
 use crate::explain::{BuildReplayer, Length, Options, explain};
 use crate::runner::{Input, Run, Runner, Source};
-use crate::test::Story;
 use crate::test::batch::{self, Case, Verdict};
 use crate::test::error::Error;
 use crate::test::project::Project;
+use crate::test::teller::Teller;
+use crate::test::{LiveStory, Story};
 use crate::triage::{BuildOracle, TriageError, shrink};
 use reprise_plan::{FailureKind, Outcome, Plan, Seed};
 use std::fs;
 use std::num::NonZero;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 /// Any edit shifts the schedule, so a plan that ran only under its own luck would soon miss its
 /// bug.
@@ -30,6 +32,7 @@ pub struct Simulation {
     profile: Option<String>,
     jobs: usize,
     expects_failure: bool,
+    is_alone: bool,
 }
 
 impl Default for Simulation {
@@ -48,6 +51,7 @@ impl Simulation {
             profile: None,
             jobs: cores.min(JOBS),
             expects_failure: false,
+            is_alone: false,
         }
     }
 
@@ -81,6 +85,14 @@ impl Simulation {
         Simulation { profile: Some(toml.into()), ..self }
     }
 
+    /// Makes a story the only client and the only judge, for what the system's checks know nothing
+    /// of. Its own clients and checks do not run, though panics and `always!` still fail. No damage
+    /// is withheld, and `reconfigure` may change any setting. Seeds supply only the luck, and the
+    /// settings that the profile fixes.
+    pub fn alone(self) -> Simulation {
+        Simulation { is_alone: true, ..self }
+    }
+
     /// Uses this many cores instead of four. No result depends on it.
     pub fn jobs(self, jobs: usize) -> Simulation {
         Simulation { jobs: jobs.max(1), ..self }
@@ -89,7 +101,9 @@ impl Simulation {
     /// Checks each seed as a hunt would, and gives their outcomes in order.
     #[track_caller]
     pub fn check_seeds(&self, seeds: Range<u64>) -> Vec<Outcome> {
-        self.or_panic(self.seeds(seeds, |seed, plan| Case { name: format!("seed {seed}"), plan }))
+        self.or_panic(
+            self.seeds(seeds, |seed, plan| Ok(Case { name: format!("seed {seed}"), plan })),
+        )
     }
 
     /// Plays a story once for each seed, which supplies the settings, the workload and the luck.
@@ -100,15 +114,61 @@ impl Simulation {
     #[track_caller]
     pub fn check_story(&self, story: &Story, seeds: Range<u64>) -> Vec<Outcome> {
         let play = || {
-            let outcomes = self.seeds(seeds, |seed, plan| Case {
-                name: format!("the story under seed {seed}"),
-                plan: story.plan(plan),
+            let (project, first) = (Project::of(&self.source)?, OnceLock::new());
+            let outcomes = self.seeds(seeds.clone(), |seed, plan| {
+                let (name, mut teller) =
+                    (format!("the story under seed {seed}"), self.teller(&project, plan));
+                let (told, plan) = (story.tell(&mut teller), teller.plan());
+                match told {
+                    // Checking the plan shows why the run ended.
+                    Ok(()) | Err(Error::RunEnded) => {}
+                    Err(Error::Unmet(what)) => {
+                        let replay = project.replay_command(&project.save(&plan)?);
+                        return Err(Error::Failed(format!(
+                            "{name} fails: {what}\nReplay it: {replay}"
+                        )));
+                    }
+                    Err(error) => return Err(error),
+                }
+                if seed.0 == seeds.start {
+                    first.get_or_init(|| plan.clone());
+                }
+                Ok(Case { name, plan })
             })?;
-            let catalog = Runner::new(&Project::of(&self.source)?.build).catalog()?;
-            story.check_all_happened(&catalog, &outcomes).map_err(Error::Vacuous)?;
+            story.check_all_happened(&project.catalog, &outcomes).map_err(Error::Vacuous)?;
+            project.seed_corpus(first.into_inner().expect("there was a seed"))?;
             Ok(outcomes)
         };
         self.or_panic(play())
+    }
+
+    /// Begins a story that the test goes on to tell, step by step, under one seed.
+    #[track_caller]
+    pub fn begin_story(&self, seed: u64) -> LiveStory {
+        let begin = || {
+            if self.expects_failure {
+                return Err(Error::Story("only `check_story` can expect a failure".into()));
+            }
+            let project = Project::of(&self.source)?;
+            let plan = Runner::new(&project.build).expand(Seed(seed), self.profile.as_deref());
+            let teller = self.teller(&project, plan.map_err(Error::blaming("the profile"))?);
+            Ok(LiveStory { simulation: self.clone(), project, teller: teller.into() })
+        };
+        begin().unwrap_or_else(|error| panic!("{error}"))
+    }
+
+    fn teller(&self, project: &Project, mut plan: Plan) -> Teller {
+        if self.is_alone {
+            plan.settings.retain(|name, _| plan.fixed_settings.contains(name));
+        }
+        Teller::new(&project.build, plan, self.is_alone)
+    }
+
+    /// Checks the plan of a story that has been told.
+    pub(super) fn check_told(&self, plan: Plan) -> Result<Outcome, Error> {
+        let mut outcomes =
+            self.check(1, |_, _| Ok(Case { name: "the story".into(), plan: plan.clone() }))?;
+        Ok(outcomes.remove(0))
     }
 
     /// Checks every `.json` plan in a directory, under its own luck and seven others, and returns
@@ -142,7 +202,7 @@ impl Simulation {
     fn seeds(
         &self,
         seeds: Range<u64>,
-        case: impl Fn(Seed, Plan) -> Case + Sync,
+        case: impl Fn(Seed, Plan) -> Result<Case, Error> + Sync,
     ) -> Result<Vec<Outcome>, Error> {
         if seeds.is_empty() {
             return Err(Error::Vacuous(format!("the range {seeds:?} holds no seed")));
@@ -150,7 +210,7 @@ impl Simulation {
         self.check((seeds.end - seeds.start) as usize, |runner, number| {
             let seed = Seed(seeds.start + number as u64);
             let plan = runner.expand(seed, self.profile.as_deref());
-            Ok(case(seed, plan.map_err(Error::blaming("the profile"))?))
+            case(seed, plan.map_err(Error::blaming("the profile"))?)
         })
     }
 

@@ -1,11 +1,13 @@
-//! Scripted faults. A story is only a way to write a plan.
+//! Scripted faults, requests and waits. A story is only a way to write a plan.
 
-use reprise_plan::{Action, Burst, Catalog, Fault, NodeId, Outcome, Plan, Span, Target, Trigger};
-use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use super::error::Error;
+use super::schedule::Schedule;
+use super::teller::{Teller, field_of};
+use reprise_plan::script::Watch;
+use reprise_plan::{Action, Catalog, NodeId, Outcome, Span, Target, Trigger};
 
-/// How long a fault at the very end of a story is given to act.
-const EPILOGUE: Span = Span::secs(1);
+/// How long a story waits for a reply or a condition.
+pub(super) const PATIENCE: Span = Span::secs(30);
 
 /// What goes wrong, in order of time, while clients keep working.
 ///
@@ -21,20 +23,27 @@ const EPILOGUE: Span = Span::secs(1);
 ///     .wait("5s");
 /// ```
 ///
-/// Only [`wait`](Story::wait) takes time. A fault holds until a later step ends it, or else until
-/// the story ends. Then comes the profile's calm, in which the system must recover.
+/// Only [`wait`](Story::wait), [`ask`](Story::ask) and [`until`](Story::until) take time. A fault
+/// holds until a later step ends it, or else until the story ends. Then comes the profile's calm, in
+/// which the system must recover.
 ///
 /// A step panics if it makes no sense, such as the restart of a node that never went down.
 #[derive(Clone, Debug, Default)]
 #[must_use = "a story is played by `Simulation::check_story`"]
 pub struct Story {
-    now: Span,
-    faults: Vec<Fault>,
-    /// The indices of the faults that no step has ended yet.
-    open: BTreeSet<usize>,
-    /// What the next fault waits for.
-    trigger: Option<Trigger>,
+    steps: Vec<Step>,
+    /// The faults as they would be if only waits took time.
+    draft: Schedule,
     probes: Vec<String>,
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Wait(Span),
+    Begin(Target, Action, Option<Trigger>),
+    End(Option<Target>, fn(&Action) -> bool),
+    Ask { to: Target, request: Vec<u8>, reply: Vec<u8> },
+    Until { node: u8, name: String, value: String },
 }
 
 /// The nodes that a fault acts on: a node's number, an array of them, a role's name, or any
@@ -81,9 +90,32 @@ impl Story {
     #[track_caller]
     pub fn wait(mut self, time: &str) -> Story {
         match time.parse::<Span>() {
-            Ok(time) => self.now += time,
+            Ok(time) => {
+                self.draft.now += time;
+                self.steps.push(Step::Wait(time));
+            }
             Err(error) => panic!("cannot wait: {error}"),
         }
+        self
+    }
+
+    /// Sends a request on a new connection, and waits for the reply. The test fails unless that
+    /// begins with `reply`, and comes within 30 seconds.
+    pub fn ask(
+        mut self,
+        who: impl Who,
+        request: impl AsRef<[u8]>,
+        reply: impl AsRef<[u8]>,
+    ) -> Story {
+        let (request, reply) = (request.as_ref().into(), reply.as_ref().into());
+        self.steps.push(Step::Ask { to: who.target(), request, reply });
+        self
+    }
+
+    /// Waits until a node's `System::status` has the line `name: value`. The test fails if that
+    /// takes 30 seconds.
+    pub fn until(mut self, node: u8, name: &str, value: &str) -> Story {
+        self.steps.push(Step::Until { node, name: name.into(), value: value.into() });
         self
     }
 
@@ -137,18 +169,9 @@ impl Story {
 
     /// Starts a fault of any kind.
     pub fn inject(mut self, who: impl Who, action: Action) -> Story {
-        let (at, on, target) = (self.now, self.trigger.take(), who.target());
-        self.open.insert(self.faults.len());
-        self.faults.push(Fault {
-            at,
-            on,
-            lasts: Span::ZERO,
-            target,
-            action,
-            salt: 0,
-            crash_point: None,
-            keeps: Vec::new(),
-        });
+        let target = who.target();
+        self.steps.push(Step::Begin(target.clone(), action.clone(), self.draft.trigger.clone()));
+        self.draft.begin(target, action);
         self
     }
 
@@ -161,7 +184,7 @@ impl Story {
     /// Makes the next fault wait until a node hits this `sometimes!` probe. [`Target::Prober`] is
     /// that node. The story does not wait with it, so the fault ends as much later as it began.
     pub fn when(mut self, probe: &str) -> Story {
-        self.trigger = Some(Trigger { probe: probe.into(), ..Trigger::default() });
+        self.draft.trigger = Some(Trigger { probe: probe.into(), ..Trigger::default() });
         self
     }
 
@@ -173,37 +196,30 @@ impl Story {
 
     #[track_caller]
     fn end(mut self, verb: &str, whose: Option<Target>, ends: fn(&Action) -> bool) -> Story {
-        let were_open = self.open.len();
-        self.open.retain(|&index| {
-            let fault = &mut self.faults[index];
-            fault.lasts = self.now - fault.at;
-            !(ends(&fault.action) && whose.as_ref().is_none_or(|whose| *whose == fault.target))
-        });
         assert!(
-            self.open.len() < were_open,
+            self.draft.end_all(whose.as_ref(), ends),
             "at {} there is nothing to {verb}; name the nodes just as the fault's own step did",
-            self.now
+            self.draft.now
         );
+        self.steps.push(Step::End(whose, ends));
         self
     }
 
-    /// A seed's plan, with this story's faults in place of its own.
-    pub(crate) fn plan(&self, mut plan: Plan) -> Plan {
-        plan.calm_at = self.now.max(self.faults.last().map_or(self.now, |last| last.at + EPILOGUE));
-        plan.faults = self.faults.clone();
-        for &index in &self.open {
-            plan.faults[index].lasts = plan.calm_at - plan.faults[index].at;
+    pub(super) fn tell(&self, teller: &mut Teller) -> Result<(), Error> {
+        for step in &self.steps {
+            match step {
+                Step::Wait(time) => teller.wait(*time),
+                Step::Begin(target, action, trigger) => {
+                    let schedule = teller.change();
+                    schedule.trigger = trigger.clone();
+                    schedule.begin(target.clone(), action.clone());
+                }
+                Step::End(whose, ends) => _ = teller.change().end_all(whose.as_ref(), *ends),
+                Step::Ask { to, request, reply } => ask(teller, to, request, reply)?,
+                Step::Until { node, name, value } => until(teller, *node, name, value)?,
+            }
         }
-        // The seed aimed its bursts at its own faults. The heaviest now straddle the story's steps.
-        let steps = plan.faults.iter().flat_map(|fault| [fault.at, fault.at + fault.lasts]);
-        let steps: BTreeSet<Span> = steps.filter(|&at| at < plan.calm_at).collect();
-        plan.workload.bursts.sort_by_key(|burst| Reverse(burst.rate));
-        let aim = |(step, burst): (Span, &Burst)| Burst {
-            at: step.saturating_sub(burst.lasts / 2),
-            ..*burst
-        };
-        plan.workload.bursts = steps.into_iter().zip(&plan.workload.bursts).map(aim).collect();
-        plan
+        Ok(())
     }
 
     /// Checks that each fault fired, and each required probe was hit, in at least one run.
@@ -212,19 +228,7 @@ impl Story {
         catalog: &Catalog,
         runs: &[Outcome],
     ) -> Result<(), String> {
-        if let Some(Trigger { probe, .. }) = &self.trigger {
-            return Err(format!("no fault follows `when({probe:?})`"));
-        }
-        for (index, fault) in self.faults.iter().enumerate() {
-            if runs.iter().all(|run| run.faults[index].struck.is_none()) {
-                return Err(format!(
-                    "the {} at {} never fired: nobody had the role, its probe was not hit, or \
-                     `System::survives` withheld it",
-                    fault.action.kind(),
-                    fault.at
-                ));
-            }
-        }
+        self.draft.check_all_fired(runs)?;
         for name in &self.probes {
             let index = catalog.probes.iter().position(|probe| probe.name == *name);
             let index = index.ok_or_else(|| format!("the system has no probe `{name}`"))?;
@@ -233,5 +237,37 @@ impl Story {
             }
         }
         Ok(())
+    }
+}
+
+fn ask(teller: &mut Teller, to: &Target, request: &[u8], expected: &[u8]) -> Result<(), Error> {
+    let connection = teller.send(to.clone(), request);
+    let asked_at = teller.now();
+    let may_yet_match = |got: &[u8]| got.len() < expected.len() && expected.starts_with(got);
+    while may_yet_match(&teller.replies[connection].bytes)
+        && teller.await_change(Watch::Replies, asked_at + PATIENCE)?
+    {}
+    let got = &teller.replies[connection].bytes[..];
+    if got.starts_with(expected) {
+        return Ok(());
+    }
+    let [request, got, expected] = [request, got, expected].map(<[u8]>::escape_ascii);
+    Err(Error::Unmet(format!("`{request}`, sent at {asked_at}, got `{got}` and not `{expected}`")))
+}
+
+fn until(teller: &mut Teller, node: u8, name: &str, value: &str) -> Result<(), Error> {
+    let end = teller.now() + PATIENCE;
+    loop {
+        let status = teller.statuses()?.get(usize::from(node)).cloned();
+        let status = status.ok_or_else(|| Error::Story(format!("there is no node {node}")))?;
+        if status.as_deref().and_then(|status| field_of(status, name)) == Some(value) {
+            return Ok(());
+        }
+        if !teller.await_change(Watch::Everything, end)? {
+            let last = status.map_or("It is down.".into(), |it| format!("Its status is:\n{it}"));
+            return Err(Error::Unmet(format!(
+                "by {end}, n{node} has not shown `{name}: {value}`. {last}"
+            )));
+        }
     }
 }

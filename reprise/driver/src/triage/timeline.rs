@@ -30,6 +30,9 @@ fn remap(plan: &mut Plan, map: impl Fn(Span) -> Span) {
     if let Some(load) = &mut plan.workload.read_after_write {
         load.from = map(load.from);
     }
+    for request in plan.script.iter_mut().flat_map(|script| &mut script.requests) {
+        request.when.iter_mut().for_each(|(at, _)| *at = map(*at));
+    }
     for change in &mut plan.luck_changes {
         change.at = map(change.at);
     }

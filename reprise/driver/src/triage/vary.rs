@@ -149,7 +149,11 @@ pub(crate) fn renumber(fault: &mut Fault, new: &dyn Fn(NodeId) -> NodeId) {
             Target::Nodes(named) => named.iter_mut().for_each(|node| *node = new(*node)),
             Target::AnyOf(targets) => targets.iter_mut().for_each(|it| within(it, new)),
             Target::AllBut(target) => within(target, new),
-            Target::All | Target::Role(_) | Target::Prober | Target::Replaced => {}
+            Target::All
+            | Target::Role(_)
+            | Target::Prober
+            | Target::Replaced
+            | Target::OldMachine(_) => {}
         }
     }
     within(&mut fault.target, new);

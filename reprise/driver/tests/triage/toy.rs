@@ -350,6 +350,7 @@ pub fn plan(seed: u64, extra: impl IntoIterator<Item = Fault>) -> Plan {
         note: String::new(),
         luck: Seed(seed),
         luck_changes: Vec::new(),
+        script: None,
         report: Default::default(),
         starts_at: Span::ZERO,
         calm_at: Span::secs(570),

@@ -159,6 +159,11 @@ pub trait System: Sized {
     fn describe_node(_node: &Self::Node) -> String {
         String::new()
     }
+
+    /// All that a story may wait for of a node, as `name: value` lines.
+    fn status(node: &Self::Node) -> String {
+        Self::describe_node(node)
+    }
 }
 
 /// The fixed facts about a system.

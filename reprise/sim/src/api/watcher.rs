@@ -3,6 +3,7 @@
 
 use crate::{Answer, OsShim, Survival};
 use reprise_host::{NodeId, Span};
+use reprise_plan::script::{Cue, Scene};
 use reprise_plan::{Actor, Effect, EventKind, TraceEvent, TraceHash, TraceOptions};
 
 /// Observes a run. Nothing that it does changes the run.
@@ -41,6 +42,16 @@ pub trait Watcher {
     /// The provisional events are void, and tracing resumes in their place. All other calls begin
     /// anew from the first event.
     fn restarting(&mut self) {}
+
+    /// Whether the plan's story is still being told, and not replayed.
+    fn tells_story(&self) -> bool {
+        false
+    }
+
+    /// Shows the teller a scene. Without a cue in return, such a run ends.
+    fn cue(&mut self, _scene: Scene) -> Option<Cue> {
+        None
+    }
 
     /// Whether to call the methods below, asked once at the start.
     fn wants_samples(&self) -> bool {

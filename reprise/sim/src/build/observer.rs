@@ -5,10 +5,15 @@ use crate::build::crash_report::{self, die};
 use crate::build::recorder::FlightRecorder;
 use crate::build::{channel, logging, output, watchdog};
 use crate::{Handler, LogSource, OsShim, StackSource, Watcher};
-use reprise_plan::protocol::{Cause, DISCARD_LINE, HOLD_LINE, Limits, RELEASE_LINE, Tracing};
+use reprise_plan::protocol::{
+    Cause, DISCARD_LINE, HOLD_LINE, Limits, RELEASE_LINE, Reply, Request, Tracing,
+};
+use reprise_plan::script::{Cue, Scene};
 use reprise_plan::{Plan, Span, TraceEvent, TraceOptions};
 use rustc_hash::FxHasher;
+use std::fs::File;
 use std::hash::{Hash, Hasher};
+use std::io::{BufRead, BufReader};
 
 /// The most events that one instant of simulated time may cause within itself.
 const EVENTS_AT_ONCE_MAX: u64 = 500_000;
@@ -35,6 +40,8 @@ pub struct Observer<'a> {
     stop_at: u64,
     instant: Instant,
     text: FxHasher,
+    /// Where cues come from, while a story is being told.
+    teller: Option<&'a File>,
 }
 
 /// The events at the present instant of simulated time.
@@ -71,7 +78,20 @@ impl<'a> Observer<'a> {
         let stop_at = u64::MAX;
         logging::begin_run(!matches!(tracing, Tracing::Off));
         let (instant, text) = Default::default();
-        Observer { recorder, tracing, events_max, events_per_extra_second, stop_at, instant, text }
+        Observer {
+            recorder,
+            tracing,
+            events_max,
+            events_per_extra_second,
+            stop_at,
+            instant,
+            text,
+            teller: None,
+        }
+    }
+
+    pub fn take_cues_from(&mut self, socket: &'a File) {
+        self.teller = Some(socket);
     }
 
     /// Makes the run a trial that ends after this event.
@@ -94,7 +114,9 @@ fn allowance(plan: &Plan) -> u64 {
     let count = |span: Span, rate: u64| u128::from(span.as_micros()) * u128::from(rate) / 1_000_000;
     let throughout = |rate| count(plan.calm_at, rate) + count(plan.calm_for, rate);
     let bursts = plan.workload.bursts.iter().map(|burst| count(burst.lasts, burst.rate.into()));
-    let operations = throughout(plan.workload.rate.into()) + bursts.sum::<u128>();
+    let requests = plan.script.iter().flat_map(|script| &script.requests);
+    let scripted = requests.map(|request| request.when.len() as u128);
+    let operations = throughout(plan.workload.rate.into()) + bursts.chain(scripted).sum::<u128>();
     let events = u128::from(EVENTS_PER_RUN)
         + throughout(EVENTS_PER_SECOND)
         + operations * u128::from(EVENTS_PER_OPERATION);
@@ -148,6 +170,22 @@ impl Watcher for Observer<'_> {
 
     fn set_provisional(&mut self, is_provisional: bool) {
         self.send(|| channel::send_line(if is_provisional { HOLD_LINE } else { RELEASE_LINE }));
+    }
+
+    fn tells_story(&self) -> bool {
+        self.teller.is_some()
+    }
+
+    fn cue(&mut self, scene: Scene) -> Option<Cue> {
+        let socket = self.teller?;
+        crash_report::set_armed(false);
+        channel::reply(&Reply::Scene(scene));
+        let line = BufReader::new(socket).lines().next();
+        crash_report::set_armed(true);
+        match serde_json::from_str(&line?.ok()?).ok()? {
+            Request::Cue(cue) => cue,
+            _ => None,
+        }
     }
 
     fn restarting(&mut self) {

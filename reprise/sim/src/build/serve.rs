@@ -110,12 +110,16 @@ impl Server {
         for line in BufReader::new(socket).lines().map_while(Result::ok) {
             self.recorder.begin_run();
             let request = serde_json::from_str(&line).map_err(|error| PlanError::new(".", error));
-            let reply = request.and_then(|request| self.answer::<S>(request));
+            let reply = request.and_then(|request| self.answer::<S>(request, socket));
             channel::reply(&reply.unwrap_or_else(Reply::Refused));
         }
     }
 
-    fn answer<S: System>(&mut self, request: Request<'_>) -> Result<Reply<'static>, PlanError> {
+    fn answer<S: System>(
+        &mut self,
+        request: Request<'_>,
+        socket: &File,
+    ) -> Result<Reply<'static>, PlanError> {
         match request {
             Request::Catalog => {
                 let describe = || {
@@ -147,6 +151,14 @@ impl Server {
                 }
                 self.search::<S>(step, limits)
             }
+            Request::Tell(plan, limits) => {
+                let mut observer = Observer::new(&plan, Tracing::Off, limits, &mut self.recorder);
+                observer.take_cues_from(socket);
+                sys::begin_heap_run();
+                let outcome = supervised(limits, || crate::run::<S>(&plan, &mut observer));
+                self.finished(outcome)
+            }
+            Request::Cue(_) => Err(PlanError::new(".", "no story is being told")),
             Request::Try(subject, tracing, limits, trial) => {
                 let plan = self.plan::<S>(subject)?;
                 self.run::<S>(&plan, tracing, limits, Some(trial), &[])
@@ -218,6 +230,13 @@ impl Server {
         }
         let run = || supervised(limits, || crate::run::<S>(plan, &mut observer));
         let outcome = self.statics.with_initial_values(set_back, run);
+        self.finished(outcome)
+    }
+
+    fn finished(
+        &mut self,
+        outcome: Result<Outcome, PlanError>,
+    ) -> Result<Reply<'static>, PlanError> {
         let (is_cluttered, outcome) = (sys::end_heap_run(), outcome?);
         let leaked_statics = self.statics.any_newly_changed();
         Ok(Reply::Finished {

@@ -23,7 +23,7 @@ impl Expansion<'_> {
             FaultKind::Clog => return self.on_messages(rule, victim, rng, Action::Clog),
             FaultKind::Reorder => {
                 let by = rule.by.log_uniform(rng);
-                return self.on_messages(rule, victim, rng, |pick| Action::Reorder { pick, by });
+                return self.on_messages(rule, victim, rng, |pick| Action::reorder(pick, by));
             }
             FaultKind::Swizzle if rng.percent(50) => {
                 return (self.with_others(victim, rng), Action::Swizzle);

@@ -46,6 +46,7 @@ impl Expansion<'_> {
             note: String::new(),
             luck: self.seed,
             luck_changes: Vec::new(),
+            script: None,
             starts_at: Span::ZERO,
             calm_at: self.rules.duration,
             calm_for: self.rules.calm,

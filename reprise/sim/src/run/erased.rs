@@ -92,6 +92,7 @@ pub(super) trait Processes {
     /// A bit for each of the first 32 of `roles` that the node has.
     fn roles(&self, node: NodeId, roles: &[&str]) -> u32;
     fn describe(&self, node: NodeId) -> Option<String>;
+    fn status(&self, node: NodeId) -> Option<String>;
 }
 
 type Tools = Box<dyn Fn(&Errand<'_>, &mut dyn Host) -> Box<dyn Tool>>;
@@ -156,5 +157,9 @@ impl<S: System, B: Fn(NodeId, &mut dyn Host) -> Option<S::Node>> Processes for P
 
     fn describe(&self, node: NodeId) -> Option<String> {
         self.processes[node.index()].as_ref().map(S::describe_node)
+    }
+
+    fn status(&self, node: NodeId) -> Option<String> {
+        self.processes[node.index()].as_ref().map(S::status)
     }
 }

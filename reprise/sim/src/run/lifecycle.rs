@@ -93,6 +93,7 @@ impl Simulation<'_, '_> {
         if is_tool {
             return self.restart_at(node, self.world.now);
         }
+        self.note_exit(node);
         let (now, machine) = (self.world.now, self.world.machine(node));
         let quick = now < machine.booted_at + QUICK_EXIT;
         machine.quick_exits = if quick { (machine.quick_exits + 1).min(MAX_DOUBLINGS) } else { 0 };
@@ -147,7 +148,7 @@ impl Simulation<'_, '_> {
             self.record_damage(node, kind);
         }
         if was_serving {
-            self.observe(Observation::Down { node, crashed: true });
+            self.observe_on(node, |node| Observation::Down { node, crashed: true });
         }
     }
 

@@ -9,6 +9,7 @@ mod operator;
 mod phases;
 mod sockets;
 mod spares;
+mod story;
 
 pub(crate) use erased::Checks;
 pub(crate) use operator::Operator;
@@ -98,7 +99,10 @@ fn run_valid<S: System>(
         calm_at: plan.calm_at,
         ends_at: plan.calm_at + plan.calm_for,
     })?;
-    let hooks = SystemHooks::of::<S>();
+    let mut hooks = SystemHooks::of::<S>();
+    if plan.is_story_alone() {
+        hooks.survives = |_| crate::Survival::Everything;
+    }
     let delayed_plan = OnceCell::new();
     let mut world = World::new(plan, catalog, settings, hooks, watcher, std::mem::take(foresight));
     world.recorder.os_calls = os_calls;
@@ -107,7 +111,9 @@ fn run_valid<S: System>(
         Box::new(system.tools()),
         world.machines.len() as u8,
     );
-    let mut outcome = simulate(world, &delayed_plan, &mut system, &mut processes, foresight);
+    let checks: &mut dyn Checks =
+        if plan.is_story_alone() { &mut story::Nobody } else { &mut system };
+    let mut outcome = simulate(world, &delayed_plan, checks, &mut processes, foresight);
     outcome.iter_mut().for_each(|outcome| system.stats(&mut outcome.stats));
     Ok(outcome)
 }
@@ -122,6 +128,7 @@ fn simulate<'a>(
     let arrivals = Arrivals::new(world.plan, world.hooks.spec.operations);
     let states = vec![None; world.machines.len()];
     let mut simulation = Simulation {
+        story: world.plan.script.as_deref().map(story::Story::new),
         world,
         delayed_plan,
         checks,
@@ -147,6 +154,7 @@ struct Simulation<'s, 'a> {
     checks: &'s mut dyn Checks,
     processes: &'s mut dyn Processes,
     arrivals: Arrivals<'a>,
+    story: Option<Box<story::Story>>,
     /// Each node's state as last traced.
     states: Vec<Option<String>>,
     /// By node and followed text, the files that held it when last traced.
@@ -238,6 +246,7 @@ impl Simulation<'_, '_> {
             Due::Kill { node, fault } => self.kill(node, fault, queued.cause),
             Due::Replace { fault, node } => self.replace(node, fault, queued.cause),
             Due::Operate => self.operate(),
+            Due::Story => self.follow_story(),
             Due::Foreseen(node) => self.world.confirm_foreseen_kill(node),
             Due::Damage { fault, node } if !calm => self.damage(fault, node, queued.cause),
             Due::AdjustClocks(node) => {
@@ -355,6 +364,11 @@ impl Simulation<'_, '_> {
             Some(queued.cause),
         );
         self.describe_stream(Actor::Node(node), queued);
+        if let Some(story) = &mut self.story
+            && story.receive(conn, self.world.now(), bytes)
+        {
+            return;
+        }
         self.drive(match flow {
             Flow::Close => ClientEvent::Closed(conn),
             _ => ClientEvent::Received { conn, bytes },

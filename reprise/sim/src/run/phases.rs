@@ -17,7 +17,9 @@ impl Simulation<'_, '_> {
     }
 
     pub(super) fn begin_arrivals(&mut self) {
-        (0..self.arrivals.source_count()).for_each(|source| self.schedule_arrival(source));
+        if !self.world.plan.is_story_alone() {
+            (0..self.arrivals.source_count()).for_each(|source| self.schedule_arrival(source));
+        }
     }
 
     /// Gives more time to a system that is still making progress towards recovery.

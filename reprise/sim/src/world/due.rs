@@ -50,6 +50,8 @@ pub(crate) enum Due {
     AdjustClocks(NodeId),
     /// The operator looks at how the present step is getting on.
     Operate,
+    /// A story sends its requests, or looks at the run.
+    Story,
     Calm,
     End,
 
@@ -153,6 +155,7 @@ impl Due {
             Due::ClientTimer(_) => (13, 0),
             Due::Operate => (13, 1),
             Due::Foreseen(_) => (13, 2),
+            Due::Story => (13, 0xffff),
             Due::End => (14, 0),
         };
         class << 16 | party

@@ -9,7 +9,9 @@ use crate::disk::{AwaitedCall, FileSystem};
 use crate::limits::Limit;
 use crate::luck::{Purpose, mix};
 use reprise_host::NodeId;
-use reprise_plan::{Action, Catalog, CrashPoint, Effect, Fault, FaultEffect, FaultKind, Span};
+use reprise_plan::{
+    Action, Catalog, CrashPoint, Effect, Fault, FaultEffect, FaultKind, Span, Target,
+};
 
 pub(crate) struct FaultState<'a> {
     pub fault: &'a Fault,
@@ -226,6 +228,11 @@ impl World<'_> {
         }
         for node in nodes.without(self.faults[index].done).iter() {
             self.strike_node(index, node);
+        }
+        if let (Target::OldMachine(_), Some(old)) = (&fault.target, machines.only())
+            && (kills_in_place(&fault.action) || fault.action == Action::Pause)
+        {
+            self.land(index, old);
         }
         if kills_in_place(&fault.action) {
             self.predict_kills();

@@ -85,6 +85,8 @@ pub(crate) struct World<'a> {
     /// What `save_disk` has saved, by image and node.
     pub images: BTreeMap<(&'a str, NodeId), FileSystem>,
     links: Vec<network::Link>,
+    /// For a story: the bytes that were sent over links with a fault, by receiver and kind.
+    pub traffic: BTreeMap<(NodeId, u16), u64>,
     connections: connections::Connections,
     tcp: tcp::Tcp,
     client_draws: Vec<Draws>,
@@ -210,6 +212,7 @@ impl<'a> World<'a> {
             first_replaced,
             replaced: Vec::new(),
             images: BTreeMap::new(),
+            traffic: BTreeMap::new(),
             tcp: tcp::Tcp::default(),
             links: vec![network::Link::default(); nodes * nodes],
             connections: connections::Connections::new(),

@@ -138,6 +138,9 @@ impl World<'_> {
         message: OutgoingMessage<'_>,
     ) {
         let OutgoingMessage { from, to, .. } = message;
+        if self.plan.script.is_some() {
+            *self.traffic.entry((to, message.kind)).or_default() += message.bytes.len() as u64;
+        }
         let Some(earliest) = self.pass_throttles(message) else { return };
         arrival = arrival.max(earliest);
         let (mut damaged, mut copy_after) = (None, None);
@@ -168,9 +171,9 @@ impl World<'_> {
                     self.took_effect(index, || "corrupted".into());
                     continue;
                 }
-                Action::Reorder { by, .. } => {
-                    (arrival + rng.between(0, by.as_micros())).min(self.calm_at)
-                }
+                Action::Reorder { by, at_least, .. } => (arrival
+                    + rng.between(at_least.min(by).as_micros(), by.as_micros()))
+                .min(self.calm_at),
                 Action::Swizzle => {
                     self.swizzled_until(index, from).max(self.swizzled_until(index, to))
                 }

@@ -86,6 +86,11 @@ impl Queue {
         self.slots.iter_mut().map(|queued| &mut queued.due)
     }
 
+    pub fn next_time(&self) -> u64 {
+        let keys = self.far.peek().map(|far| far.0).into_iter().chain(self.near.least(self.now));
+        keys.min().map_or(LATEST, |key| (key >> (64 + LANE_BITS)) as u64)
+    }
+
     /// Moves the next event into `queued`, and returns its time.
     #[inline]
     pub fn pop(&mut self, queued: &mut QueuedEvent) -> u64 {

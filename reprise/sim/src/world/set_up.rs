@@ -6,6 +6,8 @@
 //! and checks, go through [`World::plan_time`], so that they can be compared with the plan's.
 
 use super::{Due, NEVER, World};
+use crate::disk::{Drive, FileSystem, Mount};
+use reprise_plan::script::{Bytes, Files};
 use reprise_plan::{Plan, Span};
 use std::cell::OnceCell;
 
@@ -68,11 +70,29 @@ impl<'a> World<'a> {
         for change in &plan.luck_changes {
             self.schedule(change.at.as_micros(), Due::Luck(change.luck.0));
         }
+        if let Some(script) = &plan.script {
+            self.schedule(self.now, Due::Story);
+            for (name, files) in &script.images {
+                let disk = disk_with(files);
+                self.images.extend(self.nodes().map(|node| ((name.as_str(), node), disk.clone())));
+            }
+        }
         self.schedule_faults();
         self.schedule_writes_before_faults();
         self.schedule(self.calm_at, Due::Calm);
         self.schedule((plan.calm_at + plan.calm_for).as_micros(), Due::End);
     }
+}
+
+fn disk_with(files: &Files) -> FileSystem {
+    let mount = Mount::new(Drive::holding(FileSystem::default()));
+    let directory = mount.directory();
+    let write = |(name, bytes): (&String, &Bytes)| {
+        let file = directory.create(name)?;
+        file.write(0, &bytes.0).and_then(|()| file.sync())
+    };
+    files.iter().try_for_each(write).and_then(|()| directory.sync()).expect("it has no faults");
+    mount.drive().files.durable_copy()
 }
 
 /// Moves every time that the world reads. Arrivals come from the plan as it was given.

@@ -47,6 +47,7 @@ impl World<'_> {
                 Party::Node(machine) if machine == replaced.machine => true,
                 Party::Node(machine) if self.servers().contains(machine) => {
                     state.far_side.contains(machine)
+                        || self.plan.script.is_some() && self.reaches_only(machine, replaced)
                 }
                 client => {
                     matches!(state.fault.action, Action::Spare { stale_clients: true, .. })
@@ -55,8 +56,24 @@ impl World<'_> {
             }
     }
 
+    /// Whether a peer can reach an old machine and not its spare. A story thus moves a node's
+    /// address with its partitions.
+    fn reaches_only(&self, peer: NodeId, old: &Replaced) -> bool {
+        let cuts =
+            |&fault: &usize| matches!(self.faults[fault].fault.action, Action::Partition { .. });
+        let reaches = |to: NodeId| {
+            self.machines[to.index()].has_process()
+                && !self.faults_on_link(peer, to).iter().any(cuts)
+        };
+        reaches(old.machine) && !reaches(old.node)
+    }
+
+    pub fn ever_replaced(&self) -> impl Iterator<Item = NodeId> {
+        self.replaced.iter().map(|it| it.machine)
+    }
+
     /// The machines of the nodes, and those that spares have replaced or may yet.
-    pub(super) fn servers(&self) -> NodeSet {
+    pub fn servers(&self) -> NodeSet {
         self.nodes().chain(self.machine_ids().skip(self.first_replaced.into())).collect()
     }
 

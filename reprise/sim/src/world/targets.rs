@@ -54,11 +54,22 @@ impl Aim<'_> {
             Target::Role(role) => (self.role)(role).into_iter().collect(),
             Target::Prober => self.prober.into_iter().collect(),
             Target::Replaced => self.replaced,
+            Target::OldMachine(number) => {
+                self.replaced.iter().skip((*number).into()).take(1).collect()
+            }
             Target::AnyOf(targets) => {
                 targets.iter().flat_map(|one| self.resolve(one).iter()).collect()
             }
             Target::AllBut(target) => self.everyone.without(self.resolve(target)),
         }
+    }
+}
+
+impl super::World<'_> {
+    /// The machines that a target means now, given a node that has each role.
+    pub fn resolve(&self, target: &Target, role: &dyn Fn(&str) -> Option<NodeId>) -> NodeSet {
+        let (everyone, replaced) = (self.nodes().collect(), self.all_replaced());
+        Aim { everyone, replaced, prober: None, role }.resolve(target)
     }
 }
 
@@ -69,7 +80,11 @@ pub(super) fn mentions_role(fault: &Fault) -> bool {
             Target::Role(_) => true,
             Target::AnyOf(targets) => targets.iter().any(mentions),
             Target::AllBut(target) => mentions(target),
-            Target::All | Target::Nodes(_) | Target::Prober | Target::Replaced => false,
+            Target::All
+            | Target::Nodes(_)
+            | Target::Prober
+            | Target::Replaced
+            | Target::OldMachine(_) => false,
         }
     }
     mentions(&fault.target) || fault.action.far_side().is_some_and(mentions)

@@ -83,6 +83,7 @@ impl World<'_> {
         let deadline = self.now + DEFER_MICROS_MAX;
         let waits = rng.percent(INSIDE_PERCENT)
             && state.fault.on.is_none()
+            && state.fault.crash_point.is_none()
             && state.nodes.only().is_some()
             && deadline < self.calm_at
             && machine.power == Power::Running

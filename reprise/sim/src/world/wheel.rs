@@ -60,6 +60,10 @@ impl Wheel {
         true
     }
 
+    pub fn least(&self, now: u64) -> Option<u128> {
+        Some(self.links[self.firsts[self.first_used_from(bucket_of(now))?] as usize].0)
+    }
+
     /// Removes the least key if it is below `limit`. None may be due before `now`.
     #[inline]
     pub fn pop_below(&mut self, now: u64, limit: u128) -> Option<u128> {

@@ -144,7 +144,9 @@ fn a_saved_plan_is_unchanged_under_its_own_profile_and_fits_any_other() {
         for fault in faults {
             match fault.action {
                 Action::Crash => assert!(fault.lasts <= ms(10)),
-                Action::Reorder { pick, by } => assert_eq!((pick.per_million.0, by), (7, ms(1))),
+                Action::Reorder { pick, by, .. } => {
+                    assert_eq!((pick.per_million.0, by), (7, ms(1)))
+                }
                 Action::ClockOffset { micros } => assert_eq!(micros.abs(), 2_000),
                 _ => {}
             }

@@ -206,8 +206,13 @@ fn action(case: &Case<'_>, fault: &Fault, who: &str, lasts: Span) -> String {
         }
         Action::Loss(pick) => format!("{} lost {during}", messages(pick, who)),
         Action::Duplicate(pick) => format!("{} delivered twice {during}", messages(pick, who)),
-        Action::Reorder { pick, by } => {
-            format!("{} delayed by up to {} {during}", messages(pick, who), roughly(*by))
+        Action::Reorder { pick, by, at_least } => {
+            let least = match *at_least {
+                Span::ZERO => "up to ".into(),
+                least if least < *by => format!("{} to ", roughly(least)),
+                _ => String::new(),
+            };
+            format!("{} delayed by {least}{} {during}", messages(pick, who), roughly(*by))
         }
         Action::Corrupt(pick) => format!("{} corrupted {during}", messages(pick, who)),
         Action::Clog(pick) => format!("{} held {during}, then delivered", messages(pick, who)),
@@ -325,6 +330,7 @@ fn target(whom: &Target) -> String {
         Target::Nodes(nodes) => join(nodes, ", "),
         Target::Role(role) => format!("the {role}"),
         Target::Prober => "the node that hit the probe".into(),
+        Target::OldMachine(number) => format!("replaced machine {number}"),
         Target::Replaced => "each replaced machine".into(),
         Target::AnyOf(targets) => join(targets.iter().map(target), " and "),
         Target::AllBut(spared) => format!("all but {}", target(spared)),

@@ -23,6 +23,7 @@ mod recording;
 mod runner;
 mod search;
 mod stopped;
+mod story;
 mod supervisor;
 mod trace_filter;
 mod trace_text;
@@ -35,6 +36,7 @@ pub use mismatch::MISMATCH;
 pub use recorded::{ReplayDiffers, RunHash};
 pub use runner::Runner;
 pub use search::{SearchProcess, StepEnd, StepResult, unrepeated_in_search};
+pub(crate) use story::StoryProcess;
 pub use supervisor::{Supervisor, Wait};
 pub use two_machines::{BisectStep, MACHINE_MISMATCH};
 

@@ -85,7 +85,11 @@ fn names_prober(target: &Target) -> bool {
         Target::Prober => true,
         Target::AnyOf(targets) => targets.iter().any(names_prober),
         Target::AllBut(target) => names_prober(target),
-        Target::All | Target::Nodes(_) | Target::Role(_) | Target::Replaced => false,
+        Target::All
+        | Target::Nodes(_)
+        | Target::Role(_)
+        | Target::Replaced
+        | Target::OldMachine(_) => false,
     }
 }
 

@@ -192,6 +192,7 @@ impl<'a> Expansion<'a> {
             note: String::new(),
             luck: self.seed,
             luck_changes: Vec::new(),
+            script: None,
             starts_at: Span::ZERO,
             calm_at: Span::ZERO,
             calm_for: self.rules.calm,

@@ -136,7 +136,7 @@ impl Mutator<'_> {
                 FaultKind::Clog => Action::Clog(pick),
                 FaultKind::Duplicate => Action::Duplicate(pick),
                 FaultKind::Loss => Action::Loss(pick),
-                _ => Action::Reorder { pick, by: self.reaction_times(5, 200) },
+                _ => Action::reorder(pick, self.reaction_times(5, 200)),
             },
         )
     }

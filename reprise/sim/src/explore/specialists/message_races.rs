@@ -30,7 +30,7 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let delay = changed_at.saturating_sub(sent_at) + mutator.reaction_times(0, 60);
     let (lasts, action) = match mutator.one_of(&[FaultKind::Clog, FaultKind::Clog, FaultKind::Reorder, FaultKind::Duplicate, FaultKind::Loss])? {
         FaultKind::Clog => (delay, Action::Clog(pick)),
-        FaultKind::Reorder => (mutator.reaction_times(0, 25), Action::Reorder { pick, by: delay * 2 }),
+        FaultKind::Reorder => (mutator.reaction_times(0, 25), Action::reorder(pick, delay * 2)),
         FaultKind::Duplicate => (delay * 2, Action::Duplicate(pick)),
         _ => (delay, Action::Loss(pick)),
     };

@@ -38,7 +38,7 @@ fn bad_condition(mutator: &mut Mutator<'_>, kinds: &[String]) -> Option<Action> 
     Some(
         match mutator.one_of(&[FaultKind::Loss, FaultKind::Loss, FaultKind::Reorder, FaultKind::Reorder, FaultKind::Duplicate, FaultKind::DiskSlow])? {
             FaultKind::Loss => Action::Loss(pick),
-            FaultKind::Reorder => Action::Reorder { pick, by },
+            FaultKind::Reorder => Action::reorder(pick, by),
             FaultKind::Duplicate => Action::Duplicate(pick),
             _ => Action::DiskSlow { by: by / 3 },
         },

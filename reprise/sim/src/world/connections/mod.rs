@@ -123,7 +123,7 @@ impl World<'_> {
     }
 
     pub(super) fn open_connection(&mut self, client: u32, node: NodeId) -> u32 {
-        assert!(node.0 < self.first_replaced, "there is no node {node}");
+        assert!(self.identity(node).0 < self.first_replaced, "there is no node {node}");
         let node = self.route(reprise_host::Party::Client(client), node);
         let number = self.connections.all.push(Connection {
             client,

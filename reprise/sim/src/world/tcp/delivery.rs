@@ -153,9 +153,9 @@ impl World<'_> {
             }
             let until = match state.fault.action {
                 Action::Partition { .. } | Action::Loss(_) => return Some((index, None)),
-                Action::Reorder { by, .. } => {
-                    (sent_at + rng.between(0, by.as_micros())).min(self.calm_at)
-                }
+                Action::Reorder { by, at_least, .. } => (sent_at
+                    + rng.between(at_least.min(by).as_micros(), by.as_micros()))
+                .min(self.calm_at),
                 Action::Swizzle => {
                     self.swizzled_until(index, from).max(self.swizzled_until(index, to))
                 }

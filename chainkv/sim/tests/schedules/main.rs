@@ -1,8 +1,9 @@
-//! Schedules that the simulator does not make: forced recovery over data, directories that come
-//! back from an earlier life, and two processes of one node.
+//! Stories that judge the store by themselves, since they go beyond its fault budget or demand more
+//! than its checks do.
 
 mod after_unknown;
 mod backlogs;
+mod clients;
 mod deletions;
 mod emptied_disks;
 mod full_disks;
@@ -14,6 +15,7 @@ mod lost_entries;
 mod member_ahead;
 mod narrow_links;
 mod nemesis;
+mod network;
 mod random;
 mod replacements;
 mod scans;

@@ -2,7 +2,7 @@
 
 use crate::lab::{ALL, Lab};
 use chainkv_fuzz::Memory;
-use reprise_host::{Disk, Span};
+use reprise::{Disk, Span};
 use std::sync::Arc;
 
 const LONG: Span = Span::secs(20);
@@ -94,7 +94,7 @@ fn an_absent_node_that_holds_nothing_newer_just_catches_up() {
     lab.set(0, "key", "late");
     lab.start(&[3, 4]);
     lab.await_chain(&ALL);
-    assert_eq!((lab.get(4, "key"), lab.exits()), ("late".into(), &[][..]));
+    assert_eq!((lab.get(4, "key"), lab.exits()), ("late".into(), vec![]));
 }
 
 #[test]
@@ -119,7 +119,7 @@ fn an_old_disk_does_not_replace_a_restored_cluster() {
     lab.set(0, "key", "restored");
     lab.start(&[4]);
     lab.await_chain(&ALL);
-    assert_eq!((lab.get(4, "key"), lab.exits()), ("restored".into(), &[4][..]));
+    assert_eq!((lab.get(4, "key"), lab.exits()), ("restored".into(), vec![4]));
 }
 
 #[test]
@@ -158,7 +158,7 @@ fn a_disk_of_an_earlier_cluster_is_shown_and_left_alone() {
     lab.wait(LONG);
     assert_eq!(lab.get(0, "key"), "anew");
     assert!(lab.ask(4, "GET key").starts_with("-UNAVAILABLE"));
-    assert_eq!((lab.field(0, "other_lineages"), lab.exits()), ("n4".into(), &[][..]));
+    assert_eq!((lab.field(0, "other_lineages"), lab.exits()), ("n4".into(), vec![]));
 
     // A blank disk hears both, and must end up with the chain.
     lab.wipe(&[3]);
@@ -185,7 +185,7 @@ fn a_thawed_node_of_an_earlier_cluster_does_not_stop_the_live_one() {
     lab.split(&[&ALL]);
     lab.resume(&[4]);
     lab.wait(LONG);
-    assert_eq!((lab.get(0, "key"), lab.exits()), ("anew".into(), &[][..]));
+    assert_eq!((lab.get(0, "key"), lab.exits()), ("anew".into(), vec![]));
 }
 
 #[test]
@@ -259,7 +259,7 @@ fn a_head_that_returns_with_an_uncommitted_start_does_not_undo_a_later_recovery(
     lab.set(3, "key", "late");
     lab.start(&[0]);
     lab.wait(LONG);
-    assert_eq!((lab.get(1, "key"), lab.exits()), ("late".into(), &[][..]));
+    assert_eq!((lab.get(1, "key"), lab.exits()), ("late".into(), vec![]));
 }
 
 #[test]
@@ -267,7 +267,7 @@ fn named_nodes_keep_their_data_though_they_restart_before_the_start_reaches_them
     let mut lab = with_a_start_on_the_head_alone();
     lab.start(&[0, 1, 2]);
     lab.recover(&[1, 0, 2]);
-    assert_eq!((lab.get(1, "key"), lab.exits()), ("early".into(), &[][..]));
+    assert_eq!((lab.get(1, "key"), lab.exits()), ("early".into(), vec![]));
 }
 
 #[test]
@@ -288,7 +288,7 @@ fn a_blank_member_that_awaits_the_start_does_not_go_back_to_the_old_lineage() {
     lab.lose(|from, _, _| from == 1);
     lab.split(&[&[1, 2, 3, 4]]);
     lab.wait(LONG);
-    assert_eq!((lab.field(1, "blank"), lab.exits()), ("1".into(), &[][..]));
+    assert_eq!((lab.field(1, "blank"), lab.exits()), ("1".into(), vec![]));
 }
 
 #[test]
@@ -432,7 +432,7 @@ fn disks_that_were_copying_a_snapshot_follow_the_intact_replica_in_place() {
     old_disks.iter().enumerate().for_each(|(machine, disk)| lab.put_disk(machine, disk));
     lab.start(&ALL);
     lab.await_chain(&ALL);
-    assert_eq!((lab.get(0, "key"), lab.exits()), ("late".into(), &[][..]));
+    assert_eq!((lab.get(0, "key"), lab.exits()), ("late".into(), vec![]));
 }
 
 #[test]
@@ -450,7 +450,7 @@ fn one_intact_replica_is_enough_though_its_log_ends_with_the_start_of_its_recove
         (0..rolled_back).for_each(|machine| lab.put_disk(machine, &old_disks[machine]));
         lab.start(&ALL);
         lab.await_chain(&ALL);
-        assert_eq!((lab.get(0, "key"), lab.exits()), ("late".into(), &[][..]));
+        assert_eq!((lab.get(0, "key"), lab.exits()), ("late".into(), vec![]));
     }
 }
 
@@ -480,7 +480,7 @@ fn with_a_start_on_four_disks(before: impl FnOnce(&mut Lab)) -> Lab {
 fn an_interrupted_recovery_that_dropped_nothing_needs_no_second_order() {
     let mut lab = with_a_start_on_four_disks(|_| {});
     lab.await_chain(&ALL);
-    assert_eq!((lab.get(4, "key"), lab.exits()), ("early".into(), &[][..]));
+    assert_eq!((lab.get(4, "key"), lab.exits()), ("early".into(), vec![]));
 }
 
 #[test]
@@ -491,7 +491,7 @@ fn an_interrupted_recovery_that_would_drop_writes_waits_for_a_second_order() {
         (0..4).for_each(|machine| lab.put_disk(machine, &old_disks[machine]));
     });
     lab.wait(LONG);
-    assert_eq!((lab.field(0, "other_lineages"), lab.exits()), ("n4".into(), &[][..]));
+    assert_eq!((lab.field(0, "other_lineages"), lab.exits()), ("n4".into(), vec![]));
     lab.recover(&[0, 1, 2, 3]);
     lab.await_chain(&ALL);
     assert!(has_superseded_files(&lab, 4));
@@ -512,7 +512,7 @@ fn a_recovery_whose_start_is_on_no_disk_needs_no_second_order() {
     lab.lose(|_, _, _| false);
     lab.start(&ALL);
     lab.await_chain(&ALL);
-    assert_eq!((lab.get(4, "key"), lab.exits()), ("acknowledged".into(), &[][..]));
+    assert_eq!((lab.get(4, "key"), lab.exits()), ("acknowledged".into(), vec![]));
 }
 
 /// The answer names a later epoch than the recovered chain's, which would end a chain of its own lineage.
@@ -621,7 +621,7 @@ fn three_disks_that_hold_more_than_a_recovery_kept_do_not_yield_to_two() {
     lab.put_disk(2, &middle);
     lab.start(&ALL);
     lab.wait(LONG);
-    assert_eq!((lab.field(0, "other_lineages"), lab.exits()), ("n2,n3,n4".into(), &[][..]));
+    assert_eq!((lab.field(0, "other_lineages"), lab.exits()), ("n2,n3,n4".into(), vec![]));
 }
 
 /// Two are the absent nodes, and the third is rolled back after they have given their data up.

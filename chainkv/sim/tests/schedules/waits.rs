@@ -2,7 +2,7 @@
 
 use crate::lab::{ALL, Lab};
 use chainkv_fuzz::Memory;
-use reprise_host::Span;
+use reprise::Span;
 
 /// Checks how these machines' `wait` and `wait_nodes` begin, once they have had time to recover.
 #[track_caller]
@@ -207,7 +207,7 @@ fn a_stray_disk_is_taken_in_while_the_chain_serves_and_no_other_order_is_obeyed(
     keep(&mut lab, 0);
     assert_eq!(
         (lab.get(4, "key"), read_superseded(&lab, 4), lab.exits()),
-        ("3".into(), "0".into(), &[4][..])
+        ("3".into(), "0".into(), vec![4])
     );
 }
 

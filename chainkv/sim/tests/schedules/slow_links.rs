@@ -1,7 +1,7 @@
 //! Some links are far slower than the rest. The chain soon does without them, and then stays.
 
 use crate::lab::{ALL, Lab};
-use reprise_host::Span;
+use reprise::Span;
 
 fn assert_settles_on(lab: &mut Lab, candidates: &[Vec<usize>], seed: u64) {
     let gateway =

@@ -3,7 +3,7 @@
 
 use crate::lab::{ALL, Lab};
 use chainkv_core::Settings;
-use reprise_host::Span;
+use reprise::Span;
 
 const LOAD: Span = Span::secs(20);
 const HOP: Span = Span::millis(50);

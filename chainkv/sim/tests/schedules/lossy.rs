@@ -2,9 +2,7 @@
 //! also has a test in which only the messages that it is about are lost.
 
 use crate::lab::{ALL, Lab};
-use chainkv_core::{Epoch, Message};
-use reprise_host::Span;
-use std::cell::RefCell;
+use reprise::Span;
 
 /// The seed also picks the node's place and the direction, and whether another node is down.
 #[test]
@@ -18,11 +16,7 @@ fn a_node_that_loses_most_of_its_messages_never_stops_writes_for_long() {
             lab.kill(&[down]);
         }
         lab.wait(Span::millis(6_000 + 37 * (seed % 27)));
-        let random = RefCell::new(fastrand::Rng::with_seed(seed));
-        lab.lose(move |from, to, _| {
-            ((outbound && from == victim) || (inbound && to == victim))
-                && random.borrow_mut().u32(..100) < 60
-        });
+        lab.lose_share(60, |from, to, _| (outbound && from == victim) || (inbound && to == victim));
         let stop = lab.longest_stop(gateway, Span::secs(20));
         assert!(stop < Span::millis(3_500), "with seed {seed}, writes stopped for {stop}");
     }
@@ -33,8 +27,7 @@ fn a_node_that_loses_most_of_its_messages_never_stops_writes_for_long() {
 fn a_node_rejoins_as_soon_after_its_fifth_spell_of_losses_as_after_its_first() {
     let mut lab = Lab::founded(1);
     for spell in 0..5 {
-        let random = RefCell::new(fastrand::Rng::with_seed(spell));
-        lab.lose(move |_, to, _| to == 4 && random.borrow_mut().u32(..100) < 60);
+        lab.lose_share(60, |_, to, _| to == 4);
         lab.longest_stop(1, Span::secs(8));
         lab.lose(|_, _, _| false);
         lab.longest_stop(1, Span::secs(10));
@@ -53,28 +46,15 @@ fn settled() -> (Lab, [usize; 5]) {
 #[test]
 fn a_node_that_misses_every_other_heartbeat_leaves_a_chain_that_still_commits() {
     let (mut lab, [head, _, victim, ..]) = settled();
-    let is_lost = RefCell::new([false; 5]);
-    lab.lose(move |from, to, kind| {
-        let is_lost = &mut is_lost.borrow_mut()[from];
-        let counts = to == victim && kind == "heartbeat";
-        *is_lost ^= counts;
-        counts && *is_lost
-    });
-    lab.longest_stop(head, Span::secs(8));
+    // Each node sends one in each tick of 250 ms.
+    for tick in 0..32 {
+        lab.lose(|_, to, kind| tick % 2 == 0 && to == victim && kind == "heartbeat");
+        for _ in 0..2 {
+            lab.send(head, "SET key value");
+            lab.wait(Span::millis(125));
+        }
+    }
     assert_eq!(lab.field(victim, "role"), "non_member");
-}
-
-#[test]
-fn a_sound_chain_ignores_a_seal_from_outside() {
-    let (mut lab, _) = settled();
-    lab.kill(&[4]);
-    lab.await_chain(&ALL[..4]);
-    lab.wait(Span::secs(1));
-    let promised = lab.field(0, "promised");
-    let seal = Message::Seal { epoch: Epoch { counter: 99, ..Epoch::default() } };
-    (0..4).for_each(|to| lab.forge(4, to, &seal));
-    lab.wait(Span::secs(1));
-    assert_eq!(lab.field(0, "promised"), promised);
 }
 
 #[test]

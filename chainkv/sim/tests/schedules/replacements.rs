@@ -1,7 +1,7 @@
 //! A node that hung, was replaced, and resumes.
 
 use crate::lab::Lab;
-use reprise_host::Span;
+use reprise::Span;
 
 const OLD: usize = 4;
 const NEW: usize = 5;

@@ -3,7 +3,7 @@
 use crate::lab::{ALL, Lab};
 use crate::waits::assert_waits;
 use chainkv_fuzz::Memory;
-use reprise_host::Span;
+use reprise::Span;
 use std::sync::Arc;
 
 const KEYS: usize = 150;
@@ -45,7 +45,7 @@ fn a_node_deletes_its_outdated_data_to_make_room() {
     let mut lab = with_outdated_node();
     lab.start(&[4]);
     assert_nothing_is_lost(&mut lab);
-    assert_eq!((lab.exits(), &*lab.field(4, "damage_found")), (&[][..], "0"));
+    assert_eq!((lab.exits(), &*lab.field(4, "damage_found")), (vec![], "0"));
 }
 
 #[test]
@@ -54,10 +54,10 @@ fn a_node_with_no_room_even_for_an_empty_state_exits_once_to_delete_it() {
     // Less than a manifest's header.
     lab.leave_bytes(4, 500);
     lab.start(&[4]);
-    lab.until(|lab| !lab.exits().is_empty());
+    lab.until(|lab| !lab.exits().is_empty() && lab.is_up(4));
     assert_eq!([lab.field(4, "last_index"), lab.field(4, "blank")], ["0", "1"]);
     assert_eq!(lab.field(4, "lineage"), lab.field(0, "lineage"));
-    lab.leave_room(4, 1_000_000);
+    lab.lift_room_limit(4);
     assert_nothing_is_lost(&mut lab);
 }
 
@@ -70,7 +70,8 @@ fn a_crash_at_any_step_of_the_deletion_keeps_the_promise_and_empties_no_used_dis
     let (promised, mut disks) = (lab.field(4, "promised"), Vec::new());
     while lab.field(4, "rebuild_bytes") == "0" {
         disks.push(lab.disk(4).files());
-        lab.step(lab.now() + Span::secs(1));
+        // The steps are syncs, which change no status.
+        lab.step(lab.now() + Span::micros(if disks.len() < 100 { 90 } else { 1_000_000 }));
     }
     disks.dedup();
     assert!(disks.len() >= 3);
@@ -219,7 +220,7 @@ fn with_outdated_voter(seed: u64, room: usize) -> Lab {
 fn await_chain_that_needs_the_outdated_node(mut lab: Lab) {
     lab.split(&[&ALL]);
     lab.await_chain(&[0, 1, 4]);
-    assert_eq!((lab.ask(4, "DBSIZE"), lab.exits()), (format!(":{KEYS}"), &[][..]));
+    assert_eq!((lab.ask(4, "DBSIZE"), lab.exits()), (format!(":{KEYS}"), vec![]));
 }
 
 #[test]
@@ -315,7 +316,7 @@ fn a_recovery_takes_in_an_outdated_node_with_room_for_one_copy() {
     lab.kill(&[0, 1, 2, 3]);
     lab.start(&[0, 1, 4]);
     lab.recover(&[0, 1, 4]);
-    assert_eq!((lab.ask(4, "DBSIZE"), lab.exits()), (format!(":{KEYS}"), &[][..]));
+    assert_eq!((lab.ask(4, "DBSIZE"), lab.exits()), (format!(":{KEYS}"), vec![]));
 }
 
 #[test]
@@ -323,10 +324,13 @@ fn members_whose_disks_fill_together_delete_nothing() {
     let mut lab = Lab::founded(1);
     write(&mut lab, KEYS, "a");
     write(&mut lab, 20, "b");
+    // A checkpoint that was still under way would make room.
+    lab.wait(Span::secs(1));
     ALL.into_iter().for_each(|machine| lab.leave_room(machine, 0));
     lab.send(0, &format!("SET key1 {}", "b".repeat(30_000)));
     lab.until(|lab| ALL.iter().all(|it| lab.exits().contains(it)));
     ALL.into_iter().for_each(|machine| lab.leave_room(machine, 1_000));
+    lab.until(|lab| ALL.iter().all(|&it| lab.is_up(it)));
     assert!(ALL.iter().all(|&it| lab.field(it, "checkpoint_index") != "0"));
     assert_nothing_is_lost(&mut lab);
 }

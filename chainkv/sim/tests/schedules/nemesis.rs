@@ -4,14 +4,14 @@
 use crate::lab::{ALL, Lab};
 use chainkv_fuzz::Memory;
 use fastrand::Rng;
-use reprise_host::{ConnId, Span};
+use reprise::test::{Connection, Span};
 use std::sync::Arc;
 
 struct Nemesis {
     lab: Lab,
     random: Rng,
     backups: Vec<Arc<Memory>>,
-    increments: Vec<ConnId>,
+    increments: Vec<Connection>,
 }
 
 impl Nemesis {

@@ -1,7 +1,7 @@
 //! A new chain takes no write while the old tail can still read by its lease alone.
 
 use crate::lab::{ALL, Lab};
-use reprise_host::Span;
+use reprise::Span;
 
 fn founded(seed: u64) -> Lab {
     let mut lab = Lab::new(seed);

@@ -1,11 +1,11 @@
 //! What a connection's next commands wait for after `UNKNOWN`.
 
 use crate::lab::{ALL, Lab};
-use reprise_host::{ConnId, Span};
+use reprise::test::{Connection, Span};
 
 /// A connection whose write has just got `UNKNOWN`, and whose read comes next. Writes through its
 /// node are still being lost, while reads through it work.
-fn after_unknown() -> (Lab, ConnId) {
+fn after_unknown() -> (Lab, Connection) {
     let mut lab = Lab::founded(1);
     let node = ALL.into_iter().find(|&it| lab.field(it, "role") == "middle").unwrap();
     lab.set(node, "key", "0");

@@ -2,7 +2,7 @@
 //! confirm the shorter log, so the proposer must start again.
 
 use crate::lab::Lab;
-use reprise_host::Span;
+use reprise::Span;
 
 /// The lost CONFIRM is repeated within a tick of 250 ms. Any of the proposer's timeouts takes longer.
 const RESTART_MAX: Span = Span::millis(300);

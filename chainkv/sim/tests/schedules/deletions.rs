@@ -3,7 +3,7 @@
 use crate::lab::{ALL, Lab};
 use crate::random::{Counter, seeds, some_time};
 use fastrand::Rng;
-use reprise_host::Span;
+use reprise::Span;
 
 const KEYS: usize = 150;
 
@@ -106,7 +106,7 @@ fn no_fault_at_or_after_a_deletion_loses_a_count() {
         (0..4).for_each(|_| it.strike(intact, &may_wipe[..2]));
         let Schedule { mut lab, mut counter, .. } = it;
         deletions += it.deletions;
-        ALL.into_iter().for_each(|it| lab.leave_room(it, 10_000_000));
+        ALL.into_iter().for_each(|it| lab.lift_room_limit(it));
         lab.split(&[&ALL]);
         lab.wait(Span::secs(10));
         help_if_needed(&mut lab);

@@ -2,7 +2,7 @@
 
 use crate::lab::{ALL, Lab};
 use chainkv_fuzz::Memory;
-use reprise_host::Span;
+use reprise::Span;
 use std::sync::Arc;
 
 /// Nodes 0 to 2 were recovered, and nodes 3 and 4 have given up the write that this dropped. Node 2

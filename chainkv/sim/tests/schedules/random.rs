@@ -3,10 +3,11 @@
 
 use crate::lab::{ALL, Lab};
 use fastrand::Rng;
-use reprise_host::{ConnId, Span};
+use reprise::test::{Connection, Span};
 use std::collections::BTreeSet;
 
 /// `SCHEDULES=FIRST..END` tries others.
+#[allow(clippy::disallowed_methods, reason = "this runs outside the simulation")]
 pub fn seeds() -> std::ops::Range<u64> {
     let range = std::env::var("SCHEDULES").unwrap_or("0..20".into());
     let (first, end) = range.split_once("..").expect("SCHEDULES is FIRST..END");
@@ -16,7 +17,7 @@ pub fn seeds() -> std::ops::Range<u64> {
 #[derive(Default)]
 pub struct Counter {
     /// Each with its machine, and with the lineage and highest count from when it was sent.
-    waiting: Vec<(ConnId, usize, (usize, u64))>,
+    waiting: Vec<(Connection, usize, (usize, u64))>,
     /// In the order in which they first acknowledged a write, with their counts.
     lineages: Vec<(String, BTreeSet<u64>)>,
 }

@@ -2,13 +2,20 @@
 
 use crate::lab::{ALL, Lab};
 use chainkv_core::Settings;
-use reprise_host::{ConnId, Span};
+use reprise::test::{Connection, Span};
 
 const MB: u64 = 1_000_000;
 const VALUE_BYTES: u64 = 62_500;
 
 fn cluster(settings: Settings) -> Lab {
-    let mut lab = Lab::new(1);
+    found(Lab::new(1), settings)
+}
+
+fn slow_cluster(settings: Settings, latency: Span) -> Lab {
+    found(Lab::with_latencies(1, latency, latency), settings)
+}
+
+fn found(mut lab: Lab, settings: Settings) -> Lab {
     lab.settings = settings;
     lab.start(&ALL);
     lab.recover(&ALL);
@@ -26,7 +33,7 @@ fn write(name: usize, bytes: u64) -> String {
 /// Clients that each send their next command as soon as the last is answered.
 struct Clients {
     /// The machine, the command, and the connection that it is waiting on.
-    each: Vec<(usize, String, Option<ConnId>)>,
+    each: Vec<(usize, String, Option<Connection>)>,
 }
 
 impl Clients {
@@ -205,8 +212,7 @@ fn a_sound_node_gains_however_much_faster_clients_would_write() {
 #[test]
 fn a_node_that_is_slower_to_apply_than_to_fetch_comes_back() {
     let settings = Settings { request_keys: 1, lanes: 8, ..Settings::default() };
-    let mut lab = cluster(settings);
-    lab.slow_down(Span::millis(10));
+    let mut lab = slow_cluster(settings, Span::millis(5));
     lab.kill(&[4]);
     lab.await_chain(&ALL[..4]);
     let mut clients = Clients::new(&ALL[..4], 16, |_| format!("SET k {}", "v".repeat(12_000)));
@@ -230,8 +236,7 @@ fn a_node_that_is_slow_to_apply_long_chunks_comes_back() {
 fn return_slow_to_apply(value_bytes: usize) {
     let settings =
         Settings { request_keys: 1, lanes: 16, chunk_bytes: 8 << 20, ..Settings::default() };
-    let mut lab = cluster(settings);
-    lab.slow_down(Span::millis(40));
+    let mut lab = slow_cluster(settings, Span::millis(20));
     lab.kill(&[4]);
     lab.await_chain(&ALL[..4]);
     let mut clients = Clients::new(&ALL[..4], 16, |_| format!("SET k {}", "v".repeat(value_bytes)));

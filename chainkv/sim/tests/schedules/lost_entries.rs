@@ -2,7 +2,7 @@
 //! under four seconds, and all five form a chain again afterwards.
 
 use crate::lab::{ALL, Lab};
-use reprise_host::Span;
+use reprise::Span;
 
 const ENTRIES: &[&str] = &["append", "fetched"];
 const STOP_MAX: Span = Span::secs(4);
