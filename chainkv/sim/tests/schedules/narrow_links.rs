@@ -2,7 +2,7 @@
 
 use crate::lab::{ALL, Lab};
 use chainkv_core::Settings;
-use reprise::test::{Connection, Span};
+use reprise::test::{Action, Connection, Span};
 
 const MB: u64 = 1_000_000;
 const VALUE_BYTES: u64 = 62_500;
@@ -11,8 +11,11 @@ fn cluster(settings: Settings) -> Lab {
     found(Lab::new(1), settings)
 }
 
+/// Each message and job takes about this long, and so does each sync of nodes 0 to 3.
 fn slow_cluster(settings: Settings, latency: Span) -> Lab {
-    found(Lab::with_latencies(1, latency, latency), settings)
+    let mut lab = found(Lab::with_latencies(1, latency, latency), settings);
+    lab.story().inject([0, 1, 2, 3], Action::DiskSlow { by: latency });
+    lab
 }
 
 fn found(mut lab: Lab, settings: Settings) -> Lab {

@@ -1,6 +1,6 @@
 //! The build under test, and the state directory that tests share with the driver.
 
-use crate::runner::{Build, BuildCache, Runner, Source};
+use crate::runner::{Build, BuildCache, DEFAULT_STATE, Runner, Source};
 use crate::test::error::Error;
 use reprise_plan::{Catalog, Plan};
 use std::fs;
@@ -17,20 +17,17 @@ pub struct Project {
 }
 
 impl Project {
-    /// Compiles `source`, once for all the tests of this process. Other processes wait their turn
-    /// at the runner's lock, and then find nothing left to compile.
+    /// Compiles `source`, once for all the tests of this process.
     pub fn of(source: &Source) -> Result<Project, Error> {
         static MADE: Mutex<Vec<(Source, Project)>> = Mutex::new(Vec::new());
         let mut made = MADE.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some((_, project)) = made.iter().find(|(known, _)| known == source) {
             return Ok(project.clone());
         }
-        let complete = super::own_package::complete(source)?;
-        let root = complete.workspace_root()?;
+        let (root, build) = compile_once_a_run(source)?;
         let config = cargo_config2::Config::load_with_cwd(&root);
         let is_aliased = config.is_ok_and(|config| config.alias.contains_key("reprise"));
-        let state = root.join(crate::runner::DEFAULT_STATE);
-        let build = BuildCache::new(&state).make(&complete)?;
+        let state = root.join(DEFAULT_STATE);
         let driver = if is_aliased { "cargo reprise" } else { "reprise" };
         let project = Project { catalog: Runner::new(&build).catalog()?, build, state, driver };
         made.push((source.clone(), project.clone()));
@@ -69,6 +66,48 @@ impl Project {
         let (driver, build) = (self.driver, self.build.id().short());
         format!("{driver} replay {} --build {build} --state {}", quoted(plan), quoted(&self.state))
     }
+}
+
+/// Gives the workspace's root too.
+fn compile(source: &Source) -> Result<(PathBuf, Build), Error> {
+    let complete = super::own_package::complete(source)?;
+    let root = complete.workspace_root()?;
+    let build = BuildCache::new(root.join(DEFAULT_STATE)).make(&complete)?;
+    Ok((root, build))
+}
+
+/// nextest gives each test a process, and cargo takes half a second to find nothing changed. So the
+/// first test of a run leaves a note of its build, beside the test program.
+fn compile_once_a_run(source: &Source) -> Result<(PathBuf, Build), Error> {
+    let (Ok(run), Ok(program)) = (std::env::var("NEXTEST_RUN_ID"), std::env::current_exe()) else {
+        return compile(source);
+    };
+    // A test may edit a patch, or a package whose own tests it then runs with these variables.
+    if !source.patches.is_empty() || std::env::var("NEXTEST_BINARY_ID").is_ok_and(|id| !is_own(&id))
+    {
+        return compile(source);
+    }
+    let subject =
+        xxhash_rust::xxh3::xxh3_64(format!("{source:?}{:?}", std::env::current_dir()).as_bytes());
+    let path = program.with_extension(format!("{subject:016x}.build"));
+    let note = fs::File::options().create(true).append(true).open(&path);
+    let _turn = note.and_then(|note| note.lock().map(|()| note)).map_err(Error::at(&path))?;
+    let noted = serde_json::from_slice::<(String, PathBuf, String)>(
+        &fs::read(&path).map_err(Error::at(&path))?,
+    );
+    if let Some((_, root, id)) = noted.ok().filter(|noted| noted.0 == run) {
+        let build = BuildCache::new(root.join(DEFAULT_STATE)).find(&id)?;
+        return Ok((root, build));
+    }
+    let (root, build) = compile(source)?;
+    let noted = serde_json::json!([run, root, build.id().as_str()]);
+    fs::write(&path, noted.to_string()).map_err(Error::at(&path))?;
+    Ok((root, build))
+}
+
+/// Whether nextest's name for a test program is in the package that this one belongs to.
+fn is_own(binary_id: &str) -> bool {
+    binary_id.split("::").next() == std::env::var("CARGO_PKG_NAME").ok().as_deref()
 }
 
 fn quoted(path: &Path) -> String {
