@@ -28,23 +28,22 @@ fn a_count_of_many_keys_is_answered_within_the_time_limit() {
 
 #[test]
 fn a_count_that_outlasts_its_client_and_its_checkpoint_serves_later_ones() {
-    // A count is a series of jobs.
-    let mut lab = Lab::with_latencies(1, Span::micros(500), Span::secs(2));
-    lab.settings = Settings::default();
+    let mut lab = Lab::founded(1);
+    let small = std::mem::take(&mut lab.settings);
     lab.start(&ALL);
-    lab.recover(&ALL);
+    lab.await_chain(&ALL);
     // The store's own keys are many too, so neither kind is quickly counted.
     for first in (0..40_000).step_by(250) {
-        let pair = |key| format!("SET {key:05} v\r\nTRANSFER nobody bob 1 ID {key}\r\n");
+        let pair = |key| format!("SET {key:05} {key:01000}\r\nTRANSFER nobody bob 1 ID {key}\r\n");
         let conn = lab.send(0, &((first..first + 250).map(pair).collect::<String>() + "PING"));
         lab.story().await_reply(conn, |bytes| bytes.ends_with(b"+PONG\r\n"));
     }
-    lab.settings =
-        Settings { cache_bytes: 64 << 10, checkpoint_bytes: 4 << 20, ..Lab::new(1).settings };
+    lab.settings = Settings { cache_bytes: 64 << 10, checkpoint_bytes: 4 << 20, ..small };
     lab.settings.checkpoint_keys = 16;
     lab.start(&ALL);
     lab.await_chain(&ALL);
     lab.wait(Span::secs(3));
+    ALL.into_iter().for_each(|machine| lab.slow_reads(machine, Span::millis(50)));
     let replies = (0..16).map(|round| {
         let pairs: String = (0..20).map(|key| format!(" new{round:02}-{key} v")).collect();
         assert_eq!(lab.ask(0, &format!("MSET{pairs} 39999 again")), "+OK");

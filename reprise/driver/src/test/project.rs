@@ -83,7 +83,7 @@ fn compile_once_a_run(source: &Source) -> Result<(PathBuf, Build), Error> {
         return compile(source);
     };
     // A test may edit a patch, or a package whose own tests it then runs with these variables.
-    if !source.patches.is_empty() || std::env::var("NEXTEST_BINARY_ID").is_ok_and(|id| !is_own(&id))
+    if !source.patches.is_empty() || !std::env::var("NEXTEST_BINARY_ID").is_ok_and(|id| is_own(&id))
     {
         return compile(source);
     }
