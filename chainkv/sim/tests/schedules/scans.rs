@@ -30,12 +30,15 @@ fn a_count_of_many_keys_is_answered_within_the_time_limit() {
 fn a_count_that_outlasts_its_client_and_its_checkpoint_serves_later_ones() {
     let mut lab = Lab::founded(1);
     let small = std::mem::take(&mut lab.settings);
+    lab.settings.checkpoint_bytes = 1 << 20;
     lab.start(&ALL);
     lab.await_chain(&ALL);
     // The store's own keys are many too, so neither kind is quickly counted.
     for first in (0..40_000).step_by(250) {
-        let pair = |key| format!("SET {key:05} {key:01000}\r\nTRANSFER nobody bob 1 ID {key}\r\n");
-        let conn = lab.send(0, &((first..first + 250).map(pair).collect::<String>() + "PING"));
+        // Runs that overlap take longest.
+        let keys = (first..first + 250).map(|number| number * 7_919 % 40_000);
+        let pair = |key| format!("SET {key:05} {key:0100}\r\nTRANSFER nobody bob 1 ID {key}\r\n");
+        let conn = lab.send(0, &(keys.map(pair).collect::<String>() + "PING"));
         lab.story().await_reply(conn, |bytes| bytes.ends_with(b"+PONG\r\n"));
     }
     lab.settings = Settings { cache_bytes: 64 << 10, checkpoint_bytes: 4 << 20, ..small };
@@ -43,7 +46,7 @@ fn a_count_that_outlasts_its_client_and_its_checkpoint_serves_later_ones() {
     lab.start(&ALL);
     lab.await_chain(&ALL);
     lab.wait(Span::secs(3));
-    ALL.into_iter().for_each(|machine| lab.slow_reads(machine, Span::millis(50)));
+    ALL.into_iter().for_each(|machine| lab.slow_reads(machine, Span::millis(10)));
     let replies = (0..16).map(|round| {
         let pairs: String = (0..20).map(|key| format!(" new{round:02}-{key} v")).collect();
         assert_eq!(lab.ask(0, &format!("MSET{pairs} 39999 again")), "+OK");
