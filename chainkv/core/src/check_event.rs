@@ -1,7 +1,7 @@
 //! The events that a replica emits for the simulator's checks.
 
 use crate::{BootId, Chain, ReadId, RequestId};
-use reprise_host::ConnId;
+use reprise_host::{ConnId, NodeId};
 
 /// What a replica says that it did. Checks use these only as hints of where to look, and verify
 /// what they find.
@@ -46,7 +46,7 @@ pub enum CheckEvent {
     /// It removed checkpointed log files.
     LogTrimmed,
     /// This much of a peer's snapshot is durable.
-    SnapshotSaved { bytes: u64 },
+    SnapshotSaved { lender: NodeId, bytes: u64 },
     /// It no longer needs that snapshot.
     SnapshotDiscarded,
     /// It replaced its state with a peer's snapshot.

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use core::any::Any;
 use core::ops::Range;
 use reprise_host::{Disk, DiskError};
+use xxhash_rust::xxh3::Xxh3Default;
 
 /// Why stored data could not be read or written.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -75,6 +76,22 @@ impl FileId {
         let (number, origin) = (number.parse().ok()?, u64::from_str_radix(origin, 16).ok()?);
         Some(FileId { origin, number }).filter(|id| id.name() == name)
     }
+
+    /// Reads bytes that are known to have been written, so that their absence is damage.
+    pub fn read(self, disk: &dyn Disk, offset: u64, length: u64) -> Result<Vec<u8>, StorageError> {
+        let mut bytes = alloc::vec![0; length as usize];
+        match disk.open(&self.name()).and_then(|it| it.read(offset, &mut bytes)) {
+            Ok(()) => Ok(bytes),
+            Err(DiskError::NotFound) => Err(self.damaged("is missing")),
+            Err(DiskError::PastEnd) => Err(self.damaged("is cut short")),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// The error for a flaw in this file.
+    pub fn damaged(self, how: &str) -> StorageError {
+        StorageError::Damaged(format!("`{}` {how}", self.name()))
+    }
 }
 
 /// All that is needed to copy or verify an immutable file without understanding it.
@@ -89,6 +106,19 @@ pub struct FileInfo {
 }
 
 layout!(struct FileInfo { id, bytes, checksum });
+
+impl FileInfo {
+    /// Reads the whole file.
+    pub fn verify(self, disk: &dyn Disk) -> Result<(), StorageError> {
+        const STEP: u64 = 1 << 20;
+        let mut hasher = Xxh3Default::new();
+        for offset in (0..self.bytes).step_by(STEP as usize) {
+            hasher.update(&self.id.read(disk, offset, STEP.min(self.bytes - offset))?);
+        }
+        let is_sound = hasher.digest() == self.checksum;
+        if is_sound { Ok(()) } else { Err(self.id.damaged("fails its checksum")) }
+    }
+}
 
 /// A bounded amount of merging. It only adds files, so it may run beside checkpoints.
 pub type Merge = Box<dyn FnOnce() -> Result<Merged, StorageError> + Send>;
@@ -162,7 +192,10 @@ pub trait View: Keys + Send + Sync {
     /// Its files, other than the manifest.
     fn files(&self) -> Vec<FileInfo>;
 
-    /// Roughly their size.
+    /// Its tables, and a manifest that opens as this view in any directory that has them.
+    fn export(&self) -> (Vec<FileInfo>, Vec<u8>);
+
+    /// Roughly the size of its files.
     fn file_bytes(&self) -> u64;
 
     /// The number of keys, less those in [`RESERVED_KEYS`]. Its first call may read most of the data.

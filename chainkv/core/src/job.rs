@@ -1,10 +1,11 @@
 //! Work that is done off the event loop, and what it hands back.
 
 use crate::engine::{Engine, Merged, StorageError};
-use crate::storage::{Found, Growth, Incoming, ReadError};
+use crate::storage::{Found, Growth, Incoming, Loan, PartialFile, ReadError};
 use crate::{Message, ReadId};
 use alloc::boxed::Box;
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 use core::any::Any;
 use reprise_host::{DiskError, File, Host, JobHost, NodeId};
 
@@ -12,7 +13,7 @@ use reprise_host::{DiskError, File, Host, JobHost, NodeId};
 pub(crate) enum JobOutput {
     /// The log's next file exists durably.
     SegmentCreated(Result<Arc<dyn File>, DiskError>),
-    /// Trimmed log files, or stray tables, are gone.
+    /// Trimmed log files are gone.
     FilesRemoved(Result<(), DiskError>),
     /// So is the mark of a restored directory.
     RestoreForgotten(Result<(), DiskError>),
@@ -26,7 +27,7 @@ pub(crate) enum JobOutput {
     /// A merge has written its files, and then the engine has taken them into use.
     Merged(Result<Merged, StorageError>),
     MergeCommitted(Result<Box<dyn Engine>, StorageError>),
-    /// A view that was replaced has been freed, with its files.
+    /// Tables that nothing needs any more are gone.
     ViewReleased(Result<(), DiskError>),
     /// Keys for the next entries to be applied.
     WritesLookedUp(Found),
@@ -37,13 +38,17 @@ pub(crate) enum JobOutput {
     /// How many keys a checkpoint adds.
     GrowthCounted(Result<Growth, StorageError>),
     /// Part of the log, or of a snapshot, for a peer that is catching up.
-    LogRead(NodeId, Result<Message, ReadError>),
-    ChunkRead(NodeId, Result<Message, ReadError>),
-    /// The file of the snapshot that is being received has been reopened, added to or removed.
+    LogRead(NodeId, Result<Vec<Message>, ReadError>),
+    ChunkRead(NodeId, Result<Message, StorageError>),
+    /// The snapshot that it may fetch.
+    LoanMade(NodeId, Result<Loan, StorageError>),
+    /// A chunk has been added to a table that is being received.
+    ChunkWritten(Result<PartialFile, DiskError>),
+    /// The snapshot that is being received has been listed, completed or removed.
     SnapshotWritten(Result<Incoming, StorageError>),
-    /// That file holds an empty state, which is to replace an outdated one.
+    /// It holds an empty state, which is to replace an outdated one.
     EmptyStateMade(Result<Incoming, StorageError>),
-    /// That file has taken the place of this node's state.
+    /// It has taken the place of this node's state.
     SnapshotAdopted(Result<Box<dyn Engine>, StorageError>),
 }
 
@@ -61,6 +66,8 @@ impl JobOutput {
                 | Self::Scanned(..)
                 | Self::GrowthCounted(_)
                 | Self::ChunkRead(..)
+                | Self::LoanMade(..)
+                | Self::DiskProbed
         )
     }
 }

@@ -20,6 +20,7 @@ mod check_event;
 pub mod codec;
 mod command;
 mod deadlines;
+mod download;
 pub mod engine;
 mod gateway;
 mod io;
@@ -50,7 +51,7 @@ pub use protocol::{Role, Wait};
 pub use replica::Replica;
 pub use settings::{Config, SettingError, SettingInfo, Settings};
 pub use storage::{
-    BackupError, Batch, Chunk, Contents, Cursor, DISK_VERSION, Entry, Lane, Provenance, Recovered,
-    RequestId, SegmentFormat, Session, Summary, import, import_checkpoint, is_backup,
-    is_half_restored, mark_damaged, recover, restore, salvage, segment_number,
+    BackupError, Batch, Contents, DISK_VERSION, Entry, Lane, Provenance, Recovered, RequestId,
+    SegmentFormat, Session, Summary, import, import_checkpoint, is_backup, is_half_restored,
+    mark_damaged, recover, restore, salvage, segment_number,
 };

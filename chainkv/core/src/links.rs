@@ -2,6 +2,7 @@
 //! waiting behind others, and on a full link each needless repeat makes the next more likely.
 
 use crate::chain::{NodeSet, all_nodes};
+use crate::engine::FileId;
 use crate::window::Window;
 use crate::{NODES, Position, ReadId, RequestId};
 use alloc::vec::Vec;
@@ -24,8 +25,8 @@ pub(crate) enum Subject {
     Read(ReadId),
     /// The log after this position.
     Log(Position),
-    /// The snapshot after this many bytes.
-    Snapshot(u64),
+    /// A snapshot's file, from this offset.
+    Snapshot(FileId, u64),
 }
 
 #[derive(Default)]

@@ -3,10 +3,11 @@
 
 use crate::chain::NodeSet;
 use crate::codec::{Encode, layout};
+use crate::engine::{FileId, FileInfo};
 use crate::links::Subject;
 use crate::{
-    BootId, Chain, Chunk, Cursor, Entry, Epoch, Lineage, LineageId, Member, NODES, Position,
-    Processes, RequestId, Route, codec,
+    BootId, Chain, Entry, Epoch, Lineage, LineageId, Member, NODES, Position, Processes, RequestId,
+    Route, codec,
 };
 use alloc::boxed::Box;
 use alloc::vec::Vec;
@@ -15,7 +16,7 @@ use reprise_host::{NodeId, WallTime};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Nodes ignore messages of any other version.
-pub const WIRE_VERSION: u8 = 9;
+pub const WIRE_VERSION: u8 = 10;
 
 /// One message. Any may be lost, late or repeated, so each is either resent or safe to forget.
 ///
@@ -64,16 +65,20 @@ pub enum Message {
     Confirmed { epoch: Epoch },
 
     /// Asks for what follows `last` or, if the peer's log lacks that, what follows `matched`.
-    Fetch { last: Position, matched: u64 },
+    /// Further chunks may follow the first, up to `extra_bytes`.
+    Fetch { last: Position, matched: u64, extra_bytes: u64 },
     /// Part of a log that has this `last_position`, and is committed up to `committed`.
     Fetched { after: Position, entries: Vec<Entry>, last_position: Position, committed: u64 },
     /// That part of the log is trimmed, but the state after `snapshot`, or a later one, can be had.
     SnapshotOffer { snapshot: Position },
-    /// Asks for the chunk that follows this cursor.
-    SnapshotFetch { after: Cursor },
+    /// Asks for part of a file, of a snapshot that has at least the entries up to `reach`. With
+    /// `verify`, the lender should first check that whole file.
+    SnapshotFetch { reach: u64, file: FileId, offset: u64, length: u64, verify: bool },
     /// The answer.
-    SnapshotChunk { after: Cursor, chunk: Chunk },
-    /// To everyone: please keep the log after this index, which the snapshot needs to go on.
+    SnapshotChunk { file: FileId, offset: u64, bytes: Vec<u8> },
+    /// The answer if the snapshot on loan has no such file. This one lists those that it has.
+    SnapshotLent { catalog: FileInfo },
+    /// To everyone: please keep the log after this index, at which my snapshot ends.
     SnapshotKeep { after: u64 },
 
     /// Tries how fast a link is. The last message of each try has a number, and is answered.
@@ -98,15 +103,16 @@ layout!(enum Message {
     12: Sealed { status, processes, unrenewed_ms },
     13: Confirm { chain, quorum, log, processes, forks },
     14: Confirmed { epoch },
-    15: Fetch { last, matched },
+    15: Fetch { last, matched, extra_bytes },
     16: Fetched { after, entries, last_position, committed },
     17: SnapshotOffer { snapshot },
-    18: SnapshotFetch { after },
-    19: SnapshotChunk { after, chunk },
+    18: SnapshotFetch { reach, file, offset, length, verify },
+    19: SnapshotChunk { file, offset, bytes },
     20: SnapshotKeep { after },
     21: Synced { epoch, index },
     22: Probe { number, padding },
     23: Probed { number },
+    24: SnapshotLent { catalog },
 });
 
 /// What a process says about itself.
@@ -166,10 +172,6 @@ pub struct Status {
     pub rates: Rates,
     /// The bytes a second at which it copies, if it is behind or has only just caught up.
     pub copy_rate: u64,
-    /// How many bytes of its snapshot each byte of log costs, since a short command may name a long value.
-    pub amplification: u32,
-    /// Its log begins after this index.
-    pub log_base: u64,
     /// For timing round trips, in wrapping milliseconds. The sender's own entry is its clock. Each
     /// peer's entry echoes that peer's last clock reading, plus the time since it arrived.
     pub clocks: [u16; NODES],
@@ -178,7 +180,7 @@ pub struct Status {
 layout!(struct Status {
     boot, lineage, promised, last_position, voted_in, blank, restored, has_data, forcing, route,
     hears, hears_on_time, missed_from, healthy, proposing, caught_up, congested, slow, synced, committed,
-    lacks_from, doubts_reads, delays, busy_links, rates, copy_rate, amplification, log_base, clocks,
+    lacks_from, doubts_reads, delays, busy_links, rates, copy_rate, clocks,
 });
 
 impl Status {
@@ -291,7 +293,7 @@ layout!(enum Refusal { 0: NotYet, 1: Expired, 2: Skew, 3: ClocksDisagree });
 
 impl Message {
     /// The name of each variant, in order.
-    pub const KINDS: [&str; 24] = [
+    pub const KINDS: [&str; 25] = [
         "heartbeat",
         "submit",
         "append",
@@ -316,6 +318,7 @@ impl Message {
         "synced",
         "link_probe",
         "link_probed",
+        "snapshot_lent",
     ];
 
     /// An encoded message's index in [`Message::KINDS`], without decoding or checking it.
@@ -337,7 +340,7 @@ impl Message {
                 Some(Subject::Read(*read))
             }
             Message::Fetched { after, .. } => Some(Subject::Log(*after)),
-            Message::SnapshotChunk { after, .. } => Some(Subject::Snapshot(after.bytes)),
+            Message::SnapshotChunk { file, offset, .. } => Some(Subject::Snapshot(*file, *offset)),
             _ => None,
         }
     }

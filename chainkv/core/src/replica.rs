@@ -131,7 +131,7 @@ impl Replica {
             Event::Closed(conn) => match io.outbox.streams.party(conn) {
                 Some(backup) => {
                     io.outbox.streams.closed(backup);
-                    protocol.backup_left(backup);
+                    protocol.backup_left(io, backup);
                 }
                 None => gateway.closed(io, conn),
             },

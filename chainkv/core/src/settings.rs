@@ -100,9 +100,10 @@ settings! {
     background_bytes = 128 * MIB, 0, u64::MAX >> 1;
     /// The size at which a new log file is begun.
     segment_bytes = 16 * MIB, KIB, GIB;
-    /// Checkpointed log that is kept so that an absent node can catch up without a snapshot.
-    log_retain_bytes = 256 * MIB, 0, 64 * GIB;
-    /// Further log that is kept while a peer is being rebuilt, for it to resume from.
+    /// Checkpointed log that is kept so that an absent node can catch up without a snapshot. This is
+    /// over an hour of 24,000 writes a second. Beyond 256 MiB, at most a quarter of the data's size is kept.
+    log_retain_bytes = 12 * GIB, 0, 64 * GIB;
+    /// Further log that is kept while a peer is being rebuilt, for it to go on from.
     log_pin_bytes = 8 * GIB, 0, 1024 * GIB;
     /// Uncommitted entries beyond which requests wait at the head.
     window_entries = 256, 1, 4096;

@@ -8,7 +8,7 @@ use crate::{Result, lock};
 use bytes::Bytes;
 use chainkv_core::Settings;
 use chainkv_core::codec::layout;
-use chainkv_core::engine::{FileId, StorageError};
+use chainkv_core::engine::FileId;
 use reprise_host::{Disk, DiskError, File};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -27,14 +27,10 @@ layout!(struct Pointer { offset, length, checksum });
 impl Pointer {
     pub fn check(self, file: FileId, bytes: Bytes) -> Result<Bytes> {
         if xxh3_64(&bytes) != self.checksum {
-            return Err(damaged(file, &format!("fails its checksum at byte {}", self.offset)));
+            return Err(file.damaged(&format!("fails its checksum at byte {}", self.offset)));
         }
         Ok(bytes)
     }
-}
-
-pub fn damaged(file: FileId, how: &str) -> StorageError {
-    StorageError::Damaged(format!("`{}` {how}", file.name()))
 }
 
 /// What an engine shares with its views and merges.
@@ -90,15 +86,8 @@ impl Files {
 }
 
 impl Pin {
-    /// Reads bytes that are known to have been written, so that their absence is damage.
     pub fn read_unchecked(&self, offset: u64, length: u64) -> Result<Bytes> {
-        let mut bytes = vec![0; length as usize];
-        match self.files.disk.open(&self.id.name()).and_then(|it| it.read(offset, &mut bytes)) {
-            Ok(()) => Ok(bytes.into()),
-            Err(DiskError::NotFound) => Err(damaged(self.id, "is missing")),
-            Err(DiskError::PastEnd) => Err(damaged(self.id, "is cut short")),
-            Err(error) => Err(error.into()),
-        }
+        self.id.read(&*self.files.disk, offset, length).map(Bytes::from)
     }
 
     pub fn read(&self, at: Pointer) -> Result<Bytes> {

@@ -5,7 +5,7 @@
 //! the merge that made the run writes.
 
 use crate::Result;
-use crate::files::{Files, Pointer, damaged};
+use crate::files::{Files, Pointer};
 use crate::run::Run;
 use crate::table::{Table, TableInfo};
 use crate::version::Version;
@@ -66,9 +66,10 @@ pub fn write_list(files: &Arc<Files>, run: &Run) -> Result<()> {
 
 impl SavedRun {
     fn of(run: &Arc<Run>) -> SavedRun {
-        if let Some((file, _)) = run.list.get() {
-            return SavedRun::Listed(*file);
-        }
+        run.list.get().map_or_else(|| SavedRun::inline(run), |(file, _)| SavedRun::Listed(*file))
+    }
+
+    fn inline(run: &Arc<Run>) -> SavedRun {
         let mut tables = Vec::new();
         encode_tables(run, &mut tables);
         SavedRun::Inline(tables.into())
@@ -90,17 +91,26 @@ impl SavedRun {
     }
 }
 
+fn encode(version: &Version, save: fn(&Arc<Run>) -> SavedRun) -> Vec<u8> {
+    let Version { files, fresh, levels, summary, .. } = version;
+    let [fresh, levels] = [fresh, levels].map(|runs| runs.iter().map(save).collect());
+    let (next_number, mut body) = (files.next_number.load(Ordering::Relaxed), Vec::new());
+    codec::encode(&Body { next_number, summary: summary.clone(), fresh, levels }, &mut body);
+    [header(VERSION, &body), body].concat()
+}
+
+/// A manifest that names only tables. The first merge after it is opened writes the lists again.
+pub fn export(version: &Version) -> Vec<u8> {
+    encode(version, SavedRun::inline)
+}
+
 /// Writes a manifest under a name that nothing reads. Once this returns, it and all that it names
 /// are durable, so a rename commits it.
 pub fn write(version: &Version, name: &str) -> Result<()> {
-    let Version { files, fresh, levels, summary, .. } = version;
-    let [fresh, levels] = [fresh, levels].map(|runs| runs.iter().map(SavedRun::of).collect());
-    let (next_number, mut body) = (files.next_number.load(Ordering::Relaxed), Vec::new());
-    codec::encode(&Body { next_number, summary: summary.clone(), fresh, levels }, &mut body);
-    let file = files.disk.create(name)?;
-    file.write(0, &[header(VERSION, &body), body].concat())?;
+    let file = version.files.disk.create(name)?;
+    file.write(0, &encode(version, SavedRun::of))?;
     file.sync()?;
-    Ok(files.disk.sync()?)
+    Ok(version.files.disk.sync()?)
 }
 
 /// The version that a manifest names, or an empty one if there is no such file.
@@ -136,7 +146,7 @@ pub fn read(files: Arc<Files>, name: &str) -> Result<Version> {
     let version = Version { fresh: fresh?, levels: levels?, summary, ..Version::empty(files) };
     let names = version.files.disk.list()?;
     match version.files().iter().find(|file| names.binary_search(&file.id.name()).is_err()) {
-        Some(file) => Err(damaged(file.id, "is missing")),
+        Some(file) => Err(file.id.damaged("is missing")),
         None => Ok(version),
     }
 }

@@ -1,10 +1,10 @@
 //! The store's [`View`]: the runs that one manifest names. The newest that has a key decides.
 
-use crate::Result;
 use crate::cursor::walk;
 use crate::files::Files;
 use crate::filter::Fingerprint;
 use crate::run::Run;
+use crate::{Result, manifest};
 use bytes::Bytes;
 use chainkv_core::engine::{FileInfo, Keys, RESERVED_KEYS, View};
 use reprise_host::DiskError;
@@ -34,6 +34,10 @@ impl Version {
         self.fresh.iter().chain(&self.levels)
     }
 
+    fn tables(&self) -> impl Iterator<Item = FileInfo> {
+        self.runs().flat_map(|run| &run.tables).map(|table| table.info.file)
+    }
+
     /// The oldest run knows its count, so only the keys of the others are looked up.
     fn count_afresh(&self) -> Result<u64> {
         let mut newer = self.runs();
@@ -56,8 +60,11 @@ impl View for Version {
     }
 
     fn files(&self) -> Vec<FileInfo> {
-        let tables = self.runs().flat_map(|run| &run.tables).map(|table| table.info.file);
-        tables.chain(self.runs().filter_map(|run| Some(run.list.get()?.0))).collect()
+        self.tables().chain(self.runs().filter_map(|run| Some(run.list.get()?.0))).collect()
+    }
+
+    fn export(&self) -> (Vec<FileInfo>, Vec<u8>) {
+        (self.tables().collect(), manifest::export(self))
     }
 
     fn file_bytes(&self) -> u64 {

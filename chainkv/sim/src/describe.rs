@@ -2,7 +2,7 @@
 
 use crate::checks::logged_command;
 use crate::workload::resp::{Frame, Frames};
-use chainkv_core::{Command, Cursor, Entry, Message, Replica, Reply, RequestId, Status};
+use chainkv_core::{Command, Entry, Message, Replica, Reply, RequestId, Status};
 
 /// The most items of a list, and bytes of a value, that are shown.
 const ITEMS_MAX: usize = 4;
@@ -48,7 +48,7 @@ pub fn message(bytes: &[u8]) -> String {
             format!("confirm {epoch:?}: chain {chain}, log {log:?}, quorum {quorum:?}{how}")
         }
         Message::Confirmed { epoch } => format!("confirmed {epoch:?}"),
-        Message::Fetch { last, matched } => format!("fetch after {last:?}, or else #{matched}"),
+        Message::Fetch { last, matched, .. } => format!("fetch after {last:?}, or else #{matched}"),
         Message::Fetched { after, entries, last_position, committed } => {
             let entries = list(entries.iter().map(entry));
             format!(
@@ -56,12 +56,14 @@ pub fn message(bytes: &[u8]) -> String {
             )
         }
         Message::SnapshotOffer { snapshot } => format!("snapshot_offer {snapshot:?}"),
-        Message::SnapshotFetch { after } => format!("snapshot_fetch {}", cursor(&after)),
-        Message::SnapshotChunk { chunk, .. } => {
-            let first = if chunk.is_first { ", the first" } else { "" };
-            let last = if chunk.summary.is_some() { ", the last" } else { "" };
-            let (keys, next) = (chunk.changes.len(), cursor(&chunk.next));
-            format!("snapshot_chunk of {keys} keys{first}{last}; next {next}")
+        Message::SnapshotFetch { file, offset, length, .. } => {
+            format!("snapshot_fetch {length} bytes of {} at {offset}", file.name())
+        }
+        Message::SnapshotChunk { file, offset, bytes } => {
+            format!("snapshot_chunk {} bytes of {} at {offset}", bytes.len(), file.name())
+        }
+        Message::SnapshotLent { catalog } => {
+            format!("snapshot_lent, listed in {}", catalog.id.name())
         }
         Message::SnapshotKeep { after } => format!("snapshot_keep the log after #{after}"),
         Message::Probe { padding, .. } => format!("probe of {} bytes", padding.len()),
@@ -137,12 +139,6 @@ fn status(status: &Status) -> String {
         words += &format!(", syncs take {}ms", status.delays.sync_ms);
     }
     words
-}
-
-fn cursor(Cursor { next_key, log_index, newest, .. }: &Cursor) -> String {
-    let keys =
-        next_key.as_ref().map_or("no more keys".into(), |key| format!("keys from {}", text(key)));
-    format!("{keys}, and log after #{log_index}; last read at {newest:?}")
 }
 
 fn entry(entry: &Entry) -> String {

@@ -74,7 +74,8 @@ impl System for ChainKv {
         ("copy.level", "copy.finished"),
         ("probe.from_another_epoch", "member.renewal_from_another_epoch"),
         ("probe.repeated", "member.renewal_repeated"),
-        ("snapshot.loan_ended", "snapshot.log_too_short"),
+        ("snapshot.log_too_short", "snapshot.loan_ended"),
+        ("snapshot.stays", "snapshot.end_loan"),
     ];
 
     const VARIANTS: &'static [(&'static str, &'static str)] = &[

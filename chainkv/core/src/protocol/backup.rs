@@ -30,15 +30,18 @@ impl Protocol {
             Message::Read { read, .. } => {
                 self.on_read(io, Read::new(backup, read, Vec::new()), ReadMode::ClockFree)?
             }
-            Message::Fetch { last, matched } => sender.on_fetch(io, store, backup, (last, matched)),
-            Message::SnapshotFetch { after } => sender.on_snapshot_fetch(io, store, backup, after),
+            Message::Fetch { last, matched, extra_bytes } => {
+                sender.on_fetch(io, store, backup, (last, matched), extra_bytes)
+            }
+            Message::SnapshotFetch { .. } => self.receive(io, backup, message)?,
             Message::SnapshotKeep { after } => sender.on_keep(store, backup, after),
             _ => {}
         }
         Ok(())
     }
 
-    pub(crate) fn backup_left(&mut self, backup: NodeId) {
+    pub(crate) fn backup_left(&mut self, io: &mut Io<'_>, backup: NodeId) {
+        self.store.end_loan(io.host, backup, |_| true);
         self.sender.unpin(backup);
     }
 }
@@ -72,6 +75,7 @@ impl Protocol {
             }
             Message::Fetched { .. }
             | Message::SnapshotOffer { .. }
+            | Message::SnapshotLent { .. }
             | Message::SnapshotChunk { .. } => {}
             _ => return Ok(false),
         }

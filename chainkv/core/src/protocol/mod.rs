@@ -22,7 +22,7 @@ mod timeouts;
 mod waits;
 
 pub use report::Role;
-pub(crate) use timeouts::TICK;
+pub(crate) use timeouts::{REPEAT_WAIT_MAX, TICK};
 pub use waits::Wait;
 
 use crate::chain::all_nodes;
@@ -68,7 +68,12 @@ pub(crate) struct Protocol {
 }
 
 impl Protocol {
-    pub(crate) fn new(io: &mut Io<'_>, me: Member, settings: Settings, store: Store) -> Protocol {
+    pub(crate) fn new(
+        io: &mut Io<'_>,
+        me: Member,
+        settings: Settings,
+        mut store: Store,
+    ) -> Protocol {
         let log = &store.log;
         info!(
             io.host,
@@ -84,7 +89,7 @@ impl Protocol {
             me,
             route: None,
             settings,
-            catch_up: CatchUp::new(io, &store),
+            catch_up: CatchUp::new(io, &mut store),
             room: Room::default(),
             log_room: LogRoom::Enough,
             store,
@@ -131,8 +136,8 @@ impl Protocol {
                 self.on_confirm(io, chain, &quorum, log, &processes, forks)
             }
             Message::Confirmed { epoch } => self.on_confirmed(io, from, epoch),
-            Message::Fetch { last, matched } => {
-                self.sender.on_fetch(io, &self.store, from, (last, matched))
+            Message::Fetch { last, matched, extra_bytes } => {
+                self.sender.on_fetch(io, &self.store, from, (last, matched), extra_bytes)
             }
             Message::Fetched { after, entries, last_position, committed } => {
                 self.health.gaps.answered(from);
@@ -146,19 +151,14 @@ impl Protocol {
             Message::SnapshotOffer { snapshot } => {
                 self.catch_up.on_snapshot_offer(io, &mut self.store, from, snapshot)
             }
-            Message::SnapshotFetch { after } => {
-                // The cursor names a checkpoint, so that much is committed. Within a chain that has
-                // yet to start, as outside one, nothing else would tell this node so.
-                let member = self.membership.as_ref();
-                if self.store.can_resume(&after)
-                    && member.is_none_or(|it| !it.has_started_by(after.newest.index))
-                {
-                    self.store.commit(after.newest.index);
-                }
-                self.sender.on_snapshot_fetch(io, &mut self.store, from, after);
+            Message::SnapshotFetch { reach, file, offset, length, verify } => {
+                let answer =
+                    self.store.lend(io.host, (from, reach), (file, offset, length), verify);
+                answer.into_iter().for_each(|answer| self.send_lent(io, from, answer));
             }
-            Message::SnapshotChunk { after, chunk } => {
-                if self.catch_up.on_snapshot_chunk(io, &self.store, from, &after, chunk) {
+            Message::SnapshotChunk { .. } | Message::SnapshotLent { .. } => {
+                if let Some(bytes) = self.catch_up.snapshot.download.receive(io, from, message) {
+                    self.catch_up.lender_answered(io, &self.health, from, bytes);
                     self.reconfiguration.copy_advanced(io, None);
                 }
             }
@@ -179,6 +179,11 @@ impl Protocol {
         Ok(())
     }
 
+    fn send_lent(&mut self, io: &mut Io<'_>, borrower: NodeId, answer: Message) {
+        self.reconfiguration.copy_advanced(io, Some(borrower));
+        io.send(borrower, answer);
+    }
+
     pub(crate) fn tick(&mut self, io: &mut Io<'_>) {
         let now = io.host.now();
         self.ticks += 1;
@@ -196,6 +201,7 @@ impl Protocol {
         self.tick_replication(io);
         self.tick_reads(io);
         self.store.free_space.tick(io.host);
+        self.store.tick_loans(io.host);
         self.make_room_for_log(io);
         self.tick_reconfiguration(io, now);
         self.catch_up.wait_for_busy_source(&self.health, self.me.node, now);
@@ -315,22 +321,39 @@ impl Protocol {
                 self.scanned(io, to, id, answer)
             }
             JobOutput::GrowthCounted(growth) => store.growth_counted(growth?),
-            JobOutput::LogRead(peer, answer) | JobOutput::ChunkRead(peer, answer) => {
-                let answer = store.log.unless_trimmed(answer)?;
+            JobOutput::LogRead(peer, answer) => {
+                let answer = store.log.unless_trimmed(answer)?.unwrap_or_default();
                 // A request is not progress, since this node's own disk may never answer it.
-                match answer {
-                    Some(Message::Fetched { after, .. }) => {
-                        self.reconfiguration.log_served(io, peer, after)
-                    }
-                    _ => self.reconfiguration.copy_advanced(io, Some(peer)),
+                if let Some(&Message::Fetched { after, .. }) = answer.first() {
+                    self.reconfiguration.log_served(io, peer, after);
                 }
                 self.sender.read(io, peer, answer);
+            }
+            JobOutput::LoanMade(peer, loan) => {
+                let (index, answer) = store.loan_made(peer, loan?);
+                self.sender.on_keep(store, peer, index);
+                self.send_lent(io, peer, answer);
+            }
+            JobOutput::ChunkRead(peer, answer) => {
+                store.chunk_read(peer);
+                self.send_lent(io, peer, answer?);
+            }
+            JobOutput::ChunkWritten(table) => {
+                self.catch_up.wake();
+                let snapshot = &mut self.catch_up.snapshot;
+                match snapshot.download.written(io, table) {
+                    Err(DiskError::Full) => self.on_no_room(io)?,
+                    saved => saved?.into_iter().for_each(|bytes| snapshot.table_saved(io, bytes)),
+                }
             }
             JobOutput::SnapshotWritten(Err(StorageError::Disk(DiskError::Full))) => {
                 self.on_no_room(io)?
             }
             JobOutput::EmptyStateMade(empty) => self.empty_state_made(empty?),
-            JobOutput::SnapshotWritten(file) => self.catch_up.snapshot.written(io, file?),
+            JobOutput::SnapshotWritten(file) => {
+                self.catch_up.wake();
+                self.catch_up.snapshot.written(io, file?)
+            }
             JobOutput::SnapshotAdopted(engine) => {
                 store.adopted(io.host, engine?);
                 self.catch_up.snapshot.written(io, Incoming::default());
@@ -403,8 +426,6 @@ impl Protocol {
             busy_links: health.peers.busy_links,
             rates: health.capacity.rates(),
             copy_rate: self.membership.as_ref().map_or(self.catch_up.rate(now), |_| 0),
-            amplification: self.catch_up.amplification(),
-            log_base: log.base().index,
             clocks: health.peers.clocks(now),
         }
     }

@@ -11,23 +11,11 @@ const WINDOW_BYTES_MIN: u64 = 1 << 20;
 /// However slowly a node copies, no write holds up the next for more than this many seconds.
 const DEBT_MAX: u64 = 2;
 
-/// A snapshot's amplification is that of old log, and new writes may cost it far less. So they are
-/// slowed by no more than this factor for it, or one past burst could starve every client.
-const AMPLIFICATION_MAX: u32 = 8;
-
 /// A node that is catching up.
 pub(super) struct Copier {
     pub(super) bytes_a_second: u64,
-    /// How many of those a byte of log has cost. A short command may have a long value sent again.
-    pub(super) amplification: u32,
     /// Whether it is slow only because it asks for one chunk at a time.
     pub(super) is_sound: bool,
-}
-
-impl Copier {
-    fn log_bytes_a_second(&self) -> u64 {
-        self.bytes_a_second / u64::from(self.amplification.clamp(1, AMPLIFICATION_MAX))
-    }
 }
 
 #[derive(Default)]
@@ -74,7 +62,7 @@ impl Pace {
         }
         let least = self.free_rate / u64::from(TIMES_WIDER);
         let helped = copiers.filter(|it| it.is_sound || it.bytes_a_second > least);
-        let Some(rate) = helped.map(|it| it.log_bytes_a_second() / 2).min() else {
+        let Some(rate) = helped.map(|it| it.bytes_a_second / 2).min() else {
             (self.free_rate, self.fast_ticks, self.credit) = (written, 0, None);
             return;
         };

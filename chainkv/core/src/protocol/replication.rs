@@ -301,7 +301,6 @@ impl Protocol {
         let copiers = peers.reachable(now).filter(|(_, it)| it.slow.is_none() && it.copy_rate > 0);
         head.pace.tick(copiers.map(|(node, it)| Copier {
             bytes_a_second: it.copy_rate,
-            amplification: it.amplification,
             is_sound: it.copy_rate >= self.settings.chunk_bytes
                 && !peers.has_backlog_for(node, now),
         }));

@@ -97,7 +97,7 @@ impl Protocol {
                 "the disk is too full for a snapshot; waiting until a chain needs it"
             );
             self.room = Room::Lacking;
-            Incoming::default().discard(io.host, &self.store.config);
+            Incoming::default().discard(io.host);
         }
         Ok(())
     }
@@ -120,7 +120,7 @@ impl Protocol {
                     self.catch_up.stop();
                     self.store.delete_outdated(io.host, *empty);
                 } else {
-                    empty.discard(io.host, &self.store.config);
+                    empty.discard(io.host);
                 }
             }
             _ => {}

@@ -100,7 +100,10 @@ pub(super) const COPY_RATE_PERIOD: Span = Span::secs(2);
 pub(super) const COPY_RATE_HELD_MAX: Span = Span::secs(60);
 
 /// The longest that a node waits before it asks for a chunk again.
-pub(super) const REPEAT_WAIT_MAX: Span = Span::secs(2);
+pub(crate) const REPEAT_WAIT_MAX: Span = Span::secs(2);
 
 /// A node that is catching up chooses its source afresh if that has not answered for this long.
 pub(super) const SOURCE_TIMEOUT: Span = Span::secs(3);
+
+/// One that has copied many of a node's tables waits longer for that node, up to this.
+pub(super) const LENDER_WAIT_MAX: Span = Span::secs(600);

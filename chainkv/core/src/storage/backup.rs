@@ -117,7 +117,7 @@ pub(crate) fn finish_backup(
     copied: Result<Option<Position>, BackupError>,
 ) -> Result<Position, BackupError> {
     let finished = copied.and_then(|confirmed| {
-        remove_incoming(&backup, config)?;
+        remove_incoming(&*backup)?;
         // Recovery may write, so the checksums are taken after it.
         let position = verify(backup.clone(), config, confirmed)?;
         let mut manifest = checksums(&*backup)?;

@@ -1,5 +1,7 @@
 //! The files of a data directory other than the log, and the steps that change them safely.
 
+use super::incoming::List;
+use super::sealed;
 use super::segment_format::segment_number;
 use super::summary::{Owner, Summary};
 use crate::Config;
@@ -17,6 +19,8 @@ use reprise_host::{Disk, DiskError, File, Instruments, sometimes};
 pub(super) const STATE: &str = "state";
 /// That of an engine which is still being filled.
 pub(super) const INCOMING: &str = "state.incoming";
+/// Names the tables of a snapshot that is being received; see `incoming.rs`.
+pub(super) const INCOMING_LIST: &str = "state.incoming.list";
 /// While this exists, nothing else in the directory can be trusted.
 const DAMAGED: &str = "damaged";
 /// The data came from a backup, and no voter has used it since. The file holds the backup's manifest
@@ -40,14 +44,13 @@ pub(super) fn trust(file: &dyn File) -> Result<(), DiskError> {
     file.drop_cache()
 }
 
-/// Opens the engine, first making an empty one if the directory is new. Also returns whether part
-/// of a snapshot lies beside it.
+/// Opens the engine, first making an empty one if the directory is new.
 pub(super) fn open_engine(
     disk: &Arc<dyn Disk>,
     instruments: &mut dyn Instruments,
     config: &Config,
     origin: u64,
-) -> Result<(Box<dyn Engine>, bool), StorageError> {
+) -> Result<Box<dyn Engine>, StorageError> {
     disk.sync()?;
     let names = disk.list()?;
     let exists = |wanted: &str| names.iter().any(|name| name == wanted);
@@ -61,8 +64,7 @@ pub(super) fn open_engine(
         return Err(StorageError::Damaged("an earlier process found damage".into()));
     }
     if exists(STATE) {
-        let engine = (config.open_engine)(disk.clone(), STATE, &config.settings, origin)?;
-        return Ok((engine, exists(INCOMING)));
+        return (config.open_engine)(disk.clone(), STATE, &config.settings, origin);
     }
     if names.iter().any(|name| holds_data(name)) {
         return Err(StorageError::Damaged("there is a log or a table but no checkpoint".into()));
@@ -70,7 +72,7 @@ pub(super) fn open_engine(
     sometimes!(instruments, "recovery.empty_disk");
     let mut engine = create_empty(disk, config, origin)?;
     engine.rename(STATE)?;
-    Ok((engine, false))
+    Ok(engine)
 }
 
 /// An engine beside the present one, with a checkpoint of nothing.
@@ -90,11 +92,10 @@ pub(super) fn create_incoming(
     config: &Config,
     origin: u64,
 ) -> Result<Box<dyn Engine>, StorageError> {
-    remove_incoming(disk, config)?;
+    remove_incoming(&**disk)?;
     open_incoming(disk, config, origin)
 }
 
-/// The engine that an earlier process left beside the present one.
 pub(super) fn open_incoming(
     disk: &Arc<dyn Disk>,
     config: &Config,
@@ -103,50 +104,73 @@ pub(super) fn open_incoming(
     (config.open_engine)(disk.clone(), INCOMING, &config.settings, origin)
 }
 
-/// Its tables. If it cannot be understood it has none, since it is only a partial copy.
-fn incoming_tables(disk: &Arc<dyn Disk>, config: &Config) -> Result<Vec<FileId>, DiskError> {
-    match open_incoming(disk, config, 0) {
-        Ok(engine) => Ok(engine.view().files().iter().map(|file| file.id).collect()),
-        Err(StorageError::Disk(error)) => Err(error),
-        Err(_) => Ok(Vec::new()),
+/// A list that cannot be understood names nothing, since its tables can be copied again.
+pub(super) fn read_list(disk: &dyn Disk) -> Result<Option<List>, DiskError> {
+    match disk.open(INCOMING_LIST) {
+        Err(DiskError::NotFound) => Ok(None),
+        file => sealed::read(&*file?),
     }
 }
 
-pub(super) fn remove_incoming(disk: &Arc<dyn Disk>, config: &Config) -> Result<(), DiskError> {
-    let tables = incoming_tables(disk, config)?;
-    disk.list()?.iter().filter(|name| is_incoming(name)).try_for_each(|name| disk.remove(name))?;
-    remove_tables(&**disk, tables)
+pub(super) fn incoming_tables(disk: &dyn Disk) -> Result<BTreeSet<FileId>, DiskError> {
+    Ok(read_list(disk)?.into_iter().flat_map(|it| it.1).map(|table| table.id).collect())
 }
 
-/// Whether this is its manifest, or the draft of one.
+pub(super) fn remove_incoming(disk: &dyn Disk) -> Result<(), DiskError> {
+    remove_tables(disk, incoming_tables(disk)?)?;
+    forget_incoming(disk)
+}
+
+/// Removes all of a copy but its whole tables. The node may change its lineage next, or take the
+/// tables for its own, and the list must not come back then.
+pub(super) fn forget_incoming(disk: &dyn Disk) -> Result<(), DiskError> {
+    if remove_where(disk, is_incoming)? { disk.sync() } else { Ok(()) }
+}
+
+/// Returns whether there was any such file.
+pub(super) fn remove_where(
+    disk: &dyn Disk,
+    is_it: impl Fn(&str) -> bool,
+) -> Result<bool, DiskError> {
+    let mut names = disk.list()?.into_iter().filter(|name| is_it(name));
+    names.try_fold(false, |_, name| disk.remove(&name).map(|()| true))
+}
+
+/// What a table is called until all of it has been received.
+pub(super) fn partial_name(table: FileId) -> String {
+    format!("partial.{}", table.name())
+}
+
+pub(super) fn is_partial(name: &str) -> bool {
+    name.strip_prefix("partial.").and_then(FileId::from_name).is_some()
+}
+
+/// Whether this is part of a copy, other than a whole table.
 pub(super) fn is_incoming(name: &str) -> bool {
-    name.starts_with(INCOMING) && (name == INCOMING || name == draft_name(INCOMING))
+    let is_draft = || name.starts_with(INCOMING) && name == draft_name(INCOMING);
+    [INCOMING, INCOMING_LIST].contains(&name) || is_partial(name) || is_draft()
 }
 
-/// The tables that belong neither to `state` nor to the incoming engine. Neither may be writing.
-pub(super) fn strays(
-    disk: &Arc<dyn Disk>,
-    config: &Config,
-    state: &dyn View,
-) -> Result<Vec<FileId>, DiskError> {
-    let mut named = BTreeSet::from_iter(incoming_tables(disk, config)?);
+/// The tables that belong neither to `state` nor to a copy. Neither may be writing.
+pub(super) fn strays(disk: &dyn Disk, state: &dyn View) -> Result<Vec<FileId>, DiskError> {
+    let mut named = incoming_tables(disk)?;
     named.extend(state.files().iter().map(|file| file.id));
     let tables = disk.list()?.into_iter().filter_map(|name| FileId::from_name(&name));
     Ok(tables.filter(|table| !named.contains(table)).collect())
 }
 
-pub(super) fn remove_tables(disk: &dyn Disk, tables: Vec<FileId>) -> Result<(), DiskError> {
+pub(super) fn remove_tables(
+    disk: &dyn Disk,
+    tables: impl IntoIterator<Item = FileId>,
+) -> Result<(), DiskError> {
     tables.into_iter().try_for_each(|table| disk.remove_if_present(&table.name()))
 }
 
 /// Puts the incoming engine, which must have checkpointed, in the present one's place.
-pub(super) fn adopt_incoming(
-    disk: &Arc<dyn Disk>,
-    config: &Config,
-    engine: &mut dyn Engine,
-) -> Result<(), StorageError> {
+pub(super) fn adopt_incoming(disk: &dyn Disk, engine: &mut dyn Engine) -> Result<(), StorageError> {
     engine.rename(STATE)?;
-    Ok(remove_tables(&**disk, strays(disk, config, &*engine.view())?)?)
+    forget_incoming(disk)?;
+    Ok(remove_tables(disk, strays(disk, &*engine.view())?)?)
 }
 
 /// Tells every later process that the directory is damaged.
@@ -187,12 +211,12 @@ fn mark(disk: &dyn Disk, name: &str) -> Result<(), DiskError> {
 pub(super) fn set_aside(
     disk: &Arc<dyn Disk>,
     instruments: &mut dyn Instruments,
-    config: &Config,
     prefix: &str,
 ) -> Result<(), DiskError> {
     let marker = if prefix == ASIDE { DAMAGED } else { SUPERSEDED };
     mark(&**disk, marker)?;
-    remove_incoming(disk, config)?;
+    // A copy may just have been installed, so its tables go with the rest.
+    forget_incoming(&**disk)?;
     let names = disk.list()?;
     let moving = || names.iter().filter(|name| holds_data(name));
     let moved = |number: u64, name: &str| format!("{prefix}{number}.{name}");

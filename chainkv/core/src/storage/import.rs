@@ -4,7 +4,7 @@ use super::segment_format::{SegmentFormat, segment_name};
 use super::summary::{Owner, Summary};
 use super::{Batch, directory, version};
 use crate::command::{RESERVED_PREFIX, transfer_ids};
-use crate::engine::{Keys, StorageError};
+use crate::engine::{FileId, Keys, StorageError};
 use crate::{Command, Config, Entry, Epoch, Lineage, Position};
 use alloc::collections::BTreeSet;
 use alloc::format;
@@ -113,7 +113,7 @@ pub fn import_checkpoint(
     random: u64,
 ) -> Result<(), StorageError> {
     let mut engine = directory::create_incoming(disk, config, random)?;
-    directory::remove_tables(&**disk, directory::strays(disk, config, &*engine.view())?)?;
+    directory::remove_tables(&**disk, directory::strays(&**disk, &*engine.view())?)?;
     let (summary, settings) = (summary.encode(Owner::of(config)), &config.settings);
     let mut save = |changes| engine.checkpoint(changes, &summary).and_then(|()| engine.merge_all());
     let (mut changes, mut bytes, mut saved) = (Vec::new(), 0, Ok(()));
@@ -127,10 +127,11 @@ pub fn import_checkpoint(
     });
     if let Err(error) = scanned.and(saved).and_then(|()| save(changes)) {
         // This only frees the space, which the next try would do too.
-        _ = directory::remove_incoming(disk, config);
+        let is_new = |name: &str| directory::is_incoming(name) || FileId::from_name(name).is_some();
+        _ = directory::remove_where(&**disk, is_new);
         return Err(error);
     }
-    directory::adopt_incoming(disk, config, &mut *engine)
+    directory::adopt_incoming(&**disk, &mut *engine)
 }
 
 fn end_of(entries: &[Entry], after: Position) -> Position {

@@ -39,10 +39,10 @@ pub use directory::mark_damaged;
 pub(crate) use directory::{mark_superseded, remove_set_aside};
 pub use entry::{Entry, RequestId};
 pub use import::{Contents, import_checkpoint};
-pub(crate) use incoming::Incoming;
+pub(crate) use incoming::{Incoming, PartialFile};
 pub(crate) use lookups::Found;
 pub use offline::{Recovered, recover};
-pub use outgoing::{Chunk, Cursor};
+pub(crate) use outgoing::{Catalog, Loan};
 pub use segment_format::{SegmentFormat, segment_number};
 pub(crate) use segments::ReadError;
 pub use summary::{Lane, Session, Summary};
@@ -61,6 +61,7 @@ use directory::trust;
 use free_space::FreeSpace;
 use log::Log;
 use lookups::Lookups;
+use outgoing::Loans;
 use reprise_host::{Disk, Host, Instant, Instruments, buggify, emit, sometimes};
 use segments::Segment;
 use siphasher::sip::SipHasher13;
@@ -75,6 +76,11 @@ const BACKLOG_MAX: u64 = 256;
 /// A restart executes all entries since the checkpoint again, and a short one can read megabytes. So
 /// an entry counts towards the next checkpoint as no less than this fraction of what it has read.
 const READ_BYTES_DIVISOR: u64 = 32;
+
+/// Tables are copied far faster than log is replayed. So whatever `log_retain_bytes` allows, an absent
+/// node gains nothing from more log than this fraction of the data, or this many bytes.
+const DATA_PER_LOG_BYTE: u64 = 4;
+const LOG_USEFUL_MIN: u64 = 256 << 20;
 
 /// See [`Store::is_full`].
 const MERGES_FOR_HALF_SLACK: u64 = 8;
@@ -104,8 +110,9 @@ pub(crate) struct Store {
     has_awaited_merge: bool,
     /// The files that the boot found, and that no manifest names, until they are removed.
     strays: Vec<FileId>,
-    /// Whether the boot found part of a snapshot.
-    found_incoming: bool,
+    /// The part of a snapshot that the boot found, until its copy goes on.
+    pub(crate) found_incoming: Incoming,
+    loans: Loans,
     /// An outdated state whose file stays until the log has been voided; see `outdated.rs`.
     deleted: Option<Table>,
     /// Jobs that hold a view of the engine.
@@ -133,17 +140,17 @@ impl Store {
             Err(StorageError::Damaged(what)) => {
                 emit!(host, CheckEvent::DamageFound);
                 warning!(host, "setting the data aside to start blank, because {what}");
-                directory::set_aside(&disk, host, config, directory::ASIDE)?;
+                directory::set_aside(&disk, host, directory::ASIDE)?;
                 Store { found_damage: true, ..Store::recover(disk, host, config, hash_key)? }
             }
             Err(StorageError::Superseded(why)) => {
-                let kept = superseded::set_aside(host, config, &why)?;
+                let kept = superseded::set_aside(host, &why)?;
                 let mut store = Store::recover(disk, host, config, hash_key)?;
                 kept.into_iter().for_each(|kept| store.resume(kept));
                 store
             }
             Err(StorageError::Outdated) => {
-                let kept = outdated::delete(host, config)?;
+                let kept = outdated::delete(host)?;
                 let mut store = Store::recover(disk, host, config, hash_key)?;
                 kept.into_iter().for_each(|kept| store.resume(kept));
                 store
@@ -153,8 +160,9 @@ impl Store {
         let strays = core::mem::take(&mut store.strays);
         if !strays.is_empty() {
             sometimes!(host, "recovery.stray_tables");
+            store.viewers += 1;
             job::spawn_io(host, move |host| {
-                JobOutput::FilesRemoved(directory::remove_tables(&*host.disk(), strays))
+                JobOutput::ViewReleased(directory::remove_tables(&*host.disk(), strays))
             });
         }
         store.free_space.measured(host.disk().free_bytes());
@@ -169,7 +177,7 @@ impl Store {
     ) -> Result<Store, StorageError> {
         // The names of files must not give the key away.
         let origin = SipHasher13::new_with_keys(hash_key, 0).hash(&[]);
-        let (engine, found_incoming) = directory::open_engine(&disk, instruments, config, origin)?;
+        let engine = directory::open_engine(&disk, instruments, config, origin)?;
         let table = Table::new(engine, hash_key);
         let summary = Summary::decode(table.view().summary(), Owner::of(config))?;
         let checkpoint = summary.applied;
@@ -179,7 +187,8 @@ impl Store {
             is_restored: directory::is_restored(&*disk)?,
             is_marking: false,
             found_damage: false,
-            strays: directory::strays(&disk, config, &**table.view())?,
+            found_incoming: Incoming::recover(&*disk, checkpoint)?,
+            strays: directory::strays(&*disk, &**table.view())?,
             log,
             config: config.clone(),
             table,
@@ -190,7 +199,7 @@ impl Store {
             unsaved_bytes: 0,
             merges_awaited: 0,
             has_awaited_merge: false,
-            found_incoming,
+            loans: Loans::default(),
             deleted: None,
             viewers: 0,
             lookups: Lookups::default(),
@@ -419,20 +428,24 @@ impl Store {
         pinned: Option<u64>,
     ) {
         let changes = self.table.end_checkpoint();
-        self.replace_view(host, engine.view(), changes);
+        let old = self.table.replace_view(engine.view());
+        self.release(host, old, changes);
         self.lookups.last_round = None;
         self.checkpoint = self.next_checkpoint;
         sometimes!(host, self.is_full(), "checkpoint.held_up_writes");
         emit!(host, CheckEvent::Checkpointed { index: self.checkpoint.index });
 
         let settings = &self.config.settings;
-        let retain =
-            if buggify!(host, "log.retain_nothing") { 0 } else { settings.log_retain_bytes };
+        // One node's absence must not fill the disks of all the others.
+        let room = self.free_space.bytes.unwrap_or(u64::MAX) / 2;
+        let useful = (self.state_bytes() / DATA_PER_LOG_BYTE).min(room).max(LOG_USEFUL_MIN);
+        let retain = settings.log_retain_bytes.min(useful);
+        let retain = if buggify!(host, "log.retain_nothing") { 0 } else { retain };
         let saved = self.checkpoint.index;
         let mut trimmed = self.log.trim(pinned.map_or(saved, |it| it.min(saved)), retain);
         if pinned.is_some() {
             sometimes!(host, "snapshot.pins_log");
-            trimmed.extend(self.log.trim(saved, retain + settings.log_pin_bytes));
+            trimmed.extend(self.log.trim(saved, retain + settings.log_pin_bytes.min(room)));
         }
         info!(host, "checkpointed up to #{saved}; the log begins after #{}", self.log.base().index);
         if !trimmed.is_empty() {
@@ -453,19 +466,14 @@ impl Store {
     pub(crate) fn merge_committed(&mut self, host: &mut dyn Host, engine: Box<dyn Engine>) {
         sometimes!(host, self.is_full(), "merge.held_up_writes");
         self.has_awaited_merge = self.is_full();
-        self.replace_view(host, engine.view(), ());
+        let old = self.table.replace_view(engine.view());
+        self.release(host, old, ());
         self.table.checkpoints.give_back(engine);
     }
 
-    /// Goes on with the engine's new view. An IO task frees the old one, with its files, and
-    /// `garbage`, which could hold up the event loop for many milliseconds.
-    fn replace_view(
-        &mut self,
-        host: &mut dyn Host,
-        view: Arc<dyn View>,
-        garbage: impl Send + 'static,
-    ) {
-        let old = self.table.replace_view(view);
+    /// Has an IO task free a view, with its files, and `garbage`, which could hold up the event loop
+    /// for many milliseconds.
+    fn release(&mut self, host: &mut dyn Host, old: Arc<dyn View>, garbage: impl Send + 'static) {
         self.viewers += 1;
         job::spawn_io(host, move |_| {
             drop(garbage);
@@ -497,7 +505,7 @@ impl Store {
     /// then the log is not settled, so the node reports and confirms nothing, and no other snapshot
     /// may be written.
     pub(crate) fn install(&mut self, host: &mut dyn Host, incoming: Incoming) {
-        assert!(!self.reaches(incoming.cursor().newest));
+        assert!(incoming.source.is_some_and(|(_, position)| !self.reaches(position)));
         let outdated = self.replace_in_memory(host, incoming);
         self.adopt(host, outdated, Vec::new());
     }
@@ -511,18 +519,18 @@ impl Store {
         self.summary = summary;
         self.log.restart_after(position);
         (self.committed, self.checkpoint, self.unsaved_bytes) = (position.index, position, 0);
-        self.lookups = Lookups::default();
+        (self.lookups, self.loans) = Default::default();
         outdated
     }
 
     /// Removes `segments`, and then puts the new state's files in the place of the outdated ones.
     fn adopt(&mut self, host: &mut dyn Host, outdated: Table, segments: Vec<Segment>) {
         self.log.awaits_snapshot = true;
-        let (mut engine, config) = (self.table.checkpoints.lend(host), self.config.clone());
+        let mut engine = self.table.checkpoints.lend(host);
         let swap_files = move |disk: Arc<dyn Disk>| {
             drop(outdated);
             segments.into_iter().try_for_each(|segment| segment.remove(&*disk))?;
-            directory::adopt_incoming(&disk, &config, &mut *engine).map(|()| engine)
+            directory::adopt_incoming(&*disk, &mut *engine).map(|()| engine)
         };
         job::spawn_io(host, move |host| {
             sometimes!(host, "snapshot.installing");

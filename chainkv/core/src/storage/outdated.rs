@@ -8,7 +8,7 @@
 use super::directory::{self, OUTDATED};
 use super::{Incoming, Store, sealed};
 use crate::io::warning;
-use crate::{CheckEvent, Config, Epoch, Lineage};
+use crate::{CheckEvent, Epoch, Lineage};
 use alloc::sync::Arc;
 use reprise_host::{Disk, DiskError, Host, emit, sometimes};
 
@@ -43,7 +43,7 @@ impl Store {
 
     /// Tells the next process to delete the data. This one must end now.
     pub(crate) fn mark_outdated(&self, disk: &Arc<dyn Disk>) -> Result<(), DiskError> {
-        directory::remove_incoming(disk, &self.config)?;
+        directory::remove_incoming(&**disk)?;
         let kept: Kept = ((self.log.promised(), *self.log.lineage()), true);
         let mark = disk.create(OUTDATED)?;
         let written = sealed::write(&*mark, &kept).and_then(|()| mark.sync());
@@ -61,7 +61,7 @@ impl Store {
 
 /// Deletes the marked data. The mark goes last, since half of a directory could pass for a
 /// whole one.
-pub(super) fn delete(host: &mut dyn Host, config: &Config) -> Result<Option<Kept>, DiskError> {
+pub(super) fn delete(host: &mut dyn Host) -> Result<Option<Kept>, DiskError> {
     let disk = host.disk();
     let kept = sealed::read(&*disk.open(OUTDATED)?)?;
     announce(host);
@@ -69,7 +69,7 @@ pub(super) fn delete(host: &mut dyn Host, config: &Config) -> Result<Option<Kept
         disk.remove(name)?;
         sometimes!(host, "recovery.outdated_file_deleted");
     }
-    directory::remove_incoming(&disk, config)?;
+    directory::forget_incoming(&*disk)?;
     disk.sync()?;
     disk.remove(OUTDATED)?;
     disk.sync()?;

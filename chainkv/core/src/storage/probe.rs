@@ -8,8 +8,8 @@ use reprise_host::{Disk, DiskError, Host};
 
 impl Store {
     /// Reads from a random place in the data, which is cached as often as a client's key.
-    pub(crate) fn probe_disk(&self, host: &mut dyn Host) {
-        let (random, view) = (host.random(), self.table.view().clone());
+    pub(crate) fn probe_disk(&mut self, host: &mut dyn Host) {
+        let (random, view) = (host.random(), self.acquire_view());
         job::spawn_io(host, move |host| {
             // Nothing depends on the bytes, and a read that matters will meet any lasting error.
             _ = read(&*host.disk(), &*view, random);

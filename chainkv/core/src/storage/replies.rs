@@ -1,7 +1,7 @@
 //! Each lane's last replies, which answer its retries.
 //!
-//! Short ones are part of the summary. That is saved with every checkpoint and sent in one message,
-//! so long ones are kept under a reserved key, and travel in a snapshot like any other value.
+//! Short ones are part of the summary. That is saved with every checkpoint, so long ones are kept
+//! under a reserved key.
 
 use super::summary::Lane;
 use super::table::Table;

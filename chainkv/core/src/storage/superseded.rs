@@ -7,7 +7,7 @@ use super::directory::{self, SUPERSEDED, SUPERSEDED_DATA};
 use super::outdated::Kept;
 use super::{Store, sealed};
 use crate::io::warning;
-use crate::{CheckEvent, Config, Epoch, Lineage};
+use crate::{CheckEvent, Epoch, Lineage};
 use reprise_host::{Disk, DiskError, Host, emit};
 
 impl Store {
@@ -27,15 +27,11 @@ impl Store {
 }
 
 /// Sets the marked data aside. If the mark names no successor, the disk is like a new one.
-pub(super) fn set_aside(
-    host: &mut dyn Host,
-    config: &Config,
-    why: &str,
-) -> Result<Option<Kept>, DiskError> {
+pub(super) fn set_aside(host: &mut dyn Host, why: &str) -> Result<Option<Kept>, DiskError> {
     let disk = host.disk();
     let kept = sealed::read(&*disk.open(SUPERSEDED)?)?;
     emit!(host, CheckEvent::Superseded);
     warning!(host, "keeping the data as `superseded.*` to start afresh, because {why}");
-    directory::set_aside(&disk, host, config, SUPERSEDED_DATA)?;
+    directory::set_aside(&disk, host, SUPERSEDED_DATA)?;
     Ok(kept)
 }

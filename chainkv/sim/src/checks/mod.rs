@@ -182,7 +182,7 @@ impl Checks {
             churn: Churn::new(&config.settings),
             files: Files::new(&config.settings),
             handlers: Handlers::default(),
-            rebuilds: Rebuilds::new(&config.settings),
+            rebuilds: Rebuilds::default(),
             silence: Silence::new(&config.settings),
             single_fault: SingleFault::new(&config.settings),
             storms: Storms::default(),
@@ -344,8 +344,8 @@ impl Checks {
                 self.files.trimmed(view!(self, world, record), node);
                 Ok(())
             }
-            CheckEvent::SnapshotSaved { bytes } => {
-                let verdict = self.rebuilds.saved(world, &self.chains, node, bytes);
+            CheckEvent::SnapshotSaved { lender, bytes } => {
+                let verdict = self.rebuilds.saved(world, &self.chains, (node, lender), bytes);
                 self.defer(world, verdict);
                 Ok(())
             }

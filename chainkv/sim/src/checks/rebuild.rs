@@ -1,40 +1,33 @@
 //! Verifies that a rebuild resumes from where it was interrupted. How much of a snapshot a node has
 //! saved is taken from the node's own events.
 //!
-//! It does not check a rebuild whose disk was damaged, or one whose peers could not keep the log
-//! for it: because `log_pin_bytes` is small, its messages were lost, or two of them were
-//! unavailable too.
+//! It does not check a rebuild whose disk was damaged, whose messages were lost, or whose lender was
+//! struck too. A lender that restarts may have merged the tables away, and no other node has them.
 
 use super::Chains;
 use super::efficiency::PROPERTY;
 use super::excuses::faults_since;
-use chainkv_core::{NODES, Settings};
+use chainkv_core::NODES;
 use reprise::plan::{Action, Violation};
 use reprise::{Inspector, NodeId, Span};
-use std::collections::BTreeSet;
 
-/// No run writes this much log.
-const PIN_BYTES_MIN: u64 = 1 << 30;
-/// A rebuild that has gone on for less may not have been heard of by every peer.
-const LOST_MIN: Span = Span::secs(3);
+/// A lender may call itself slow for this long after a fault.
+const AFTERMATH: Span = Span::secs(20);
 
+#[derive(Default)]
 pub struct Rebuilds {
-    is_checked: bool,
     under_way: [Option<Rebuild>; NODES],
 }
 
 #[derive(Clone, Copy)]
 struct Rebuild {
+    lender: NodeId,
     began: Span,
     saved_at: Span,
     bytes: u64,
 }
 
 impl Rebuilds {
-    pub fn new(settings: &Settings) -> Rebuilds {
-        Rebuilds { is_checked: settings.log_pin_bytes >= PIN_BYTES_MIN, under_way: [None; NODES] }
-    }
-
     /// The node needs its partial snapshot no more, or a fault has damaged it.
     pub fn forget(&mut self, node: NodeId) {
         self.under_way[node.index()] = None;
@@ -44,23 +37,23 @@ impl Rebuilds {
         &mut self,
         world: &dyn Inspector,
         chains: &Chains,
-        node: NodeId,
+        (node, lender): (NodeId, NodeId),
         bytes: u64,
     ) -> Result<(), Violation> {
         let (now, slot) = (world.now(), &mut self.under_way[node.index()]);
         let lost = slot.take_if(|rebuild| bytes < rebuild.bytes);
-        *slot = Some(Rebuild { began: slot.map_or(now, |it| it.began), saved_at: now, bytes });
-        let is_checked = |lost: &Rebuild| self.is_checked && lost.saved_at >= lost.began + LOST_MIN;
-        let Some(lost) = lost.filter(is_checked) else { return Ok(()) };
-        let faults = faults_since(world, lost.began + LOST_MIN / 2);
-        let struck = faults.iter().flat_map(|fault| fault.nodes).filter(|&&other| other != node);
+        let began = slot.map_or(now, |it| it.began);
+        *slot = Some(Rebuild { lender, began, saved_at: now, bytes });
+        let Some(lost) = lost else { return Ok(()) };
+        let faults = faults_since(world, lost.began.saturating_sub(AFTERMATH));
+        let is_lender_struck = faults.iter().any(|fault| fault.nodes.contains(&lost.lender));
         let only_stops = faults
             .iter()
             .all(|fault| matches!(fault.action, Action::Crash | Action::PowerLoss | Action::Pause));
-        if !only_stops || chains.has_had_planned_stop || struck.collect::<BTreeSet<_>>().len() > 1 {
+        if !only_stops || chains.has_had_planned_stop || is_lender_struck {
             return Ok(());
         }
-        let Rebuild { began, saved_at, bytes } = lost;
+        let Rebuild { began, saved_at, bytes, .. } = lost;
         let summary =
             format!("{node} threw away the {bytes} bytes that it saved from {began} to {saved_at}");
         let broken = Violation::new(PROPERTY.0, "an interrupted rebuild starts again", summary);

@@ -24,6 +24,9 @@ pub trait InjectedBug: Default + 'static {
 
     fn before_boot(&mut self, _me: NodeId, _disk: &dyn Disk) {}
 
+    /// Changes a directory that is about to be booted from.
+    fn edit_disk(_me: NodeId, _disk: Arc<dyn Disk>) {}
+
     /// The messages to handle in place of one that arrived.
     fn receive(&mut self, _host: &mut dyn Host, from: NodeId, message: Message) -> Inbox {
         vec![(from, message)]
@@ -87,6 +90,7 @@ impl<S: InjectedBug> System for WithBug<S> {
         move |node, host| {
             let mut bug = S::default();
             bug.before_boot(node, &*host.disk());
+            S::edit_disk(node, host.disk());
             let replica = boot(node, &mut InterceptingHost { host, bug: &mut bug })?;
             Some(BuggyNode { replica, bug })
         }

@@ -42,7 +42,12 @@ fn run<S: System>(plan: &Plan) -> Outcome {
 }
 
 /// A plan in which a returning node needs a snapshot, and copying it outlasts many checkpoints.
-fn slow_copies(faults: Value, calm_at: reprise::Span) -> Plan {
+fn slow_copies(mut faults: Value, calm_at: reprise::Span) -> Plan {
+    let one_at_a_time =
+        json!({ "buggify": { "site": "snapshot.slowly", "per_million": 1_000_000 } });
+    let slowly =
+        json!({ "at": "0s", "lasts": calm_at.to_string(), "target": "all", "do": one_at_a_time });
+    faults.as_array_mut().unwrap().push(slowly);
     let mut plan = plan(faults);
     plan.calm_at = calm_at;
     (plan.workload.keys, plan.workload.key_skew, plan.workload.value_bytes_max) = (2_000, 1, 200);

@@ -286,9 +286,7 @@ fn a_rebuild_ends_though_short_commands_name_longer_values() {
     rebuild_while_clients_fail_to_set(&"v".repeat(1_000));
 }
 
-/// The known issue review-301.
 #[test]
-#[should_panic(expected = "it is still out")]
 fn a_rebuild_ends_though_short_commands_name_long_values() {
     rebuild_while_clients_fail_to_set("new");
 }
@@ -331,9 +329,7 @@ fn short_commands_that_once_named_short_values_make_no_later_write_fail() {
     assert_eq!(failures_after_a_burst("short"), 0);
 }
 
-/// The known issue review-470.
 #[test]
-#[should_panic(expected = "writes failed")]
 fn short_commands_that_once_named_long_values_make_no_later_write_fail() {
     let failures = failures_after_a_burst("0");
     assert!(failures == 0, "{failures} writes failed");

@@ -1,6 +1,6 @@
 //! Catching up: a node outside the chain copies from any peer whose log is ahead of its own. If
-//! that log has been trimmed, it first copies a snapshot (`snapshot.rs`). `sender.rs` is the
-//! sending side of both.
+//! that log has been trimmed, it first copies a snapshot (`snapshot.rs`). `sender.rs` and
+//! `storage/outgoing.rs` are the sending sides.
 //!
 //! The node may be the last intact replica, so it drops only entries that the other log
 //! contradicts.
@@ -13,10 +13,11 @@ pub(super) use sender::Sender;
 
 use super::health::Health;
 use super::timeouts::{CAUGHT_UP_FOR, REPEAT_WAIT_MAX, SOURCE_TIMEOUT, TICK};
+use crate::download::CHUNKS_MAX;
 use crate::io::{Io, info};
 use crate::links::LONG_MESSAGE_BYTES;
-use crate::storage::{Chunk, Cursor, Store};
-use crate::{CheckEvent, Entry, Message, Position, Status};
+use crate::storage::Store;
+use crate::{CheckEvent, Entry, Message, Position};
 use alloc::vec::Vec;
 use rate::CopyRate;
 use reprise_host::{Instant, NodeId, Span, always, buggify, emit, sometimes};
@@ -49,6 +50,14 @@ struct Source {
     last_position: Option<Position>,
     /// Whether its log begins too late for us, so that we are copying its snapshot.
     sends_snapshot: bool,
+    /// Whether it called itself slow when it last sent part of that.
+    is_slow: bool,
+    /// Whether its snapshot has come, but nothing shows yet that entries do.
+    owes_log: bool,
+    /// What the link carried at once, beyond a chunk. Much log piles up while a snapshot is copied,
+    /// so each request asks for this much more. Those chunks wait here until the first is durable.
+    extra_bytes: u64,
+    waiting: Vec<Fetched>,
     answered_at: Instant,
     /// When its heartbeats last showed that an answer was on its way.
     sending_at: Instant,
@@ -65,7 +74,7 @@ pub(super) struct Fetched {
 }
 
 impl CatchUp {
-    pub(super) fn new(io: &mut Io<'_>, store: &Store) -> CatchUp {
+    pub(super) fn new(io: &mut Io<'_>, store: &mut Store) -> CatchUp {
         let snapshot = SnapshotReceiver::new(io, store);
         let rate = CopyRate::default();
         CatchUp { source: None, wants_more: false, caught_up_at: None, rate, snapshot }
@@ -74,11 +83,6 @@ impl CatchUp {
     /// For [`Status::copy_rate`].
     pub(super) fn rate(&self, now: Instant) -> u64 {
         self.rate.bytes_a_second(now)
-    }
-
-    /// For [`Status::amplification`].
-    pub(super) fn amplification(&self) -> u32 {
-        self.rate.amplification()
     }
 
     pub(super) fn wake(&mut self) {
@@ -101,7 +105,7 @@ impl CatchUp {
         // The node must still count as caught up after the proposer's sync and its own.
         let lasts = CAUGHT_UP_FOR + health.syncs.latency(now) * 4;
         let was_caught_up = self.caught_up_at.is_some_and(|at| now.since(at) < lasts);
-        !self.is_copying_snapshot()
+        self.source.as_ref().is_none_or(|source| !source.sends_snapshot && !source.owes_log)
             && (was_caught_up || best.is_some_and(|best| best <= store.log.last()))
     }
 
@@ -126,9 +130,17 @@ impl CatchUp {
         {
             source.sending_at = now;
         }
+        // A node that hears nobody has no reason to think another lender better.
+        if health.peers.reachable(now).next().is_none() {
+            self.snapshot.lender_failed_for = 0;
+        }
     }
 
     pub(super) fn tick(&mut self, io: &mut Io<'_>, store: &Store, is_member: bool, now: Instant) {
+        // It is no fault of the lender's if this node's disk is busy, or the link is.
+        let is_excused = |it: &Source| it.asked_at.is_none() || it.sending_at == now;
+        let lending = self.source.as_ref().filter(|it| it.sends_snapshot && !it.is_slow);
+        self.snapshot.lender_failed_for += u64::from(!lending.is_some_and(is_excused));
         if let Some(source) = &self.source {
             let silence = now.since(source.answered_at.max(source.sending_at));
             let is_mute = source.asked_at.is_some() && silence >= SOURCE_TIMEOUT;
@@ -139,9 +151,6 @@ impl CatchUp {
         }
         if self.source.is_some() && store.is_congested() {
             self.rate.congested(now);
-        }
-        if self.snapshot.position().is_none() {
-            self.rate.end_snapshot();
         }
         self.snapshot.tick(io, store, is_member);
         self.wake();
@@ -155,12 +164,16 @@ impl CatchUp {
         health: &Health,
         need: Need,
     ) {
-        self.wants_more |= self.snapshot.write(io, store);
+        self.ask(io, store, health, need);
         if let Some(source) = self.source.as_mut().filter(|source| source.sends_snapshot)
-            && self.snapshot.finish(io, store)
+            && self.snapshot.advance(io, store, source.node)
         {
-            (source.sends_snapshot, self.wants_more) = (false, true);
+            (source.sends_snapshot, source.asked_at, self.wants_more) = (false, None, true);
+            source.owes_log = true;
         }
+    }
+
+    fn ask(&mut self, io: &mut Io<'_>, store: &mut Store, health: &Health, need: Need) {
         if !self.wants_more || !can_take_more(store, need) {
             return;
         }
@@ -173,25 +186,42 @@ impl CatchUp {
             matched: 0,
             last_position: None,
             sends_snapshot: false,
+            is_slow: false,
+            owes_log: false,
+            extra_bytes: 0,
+            waiting: Vec::new(),
             answered_at: now,
             sending_at: now,
             asked_at: None,
             repeat_after: TICK,
         });
-        let request = if source.sends_snapshot {
-            self.snapshot.request(store)
-        } else {
-            let matched = source.matched.max(store.committed());
-            Some(Message::Fetch { last: store.log.last(), matched })
-        };
-        // One request at a time, repeated if it goes unanswered.
-        if let Some(request) = request
-            .filter(|_| source.asked_at.is_none_or(|at| now.since(at) >= source.repeat_after))
-        {
-            if source.asked_at.replace(now).is_none() {
-                source.answered_at = now;
+        let is_asking = if source.sends_snapshot {
+            let download = &mut self.snapshot.download;
+            download.advance(io, (node, store.committed() + 1), store.config.settings.chunk_bytes);
+            source.asked_at.take_if(|_| !download.awaits_answer());
+            download.awaits_answer()
+        } else if !source.waiting.is_empty() {
+            source.waiting.sort_by_key(|it| it.after);
+            for Fetched { after, entries, committed, .. } in source.waiting.drain(..) {
+                if after == store.log.last() {
+                    self.rate.copied(entries.iter().map(Entry::weight).sum(), now);
+                    source.matched = merge(io, store, after, entries);
+                    store.commit(committed.min(source.matched));
+                }
             }
-            io.send(node, request);
+            self.wants_more = true;
+            false
+        } else if source.asked_at.is_none_or(|at| now.since(at) >= source.repeat_after) {
+            // One request at a time, repeated if it goes unanswered.
+            let matched = source.matched.max(store.committed());
+            let (last, extra_bytes) = (store.log.last(), source.extra_bytes);
+            io.send(node, Message::Fetch { last, matched, extra_bytes });
+            true
+        } else {
+            false
+        };
+        if is_asking && source.asked_at.replace(now).is_none() {
+            source.answered_at = now;
         }
     }
 
@@ -206,18 +236,19 @@ impl CatchUp {
         let present = self.source.as_ref().map(|source| source.node);
         // A copy that stopped at the position in the last heartbeat would never catch up under
         // load.
-        let has_more = self.source.as_ref().is_some_and(|source| source.last_position > Some(last));
+        let has_more =
+            self.source.as_ref().is_some_and(|it| it.owes_log || it.last_position > Some(last));
         let peers = health.peers.reachable(now);
         let ahead = peers
             .filter(|&(node, it)| it.last_position > last || (has_more && Some(node) == present));
-        let resumes = |peer: &Status| self.snapshot.can_resume_at(peer.log_base);
+        let lender = self.snapshot.lender();
         let best = ahead.max_by_key(|&(node, peer)| {
-            (resumes(peer), peer.slow.is_none(), Some(node) == present, peer.last_position)
+            (Some(node) == lender, peer.slow.is_none(), Some(node) == present, peer.last_position)
         });
-        match (need, best) {
-            (Need::Best, _) => best.map(|(node, _)| node),
+        match (need, best.map(|(node, _)| node)) {
+            (Need::Best, best) => lender.or(best),
             // A snapshot holds only what is committed, so anybody's leads towards the awaited log.
-            (Need::Awaited(Some(_)), Some((node, peer))) if resumes(peer) => Some(node),
+            (Need::Awaited(Some(_)), best @ Some(_)) if best == lender => best,
             (Need::Awaited(source), _) => source,
         }
     }
@@ -243,10 +274,17 @@ impl CatchUp {
         // While a long answer crossed a full link, the log grew by more than a new chain would wait for.
         let is_outdated =
             asked_at.is_some_and(|at| source.sending_at > at && source.answered_at > at + TICK);
-        source.last_position = Some(last_position);
+        (source.last_position, source.owes_log) = (Some(last_position), false);
         if last_position <= store.log.last() {
             sometimes!(io.host, last_position < store.log.last(), "copy.source_is_behind");
             self.rate.end_period();
+            return false;
+        }
+        let is_early = source.extra_bytes > 0 && after >= store.log.last() && !is_taken;
+        if is_early && source.waiting.len() < CHUNKS_MAX {
+            sometimes!(io.host, "copy.chunk_waits");
+            source.waiting.push(Fetched { after, entries, last_position, committed });
+            self.wants_more |= after == store.log.last();
             return false;
         }
         if !can_take_more(store, need) {
@@ -299,33 +337,30 @@ impl CatchUp {
         } else {
             sometimes!(io.host, "snapshot.begun");
             source.sends_snapshot = true;
+            self.snapshot.download.forget_catalog();
             let (bytes, _) = self.snapshot.progress();
             info!(io.host, "copying a snapshot from {from}, with {bytes} bytes copied already");
         }
         self.wake();
     }
 
-    /// Returns whether that moved the copy on.
-    pub(super) fn on_snapshot_chunk(
+    /// The lender has sent this many bytes that were wanted.
+    pub(super) fn lender_answered(
         &mut self,
         io: &mut Io<'_>,
-        store: &Store,
+        health: &Health,
         from: NodeId,
-        after: &Cursor,
-        chunk: Chunk,
-    ) -> bool {
-        // A chunk that follows our cursor is right whoever read it, and however long ago.
-        let is_wanted = self.is_copying_snapshot() || after.has_begun();
-        let new = chunk.next.bytes.saturating_sub(after.bytes);
-        let (repeated_bytes, log_bytes) = (chunk.repeated_bytes, chunk.log_bytes);
-        if !is_wanted || !self.snapshot.add(io, store, after, chunk) {
-            sometimes!(io.host, "snapshot.stray_chunk");
-            return false;
+        bytes: u64,
+    ) {
+        let mut peers = health.peers.heard(io.host.now());
+        let is_slow = peers.any(|(node, peer)| node == from && peer.slow.is_some());
+        let window = self.snapshot.download.window;
+        if let Some(source) = self.source_answered(io, from, bytes) {
+            (source.is_slow, source.extra_bytes) = (is_slow, window);
+            self.snapshot.lender_failed_for *= u64::from(is_slow);
         }
-        self.rate.repeated(repeated_bytes, log_bytes);
-        self.source_answered(io, from, new);
-        self.wants_more |= !buggify!(io.host, "snapshot.slowly");
-        true
+        self.snapshot.received_bytes += bytes;
+        self.wake();
     }
 }
 

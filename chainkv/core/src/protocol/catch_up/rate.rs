@@ -13,15 +13,6 @@ pub(super) struct CopyRate {
     congested_at: Option<Instant>,
     /// Whether it has lacked room since it last reached the end of its source's log.
     was_congested: bool,
-    /// In the present period, and in the last one that had any.
-    repeats: [Repeats; 2],
-}
-
-/// What a snapshot has sent again, and the log that made it do so.
-#[derive(Clone, Copy, Default)]
-struct Repeats {
-    bytes: u64,
-    log_bytes: u64,
 }
 
 impl CopyRate {
@@ -32,20 +23,7 @@ impl CopyRate {
         if took >= COPY_RATE_PERIOD {
             self.measured = Some((sum.saturating_mul(1_000_000) / took.as_micros(), now));
             self.period = Some((now, 0));
-            if self.repeats[0].log_bytes > 0 {
-                self.repeats = [Repeats::default(), self.repeats[0]];
-            }
         }
-    }
-
-    pub(super) fn repeated(&mut self, bytes: u64, log_bytes: u64) {
-        let sum = &mut self.repeats[0];
-        sum.bytes = sum.bytes.saturating_add(bytes);
-        sum.log_bytes = sum.log_bytes.saturating_add(log_bytes);
-    }
-
-    pub(super) fn end_snapshot(&mut self) {
-        self.repeats = Default::default();
     }
 
     /// The node asks for nothing until it has applied more. That is part of the time that copying takes.
@@ -74,12 +52,5 @@ impl CopyRate {
         let held = self.congested_at.map_or(Span::ZERO, |it| it.since(at));
         let lasts = COPY_RATE_PERIOD + CAUGHT_UP_FOR * 2 + held.min(COPY_RATE_HELD_MAX);
         if now.since(at) < lasts { rate } else { 0 }
-    }
-
-    /// How many times its own size of snapshot the log has lately had sent again, and at least one.
-    pub(super) fn amplification(&self) -> u32 {
-        let Repeats { bytes, log_bytes } = self.repeats[1];
-        let rounded = bytes.saturating_add(log_bytes / 2).checked_div(log_bytes);
-        rounded.unwrap_or(1).clamp(1, u32::MAX.into()) as u32
     }
 }

@@ -1,11 +1,12 @@
-//! The other side of catching up: serving the log, or a snapshot, to whoever asks. Each request
+//! The other side of catching up: serving the log to whoever asks. Each request
 //! says all that its answer depends on, so a peer can change senders at any time.
 
+use crate::download::CHUNKS_MAX;
 use crate::io::Io;
 use crate::job::{self, JobOutput};
-use crate::storage::{Cursor, Store};
+use crate::storage::Store;
 use crate::streams::PARTIES;
-use crate::{Message, Position, Status};
+use crate::{Entry, Message, Position, Status};
 use alloc::vec::Vec;
 use reprise_host::{NodeId, always, buggify, sometimes};
 
@@ -45,6 +46,7 @@ impl Sender {
         store: &Store,
         from: NodeId,
         (last, matched): (Position, u64),
+        extra_bytes: u64,
     ) {
         let log = &store.log;
         let last_position = log.last_position();
@@ -65,42 +67,24 @@ impl Sender {
             return;
         }
         let short = buggify!(io.host, "fetch.short");
-        let range =
-            log.range(after.index, if short { 64 } else { store.config.settings.chunk_bytes });
+        let chunk_bytes = if short { 64 } else { store.config.settings.chunk_bytes };
+        let chunks = (1 + extra_bytes / chunk_bytes).min(CHUNKS_MAX as u64);
+        let range = log.range(after.index, chunks * chunk_bytes);
         job::spawn_io(io.host, move |host| {
-            let answer = range.read(&*host.disk()).map(|entries| {
-                let end = after.index + entries.len() as u64;
+            let answer = range.read(&*host.disk()).map(|mut rest| {
+                let end = after.index + rest.len() as u64;
                 always!(host, end <= last_position.index, "only_durable_entries_are_copied");
-                Message::Fetched { after, entries, last_position, committed }
+                let (mut after, mut messages) = (after, Vec::new());
+                while !rest.is_empty() {
+                    let entries =
+                        Vec::from_iter(rest.drain(..Entry::count_within(&rest, chunk_bytes)));
+                    let next = entries.iter().fold(after, |at, entry| entry.position_after(at));
+                    messages.push(Message::Fetched { after, entries, last_position, committed });
+                    after = next;
+                }
+                messages
             });
             JobOutput::LogRead(from, answer)
-        });
-    }
-
-    pub(in crate::protocol) fn on_snapshot_fetch(
-        &mut self,
-        io: &mut Io<'_>,
-        store: &mut Store,
-        from: NodeId,
-        after: Cursor,
-    ) {
-        let can_resume = after.has_begun() && store.can_resume(&after);
-        sometimes!(io.host, after.has_begun() && !can_resume, "snapshot.log_too_short");
-        if can_resume && store.checkpoint().index < after.newest.index {
-            // The peer has values from a later checkpoint than ours, and will ask again.
-            sometimes!(io.host, "snapshot.waits_for_checkpoint");
-            return store.begin_checkpoint(io.host);
-        }
-        if !self.begin_reading(io, from) {
-            return;
-        }
-        sometimes!(io.host, can_resume, "snapshot.several_chunks");
-        let outgoing = store.outgoing(io.host, can_resume.then(|| after.clone()));
-        let pin = &mut self.pins[from.index()];
-        *pin = pin.filter(|_| can_resume).or(Some(outgoing.log_index()));
-        job::spawn_io(io.host, move |host| {
-            let chunk = outgoing.read(&*host.disk());
-            JobOutput::ChunkRead(from, chunk.map(|chunk| Message::SnapshotChunk { after, chunk }))
         });
     }
 
@@ -117,11 +101,9 @@ impl Sender {
         &mut self,
         io: &mut Io<'_>,
         peer: NodeId,
-        answer: Option<Message>,
+        answer: Vec<Message>,
     ) {
         self.reading_for[peer.index()] = false;
-        if let Some(answer) = answer {
-            io.send(peer, answer);
-        }
+        answer.into_iter().for_each(|message| io.send(peer, message));
     }
 }

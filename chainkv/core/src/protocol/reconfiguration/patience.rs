@@ -75,7 +75,7 @@ impl Protocol {
         if let Some((node, _)) = self.health.peers.heard(now).find(|it| Some(it.0) == accused) {
             sometimes!(io.host, "health.tries_accused_sender");
             let last = Position { index: u64::MAX, ..Position::default() };
-            io.send(node, Message::Fetch { last, matched: last.index });
+            io.send(node, Message::Fetch { last, matched: last.index, extra_bytes: 0 });
         }
     }
 

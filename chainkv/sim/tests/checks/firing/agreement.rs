@@ -3,9 +3,10 @@
 use super::{fires, quiet};
 use crate::injected_bug::InjectedBug;
 use crate::plan;
-use chainkv_core::{CheckEvent, Message};
+use chainkv_core::{CheckEvent, Settings};
 use reprise::{Disk, NodeId};
 use serde_json::json;
+use std::sync::Arc;
 
 #[test]
 fn agreement_catches_replicas_that_reply_differently() {
@@ -27,20 +28,19 @@ fn agreement_catches_replicas_that_reply_differently() {
 }
 
 #[test]
-fn agreement_catches_a_snapshot_with_a_key_that_no_client_reads() {
-    edits_sent!(AddsKey, |mut message| {
-        if let Message::SnapshotChunk {
-            chunk: chainkv_core::Chunk { changes, summary: Some(_), .. },
-            ..
-        } = &mut message
-        {
-            changes.push(("stowaway".into(), Some("1".into())));
+fn agreement_catches_a_checkpoint_with_a_key_that_no_client_reads() {
+    #[derive(Default)]
+    struct AddsKey;
+    impl InjectedBug for AddsKey {
+        fn edit_disk(me: NodeId, disk: Arc<dyn Disk>) {
+            let mut engine = chainkv_engine::open(disk, "state", &Settings::default(), 1).unwrap();
+            let summary = engine.view().summary().to_vec();
+            if me == NodeId(4) && !summary.is_empty() {
+                engine.checkpoint(vec![("stowaway".into(), Some("1".into()))], &summary).unwrap();
+            }
         }
-        Some(message)
-    });
-    let mut plan =
-        plan(json!([{ "at": "15s", "lasts": "1s", "target": { "nodes": [4] }, "do": "wipe" }]));
-    let small = [("checkpoint_bytes", 2_048), ("segment_bytes", 2_048), ("log_retain_bytes", 0)];
-    plan.settings.extend(small.map(|(name, value)| (name.into(), value)));
+    }
+    let plan =
+        plan(json!([{ "at": "15s", "lasts": "1s", "target": { "nodes": [4] }, "do": "crash" }]));
     fires::<AddsKey>(&plan, "agreement", "recovered states differ");
 }

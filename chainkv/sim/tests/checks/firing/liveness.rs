@@ -27,14 +27,21 @@ fn liveness_catches_a_node_that_never_catches_up() {
 fn a_steady_copy_may_outlast_the_deadline_but_one_that_gets_no_further_may_not() {
     let mut plan = snapshot();
     (plan.calm_at, plan.calm_for) = (Span::secs(21), Span::secs(8));
+    // Sixteen chunks cross at once when all is calm.
+    plan.workload.value_bytes_max = 2_000;
     let steady = run::<chainkv_sim::ChainKv>(&plan);
     assert!(steady.simulated > plan.calm_at + plan.calm_for);
 
-    // Asks for no more than the first few thousand bytes of a snapshot.
-    edits_sent!(NeverFinishes, |message| {
-        Some(message)
-            .filter(|it| !matches!(it, Message::SnapshotFetch { after } if after.bytes > 5_000))
-    });
+    /// Asks for no more than the first few thousand bytes of a snapshot.
+    #[derive(Default)]
+    struct NeverFinishes(u64);
+    impl InjectedBug for NeverFinishes {
+        fn send(&mut self, message: Message) -> Option<Message> {
+            let Message::SnapshotFetch { length, .. } = message else { return Some(message) };
+            self.0 += length;
+            (self.0 <= 5_000).then_some(message)
+        }
+    }
     fires::<NeverFinishes>(&plan, "liveness", "a node never rejoins the chain");
 }
 
