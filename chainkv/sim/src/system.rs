@@ -84,6 +84,7 @@ impl System for ChainKv {
         ("forced-recovery", include_str!("../profiles/forced-recovery.toml")),
         ("hot-keys", include_str!("../profiles/hot-keys.toml")),
         ("large-data", include_str!("../profiles/large-data.toml")),
+        ("long-rebuilds", include_str!("../profiles/long-rebuilds.toml")),
         ("slow-links", include_str!("../profiles/slow-links.toml")),
         ("steady-load", include_str!("../profiles/steady-load.toml")),
     ];
