@@ -1,11 +1,10 @@
 //! chainkv on real machines: runs nodes on the real host, and gives operators their commands.
 
-mod admin;
 mod commands;
 mod config;
 mod credentials;
-mod report;
 mod supervisor;
+mod terminal;
 
 use clap::Parser;
 use commands::{backup, cluster, convert, init, recover, relocate, rotate, serve, status};

@@ -1,10 +1,11 @@
 //! `chainkv cluster`.
 
-use crate::admin::{self, Address, Status};
 use crate::config::{self, DEFAULT_PORT, NodeFile};
 use crate::credentials::random_hex;
 use crate::supervisor::{Supervised, note};
+use crate::terminal::{Terminal, first_port, local_addresses};
 use anyhow::{Context, Result, ensure};
+use chainkv_admin::{Status, recover};
 use chainkv_core::NODES;
 use reprise_host::os::Directory;
 use reprise_host::{Disk, DiskError};
@@ -31,7 +32,7 @@ pub struct Arguments {
     #[arg(long)]
     dir: PathBuf,
     /// The first of five client ports on 127.0.0.1
-    #[arg(long, default_value_t = DEFAULT_PORT, value_parser = admin::first_port())]
+    #[arg(long, default_value_t = DEFAULT_PORT, value_parser = first_port())]
     port: u16,
     /// Change a setting on every node
     #[arg(long = "set", value_name = "NAME=VALUE", value_parser = config::parse_setting)]
@@ -51,7 +52,7 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     let directory = Directory::lock(&arguments.dir)?;
     let mut record = Record::load_or_create(&directory)
         .with_context(|| format!("cannot use {}", arguments.dir.join(Record::FILE).display()))?;
-    let addresses = Address::local(arguments.port);
+    let addresses = local_addresses(arguments.port);
     let start = |node| Supervised::start(node, write_config(arguments, &record, node)?);
     let mut nodes = (0..NODES).map(start).collect::<Result<Vec<_>>>()?;
 
@@ -59,7 +60,7 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     while !stop.load(Ordering::Relaxed) {
         nodes.iter_mut().try_for_each(|node| node.restart_if_ended(!announced))?;
         if !announced
-            && bring_up(&addresses, &mut record, &directory)?
+            && pollster::block_on(bring_up(&addresses, &mut record, &directory))?
             && let Some(pids) = nodes.iter().map(Supervised::pid).collect::<Option<Vec<_>>>()
         {
             announce(arguments, &addresses, &pids)?;
@@ -98,10 +99,15 @@ fn write_config(arguments: &Arguments, record: &Record, node: usize) -> Result<P
 }
 
 /// Takes the next step of a first boot, if this is one, and returns whether every node serves.
-fn bring_up(addresses: &[Address], record: &mut Record, directory: &Directory) -> Result<bool> {
+async fn bring_up(
+    addresses: &[String],
+    record: &mut Record,
+    directory: &Directory,
+) -> Result<bool> {
     // Until a node has failed to get its port, some other cluster may be answering there.
     let id = format!("{:016x}", config::cluster_id(&record.name));
-    let answers = Status::of_each(addresses).into_iter().flatten();
+    let terminal = &Terminal::without_credentials();
+    let answers = Status::of_each(terminal, addresses).await.into_iter().flatten();
     let ours: Vec<Status> = answers.filter(|status| status.field("cluster") == id).collect();
     let serving = ours.iter().filter(|status| status.is("serving")).count();
     if !record.founded && serving > 0 {
@@ -109,15 +115,14 @@ fn bring_up(addresses: &[Address], record: &mut Record, directory: &Directory) -
         record.save(directory)?;
     } else if !record.founded && ours.len() == NODES {
         // A node may refuse, or die. The next round sees what came of it.
-        let _ = admin::force_recovery(&ours);
+        let _ = recover::order(terminal, &ours).await;
     }
-    Ok(serving == NODES && addresses.iter().all(admin::can_read))
+    Ok(serving == NODES && recover::can_all_read(terminal, addresses).await)
 }
 
-fn announce(arguments: &Arguments, addresses: &[Address], pids: &[u32]) -> Result<()> {
+fn announce(arguments: &Arguments, addresses: &[String], pids: &[u32]) -> Result<()> {
     let mut out = std::io::stdout();
     if arguments.json {
-        let addresses: Vec<_> = addresses.iter().map(Address::to_string).collect();
         return Ok(writeln!(
             out,
             "{}",

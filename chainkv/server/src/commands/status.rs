@@ -1,11 +1,9 @@
 //! `chainkv status`.
 
-use crate::admin::{Nodes, Status};
-use crate::report;
+use crate::terminal::Nodes;
 use anyhow::Result;
-use chainkv_core::NODES;
+use chainkv_admin::{Survey, report};
 use serde_json::{Value, json};
-use std::collections::BTreeSet;
 use std::process::ExitCode;
 
 /// Show each node's state
@@ -24,48 +22,21 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: &Arguments) -> Result<ExitCode> {
-    let addresses = arguments.nodes.addresses()?;
-    let statuses = Status::of_each(&addresses);
-    // Several addresses may lead to one process.
-    let mut processes = BTreeSet::new();
-    let answered = statuses.iter().flatten().filter(|it| processes.insert(it.field("boot_id")));
-    let answered: Vec<&Status> = answered.collect();
-    // A node takes a second or two to notice that its chain has broken.
-    let has_chain = answered.iter().any(|status| is_in_whole_chain(status, &answered));
-    let serving = answered.iter().filter(|status| has_chain && status.is("serving")).count();
-    // A node that is still catching up serves too, but no other may be taken down meanwhile.
-    let voters = answered.iter().filter(|status| status.is("voter"));
-    let members = voters.filter(|status| is_in_whole_chain(status, &answered)).count();
+    let addresses = arguments.nodes.addresses();
+    let survey = pollster::block_on(Survey::of(&arguments.nodes.terminal()?, &addresses));
+    let Survey { statuses, serving, members, findings } = &survey;
     if arguments.json {
-        let nodes = addresses.iter().zip(&statuses).map(|(address, status)| match status {
-            Ok(status) => json!({ "address": address.to_string(), "status": status.fields }),
-            Err(error) => json!({ "address": address.to_string(), "error": format!("{error:#}") }),
+        let nodes = addresses.iter().zip(statuses).map(|(address, status)| match status {
+            Ok(status) => json!({ "address": address, "status": status.fields }),
+            Err(error) => json!({ "address": address, "error": error.to_string() }),
         });
         println!(
             "{}",
             json!({ "serving": serving, "members": members, "nodes": Value::from_iter(nodes) })
         );
     } else {
-        print!("{}", report::table(&addresses, &statuses));
-        report::findings(&answered, if serving > 0 { members } else { 0 })
-            .iter()
-            .for_each(|line| println!("\n{line}"));
+        print!("{}", report::table(&addresses, statuses));
+        findings.iter().for_each(|line| println!("\n{line}"));
     }
-    let is_steady = |it: &Status| {
-        it.is("serving") && it.field("slow") == "no" && it.field("slow_nodes").is_empty()
-    };
-    let are_all_steady = statuses.iter().all(|status| status.as_ref().is_ok_and(is_steady));
-    Ok(ExitCode::from(u8::from(!are_all_steady || members < NODES)))
-}
-
-/// Whether every member of this node's chain, which is written like `n2>n0>n1`, says that it is in
-/// that very chain.
-fn is_in_whole_chain(status: &Status, answered: &[&Status]) -> bool {
-    let agrees = |other: &Status| {
-        ["cluster", "promised", "chain"].iter().all(|name| other.field(name) == status.field(name))
-    };
-    status.field("chain").split('>').all(|member| {
-        let node = member.trim_start_matches('n');
-        answered.iter().any(|other| other.field("node") == node && agrees(other))
-    })
+    Ok(ExitCode::from(u8::from(!survey.is_steady())))
 }

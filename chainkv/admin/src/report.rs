@@ -1,7 +1,6 @@
 //! Formats the nodes' statuses as a table, and lists what is wrong with the cluster.
 
-use crate::admin::{Address, Status};
-use anyhow::Result;
+use crate::{CallError, Status};
 use chainkv_core::{NODES, Wait};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,14 +20,14 @@ const COLUMNS: [(&str, &str); 10] = [
 const FLAGS: [&str; 3] = ["serving", "voter", "blank"];
 
 /// A row for each address.
-pub fn table(addresses: &[Address], statuses: &[Result<Status>]) -> String {
+pub fn table(addresses: &[String], statuses: &[Result<Status, CallError>]) -> String {
     let headings = ["ADDRESS"].into_iter().chain(COLUMNS.map(|(heading, _)| heading));
     let mut rows: Vec<Vec<String>> = vec![headings.map(String::from).collect()];
     for (address, status) in addresses.iter().zip(statuses) {
-        let mut row = vec![address.to_string()];
+        let mut row = vec![address.clone()];
         match status {
             Ok(status) => row.extend(COLUMNS.map(|(_, field)| cell(status, field).into())),
-            Err(error) => row.push(format!("{error:#}")),
+            Err(error) => row.push(error.to_string()),
         }
         rows.push(row);
     }
@@ -102,7 +101,7 @@ fn waits(answered: &[&Status], is_serving: bool) -> Vec<String> {
     // Nodes that hear different peers give different answers.
     let mut reporters = BTreeMap::<_, Vec<_>>::new();
     for status in answered {
-        if let Some(wait) = Wait::named(status.field("wait")) {
+        if let Some(wait) = status.wait() {
             reporters
                 .entry((wait, status.field("wait_nodes")))
                 .or_default()
@@ -182,7 +181,7 @@ fn each_wait_is_named_once_with_its_remedy() {
         let nodes = ["0", "3"].map(|node| {
             let fields = [("node", node), ("wait", wait), ("wait_nodes", "n1,n2,n4")];
             let fields = fields.map(|(name, value)| (name.into(), value.into())).into();
-            Status { address: Address::local(6379).remove(0), fields }
+            Status { address: String::new(), fields }
         });
         findings(&nodes.each_ref(), 0)
     };
@@ -206,7 +205,7 @@ fn each_wait_is_named_once_with_its_remedy() {
 #[test]
 fn different_histories_are_shown_while_the_chain_is_changing() {
     let nodes = ["aa", "bb"].map(|lineage| Status {
-        address: Address::local(6379).remove(0),
+        address: String::new(),
         fields: [("lineage".into(), lineage.into()), ("wait".into(), "none".into())].into(),
     });
     assert!(findings(&nodes.each_ref(), 0).iter().any(|it| it.contains("DIFFERENT HISTORIES")));
