@@ -1,6 +1,7 @@
 //! The events that a replica emits for the simulator's checks.
 
-use crate::{BootId, Chain, ReadId, RequestId};
+use crate::{BootId, Chain, Epoch, Lineage, LineageId, ReadId, RequestId};
+use alloc::boxed::Box;
 use reprise_host::{ConnId, NodeId};
 
 /// What a replica says that it did. Checks use these only as hints of where to look, and verify
@@ -24,19 +25,35 @@ pub enum CheckEvent {
     Submitted { conn: ConnId, first_command: u64, count: u32, request: RequestId, offset: u32 },
     /// It executed this many of `request`'s commands, for the first time, as the log's entry
     /// `index`.
-    Applied { request: RequestId, index: u64, executed: u32, reply_hash: u64 },
+    Applied {
+        request: RequestId,
+        index: u64,
+        executed: u32,
+        reply_hash: u64,
+        epoch: Epoch,
+        lineage: LineageId,
+    },
     /// As the tail, it received a read, perhaps from its own gateway.
     ReadArrived(ReadId),
     /// As the tail, it is about to answer a read: under the lease, after a renewal round, or both.
     ReadServed { read: ReadId, leased: bool, after_round: bool },
     /// It is about to give a client reads of the state after the log's entry `index`.
-    ReadAnswered { conn: ConnId, first_command: u64, count: u32, index: u64, leased: bool },
+    ReadAnswered {
+        conn: ConnId,
+        first_command: u64,
+        count: u32,
+        index: u64,
+        leased: bool,
+        lineage: LineageId,
+    },
     /// As the tail, it took a lease from this renewal round.
     LeaseGranted { round: u64 },
     /// It accepted an operator's order to recover.
     Ordered,
+    /// As a proposer with a sealed quorum, it picked the chain of this epoch.
+    ChainPicked { epoch: Epoch, lineage: LineageId },
     /// As the head, it began a lineage, with the chain that it is about to start.
-    LineageBegun,
+    LineageBegun(Box<Lineage>),
     /// It entered a lineage that another node had begun.
     LineageFollowed,
     /// As the head, it created the START of this chain.

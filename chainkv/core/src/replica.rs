@@ -173,6 +173,11 @@ impl Node for Replica {
         self.stop_on_error(host, result);
     }
 
+    fn terminate(&mut self, host: &mut dyn Host) {
+        let Replica { gateway, protocol, outbox } = self;
+        gateway.begin_restart(&mut Io { host, me: protocol.me.node, outbox }, protocol);
+    }
+
     fn drained(&mut self, host: &mut dyn Host, conn: ConnId) {
         let Replica { gateway, protocol, outbox } = self;
         let io = &mut Io { host, me: protocol.me.node, outbox };

@@ -1,6 +1,8 @@
 //! How much damage chainkv claims to survive.
 
-use reprise::{Damage, DamageKind, Survival};
+use crate::checks::Chains;
+use chainkv_core::{Config, recover};
+use reprise::{Damage, DamageKind, Inspector, Survival};
 
 /// Every chain has at least three members, so two damaged nodes always leave one intact. Counting
 /// every node that was ever damaged is cautious, but does not rely on the store to say which have
@@ -14,6 +16,34 @@ pub fn survives(damage: &[Damage]) -> Survival {
         Survival::SafetyOnly
     } else {
         Survival::Nothing
+    }
+}
+
+/// Beyond that, any disks may be emptied or rolled back while another replica is intact. The last intact
+/// one may be emptied too, unless a node holds an old disk: the store must then be right, or silent.
+pub fn survives_now(
+    world: &dyn Inspector,
+    chains: &Chains,
+    config: &Config,
+    damage: &[Damage],
+) -> Survival {
+    let (assured, last) = (survives(damage), damage.last().expect("it asks about some damage"));
+    // Corruption and replaced machines lie in wait, so a later chain may have no intact member.
+    let is_plain =
+        damage.iter().all(|it| matches!(it.kind, DamageKind::Wipe | DamageKind::Rollback));
+    if assured == Survival::Everything || !is_plain || chains.losses.is_in_doubt() {
+        return assured;
+    }
+    let has_given_up = |node| {
+        let disk = recover(world.durable_copy(node), &Config { node, ..config.clone() });
+        disk.is_ok_and(|disk| disk.blank || disk.last_position.index == 0)
+    };
+    if chains.intact().any(|node| node != last.node) {
+        Survival::Everything
+    } else if last.kind == DamageKind::Wipe && chains.with_old_disks().all(has_given_up) {
+        Survival::SafetyOnly
+    } else {
+        assured
     }
 }
 

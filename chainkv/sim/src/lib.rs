@@ -12,6 +12,7 @@ mod describe;
 mod fault_budget;
 pub mod model;
 mod record;
+mod runbook;
 mod stats;
 mod system;
 mod workload;

@@ -1,11 +1,12 @@
 //! The history of the clients' operations, with the store's hints about when each took effect.
 
 use crate::model::{Command, KeyValue, Reply};
-use chainkv_core::{CheckEvent, ReadMode, RequestId};
+use chainkv_core::{CheckEvent, Epoch, LineageId, Position, ReadMode, RequestId};
 use reprise::linearizability::{History, OpId, Outcome};
 use reprise::plan::Violation;
 use reprise::{ConnId, Inspector, NodeId, Span};
 use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Clients from this number on belong to the checks, not to the plan's workload.
 pub const FIRST_OWN_CLIENT: u32 = 1_000_000;
@@ -27,6 +28,11 @@ pub struct Record {
     commands: Vec<Vec<Option<OpId>>>,
     /// When each request that has not been applied yet was sent, and its operations with their offsets.
     requests: FxHashMap<RequestKey, (Span, Vec<(OpId, u32)>)>,
+    /// Every hint that was taken.
+    effects: Vec<(Effect, Option<RequestKey>)>,
+    /// Once an operator has accepted a loss, a request may be executed in several lineages. This then has
+    /// the first execution in each: its position, its time, and how many commands it covered.
+    executions: Option<BTreeMap<(RequestKey, LineageId), Execution>>,
     /// How many of the workload's operations have not ended.
     pub in_flight: u32,
     /// How many of them were called, and how many refused.
@@ -66,7 +72,7 @@ impl EventTime {
 #[derive(Clone, Copy)]
 pub enum Hint {
     /// As a command of this entry.
-    Written { index: u64, offset: u32 },
+    Written { epoch: Epoch, index: u64, offset: u32 },
     /// Just after this entry.
     Read { index: u64, leased: bool },
 }
@@ -76,8 +82,30 @@ impl Hint {
         let (Hint::Written { index, .. } | Hint::Read { index, .. }) = self;
         index
     }
+
+    /// The entry's position, if the operation is in the log.
+    pub fn position(self) -> Option<Position> {
+        let Hint::Written { epoch, index, .. } = self else { return None };
+        Some(Position { epoch, index })
+    }
+
+    /// Its place among all operations.
+    pub fn order(self) -> u64 {
+        let place = if let Hint::Written { offset, .. } = self { offset } else { u32::MAX };
+        self.index() << 32 | u64::from(place)
+    }
 }
 
+/// An operation's taking effect in one lineage, as the store tells it.
+#[derive(Clone, Copy)]
+pub struct Effect {
+    pub op: OpId,
+    pub lineage: LineageId,
+    pub hint: Hint,
+    pub at: Span,
+}
+
+type Execution = (Position, Span, u32);
 type RequestKey = (u64, u64, u16);
 
 fn request_key(request: RequestId) -> RequestKey {
@@ -93,6 +121,8 @@ impl Record {
             details: Vec::with_capacity(USUAL_OPERATIONS),
             commands: Vec::new(),
             requests: FxHashMap::default(),
+            effects: Vec::with_capacity(USUAL_OPERATIONS),
+            executions: None,
             in_flight: 0,
             called: 0,
             refused: 0,
@@ -169,24 +199,30 @@ impl Record {
                     if first.is_some_and(|op| self.details(op).is_transaction) { 1 } else { count };
                 let ops = commands.iter().skip(first_command as usize).take(count as usize);
                 let placed = ops.zip(offset..=u32::MAX).filter_map(|(op, at)| Some(((*op)?, at)));
-                self.requests
-                    .entry(request_key(request))
-                    .or_insert((now, Vec::new()))
-                    .1
-                    .extend(placed);
+                let (_, ops) =
+                    self.requests.entry(request_key(request)).or_insert((now, Vec::new()));
+                // A lineage that lacks a session may give its ID out again.
+                ops.truncate(ops.partition_point(|&(_, at)| at < offset));
+                ops.extend(placed);
             }
-            CheckEvent::Applied { request, index, executed, .. } => {
+            CheckEvent::Applied { request, index, executed, epoch, lineage, .. } => {
+                if let Some(executions) = &mut self.executions {
+                    let execution = (Position { epoch, index }, now, executed);
+                    executions.entry((request_key(request), lineage)).or_insert(execution);
+                }
                 let (sent_at, ops) = self.requests.remove(&request_key(request))?;
                 for (op, offset) in ops.into_iter().filter(|&(_, offset)| offset < executed) {
-                    self.hint(op, Hint::Written { index, offset });
+                    let hint = Hint::Written { epoch, index, offset };
+                    self.hint(Effect { op, lineage, hint, at: now }, Some(request_key(request)));
                 }
                 return Some(sent_at);
             }
-            CheckEvent::ReadAnswered { conn, first_command, count, index, leased } => {
+            CheckEvent::ReadAnswered { conn, first_command, count, index, leased, lineage } => {
                 for nth in (first_command as usize..self.commands(conn).len()).take(count as usize)
                 {
                     if let Some(op) = self.commands(conn)[nth] {
-                        self.hint(op, Hint::Read { index, leased });
+                        let hint = Hint::Read { index, leased };
+                        self.hint(Effect { op, lineage, hint, at: now }, None);
                     }
                 }
             }
@@ -195,10 +231,42 @@ impl Record {
         None
     }
 
-    fn hint(&mut self, op: OpId, hint: Hint) {
-        let place = if let Hint::Written { offset, .. } = hint { offset } else { u32::MAX };
-        self.history.hint(op, hint.index() << 32 | u64::from(place));
-        self.details[op.0 as usize].hint = Some(hint);
+    fn hint(&mut self, effect: Effect, request: Option<RequestKey>) {
+        self.history.hint(effect.op, effect.hint.order());
+        self.details[effect.op.0 as usize].hint = Some(effect.hint);
+        self.effects.push((effect, request));
+    }
+
+    /// An operator has accepted a loss.
+    pub fn allow_branches(&mut self) {
+        self.executions.get_or_insert_default();
+    }
+
+    pub fn may_branch(&self) -> bool {
+        self.executions.is_some()
+    }
+
+    /// By operation, where it took effect.
+    pub fn effects(&self) -> Vec<Vec<Effect>> {
+        let mut effects = vec![Vec::new(); self.details.len()];
+        let firsts: BTreeSet<_> =
+            self.effects.iter().filter_map(|&(it, key)| Some((key?, it.lineage))).collect();
+        for &(first, request) in &self.effects {
+            effects[first.op.0 as usize].push(first);
+            let (Some(request), Some(executions), Hint::Written { offset, .. }) =
+                (request, &self.executions, first.hint)
+            else {
+                continue;
+            };
+            let all = executions.range((request, LineageId(0))..=(request, LineageId(u64::MAX)));
+            for (key, &(Position { epoch, index }, at, executed)) in all {
+                if !firsts.contains(key) && offset < executed && at >= first.at {
+                    let hint = Hint::Written { epoch, index, offset };
+                    effects[first.op.0 as usize].push(Effect { lineage: key.1, hint, at, ..first });
+                }
+            }
+        }
+        effects
     }
 
     /// Adds operations to a violation's evidence, with their nodes and events.

@@ -3,6 +3,7 @@
 use crate::checks::{self, Checks};
 use crate::model::KeyValue;
 use crate::record::Record;
+use crate::runbook::{self, Runbook, tools};
 use crate::stats::Stats;
 use crate::workload::{ClientOptions, OPERATIONS, OPERATOR_PASSWORD, SWEEP, Workload};
 use crate::{describe, fault_budget};
@@ -10,8 +11,8 @@ use chainkv_core::{CheckEvent, Config, Message, NODES, Replica, Role, Secrets, S
 use reprise::linearizability::History;
 use reprise::plan::{PlanError, Setting, Violation};
 use reprise::{
-    ClientEvent, Clients, Damage, DamageKind, Host, Inspector, Machines, NodeId, Observation, Rng,
-    Setup, Span, Spec, Survival, System, TimerId,
+    ClientEvent, Clients, Damage, DamageKind, Errand, Host, Inspector, Machines, NodeId,
+    Observation, Rng, Setup, Span, Spec, Step, Survival, System, TimerId, Tool,
 };
 use std::collections::BTreeMap;
 
@@ -51,6 +52,9 @@ const PASSWORD: &str = "sesame";
 pub struct ChainKv {
     config: Config,
     workload: Workload,
+    runbook: Runbook,
+    /// The directory of the node that is being backed up.
+    mounted: std::rc::Rc<std::cell::Cell<Option<std::sync::Arc<dyn reprise::Disk>>>>,
     record: Record,
     checks: Checks,
     stats: Stats,
@@ -155,6 +159,8 @@ impl System for ChainKv {
         };
         Ok(ChainKv {
             workload: Workload::new(setup, &settings, options)?,
+            runbook: Runbook::new(password),
+            mounted: Default::default(),
             record: Record::new(),
             checks: Checks::new(setup, &config),
             stats: Stats::default(),
@@ -177,6 +183,23 @@ impl System for ChainKv {
         }
     }
 
+    fn runbook() -> &'static [Step] {
+        runbook::STEPS
+    }
+
+    fn tools(&self) -> impl Fn(&Errand<'_>, &mut dyn Host) -> Box<dyn Tool> + 'static {
+        let (config, mounted) = (self.config.clone(), self.mounted.clone());
+        move |errand, host| tools::start(errand, host, &config, mounted.take())
+    }
+
+    fn operate(&mut self, clients: &mut dyn Clients, errand: &Errand<'_>) {
+        if errand.name == "mount" {
+            self.mounted.set(Some(clients.durable_copy(errand.node)));
+            return clients.end_errand(errand.id, self.workload.has_begun());
+        }
+        self.runbook.begin(clients, errand);
+    }
+
     fn is_never_frozen(node: &Replica) -> bool {
         node.is_never_frozen()
     }
@@ -186,7 +209,13 @@ impl System for ChainKv {
         clients: &mut dyn Clients,
         event: ClientEvent<'_>,
     ) -> Result<(), Violation> {
+        let event = self.runbook.drive(clients, &mut self.checks, event);
+        if self.checks.chains.losses.any_accepted() {
+            self.record.allow_branches();
+        }
+        let Some(event) = event else { return Ok(()) };
         match event {
+            ClientEvent::Calm => self.workload.operator.arrive(clients.now()),
             ClientEvent::Start => self.checks.begin(clients),
             ClientEvent::Timer(SWEEP) => self.checks.every_second(clients, &self.record),
             _ => {}
@@ -196,6 +225,9 @@ impl System for ChainKv {
             _ => None,
         };
         let driven = self.workload.drive(clients, &mut self.record, &self.checks.chains, event);
+        if let Some(remedy) = self.workload.operator.remedy.take() {
+            self.runbook.apply(clients, remedy);
+        }
         self.workload.answered.iter().for_each(|&op| self.stats.answered(&self.record, op));
         let out_of_step = source.filter(|_| driven.is_err());
         clients
@@ -226,8 +258,11 @@ impl System for ChainKv {
                 if self.workload.has_begun() {
                     self.checks.chains.end_first_boot();
                 }
-                if matches!(event, CheckEvent::Ordered) && self.workload.has_forced() {
-                    self.checks.excuse_delays(now);
+                if matches!(event, CheckEvent::Ordered) {
+                    self.runbook.obeyed_orders += 1;
+                    if self.workload.has_forced() || self.runbook.has_ordered {
+                        self.checks.excuse_delays(now);
+                    }
                 }
                 if matches!(event, CheckEvent::Superseded)
                     && self.workload.operator.superseded(node, now)
@@ -257,7 +292,7 @@ impl System for ChainKv {
                 self.checks.down(world, &self.record, node)
             }
             Observation::Damaged(damage) => {
-                self.checks.damaged(damage);
+                self.checks.injected(world, damage);
                 Ok(())
             }
             Observation::Booting(_) => Ok(()),
@@ -270,13 +305,21 @@ impl System for ChainKv {
         world: &dyn Inspector,
         seen: Observation<'_>,
     ) -> Result<(), Violation> {
-        if let Observation::Emitted { node, event } = seen
+        if let Observation::Emitted { event, .. } = seen
             && let Some(event) = event.downcast_ref()
         {
             self.record.learn(event, world.now());
-            self.checks.chains.emitted_by_replaced(world, node, event);
         }
-        Ok(())
+        self.checks.observe_replaced(world, seen)
+    }
+
+    fn observe_tool(
+        &mut self,
+        world: &dyn Inspector,
+        seen: Observation<'_>,
+    ) -> Result<(), Violation> {
+        let Observation::Emitted { node, event } = seen else { return Ok(()) };
+        event.downcast_ref().map_or(Ok(()), |it| self.checks.tool_emitted(world, node, it))
     }
 
     fn last_progress(&self) -> Option<Span> {
@@ -284,11 +327,16 @@ impl System for ChainKv {
     }
 
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        world.reported(self.runbook.check_reports(self.workload.orders()))?;
         self.checks.finish(world, &self.record, &self.workload)
     }
 
     fn survives(damage: &[Damage]) -> Survival {
         fault_budget::survives(damage)
+    }
+
+    fn survives_now(&self, world: &dyn Inspector, damage: &[Damage]) -> Survival {
+        fault_budget::survives_now(world, &self.checks.chains, &self.config, damage)
     }
 
     fn stats(&self, stats: &mut BTreeMap<String, u64>) {

@@ -222,6 +222,9 @@ pub enum Action {
         /// Half of the clients do so too.
         #[serde(default, skip_serializing_if = "is_default")]
         stale_clients: bool,
+        /// All reach the spare until the old machine wakes, and claims its address again.
+        #[serde(default, skip_serializing_if = "is_default")]
+        stale_on_waking: bool,
     },
     /// The process is asked to shut down, with SIGTERM. If it exits, its supervisor restarts it.
     Terminate,

@@ -507,7 +507,17 @@ impl Gateway {
             self.requeue_after(answered, path, &mut in_flight);
         }
         for &Source { conn, first_command, count, .. } in &in_flight.sources {
-            emit!(io.host, CheckEvent::ReadAnswered { conn, first_command, count, index, leased });
+            emit!(
+                io.host,
+                CheckEvent::ReadAnswered {
+                    conn,
+                    first_command,
+                    count,
+                    index,
+                    leased,
+                    lineage: io.outbox.lineage
+                }
+            );
         }
         let outcome = if leased { Outcome::LeaseRead } else { Outcome::ClockFreeRead };
         self.count(io, &in_flight.sources, outcome, outcome);

@@ -53,6 +53,11 @@ impl Gateway {
         self.stop.get_or_insert_with(|| Stop::begin(io, protocol, false)).restarts = false;
     }
 
+    /// Begins one that ends the process by itself.
+    pub(crate) fn begin_restart(&mut self, io: &mut Io<'_>, protocol: &mut Protocol) {
+        self.stop.get_or_insert_with(|| Stop::begin(io, protocol, true));
+    }
+
     pub(crate) fn has_stopped(&self) -> bool {
         self.stop.as_ref().is_some_and(|stop| stop.phase == Phase::Done)
     }

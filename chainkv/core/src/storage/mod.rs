@@ -348,7 +348,7 @@ impl Store {
         self.summary.applied = entry.position_after(self.summary.applied);
         let weight = entry.weight();
         self.unsaved_bytes += weight;
-        let index = self.summary.applied.index;
+        let Position { epoch, index } = self.summary.applied;
         let (request, commands) = match entry {
             Entry::Start(chain) => {
                 self.summary.chain = Some(chain);
@@ -379,7 +379,14 @@ impl Store {
                 let replies = &lane.replies;
                 emit!(
                     instruments,
-                    CheckEvent::Applied { request, index, executed, reply_hash: xxh3_64(replies) }
+                    CheckEvent::Applied {
+                        request,
+                        index,
+                        executed,
+                        reply_hash: xxh3_64(replies),
+                        epoch,
+                        lineage: self.log.lineage().id
+                    }
                 );
                 lane.keep_replies(request, &mut self.table);
                 sometimes!(instruments, lane.has_long_replies, "session.long_replies");

@@ -1,18 +1,27 @@
 //! Tracks which chain is current and which replicas are intact, for several checks.
 //!
-//! The current chain is that of the highest-epoch START ever created, committed or not. A member is
+//! The current chain is that of the highest-epoch START ever created, committed or not. Once an operator
+//! has accepted a loss, epochs of different lineages have no order, and the later quorum counts. A member is
 //! *intact* if no fault has damaged its disk. That is decided from the injected faults and never
 //! from the disk's contents, or a node that skipped a sync would simply count as damaged.
 
+use super::losses::Losses;
 use crate::record::EventTime;
-use chainkv_core::{BootId, Chain, CheckEvent, Epoch, Member, NODES};
+use chainkv_core::{BootId, Chain, CheckEvent, Epoch, LineageId, Member, NODES};
 use reprise::{Damage, DamageKind, Inspector, NodeId, Span};
+use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Chains {
     /// In order of epoch, each with its creation.
     started: Vec<(Chain, EventTime)>,
+    /// By epoch, its lineage, and when its quorum was sealed.
+    picked: BTreeMap<Epoch, (LineageId, Span)>,
+    pub losses: Losses,
+    /// By node, its newest machine.
     machines: [Machine; NODES],
+    /// The processes of replaced machines, each with its machine, and whether it runs.
+    replaced: Vec<(BootId, NodeId, bool)>,
     boot_or_exit_at: Span,
     /// Whether an operator has ever stopped a node.
     pub has_had_planned_stop: bool,
@@ -49,6 +58,8 @@ struct Machine {
     ever_harmed: bool,
     /// Whether it has lost data since it was last intact in a chain that acknowledged a write.
     may_be_blank: bool,
+    /// Whether it has been given an old disk since then.
+    may_be_old: bool,
     /// Whether it has entered a lineage since the latest was begun.
     has_followed: bool,
     /// Whether the process has found damage, and none was injected since. If it goes on to boot,
@@ -80,9 +91,51 @@ impl Chains {
         self.boot_or_exit_at
     }
 
-    /// The chains of higher epochs.
+    /// The chains that have taken over from that of this epoch.
     pub fn after(&self, epoch: Epoch) -> impl Iterator<Item = &(Chain, EventTime)> {
-        self.started.iter().rev().take_while(move |(chain, _)| chain.epoch > epoch)
+        let later =
+            self.started.iter().rev().take_while(move |(it, _)| self.follows(it.epoch, epoch));
+        later.filter(move |(it, _)| {
+            !self.losses.lineages.may_both_serve(self.lineage_of(it.epoch), self.lineage_of(epoch))
+        })
+    }
+
+    fn follows(&self, epoch: Epoch, other: Epoch) -> bool {
+        if self.losses.any_accepted()
+            && let Some((one, other)) = self.picked.get(&epoch).zip(self.picked.get(&other))
+            && one.0 != other.0
+        {
+            return one.1 > other.1;
+        }
+        epoch > other
+    }
+
+    pub fn lineage_of(&self, epoch: Epoch) -> LineageId {
+        self.picked.get(&epoch).map(|it| it.0).unwrap_or_default()
+    }
+
+    /// The current chain's.
+    pub fn lineage(&self) -> LineageId {
+        self.current().map(|(chain, _)| self.lineage_of(chain.epoch)).unwrap_or_default()
+    }
+
+    /// The number under which a process's machine is inspected.
+    pub fn machine_of(&self, member: Member) -> NodeId {
+        self.replaced.iter().find(|it| it.0 == member.boot).map_or(member.node, |it| it.1)
+    }
+
+    pub fn runs_on(&self, member: Member, machine: NodeId) -> bool {
+        (member.node == machine && self.is_running(member))
+            || self.replaced.contains(&(member.boot, machine, true))
+    }
+
+    pub fn is_any_stopping(&self) -> bool {
+        self.machines.iter().any(|it| it.running.is_some() && it.stopping == it.running)
+    }
+
+    /// The nodes that were given an old disk, and have not served in a chain since.
+    pub fn with_old_disks(&self) -> impl Iterator<Item = NodeId> {
+        (0..NODES as u8).map(NodeId).filter(|node| self.machines[node.index()].may_be_old)
     }
 
     /// The creation of each chain from this time on.
@@ -126,6 +179,7 @@ impl Chains {
     pub fn may_be_split(&self) -> bool {
         !matches!(self.recovery, Recovery::FirstBoot | Recovery::Serving | Recovery::Over)
             || self.machines.iter().any(|it| it.may_be_blank)
+            || self.losses.is_in_doubt()
     }
 
     /// Whether a process of the node has been running since then.
@@ -171,7 +225,12 @@ impl Chains {
         let machine = &mut self.machines[node.index()];
         match event {
             CheckEvent::ChainStarted(chain) => {
-                let place = self.started.partition_point(|(old, _)| old.epoch <= chain.epoch);
+                let later = self
+                    .started
+                    .iter()
+                    .rev()
+                    .take_while(|it| self.follows(it.0.epoch, chain.epoch));
+                let place = self.started.len() - later.count();
                 self.started.insert(place, (chain.clone(), EventTime::of(world)));
                 self.recovery = match self.recovery {
                     Recovery::Begun => Recovery::Started,
@@ -180,7 +239,12 @@ impl Chains {
                 };
             }
             CheckEvent::LineageFollowed => machine.has_followed = true,
-            CheckEvent::LineageBegun => {
+            &CheckEvent::ChainPicked { epoch, lineage } => {
+                self.picked.insert(epoch, (lineage, world.now()));
+            }
+            CheckEvent::LineageBegun(lineage) => {
+                self.picked.entry(lineage.epoch).or_default().0 = lineage.id;
+                self.losses.lineage_begun(world, lineage);
                 for (index, machine) in self.machines.iter_mut().enumerate() {
                     machine.has_followed = index == node.index();
                 }
@@ -211,9 +275,22 @@ impl Chains {
 
     /// A machine that a spare has replaced can still begin a chain or a lineage for the others.
     pub fn emitted_by_replaced(&mut self, world: &dyn Inspector, node: NodeId, event: &CheckEvent) {
-        if matches!(event, CheckEvent::ChainStarted(_) | CheckEvent::LineageBegun) {
-            self.emitted(world, node, event);
+        use CheckEvent::{Booted, ChainPicked, ChainStarted, LineageBegun};
+        match event {
+            ChainPicked { .. } | LineageBegun(_) | ChainStarted(_) => {
+                self.emitted(world, node, event)
+            }
+            Booted(boot) => self.replaced.push((*boot, world.old_machine(), true)),
+            _ => {}
         }
+    }
+
+    pub(super) fn replace(&mut self, node: NodeId, old: NodeId) {
+        self.replaced.extend(self.machines[node.index()].running.map(|boot| (boot, old, true)));
+    }
+
+    pub(super) fn replaced_down(&mut self, old: NodeId) {
+        self.replaced.iter_mut().for_each(|(_, machine, runs)| *runs &= *machine != old);
     }
 
     fn superseded(&mut self, node: NodeId) {
@@ -225,7 +302,7 @@ impl Chains {
             || (self.recovery == Recovery::Started && !machine.has_followed);
         let may_leave = machine.may_be_blank && is_adrift && !is_last_copy;
         // During first boot there is nothing to lose.
-        if may_leave || self.recovery == Recovery::FirstBoot {
+        if may_leave || self.recovery == Recovery::FirstBoot || self.losses.is_in_doubt() {
             machine.sound_boots.clear();
         }
         (machine.ever_harmed, machine.may_be_blank) = (true, true);
@@ -233,14 +310,23 @@ impl Chains {
 
     /// A write that was sent at `called` has been acknowledged. If that was after the current chain
     /// began, no earlier chain can have committed it, so every member has synced the START.
-    pub(super) fn acknowledged(&mut self, called: Span) {
-        let is_news =
-            self.recovery != Recovery::Over || self.machines.iter().any(|it| it.may_be_blank);
+    pub(super) fn acknowledged(&mut self, called: Span, now: Span) {
+        let is_news = self.recovery != Recovery::Over
+            || self.machines.iter().any(|it| it.may_be_blank)
+            || self.losses.is_in_doubt();
         if !is_news || self.current().is_none_or(|(_, created)| created.at >= called) {
             return;
         }
         let intact: Vec<_> = self.intact().collect();
-        intact.iter().for_each(|node| self.machines[node.index()].may_be_blank = false);
+        for node in &intact {
+            let machine = &mut self.machines[node.index()];
+            (machine.may_be_blank, machine.may_be_old) = (false, false);
+        }
+        if intact.len() == NODES
+            && let Some(&(_, created)) = self.current()
+        {
+            self.losses.served_by_all(created.at, now);
+        }
         self.recovery = match self.recovery {
             Recovery::Started | Recovery::Serving if intact.len() == NODES => Recovery::Over,
             Recovery::Started => Recovery::Serving,
@@ -269,6 +355,7 @@ impl Chains {
         let machine = &mut self.machines[damage.node.index()];
         machine.sound_boots.clear();
         (machine.ever_harmed, machine.may_be_blank) = (true, true);
+        machine.may_be_old = damage.kind != DamageKind::Wipe;
         machine.found_damage = false;
         machine.ever_corrupt |= damage.kind == DamageKind::Corruption;
         // A rollback may bring back files that had been set aside.

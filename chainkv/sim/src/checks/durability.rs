@@ -89,7 +89,7 @@ impl Durability {
 
     /// The entry that the hint points to, if it really holds the operation's command.
     fn find(&mut self, context: &Context<'_>, op: OpId) -> Option<(u64, Fingerprint)> {
-        let Some(Hint::Written { index, offset }) = context.record.details(op).hint else {
+        let Some(Hint::Written { index, offset, .. }) = context.record.details(op).hint else {
             return None;
         };
         let command = Some(context.record.logged(op));
@@ -221,6 +221,11 @@ impl Durability {
             self.sample(context, node)?;
         }
         Ok(())
+    }
+
+    /// An operator has accepted the loss of what was acknowledged so far.
+    pub fn forget_writes(&mut self) {
+        (self.acknowledged, self.floors, self.unaudited) = Default::default();
     }
 
     pub fn damaged(&mut self, node: NodeId) {

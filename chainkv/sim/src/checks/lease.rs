@@ -9,8 +9,8 @@
 //!
 //! It does not check the value that was read, and reads that are refused.
 
-use super::Chains;
 use super::rising_map::RisingMap;
+use super::{Chains, MACHINES};
 use crate::record::{EventTime, Hint, Record};
 use chainkv_core::{Chain, Epoch, Message, NODES, ReadId, ReadMode};
 use reprise::linearizability::OpId;
@@ -42,7 +42,8 @@ const ROUNDS_KEPT: usize = 64;
 
 #[derive(Default)]
 pub struct Leases {
-    tails: [Tail; NODES],
+    /// By machine.
+    tails: [Tail; MACHINES],
 }
 
 /// What one process has done as a tail.
@@ -82,6 +83,10 @@ impl Leases {
         self.tails[node.index()] = Tail::default();
     }
 
+    pub fn replace(&mut self, node: NodeId, old: NodeId) {
+        self.tails.swap(node.index(), old.index());
+    }
+
     /// A node sent a renewal request.
     pub fn renewal_sent(&mut self, world: &dyn Inspector, node: NodeId, epoch: Epoch, number: u64) {
         let tail = &mut self.tails[node.index()];
@@ -96,7 +101,7 @@ impl Leases {
             ordinal: tail.rounds_begun,
             began: EventTime::of(world),
             suspended_before: world.suspended_for(node),
-            answered: 1 << node.0,
+            answered: 0,
             complete: false,
             skewed: None,
         });
@@ -114,11 +119,12 @@ impl Leases {
         let tail = &mut self.tails[node.index()];
         let round = tail.rounds.iter_mut().find(|r| (r.epoch, r.number) == (epoch, number));
         let (Some(round), Some(chain)) = (round, chains.of_epoch(epoch)) else { return };
-        round.answered |= 1 << from.0;
-        let members = chain.members.iter().map(|member| member.node);
-        if round.complete || members.clone().any(|member| round.answered & 1 << member.0 == 0) {
+        let own = chain.members.iter().find(|&&member| chains.machine_of(member) == node);
+        round.answered |= 1 << from.0 | own.map_or(0, |own| 1 << own.node.0);
+        if round.complete || chain.members.iter().any(|it| round.answered & 1 << it.node.0 == 0) {
             return;
         }
+        let members = chain.members.iter().map(|&member| chains.machine_of(member));
         round.complete = true;
         let mut pairs = members
             .clone()
@@ -175,6 +181,7 @@ impl Leases {
     pub fn chain_started(
         &mut self,
         world: &dyn Inspector,
+        chains: &Chains,
         head: NodeId,
         chain: &Chain,
     ) -> Result<(), Violation> {
@@ -182,7 +189,7 @@ impl Leases {
         self.sealed(head);
         for (node, tail) in (0..).map(NodeId).zip(&self.tails) {
             if let Some(round) = &tail.held
-                && round.epoch < chain.epoch
+                && chains.after(round.epoch).any(|(later, _)| later.epoch == chain.epoch)
                 && world.now() < round.began.at + LEASE_MIN
             {
                 let (old, new) = (round.epoch, chain.epoch);

@@ -6,9 +6,10 @@
 //! It does not check how long operations take, and whether the store's hints were right.
 
 use super::ledger::{self, Proof};
+use crate::model::KeyValue;
 use crate::record::{Hint, Record};
 use reprise::linearizability::{
-    Contradiction, DEFAULT_BUDGET, OpId, Symptom, Verdict, hinted_output,
+    Contradiction, DEFAULT_BUDGET, History, OpId, Symptom, Verdict, hinted_output,
 };
 use reprise::plan::Violation;
 
@@ -17,15 +18,16 @@ pub const PROPERTY: (&str, &str) = (
     "Every operation takes effect at one instant between its call and its reply.",
 );
 
-pub fn check(record: &Record) -> Result<(), Violation> {
-    match reprise::linearizability::check(&record.history, DEFAULT_BUDGET) {
+/// `history` is the record's, or a branch of it.
+pub fn check(record: &Record, history: &History<KeyValue>) -> Result<(), Violation> {
+    match reprise::linearizability::check(history, DEFAULT_BUDGET) {
         Verdict::Linearizable => Ok(()),
         Verdict::Violated(found) => {
-            Err(violation(record, &found, "no order of the operations explains"))
+            Err(violation(record, history, &found, "no order of the operations explains"))
         }
-        Verdict::Undecided(found) => Err(match ledger::refute(&record.history) {
+        Verdict::Undecided(found) => Err(match ledger::refute(history) {
             Some(proof) => refuted(record, &found, proof),
-            None => undecided(record, &found),
+            None => undecided(record, history, &found),
         }),
     }
 }
@@ -46,20 +48,30 @@ fn refuted(
 }
 
 /// Neither a pass nor a proof. Its own symptom keeps a shrinker from trading a proof for it.
-fn undecided(record: &Record, found: &Contradiction) -> Violation {
+fn undecided(record: &Record, history: &History<KeyValue>, found: &Contradiction) -> Violation {
     Violation {
         property: Violation::UNSUPPORTED.into(),
         symptom: "history too hard".into(),
-        ..violation(record, found, "the search ran out before it found an order that explains")
+        ..violation(
+            record,
+            history,
+            found,
+            "the search ran out before it found an order that explains",
+        )
     }
 }
 
-fn violation(record: &Record, found: &Contradiction, verdict: &str) -> Violation {
+fn violation(
+    record: &Record,
+    history: &History<KeyValue>,
+    found: &Contradiction,
+    verdict: &str,
+) -> Violation {
     let (command, details) = (record.history.input(found.culprit), record.details(found.culprit));
     let reply = record.reply(found.culprit).expect("only a reply can be wrong");
     let symptom = symptom(record, found);
     let mut summary = format!("{verdict} why {command} gave {reply}");
-    let expected = hinted_output(&record.history, found.culprit);
+    let expected = hinted_output(history, found.culprit);
     if expected != *reply {
         summary += &format!(" rather than {expected}");
     }

@@ -5,9 +5,9 @@
 //!
 //! It does not check who is chosen for a chain.
 
-use super::Chains;
+use super::{Chains, MACHINES};
 use crate::record::EventTime;
-use chainkv_core::{Epoch, NODES};
+use chainkv_core::Epoch;
 use reprise::plan::Violation;
 use reprise::{Inspector, NodeId};
 
@@ -18,13 +18,17 @@ pub const PROPERTY: (&str, &str) = (
 
 #[derive(Default)]
 pub struct Membership {
-    /// The latest promise that each running process has sent.
-    promises: [Option<(Epoch, EventTime)>; NODES],
+    /// The latest promise that each machine's process has sent.
+    promises: [Option<(Epoch, EventTime)>; MACHINES],
 }
 
 impl Membership {
     pub fn sealed(&mut self, world: &dyn Inspector, node: NodeId, promised: Epoch) {
         self.promises[node.index()] = Some((promised, EventTime::of(world)));
+    }
+
+    pub fn replace(&mut self, node: NodeId, old: NodeId) {
+        self.promises.swap(node.index(), old.index());
     }
 
     pub fn down(&mut self, node: NodeId) {
@@ -46,7 +50,7 @@ impl Membership {
     /// A node answered a renewal request, saying that it is still in `epoch`.
     pub fn vouched(&self, chains: &Chains, node: NodeId, epoch: Epoch) -> Result<(), Violation> {
         let members = chains.of_epoch(epoch).map_or(&[][..], |chain| &chain.members);
-        if !members.iter().any(|&member| member.node == node && chains.is_running(member)) {
+        if !members.iter().any(|&member| chains.runs_on(member, node)) {
             let summary = format!(
                 "{node} answered a renewal request of {epoch:?}, whose members are {members:?}"
             );

@@ -19,11 +19,14 @@ mod files;
 mod handlers;
 mod lease;
 mod ledger;
+mod lineages;
 mod linearizability;
 pub mod liveness;
 mod log_size;
+pub mod losses;
 mod membership;
 mod money;
+mod operations;
 mod pace;
 mod rebuild;
 pub mod replies;
@@ -40,7 +43,7 @@ pub use excuses::{has_low_latency, may_silence};
 pub use pace::Pace;
 pub use waits::Waits;
 
-use crate::record::Record;
+use crate::record::{Hint, Record};
 use crate::workload::{RESTING_CLIENTS, Workload};
 use agreement::Agreement;
 use availability::Availability;
@@ -57,7 +60,7 @@ use membership::Membership;
 use rebuild::Rebuilds;
 use reprise::linearizability::OpId;
 use reprise::plan::Violation;
-use reprise::{Damage, DamageKind, Inspector, NodeId, Setup, Span};
+use reprise::{Damage, Inspector, NodeId, Setup, Span};
 use silence::Silence;
 use single_fault::SingleFault;
 use std::collections::BTreeMap;
@@ -75,12 +78,16 @@ pub const PROPERTIES: &[(&str, &str)] = &[
     availability::PROPERTY,
     efficiency::PROPERTY,
     files::PROPERTY,
+    losses::PROPERTY,
 ];
+
+/// The most that a run has, with those that spares have replaced.
+const MACHINES: usize = 16;
 
 pub struct Checks {
     pub chains: Chains,
-    /// False if the plan reports only properties that the clients' own history decides, and once a
-    /// node has two machines. The checks of disks, messages and check events are then not run at all.
+    /// False if the plan reports only properties that the clients' own history decides. The checks
+    /// of disks, messages and check events are then not run at all.
     watches_nodes: bool,
     durability: Durability,
     agreement: Agreement,
@@ -232,7 +239,7 @@ impl Checks {
         let is_read = record.history.input(op).is_read();
         if !is_read {
             let called = record.details(op).called.at;
-            self.chains.acknowledged(called);
+            self.chains.acknowledged(called, world.now());
             self.single_fault.acknowledged(world.now());
             self.end_excuse(called, world.now());
         }
@@ -249,6 +256,11 @@ impl Checks {
             if record.details(op).client >= RESTING_CLIENTS {
                 self.efficiency.answered(world, record, op);
             }
+            if self.chains.losses.may_lose(record.details(op).called.at) {
+                return Ok(());
+            }
+            let position = record.details(op).hint.and_then(Hint::position);
+            self.chains.losses.acknowledged(position.unwrap_or_default());
             self.durability.acknowledged(&Context { world, record, chains: &self.chains }, op)?;
             self.has_served = true;
             self.availability.acknowledged(view!(self, world, record), op);
@@ -286,19 +298,9 @@ impl Checks {
         if !self.watches_nodes {
             return Ok(());
         }
+        self.check_process(world, node, event)?;
         let context = &Context { world, record, chains: &self.chains };
         match *event {
-            CheckEvent::Applied { request, index, reply_hash, .. } => {
-                self.agreement.applied(world, node, request, index, reply_hash)
-            }
-            CheckEvent::ReadArrived(read) => {
-                self.leases.read_arrived(world, node, read);
-                Ok(())
-            }
-            CheckEvent::ReadServed { read, leased, after_round } => {
-                self.leases.read_served(world, &self.chains, node, read, (leased, after_round))
-            }
-            CheckEvent::LeaseGranted { round } => self.leases.granted(node, round),
             CheckEvent::DamageFound => {
                 // Its files will be set aside, and their names used again.
                 self.rebuilds.forget(node);
@@ -329,7 +331,7 @@ impl Checks {
                     let verdict = self.churn.chain_started(view!(self, world, record), chain);
                     self.defer(world, verdict);
                 }
-                self.leases.chain_started(world, node, chain)
+                self.leases.chain_started(world, &self.chains, node, chain)
             }
             CheckEvent::Checkpointed { index } => {
                 self.durability.checkpointed(context, node)?;
@@ -357,6 +359,39 @@ impl Checks {
                 self.rebuilds.forget(node);
                 self.files.forget(node);
                 Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The checks that follow a process, on whichever machine it runs.
+    fn check_process(
+        &mut self,
+        world: &dyn Inspector,
+        node: NodeId,
+        event: &CheckEvent,
+    ) -> Result<(), Violation> {
+        let losses = &self.chains.losses;
+        match *event {
+            CheckEvent::Applied { lineage, .. }
+                if losses.is_in_doubt()
+                    || (losses.any_accepted() && lineage != self.chains.lineage()) =>
+            {
+                Ok(())
+            }
+            CheckEvent::Applied { request, index, reply_hash, .. } => {
+                self.agreement.applied(world, node, request, index, reply_hash)
+            }
+            CheckEvent::ReadArrived(read) => {
+                self.leases.read_arrived(world, node, read);
+                Ok(())
+            }
+            CheckEvent::ReadServed { read, leased, after_round } => {
+                self.leases.read_served(world, &self.chains, node, read, (leased, after_round))
+            }
+            CheckEvent::LeaseGranted { round } => self.leases.granted(node, round),
+            CheckEvent::ChainStarted(ref chain) => {
+                losses.check_recovery(self.chains.lineage_of(chain.epoch), chain)
             }
             _ => Ok(()),
         }
@@ -444,12 +479,7 @@ impl Checks {
         self.durability.down(&Context { world, record, chains: &self.chains }, node)
     }
 
-    pub fn damaged(&mut self, mut damage: Damage) {
-        if damage.kind == DamageKind::Spare {
-            // Those checks follow one process and one disk for each node.
-            self.watches_nodes = false;
-            damage.kind = DamageKind::Wipe;
-        }
+    pub fn damaged(&mut self, damage: Damage) {
         self.chains.damaged(damage);
         self.rebuilds.forget(damage.node);
         self.durability.damaged(damage.node);
@@ -462,7 +492,11 @@ impl Checks {
         record: &Record,
         workload: &Workload,
     ) -> Result<(), Violation> {
-        let undecided = match linearizability::check(record) {
+        let checked = match record.may_branch() {
+            true => self.chains.losses.lineages.check(record),
+            false => linearizability::check(record, &record.history),
+        };
+        let undecided = match checked {
             Err(doubt) if !doubt.kind().is_bug() => Some(doubt),
             decided => world.reported(decided).map(|()| None)?,
         };
@@ -510,6 +544,7 @@ impl Checks {
             ("members_left_out", self.churn.shortened.len() as u64),
             ("repeats_in_a_second", self.storms.most.into()),
         ];
+        self.chains.losses.report(into);
         if self.watches_nodes {
             into.extend(counts.map(|(name, count)| (name.into(), count)));
         }

@@ -19,8 +19,10 @@ impl Waits {
 
     pub fn is_documented(&self, wait: Wait, chains: &Chains) -> bool {
         let disks: Vec<_> = self.0.iter().flatten().collect();
-        let lacks_disks =
-            chains.may_lack_disks() && disks.iter().filter(|it| it.blank).count() > NODES / 2;
+        // A `recover --keep` or a restore that did not finish must be run again.
+        let is_marked = chains.losses.has_recover_run() && disks.iter().any(|it| it.restored);
+        let uncounted = disks.iter().filter(|it| it.blank || it.restored).count();
+        let lacks_disks = (chains.may_lack_disks() || is_marked) && uncounted > NODES / 2;
         match wait {
             _ if disks.len() < NODES => false,
             Wait::BlankDisks => lacks_disks,
@@ -28,7 +30,8 @@ impl Waits {
                 // If they wait for an order anyway, it makes no difference what blank disks have copied.
                 let mut used = disks.iter().filter(|it| !it.blank).map(|it| it.lineage.id);
                 let is_among_copies = used.next().is_some_and(|first| used.all(|it| it == first));
-                (lacks_disks && is_among_copies)
+                is_marked
+                    || (lacks_disks && is_among_copies)
                     || (chains.may_be_split() && is_undecidable(&disks))
             }
             // Every node runs, is the only one of its number and has room, and one disk is intact.

@@ -12,7 +12,7 @@ mod scanner;
 mod status_client;
 
 pub use generator::{FUNDS, OPERATIONS};
-pub use operator::OPERATOR_PASSWORD;
+pub use operator::{OPERATOR_PASSWORD, Remedy, log_in};
 pub use recovery_client::{Goal, RESTING_CLIENTS, RecoveryClient};
 
 use crate::checks::{Chains, Pace, has_low_latency};
@@ -126,6 +126,11 @@ impl Workload {
     /// Whether an operator has ordered a recovery while faults last.
     pub fn has_forced(&self) -> bool {
         self.hasty_operator.orders > 0
+    }
+
+    /// How many orders to recover it has sent without `chainkv recover`.
+    pub fn orders(&self) -> u32 {
+        self.hasty_operator.orders as u32 + self.operator.orders
     }
 
     /// When clients last saw the store move closer to recovery, unless it has recovered. It is put

@@ -4,7 +4,7 @@
 //! for an operator to say that they are new.
 //!
 //! The operator forces recovery until it has seen every node vote. No operation is sent before
-//! that, so forcing can lose nothing. Once faults have stopped, it applies the remedy of whatever wait
+//! that, so forcing can lose nothing. Once faults have stopped, it runs `chainkv recover` for whatever wait
 //! the nodes report, if `checks/waits.rs` finds that wait documented. It always names all five nodes,
 //! and does nothing unless one is intact, or no chain has formed: forcing would then found a second
 //! cluster.
@@ -39,12 +39,13 @@ pub struct Operator {
     kept: Option<String>,
     /// The nodes that it has told to give another lineage up.
     told_to_yield: [bool; NODES],
-    /// Whether all five have since been seen in the kept lineage.
-    is_united: bool,
+    /// The command that it wants to run.
+    pub remedy: Option<Remedy>,
     polls: u32,
     restarts: usize,
     /// Whether this attempt has forced recovery.
     forced: bool,
+    pub(super) orders: u32,
     /// Whether all five nodes have reported one chain of five since faults stopped.
     saw_whole_chain: bool,
     /// The log that there is to catch up with. Later entries are the checks' own, and have no end.
@@ -54,6 +55,11 @@ pub struct Operator {
     furthest: [(u64, u64); NODES],
     /// When a node last got further than ever.
     pub(super) progress_at: Option<Span>,
+}
+
+/// `chainkv recover` with all five nodes, and perhaps `--keep`.
+pub struct Remedy {
+    pub keep: Option<NodeId>,
 }
 
 #[derive(Default)]
@@ -70,6 +76,11 @@ struct Watched {
 impl Operator {
     pub fn new(calm_at: Span) -> Operator {
         Operator { calm_at, ..Operator::default() }
+    }
+
+    /// Faults have stopped, and the last step of the runbook has ended.
+    pub fn arrive(&mut self, now: Span) {
+        self.progress_at = Some(now);
     }
 
     /// Whether it needs to know each node's lineage, and how far its log goes.
@@ -178,19 +189,13 @@ impl Operator {
         if wait == Some(Wait::Split) && self.kept.is_none() && now >= self.reported.1 + PATIENCE {
             self.choose_history(clients, chains);
         }
-        if let Some(kept) = self.kept.as_deref().filter(|_| !self.is_united) {
-            let node = &self.nodes[at];
-            if let Some((conn, boot)) = node.conn.zip(node.field("boot_id:")) {
-                say(clients, conn, &format!("CHAINKV KEEP {kept} {boot}"));
-            }
-            if self.common("lineage:") == Some(kept) {
-                (self.is_united, self.forced, self.progress_at) = (true, false, Some(now));
-                self.recover(clients, chains);
-            }
-        } else if wait == Some(Wait::BlankDisks)
-            || (self.is_united && self.reported.0 == Some(Wait::BlankDisks))
-        {
-            self.recover(clients, chains);
+        let is_kept = |node: &Watched| {
+            node.field("blank:") == Some("0") && node.field("lineage:") == self.kept.as_deref()
+        };
+        let keep = self.nodes.iter().position(is_kept).map(|at| NodeId(at as u8));
+        // A `recover --keep` that was cut short leaves blank disks, and is run again.
+        if wait == Some(Wait::BlankDisks) || (keep.is_some() && self.reported.0.is_some()) {
+            self.remedy = chains.has_survivor().then_some(Remedy { keep });
         }
     }
 
@@ -221,29 +226,18 @@ impl Operator {
 
     /// The node has set its data aside. Returns whether it was told to, and so has all to copy again.
     pub fn superseded(&mut self, node: NodeId, now: Span) -> bool {
-        let was_told = std::mem::take(&mut self.told_to_yield[node.index()]) && !self.is_united;
+        let was_told = std::mem::take(&mut self.told_to_yield[node.index()]);
         if was_told {
             (self.furthest[node.index()], self.progress_at) = ((0, 0), Some(now));
         }
         was_told
     }
 
-    fn recover(&mut self, clients: &mut dyn Clients, chains: &Chains) {
-        // Any node of a used disk's lineage will do, so it picks the one with most to fetch.
-        let used = self.nodes.iter().find(|node| node.field("blank:") == Some("0"));
-        let lineage = used.unwrap_or(&self.nodes[0]).field("lineage:");
-        let fit = self.nodes.iter().filter(|node| node.field("lineage:") == lineage);
-        if let Some(conn) = fit.min_by_key(|node| node.number("last_index:")).and_then(|it| it.conn)
-        {
-            self.force(clients, chains, conn);
-        }
-    }
-
     fn force(&mut self, clients: &mut dyn Clients, chains: &Chains, conn: ConnId) {
         let ids: Option<Vec<_>> = self.nodes.iter().map(|node| node.field("boot_id:")).collect();
         if let Some(ids) = ids.filter(|_| !self.forced && chains.has_survivor()) {
             say(clients, conn, &format!("CHAINKV RECOVER {}", ids.join(" ")));
-            self.forced = true;
+            (self.forced, self.orders) = (true, self.orders + 1);
         }
     }
 
@@ -306,7 +300,7 @@ impl Watched {
     }
 }
 
-pub(super) fn log_in(clients: &mut dyn Clients, node: NodeId, password: Option<&str>) -> ConnId {
+pub fn log_in(clients: &mut dyn Clients, node: NodeId, password: Option<&str>) -> ConnId {
     let conn = clients.connect(FIRST_OWN_CLIENT, node);
     if password.is_some() {
         say(clients, conn, &format!("AUTH operator {OPERATOR_PASSWORD}"));

@@ -80,6 +80,10 @@ impl Scanner {
         generator: &Generator,
         bytes: &[u8],
     ) -> Result<(), Violation> {
+        if record.may_branch() {
+            // A recovery may have lost them.
+            self.lasting.clear();
+        }
         self.unread.extend_from_slice(bytes);
         let unread = std::mem::take(&mut self.unread);
         let (mut frames, node) = (Frames(&unread), self.node);

@@ -4,9 +4,9 @@ use chainkv_core::{CheckEvent, Message, Replica};
 use chainkv_sim::ChainKv;
 use reprise::plan::{PlanError, Violation};
 use reprise::{
-    ClientEvent, Clients, ConnId, Damage, Disk, Event, File, Host, Inspector, Instant, Instruments,
-    Job, Level, Node, NodeId, Observation, Setup, Site, Span, Spec, Survival, System, TimerId,
-    WallTime,
+    ClientEvent, Clients, ConnId, Damage, Disk, Errand, Event, File, Host, Inspector, Instant,
+    Instruments, Job, Level, Node, NodeId, Observation, Setup, Site, Span, Spec, Step, Survival,
+    System, TimerId, Tool, WallTime,
 };
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -108,6 +108,34 @@ impl<S: InjectedBug> System for WithBug<S> {
         self.0.observe(world, seen)
     }
 
+    fn observe_replaced(
+        &mut self,
+        world: &dyn Inspector,
+        seen: Observation<'_>,
+    ) -> Result<(), Violation> {
+        self.0.observe_replaced(world, seen)
+    }
+
+    fn observe_tool(
+        &mut self,
+        world: &dyn Inspector,
+        seen: Observation<'_>,
+    ) -> Result<(), Violation> {
+        self.0.observe_tool(world, seen)
+    }
+
+    fn runbook() -> &'static [Step] {
+        ChainKv::runbook()
+    }
+
+    fn tools(&self) -> impl Fn(&Errand<'_>, &mut dyn Host) -> Box<dyn Tool> + 'static {
+        self.0.tools()
+    }
+
+    fn operate(&mut self, clients: &mut dyn Clients, errand: &Errand<'_>) {
+        self.0.operate(clients, errand);
+    }
+
     fn last_progress(&self) -> Option<Span> {
         self.0.last_progress()
     }
@@ -118,8 +146,8 @@ impl<S: InjectedBug> System for WithBug<S> {
         verdict
     }
 
-    fn survives(damage: &[Damage]) -> Survival {
-        ChainKv::survives(damage)
+    fn survives_now(&self, world: &dyn Inspector, damage: &[Damage]) -> Survival {
+        self.0.survives_now(world, damage)
     }
 
     fn stats(&self, stats: &mut BTreeMap<String, u64>) {
@@ -153,6 +181,10 @@ impl<S: InjectedBug> Node for BuggyNode<S> {
             // That would be the output of a job of the injected bug's own.
             replica.handle(&mut InterceptingHost { host, bug }, event);
         }
+    }
+
+    fn terminate(&mut self, host: &mut dyn Host) {
+        self.replica.terminate(&mut InterceptingHost { host, bug: &mut self.bug });
     }
 
     fn drained(&mut self, host: &mut dyn Host, conn: ConnId) {

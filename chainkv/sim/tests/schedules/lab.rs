@@ -116,7 +116,10 @@ impl Lab {
         // A spare boots at once, and nobody may hear that.
         let (from, one_way, clients) = (None, true, false);
         let gag = self.inject(node, Action::Partition { from, one_way, clients });
-        self.inject(node, Action::Spare { hangs_for, stale_peers, stale_clients });
+        self.inject(
+            node,
+            Action::Spare { hangs_for, stale_peers, stale_clients, stale_on_waking: false },
+        );
         let spare = self.machines.len();
         self.machines[node].replaced = Some((spare - NODES) as u8);
         self.machines.push(Machine { node: node as u8, ..Machine::default() });

@@ -114,6 +114,9 @@ pub trait Clients: Inspector {
     /// Ends the stage with this [`Errand::id`](crate::Errand::id), unless it has been interrupted.
     fn end_errand(&mut self, id: u64, has_succeeded: bool);
 
+    /// Whether that stage goes on. An operator who has been interrupted should send nothing more.
+    fn is_on_errand(&self, id: u64) -> bool;
+
     /// Adds a line to the trace.
     fn log(&mut self, message: fmt::Arguments<'_>);
 }

@@ -53,6 +53,10 @@ pub trait Inspector {
     /// The faults that have struck so far, for checks that excuse what a fault can explain.
     fn fired_faults(&self) -> Vec<FiredFault<'_>>;
 
+    /// The number under which a replaced machine's clocks and disk can be inspected. It is that of the
+    /// machine which is being [observed](crate::System::observe_replaced), or has just been replaced.
+    fn old_machine(&self) -> NodeId;
+
     /// All damage injected so far, in order of time.
     fn damage(&self) -> &[Damage];
 

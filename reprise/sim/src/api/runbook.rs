@@ -33,11 +33,16 @@ pub enum Stage {
     EmptyDisk(Whom),
     /// Lets stopped nodes start again.
     Start(Whom),
+    /// Aims the rest of the step where the step that it goes back to was aimed, for a backup that fits
+    /// only the node from which it was taken.
+    SameTarget,
     /// Lets time pass.
     Wait(Span),
     /// Kills the target's process likewise, and runs the [tool](crate::System::tools) with this name
     /// in its place, on its disk and under its faults.
     OnNode(&'static str),
+    /// The same, but if a fault kills the tool, it is run again on whatever it left.
+    Repeatable(&'static str),
     /// Runs a tool on the operator's own machine, which no fault strikes. Its disk is empty when the
     /// step begins, and is kept if the step succeeds.
     Beside(&'static str),

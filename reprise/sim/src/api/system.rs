@@ -70,7 +70,7 @@ pub trait System: Sized {
     }
 
     /// The same for a process on a machine that a spare has replaced. It goes by its node's number,
-    /// but all that `world` says of that node is about the spare.
+    /// but all that `world` says of that node is about the spare: see [`Inspector::old_machine`].
     fn observe_replaced(
         &mut self,
         _world: &dyn Inspector,
@@ -118,6 +118,12 @@ pub trait System: Sized {
     /// [`Survival::Nothing`]. Only injected damage is listed, so a bug cannot use up the budget.
     fn survives(_damage: &[Damage]) -> Survival {
         Survival::Nothing
+    }
+
+    /// The same, for a claim that depends on the run so far, such as "one replica is intact at every
+    /// instant". A bug can shrink such a claim, so never answer less than [`System::survives`].
+    fn survives_now(&self, _world: &dyn Inspector, damage: &[Damage]) -> Survival {
+        Self::survives(damage)
     }
 
     /// Adds counts of the work done. Called after a violation too.

@@ -37,6 +37,7 @@ impl Expansion<'_> {
             hangs_for: rounded(self.length(rule.by, rng)),
             stale_peers: (count > 0 && rng.percent(70)).then_some(Target::Nodes(peers)),
             stale_clients: rng.percent(70),
+            stale_on_waking: rng.percent(50),
         }
     }
 
@@ -53,12 +54,15 @@ impl Expansion<'_> {
                 let is_saved = others.iter().any(|it| it.action == save && it.at < fault.at);
                 (!is_saved).then(|| Fault::timed(at, Span::ZERO, Target::All, save))
             }
-            Action::Spare { stale_peers: Some(peers), .. } if fault.on.is_none() => {
+            Action::Spare { stale_peers: Some(peers), hangs_for, stale_on_waking, .. }
+                if fault.on.is_none() =>
+            {
                 let side = Target::AnyOf(vec![peers.clone(), Target::Replaced]);
                 let cut = Action::Partition { from: None, one_way: false, clients: false };
                 let lasts = self.rules.faults[&FaultKind::Partition].lasts.clamp(fault.lasts);
+                let after = if *stale_on_waking { *hangs_for } else { Span::micros(1) };
                 (self.rules.allows(FaultKind::Partition) && rng().percent(60))
-                    .then(|| Fault::timed(fault.at + Span::micros(1), lasts, side, cut))
+                    .then(|| Fault::timed(fault.at + after, lasts, side, cut))
             }
             Action::Operator(step) => {
                 let (_, needed) = self.catalog.runbook.iter().find(|(name, _)| name == step)?;

@@ -18,6 +18,17 @@ pub enum Outcome<O> {
     Returned(O),
 }
 
+/// What an operation counts for in a [branch](History::branch) of a history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InBranch {
+    /// It has its recorded outcome, and this hint.
+    Whole(u64),
+    /// It may have taken effect, with this hint if there is one. Its reply may be another branch's.
+    Unanswered(Option<u64>),
+    /// It had no effect there.
+    Absent,
+}
+
 /// A place in the sequence of calls and returns. The first is 1.
 pub(crate) type Tick = u32;
 pub(crate) const NEVER: Tick = Tick::MAX;
@@ -148,6 +159,29 @@ impl<M: Model> History<M> {
     /// Whether one operation returned before another was called.
     pub fn precedes(&self, first: OpId, second: OpId) -> bool {
         self.op(first).returned < self.op(second).called
+    }
+
+    /// One branch of the history of a system that went back to an earlier state, as by a restore, and
+    /// on from there. Operations keep their numbers.
+    pub fn branch(&self, standing: impl Fn(OpId) -> InBranch) -> History<M>
+    where
+        M: Clone,
+        M::Input: Clone,
+        M::Output: Clone,
+    {
+        let mut branch = History { now: self.now, ..History::new(self.model.clone()) };
+        for (id, op) in self.ids().zip(&self.ops) {
+            let (outcome, hint) = match standing(id) {
+                _ if op.is_refused() => (Outcome::Refused, op.hint),
+                InBranch::Whole(hint) => (op.outcome.clone(), Some(hint)),
+                InBranch::Unanswered(hint) => (Outcome::Unknown, hint),
+                InBranch::Absent => (Outcome::Refused, None),
+            };
+            let before = op.before.filter(|&next| matches!(standing(next), InBranch::Whole(_)));
+            branch.ops.push(Op { input: op.input.clone(), outcome, hint, before, ..*op });
+        }
+        let returned = self.returns.iter().filter(|&&id| branch.op(id).output().is_some());
+        History { returns: returned.copied().collect(), ..branch }
     }
 
     fn settle(&mut self, id: OpId, outcome: Outcome<M::Output>) {

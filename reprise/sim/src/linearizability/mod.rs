@@ -35,7 +35,7 @@ mod window;
 
 pub use cells::Cells;
 pub use check::{DEFAULT_BUDGET, check, hinted_output};
-pub use history::{History, OpId, Outcome};
+pub use history::{History, InBranch, OpId, Outcome};
 pub use model::{Access, Key, Leaves, Model};
 #[doc(hidden)]
 pub use precedence::find_cycle;

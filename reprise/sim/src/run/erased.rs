@@ -1,7 +1,7 @@
 //! A [`System`] behind trait objects, so that the event loop is not generic. It is split into the
 //! checks and the processes, because checks observe a node while its handler runs.
 
-use crate::{ClientEvent, Clients, Errand, Inspector, Observation, System, Tool};
+use crate::{ClientEvent, Clients, Damage, Errand, Inspector, Observation, Survival, System, Tool};
 use reprise_host::{Host, Node, NodeId, Span};
 use reprise_plan::Violation;
 
@@ -21,6 +21,7 @@ pub(crate) trait Checks {
         seen: Observation<'_>,
     ) -> Result<(), Violation>;
     fn operate(&mut self, clients: &mut dyn Clients, errand: &Errand<'_>);
+    fn survives(&self, world: &dyn Inspector, damage: &[Damage]) -> Survival;
     fn is_ready(&self) -> bool;
     fn last_progress(&self) -> Option<Span>;
     fn lengthen_calm(&mut self, world: &dyn Inspector) -> Option<Span>;
@@ -58,6 +59,10 @@ impl<S: System> Checks for S {
 
     fn operate(&mut self, clients: &mut dyn Clients, errand: &Errand<'_>) {
         System::operate(self, clients, errand);
+    }
+
+    fn survives(&self, world: &dyn Inspector, damage: &[Damage]) -> Survival {
+        self.survives_now(world, damage)
     }
 
     fn is_ready(&self) -> bool {

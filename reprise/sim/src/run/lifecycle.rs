@@ -256,6 +256,7 @@ impl Simulation<'_, '_> {
         let now = self.world.now;
         if self.world.machine(node).tool_for.is_some() {
             let has_exited = self.world.machine(node).has_exited;
+            self.world.operator.was_tool_killed = !has_exited;
             self.world.operator.result = Some(has_exited && self.processes.has_succeeded());
         }
         self.world.machine(node).discard_process(now);
@@ -308,7 +309,7 @@ impl Simulation<'_, '_> {
     /// What the system would claim to survive if this damage were added.
     pub(super) fn fault_budget(&self, node: NodeId, kind: DamageKind) -> Survival {
         let damage = Damage { node, kind, at: self.world.plan_time(self.world.now) };
-        (self.world.hooks.survives)(&[&self.world.damage[..], &[damage]].concat())
+        self.checks.survives(&self.world, &[&self.world.damage[..], &[damage]].concat())
     }
 
     pub(super) fn record_damage(&mut self, node: NodeId, kind: DamageKind) {

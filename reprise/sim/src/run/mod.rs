@@ -99,10 +99,7 @@ fn run_valid<S: System>(
         calm_at: plan.calm_at,
         ends_at: plan.calm_at + plan.calm_for,
     })?;
-    let mut hooks = SystemHooks::of::<S>();
-    if plan.is_story_alone() {
-        hooks.survives = |_| crate::Survival::Everything;
-    }
+    let hooks = SystemHooks::of::<S>();
     let delayed_plan = OnceCell::new();
     let mut world = World::new(plan, catalog, settings, hooks, watcher, std::mem::take(foresight));
     world.recorder.os_calls = os_calls;

@@ -17,14 +17,17 @@ const RETRY_AFTER: u64 = 200_000;
 
 pub(crate) struct Operator {
     machine: NodeId,
+    /// The target of the last tool on that machine. Its connections may be heard of after its end.
+    tool_for: Option<NodeId>,
     /// The faults whose steps have yet to end, each with its target. The first is under way.
     waiting: VecDeque<(usize, NodeId)>,
     work: Option<Work>,
-    /// By step, when its last success began and what it left on the operator's machine.
-    saved: BTreeMap<&'static str, (u64, FileSystem)>,
+    /// By step, when its last success began, its target, and what it left on the operator's machine.
+    saved: BTreeMap<&'static str, (u64, NodeId, FileSystem)>,
     /// The ID of the latest errand, and its result once it has ended.
     pub errands: u64,
     pub result: Option<bool>,
+    pub was_tool_killed: bool,
     pub losses: Vec<AllowedLoss>,
 }
 
@@ -45,9 +48,24 @@ struct Work {
 }
 
 impl Operator {
+    #[inline]
+    pub fn speaks_for(&self, machine: NodeId) -> Option<NodeId> {
+        self.tool_for.filter(|_| machine == self.machine)
+    }
+
     pub fn new(machine: NodeId) -> Operator {
-        let (waiting, work, saved, errands, result, losses) = Default::default();
-        Operator { machine, waiting, work, saved, errands, result, losses }
+        let (tool_for, waiting, work, saved, errands, result, losses) = Default::default();
+        Operator {
+            machine,
+            tool_for,
+            waiting,
+            work,
+            saved,
+            errands,
+            result,
+            was_tool_killed: false,
+            losses,
+        }
     }
 }
 
@@ -71,7 +89,8 @@ impl<'a> World<'a> {
 
     fn errand(&mut self, work: &Work, machine: NodeId, name: &'static str) -> Errand<'a> {
         (self.operator.errands, self.operator.result) = (self.operator.errands + 1, None);
-        let files = work.step.goes_back_to.map(|step| self.operator.saved[step].1.clone());
+        self.operator.was_tool_killed = false;
+        let files = work.step.goes_back_to.map(|step| self.operator.saved[step].2.clone());
         let mount = files.map(|files| Mount::new(Drive::holding(files)));
         let saved = mount.map(|mount| (mount.directory(), mount.tree()));
         Errand {
@@ -134,7 +153,7 @@ impl Simulation<'_, '_> {
         let (world, now) = (&self.world, self.world.now);
         let (step, _) = world.step_of(fault);
         let since =
-            step.goes_back_to.map(|it| world.operator.saved.get(it).map(|(began, _)| *began));
+            step.goes_back_to.map(|it| world.operator.saved.get(it).map(|(began, ..)| *began));
         if now >= world.calm_at || since == Some(None) {
             self.world.withhold(fault, node);
             return None;
@@ -208,20 +227,22 @@ impl Simulation<'_, '_> {
         world.operator.losses.iter_mut().for_each(|loss| _ = loss.until.get_or_insert(now));
         if has_succeeded {
             let files = world.machine(world.operator.machine).mount.drive().files.clone();
-            world.operator.saved.insert(work.step.name, (work.began, files));
+            world.operator.saved.insert(work.step.name, (work.began, work.node, files));
         }
     }
 
     /// Returns whether the stage has succeeded, or `None` while it goes on.
     fn do_stage(&mut self, work: &mut Work, stage: Stage) -> Option<bool> {
+        if matches!(stage, Stage::Repeatable(_)) && self.world.operator.was_tool_killed {
+            work.stage_began = None;
+        }
         let (now, is_new) = (self.world.now, work.stage_began.is_none());
-        if let Stage::OnNode(name) | Stage::Beside(name) = stage
+        if let Stage::OnNode(name) | Stage::Repeatable(name) | Stage::Beside(name) = stage
             && is_new
         {
-            let machine = if matches!(stage, Stage::OnNode(_)) {
-                work.node
-            } else {
-                self.world.operator.machine
+            let machine = match stage {
+                Stage::Beside(_) => self.world.operator.machine,
+                _ => work.node,
             };
             (self.world.take_down(machine) && self.start_process(machine)).then_some(())?;
             self.start_tool(work, machine, name);
@@ -256,6 +277,11 @@ impl Simulation<'_, '_> {
                 world.nodes_of(whom, work.node).for_each(|node| world.let_start(node));
                 Some(true)
             }
+            Stage::SameTarget => {
+                work.node =
+                    work.step.goes_back_to.map_or(work.node, |it| world.operator.saved[it].1);
+                Some(true)
+            }
             Stage::Wait(span) => (now >= began + span.as_micros()).then_some(true),
             Stage::Ask(name) if is_new => {
                 let errand = world.errand(work, world.operator.machine, name);
@@ -263,13 +289,18 @@ impl Simulation<'_, '_> {
                 self.checks.operate(&mut self.world, &errand);
                 self.world.operator.result
             }
-            Stage::OnNode(_) | Stage::Beside(_) | Stage::Ask(_) => world.operator.result,
+            Stage::OnNode(_) | Stage::Repeatable(_) | Stage::Beside(_) | Stage::Ask(_) => {
+                world.operator.result
+            }
         }
     }
 
     fn start_tool(&mut self, work: &Work, machine: NodeId, name: &'static str) {
         let errand = self.world.errand(work, machine, name);
         self.world.machine(machine).tool_for = Some(work.node);
+        if machine == self.world.operator.machine {
+            self.world.operator.tool_for = Some(work.node);
+        }
         self.begin(Actor::Node(machine), EventKind::Fault, "tool", 0, None);
         self.world.took_effect(work.fault, || format!("the tool `{name}` starts"));
         self.world.reset_connections(machine);

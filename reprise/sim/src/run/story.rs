@@ -188,6 +188,10 @@ impl Checks for Nobody {
         clients.end_errand(errand.id, false);
     }
 
+    fn survives(&self, _: &dyn Inspector, _: &[crate::Damage]) -> crate::Survival {
+        crate::Survival::Everything
+    }
+
     fn is_ready(&self) -> bool {
         true
     }

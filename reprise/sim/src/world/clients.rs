@@ -96,6 +96,10 @@ impl Clients for World<'_> {
         }
     }
 
+    fn is_on_errand(&self, id: u64) -> bool {
+        id == self.operator.errands && self.operator.result.is_none()
+    }
+
     fn end_errand(&mut self, id: u64, has_succeeded: bool) {
         if id == self.operator.errands {
             self.operator.result = Some(has_succeeded);

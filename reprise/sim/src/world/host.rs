@@ -334,9 +334,7 @@ impl Host for Context<'_, '_> {
             return Some(peer);
         }
         match self.world.parties(self.own_socket(conn)?) {
-            (_, Some(Actor::Node(peer))) => {
-                self.world.machine(peer).tool_for.or(Some(self.world.identity(peer)))
-            }
+            (_, Some(Actor::Node(peer))) => Some(self.world.identity(peer)),
             _ => None,
         }
     }

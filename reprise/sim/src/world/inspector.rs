@@ -80,6 +80,10 @@ impl Inspector for World<'_> {
             .collect()
     }
 
+    fn old_machine(&self) -> NodeId {
+        self.old_machine.get()
+    }
+
     fn damage(&self) -> &[Damage] {
         &self.damage
     }

@@ -81,6 +81,8 @@ pub(crate) struct World<'a> {
     pub node_count: u8,
     pub operator: crate::run::Operator,
     first_replaced: u8,
+    /// The replaced machine that the checks were last told of.
+    old_machine: std::cell::Cell<NodeId>,
     replaced: Vec<spares::Replaced>,
     /// What `save_disk` has saved, by image and node.
     pub images: BTreeMap<(&'a str, NodeId), FileSystem>,
@@ -112,7 +114,6 @@ pub(crate) struct SystemHooks {
     pub spec: Spec,
     pub machines: Machines,
     pub runbook: &'static [crate::Step],
-    pub survives: fn(&[Damage]) -> Survival,
     pub message_kind: fn(&[u8]) -> Option<usize>,
     pub describe_message: fn(&[u8]) -> String,
     pub describe_stream: fn(&[u8]) -> String,
@@ -125,7 +126,6 @@ impl SystemHooks {
             spec: S::spec(),
             machines: S::machines(),
             runbook: S::runbook(),
-            survives: S::survives,
             message_kind: S::message_kind,
             describe_message: S::describe_message,
             describe_stream: S::describe_stream,
@@ -210,6 +210,7 @@ impl<'a> World<'a> {
             node_count: catalog.nodes,
             operator: crate::run::Operator::new(operator),
             first_replaced,
+            old_machine: NodeId(first_replaced).into(),
             replaced: Vec::new(),
             images: BTreeMap::new(),
             traffic: BTreeMap::new(),

@@ -29,7 +29,8 @@ impl World<'_> {
     /// The node that a machine takes itself for.
     #[inline]
     pub fn identity(&self, machine: NodeId) -> NodeId {
-        self.replaced.iter().find(|it| it.machine == machine).map_or(machine, |it| it.node)
+        let replaced = self.replaced.iter().find(|it| it.machine == machine).map(|it| it.node);
+        replaced.or(self.operator.speaks_for(machine)).unwrap_or(machine)
     }
 
     /// The machine that `from` reaches when it addresses a node.
@@ -42,9 +43,12 @@ impl World<'_> {
     #[cold]
     fn is_stale(&self, party: Party, replaced: &Replaced) -> bool {
         let state = &self.faults[replaced.fault];
+        let is_asleep = matches!(state.fault.action, Action::Spare { hangs_for, stale_on_waking: true, .. }
+            if self.now < state.from + hangs_for.as_micros());
         state.active
             && match party {
                 Party::Node(machine) if machine == replaced.machine => true,
+                _ if is_asleep => false,
                 Party::Node(machine) if self.servers().contains(machine) => {
                     state.far_side.contains(machine)
                         || self.plan.script.is_some() && self.reaches_only(machine, replaced)
@@ -105,6 +109,7 @@ impl World<'_> {
         self.reported(match self.machines[machine.index()].tool_for {
             Some(node) => checks.observe_tool(self, seen(node)),
             None if self.is_replaced(machine) => {
+                self.old_machine.set(machine);
                 checks.observe_replaced(self, seen(self.identity(machine)))
             }
             None => checks.observe(self, seen(machine)),
@@ -123,6 +128,7 @@ impl World<'_> {
         };
         let (now, disk) = (self.now, self.initial_disk(node));
         self.replaced.push(Replaced { machine: old, node, fault });
+        self.old_machine.set(old);
         self.cancel_countdowns(node);
         self.forget_backlogs(node);
         self.machines.swap(node.index(), old.index());

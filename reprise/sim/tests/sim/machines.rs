@@ -29,6 +29,14 @@ fn the_old_machine_hangs_wakes_as_the_same_node_and_is_switched_off() {
 }
 
 #[test]
+fn a_peer_may_go_back_to_the_old_machine_only_once_that_wakes() {
+    let spare = json!({ "hangs_for": "400ms", "stale_peers": "all", "stale_on_waking": true });
+    let story = tell::<Ticker>(&one_fault(json!({ "spare": spare })));
+    let heard = |machine, from, until| story.count(machine, "heard n1", from, until) > 0;
+    assert!(heard(0, 1100, 1400) && !heard(0, 1450, 2000) && heard(OLD, 1450, 2000));
+}
+
+#[test]
 fn a_partition_tells_the_two_machines_apart_and_other_faults_strike_the_spare() {
     let story = tell::<Ticker>(&plan(json!([
         { "at": "1s", "lasts": "2s", "target": { "nodes": [0] }, "do": { "spare": { "hangs_for": "0s" } } },

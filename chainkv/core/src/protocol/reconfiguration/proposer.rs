@@ -292,6 +292,7 @@ impl Protocol {
         proposal.waiting_since = now;
         let holder = self.store.last_chain().filter(|_| lease_may_stand);
         proposal.lease_holder = holder.map(|last| last.tail().node);
+        emit!(io.host, CheckEvent::ChainPicked { epoch: chain.epoch, lineage: io.outbox.lineage });
         proposal.phase = Phase::Confirming { chain, log, waiting_for, start_at };
         proposal.progress_at = now;
         proposal.ask(io, &self.processes);
@@ -333,7 +334,7 @@ impl Protocol {
         if let Some(fork) = fork {
             let lineage = self.lineage().child(io.host.random(), chain.epoch, fork);
             self.enter_lineage(io, lineage);
-            emit!(io.host, CheckEvent::LineageBegun);
+            emit!(io.host, CheckEvent::LineageBegun(lineage.into()));
         }
         sometimes!(io.host, chain.members.len() == MAJORITY, "start.shortest_chain");
         info!(io.host, "starting chain {chain} of {:?}", chain.epoch);

@@ -54,6 +54,7 @@ mod membership;
 mod money;
 mod replies;
 mod resource_limits;
+mod runbook;
 
 pub use durability::SkipsSync;
 pub use linearizability::CachesReads;

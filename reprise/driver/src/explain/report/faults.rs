@@ -178,11 +178,12 @@ fn action(case: &Case<'_>, fault: &Fault, who: &str, lasts: Span) -> String {
             let settings = settings.iter().map(|(name, value)| format!("{name} = {value}"));
             format!("crash of {who}; {back} with {}", join(settings, ", "))
         }
-        Action::Spare { hangs_for, stale_peers, stale_clients } => {
+        Action::Spare { hangs_for, stale_peers, stale_clients, stale_on_waking } => {
             let stale =
                 stale_peers.iter().map(target).chain(stale_clients.then(|| "some clients".into()));
             let stale = Some(join(stale, " and ")).filter(|it| !it.is_empty());
-            let stale = stale.map_or(String::new(), |it| format!(", and is still used by {it}"));
+            let when = if *stale_on_waking { "then again" } else { "still" };
+            let stale = stale.map_or(String::new(), |it| format!(", and is {when} used by {it}"));
             let hangs_for = roughly(*hangs_for).min(lasts);
             format!(
                 "a spare replaces {who}; the old machine hangs for {hangs_for}, stays on {during}{stale}"

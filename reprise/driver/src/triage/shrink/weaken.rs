@@ -192,11 +192,14 @@ fn fewer_links(struck: &FiredFault<'_>) -> Vec<Fault> {
             struck.with(|fault| fault.action = action)
         }));
     }
-    if let Action::Spare { hangs_for, stale_peers, stale_clients } = struck.fault.action.clone() {
+    if let Action::Spare { hangs_for, stale_peers, stale_clients, stale_on_waking } =
+        struck.fault.action.clone()
+    {
         versions.extend([(None, stale_clients), (stale_peers, false)].map(
             |(stale_peers, stale_clients)| {
                 struck.with(|fault| {
-                    fault.action = Action::Spare { hangs_for, stale_peers, stale_clients }
+                    fault.action =
+                        Action::Spare { hangs_for, stale_peers, stale_clients, stale_on_waking }
                 })
             },
         ));

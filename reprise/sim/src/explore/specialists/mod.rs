@@ -39,6 +39,7 @@ specialists! {
     unreliable_cluster: [5, 5],
     rare_features: [22, 0],
     role_changes: [5, 0],
+    operators: [12, 8],
     message_races: [6, 0],
     stale_reads: [6, 0],
     near_misses: [7, 0],

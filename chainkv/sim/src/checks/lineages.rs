@@ -1,0 +1,121 @@
+//! The tree of histories that recoveries make, and the clients' operations along each branch of it.
+//!
+//! Once an operator has accepted a loss, no one order need explain a whole run. `linearizability` then
+//! demands one for each lineage, of its own operations and the writes that it has inherited. And a
+//! lineage may answer without an earlier write only if a recovery that was allowed to has dropped it.
+
+use super::linearizability::{self, PROPERTY};
+use crate::record::{Effect, Record};
+use chainkv_core::{Epoch, LineageId, Position};
+use reprise::Span;
+use reprise::linearizability::{InBranch, OpId};
+use reprise::plan::Violation;
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub struct Lineages(pub BTreeMap<LineageId, Fork>);
+
+/// How a lineage began.
+pub struct Fork {
+    pub parent: LineageId,
+    /// The end of what it kept of its parent's log.
+    pub kept: Position,
+    /// The epoch of its first chain, and when that was created.
+    pub epoch: Epoch,
+    pub at: Span,
+    /// Whether an operator had accepted that it may lack writes.
+    pub may_lose: bool,
+    /// Whether a replaced machine was on. The operator then vouched wrongly that the absent processes
+    /// were stopped, and both sides may serve.
+    pub has_rival: bool,
+}
+
+impl Lineages {
+    /// The lineage and its ancestors, each with how it began.
+    fn ancestry(&self, lineage: LineageId) -> impl Iterator<Item = (&LineageId, &Fork)> {
+        let first = self.0.get_key_value(&lineage);
+        std::iter::successors(first, |(_, fork)| self.0.get_key_value(&fork.parent))
+            .take(self.0.len())
+    }
+
+    /// The recoveries that lead to `lineage`, and not to `other`.
+    fn forks_apart(&self, lineage: LineageId, other: LineageId) -> impl Iterator<Item = &Fork> {
+        let is_own = move |id| self.ancestry(other).all(|(shared, _)| shared != id);
+        self.ancestry(lineage).filter(move |(id, _)| is_own(*id)).map(|(_, fork)| fork)
+    }
+
+    pub fn may_both_serve(&self, one: LineageId, other: LineageId) -> bool {
+        self.forks_apart(one, other).chain(self.forks_apart(other, one)).any(|it| it.has_rival)
+    }
+
+    /// Whether `lineage` has the entry that `origin` committed at this position.
+    pub fn has(&self, lineage: LineageId, origin: LineageId, position: Position) -> bool {
+        let mut inherited = self.ancestry(lineage).take_while(|(_, fork)| position <= fork.kept);
+        lineage == origin || inherited.any(|(_, fork)| fork.parent == origin)
+    }
+
+    fn sees(&self, lineage: LineageId, effect: &Effect) -> bool {
+        let position = effect.hint.position();
+        position.map_or(lineage == effect.lineage, |it| self.has(lineage, effect.lineage, it))
+    }
+
+    pub fn check(&self, record: &Record) -> Result<(), Violation> {
+        let effects = record.effects();
+        // Those from which an operation's reply may have come.
+        let sources = |op: OpId| {
+            let ended = record.details(op).ended.filter(|_| record.reply(op).is_some());
+            effects[op.0 as usize].iter().filter(move |it| ended.is_some_and(|end| it.at <= end.at))
+        };
+        let mut last_answers = BTreeMap::new();
+        for op in record.history.ids() {
+            if let Some(first) = sources(op).next()
+                && sources(op).all(|it| it.lineage == first.lineage)
+            {
+                last_answers.insert(first.lineage, op);
+            }
+        }
+        for (lineage, last) in last_answers {
+            let seen = |op: OpId| effects[op.0 as usize].iter().rfind(|it| self.sees(lineage, it));
+            for op in record.history.ids().filter(|&op| seen(op).is_none()) {
+                let first = effects[op.0 as usize].first();
+                first.map_or(Ok(()), |lost| self.check_loss(record, lost, lineage, last))?;
+            }
+            let branch = record.history.branch(|op| match seen(op) {
+                None if effects[op.0 as usize].is_empty() => InBranch::Unanswered(None),
+                None => InBranch::Absent,
+                Some(effect) if sources(op).all(|it| self.sees(lineage, it)) => {
+                    InBranch::Whole(effect.hint.order())
+                }
+                Some(effect) => InBranch::Unanswered(Some(effect.hint.order())),
+            });
+            linearizability::check(record, &branch)?;
+        }
+        Ok(())
+    }
+
+    /// `lineage` lacks the effect, and has answered `last`.
+    fn check_loss(
+        &self,
+        record: &Record,
+        lost: &Effect,
+        lineage: LineageId,
+        last: OpId,
+    ) -> Result<(), Violation> {
+        let (command, called) = (record.history.input(lost.op), record.details(lost.op).called.at);
+        if command.is_read()
+            || record.details(last).called.at <= lost.at
+            || self.forks_apart(lineage, lost.lineage).any(|it| it.may_lose && called <= it.at)
+            || self.may_both_serve(lineage, lost.lineage)
+        {
+            return Ok(());
+        }
+        let summary = format!(
+            "{command} took effect in lineage {}, but {lineage} answered later without it, and no \
+             operator had accepted its loss",
+            lost.lineage
+        );
+        let broken = Violation::new(PROPERTY.0, "an abandoned history serves", summary);
+        let at = record.details(last).ended.map(|ended| ended.at);
+        Err(record.cite(&[lost.op, last], Violation { at, ..broken }))
+    }
+}

@@ -1,0 +1,72 @@
+//! `chainkv backup` and `chainkv restore`, as processes of the simulator.
+
+use chainkv_core::{Backup, BackupError, Config, Position};
+use reprise::{Disk, Errand, Event, Finished, Host, Node, Span, Tool};
+use std::sync::Arc;
+
+/// The default of `backup --wait`.
+const PATIENCE: Span = Span::secs(20);
+
+/// What a tool tells the operator.
+pub enum ToolEvent {
+    BackupBegun,
+    /// The copy's log ends here.
+    BackupMade(Position),
+    Restored(Position),
+    /// `restore` found the directory in use.
+    NotEmpty,
+}
+
+pub fn start(
+    errand: &Errand<'_>,
+    host: &mut dyn Host,
+    config: &Config,
+    data: Option<Arc<dyn Disk>>,
+) -> Box<dyn Tool> {
+    let config = Config { node: errand.node, ..config.clone() };
+    let Some((folder, _)) = &errand.saved else {
+        host.emit(&ToolEvent::BackupBegun);
+        return match Backup::begin(host, data.expect("it was mounted"), config, PATIENCE) {
+            Ok(backup) => Box::new(BackupTool { backup: Some(backup), has_succeeded: false }),
+            Err(error) => Box::new(Finished(exit(host, Err(error)))),
+        };
+    };
+    let restored = chainkv_core::restore(&**folder, host.disk(), &config, false);
+    Box::new(Finished(exit(host, restored.map(|(position, _)| ToolEvent::Restored(position)))))
+}
+
+/// Returns whether the tool has succeeded.
+fn exit(host: &mut dyn Host, result: Result<ToolEvent, BackupError>) -> bool {
+    match &result {
+        Ok(event) => host.emit(event),
+        Err(BackupError::NotEmpty) => host.emit(&ToolEvent::NotEmpty),
+        Err(_) => {}
+    }
+    match &result {
+        Ok(_) => host.exit(format_args!("done")),
+        Err(error) => host.exit(format_args!("{error}")),
+    }
+    result.is_ok()
+}
+
+struct BackupTool {
+    backup: Option<Backup>,
+    has_succeeded: bool,
+}
+
+impl Node for BackupTool {
+    fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        if let Some(backup) = &mut self.backup {
+            backup.handle(host, event);
+        }
+        if let Some(backup) = self.backup.take_if(|it| it.is_over()) {
+            self.has_succeeded = exit(host, backup.finish().map(ToolEvent::BackupMade));
+        }
+    }
+}
+
+impl Tool for BackupTool {
+    fn has_succeeded(&self) -> bool {
+        self.has_succeeded
+    }
+}
