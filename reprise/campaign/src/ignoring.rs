@@ -30,6 +30,15 @@ pub fn plain_type(failure: &Failure) -> FailureType {
     FailureType { symptom, ..FailureType::of(failure) }
 }
 
+/// A plan's failures that have the symptoms of ignored findings.
+#[derive(Default)]
+pub(crate) struct Examined {
+    /// Those that show other bugs.
+    pub set_apart: Vec<Witness>,
+    /// The rest.
+    pub left_out: Vec<Witness>,
+}
+
 impl Goal {
     /// The results of a reference seed that [`Goal::check`] has run.
     pub fn results_of(
@@ -49,9 +58,8 @@ impl Goal {
             |run: &Run| run.failure.iter().any(|it| self.ignores(&FailureType::of(it)));
         if is_ignored(&run) && !self.ignore.is_empty() {
             let plan = self.plan(runner, seed)?;
-            for other in
-                self.other_bugs(runner, catalog, &plan, is_shown, &mut batch.tally.totals)?
-            {
+            let totals = &mut batch.tally.totals;
+            for other in self.examine(runner, catalog, &plan, is_shown, totals)?.set_apart {
                 if other.plan.faults == plan.faults && is_ignored(&run) {
                     run.failure = other.run.failure;
                 } else {
@@ -64,18 +72,18 @@ impl Goal {
         Ok(batch)
     }
 
-    /// Examines a plan for each ignored finding's symptom that it `may_show`, and gives the failures
-    /// that are set apart. The cost, and the count of the others, go in `totals`.
-    pub(crate) fn other_bugs(
+    /// Examines a plan for each ignored finding's symptom that it `may_show`. The cost, and the
+    /// count of the failures that are left out, go in `totals`.
+    pub(crate) fn examine(
         &self,
         runner: &mut Runner,
         catalog: &Catalog,
         plan: &Plan,
         may_show: impl Fn(&FailureType) -> bool,
         totals: &mut Totals,
-    ) -> Result<Vec<Witness>, RunError> {
+    ) -> Result<Examined, RunError> {
         let failure_types = BTreeSet::from_iter(self.ignore.iter().map(|it| &it.failure_type));
-        let mut others = Vec::new();
+        let mut examined = Examined::default();
         for failure_type in failure_types.into_iter().filter(|it| may_show(it)) {
             let ignored = self.ignore.iter().filter(|it| it.failure_type == *failure_type);
             let known = Vec::from_iter(ignored.clone().map(|it| &it.bug));
@@ -86,13 +94,16 @@ impl Goal {
             }
             let run =
                 |plan: &Plan| runner.run(&Input::Plan(plan)).inspect(|it| totals.cpu += it.cpu);
-            let mut other = match KnownBug::examine(&known, (plan, failure_type), catalog, run)? {
-                Likeness::Other(other) => *other,
-                likeness => {
-                    totals.ignored_alike += u64::from(matches!(likeness, Likeness::Same));
-                    totals.ignored_undecided += u64::from(matches!(likeness, Likeness::Undecided));
+            let likeness = KnownBug::examine(&known, (plan, failure_type), catalog, run)?;
+            totals.ignored_alike += u64::from(matches!(likeness, Likeness::Same(_)));
+            totals.ignored_undecided += u64::from(matches!(likeness, Likeness::Undecided(_)));
+            let (mut other, difference) = match likeness {
+                Likeness::Other(other, difference) => (*other, difference),
+                Likeness::Same(alike) | Likeness::Undecided(alike) => {
+                    examined.left_out.push(*alike);
                     continue;
                 }
+                Likeness::NotShown => continue,
             };
             // It is to be a finding's example, so it gets its second run as any other does.
             let checked = runner.check(&Input::Plan(&other.plan))?;
@@ -103,11 +114,11 @@ impl Goal {
             let failure = other.run.failure.as_mut().expect("it failed");
             if FailureType::of(failure) == *failure_type {
                 let names = Vec::from_iter(ignored.map(|it| it.id.to_string())).join(" and ");
-                failure.evidence.insert(0, format!("unlike {names}, {}", other.difference));
+                failure.evidence.insert(0, format!("unlike {names}, {difference}"));
                 failure.symptom += MARK;
             }
-            others.push(other);
+            examined.set_apart.push(other);
         }
-        Ok(others)
+        Ok(examined)
     }
 }

@@ -30,17 +30,14 @@ pub fn ignored_findings(
         let goal = Goal { profile: task.profile.clone(), ..Goal::new(SeedRange::new(0, 1)?) };
         let reproduced = task.run(&goal, &mut runner, |_| true)?.reproduced_as;
         let was_seen_here = history.iter().any(|it| it.build_id == *build.id());
-        // The build that gave its plan has none of the bugs that were written since. But one on which
-        // it was set apart is known to have another with its symptom.
+        // The build that gave its plan has none of the bugs that were written since.
         let origin =
             history.iter().find(|it| !it.finding.ignored && it.finding.plan == task.finding.plan);
         let origin = origin.and_then(|it| jobs.oracle(&own_build(cx, it).ok()?).ok());
-        let was_set_apart = history.iter().any(|it| it.finding.set_apart.is_some());
-        let oracle = jobs.oracle(build)?;
-        let stand_ins = (!was_set_apart).then(|| origin.as_ref().unwrap_or(&oracle) as &dyn Oracle);
+        let oracle = origin.map_or_else(|| jobs.oracle(build), Ok)?;
         match reproduced.or(was_seen_here.then(|| finding.failure_type.clone())) {
             Some(failure_type) => present.push(IgnoredFinding {
-                bug: learn(&oracle, stand_ins, task.finding)?,
+                bug: learn(&oracle, task.finding)?,
                 ..IgnoredFinding::by_symptom(id, failure_type)
             }),
             None => note(format_args!(
@@ -52,11 +49,7 @@ pub fn ignored_findings(
 }
 
 /// Only a shrunk plan shows which faults the bug needs.
-fn learn(
-    oracle: &dyn Oracle,
-    stand_ins: Option<&dyn Oracle>,
-    finding: Finding,
-) -> Result<KnownBug> {
+fn learn(oracle: &dyn Oracle, finding: Finding) -> Result<KnownBug> {
     let Finding { failure_type, plan, failure, variations, faults_before, shrunk, minimal, .. } =
         finding;
     let known = match shrunk || !KnownBug::can_learn(&failure_type) {
@@ -67,5 +60,5 @@ fn learn(
             _ => return Ok(KnownBug::default()),
         },
     };
-    Ok(KnownBug::learn(oracle, stand_ins, &known)?)
+    Ok(KnownBug::learn(oracle, &known)?)
 }

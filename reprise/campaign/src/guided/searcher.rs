@@ -8,7 +8,7 @@ use reprise_driver::runner::{
     BuildId, Input, Run, RunError, Runner, SPIN, SearchProcess, StepEnd, StepResult,
     unrepeated_in_search,
 };
-use reprise_driver::triage::{FailureType, KnownBug};
+use reprise_driver::triage::{FailureType, KnownBug, Witness};
 use reprise_plan::{
     Actor, Catalog, Failure, FailureKind, GuidedRun, HandlerInfo, NodeId, Plan, RunPoint,
     SearchStep, Seed, TraceHash,
@@ -266,7 +266,6 @@ impl Searcher {
             }
         };
         batch.tally.add_guided_coverage(&run);
-        batch.tally.totals.guided.failures_ignored += u64::from(run.ignored);
         if let Some(shares) = run.shares.take() {
             self.shared().corpus.shares = shares;
         }
@@ -274,7 +273,13 @@ impl Searcher {
             return self.check_failure(runner, parse(&plan)?, violation.into(), batch);
         }
         if run.ignored {
-            self.set_apart(runner, &parse(&plan)?, KnownBug::can_learn, batch)?;
+            // Some are recorded, so that the user, `verify` and the gate can look at them.
+            let mut left_out =
+                self.set_apart(runner, &parse(&plan)?, KnownBug::can_learn, batch)?;
+            left_out
+                .retain(|it| it.run.failure.iter().any(|it| self.is_sampled(&FailureType::of(it))));
+            batch.tally.totals.guided.failures_ignored += u64::from(left_out.is_empty());
+            left_out.into_iter().for_each(|it| self.record(it.plan, it.run, batch));
         }
         match source {
             Source::Replay(entry) => self.take_replay(runner, entry, &plan, &run, batch),
@@ -455,9 +460,7 @@ impl Searcher {
         }
         let failure_type = FailureType::of(&seen);
         self.set_apart(runner, &plan, |it| *it == failure_type, batch)?;
-        let earlier = self.shared().failures.get(&failure_type).copied().unwrap_or(0);
-        let checked_per_failure_type = self.shared().checked_per_failure_type;
-        if self.rng.u64(0..=earlier) >= checked_per_failure_type {
+        if !self.is_sampled(&failure_type) {
             let run = runner.run(&Input::Plan(&plan))?;
             batch.tally.totals.cpu += run.cpu;
             batch.tally.totals.guided.second_runs += 1;
@@ -477,6 +480,12 @@ impl Searcher {
             seen.property != SPIN && seen.kind != reprise_plan::FailureKind::Unsupported;
         let otherwise = is_verdict.then(|| unrepeated_in_search(Some(&seen)));
         self.check(runner, plan, otherwise, batch)
+    }
+
+    /// Draws whether the next failure of this type gets the full treatment. See [`Shared::new`].
+    fn is_sampled(&mut self, failure_type: &FailureType) -> bool {
+        let earlier = self.shared().failures.get(failure_type).copied().unwrap_or(0);
+        self.rng.u64(0..=earlier) < self.shared().checked_per_failure_type
     }
 
     /// Checks a plan as a reference seed is checked, and records its failure. If it passes, the
@@ -505,21 +514,23 @@ impl Searcher {
         Ok(())
     }
 
-    /// Records the failures of a plan that have an ignored finding's symptom, but not its bug.
+    /// Records the failures of a plan that have an ignored finding's symptom, but not its bug. Returns
+    /// those that have both.
     fn set_apart(
         &mut self,
         runner: &mut Runner,
         plan: &Plan,
         may_show: impl Fn(&FailureType) -> bool,
         batch: &mut Batch,
-    ) -> Result<(), RunError> {
+    ) -> Result<Vec<Witness>, RunError> {
         // The search shortens the calm, and a correct system may need all of it to recover.
         let plan = Plan { calm_for: self.reference_plan(runner)?.calm_for, ..plan.clone() };
         let totals = &mut batch.tally.totals;
-        for other in self.goal.other_bugs(runner, &self.catalog, &plan, may_show, totals)? {
+        let examined = self.goal.examine(runner, &self.catalog, &plan, may_show, totals)?;
+        for other in examined.set_apart {
             self.record(other.plan, other.run, batch);
         }
-        Ok(())
+        Ok(examined.left_out)
     }
 
     /// Records a run if it failed, unless its plan is on record already.

@@ -234,7 +234,7 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
         let (mut totals, shown) = (Totals::default(), run.failure.as_ref().map(FailureType::of));
         let is_shown = |it: &FailureType| shown.as_ref() == Some(it);
         for other in
-            self.goal.other_bugs(self.runner, &self.catalog, &plan, is_shown, &mut totals)?
+            self.goal.examine(self.runner, &self.catalog, &plan, is_shown, &mut totals)?.set_apart
         {
             if other.plan.faults == plan.faults {
                 run = other.run;

@@ -74,6 +74,11 @@ pub fn finding_text(
     for verb in ["explain", "replay"] {
         text += &format!("  {}\n", style(cx.command(format_args!("{verb} {id}{build}"))).cyan());
     }
+    if finding.ignored && finding.seeds > 0 {
+        let campaign = super::campaign_name(state, stored.campaign);
+        let list = style(cx.command(format_args!("seeds {campaign} --finding {id}"))).cyan();
+        text += &format!("  {list}  # the failures that were left out\n");
+    }
     Ok(text)
 }
 

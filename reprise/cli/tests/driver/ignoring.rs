@@ -144,3 +144,46 @@ fn bugs_that_were_told_apart_stay_apart() {
     assert_eq!(first(""), common);
     workdir.json(0, &format!("{hunt} --ignore {common} --ignore {rare}"));
 }
+
+#[test]
+fn a_common_bug_that_was_in_the_findings_own_build_is_not_ignored_with_it() {
+    let workdir = Workdir::new();
+    let hunt = plant_a_common_twin(&workdir, &find_the_late_copy(&Workdir::new()));
+    let profile = format!("[settings]\n{LATE_COPY} = 1");
+    let no_restarts = "only_faults = ['duplicate', 'reorder']";
+    workdir.write("bugs.toml", &format!("{no_restarts}\n{profile}"));
+    let hunt = format!("{hunt} --ignore {}", text(&workdir.json(1, &hunt)["findings"][0]["id"]));
+    workdir.json(0, &hunt);
+
+    workdir.write("bugs.toml", &profile);
+    assert!(text(&workdir.json(1, &hunt)["findings"][0]["set_apart"]).contains("it needs no"));
+}
+
+#[test]
+fn a_bug_with_the_same_wording_and_the_same_kind_of_fault_is_told_by_its_probes() {
+    let (workdir, early) = (Workdir::new(), "bug_early_reply");
+    let hunt = "hunt --build CLEAN --profile bugs.toml --properties unique_tickets -j2";
+    workdir.profile("bugs.toml", &[early]);
+    let known = workdir.json(1, &format!("{hunt} --seeds 0..400"))["findings"][0].take();
+    let hunt = format!("{hunt} --seeds 0..400 --ignore {}", text(&known["id"]));
+    workdir.json(0, &hunt);
+
+    workdir.profile("bugs.toml", &[early, UNSYNCED]);
+    let new = workdir.json(1, &hunt)["findings"][0].take();
+    assert!(text(&new["set_apart"]).contains("does not reach boot.recovered"), "{new:#}");
+    for finding in [known, new] {
+        assert!(workdir.read(text(&finding["plan"])).contains("power_loss"));
+    }
+}
+
+#[test]
+fn the_short_runs_that_were_left_out_are_listed_and_replay() {
+    let workdir = Workdir::new();
+    let ignore = find_and_ignore(&workdir, UNSYNCED, "");
+    let report = workdir.run(&format!("{HUNT} --seeds 200..201 --guided {ignore}")).text(0);
+    let command =
+        report.lines().find_map(|it| it.strip_suffix("# the failures that were left out"));
+    let listed = workdir.json(0, command.unwrap().trim().trim_start_matches("reprise"));
+    let short_run = text(list(&listed["failing"]).last().unwrap());
+    workdir.json(1, &format!("replay {short_run} --guided --build CLEAN"));
+}

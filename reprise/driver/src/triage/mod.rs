@@ -17,6 +17,7 @@ mod analyse;
 mod difference;
 mod failed_run;
 mod failure_probability;
+mod fault_family;
 mod finding_id;
 mod harden;
 mod known_bug;

@@ -3,7 +3,8 @@
 use crate::toy::{Toy, fault, fresh, plan};
 use reprise_driver::runner::Run;
 use reprise_driver::triage::{
-    Difference, Oracle, TriageError, Verdict, Verification, harden, shrink, verify,
+    Difference, FailureType, KnownBug, Likeness, Oracle, TriageError, Verdict, Verification,
+    analyse, harden, shrink, verify,
 };
 use reprise_plan::{Action, Catalog, Failure, FailureKind, Plan, Seed, Span, Violation};
 use xxhash_rust::xxh3::xxh3_64;
@@ -173,4 +174,32 @@ fn no_fault_that_the_profile_forbids_is_put_in() {
     let new = failing(|plan| is_fatal(plan).then(stale));
     let seen = verify(Some(&old), &new, &plan, None, 500, fresh(Vec::new()), |_| ()).unwrap();
     assert_eq!(seen.verdict, Verdict::Fixed);
+}
+
+/// Learns the bug that a pause leads to, and says whether a crash's failure is taken for it.
+fn is_a_crash_taken_for_a_pause(oracle: &dyn Oracle) -> bool {
+    let failing = |action: Action| {
+        let mut plans = (0..).map(|luck| short(luck, std::slice::from_ref(&action)));
+        plans.find(|plan| oracle.run(plan).unwrap().failure.is_some()).unwrap()
+    };
+    // The shrinker is kept from making a crash of the pause.
+    let paused = Plan { forbidden_faults: Plan::PLAIN_FAULTS.into(), ..failing(Action::Pause) };
+    let mut known = analyse(oracle, &paused).unwrap();
+    known.plan.forbidden_faults.clear();
+    let bug = KnownBug::learn(oracle, &known).unwrap();
+    let case = (&failing(Action::Crash), &FailureType::of(&stale()));
+    let likeness = KnownBug::examine(&[&bug], case, oracle.catalog(), |plan| oracle.run(plan));
+    matches!(likeness.unwrap(), Likeness::Same(_))
+}
+
+#[test]
+fn another_kind_of_fault_leads_to_the_known_bug_only_if_it_fails_under_the_same_lucks() {
+    let with = |crash_fails: fn(&Plan) -> bool| {
+        is_a_crash_taken_for_a_pause(&failing(move |plan| {
+            let by_pause = has(plan, Action::Pause) && one_in(3, plan);
+            (by_pause || has(plan, Action::Crash) && crash_fails(plan)).then(stale)
+        }))
+    };
+    assert!(with(|plan| one_in(3, plan)));
+    assert!(!with(|_| true) && !with(|plan| one_in(2, plan)));
 }
