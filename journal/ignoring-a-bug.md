@@ -55,3 +55,23 @@ A second bug that needs one of the known bug's families among others is missed i
 
 **One bug can still be listed twice.** On a later simulator, one short run of 600 reached `late_copy` through a `buggify!` site, with no network fault, and failed a hunt that had only that bug.
 Taking `buggify!` for a stand-in of every family would end that, but would hide every second bug that needs only a site. So a failure that needs a site is counted as undecided only if it has the known bug's wording and reaches every one of its probes. A bug with no probes is still listed twice.
+
+## Second design: a second bug in the finding's own build
+
+The design above passed a hunt with two bugs in two cases. A common second bug in the finding's own build was learned as another way to the first. And bugs that shared any one family of faults were merged, while "restart" covered a crash, a power loss, every disk error, an upgrade and an operator's step.
+
+| Change | Why |
+|---|---|
+| Another kind of fault stands in only if it fails **under the same lucks** as the bug's own: 32 lucks of one plan, Fisher's exact test at 1e-5. | That a plan fails with a crash says nothing of which bug it met. That it fails and passes with the same draws does. `bug_no_resend` is still ignored whole, and the planted twin is not. |
+| A power loss, a disk error, a damaged disk, a lost disk, a clock fault, a change of version and an operator's step are needs of their own, and a failure must have **each** need. | The shrinker has already tried a plain crash in their place. |
+| A failure that misses half of the bug's probes is set apart. | It was only counted as undecided, and the hunt passed. This tells `unsynced_directory` from `early_reply`, which share their wording and their fault. |
+| Short runs that are left out are recorded, as a sample. | They were only counted, so nobody could look at them. |
+
+The price is that one bug is listed twice more often. `early_reply` was, when its first plan kept a stall that a luckier plan did without.
+
+**What failed:** taking the probes from the shrunk plan's own run, and letting only similar variations prune them. It would keep a common twin from erasing the probe that tells the two apart.
+But all three single bugs of the testbed that we tried were then split, two of them by `leader.resent`, which belongs to the outage. Nearly no `--ignore` would have passed.
+
+**What no tool can tell.** Suppose that variations of one plan fail in the same words, some with a probe and some without. A system with one bug and an incidental probe gives those runs. So does a system with two bugs, of which one reaches the probe.
+"One bug" means that one edit ends all the failures, and no run of this build depends on that. The same holds for a second bug that needs all that the first does, and more: each of its failures is in a run in which the first could have struck.
+Only a second build decides, which is what `verify` and [`hunt --base`](gate.md) have.

@@ -163,12 +163,17 @@ fn a_common_bug_that_was_in_the_findings_own_build_is_not_ignored_with_it() {
 fn a_bug_with_the_same_wording_and_the_same_kind_of_fault_is_told_by_its_probes() {
     let (workdir, early) = (Workdir::new(), "bug_early_reply");
     let hunt = "hunt --build CLEAN --profile bugs.toml --properties unique_tickets -j2";
-    workdir.profile("bugs.toml", &[early]);
+    let profile = |bugs: &[&str]| {
+        workdir.profile("bugs.toml", bugs);
+        let faults = "only_faults = ['power_loss']\nfaults.power_loss.every = ['200ms', '400ms']";
+        workdir.write("bugs.toml", &format!("{faults}\n{}", workdir.read("bugs.toml")));
+    };
+    profile(&[early]);
     let known = workdir.json(1, &format!("{hunt} --seeds 0..400"))["findings"][0].take();
     let hunt = format!("{hunt} --seeds 0..400 --ignore {}", text(&known["id"]));
     workdir.json(0, &hunt);
 
-    workdir.profile("bugs.toml", &[early, UNSYNCED]);
+    profile(&[early, UNSYNCED]);
     let new = workdir.json(1, &hunt)["findings"][0].take();
     assert!(text(&new["set_apart"]).contains("does not reach boot.recovered"), "{new:#}");
     for finding in [known, new] {

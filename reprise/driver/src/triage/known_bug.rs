@@ -5,9 +5,9 @@
 //! experiment: the plan is run again without each need. If the symptom is still there, that bug did
 //! not cause it. This also shows a rare bug in a run in which the known one came first.
 //!
-//! The build on which a bug is studied may have a second bug already. So what is learned comes from
-//! the one run that is certainly the first bug's, and another failure widens that only on evidence
-//! that it is the same. See journal/ignoring-a-bug.md.
+//! The build on which a bug is studied may have a second bug already. So a failure under another
+//! kind of fault widens what is known of it only on evidence that it is the same bug.
+//! See journal/ignoring-a-bug.md.
 
 use crate::runner::Run;
 use crate::triage::failed_run::probes;
@@ -41,7 +41,7 @@ pub struct KnownBug {
     /// It also needs each of these.
     #[serde(default)]
     special_faults: BTreeSet<FaultFamily>,
-    /// The probes that it reaches, and that a run without faults does not.
+    /// The probes that it always reaches, and that a run without faults does not.
     probes: BTreeSet<String>,
 }
 
@@ -79,20 +79,19 @@ impl KnownBug {
         let plans =
             Vec::from_iter([known.plan.clone()].into_iter().chain(known.variations.plans(catalog)));
         let runs = run_all(oracle, &plans)?.runs.into_iter().zip(plans);
-        let mut failing = Vec::from_iter(runs.filter_map(|(run, plan)| {
+        let failing = Vec::from_iter(runs.filter_map(|(run, plan)| {
             Some(Witness { plan, run: run.filter(|run| has_symptom(run, &failure_type))? })
         }));
 
-        if let Some(own) = failing.first() {
-            let usual = oracle.run(&Plan { faults: Vec::new(), ..own.plan.clone() })?;
-            // A run that crashed does not say which probes it hit.
-            if usual.outcome.is_some() {
-                bug.probes = &probes(catalog, &own.run) - &probes(catalog, &usual);
-            }
-        }
-        failing.retain(|it| bug.missed_probes(catalog, &it.run).is_none());
-        for it in &failing {
-            bug.probes = &bug.probes & &probes(catalog, &it.run);
+        // A few runs have many probes in common by chance.
+        let faultless = Plan { faults: Vec::new(), ..known.plan.clone() };
+        if known.variations.is_decisive()
+            && failing.len() > known.variations.failures_needed()
+            && let Some(Some(usual)) = run_all(oracle, &[faultless])?.runs.pop()
+            && usual.outcome.is_some()
+        {
+            let common = failing.iter().map(|it| probes(catalog, &it.run)).reduce(|a, b| &a & &b);
+            bug.probes = &common.unwrap_or_default() - &probes(catalog, &usual);
         }
 
         let failures = failing.iter().filter_map(|it| it.run.failure.as_ref());
