@@ -79,9 +79,10 @@ impl KnownBug {
         let plans =
             Vec::from_iter([known.plan.clone()].into_iter().chain(known.variations.plans(catalog)));
         let runs = run_all(oracle, &plans)?.runs.into_iter().zip(plans);
-        let failing = Vec::from_iter(runs.filter_map(|(run, plan)| {
-            Some(Witness { plan, run: run.filter(|run| has_symptom(run, &failure_type))? })
-        }));
+        let (failing, mut passing): (Vec<_>, Vec<_>) = runs
+            .filter_map(|(run, plan)| Some(Witness { plan, run: run? }))
+            .partition(|it| has_symptom(&it.run, &failure_type));
+        passing.retain(|it| it.run.failure.is_none());
 
         // A few runs have many probes in common by chance.
         let faultless = Plan { faults: Vec::new(), ..known.plan.clone() };
@@ -92,6 +93,14 @@ impl KnownBug {
         {
             let common = failing.iter().map(|it| probes(catalog, &it.run)).reduce(|a, b| &a & &b);
             bug.probes = &common.unwrap_or_default() - &probes(catalog, &usual);
+            // Those that passing runs reach too belong to the faults, and would outvote the bug's own.
+            let passing = Vec::from_iter(passing.iter().map(|it| probes(catalog, &it.run)));
+            let is_telling = |probe: &String| {
+                2 * passing.iter().filter(|it| it.contains(probe)).count() < passing.len()
+            };
+            if bug.probes.iter().any(is_telling) {
+                bug.probes.retain(is_telling);
+            }
         }
 
         let failures = failing.iter().filter_map(|it| it.run.failure.as_ref());
