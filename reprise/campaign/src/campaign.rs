@@ -1,8 +1,8 @@
 //! A campaign is one hunt of one build. Its goal says which seeds to check, and when to stop.
 
-use crate::{IgnoredFinding, SeedRange};
+use crate::{Declaration, IgnoredFinding, SeedRange};
 use reprise_driver::runner::{BuildId, Input, Run, RunError, Runner};
-use reprise_driver::triage::FailureType;
+use reprise_driver::triage::{FailureType, FindingId};
 use reprise_plan::{
     Catalog, Failure, FailureKind, FaultChoice, IgnoredSymptom, Plan, Reporting, Seed, Violation,
 };
@@ -127,6 +127,9 @@ pub struct Goal {
     /// Findings whose failures are counted, but end no search. The profile names them too.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ignore: Vec<IgnoredFinding>,
+    /// The bugs that the system declares. Those that it still has are in `ignore` too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub declared: Vec<Declaration>,
     /// The symptoms that the user's own profile ignores, to the same effect.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ignored_by_profile: Vec<IgnoredSymptom>,
@@ -164,6 +167,7 @@ impl Goal {
             time_limit: None,
             limits_shrinking: false,
             ignore: Vec::new(),
+            declared: Vec::new(),
             ignored_by_profile: Vec::new(),
             first: false,
             shrink: true,
@@ -185,6 +189,17 @@ impl Goal {
     pub fn ignores(&self, failure_type: &FailureType) -> bool {
         self.ignore.iter().any(|finding| finding.matches(failure_type))
             || self.profile_ignores(failure_type)
+    }
+
+    /// The declaration of the bug that has this finding, if it is declared.
+    pub fn declaration(&self, id: &FindingId) -> Option<&Declaration> {
+        self.declared.iter().find(|it| it.id == *id)
+    }
+
+    /// Whether such failures are put down to a bug that has a shrunk plan already.
+    pub(crate) fn has_plan_for(&self, failure_type: &FailureType) -> bool {
+        let mut ignored = self.ignore.iter().filter(|it| it.matches(failure_type));
+        ignored.any(|it| self.declaration(&it.id).is_some())
     }
 
     pub(crate) fn profile_ignores(

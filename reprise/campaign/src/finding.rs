@@ -152,6 +152,19 @@ pub struct IgnoredFinding {
     pub bug: KnownBug,
 }
 
+/// A bug that the system declares, as it stood when a campaign began.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Declaration {
+    /// The name of its finding.
+    pub id: FindingId,
+    /// The name that the system gives it.
+    pub name: String,
+    /// Why it is not fixed.
+    pub reason: String,
+    /// Why it is not ignored, if its plan no longer shows it.
+    pub not_reproduced: Option<String>,
+}
+
 impl IgnoredFinding {
     /// One of which nothing else is known.
     pub fn by_symptom(id: FindingId, failure_type: FailureType) -> IgnoredFinding {

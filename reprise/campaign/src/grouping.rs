@@ -155,6 +155,7 @@ impl Grouping {
             .filter(|(failure_type, _)| failure_type.kind != FailureKind::Nondeterminism)
             .filter(|(failure_type, _)| !self.goal.first || self.goal.looks_for(failure_type))
             .filter(|(failure_type, _)| self.kept_plan(failure_type).is_none())
+            .filter(|(failure_type, _)| !self.goal.has_plan_for(failure_type))
             .filter(|(_, symptom)| self.needs_shrinking(symptom))
             .collect();
         waiting.sort_by_key(|(failure_type, _)| self.goal.ignores(failure_type));

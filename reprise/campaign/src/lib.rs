@@ -28,7 +28,7 @@ mod verdict;
 pub use batch::{Analysis, Batch, Example};
 pub use campaign::{Campaign, CampaignId, CampaignStatus, Goal, Mode, ParseCampaignError, Profile};
 pub use error::Error;
-pub use finding::{EarlierFinding, Finding, IgnoredFinding, Label, StoredFinding};
+pub use finding::{Declaration, EarlierFinding, Finding, IgnoredFinding, Label, StoredFinding};
 pub use grouping::{Grouping, Notice};
 pub use hunt::{Progress, Resources, hunt, list_failures};
 pub use ignoring::plain_type;

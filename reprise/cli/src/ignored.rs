@@ -1,13 +1,16 @@
-//! What `--ignore` learns of its findings before a hunt.
+//! What a hunt learns beforehand of the bugs that `--ignore` names, or that the system declares.
 
 use crate::Context;
 use crate::jobs::Jobs;
 use crate::show::{self, note};
 use crate::subject::own_build;
-use anyhow::Result;
-use reprise_campaign::{Finding, Goal, IgnoredFinding, SeedRange, StoredFinding};
+use anyhow::{Context as _, Result};
+use reprise_campaign::{Declaration, Finding, Goal, IgnoredFinding, SeedRange, StoredFinding};
 use reprise_driver::runner::{Build, RunError, Runner};
-use reprise_driver::triage::{FailureType, KnownBug, Oracle, ShrunkFailure, TriageError, analyse};
+use reprise_driver::triage::{
+    FailureType, FindingId, KnownBug, Oracle, ShrunkFailure, TriageError, analyse, reproduce,
+};
+use reprise_plan::{DeclaredBug, Failure, IgnoredSymptom, Plan};
 
 /// Those of the findings whose bugs this build has. The symptom of any other would be another bug,
 /// and must not be ignored. It is settled here, since a farm does not know this state directory.
@@ -46,6 +49,44 @@ pub fn ignored_findings(
         }
     }
     Ok(present)
+}
+
+/// What has become of each bug that the build declares, and those of them that it still has.
+pub fn declared_bugs(build: &Build, jobs: Jobs) -> Result<(Vec<Declaration>, Vec<IgnoredFinding>)> {
+    let (oracle, mut declarations, mut present) = (jobs.oracle(build)?, Vec::new(), Vec::new());
+    let all = &oracle.catalog().known_bugs;
+    for declared @ DeclaredBug { name, reason, property, symptom, plan } in all {
+        let _spinner = show::spinner("Rechecking", "the declared bugs".into());
+        let id = FindingId::of_declared(declared);
+        let mut plan = Plan::from_json(plan)
+            .with_context(|| format!("the plan of the declared bug `{name}`"))?;
+        // Another of them may come first in the run.
+        plan.report.ignore.extend(all.iter().map(|it| IgnoredSymptom {
+            property: it.property.clone(),
+            symptom: it.symptom.clone(),
+        }));
+        plan.report.stop_ignoring(property, symptom);
+        let is_its = |it: &Failure| it.property == *property && it.symptom == *symptom;
+        let not_reproduced = match reproduce(&oracle, &Plan { recorded: None, ..plan }, is_its) {
+            Ok(Some(known)) => {
+                present.push(IgnoredFinding {
+                    bug: KnownBug::learn(&oracle, &known)?,
+                    ..IgnoredFinding::by_symptom(id.clone(), FailureType::of(&known.failure))
+                });
+                None
+            }
+            Ok(None) => {
+                Some(format!("neither its plan nor a variation shows {property} ({symptom})"))
+            }
+            Err(TriageError::Run(RunError::Invalid(error))) => {
+                Some(format!("this build refuses its plan ({error})"))
+            }
+            Err(error) => Err(error)?,
+        };
+        let (name, reason) = (name.clone(), reason.clone());
+        declarations.push(Declaration { id, name, reason, not_reproduced });
+    }
+    Ok((declarations, present))
 }
 
 /// Only a shrunk plan shows which faults the bug needs.

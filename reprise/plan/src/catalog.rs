@@ -33,6 +33,9 @@ pub struct Catalog {
     pub required_probes: Vec<String>,
     /// The `buggify!` sites.
     pub buggify_sites: Vec<SiteInfo>,
+    /// The bugs that the system is known to have. A campaign's record leaves them out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub known_bugs: Vec<DeclaredBug>,
     /// The kinds of fault that are turned on: in a build's answer by the reference profile, and in
     /// a campaign's record by that campaign's profile.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -59,6 +62,23 @@ impl Catalog {
         let packages = self.package.as_ref().zip(other.package.as_ref());
         self.system == other.system && packages.is_none_or(|(own, other)| own == other)
     }
+}
+
+/// A bug that a system is known to have, and that every hunt lists apart.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DeclaredBug {
+    /// Its name. A bug that has several symptoms, or that several kinds of fault lead to, is
+    /// declared once for each under the same name.
+    pub name: String,
+    /// Why it is not fixed.
+    pub reason: String,
+    /// As in [`Failure::property`](crate::Failure).
+    pub property: String,
+    /// As in [`Failure::symptom`](crate::Failure). Any other failure of the plan is another bug.
+    pub symptom: String,
+    /// The JSON text of a shrunk plan that shows it.
+    pub plan: String,
 }
 
 /// The fields of a profile that turn kinds of fault on and off.

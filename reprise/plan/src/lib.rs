@@ -22,7 +22,7 @@ mod text;
 mod trace;
 mod workload;
 
-pub use catalog::{Catalog, FaultChoice, Setting, SiteInfo};
+pub use catalog::{Catalog, DeclaredBug, FaultChoice, Setting, SiteInfo};
 pub use failure::{Failure, FailureKind, HandlerInfo};
 pub use fault::{Action, Chance, CrashPoint, Fate, Fault, Pick, Target, Throttle, Trigger};
 pub use fault_kind::{FaultKind, UnknownFaultKind};

@@ -42,6 +42,7 @@ pub struct Description {
     pub node_settings: Vec<String>,
     /// Each command is given for each node at which a step may be aimed.
     pub runbook: Vec<OperatorStep<Vec<Machine>>>,
+    pub known_bugs: Vec<reprise::plan::DeclaredBug>,
     /// The reference profile, as TOML.
     pub profile: String,
     pub trial: Trial,

@@ -116,6 +116,10 @@ impl System for Programs {
         move |node, host| Some(ProgramNode::boot(node, host, &settings, pending.clone()))
     }
 
+    fn known_bugs() -> Vec<reprise::plan::DeclaredBug> {
+        loaded().description.known_bugs.clone()
+    }
+
     fn runbook() -> &'static [reprise::Step] {
         &loaded().runbook
     }

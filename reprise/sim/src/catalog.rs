@@ -35,6 +35,7 @@ pub fn catalog<S: System>() -> Catalog {
         probes: sites_by_name(SiteKind::Probe, machines.probes),
         required_probes: machines.required_probes.to_vec(),
         buggify_sites: sites_by_name(SiteKind::Buggify, &[]),
+        known_bugs: S::known_bugs(),
         faults: None,
         package: None,
     };

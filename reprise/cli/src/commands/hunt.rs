@@ -3,7 +3,7 @@
 use crate::build_choice::BuildChoice;
 use crate::campaign_choice::{campaign_name, find_local};
 use crate::farm::{self, Farm, FarmChoice, Follower, FollowerRole};
-use crate::ignored::ignored_findings;
+use crate::ignored::{declared_bugs, ignored_findings};
 use crate::jobs::{Jobs, interrupted};
 use crate::profile::{self, ProfileChoice};
 use crate::search_choice::SearchChoice;
@@ -196,7 +196,8 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
     let optimised = args.build.optimised || args.farm.farm.is_some() || is_long(args);
     let build = BuildChoice { optimised, ..args.build.clone() }.get(cx)?;
 
-    let ignore = ignored_findings(cx, &to_ignore, &build, args.jobs)?;
+    let (declared, mut ignore) = declared_bugs(&build, args.jobs)?;
+    ignore.extend(ignored_findings(cx, &to_ignore, &build, args.jobs)?);
     let symptom = |IgnoredFinding { failure_type, .. }: &IgnoredFinding| IgnoredSymptom {
         property: failure_type.property.clone(),
         symptom: failure_type.symptom.clone(),
@@ -208,6 +209,7 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
         ignored_by_profile: Profile::reporting(&profile).ignore,
         profile: profile::extend_report(profile, "ignore", &symptoms)?,
         ignore,
+        declared,
         mode: args.search.mode(args.seeds.is_some()),
         isolated: args.search.isolated,
         budget: args.budget,
@@ -227,6 +229,7 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
     let mut catalog = Runner::new(&build).catalog()?;
     catalog.faults = catalog.faults.map(|reference| Profile::faults(&goal.profile, reference));
     catalog.package = build.package();
+    catalog.known_bugs.clear();
     Ok((goal, build, catalog))
 }
 

@@ -9,9 +9,10 @@ use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result};
 use console::style;
 use reprise_campaign::{
-    CampaignId, CampaignStatus, Goal, GuidedTotals, IgnoredFinding, Mode, Origin, Report, State,
-    Totals, Verdict,
+    CampaignId, CampaignStatus, Declaration, Goal, GuidedTotals, IgnoredFinding, Mode, Origin,
+    Report, State, Totals, Verdict,
 };
+use reprise_driver::explain::printable;
 use serde_json::{Value, json};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -132,7 +133,13 @@ fn overview(state: &State, Report { campaign, totals, coverage, .. }: &Report) -
     }
     for IgnoredFinding { id, failure_type, bug, .. } in &campaign.goal.ignore {
         text += &line("ignoring", &format!("{id}, {failure_type}"));
-        text += &line("", &reprise_driver::explain::printable(&format!("known by {bug}")));
+        if let Some(Declaration { name, reason, .. }) = campaign.goal.declaration(id) {
+            text += &line("", &printable(&format!("declared as {name}: {reason}")));
+        }
+        text += &line("", &printable(&format!("known by {bug}")));
+    }
+    for warning in stale_declarations(&campaign.goal) {
+        text += &line("warning", &style(printable(&warning)).yellow().to_string());
     }
     if let Some(warning) = undecided(totals) {
         text += &line("warning", &style(warning).yellow().to_string());
@@ -162,6 +169,17 @@ fn overview(state: &State, Report { campaign, totals, coverage, .. }: &Report) -
         }
     }
     text
+}
+
+/// What to say of each declared bug that the build does not seem to have.
+pub(super) fn stale_declarations(goal: &Goal) -> impl Iterator<Item = String> {
+    goal.declared.iter().filter_map(|Declaration { name, not_reproduced, .. }| {
+        Some(format!(
+            "the declared bug {name} no longer reproduces, and is not ignored: {}; delete the \
+             declaration, or give it a new plan",
+            not_reproduced.as_ref()?
+        ))
+    })
 }
 
 /// What to say if some failures were ignored on no more than their looks.
@@ -286,7 +304,11 @@ fn to_json(state: &State, report: &Report, verdict: &Verdict) -> Value {
     let Report { campaign, status, totals, listed: findings, rechecks, stats, coverage, .. } =
         report;
     let (slowest, slowest_seed) = totals.slowest_run.unzip();
-    let findings = findings.iter().map(|seen| finding_json(state, seen, seen.finding.label));
+    let findings = findings.iter().map(|seen| {
+        let mut json = finding_json(state, seen, seen.finding.label);
+        json["declared_as"] = json!(campaign.goal.declaration(&seen.finding.id).map(|it| &it.name));
+        json
+    });
     let rechecks = rechecks.iter().map(|recheck| recheck_json(report, recheck));
     let earlier = unlisted(report).map(|(label, seen)| finding_json(state, seen, label));
     let mut json = json!({
@@ -318,6 +340,7 @@ fn to_json(state: &State, report: &Report, verdict: &Verdict) -> Value {
         "seeds_checked": totals.seeds_checked,
         "seeds_failed": totals.seeds_failed,
         "ignoring": campaign.goal.ignore.iter().map(|it| &it.id).collect::<Vec<_>>(),
+        "known_bugs": campaign.goal.declared,
         "seeds_ignored": seeds_ignored(report),
         "ignored_alike": totals.ignored_alike,
         "ignored_undecided": totals.ignored_undecided,

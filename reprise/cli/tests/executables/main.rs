@@ -8,6 +8,7 @@ mod assertions;
 mod compose;
 mod exits;
 mod histories;
+mod known_bugs;
 mod operators;
 mod phases;
 mod rewriting;

@@ -1,9 +1,17 @@
 //! Prepares a failure to be a finding's example: shrinks it, and finds variations that also fail.
 
+use crate::runner::Run;
+use crate::triage::parallel::{Limits, run_until};
 use crate::triage::shrink::is_runaway;
+use crate::triage::vary::vary;
 use crate::triage::{FailureType, Oracle, TriageError, Variations, shrink};
 use reprise_plan::{Failure, Plan};
 use serde::{Deserialize, Serialize};
+
+/// A saved plan that passes is varied for so many rounds, or for about ten seconds' events.
+const ROUNDS_MAX: u64 = 16;
+const ROUND: u64 = 16;
+const EVENTS_MAX: u64 = 15_000_000;
 
 /// A failure that has been shrunk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +53,36 @@ pub fn analyse(oracle: &dyn Oracle, plan: &Plan) -> Result<ShrunkFailure, Triage
         plan: shrunk.plan,
         failure: shrunk.failure,
     })
+}
+
+/// Brings back the failure of a plan that was shrunk on an earlier build. Edits since may have shifted
+/// the schedule, so that only some variations of the plan still fail.
+pub fn reproduce(
+    oracle: &dyn Oracle,
+    plan: &Plan,
+    is_sought: impl Fn(&Failure) -> bool + Sync,
+) -> Result<Option<ShrunkFailure>, TriageError> {
+    let sought = |run: &Run| run.failure.clone().filter(&is_sought);
+    let mut found = sought(&oracle.run(plan)?).map(|failure| (plan.clone(), failure));
+    let mut events = 0;
+    for round in 0..ROUNDS_MAX {
+        if found.is_some() || events >= EVENTS_MAX {
+            break;
+        }
+        let numbers = round * ROUND..(round + 1) * ROUND;
+        let plans = Vec::from_iter(numbers.map(|number| vary(plan, oracle.catalog(), number)));
+        let runs = run_until(oracle, &plans, Limits::Real, |_, run| sought(run).is_some())?.runs;
+        events += runs.iter().flatten().map(|run| run.events).sum::<u64>();
+        found = plans.into_iter().zip(runs).find_map(|(plan, run)| Some((plan, sought(&run?)?)));
+    }
+    let Some((plan, failure)) = found else { return Ok(None) };
+    let failure_type = FailureType::of(&failure);
+    let variations = match is_runaway(&failure_type) {
+        true => Variations::default(),
+        false => Variations::find(oracle, &[&plan], &failure_type)?,
+    };
+    let faults_before = plan.faults.len();
+    Ok(Some(ShrunkFailure { plan, failure, variations, faults_before, minimal: false }))
 }
 
 /// The plan, changed to report its failure if that is one which it ignores.

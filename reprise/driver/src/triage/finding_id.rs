@@ -2,6 +2,7 @@
 
 use crate::runner::BuildId;
 use crate::triage::FailureType;
+use reprise_plan::DeclaredBug;
 use std::fmt;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -21,6 +22,11 @@ impl FindingId {
         (0u64..).map(move |attempt| {
             FindingId(format!("F-{:06x}", xxh3_64(format!("{text} {attempt}").as_bytes()) >> 40))
         })
+    }
+
+    /// The name of a declared bug's finding, which lasts as long as its plan is the same.
+    pub fn of_declared(DeclaredBug { name, symptom, plan, .. }: &DeclaredBug) -> FindingId {
+        FindingId(format!("F-{:06x}", xxh3_64(format!("{name} {symptom} {plan}").as_bytes()) >> 40))
     }
 }
 

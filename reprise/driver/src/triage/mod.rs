@@ -32,7 +32,7 @@ mod vary;
 mod verify;
 mod wording;
 
-pub use analyse::{ShrunkFailure, analyse};
+pub use analyse::{ShrunkFailure, analyse, reproduce};
 pub use difference::Difference;
 pub use failed_run::FailureType;
 pub use failure_probability::failure_probability;

@@ -34,6 +34,7 @@ impl Script {
             roles: vec!["primary".into()],
             node_settings: Vec::new(),
             runbook: Vec::new(),
+            known_bugs: Vec::new(),
             message_kinds: vec!["Ping".into(), "Put".into()],
             operations: vec!["get".into(), "set".into()],
             properties: vec![("freshness".into(), "A read sees every finished write.".into())],

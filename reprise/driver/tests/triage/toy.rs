@@ -72,6 +72,7 @@ impl Toy {
             roles: Vec::new(),
             node_settings: Vec::new(),
             runbook: Vec::new(),
+            known_bugs: Vec::new(),
             message_kinds: vec!["append".into(), "ack".into()],
             operations: vec!["get".into(), "set".into()],
             properties: Vec::new(),

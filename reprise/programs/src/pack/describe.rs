@@ -90,6 +90,11 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<(Description, Contents)
         contents.roots.share(&absolute("/", place)?, source)?;
     }
 
+    let mut known_bugs = file.known_bug.clone();
+    for bug in &mut known_bugs {
+        let path = base.join(&bug.plan);
+        bug.plan = std::fs::read_to_string(&path).map_err(|it| PackError::Unreadable(path, it))?;
+    }
     let settings = settings(&file)?;
     let first_program = Path::new(&machines[0].programs[0]).file_name().unwrap_or_default();
     let description = Description {
@@ -100,6 +105,7 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<(Description, Contents)
         code: Vec::new(),
         settings,
         runbook,
+        known_bugs,
         node_settings: file
             .settings
             .iter()

@@ -21,6 +21,9 @@ pub struct SystemFile {
     pub promises: reprise::history::Promises,
     #[serde(default)]
     pub operator: Vec<crate::description::OperatorStep<Group>>,
+    /// Here each `plan` is the path of a file.
+    #[serde(default)]
+    pub known_bug: Vec<reprise::plan::DeclaredBug>,
     pub redis: Option<RedisClients>,
     /// Directories in which to look for libraries before the system's own.
     #[serde(default)]

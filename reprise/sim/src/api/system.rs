@@ -39,6 +39,12 @@ pub trait System: Sized {
     /// returns `None` if the process called [`Host::exit`] while booting.
     fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Self::Node> + 'static;
 
+    /// The bugs that the system is known to have. Hunts list them apart, and pass if they find no
+    /// other.
+    fn known_bugs() -> Vec<reprise_plan::DeclaredBug> {
+        Vec::new()
+    }
+
     /// What operators may do to the system.
     fn runbook() -> &'static [crate::Step] {
         &[]
