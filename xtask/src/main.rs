@@ -9,6 +9,7 @@ mod executable_bugs;
 mod executables;
 mod fingerprint;
 mod fuzz;
+mod gate;
 mod grouping;
 mod leaks;
 mod mutants;
@@ -37,6 +38,8 @@ enum Command {
     SearchCost(search_cost::Command),
     /// Hunt builds with several planted bugs each, and compare the lists of findings with the truth
     Grouping(grouping::Args),
+    /// Judge harmless edits and planted bugs against a base that has three bugs
+    Gate(gate::Args),
     /// Print a checksum of each seed's trace, to compare between machines
     Fingerprint(fingerprint::Args),
     /// Fuzz chainkv's decoders with libFuzzer
@@ -59,6 +62,7 @@ fn main() -> anyhow::Result<()> {
         Command::ExecutableBugs(args) => executable_bugs::run(&args),
         Command::SearchCost(command) => search_cost::run(&command),
         Command::Grouping(args) => grouping::run(&args),
+        Command::Gate(args) => gate::run(&args),
         Command::Fingerprint(args) => fingerprint::run(&args),
         Command::Fuzz(args) => fuzz::run(&args),
         Command::Leaks(args) => leaks::run(&args),

@@ -133,6 +133,9 @@ pub struct Goal {
     /// The symptoms that the user's own profile ignores, to the same effect.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ignored_by_profile: Vec<IgnoredSymptom>,
+    /// The build from before a change, if only what that change brought is to count.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base: Option<BuildId>,
     /// Stop at the first failure that is not ignored.
     pub first: bool,
     /// Shrink a failure of each finding.
@@ -169,6 +172,7 @@ impl Goal {
             ignore: Vec::new(),
             declared: Vec::new(),
             ignored_by_profile: Vec::new(),
+            base: None,
             first: false,
             shrink: true,
             recheck: false,
@@ -199,7 +203,7 @@ impl Goal {
     /// Whether such failures are put down to a bug that has a shrunk plan already.
     pub(crate) fn has_plan_for(&self, failure_type: &FailureType) -> bool {
         let mut ignored = self.ignore.iter().filter(|it| it.matches(failure_type));
-        ignored.any(|it| self.declaration(&it.id).is_some())
+        ignored.any(|it| self.base.is_some() || self.declaration(&it.id).is_some())
     }
 
     pub(crate) fn profile_ignores(

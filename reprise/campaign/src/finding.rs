@@ -3,7 +3,9 @@
 
 use crate::{CampaignId, Profile};
 use reprise_driver::runner::{BuildId, RunHash};
-use reprise_driver::triage::{FailureType, FindingId, KnownBug, Variations};
+use reprise_driver::triage::{
+    Attribution, BugOrigin, FailureType, FindingId, KnownBug, ShrunkFailure, Variations,
+};
 use reprise_plan::{Failure, Plan, Seed, Span};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -23,6 +25,9 @@ pub struct Finding {
     /// What tells it from the ignored findings that have its symptom, if any have.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub set_apart: Option<String>,
+    /// Whether the campaign's base has its bug too, once they have been compared.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attribution: Option<Attribution>,
     /// The symptom.
     #[serde(rename = "class")]
     pub failure_type: FailureType,
@@ -58,6 +63,28 @@ impl Finding {
             Some(_) => crate::ignoring::marked(&self.failure_type),
             None => self.failure_type.clone(),
         }
+    }
+
+    /// Whether the campaign's base has been shown to have its bug.
+    pub fn is_inherited(&self) -> bool {
+        self.attribution.is_some_and(|it| it.origin == BugOrigin::Inherited)
+    }
+
+    /// Whether it keeps its campaign from passing.
+    pub fn counts(&self) -> bool {
+        !self.ignored && !self.is_inherited()
+    }
+
+    /// Its plan, and what is known of that.
+    pub fn example(&self) -> ShrunkFailure {
+        let Finding { plan, failure, variations, faults_before, minimal, .. } = self.clone();
+        ShrunkFailure { plan, failure, variations, faults_before, minimal }
+    }
+
+    /// The same finding, shown by this shrunk plan.
+    pub fn shown_by(self, shrunk: ShrunkFailure) -> Finding {
+        let ShrunkFailure { plan, failure, variations, faults_before, minimal } = shrunk;
+        Finding { plan, failure, variations, faults_before, minimal, shrunk: true, ..self }
     }
 
     /// Whether this is its name, or was.

@@ -282,6 +282,7 @@ impl Grouping {
             label,
             ignored: self.goal.ignores(failure_type),
             set_apart,
+            attribution: None,
             failure_type: plain,
             seeds: symptom.failures.len() as u64,
             sample: varied_sample(
@@ -306,19 +307,8 @@ impl Grouping {
             .or_else(|| best_of(self.attempts_that_count(symptom)))
             .or_else(|| best_of(self.attempts_at(symptom)));
         let Some((example_seed, shrunk, replayed)) = best else { return unshrunk };
-        let ShrunkFailure { plan, failure, variations, faults_before, minimal } = shrunk.clone();
-        Finding {
-            example_seed,
-            example_hash: hash.filter(|_| example_seed == seed),
-            plan,
-            failure,
-            replayed,
-            faults_before,
-            shrunk: true,
-            minimal,
-            variations,
-            ..unshrunk
-        }
+        let example_hash = hash.filter(|_| example_seed == seed);
+        Finding { example_seed, example_hash, replayed, ..unshrunk.shown_by(shrunk.clone()) }
     }
 
     /// A finding's label, its name, and its other names. The name that it has until a recheck

@@ -92,8 +92,13 @@ impl Goal {
                 totals.ignored_undecided += 1;
                 continue;
             }
-            let run =
-                |plan: &Plan| runner.run(&Input::Plan(plan)).inspect(|it| totals.cpu += it.cpu);
+            let run = |plan: &Plan| {
+                runner.run(&Input::Plan(plan)).inspect(|run| {
+                    totals.cpu += run.cpu;
+                    // A change's budget is not spent on its base's bugs.
+                    totals.recheck_cpu += run.cpu * u32::from(self.base.is_some());
+                })
+            };
             let likeness = KnownBug::examine(&known, (plan, failure_type), catalog, run)?;
             totals.ignored_alike += u64::from(matches!(likeness, Likeness::Same(_)));
             totals.ignored_undecided += u64::from(matches!(likeness, Likeness::Undecided(_)));

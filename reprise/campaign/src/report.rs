@@ -18,6 +18,9 @@ pub struct Report {
     pub status: CampaignStatus,
     /// Where it came from, unless it was run here.
     pub origin: Option<Origin>,
+    /// If it has been compared with a base, the campaigns that came before it in the same hunt. Their
+    /// results are included here.
+    pub earlier_rounds: Option<Vec<CampaignId>>,
     /// Its sums.
     pub totals: Totals,
     /// What its seeds found, the most important first.
@@ -79,13 +82,21 @@ impl Report {
     /// Reads a campaign's results.
     pub fn read(state: &State, id: CampaignId) -> Result<Report, Error> {
         state.snapshot(|| {
-            let (campaign, tally) = (state.campaign(id)?, state.tally(id)?);
-            let findings = state.findings(id)?;
+            let (campaign, mut tally) = (state.campaign(id)?, state.tally(id)?);
+            let (mut findings, earlier_rounds) = (state.findings(id)?, state.earlier_rounds(id));
+            let mut rechecked = id;
+            for &round in earlier_rounds.iter().flatten().rev() {
+                add_round(state, &campaign, round, &mut findings, &mut tally)?;
+                if !state.campaign(rechecked)?.goal.recheck {
+                    rechecked = round;
+                }
+            }
             Ok(Report {
                 status: state.status(&campaign),
                 origin: state.origin(id),
-                rechecks: state.rechecks(id)?,
-                earlier: earlier(state, id)?,
+                earlier_rounds,
+                rechecks: state.rechecks(rechecked)?,
+                earlier: earlier(state, rechecked)?,
                 stats: stats(&tally),
                 coverage: Coverage::of(&campaign.catalog, &tally.totals),
                 listed: listed(state, &campaign, &findings, &tally.totals)?,
@@ -95,6 +106,41 @@ impl Report {
             })
         })
     }
+}
+
+/// Adds the results of an earlier round to those of the later ones.
+fn add_round(
+    state: &State,
+    last: &Campaign,
+    round: CampaignId,
+    findings: &mut Vec<StoredFinding>,
+    tally: &mut Tally,
+) -> Result<(), Error> {
+    // Each round begins the user's seeds anew, so only the last one's counts stand.
+    let is_repeated = last.goal.named_seeds;
+    let mut earlier = state.tally(round)?;
+    if is_repeated {
+        let Totals { cpu, shrink_cpu, elapsed, .. } = earlier.totals;
+        let recheck_cpu = cpu.saturating_sub(shrink_cpu);
+        let totals = Totals { cpu, shrink_cpu, recheck_cpu, elapsed, ..Totals::default() };
+        earlier = Tally { totals, ..Tally::default() };
+    }
+    tally.add(&earlier);
+    for mut stored in state.findings(round)? {
+        match findings.iter_mut().find(|it| it.finding.id == stored.finding.id) {
+            Some(later) => {
+                later.finding.seeds += if is_repeated { 0 } else { stored.finding.seeds };
+                // The round that judged it has its shrunk plan.
+                if later.finding.ignored && !stored.finding.ignored || stored.finding.counts() {
+                    stored.finding.seeds = later.finding.seeds;
+                    *later = stored;
+                }
+            }
+            None => findings.push(stored),
+        }
+    }
+    findings.sort_by_key(|it| !it.finding.counts());
+    Ok(())
 }
 
 fn listed(
@@ -117,6 +163,7 @@ fn listed(
                 label: Label::Known,
                 ignored: true,
                 set_apart: None,
+                attribution: None,
                 seeds: 0,
                 ..earlier.finding
             };

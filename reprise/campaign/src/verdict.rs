@@ -42,7 +42,7 @@ impl Report {
     pub fn verdict(&self) -> Verdict {
         let findings = self.findings.iter().map(|stored| &stored.finding);
         let failures =
-            Vec::from_iter(findings.clone().filter(|it| !it.ignored).map(|it| &it.failure));
+            Vec::from_iter(findings.clone().filter(|it| it.counts()).map(|it| &it.failure));
         // Findings lag behind failures in a campaign that is running or was killed.
         let is_lagging = self.totals.seeds_failed > findings.map(|it| it.seeds).sum();
         let may_be_harmless = !Profile::reporting(&self.campaign.goal.profile).ignore.is_empty()
@@ -62,7 +62,10 @@ impl Report {
         let (goal, totals) = (&self.campaign.goal, &self.totals);
         let done = if goal.checks_seeds() { totals.seeds_checked } else { totals.guided.seeds };
         let has_limit = goal.budget.is_some() || goal.time_limit.is_some();
-        let has_found = self.findings.iter().any(|it| goal.looks_for(&it.finding.recorded_type()));
+        let has_found = self
+            .findings
+            .iter()
+            .any(|it| it.finding.counts() && goal.looks_for(&it.finding.recorded_type()));
         Some(match self.status {
             CampaignStatus::Running => "is still running".into(),
             CampaignStatus::Stopped if totals.guided.has_too_many_failures() => {
@@ -71,6 +74,10 @@ impl Report {
             CampaignStatus::Stopped => {
                 let why = self.origin.as_ref().and_then(|origin| origin.why_stopped.clone());
                 why.unwrap_or_else(|| "was stopped early".into())
+            }
+            CampaignStatus::Finished if goal.base.is_some() && self.earlier_rounds.is_none() => {
+                "is only a part of a comparison with a base; run `hunt --base` for the verdict"
+                    .into()
             }
             CampaignStatus::Finished if goal.first && has_found => return None,
             CampaignStatus::Finished
@@ -104,7 +111,7 @@ impl Report {
     /// Names the assertions that must be hit, and that no run has hit. A failure that counts may be
     /// what kept the runs from them, so it is left to speak for itself.
     fn missed_assertions(&self) -> Option<String> {
-        if self.findings.iter().any(|it| !it.finding.ignored) {
+        if self.findings.iter().any(|it| it.finding.counts()) {
             return None;
         }
         let (catalog, totals) = (&self.campaign.catalog, &self.totals);
@@ -129,7 +136,7 @@ impl Report {
     /// since they may be over before the failure is due.
     fn ended_by_ignored_failures(&self) -> Option<String> {
         let Totals { seeds_cut_short, seeds_checked, guided, .. } = self.totals;
-        if self.findings.iter().any(|it| !it.finding.ignored) {
+        if self.findings.iter().any(|it| it.finding.counts()) {
             return None;
         }
         let kinds = [

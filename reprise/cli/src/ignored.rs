@@ -89,17 +89,33 @@ pub fn declared_bugs(build: &Build, jobs: Jobs) -> Result<(Vec<Declaration>, Vec
     Ok((declarations, present))
 }
 
+/// Has a goal ignore these findings too.
+pub fn add_to_goal(goal: &mut Goal, findings: Vec<IgnoredFinding>) -> Result<()> {
+    let symptom = |IgnoredFinding { failure_type, .. }: &IgnoredFinding| IgnoredSymptom {
+        property: failure_type.property.clone(),
+        symptom: failure_type.symptom.clone(),
+    };
+    let symptoms = Vec::from_iter(findings.iter().map(symptom));
+    goal.profile = crate::profile::extend_report(goal.profile.take(), "ignore", &symptoms)?;
+    goal.ignore.extend(findings);
+    Ok(())
+}
+
 /// Only a shrunk plan shows which faults the bug needs.
 fn learn(oracle: &dyn Oracle, finding: Finding) -> Result<KnownBug> {
-    let Finding { failure_type, plan, failure, variations, faults_before, shrunk, minimal, .. } =
-        finding;
-    let known = match shrunk || !KnownBug::can_learn(&failure_type) {
-        true => ShrunkFailure { plan, failure, variations, faults_before, minimal },
-        false => match analyse(oracle, &plan) {
-            Ok(shrunk) if failure_type.covers(&FailureType::of(&shrunk.failure)) => shrunk,
-            Err(TriageError::Run(error)) if !matches!(error, RunError::Invalid(_)) => Err(error)?,
-            _ => return Ok(KnownBug::default()),
-        },
-    };
-    Ok(KnownBug::learn(oracle, &known)?)
+    let known =
+        if finding.shrunk { Some(finding.example()) } else { shrunk_example(oracle, &finding)? };
+    Ok(known.map_or(Ok(KnownBug::default()), |known| KnownBug::learn(oracle, &known))?)
+}
+
+/// Shrinks a finding's plan, if that shows it on the oracle's build and is worth shrinking.
+pub fn shrunk_example(oracle: &dyn Oracle, finding: &Finding) -> Result<Option<ShrunkFailure>> {
+    let Finding { failure_type, plan, .. } = finding;
+    match KnownBug::can_learn(failure_type).then(|| analyse(oracle, plan)) {
+        Some(Ok(shrunk)) if failure_type.covers(&FailureType::of(&shrunk.failure)) => {
+            Ok(Some(shrunk))
+        }
+        Some(Err(TriageError::Run(error))) if !matches!(error, RunError::Invalid(_)) => Err(error)?,
+        _ => Ok(None),
+    }
 }

@@ -8,8 +8,8 @@ use signal_hook::consts::{SIGINT, SIGTERM, SIGTSTP};
 use signal_hook::iterator::Signals;
 use signal_hook::low_level::emulate_default_handler;
 use std::num::NonZero;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 /// The `--jobs` option.
@@ -36,11 +36,13 @@ impl Jobs {
 /// A flag that Ctrl-C sets from now on, instead of ending the process. A repeated signal does no
 /// more than the first, since `timeout` and `cargo` send each twice.
 pub fn interrupted() -> Result<Arc<AtomicBool>> {
-    let interrupted = Arc::new(AtomicBool::new(false));
-    for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register(signal, Arc::clone(&interrupted))?;
+    static INTERRUPTED: OnceLock<Arc<AtomicBool>> = OnceLock::new();
+    let is_first = INTERRUPTED.get().is_none();
+    let interrupted = INTERRUPTED.get_or_init(Arc::default);
+    for signal in [SIGINT, SIGTERM].into_iter().filter(|_| is_first) {
+        signal_hook::flag::register(signal, Arc::clone(interrupted))?;
     }
-    Ok(interrupted)
+    Ok(interrupted.clone())
 }
 
 /// Has Ctrl-Z wait for a save to end, since a process that is paused in one holds up all others in

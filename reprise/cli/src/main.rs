@@ -9,6 +9,7 @@ mod campaign_choice;
 mod commands;
 mod context;
 mod farm;
+mod gate;
 mod ignored;
 mod jobs;
 mod profile;
@@ -17,6 +18,7 @@ mod search_choice;
 mod show;
 mod subject;
 mod system_file;
+mod triage;
 mod view;
 
 use answer::{Answer, Exit};

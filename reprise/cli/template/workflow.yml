@@ -1,4 +1,5 @@
-# Runs the tests for every change, and hunts with fresh seeds every night.
+# Runs the tests for every change, judges each pull request against its base, and hunts with
+# fresh seeds every night.
 name: simulation
 
 on:
@@ -22,6 +23,7 @@ jobs:
       - uses: actions/checkout@v4
         with:
           submodules: true
+          fetch-depth: 0 # the base of a pull request is built too
       - name: Fetch reprise, unless it is a submodule
         run: |
           test -d "$CHECKOUT" && exit
@@ -33,18 +35,22 @@ jobs:
       - uses: Swatinem/rust-cache@v2
       - run: cargo clippy --all-targets -- -D warnings
       - run: cargo test
-      # Each night's hunt starts from what the earlier ones learnt.
+      # Each hunt starts from what the earlier ones learnt.
       - uses: actions/cache@v4
-        if: github.event_name == 'schedule'
+        if: github.event_name != 'push'
         with:
           path: ~/reprise-corpus
           key: reprise-corpus-${{ github.run_id }}
           restore-keys: reprise-corpus-
+      - run: cargo install --locked --path "$CHECKOUT/reprise/cli"
+        if: github.event_name != 'push'
+      # What is checked out is a merge, whose first parent is the branch that it would go into.
+      - name: Hunt for bugs that the pull request brings
+        if: github.event_name == 'pull_request'
+        run: reprise hunt --base HEAD^1 --seconds 300 --corpus ~/reprise-corpus --markdown "$GITHUB_STEP_SUMMARY"
       - name: Hunt
         if: github.event_name == 'schedule'
-        run: |
-          cargo install --locked --path "$CHECKOUT/reprise/cli"
-          reprise hunt --seconds 1200 --corpus ~/reprise-corpus
+        run: reprise hunt --seconds 1200 --corpus ~/reprise-corpus --markdown "$GITHUB_STEP_SUMMARY"
       # Unpack this as .reprise, and a finding replays there on the very same build.
       - uses: actions/upload-artifact@v4
         if: failure()

@@ -112,6 +112,7 @@ impl Recheck {
                 label: if is_known { Label::Known } else { Label::New },
                 ignored: false,
                 set_apart: None,
+                attribution: None,
                 failure_type,
                 seeds: 0,
                 sample: Vec::new(),

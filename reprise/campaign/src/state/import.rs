@@ -138,6 +138,7 @@ impl State {
         // A copy is never resumed here. One that is cut short says so, until it is made again.
         self.finish(id)?;
         self.set_origin(id, &Origin { status: CampaignStatus::Stopped, ..origin.clone() })?;
+        self.forget_conclusion(id)?;
         self.forget_results(id)?;
         self.record(id, &batch)?;
         self.replace_findings(id, &findings)?;

@@ -10,6 +10,7 @@ mod holder;
 mod import;
 mod rechecks;
 mod results;
+mod rounds;
 mod turns;
 mod upgrade;
 

@@ -3,7 +3,8 @@
 use crate::build_choice::BuildChoice;
 use crate::campaign_choice::{campaign_name, find_local};
 use crate::farm::{self, Farm, FarmChoice, Follower, FollowerRole};
-use crate::ignored::{declared_bugs, ignored_findings};
+use crate::gate::{self, Base};
+use crate::ignored::{add_to_goal, declared_bugs, ignored_findings};
 use crate::jobs::{Jobs, interrupted};
 use crate::profile::{self, ProfileChoice};
 use crate::search_choice::SearchChoice;
@@ -11,11 +12,11 @@ use crate::show::{self, Detail, ProgressView, note};
 use crate::{Answer, Context, subject};
 use anyhow::{Context as _, Result, bail};
 use reprise_campaign::{
-    Campaign, Goal, IgnoredFinding, Mode, Origin, Profile, Report, Resources, SeedRange, State,
+    Campaign, CampaignId, Goal, Mode, Origin, Profile, Report, Resources, SeedRange, State,
 };
 use reprise_driver::runner::{Build, Runner};
-use reprise_farm::api::{Client, Key, Priority, Submission};
-use reprise_plan::{Catalog, IgnoredSymptom, Seed};
+use reprise_farm::api::{Client, Key, Priority, Status, Submission};
+use reprise_plan::{Catalog, Seed};
 use std::time::Duration;
 
 /// With a compilation before it and some shrinking after, this makes about a minute.
@@ -44,6 +45,9 @@ pub struct Args {
     /// and alone give exit status 0. Another bug with its symptom is still reported; may be repeated
     #[arg(long, value_name = "FINDING", value_delimiter = ',')]
     ignore: Vec<String>,
+    /// Fail only for the bugs that this git revision, or this earlier build, does not have
+    #[arg(long, value_name = "REV|BUILD", conflicts_with_all = ["resume", "detach", "background"])]
+    base: Option<String>,
     /// After the summary, explain the first finding
     // Saves a second command. Off because it lengthens the summary. Use it with --first. The gain
     // was not measured. See journal/telling-a-story.md.
@@ -84,12 +88,12 @@ pub struct Args {
     // Frees the terminal. Off because the exit status is then no verdict. Use it for a long
     // campaign, and follow that with --resume. The gain was not measured. See
     // journal/farm-worker.md.
-    #[arg(long, requires = "farm", conflicts_with_all = ["junit", "full"])]
+    #[arg(long, requires = "farm", conflicts_with_all = ["junit", "markdown", "full"])]
     detach: bool,
     /// Detach, and use only the farm's idle time; with no other limit, until it is cancelled
     // Searches at no cost to colleagues. Off because a busy farm may give it no time. Use it for a
     // soak test. The gain was not measured. See journal/farm-record.md.
-    #[arg(long, requires = "farm", conflicts_with_all = ["junit", "full"])]
+    #[arg(long, requires = "farm", conflicts_with_all = ["junit", "markdown", "full"])]
     background: bool,
 }
 
@@ -112,19 +116,67 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
 }
 
 fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
-    let mut state = cx.state()?;
-    if let Some(farm) = args.farm.connect()? {
-        return on_farm(cx, &state, &farm, args);
-    }
-    let (campaign, build) = match &args.resume {
-        Some(name) => resume(cx, &state, name.as_deref())?,
-        None => {
-            cx.list_failures_of_killed_hunts()?;
-            let (goal, build, catalog) = prepare(cx, args)?;
-            (state.create_campaign(build.id(), &catalog, &goal)?, build)
+    let (state, farm) = (cx.state()?, args.farm.connect()?);
+    let summary = |id| show::summary(cx, &state, &Report::read(&state, id)?, &args.detail);
+    match (&args.resume, &farm) {
+        (Some(name), None) => {
+            let (campaign, build) = resume(cx, &state, name.as_deref())?;
+            return summary(hunt_here(cx, args, &campaign, &build)?);
         }
+        (Some(name), Some(farm)) => {
+            if args.search.corpus.is_some() {
+                note(
+                    "note: --corpus is ignored, since only the hunt that submits a campaign uses it",
+                );
+            }
+            let status = farm.campaign(name.as_deref())?;
+            return summary(
+                Follower::new(cx, farm, FollowerRole::Watcher)?.follow(&state, status)?,
+            );
+        }
+        // A wrong address or token should not cost a compilation.
+        (None, Some(farm)) => drop(farm.ask(Client::campaigns)?),
+        (None, None) => {}
+    }
+    cx.list_failures_of_killed_hunts()?;
+    let base = args.base.as_ref().map(|name| Base::find(cx, name, &args.build));
+    let base = base.transpose().context("--base")?;
+    let (goal, build, catalog) = prepare(cx, args)?;
+    if let Some(farm) = farm.as_ref().filter(|_| args.detach || args.background) {
+        let (_, status) = submit(cx, farm, args, (&goal, &build, &catalog))?;
+        return Ok(show::farm::detached(cx, &farm.url, &status));
+    }
+    let hunt = |goal: &Goal| {
+        let Some(farm) = &farm else {
+            return hunt_here(
+                cx,
+                args,
+                &state.create_campaign(build.id(), &catalog, goal)?,
+                &build,
+            );
+        };
+        let (follower, status) = submit(cx, farm, args, (goal, &build, &catalog))?;
+        let campaign = follower.follow(&state, status)?;
+        if let Some((name, to)) = goal.corpus_name(&catalog.system).zip(args.search.corpus.as_ref())
+        {
+            farm::corpus::download(farm, to, &name, build.id());
+        }
+        Ok(campaign)
     };
-    let jobs = args.jobs.count();
+    let Some(base) = base else { return summary(hunt(&goal)?) };
+    let base = base.build(cx, &args.build, &build).context("--base")?;
+    let of_base = Catalog { package: base.package(), ..Runner::new(&base).catalog()? };
+    if !catalog.is_of_same_system(&of_base) {
+        bail!("--base: build {} is of another system than `{}`", base.id().short(), catalog.system);
+    }
+    if base.id() == build.id() {
+        note("note: the base is the very build that is hunted, so every bug is inherited");
+    }
+    summary(gate::run(&state, [&base, &build], (&goal, args.jobs), hunt)?)
+}
+
+fn hunt_here(cx: &Context, args: &Args, campaign: &Campaign, build: &Build) -> Result<CampaignId> {
+    let (mut state, jobs) = (cx.state()?, args.jobs.count());
     let corpus = args.search.corpus.clone().unwrap_or_else(|| state.directory().join("corpus"));
     let resources = Resources { jobs, corpus: &corpus, saves_corpus: true };
 
@@ -134,7 +186,7 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
     let mut view =
         ProgressView::new(&name, &campaign.catalog.system, build.id(), &campaign.goal, &place);
     let hunted =
-        reprise_campaign::hunt(&state, campaign.id, &build, resources, &interrupted, |progress| {
+        reprise_campaign::hunt(&state, campaign.id, build, resources, &interrupted, |progress| {
             view.show(progress)
         });
     drop(view);
@@ -142,34 +194,29 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
         let resume = cx.command(format_args!("hunt --resume {}", campaign.id));
         format!("the results so far are kept for `{resume}`, but the hunt stopped")
     })?;
-    show::summary(cx, &state, &Report::read(&state, campaign.id)?, &args.detail)
+    Ok(campaign.id)
 }
 
-fn on_farm(cx: &Context, state: &State, farm: &Farm, args: &Args) -> Result<Answer> {
-    if let Some(name) = &args.resume {
-        if args.search.corpus.is_some() {
-            note("note: --corpus is ignored, since only the hunt that submits a campaign uses it");
-        }
-        let status = farm.campaign(name.as_deref())?;
-        return Follower::new(cx, farm, FollowerRole::Watcher)?.follow(state, status, &args.detail);
-    }
-    // A wrong address or token should not cost a compilation.
-    farm.ask(Client::campaigns)?;
-    let (goal, build, catalog) = prepare(cx, args)?;
-    let build_id = farm.upload(&build)?;
-    let priority = if args.background { Priority::Background } else { Priority::Normal };
-    let (corpus, directory) = (goal.corpus_name(&catalog.system), args.search.corpus.as_deref());
-    corpus.iter().for_each(|name| farm::corpus::upload(farm, directory, name));
-    cx.list_failures_of_killed_hunts()?;
-    let rechecks = state.recheck_tasks(&build_id, &catalog, None)?;
+fn submit<'a>(
+    cx: &'a Context,
+    farm: &'a Farm,
+    args: &Args,
+    (goal, build, catalog): (&Goal, &Build, &Catalog),
+) -> Result<(Follower<'a>, Status)> {
+    let build_id = farm.upload(build)?;
+    let corpus = goal.corpus_name(&catalog.system);
+    corpus.iter().for_each(|name| farm::corpus::upload(farm, args.search.corpus.as_deref(), name));
     let mut submission = Submission {
         key: Key::random(),
+        rechecks: match goal.recheck {
+            true => cx.state()?.recheck_tasks(&build_id, catalog, None)?,
+            false => Vec::new(),
+        },
         build_id,
-        catalog,
-        rechecks,
-        goal,
-        priority,
-        corpus: corpus.clone(),
+        catalog: catalog.clone(),
+        goal: goal.clone(),
+        priority: if args.background { Priority::Background } else { Priority::Normal },
+        corpus,
     };
     submission.shorten_samples();
     submission.check().map_err(anyhow::Error::msg)?;
@@ -177,14 +224,7 @@ fn on_farm(cx: &Context, state: &State, farm: &Farm, args: &Args) -> Result<Answ
     let follower = Follower::new(cx, farm, FollowerRole::Submitter)?;
     let status = farm.ask(|client| client.submit(&submission))?;
     farm::check_build(build.id(), &status.build_id)?;
-    if args.detach || args.background {
-        return Ok(show::farm::detached(cx, &farm.url, &status));
-    }
-    let answer = follower.follow(state, status, &args.detail)?;
-    if let Some((name, directory)) = corpus.zip(directory) {
-        farm::corpus::download(farm, directory, &name, build.id());
-    }
-    Ok(answer)
+    Ok((follower, status))
 }
 
 fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
@@ -198,17 +238,13 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
 
     let (declared, mut ignore) = declared_bugs(&build, args.jobs)?;
     ignore.extend(ignored_findings(cx, &to_ignore, &build, args.jobs)?);
-    let symptom = |IgnoredFinding { failure_type, .. }: &IgnoredFinding| IgnoredSymptom {
-        property: failure_type.property.clone(),
-        symptom: failure_type.symptom.clone(),
-    };
-    let symptoms = Vec::from_iter(ignore.iter().map(symptom));
-    let goal = Goal {
+    let mut goal = Goal {
         seeds: args.seeds.map_or_else(fresh_seeds, Ok)?,
         named_seeds: args.seeds.is_some(),
         ignored_by_profile: Profile::reporting(&profile).ignore,
-        profile: profile::extend_report(profile, "ignore", &symptoms)?,
-        ignore,
+        profile,
+        ignore: Vec::new(),
+        base: None,
         declared,
         mode: args.search.mode(args.seeds.is_some()),
         isolated: args.search.isolated,
@@ -219,6 +255,7 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
         shrink: !args.no_shrink,
         recheck: true,
     };
+    add_to_goal(&mut goal, ignore)?;
     if goal.mode == Mode::Blind && args.search.corpus.is_some() {
         note("note: --corpus is ignored, since --seeds makes no short runs without --guided");
     }

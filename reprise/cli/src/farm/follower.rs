@@ -1,10 +1,10 @@
 //! Following a farm's campaign as if it were a local hunt.
 
 use super::Farm;
-use crate::show::{self, Detail, ProgressView, note};
-use crate::{Answer, Context};
+use crate::Context;
+use crate::show::{ProgressView, note};
 use anyhow::Result;
-use reprise_campaign::{Notice, Progress, Report, State, Verdict};
+use reprise_campaign::{CampaignId, Notice, Progress, Report, State, Verdict};
 use reprise_farm::api::{Client, Error, Status};
 use reprise_plan::Seed;
 use std::time::{Duration, Instant};
@@ -37,8 +37,8 @@ impl<'a> Follower<'a> {
         Ok(Follower { cx, farm, role, announced: Vec::new() })
     }
 
-    /// Shows progress until the campaign is over, and then its report.
-    pub fn follow(mut self, state: &State, status: Status, detail: &Detail) -> Result<Answer> {
+    /// Shows progress until the campaign is over, and then copies it.
+    pub fn follow(mut self, state: &State, status: Status) -> Result<CampaignId> {
         let (id, cx, farm) = (status.name(), self.cx, self.farm);
         let build = status.build_id.clone();
         let copied = self.watch(status).and_then(|status| {
@@ -59,7 +59,7 @@ impl<'a> Follower<'a> {
         if let Err(error) = self.revise_earlier_passes(state) {
             note(format_args!("note: cannot look for late failures of earlier hunts: {error:#}"));
         }
-        show::summary(cx, state, &Report::read(state, campaign.id)?, detail)
+        Ok(campaign.id)
     }
 
     /// A failure can reach the farm after its hunt has exited with 0. The copy of such a hunt is made

@@ -42,9 +42,15 @@ pub fn finding_text(
     let (id, seed) = (&finding.id, finding.example_seed);
     let ignored = if finding.ignored { ", ignored" } else { "" };
     let (labelled, what) = (label(finding.label), headline(&finding.failure));
+    let labelled = match finding.attribution {
+        Some(it) if finding.counts() => style(it.origin).red().bold().to_string(),
+        Some(it) => style(it.origin).yellow().to_string(),
+        None => labelled,
+    };
     let mut text = format!("{}  {labelled}{ignored}  {what}\n", style(id).bold());
     text += &paragraph(&finding.failure.summary);
     text.extend(finding.set_apart.as_deref().map(paragraph));
+    text.extend(finding.attribution.map(|it| paragraph(&it.to_string())));
 
     // Short runs are chosen for being likely to fail, so only reference seeds have a rate.
     let share =
@@ -168,6 +174,8 @@ pub fn finding_json(state: &State, stored: &StoredFinding, label: Label) -> Valu
         "label": label,
         "ignored": finding.ignored,
         "set_apart": finding.set_apart,
+        "origin": finding.attribution.map(|it| it.origin),
+        "comparison": finding.attribution,
         "kind": kind,
         "property": property,
         "symptom": symptom,

@@ -18,9 +18,10 @@ const HUNT_CASE: &str = "the hunt reaches its goal";
 pub fn junit(cx: &Context, name: &str, report: &Report) -> String {
     let (mut cases, mut failures) = (Vec::<Case>::new(), Vec::new());
     for stored in &report.listed {
-        let inside = match stored.finding.ignored {
-            true => "<skipped message=\"ignored\"/>".into(),
-            false => problem(&stored.finding.failure, &how_to_explain(cx, stored)),
+        let inside = match &stored.finding {
+            it if it.is_inherited() => "<skipped message=\"inherited\"/>".into(),
+            it if it.ignored => "<skipped message=\"ignored\"/>".into(),
+            _ => problem(&stored.finding.failure, &how_to_explain(cx, stored)),
         };
         cases.push((stored.finding.id.to_string(), inside));
         failures.push(&stored.finding.failure);

@@ -4,6 +4,7 @@ use super::Table;
 use super::coverage::{coverage_text, never_json, never_text};
 use super::finding::{earlier_text, finding_json, finding_text, recheck_json, unlisted};
 use super::junit::{junit, junit_for_error};
+use super::markdown::{markdown, markdown_for_error};
 use super::words::{abridged, counted, grouped, percent, time, width};
 use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result};
@@ -28,12 +29,15 @@ pub struct Detail {
     /// Also write the report to this file as JUnit XML, for a CI system to show
     #[arg(long, value_name = "FILE")]
     junit: Option<PathBuf>,
+    /// Also write a summary to this file as Markdown, for a pull request
+    #[arg(long, value_name = "FILE")]
+    markdown: Option<PathBuf>,
 }
 
 impl Detail {
     /// Replaces an earlier hunt's report, which CI would show if this hunt were killed.
     pub fn report_start(&self) {
-        if self.junit.as_ref().is_some_and(|path| path.is_file()) {
+        if self.junit.iter().chain(&self.markdown).any(|path| path.is_file()) {
             self.report_error(&anyhow::anyhow!("the hunt has not finished"));
         }
     }
@@ -42,6 +46,9 @@ impl Detail {
     pub fn report_error(&self, error: &anyhow::Error) {
         if let Some(path) = &self.junit {
             let _ = std::fs::write(path, junit_for_error(&format!("{error:#}")));
+        }
+        if let Some(path) = &self.markdown {
+            let _ = std::fs::write(path, markdown_for_error(&format!("{error:#}")));
         }
     }
 }
@@ -66,6 +73,11 @@ pub fn summary(cx: &Context, state: &State, report: &Report, detail: &Detail) ->
             format!("--junit: {name} is on record, but {} cannot be written", path.display())
         })?;
     }
+    if let Some(path) = &detail.markdown {
+        std::fs::write(path, markdown(report)).with_context(|| {
+            format!("--markdown: the hunt is on record, but {} cannot be written", path.display())
+        })?;
+    }
     let mut text = overview(state, report);
     if detail.full {
         text += &(costs(&report.totals) + &work(report) + &coverage_text(&report.coverage));
@@ -79,14 +91,17 @@ pub fn summary(cx: &Context, state: &State, report: &Report, detail: &Detail) ->
             &line("", "if that worker saw a failure which does not repeat, it may yet report it");
     }
     text += &earlier_text(cx, report);
-    for stored in &report.listed {
-        text += "\n";
-        text += &finding_text(
-            cx,
-            state,
-            stored,
-            (report.totals.guided.failed == 0).then_some(report.totals.seeds_checked),
-        )?;
+    let blind_seeds = (report.totals.guided.failed == 0).then_some(report.totals.seeds_checked);
+    let (inherited, others): (Vec<_>, _) =
+        report.listed.iter().partition(|it| it.finding.is_inherited());
+    for (title, list) in [("Inherited from the base", inherited), ("Not seen on the base", others)]
+    {
+        if report.earlier_rounds.is_some() && !list.is_empty() {
+            text += &format!("\n{}\n", style(title).bold().underlined());
+        }
+        for stored in list {
+            text += &format!("\n{}", finding_text(cx, state, stored, blind_seeds)?);
+        }
     }
     text += &last_words(cx, state, report, &verdict);
     Ok(Answer { exit: Exit::for_verdict(&verdict), text, json: to_json(state, report, &verdict) })
@@ -115,6 +130,7 @@ fn overview(state: &State, Report { campaign, totals, coverage, .. }: &Report) -
         campaign.build_id.short(),
         profile_name(&campaign.goal)
     );
+    text.extend(campaign.goal.base.iter().map(|it| line("base", &format!("build {}", it.short()))));
     let guided = &totals.guided;
     if campaign.goal.checks_seeds() {
         let (checked, first) = (grouped(totals.seeds_checked), campaign.goal.seeds.numbers().start);
@@ -228,7 +244,7 @@ fn work(report: &Report) -> String {
 
 /// The failures of the findings that the campaign was told to ignore.
 fn seeds_ignored(report: &Report) -> u64 {
-    report.findings.iter().filter(|it| it.finding.ignored).map(|it| it.finding.seeds).sum()
+    report.findings.iter().filter(|it| !it.finding.counts()).map(|it| it.finding.seeds).sum()
 }
 
 fn last_words(cx: &Context, state: &State, report: &Report, verdict: &Verdict) -> String {
@@ -266,7 +282,9 @@ fn last_words(cx: &Context, state: &State, report: &Report, verdict: &Verdict) -
         let link = if totals.seeds_failed > 0 { "and" } else { "but" };
         words += &format!(", {link} a known plan still fails: {}", reproduced.join(", "));
     }
-    let words = style(format!("{words}.{ignored}")).bold();
+    let has_passed_gate = campaign.goal.base.is_some() && *verdict == Verdict::Passed;
+    let gate = if has_passed_gate { " Nothing counts against the change." } else { "" };
+    let words = style(format!("{words}.{ignored}{gate}")).bold();
     let words = match verdict {
         Verdict::Passed if ignored.is_empty() => words.green(),
         Verdict::Failed => words.red(),
@@ -361,6 +379,8 @@ fn to_json(state: &State, report: &Report, verdict: &Verdict) -> Value {
         "coverage": coverage,
         "never_fired": never_json(coverage),
     });
+    json["base_build_id"] = json!(campaign.goal.base);
+    json["recheck_cpu_seconds"] = totals.recheck_cpu.as_secs_f64().into();
     if let Verdict::Incomplete(why) = verdict {
         json["error"] = format!("{} {why}", campaign_name(state, campaign.id)).into();
     }

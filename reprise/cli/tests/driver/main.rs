@@ -4,6 +4,7 @@ mod bad_input;
 mod corpus;
 mod explaining;
 mod findings;
+mod gate;
 mod guided;
 mod hunting;
 mod ignoring;

@@ -26,3 +26,16 @@ fn a_second_bug_with_the_ignored_symptom_is_a_finding_and_the_first_alone_passes
     workdir.json(1, &format!("{hunt} --build BUGGY -j2"));
     assert_eq!(seeds(), on_the_farm);
 }
+
+#[test]
+fn a_farm_judges_a_change_against_its_base() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    workdir.profile("bug.toml", &["bug_unsynced_directory"]);
+    let hunt = "hunt --profile bug.toml --properties fresh_reads --seeds 0..200";
+    let passed = cluster.json(0, &format!("{hunt} --build CLEAN --base BUGGY"));
+    assert_eq!(passed["findings"][0]["origin"], "inherited");
+    let new = cluster.json(1, &format!("{hunt} --build BUGGY --base CLEAN"))["findings"][0].take();
+    assert_eq!(new["origin"], "introduced");
+    workdir.json(0, &format!("replay {} --build CLEAN", text(&new["plan"])));
+}

@@ -7,12 +7,14 @@
 //! - [`varied_sample`] picks the failures of a finding that are most likely to be another bug's.
 //! - [`verify`] runs variations of a plan on the builds before and after a fix, and then
 //!   tries longer faults and whole seeds.
+//! - [`Change`] does the same on a change and its base, to tell which of them has a bug.
 //! - [`failure_probability`] finds when a failure became inevitable.
 //! - [`harden`] makes a plan fit to be kept as a regression.
 //!
 //! Nothing here stores anything or knows any particular system. Runs are made by an [`Oracle`],
 //! and no result depends on how many of them it makes at once.
 
+mod allowance;
 mod analyse;
 mod difference;
 mod failed_run;
@@ -32,6 +34,7 @@ mod vary;
 mod verify;
 mod wording;
 
+pub use allowance::Allowance;
 pub use analyse::{ShrunkFailure, analyse, reproduce};
 pub use difference::Difference;
 pub use failed_run::FailureType;
@@ -45,5 +48,6 @@ pub use sample::{SAMPLE_MAX, varied_sample};
 pub use shrink::{Shrunk, shrink};
 pub use signature::{FailureFeatures, ParseFeaturesError, Signature};
 pub use variations::Variations;
+pub use verify::origin::{Attribution, BugOrigin, Change};
 pub use verify::{Counterexample, OtherBug, Seeds, Source, Tally, Verdict, Verification, verify};
 pub use wording::Wording;

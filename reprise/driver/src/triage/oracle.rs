@@ -2,8 +2,9 @@
 //! one.
 
 use crate::runner::{Build, Input, Run, RunError, Runner};
+use crate::triage::Allowance;
 use reprise_plan::{Catalog, Plan};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 /// Runs plans on one build.
 pub trait Oracle: Sync {
@@ -53,6 +54,7 @@ pub struct BuildOracle {
     catalog: Catalog,
     jobs: usize,
     runs_twice: bool,
+    allowance: Arc<Allowance>,
     idle: Mutex<Vec<Runner>>,
 }
 
@@ -65,6 +67,7 @@ impl BuildOracle {
             catalog: runner.catalog()?,
             jobs: jobs.max(1),
             runs_twice: false,
+            allowance: Arc::default(),
             idle: Mutex::new(vec![runner]),
         })
     }
@@ -74,6 +77,11 @@ impl BuildOracle {
         BuildOracle { runs_twice: true, ..self }
     }
 
+    /// The same, but its runs count against this allowance.
+    pub fn within(self, allowance: Arc<Allowance>) -> BuildOracle {
+        BuildOracle { allowance, ..self }
+    }
+
     fn on_a_runner(
         &self,
         run: impl FnOnce(&mut Runner) -> Result<Run, RunError>,
@@ -81,9 +89,9 @@ impl BuildOracle {
         let idle = || self.idle.lock().expect("nothing panics while holding the list");
         let spare = idle().pop();
         let mut runner = spare.unwrap_or_else(|| Runner::new(&self.build));
-        let run = run(&mut runner);
+        let run = self.allowance.spend(|| Ok(run(&mut runner)?));
         idle().push(runner);
-        Ok(run?)
+        run
     }
 }
 

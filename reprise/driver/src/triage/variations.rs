@@ -93,6 +93,11 @@ impl Variations {
         self.failed >= FAILURES_MIN
     }
 
+    /// A variation that failed, and whose own variations often do.
+    pub(crate) fn sturdy_plan(&self) -> Option<&Plan> {
+        self.parents.first()
+    }
+
     /// The list.
     pub fn plans<'a>(&'a self, catalog: &'a Catalog) -> impl Iterator<Item = Plan> + 'a {
         let children = self.parents.iter().cycle().zip(0..).map(|(parent, number)| {

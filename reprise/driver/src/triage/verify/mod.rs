@@ -11,12 +11,14 @@
 //! - `extended` then tries longer faults, recorded failures and fresh seeds on the new build.
 
 mod comparison;
+mod duel;
 mod extended;
+pub(super) mod origin;
 mod population;
 mod unreported;
 
 use crate::triage::{Difference, FailureType, Oracle, TriageError};
-use comparison::{CATCHES_NEEDED, Comparison};
+use comparison::{CATCHES_NEEDED, Comparison, Observed};
 use extended::ExtendedSearch;
 use population::Population;
 use reprise_plan::{Failure, Plan};
@@ -163,7 +165,8 @@ pub fn verify(
         }
         let numbers = tried..variations_max.min(tried + ROUND);
         let round = population.next_round(after.catalog(), numbers);
-        population.learn(comparison.run(round)?);
+        population
+            .learn(comparison.run(round)?, |it| it.sides().any(Observed::fails_like_original));
         progress(comparison.variations());
     };
     if seen.verdict != Verdict::NotFixed {

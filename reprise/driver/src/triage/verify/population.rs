@@ -3,7 +3,7 @@
 //! A shrunk plan seldom fails under fresh luck. So variations are derived from earlier ones that
 //! failed or came close, and above all from those whose own variations went on to fail.
 
-use super::comparison::{Comparison, Observed, Trial};
+use super::comparison::{Comparison, Trial};
 use crate::triage::timeline;
 use crate::triage::vary::{KeyedRng, vary};
 use reprise_plan::{Catalog, Plan, Span, Target, Window};
@@ -122,9 +122,10 @@ impl Population {
             .expect("there are entrants")
     }
 
-    pub fn learn(&mut self, trials: &[Trial]) {
+    /// Later variations will be like the trials that are `wanted`.
+    pub fn learn(&mut self, trials: &[Trial], wanted: impl Fn(&Trial) -> bool) {
         for ((plan, parent), trial) in std::mem::take(&mut self.pending).into_iter().zip(trials) {
-            let is_failing = trial.sides().any(Observed::fails_like_original);
+            let is_failing = wanted(trial);
             self.parents[parent].failing_children += u32::from(is_failing);
             let events = trial.events();
             if events > self.events_max {

@@ -211,9 +211,10 @@ impl Transaction<'_> {
         if is_wanted && piece.batch.tally != Tally::default() {
             progress.cpu += totals.cpu;
             progress.shrink_cpu += totals.shrink_cpu;
-            if let Some(JobKind::Recheck(..)) = grant.job {
-                progress.recheck_cpu += totals.cpu;
-            }
+            progress.recheck_cpu += match grant.job {
+                Some(JobKind::Recheck(..)) => totals.cpu,
+                _ => totals.recheck_cpu.min(totals.cpu),
+            };
             progress.guided_runs = progress.guided_runs.saturating_add(totals.guided.runs);
             let sum = self.tallies.entry(campaign).or_default();
             sum.add(&piece.batch.tally);

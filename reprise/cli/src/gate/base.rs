@@ -1,0 +1,116 @@
+//! The build that `--base` names: an earlier build, or that of a git revision.
+
+use crate::Context;
+use crate::build_choice::BuildChoice;
+use anyhow::{Context as _, Result, bail, ensure};
+use reprise_driver::runner::{Build, Source};
+use std::fs::{self, File};
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+pub enum Base {
+    Build(Build),
+    Commit(String),
+}
+
+impl Base {
+    /// It compiles nothing, so that a typing error is reported at once.
+    pub fn find(cx: &Context, name: &str, head: &BuildChoice) -> Result<Base> {
+        if Path::new(name).is_file() {
+            return Ok(Base::Build(cx.confined(cx.builds().import(name.as_ref())?)?));
+        }
+        let revision = format!("{name}^{{commit}}");
+        let words = ["rev-parse", "--verify", "--quiet", "--end-of-options", &revision];
+        match (output(git(&directory_of(head)?).args(words)), cx.builds().find(name)) {
+            (Ok(commit), Err(_)) => Ok(Base::Commit(commit)),
+            (Err(_), Ok(build)) => Ok(Base::Build(cx.confined(build)?)),
+            (Ok(_), Ok(_)) => bail!("`{name}` is both a revision and a build; give more digits"),
+            (Err(_), Err(error)) => bail!(
+                "`{name}` is neither a git revision here (a shallow clone may lack it) nor a \
+                 build: {error}"
+            ),
+        }
+    }
+
+    /// The build, which is of the same package or description as `head`.
+    pub fn build(self, cx: &Context, choice: &BuildChoice, head: &Build) -> Result<Build> {
+        let commit = match self {
+            Base::Build(build) => return Ok(build),
+            Base::Commit(commit) => commit,
+        };
+        let here = directory_of(choice)?;
+        let top = PathBuf::from(output(git(&here).args(["rev-parse", "--show-toplevel"]))?);
+        // The folder lasts, so that the next base compiles incrementally.
+        let name = xxhash_rust::xxh3::xxh3_64(top.as_os_str().as_encoded_bytes());
+        let folder = cx.state()?.directory().join(format!("base/{name:016x}"));
+        let copy_of = |path: &Path| folder.join(path.strip_prefix("/").unwrap_or(path));
+        fs::create_dir_all(copy_of(&top))?;
+        let lock = File::create(folder.with_extension("lock"))?;
+        lock.lock()?;
+        // A dependency on `../library` must find it at the same distance from the copy.
+        for outer in top.ancestors().skip(1) {
+            for neighbour in fs::read_dir(outer).into_iter().flatten() {
+                let neighbour = neighbour?.path();
+                if copy_of(&neighbour).symlink_metadata().is_err() {
+                    symlink(&neighbour, copy_of(&neighbour))?;
+                }
+            }
+        }
+        check_out(&top, &commit, &copy_of(&top), &folder)?;
+
+        ensure!(copy_of(&here).is_dir(), "commit {commit} has no {}", here.display());
+        let build = match (&choice.system, head.package()) {
+            (Some(file), _) => {
+                let file = copy_of(&here).join(file.file_name().unwrap_or_default());
+                crate::system_file::make(cx, &file)
+            }
+            (None, None) => bail!("add --system FILE, or name the base by its build"),
+            (None, package) => {
+                let source = Source { package, show_progress: true, ..Source::new(copy_of(&here)) };
+                cx.builds().make(&source).map_err(Into::into)
+            }
+        };
+        build.with_context(|| format!("cannot build commit {commit}"))
+    }
+}
+
+/// The directory from which the changed build is made.
+fn directory_of(choice: &BuildChoice) -> Result<PathBuf> {
+    let file = std::path::absolute(choice.system.as_deref().unwrap_or("Cargo.toml".as_ref()))?;
+    let directory = file.with_file_name("");
+    directory.canonicalize().with_context(|| format!("cannot find {}", directory.display()))
+}
+
+/// Makes `copy` hold a commit's files, and those of its submodules. The repository is only read: each
+/// copy has an index of its own, beside `folder`.
+fn check_out(repository: &Path, commit: &str, copy: &Path, folder: &Path) -> Result<()> {
+    fs::create_dir_all(copy)?;
+    let name = xxhash_rust::xxh3::xxh3_64(copy.as_os_str().as_encoded_bytes());
+    let mut read = git(repository);
+    read.env("GIT_INDEX_FILE", folder.with_extension(format!("{name:016x}.index")));
+    read.arg("--work-tree").arg(copy);
+    output(read.args(["read-tree", "--reset", "-u", "--no-recurse-submodules", commit]))?;
+    for entry in output(git(repository).args(["ls-tree", "-r", "-z", commit]))?.split('\0') {
+        if let Some((commit, path)) =
+            entry.strip_prefix("160000 commit ").and_then(|it| it.split_once('\t'))
+            && repository.join(path).join(".git").exists()
+        {
+            check_out(&repository.join(path), commit, &copy.join(path), folder)
+                .with_context(|| format!("submodule {path}"))?;
+        }
+    }
+    Ok(())
+}
+
+fn git(directory: &Path) -> Command {
+    let mut git = Command::new("git");
+    git.current_dir(directory);
+    git
+}
+
+fn output(git: &mut Command) -> Result<String> {
+    let output = git.output().context("cannot run git")?;
+    ensure!(output.status.success(), "git: {}", String::from_utf8_lossy(&output.stderr).trim_end());
+    Ok(String::from_utf8_lossy(&output.stdout).trim_end_matches('\n').into())
+}

@@ -1,0 +1,93 @@
+//! `hunt --base`, which fails only for the bugs that a change brought.
+//!
+//! It hunts in *rounds*, each of which is an ordinary campaign, here or on a farm. A round stops at its
+//! first finding, which is then compared with the base. If the base has that bug, the next round
+//! ignores it, and has what is left of the budget. In the end the failures that were put down to old
+//! bugs are compared with the base too, since a new bug may look just like one of those. See
+//! journal/gate.md.
+
+mod base;
+mod judge;
+
+pub use base::Base;
+
+use crate::ignored::add_to_goal;
+use crate::jobs::Jobs;
+use anyhow::Result;
+use judge::Judge;
+use reprise_campaign::{CampaignId, CampaignStatus, Goal, Report, SeedRange, State, Totals};
+use reprise_driver::runner::Build;
+use std::time::Duration;
+
+/// After so many rounds, one more runs to its limit whatever it finds.
+const ROUNDS_MAX: usize = 24;
+/// However much the earlier rounds have used, the next has this share of the limits.
+const LEAST_SHARE: u32 = 20;
+/// Keeps the seeds of the rounds apart.
+const SEEDS_PER_ROUND: u64 = 1 << 40;
+
+/// Returns the last round, whose report has the verdict. `hunt` makes a round.
+pub fn run(
+    state: &State,
+    [base, head]: [&Build; 2],
+    (wanted, jobs): (&Goal, Jobs),
+    mut hunt: impl FnMut(&Goal) -> Result<CampaignId>,
+) -> Result<CampaignId> {
+    let mut goal = Goal {
+        base: Some(base.id().clone()),
+        first: true,
+        // Only a shrunk plan tells one bug from another, and it may be the base's bug.
+        limits_shrinking: false,
+        ..wanted.clone()
+    };
+    let mut judge = Judge::new(state, [base, head], jobs);
+    let (mut rounds, mut has_failed) = (Vec::new(), false);
+    let last = loop {
+        let round = hunt(&goal)?;
+        let report = Report::read(state, round)?;
+        if report.status != CampaignStatus::Finished {
+            return Ok(round);
+        }
+        let inherited = judge.attribute_findings(&report)?;
+        let findings = Vec::from_iter(state.findings(round)?.into_iter().map(|it| it.finding));
+        has_failed |= findings.iter().any(|it| it.counts() && it.failure.kind.is_bug());
+        let has_stopped =
+            goal.first && findings.iter().any(|it| goal.looks_for(&it.recorded_type()));
+        if !has_stopped || (has_failed && wanted.first) {
+            break round;
+        }
+        rounds.push(round);
+        add_to_goal(&mut goal, inherited)?;
+        goal.first = !has_failed && rounds.len() < ROUNDS_MAX;
+        goal.recheck &= !has_rechecked_all(state, &report)?;
+        deduct(&mut goal, wanted, &report.totals);
+        if !goal.named_seeds {
+            goal.seeds = SeedRange::new(goal.seeds.numbers().start + SEEDS_PER_ROUND, u64::MAX)?;
+        }
+    };
+    if !(has_failed && wanted.first) {
+        judge.look_for_new_bugs(&[&rounds[..], &[last]].concat())?;
+    }
+    state.conclude(last, &rounds)?;
+    Ok(last)
+}
+
+/// A round that stops at its first finding may not get to every earlier finding.
+fn has_rechecked_all(state: &State, Report { campaign, rechecks, .. }: &Report) -> Result<bool> {
+    let tasks = state.recheck_tasks(&campaign.build_id, &campaign.catalog, Some(campaign.id))?;
+    let is_done = |id| rechecks.iter().any(|it| it.id == id);
+    Ok(tasks.into_iter().all(|task| is_done(task.finding.id))
+        && rechecks.iter().all(|it| it.error.is_none()))
+}
+
+/// Takes what a round has spent on searching off the limits.
+fn deduct(goal: &mut Goal, wanted: &Goal, totals: &Totals) {
+    let cpu = totals.cpu.saturating_sub(totals.shrink_cpu + totals.recheck_cpu);
+    let share = cpu.div_duration_f64(totals.cpu.max(Duration::from_micros(1)));
+    for (left, whole, used) in [
+        (&mut goal.budget, wanted.budget, cpu),
+        (&mut goal.time_limit, wanted.time_limit, totals.elapsed.mul_f64(share)),
+    ] {
+        *left = left.zip(whole).map(|(it, whole)| it.saturating_sub(used).max(whole / LEAST_SHARE));
+    }
+}

@@ -1,0 +1,61 @@
+//! The runs that a command makes to study a failure: their cores, their budget and their progress.
+
+use crate::jobs::Jobs;
+use crate::show::{self, counted, note};
+use anyhow::Result;
+use reprise_driver::runner::Build;
+use reprise_driver::triage::{Allowance, BuildOracle};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+const TICK: Duration = Duration::from_millis(100);
+const FIRST_LINE: Duration = Duration::from_secs(5);
+const LONGEST_SILENCE: Duration = Duration::from_secs(60);
+
+/// Shows the progress of its oracles until it is dropped: by a spinner in a terminal, and otherwise by
+/// a line now and then.
+pub struct Triage {
+    jobs: Jobs,
+    allowance: Arc<Allowance>,
+    display: Option<(Sender<()>, JoinHandle<()>)>,
+}
+
+impl Triage {
+    pub fn begin(doing: &'static str, what: String, jobs: Jobs, allowance: Allowance) -> Triage {
+        let (allowance, (stop, stopped)) = (Arc::new(allowance), mpsc::channel());
+        let watched = allowance.clone();
+        let display = std::thread::spawn(move || {
+            let (spinner, mut next_line) = (show::spinner(doing, what.clone()), FIRST_LINE);
+            while stopped.recv_timeout(TICK) == Err(RecvTimeoutError::Timeout) {
+                let ((runs, cpu), elapsed) = (watched.used(), spinner.elapsed());
+                let line = format!("{what}: {}, {} of CPU", counted(runs, "run"), show::time(cpu));
+                if spinner.is_hidden() && elapsed >= next_line {
+                    next_line = elapsed + elapsed.min(LONGEST_SILENCE);
+                    note(format_args!("{doing:>12} {line}"));
+                }
+                spinner.set_message(line);
+            }
+        });
+        Triage { jobs, allowance, display: Some((stop, display)) }
+    }
+
+    pub fn oracle(&self, build: &Build) -> Result<BuildOracle> {
+        Ok(self.jobs.oracle(build)?.within(self.allowance.clone()))
+    }
+
+    /// The runs so far, and their CPU time.
+    pub fn used(&self) -> (u64, Duration) {
+        self.allowance.used()
+    }
+}
+
+impl Drop for Triage {
+    fn drop(&mut self) {
+        if let Some((stop, display)) = self.display.take() {
+            drop(stop);
+            let _ = display.join();
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! `hunt --base` fails for what a change brought, and for nothing else.
+
+use crate::workdir::{Workdir, list, number, text};
+use serde_json::Value;
+
+const OLD: &str = "0..5000/1/fresh_reads/stale/A reply is *old* | <b>.";
+
+fn origins(hunt: &Value) -> Vec<&str> {
+    list(&hunt["findings"]).iter().map(|it| text(&it["origin"])).collect()
+}
+
+/// The hunt of a build with these bugs, against a base that has [`OLD`].
+fn gate(workdir: &Workdir, bugs: &[&str]) -> String {
+    workdir.plant("base", &[OLD]);
+    format!("hunt {} --base ./base --seeds 0..60 -j2", workdir.plant("head", bugs))
+}
+
+#[test]
+fn an_inherited_bug_is_listed_apart_and_does_not_end_a_search_for_the_first() {
+    let workdir = Workdir::new();
+    // The base does not know the new setting, which every plan has.
+    let hunt = gate(&workdir, &[OLD, "# draws a spare setting"]);
+    let passed = workdir.json(0, &format!("{hunt} --first --markdown pr.md --junit pr.xml"));
+    assert_eq!((origins(&passed), number(&passed["seeds_checked"])), (vec!["inherited"], 60));
+    assert_eq!(passed["findings"][0]["shrunk"], true);
+    assert_eq!(workdir.json(0, "report")["findings"], passed["findings"]);
+    assert_eq!(workdir.json(0, "report hunt-1")["verdict"], "incomplete");
+
+    let summary = workdir.read("pr.md");
+    assert!(summary.contains("reprise: passed") && summary.contains("**inherited**"), "{summary}");
+    assert!(!summary.contains("*old*") && !summary.contains("<b>"), "{summary}");
+    assert!(workdir.read("pr.xml").contains("failures=\"0\""));
+}
+
+#[test]
+fn a_new_bug_fails_the_gate_however_much_it_looks_like_an_old_one() {
+    let twin = OLD.replace("0..5000", "9000..10000");
+    for new in ["9000..10000/1/liveness/stuck/Nothing moves.", &twin] {
+        let workdir = Workdir::new();
+        let hunt = gate(&workdir, &[OLD, new]);
+        // The second time, the state directory knows both bugs.
+        for options in ["", "--first"] {
+            let failed = workdir.json(1, &format!("{hunt} {options}"));
+            assert_eq!(origins(&failed), ["introduced", "inherited"]);
+            let finding = &failed["findings"][0];
+            workdir.json(1, &format!("replay {}", text(&finding["id"])));
+            workdir.json(0, &format!("replay {} --build ./base", text(&finding["plan"])));
+        }
+    }
+}
+
+#[test]
+fn a_new_bug_is_found_among_the_short_runs_of_an_old_one() {
+    let workdir = Workdir::new();
+    let guided = |bugs| gate(&workdir, bugs).replace("--seeds 0..60", "--guided --budget 2");
+    workdir.json(0, &guided(&[OLD]));
+    let failed = workdir.json(1, &guided(&[OLD, &OLD.replace("0..5000", "5000..8000")]));
+    assert_eq!(origins(&failed)[0], "introduced");
+}
+
+#[test]
+fn a_base_that_does_not_exist_is_an_error() {
+    let reply = Workdir::new().run("hunt --build CLEAN --base nowhere");
+    reply.text(2);
+    assert!(reply.errors().contains("neither a git revision"), "{}", reply.errors());
+}

@@ -1,0 +1,158 @@
+//! A sequential test of whether a failure of a changed build belongs to the change or to its base.
+//!
+//! Each variation has fresh luck and runs on both builds. If both have the bug, one that fails on
+//! just one build is as likely to fail on either, however the change has shifted the schedule. One
+//! that fails on both says nothing, since an old bug may come before a new one. So only the first kind
+//! is scored, and only that kind has children. See journal/gate.md.
+
+use super::comparison::{Comparison, Observed, Trial};
+use super::origin::{Attribution, BugOrigin, Change};
+use super::population::Population;
+use crate::runner::Run;
+use crate::triage::difference::shows;
+use crate::triage::shrink::is_runaway;
+use crate::triage::{FailureType, TriageError};
+use reprise_plan::{Failure, FailureKind, Plan};
+
+const ROUND: usize = 32;
+/// A failure of the base alone outweighs this many of the change alone. So a change is blamed for an
+/// old bug only if it makes that more than so many times as likely.
+const BASE_WEIGHT: i64 = 4;
+/// Two builds that fail equally often reach this score once in 30,000 tests.
+const INTRODUCED_AT: i64 = 16;
+const INHERITED_AT: i64 = -12;
+/// So many failures of both builds, the plan's own among them, leave no doubt.
+const SHARED_ENOUGH: usize = 16;
+/// If the base never fails, this many failures of the change are enough in the end.
+const UNMATCHED_ENOUGH: usize = 8;
+const VARIATIONS_MAX: usize = 2_048;
+/// These take about a core-minute.
+const EVENTS_MAX: u64 = 100_000_000;
+/// A run that must be waited out counts as this many events.
+const RUNAWAY_EVENTS: u64 = 5_000_000;
+
+pub(super) struct Duel<'a> {
+    /// The change is its `before`, which is the build that is known to have the bug.
+    comparison: Comparison<'a>,
+    population: Population,
+    failure: Failure,
+}
+
+impl<'a> Duel<'a> {
+    pub fn start(change: &Change<'a>, plan: &Plan, failure: &Failure) -> Result<Self, TriageError> {
+        let comparison = Comparison::start(Some(change.head), change.base, plan, Some(failure))?;
+        Ok(Duel { population: Population::new(&comparison), comparison, failure: failure.clone() })
+    }
+
+    /// Runs a round of variations, or fewer if that would take more than about so many events.
+    pub fn advance(&mut self, events: u64) -> Result<(), TriageError> {
+        let (tried, each) =
+            (self.comparison.variations(), self.cost_of(&self.comparison.trials[0]));
+        let count = ((events / each.max(1)) as usize).clamp(1, ROUND);
+        let round =
+            self.population.next_round(self.comparison.after.catalog(), tried..tried + count);
+        self.population.learn(self.comparison.run(round)?, |trial| {
+            let [head, base] = sides(&self.failure, trial);
+            head != base
+        });
+        Ok(())
+    }
+
+    /// Runs variations until the answer is plain, or no more are allowed.
+    pub fn finish(mut self) -> Result<Attribution, TriageError> {
+        while self.plain_origin().is_none()
+            && self.comparison.variations() < self.variations_max()
+            && self.cost() < EVENTS_MAX
+        {
+            self.advance(EVENTS_MAX / 2)?;
+        }
+        let [head, base, both] = self.counts();
+        let origin = self.plain_origin().unwrap_or(match base + both {
+            0 if head >= UNMATCHED_ENOUGH => BugOrigin::Introduced,
+            0 if !self.fails_on_base() => BugOrigin::Undecided,
+            _ if self.score() < BASE_WEIGHT => BugOrigin::Inherited,
+            _ => BugOrigin::Undecided,
+        });
+        let variations = self.comparison.variations();
+        Ok(Attribution { origin, variations, failed: head + both, failed_on_base: base + both })
+    }
+
+    /// The answer, once more variations would add little.
+    pub fn plain_origin(&self) -> Option<BugOrigin> {
+        let Trial { before, after, .. } = &self.comparison.trials[0];
+        let [head, base, both] = self.counts();
+        let is_shared = both >= SHARED_ENOUGH && head <= base;
+        let is_same = before.iter().zip(after).any(|(a, b)| is_same_run(&a.run, &b.run));
+        match self.score() {
+            INTRODUCED_AT.. => Some(BugOrigin::Introduced),
+            ..=INHERITED_AT => Some(BugOrigin::Inherited),
+            _ => (self.fails_on_base() && (is_same || is_shared)).then_some(BugOrigin::Inherited),
+        }
+    }
+
+    /// The evidence against the change.
+    pub fn score(&self) -> i64 {
+        let [head, base, _] = self.counts();
+        head as i64 - BASE_WEIGHT * base as i64
+    }
+
+    pub fn cost(&self) -> u64 {
+        self.comparison.trials.iter().map(|trial| self.cost_of(trial)).sum()
+    }
+
+    fn cost_of(&self, trial: &Trial) -> u64 {
+        trial.sides().map(|side| cost(&side.run)).sum()
+    }
+
+    /// Few are needed once the plan itself has failed on the base.
+    fn variations_max(&self) -> usize {
+        if self.fails_on_base() && self.score() <= 0 { 4 * ROUND } else { VARIATIONS_MAX }
+    }
+
+    fn fails_on_base(&self) -> bool {
+        sides(&self.failure, &self.comparison.trials[0])[1]
+    }
+
+    /// The variations that failed on the change alone, on the base alone, and on both. The plan itself
+    /// is left out, since it was chosen for failing on the change.
+    fn counts(&self) -> [usize; 3] {
+        let all =
+            Vec::from_iter(self.comparison.trials[1..].iter().map(|it| sides(&self.failure, it)));
+        [[true, false], [false, true], [true, true]]
+            .map(|sort| all.iter().filter(|&&it| it == sort).count())
+    }
+}
+
+/// What a run counts for, in events.
+pub(super) fn cost(run: &Run) -> u64 {
+    let ran_away = run.failure.as_ref().is_some_and(|it| is_runaway(&FailureType::of(it)));
+    run.events + if ran_away { RUNAWAY_EVENTS } else { 0 }
+}
+
+/// Whether a trial shows the failure on the change, and on the base.
+fn sides(failure: &Failure, trial: &Trial) -> [bool; 2] {
+    match (&trial.before, &trial.after) {
+        (Some(Observed { run: head, .. }), Some(Observed { run: base, .. })) => {
+            shown_by(failure, head, base)
+        }
+        _ => [false; 2],
+    }
+}
+
+/// Whether each of one plan's two runs shows the failure.
+pub(super) fn shown_by(failure: &Failure, head: &Run, base: &Run) -> [bool; 2] {
+    let [on_head, on_base] = [head, base].map(|run| match failure.kind {
+        // A mismatch's symptom is a diagnosis, which can differ from run to run.
+        FailureKind::Nondeterminism => run.failure.iter().any(|it| it.property == failure.property),
+        _ => shows(failure, &run.failure),
+    });
+    [on_head, on_base || (on_head && is_same_run(head, base))]
+}
+
+/// Whether two runs did the very same and then failed, though an edit may have renamed the function
+/// that panics, or reworded the check.
+fn is_same_run(one: &Run, other: &Run) -> bool {
+    let failures = one.failure.as_ref().zip(other.failure.as_ref());
+    failures.is_some_and(|(one, other)| one.property == other.property)
+        && (one.trace_hash, one.events) == (other.trace_hash, other.events)
+}

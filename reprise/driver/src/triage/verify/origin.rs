@@ -1,0 +1,270 @@
+//! Whether a change brought a bug, or its base had that already.
+
+use super::duel::{Duel, cost, shown_by};
+use crate::runner::{Run, RunError};
+use crate::triage::known_bug::has_symptom;
+use crate::triage::oracle::Checking;
+use crate::triage::parallel::run_all;
+use crate::triage::{FailureType, Oracle, ShrunkFailure, TriageError, analyse};
+use reprise_plan::{Action, Catalog, Failure, FailureKind, Plan, Target};
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+use std::fmt;
+
+const ROUND: usize = 32;
+/// The most failures that are varied in a search for a new bug among an old one's.
+const SUSPECTS_MAX: usize = 32;
+/// The events of each stage in that search, which take about ten core-seconds.
+const STAGE_EVENTS: u64 = 15_000_000;
+/// A change has left the schedule alone if the base repeats so many failures for each that it passes.
+const REPEATS_PER_SUSPECT: usize = 8;
+
+/// Where a bug came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BugOrigin {
+    /// The change brought it, or made it far more likely.
+    Introduced,
+    /// The base has it too.
+    Inherited,
+    /// The runs do not tell.
+    Undecided,
+}
+
+/// A bug's origin, with the evidence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attribution {
+    /// The conclusion.
+    pub origin: BugOrigin,
+    /// The variations that both builds ran.
+    pub variations: usize,
+    /// Those that failed on the changed build.
+    pub failed: usize,
+    /// Those that failed on the base.
+    pub failed_on_base: usize,
+}
+
+/// A build, and the one from before its change.
+#[derive(Clone, Copy)]
+pub struct Change<'a> {
+    /// Without the change.
+    pub base: &'a dyn Oracle,
+    /// With it.
+    pub head: &'a dyn Oracle,
+}
+
+impl Change<'_> {
+    /// The origin of the bug that a plan shows on the changed build.
+    pub fn attribute(&self, known: &ShrunkFailure) -> Result<Attribution, TriageError> {
+        let base = Lenient(*self);
+        let checking = [Checking(&base), Checking(self.head)];
+        let change = match known.failure.kind {
+            FailureKind::Nondeterminism => Change { base: &checking[0], head: &checking[1] },
+            _ => Change { base: &base, ..*self },
+        };
+        let mut attribution = Attribution::without_variations(BugOrigin::Undecided);
+        // A shrunk plan is the surest to show no other bug, but may be too fragile to vary.
+        for plan in [&known.plan].into_iter().chain(known.variations.sturdy_plan()) {
+            match Duel::start(&change, plan, &known.failure) {
+                Err(TriageError::Run(RunError::Invalid(_))) => {}
+                duel => attribution = duel?.finish()?,
+            }
+            if attribution.origin != BugOrigin::Undecided {
+                break;
+            }
+        }
+        Ok(attribution)
+    }
+
+    /// Looks for a new bug among `plans`, whose failures have been put down to an old one. The result
+    /// has the place of the plan that shows it.
+    ///
+    /// A failure that the base repeats is cleared. The others get a few variations each, and the half
+    /// that speak most against the change go on, until one is left.
+    pub fn find_new_bug(
+        &self,
+        failure_type: &FailureType,
+        plans: &[Plan],
+    ) -> Result<Option<(usize, ShrunkFailure, Attribution)>, TriageError> {
+        let base = Lenient(*self);
+        let change = Change { base: &base, ..*self };
+        let (suspects, repeated) = change.screen(failure_type, plans)?;
+        let is_schedule_kept = repeated >= REPEATS_PER_SUSPECT * suspects.len();
+        let mut duels = Vec::new();
+        for (index, failure) in suspects.into_iter().take(SUSPECTS_MAX) {
+            duels.push((index, Duel::start(&change, &plans[index], &failure)?));
+            if duels.iter().map(|(_, duel)| duel.cost()).sum::<u64>() >= STAGE_EVENTS {
+                break;
+            }
+        }
+        let index = loop {
+            let count = duels.len();
+            for (_, duel) in &mut duels {
+                duel.advance(STAGE_EVENTS / count as u64)?;
+            }
+            duels.retain(|(_, duel)| duel.plain_origin() != Some(BugOrigin::Inherited));
+            duels.sort_by_cached_key(|(_, duel)| Reverse(duel.score()));
+            duels.truncate(count.div_ceil(2));
+            match duels[..] {
+                [] => return Ok(None),
+                [(index, _)] => break index,
+                _ => {}
+            }
+        };
+        let unshrunk = duels.remove(0).1.finish()?;
+        if unshrunk.origin == BugOrigin::Inherited && !is_schedule_kept {
+            return Ok(None);
+        }
+        // This plan was picked for its score, so the verdict rests on new runs.
+        let shrunk = analyse(&OnlyAfter(change), &plans[index])?;
+        let attribution = match self.attribute(&shrunk)? {
+            Attribution { origin: BugOrigin::Inherited, .. } => return Ok(None),
+            it if it.origin == BugOrigin::Introduced => it,
+            _ if unshrunk.origin == BugOrigin::Introduced => unshrunk,
+            // After a shift of schedule, the base passes most failures of its own bugs too.
+            it if !is_schedule_kept && it.failed <= it.failed_on_base + 3 => return Ok(None),
+            it => it,
+        };
+        Ok(Some((index, shrunk, attribution)))
+    }
+
+    /// The failures that the base does not repeat, by their places in `plans`, and the number that it
+    /// does.
+    fn screen(
+        &self,
+        failure_type: &FailureType,
+        plans: &[Plan],
+    ) -> Result<(Vec<(usize, Failure)>, usize), TriageError> {
+        let (mut suspects, mut repeated, mut events) = (Vec::new(), 0, 0);
+        for (round, first) in plans.chunks(ROUND).zip((0..).step_by(ROUND)) {
+            let (head, base) = (run_all(self.head, round)?.runs, run_all(self.base, round)?.runs);
+            for (pair, index) in head.into_iter().zip(base).zip(first..) {
+                let (Some(head), Some(base)) = pair else { continue };
+                events += cost(&head) + cost(&base);
+                match head.failure.clone().filter(|_| has_symptom(&head, failure_type)) {
+                    Some(failure) if shown_by(&failure, &head, &base)[1] => repeated += 1,
+                    failure => suspects.extend(failure.map(|it| (index, it))),
+                }
+            }
+            if events >= 4 * STAGE_EVENTS || suspects.len() >= SUSPECTS_MAX {
+                break;
+            }
+        }
+        Ok((suspects, repeated))
+    }
+}
+
+/// The base, made to accept plans that name a setting, an operation, a probe or a `buggify!` site which
+/// the change has added.
+struct Lenient<'a>(Change<'a>);
+
+impl Lenient<'_> {
+    fn adapted(&self, original: &Plan) -> Result<Plan, TriageError> {
+        let (mut plan, catalog) = (original.clone(), self.catalog());
+        let is_new =
+            |probe: &String| !probe.is_empty() && catalog.probes.iter().all(|it| it.name != *probe);
+        if plan.faults.iter().flat_map(|fault| &fault.on).any(|on| is_new(&on.probe))
+            && let Some(outcome) = self.0.head.run(original)?.outcome
+        {
+            // Such a fault strikes when and where it did on the changed build.
+            for (fault, effect) in plan.faults.iter_mut().zip(outcome.faults) {
+                if fault.on.take_if(|on| is_new(&on.probe)).is_some() {
+                    fault.at = effect.struck.unwrap_or(original.calm_at);
+                    fault.target = Target::Nodes(effect.nodes);
+                }
+            }
+        }
+        plan.faults.retain(|fault| match (&fault.action, &fault.target) {
+            (_, Target::Nodes(nodes)) if nodes.is_empty() => false,
+            (Action::Buggify { site, .. }, _) => {
+                catalog.buggify_sites.iter().any(|it| it.name == *site)
+            }
+            _ => true,
+        });
+        let is_setting = |name: &String| catalog.settings.iter().any(|it| it.name == *name);
+        plan.settings.retain(|name, _| is_setting(name));
+        plan.fixed_settings.retain(is_setting);
+        plan.workload.mix.retain(|name, _| catalog.operations.contains(name));
+        plan.workload.skip_operations.retain(|name| catalog.operations.contains(name));
+        let is_property = |name: &String| catalog.properties.iter().any(|it| it.0 == *name);
+        let is_added = |name: &String| {
+            !is_property(name) && self.0.head.catalog().properties.iter().any(|it| it.0 == *name)
+        };
+        plan.report.properties.retain(|name| !is_added(name));
+        Ok(plan)
+    }
+}
+
+impl Oracle for Lenient<'_> {
+    fn catalog(&self) -> &Catalog {
+        self.0.base.catalog()
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.0.base.run(&self.adapted(plan)?)
+    }
+
+    fn check(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.0.base.check(&self.adapted(plan)?)
+    }
+
+    fn jobs(&self) -> usize {
+        self.0.base.jobs()
+    }
+}
+
+/// The changed build, less the failures that the base repeats. Shrinking on it cannot slip from a new
+/// bug to an old one.
+struct OnlyAfter<'a>(Change<'a>);
+
+impl Oracle for OnlyAfter<'_> {
+    fn catalog(&self) -> &Catalog {
+        self.0.head.catalog()
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        let mut run = self.0.head.run(plan)?;
+        if let Some(failure) = &run.failure
+            && shown_by(failure, &run, &self.0.base.run(plan)?)[1]
+        {
+            run.failure = None;
+        }
+        Ok(run)
+    }
+
+    fn jobs(&self) -> usize {
+        self.0.head.jobs()
+    }
+}
+
+impl Attribution {
+    /// An origin that needed no variations, or for which none could be run.
+    pub fn without_variations(origin: BugOrigin) -> Attribution {
+        Attribution { origin, variations: 0, failed: 0, failed_on_base: 0 }
+    }
+}
+
+impl fmt::Display for BugOrigin {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            BugOrigin::Introduced => "introduced",
+            BugOrigin::Inherited => "inherited",
+            BugOrigin::Undecided => "undecided",
+        })
+    }
+}
+
+/// The evidence, in a clause.
+impl fmt::Display for Attribution {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Attribution { origin, variations, failed, failed_on_base } = self;
+        match (variations, origin) {
+            (0, BugOrigin::Inherited) => f.write_str("the base fails in the same way"),
+            (0, _) => f.write_str("the base refuses its plan"),
+            _ => write!(
+                f,
+                "of {variations} variations, {failed} failed here and {failed_on_base} on the base"
+            ),
+        }
+    }
+}
