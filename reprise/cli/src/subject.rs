@@ -2,6 +2,7 @@
 
 use crate::Context;
 use crate::build_choice::BuildChoice;
+use crate::farm::FarmChoice;
 use crate::profile::{self, ProfileChoice};
 use crate::show::{note, quoted};
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
@@ -32,6 +33,8 @@ pub struct SubjectChoice {
     // hunt gave. The gain was not measured. See journal/guided-search.md.
     #[arg(long)]
     pub guided: bool,
+    #[command(flatten)]
+    pub farm: FarmChoice,
 }
 
 /// What the user named.
@@ -100,7 +103,14 @@ impl SubjectChoice {
     /// A subject with no options.
     pub fn plain(subject: &str) -> SubjectChoice {
         let (profile, build) = (ProfileChoice::default(), BuildChoice::default());
-        SubjectChoice { subject: subject.into(), profile, build, tree: false, guided: false }
+        SubjectChoice {
+            subject: subject.into(),
+            profile,
+            build,
+            tree: false,
+            guided: false,
+            farm: FarmChoice::default(),
+        }
     }
 
     /// Reads what was named, and only then finds or compiles the build, so that a typing error is
@@ -132,7 +142,7 @@ impl SubjectChoice {
                 Named::Plan(path.into(), Box::new(read_plan(path)?))
             }
             Err(_) if text.starts_with(char::is_alphabetic) => {
-                Named::Finding(Box::new(find(cx, text, self.build.build.as_deref())?))
+                Named::Finding(Box::new(find(cx, text, self.build.build.as_deref(), &self.farm)?))
             }
             Err(not_a_seed) => bail!(not_a_seed),
         };
@@ -314,11 +324,21 @@ pub fn build_of_plan(cx: &Context, plan: &Plan) -> Option<Build> {
 
 /// A finding's latest occurrence, or its latest on `build` if it has one there. Among those
 /// on one build, a shrunk one is preferred. One that was ignored comes last, since its example may be
-/// another bug's.
-pub fn find(cx: &Context, id: &str, build: Option<&str>) -> Result<StoredFinding> {
+/// another bug's. One that is not known here is copied from the farm, if one is named.
+pub fn find(
+    cx: &Context,
+    id: &str,
+    build: Option<&str>,
+    farm: &FarmChoice,
+) -> Result<StoredFinding> {
     let state = cx.state()?;
     let history = match id.parse() {
-        Ok(id) => state.history(&id)?,
+        Ok(id) => {
+            if state.history(&id)?.is_empty() && farm.url().is_some() {
+                farm.require()?.copy_finding(cx, &state, &id)?;
+            }
+            state.history(&id)?
+        }
         Err(_) => Vec::new(),
     };
     let on_build =

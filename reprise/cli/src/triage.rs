@@ -1,5 +1,6 @@
 //! The runs that a command makes to study a failure: their cores, their budget and their progress.
 
+use crate::commands::seconds;
 use crate::jobs::Jobs;
 use crate::show::{self, counted, note};
 use anyhow::Result;
@@ -13,6 +14,23 @@ use std::time::Duration;
 const TICK: Duration = Duration::from_millis(100);
 const FIRST_LINE: Duration = Duration::from_secs(5);
 const LONGEST_SILENCE: Duration = Duration::from_secs(60);
+
+/// The options of `shrink`, `verify` and `explain`.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Effort {
+    #[command(flatten)]
+    pub jobs: Jobs,
+    /// Start no more runs after this much CPU time, counted over all cores, and answer with what is
+    /// known by then
+    #[arg(long, value_name = "CORE_SECONDS", value_parser = seconds, allow_hyphen_values = true)]
+    pub budget: Option<Duration>,
+}
+
+impl Effort {
+    pub fn begin(self, doing: &'static str, what: String) -> Triage {
+        Triage::begin(doing, what, self.jobs, Allowance::new(self.budget, Arc::default()))
+    }
+}
 
 /// Shows the progress of its oracles until it is dropped: by a spinner in a terminal, and otherwise by
 /// a line now and then.

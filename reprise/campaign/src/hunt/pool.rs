@@ -323,6 +323,10 @@ impl Oracle for SharingOracle<'_> {
         self.within_limits(|| self.runs.run_with_tight_limits(plan))
     }
 
+    fn has_jobs_to_itself(&self) -> bool {
+        false
+    }
+
     fn jobs(&self) -> usize {
         self.runs.jobs()
     }

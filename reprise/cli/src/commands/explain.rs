@@ -2,13 +2,14 @@
 
 use super::shrink::{default_path, write_plan};
 use crate::jobs::Jobs;
-use crate::show::{counted, quoted, spinner, styled, width};
+use crate::show::{counted, quoted, styled, width};
 use crate::subject::{Named, Subject, SubjectChoice};
+use crate::triage::Effort;
 use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result};
 use reprise_driver::explain::{BuildReplayer, Case, Length, Options, explain};
 use reprise_driver::runner::{Input, Run, Runner};
-use reprise_driver::triage::{Shrunk, failure_probability, shrink};
+use reprise_driver::triage::{Oracle, Shrunk, TriageError, failure_probability, shrink};
 use reprise_plan::FailureKind;
 use serde_json::json;
 use std::path::PathBuf;
@@ -47,7 +48,7 @@ pub struct Args {
     #[arg(long, alias = "moments", value_name = "N")]
     steps: Option<usize>,
     #[command(flatten)]
-    jobs: Jobs,
+    effort: Effort,
 }
 
 /// As `reprise explain ID` would.
@@ -56,7 +57,16 @@ pub(super) fn finding(cx: &Context, id: &str, jobs: Jobs) -> Result<Answer> {
     let (no_shrink, full, no_probability) = (false, false, false);
     run(
         cx,
-        Args { subject, html: None, no_shrink, full, follow, no_probability, steps: None, jobs },
+        Args {
+            subject,
+            html: None,
+            no_shrink,
+            full,
+            follow,
+            no_probability,
+            steps: None,
+            effort: Effort { jobs, budget: None },
+        },
     )
 }
 
@@ -67,11 +77,13 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let mut runner = Runner::new(&subject.build);
     let mut run = subject.check(&mut runner)?;
     runner.compare_with_recorded(&subject.plan, &run)?;
+    let triage = args.effort.begin("Explaining", subject.named.to_string());
+    let oracle = triage.oracle(&subject.build)?;
     let mut stopped_early =
         matches!(&subject.named, Named::Finding(it) if it.finding.shrunk && !it.finding.minimal);
     if !args.no_shrink && can_shrink(&run) && needs_shrinking(&subject) {
         origin += &format!(", shrunk from {}", counted(subject.plan.faults.len() as u64, "fault"));
-        (subject, stopped_early) = shrunk(cx, subject, &args.jobs)?;
+        (subject, stopped_early) = shrunk(cx, subject, &oracle)?;
         run = runner.check(&Input::Plan(&subject.plan))?;
     }
     if stopped_early {
@@ -101,8 +113,12 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let length = if args.full || args.steps.is_some() { Length::Full } else { Length::Screen };
     let odds = match args.no_probability || length == Length::Screen && args.html.is_none() {
         true => None,
-        false => failure_probability(&args.jobs.oracle(&subject.build)?, &subject.plan, &run)?,
+        false => match failure_probability(&oracle, &subject.plan, &run) {
+            Err(TriageError::Stopped) => None,
+            odds => odds?,
+        },
     };
+    drop(triage);
     let explanation = explanation.with_odds(odds);
 
     let mut text = styled(explanation.text(width(), length));
@@ -133,10 +149,8 @@ fn source_folders() -> Vec<PathBuf> {
 
 /// Shrinks the subject, and saves the result so that it can be replayed. Also says whether
 /// shrinking stopped early.
-fn shrunk(cx: &Context, subject: Subject, jobs: &Jobs) -> Result<(Subject, bool)> {
-    let spinner = spinner("Shrinking", format!("{} first (--no-shrink does not)", subject.named));
-    let Shrunk { plan, minimal, .. } = shrink(&jobs.oracle(&subject.build)?, &subject.plan)?;
-    spinner.finish_and_clear();
+fn shrunk(cx: &Context, subject: Subject, oracle: &dyn Oracle) -> Result<(Subject, bool)> {
+    let Shrunk { plan, minimal, .. } = shrink(oracle, &subject.plan)?;
     let path = default_path(cx, &subject, &plan)?;
     write_plan(&path, &plan)?;
     let named = Named::Plan(path, Box::new(plan.clone()));

@@ -97,7 +97,7 @@ pub struct Args {
     background: bool,
 }
 
-pub(super) fn seconds(text: &str) -> Result<Duration, &'static str> {
+pub fn seconds(text: &str) -> Result<Duration, &'static str> {
     let time = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     time.filter(|time| !time.is_zero()).ok_or("it must be a number of seconds, more than zero")
 }
@@ -229,8 +229,10 @@ fn submit<'a>(
 
 fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
     let unlimited = args.seeds.is_none() && args.budget.is_none() && !args.background;
-    let to_ignore =
-        args.ignore.iter().map(|name| subject::find(cx, name, None).context("--ignore"));
+    let to_ignore = args
+        .ignore
+        .iter()
+        .map(|name| subject::find(cx, name, None, &args.farm).context("--ignore"));
     let to_ignore: Vec<_> = to_ignore.collect::<Result<_>>()?;
     let profile = args.profile.read()?;
     let optimised = args.build.optimised || args.farm.farm.is_some() || is_long(args);

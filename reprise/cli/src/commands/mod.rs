@@ -16,6 +16,7 @@ mod shrink;
 mod verify;
 mod zoo;
 
+pub use hunt::seconds;
 pub use init::find_checkout;
 
 use crate::{Answer, Context};

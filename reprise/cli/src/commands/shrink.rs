@@ -1,8 +1,8 @@
 //! `reprise shrink`
 
-use crate::jobs::Jobs;
 use crate::show::{self, counted, quoted};
 use crate::subject::{Subject, SubjectChoice};
+use crate::triage::Effort;
 use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result};
 use console::style;
@@ -27,22 +27,28 @@ pub struct Args {
     #[arg(long)]
     harden: bool,
     #[command(flatten)]
-    jobs: Jobs,
+    effort: Effort,
 }
 
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let subject = args.subject.resolve(cx)?;
-    let oracle = args.jobs.oracle(&subject.build)?;
     let before = subject.plan.faults.len();
-    let spinner = show::spinner("Shrinking", format!("{}, with {before} faults", subject.named));
+    let triage = args.effort.begin("Shrinking", format!("{}, with {before} faults", subject.named));
+    let oracle = triage.oracle(&subject.build)?;
     let shrunk = match shrink(&oracle, &subject.plan) {
         Ok(shrunk) => shrunk,
         Err(TriageError::Passes) => return Ok(passes(&subject)),
         Err(TriageError::Run(error)) => return Err(subject.blame(error)),
         Err(error) => return Err(error.into()),
     };
-    let hardened = args.harden.then(|| harden(&oracle, &shrunk.plan)).transpose()?;
-    spinner.finish_and_clear();
+    let hardened = match args.harden.then(|| harden(&oracle, &shrunk.plan)) {
+        Some(Err(TriageError::Stopped)) => {
+            show::note("note: the budget is spent, so the plan is not hardened");
+            None
+        }
+        hardened => hardened.transpose()?,
+    };
+    drop(triage);
 
     let mut plan = hardened.as_ref().map_or(&shrunk.plan, |hardened| &hardened.plan).clone();
     let headline = show::headline(&shrunk.failure);
@@ -83,6 +89,8 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         "violation": shrunk.failure,
         "minimal": shrunk.minimal,
         "runs": shrunk.runs,
+        "serial_runs": shrunk.serial.0,
+        "serial_seconds": shrunk.serial.1.as_secs_f64(),
         "cpu_seconds": shrunk.cpu.as_secs_f64(),
     });
     Ok(Answer { exit: Exit::for_failures([&shrunk.failure]), text, json })

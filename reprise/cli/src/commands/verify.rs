@@ -2,10 +2,11 @@
 
 use super::shrink::{add_plan, write_plan};
 use crate::build_choice::BuildChoice;
-use crate::jobs::Jobs;
+use crate::farm::FarmChoice;
 use crate::recorded_failures::RecordedFailures;
 use crate::show::{self, Table, counted, grouped, note, quoted};
 use crate::subject::{Named, SubjectChoice, build_of_plan, own_build};
+use crate::triage::Effort;
 use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result, bail};
 use console::style;
@@ -43,12 +44,15 @@ pub struct Args {
     #[arg(long, value_name = "PATH")]
     save: Option<PathBuf>,
     #[command(flatten)]
-    jobs: Jobs,
+    effort: Effort,
+    #[command(flatten)]
+    farm: FarmChoice,
 }
 
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     cx.list_failures_of_killed_hunts()?;
-    let named = SubjectChoice::plain(&args.subject).name(cx)?;
+    let named = SubjectChoice { farm: args.farm.clone(), ..SubjectChoice::plain(&args.subject) }
+        .name(cx)?;
     let (name, plan, stored) = match &named {
         Named::Seed(seed, _) | Named::Guided(seed, _) => bail!(
             "a seed means something else on each build; verify the plan that `{}` writes",
@@ -78,8 +82,9 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         || before
             .as_ref()
             .is_some_and(|build| matches!(nondeterminism(build, plan, None), Ok(Some(_))));
+    let triage = args.effort.begin("Verifying", named.to_string());
     let oracle = |build: &Build| -> Result<BuildOracle> {
-        let oracle = args.jobs.oracle(build)?;
+        let oracle = triage.oracle(build)?;
         Ok(if was_nondeterministic { oracle.running_twice() } else { oracle })
     };
     let (old, new) = (before.as_ref().map(oracle).transpose()?, oracle(&after)?);
@@ -95,8 +100,6 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let first = builds.next().expect("there is a new build");
     builds.try_for_each(|build| named.check_package(first, build))?;
 
-    let spinner = show::spinner("Verifying", named.to_string());
-    let progress = |done| spinner.set_message(format!("{named}: {done} runs"));
     let state = cx.state()?;
     let history = stored.as_ref().map_or(Ok(Vec::new()), |it| state.history(&it.finding.id))?;
     let forerunners = |it: &StoredFinding| state.history_with_forerunners(&it.finding.id);
@@ -109,7 +112,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let fresh = fresh_seeds(&after, plan, profile.clone());
     let fresh = fresh.take(args.seeds.unwrap_or(SEEDS - failures.min(SEEDS / 2)));
     let seeds = Seeds { recorded: &mut recorded, fresh };
-    let mut seen = verify(old, &new, plan, former, args.variations, seeds, progress)
+    let mut seen = verify(old, &new, plan, former, args.variations, seeds)
         .with_context(|| named.to_string())?;
     recorded.finish()?;
     if let (Some(found), Some(former), Some(before)) = (&mut seen.counterexample, former, &before)
@@ -130,7 +133,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
             seen.counterexample = Some(Counterexample { plan: failing, failure, source });
         }
     }
-    spinner.finish_and_clear();
+    drop(triage);
 
     let not_rerun = (failures - seen.rerun) as u64;
     // While a fix stands, only those that the build refuses are left out.
@@ -326,6 +329,9 @@ fn conclusion(seen: &Verification, refused: u64) -> String {
                 }
             };
             format!("{}. {}{remark}", show::headline(failure), failure.summary)
+        }
+        (None, _) if seen.was_stopped => {
+            "Nothing fails so far, but the budget is spent. Give a larger --budget, or none.".into()
         }
         (None, _) if refused > 0 => format!(
             "The bug does not show, but this build refuses the plan or the profile of {}, which \

@@ -7,7 +7,7 @@ use reprise_farm::api::{Client, Network};
 use std::path::PathBuf;
 
 /// The options that name a farm.
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args)]
 pub struct FarmChoice {
     /// Use this farm. Give all its coordinators, with commas between. The token is $REPRISE_TOKEN
     #[arg(long, value_name = "URL")]
@@ -23,7 +23,7 @@ pub struct FarmChoice {
 }
 
 /// The option that allows clear text beyond this machine.
-#[derive(Clone, Copy, Debug, clap::Args)]
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct NetworkChoice {
     // It saves managing certificates, and is off because tokens could otherwise be overheard. See
     // journal/trusting-postgresql.md.

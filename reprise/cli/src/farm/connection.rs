@@ -7,6 +7,7 @@ use anyhow::{Context as _, Result, ensure};
 use indicatif::HumanDuration;
 use reprise_campaign::{Campaign, CampaignStatus, Origin, State};
 use reprise_driver::runner::{Build, BuildId, Provenance};
+use reprise_driver::triage::FindingId;
 use reprise_farm::api::{Client, Ending, Error, Status};
 use reprise_plan::Seed;
 use std::cell::OnceCell;
@@ -133,6 +134,16 @@ impl Farm {
             ));
         }
         Ok(state.import(import, &origin)?)
+    }
+
+    /// Copies the latest campaign that saw a finding.
+    pub fn copy_finding(&self, cx: &Context, state: &State, id: &FindingId) -> Result<()> {
+        let findings = self.ask(Client::overview)?.findings;
+        let finding = findings.iter().find(|it| it.id == *id).with_context(|| {
+            let copy = cx.command(format_args!("report CAMPAIGN --farm {}", self.url));
+            format!("{id} is not among the farm's recent findings; `{copy}` copies an older one")
+        })?;
+        self.copy(cx, state, &self.ask(|client| client.status(finding.campaign))?, &[]).map(drop)
     }
 
     /// Puts a build in the state directory, unless it is there already or the farm no longer has it.

@@ -136,3 +136,18 @@ fn a_plan_says_which_faults_its_profile_forbids() {
     let forbidden = ["crash", "power_loss", "partition", "clock_offset"];
     assert_eq!(plan["forbidden_faults"], serde_json::json!(forbidden));
 }
+
+#[test]
+fn a_shrunk_plan_does_not_depend_on_the_cores_and_a_budget_leaves_one_that_still_fails() {
+    let workdir = Workdir::new();
+    let hunt = workdir.json(1, "hunt --build BUGGY --seeds 0..100 --no-shrink -j2");
+    let id = text(&hunt["findings"][0]["id"]);
+    let shrunk = |options: &str| workdir.json(1, &format!("shrink {id} {options}"));
+    let (one, many, cut) = (shrunk("-j1"), shrunk("-j16"), shrunk("-j1 --budget 0.000001"));
+    assert_eq!((&one["plan"], &one["runs"]), (&many["plan"], &many["runs"]));
+    assert!(many["serial_runs"].as_u64() < one["serial_runs"].as_u64());
+    assert!(one["minimal"] == true && cut["minimal"] == false);
+    workdir.json(1, &format!("replay {} --build BUGGY", text(&cut["plan"])));
+    let explained = workdir.json(1, &format!("explain {id} --full --budget 0.000001"));
+    assert_eq!(explained["shrinking_stopped_early"], true);
+}

@@ -246,3 +246,18 @@ fn a_seed_is_listed_under_each_ignored_symptom_that_it_shows() {
         std::io::read_to_string(stream).unwrap().contains("Also ignored")
     });
 }
+
+#[test]
+fn a_finding_is_fetched_from_the_farm_by_its_id() {
+    let cluster = Cluster::on_sqlite();
+    let _worker = cluster.work("east");
+    let hunt = cluster.json(1, "hunt --build BUGGY --seeds 0..100");
+    let id = text(&hunt["findings"][0]["id"]);
+    for (command, options) in
+        [("replay", ""), ("shrink", "-j2"), ("explain", ""), ("verify", "--build BUGGY -j2")]
+    {
+        cluster.json(1, &format!("{command} {id} {options} --state {command}"));
+    }
+    cluster.json(0, &format!("hunt --build BUGGY --seeds 0..20 --ignore {id} --state hunt"));
+    cluster.json(2, "replay F-0");
+}

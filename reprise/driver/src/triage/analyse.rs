@@ -1,7 +1,7 @@
 //! Prepares a failure to be a finding's example: shrinks it, and finds variations that also fail.
 
 use crate::runner::Run;
-use crate::triage::parallel::{Limits, run_until};
+use crate::triage::parallel::{RunMode, run_until};
 use crate::triage::shrink::is_runaway;
 use crate::triage::vary::vary;
 use crate::triage::{FailureType, Oracle, TriageError, Variations, shrink};
@@ -71,7 +71,7 @@ pub fn reproduce(
         }
         let numbers = round * ROUND..(round + 1) * ROUND;
         let plans = Vec::from_iter(numbers.map(|number| vary(plan, oracle.catalog(), number)));
-        let runs = run_until(oracle, &plans, Limits::Real, |_, run| sought(run).is_some())?.runs;
+        let runs = run_until(oracle, &plans, RunMode::Once, |_, run| sought(run).is_some())?.runs;
         events += runs.iter().flatten().map(|run| run.events).sum::<u64>();
         found = plans.into_iter().zip(runs).find_map(|(plan, run)| Some((plan, sought(&run?)?)));
     }

@@ -42,11 +42,11 @@ pub fn failure_probability(
     let start = first_fault.filter(|&at| at < end).unwrap_or(plan.starts_at);
     let start = start.saturating_sub((end - start) / 8).max(plan.starts_at);
     let moments = (0..POINTS).map(|point| start + (end - start) * point / (POINTS - 1));
-    let points = moments.map(|at| {
-        let [as_planned, left_alone] = branching.failures(at, [true, false])?;
-        Ok(FailureProbabilityAt { at, as_planned, left_alone })
-    });
-    let points = points.collect::<Result<Vec<_>, TriageError>>()?;
+    let sorts = Vec::from_iter(moments.clone().flat_map(|at| [(at, true), (at, false)]));
+    let failures = branching.failures(&sorts)?;
+    let points = Vec::from_iter(moments.zip(failures.as_chunks().0).map(
+        |(at, &[as_planned, left_alone])| FailureProbabilityAt { at, as_planned, left_alone },
+    ));
 
     let mut sure = run.simulated + TICK;
     let mut unsure = None;
@@ -59,7 +59,7 @@ pub fn failure_probability(
     }
     while let Some(before) = unsure.filter(|&before| before + PRECISION < sure) {
         let middle = before + (sure - before) / 2;
-        match branching.failures(middle, [false])? {
+        match branching.failures(&[(middle, false)])?[..] {
             [BRANCHES] => sure = middle,
             _ => unsure = Some(middle),
         }
@@ -80,17 +80,21 @@ impl Branching<'_> {
         effect.map_or(Some(self.plan.faults[fault].at), |effect| effect.struck)
     }
 
-    /// How many branches from `at` fail alike, with the later faults or without.
-    fn failures<const N: usize>(&self, at: Span, keep: [bool; N]) -> Result<[u32; N], TriageError> {
-        let sort = |&keep: &bool| (0..BRANCHES).map(move |number| self.branch(at, keep, number));
-        let plans: Vec<_> = keep.iter().flat_map(sort).collect();
+    /// How many branches from each time fail alike, with the later faults or without.
+    fn failures(&self, sorts: &[(Span, bool)]) -> Result<Vec<u32>, TriageError> {
+        let sort = |&(at, keep): &(Span, bool)| {
+            (0..BRANCHES).map(move |number| self.branch(at, keep, number))
+        };
+        let plans: Vec<_> = sorts.iter().flat_map(sort).collect();
         let runs = run_all(self.oracle, &plans)?.runs;
         let alike = |run: &&Option<Run>| {
             let failure = run.as_ref().and_then(|run| run.failure.as_ref());
             failure.is_some_and(|it| it.property == self.failed_run.failure.property)
         };
-        let mut sorts = runs.chunks(BRANCHES as usize);
-        Ok(keep.map(|_| sorts.next().unwrap_or_default().iter().filter(alike).count() as u32))
+        Ok(runs
+            .chunks(BRANCHES as usize)
+            .map(|it| it.iter().filter(alike).count() as u32)
+            .collect())
     }
 
     fn branch(&self, at: Span, keep_later_faults: bool, number: u32) -> Plan {

@@ -3,6 +3,7 @@
 
 use crate::runner::{Build, Input, Run, RunError, Runner};
 use crate::triage::Allowance;
+use crate::triage::parallel::{Batch, RunMode, on_threads};
 use reprise_plan::{Catalog, Plan};
 use std::sync::{Arc, Mutex};
 
@@ -22,6 +23,23 @@ pub trait Oracle: Sync {
     /// Runs a plan once, under tight limits if it can. See [`Runner::run_with_tight_limits`].
     fn run_with_tight_limits(&self, plan: &Plan) -> Result<Run, TriageError> {
         self.run(plan)
+    }
+
+    /// Runs these plans, up to and including the first whose run is `wanted`. Shrinking, `verify` and
+    /// the comparison with a base ask for nearly all their runs so. An oracle with cores elsewhere can
+    /// make one task of a batch.
+    fn run_batch(
+        &self,
+        plans: &[Plan],
+        mode: RunMode,
+        wanted: &(dyn Fn(usize, &Run) -> bool + Sync),
+    ) -> Result<Batch, TriageError> {
+        on_threads(self, plans, mode, wanted)
+    }
+
+    /// Whether its jobs would otherwise be idle, so that runs which may never be needed cost nothing.
+    fn has_jobs_to_itself(&self) -> bool {
+        true
     }
 
     /// How many calls of [`Oracle::run`] may be in progress at once.
@@ -128,6 +146,15 @@ impl Oracle for Checking<'_> {
 
     fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
         self.0.check(plan)
+    }
+
+    fn run_batch(
+        &self,
+        plans: &[Plan],
+        _: RunMode,
+        wanted: &(dyn Fn(usize, &Run) -> bool + Sync),
+    ) -> Result<Batch, TriageError> {
+        self.0.run_batch(plans, RunMode::Checked, wanted)
     }
 
     fn jobs(&self) -> usize {

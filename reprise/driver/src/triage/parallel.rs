@@ -6,33 +6,50 @@ use reprise_plan::Plan;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-/// How much a run may use before it is stopped.
+/// How each plan of a batch is run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Limits {
-    Real,
+pub enum RunMode {
+    /// By [`Oracle::run`].
+    Once,
+    /// By [`Oracle::run_with_tight_limits`].
     Tight,
+    /// By [`Oracle::check`].
+    Checked,
 }
 
 /// The runs of some plans.
-pub(crate) struct Batch {
+#[derive(Debug)]
+pub struct Batch {
     /// In the plans' order. `None` where the build refused a plan.
     pub runs: Vec<Option<Run>>,
     /// The CPU time spent, including runs that were started in vain.
     pub cpu: Duration,
+    /// The runs of the busiest job and their CPU time, had each job had an idle core.
+    pub serial: (usize, Duration),
 }
 
 /// Runs every plan.
 pub(crate) fn run_all(oracle: &dyn Oracle, plans: &[Plan]) -> Result<Batch, TriageError> {
-    run_until(oracle, plans, Limits::Real, |_, _| false)
+    run_until(oracle, plans, RunMode::Once, |_, _| false)
 }
 
-/// Runs plans up to and including the first whose run is `wanted`. Spare jobs run ahead, and what
-/// they find beyond that one is thrown away.
+/// Runs plans up to and including the first whose run is `wanted`.
 pub(crate) fn run_until(
     oracle: &dyn Oracle,
     plans: &[Plan],
-    limits: Limits,
+    mode: RunMode,
     wanted: impl Fn(usize, &Run) -> bool + Sync,
+) -> Result<Batch, TriageError> {
+    oracle.run_batch(plans, mode, &wanted)
+}
+
+/// Runs a batch with a thread for each job. Spare jobs run ahead, and what they find beyond the
+/// `wanted` run is thrown away.
+pub(super) fn on_threads(
+    oracle: &(impl Oracle + ?Sized),
+    plans: &[Plan],
+    mode: RunMode,
+    wanted: &(dyn Fn(usize, &Run) -> bool + Sync),
 ) -> Result<Batch, TriageError> {
     let next = AtomicUsize::new(0);
     let end = AtomicUsize::new(plans.len());
@@ -43,9 +60,10 @@ pub(crate) fn run_until(
             if index >= end.load(Ordering::SeqCst) {
                 return done;
             }
-            let result = match limits {
-                Limits::Real => oracle.run(&plans[index]),
-                Limits::Tight => oracle.run_with_tight_limits(&plans[index]),
+            let result = match mode {
+                RunMode::Checked => oracle.check(&plans[index]),
+                RunMode::Once => oracle.run(&plans[index]),
+                RunMode::Tight => oracle.run_with_tight_limits(&plans[index]),
             };
             let result = match result {
                 Err(TriageError::Run(RunError::Invalid(_))) => Ok(None),
@@ -69,8 +87,14 @@ pub(crate) fn run_until(
         }
         done
     });
-    let cpu = done.iter().filter_map(|(_, run)| Some(run.as_ref().ok()?.as_ref()?.cpu)).sum();
     done.sort_by_key(|&(index, _)| index);
+    let mut jobs = vec![(0, Duration::ZERO); oracle.jobs().min(plans.len())];
+    for run in done.iter().filter_map(|(_, run)| run.as_ref().ok()?.as_ref()) {
+        let (runs, cpu) = jobs.iter_mut().min_by_key(|job| job.1).expect("a job made this run");
+        (*runs, *cpu) = (*runs + 1, *cpu + run.cpu);
+    }
+    let cpu = jobs.iter().map(|job| job.1).sum();
+    let serial = jobs.into_iter().max_by_key(|job| job.1).unwrap_or_default();
     done.truncate(end.into_inner());
-    Ok(Batch { runs: done.into_iter().map(|(_, run)| run).collect::<Result<_, _>>()?, cpu })
+    Ok(Batch { runs: done.into_iter().map(|(_, run)| run).collect::<Result<_, _>>()?, cpu, serial })
 }

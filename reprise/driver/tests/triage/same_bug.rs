@@ -62,7 +62,7 @@ fn one_in(count: u64, plan: &Plan) -> bool {
 
 fn compare(old: &dyn Oracle, new: &dyn Oracle, seeds: Vec<Plan>) -> Verification {
     let plan = short(1, &[Action::Crash]);
-    verify(Some(old), new, &plan, None, 500, fresh(seeds), |_| ()).unwrap()
+    verify(Some(old), new, &plan, None, 500, fresh(seeds)).unwrap()
 }
 
 #[test]
@@ -131,9 +131,7 @@ fn the_bug_in_question_is_the_one_on_record_however_the_old_build_fails() {
     let (old, new, plan) =
         (failing(|_| Some(stale())), failing(|_| None), short(1, &[Action::Crash]));
     let verdict = |known| {
-        verify(Some(&old), &new, &plan, Some(&known), 500, fresh(Vec::new()), |_| ())
-            .unwrap()
-            .verdict
+        verify(Some(&old), &new, &plan, Some(&known), 500, fresh(Vec::new())).unwrap().verdict
     };
     assert_eq!(verdict(stale()), Verdict::Fixed);
     assert_eq!(others().map(verdict), [Verdict::Inconclusive; 2]);
@@ -172,7 +170,7 @@ fn no_fault_that_the_profile_forbids_is_put_in() {
     plan.forbidden_faults = Plan::PLAIN_FAULTS.into();
     assert!(!is_fatal(&shrink(&old, &plan).unwrap().plan));
     let new = failing(|plan| is_fatal(plan).then(stale));
-    let seen = verify(Some(&old), &new, &plan, None, 500, fresh(Vec::new()), |_| ()).unwrap();
+    let seen = verify(Some(&old), &new, &plan, None, 500, fresh(Vec::new())).unwrap();
     assert_eq!(seen.verdict, Verdict::Fixed);
 }
 
@@ -202,4 +200,17 @@ fn another_kind_of_fault_leads_to_the_known_bug_only_if_it_fails_under_the_same_
     };
     assert!(with(|plan| one_in(3, plan)));
     assert!(!with(|_| true) && !with(|plan| one_in(2, plan)));
+}
+
+#[test]
+fn a_verification_that_is_stopped_never_says_fixed() {
+    let old = failing(|plan| has(plan, Action::Crash).then(stale));
+    let seeds = || (0..100).map(|luck| short(luck, &[])).collect();
+    let verdicts = [10, 300, 600, 100_000].map(|runs| {
+        let mut new = Toy::with(&[]);
+        new.runs_left = runs.into();
+        compare(&old, &new, seeds()).verdict
+    });
+    assert_eq!(verdicts[..3], [Verdict::Inconclusive; 3]);
+    assert_eq!(verdicts[3], Verdict::Fixed);
 }

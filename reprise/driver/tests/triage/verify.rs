@@ -14,7 +14,7 @@ fn compare(before: Option<&Toy>, after: &Toy, plan: &Plan) -> Verification {
 }
 
 fn compare_with_seeds(old: Option<&Toy>, new: &Toy, plan: &Plan, seeds: Vec<Plan>) -> Verification {
-    verify(old.map(|toy| toy as &dyn Oracle), new, plan, None, 500, fresh(seeds), |_| ()).unwrap()
+    verify(old.map(|toy| toy as &dyn Oracle), new, plan, None, 500, fresh(seeds)).unwrap()
 }
 
 fn short_plan(faults: Vec<Fault>) -> Plan {
@@ -181,7 +181,7 @@ fn every_recorded_failure_is_run_however_long_they_are() {
     for (after, verdict) in [(patient, Verdict::NotFixed), (Toy::with(&[]), Verdict::Fixed)] {
         let fresh = std::iter::repeat(short_plan(Vec::new()));
         let seeds = Seeds { recorded: recorded.iter().cloned(), fresh };
-        let seen = verify(Some(&before), &Long(after), &plan, None, 500, seeds, |_| ()).unwrap();
+        let seen = verify(Some(&before), &Long(after), &plan, None, 500, seeds).unwrap();
         assert_eq!((seen.verdict, seen.rerun), (verdict, 201));
     }
 }
@@ -204,7 +204,7 @@ fn a_recorded_failure_is_run_past_another_bug_that_now_ends_it_sooner() {
         let other = Plan { calm_at: recorded.calm_at, ..other };
         let recorded = [other, recorded.clone()].into_iter();
         let seeds = Seeds { recorded, fresh: std::iter::empty() };
-        let seen = verify(Some(&before), &after, &plan, None, 500, seeds, |_| ()).unwrap();
+        let seen = verify(Some(&before), &after, &plan, None, 500, seeds).unwrap();
         assert_eq!((seen.verdict, seen.rerun, seen.others.len()), (verdict, 2, 1));
     }
 }
@@ -229,7 +229,7 @@ fn a_recorded_failure_that_an_older_crash_now_ends_is_not_taken_for_a_pass() {
         (&patient, 7, Verdict::Inconclusive),
     ] {
         let seeds = Seeds { recorded: [with_rot(rot_at)].into_iter(), fresh: std::iter::empty() };
-        let seen = verify(Some(&before), after, &plan, None, 500, seeds, |_| ()).unwrap();
+        let seen = verify(Some(&before), after, &plan, None, 500, seeds).unwrap();
         assert_eq!(seen.verdict, verdict, "{rot_at}");
     }
 }
@@ -268,7 +268,7 @@ fn a_crash_is_avoided_without_losing_the_later_fault_that_the_bug_now_needs() {
             assert_eq!(after.culprit(&recorded), Some(Bug::Panic));
             let seeds =
                 Seeds { recorded: [recorded.clone()].into_iter(), fresh: std::iter::empty() };
-            let seen = verify(Some(&before), after, &plan, None, 500, seeds, |_| ()).unwrap();
+            let seen = verify(Some(&before), after, &plan, None, 500, seeds).unwrap();
             assert_eq!(seen.verdict, verdict, "{rot_at}");
         }
     }
@@ -287,7 +287,7 @@ fn a_bug_that_is_only_delayed_until_after_an_unavoidable_crash_is_not_fixed() {
         // That another recorded failure runs to its end says nothing of this one.
         let recorded = [plan.clone(), long.clone()].into_iter();
         let seeds = Seeds { recorded, fresh: std::iter::empty() };
-        let seen = verify(Some(&before), after, &plan, None, 500, seeds, |_| ()).unwrap();
+        let seen = verify(Some(&before), after, &plan, None, 500, seeds).unwrap();
         (seen.verdict, seen.counterexample.map(|it| it.failure.property))
     };
     assert_eq!(verdict(&after.0).0, Verdict::NotFixed, "without the crash the bug shows");
@@ -343,7 +343,7 @@ fn a_bug_with_the_same_symptom_in_other_words_does_not_hide_a_delayed_one() {
     {
         let recorded = [twin.clone(), both.clone()].into_iter();
         let seeds = Seeds { recorded, fresh: std::iter::empty() };
-        let seen = verify(Some(&before), &after, &plan, None, 500, seeds, |_| ()).unwrap();
+        let seen = verify(Some(&before), &after, &plan, None, 500, seeds).unwrap();
         assert_eq!(seen.verdict, verdict);
     }
 }
@@ -363,7 +363,7 @@ fn a_bug_that_only_a_probe_tells_apart_does_not_hide_a_delayed_one() {
     {
         let recorded = [other.clone(), both.clone()].into_iter();
         let seeds = Seeds { recorded, fresh: std::iter::empty() };
-        let seen = verify(Some(&before), &after, &plan, None, 500, seeds, |_| ()).unwrap();
+        let seen = verify(Some(&before), &after, &plan, None, 500, seeds).unwrap();
         assert_eq!(seen.verdict, verdict);
     }
 }

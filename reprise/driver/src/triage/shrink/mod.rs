@@ -15,6 +15,7 @@ mod runaway;
 mod same_bug;
 mod search;
 mod time;
+mod walk;
 mod weaken;
 
 pub(crate) use runaway::is_runaway;
@@ -51,6 +52,8 @@ pub struct Shrunk {
     pub runs: usize,
     /// The CPU time of all the runs.
     pub cpu: Duration,
+    /// The runs that had to wait for one another, and their CPU time. Idle cores take that long.
+    pub serial: (usize, Duration),
     /// The plan before it was thinned, which is likelier to fail under other luck.
     pub(crate) unthinned: Plan,
     /// The original plan, without only its idle faults and all that came after the failure.
@@ -83,6 +86,7 @@ pub fn shrink(oracle: &dyn Oracle, plan: &Plan) -> Result<Shrunk, TriageError> {
         minimal,
         runs: search.runs,
         cpu: search.cpu,
+        serial: search.serial,
         trimmed: trimmed.unwrap_or_else(|| search.plan().clone()),
         unthinned: unthinned.unwrap_or_else(|| search.plan().clone()),
     })

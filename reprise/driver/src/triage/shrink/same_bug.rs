@@ -12,7 +12,7 @@
 
 use super::runaway::is_growth;
 use crate::triage::failed_run::{FailedRun, ProbeHit};
-use crate::triage::parallel::Limits;
+use crate::triage::parallel::RunMode;
 use crate::triage::{Difference, FailureType};
 use reprise_plan::{Failure, Plan, Seed, Span};
 use std::collections::BTreeSet;
@@ -120,14 +120,14 @@ impl SameBugTest {
         plan: &Plan,
         failed_run: FailedRun<'_>,
         strictness: Strictness,
-        limits: Limits,
+        limits: RunMode,
     ) -> bool {
         let context = FailureContext::of(plan, failed_run);
         let is_new = |probe| !self.at_the_instant.contains(&probe);
         let failures = [&self.latest.failure, &context.failure];
         let both_grow = failures.iter().all(|failure| is_growth(&FailureType::of(failure)));
         // Tight limits stop growth at another place. What they accept is proven later.
-        let is_excused = both_grow && limits == Limits::Tight;
+        let is_excused = both_grow && limits == RunMode::Tight;
         if Difference::between(failures[0], failures[1]).is_some() && !is_excused
             || !context.coincides_with(&self.latest) && context.probes_at_the_instant().any(is_new)
         {

@@ -4,7 +4,7 @@ use super::runaway::is_runaway;
 use super::same_bug::{SameBugTest, Strictness};
 use crate::runner::Run;
 use crate::triage::failed_run::FailedRun;
-use crate::triage::parallel::{Limits, run_until};
+use crate::triage::parallel::{Batch, RunMode, run_until};
 use crate::triage::vary::reroll;
 use crate::triage::{Oracle, TriageError};
 use reprise_plan::{Catalog, FailureKind, FaultEffect, Plan, Span};
@@ -23,6 +23,8 @@ const WHOLE_RUN_EVENTS_MIN: u64 = 100_000;
 const OVERHEAD_SHARE: u64 = 100;
 /// How much later than the best plan's a candidate's failure may come, and still be noticed.
 const CALM_MARGIN: Span = Span::secs(3);
+/// On cores that a hunt could use, no run is made with less than this chance of being needed.
+const CHANCE_MIN: f64 = 0.3;
 const RETRIES_MAX: u64 = 16;
 const NEAR_MISSES_MAX: usize = 32;
 
@@ -39,11 +41,13 @@ pub(super) struct Search<'a> {
     plan: Plan,
     run: Run,
     same_bug: SameBugTest,
-    limits: Limits,
+    limits: RunMode,
     /// The earlier best plans and their runs, while limits are tight. Only the first is proven.
     unproven: Vec<(Plan, Run)>,
     /// Whether each rejected plan failed in some other way.
     rejected: HashMap<u64, bool>,
+    /// Runs that were made before they were asked for.
+    foreseen: HashMap<u64, Option<Run>>,
     /// The cheapest rejected plans that broke the same property, each with its run's events.
     near_misses: Vec<(u64, Plan)>,
     /// The events in a whole run of the original plan, which is the unit of work.
@@ -51,6 +55,7 @@ pub(super) struct Search<'a> {
     work: u64,
     pub runs: usize,
     pub cpu: Duration,
+    pub serial: (usize, Duration),
 }
 
 impl<'a> Search<'a> {
@@ -67,9 +72,9 @@ impl<'a> Search<'a> {
             plan: plan.clone(),
             same_bug: SameBugTest::by_failure_type(plan, failed_run),
             limits: if is_runaway(&failed_run.failure_type()) {
-                Limits::Tight
+                RunMode::Tight
             } else {
-                Limits::Real
+                RunMode::Once
             },
             unproven: Vec::new(),
             rejected: HashMap::new(),
@@ -78,6 +83,8 @@ impl<'a> Search<'a> {
             work: 0,
             runs: 1,
             cpu: run.cpu,
+            serial: (1, run.cpu),
+            foreseen: HashMap::new(),
             run,
         })
     }
@@ -204,7 +211,7 @@ impl<'a> Search<'a> {
         let Some((index, run)) = self.first_alike(&plans, strictness)? else { return Ok(None) };
         let former =
             (replace(&mut self.plan, plans.swap_remove(index)), replace(&mut self.run, run));
-        if self.limits == Limits::Tight {
+        if self.limits == RunMode::Tight {
             self.unproven.push(former);
         }
         let failed_run = FailedRun::of(&self.run).expect("it was accepted as a failure");
@@ -214,7 +221,8 @@ impl<'a> Search<'a> {
 
     /// Returns to the real limits, and to a recent plan that fails under those, or else the first.
     pub fn prove(&mut self) -> Result<(), TriageError> {
-        self.limits = Limits::Real;
+        self.limits = RunMode::Once;
+        self.foreseen.clear();
         let mut former = take(&mut self.unproven).into_iter();
         let Some((first, run)) = former.next() else { return Ok(()) };
         let mut plans: Vec<_> = former.map(|(plan, _)| plan).collect();
@@ -244,9 +252,7 @@ impl<'a> Search<'a> {
             FailedRun::of(run)
                 .is_some_and(|it| same_bug.accepts(&plans[index], it, strictness, limits))
         };
-        let batch = run_until(self.oracle, plans, self.limits, alike)?;
-        self.cpu += batch.cpu;
-        for (index, run) in batch.runs.into_iter().enumerate() {
+        for (index, run) in self.run_until(plans, alike)?.into_iter().enumerate() {
             let Some(run) = run else { continue };
             self.runs += 1;
             self.work += self.cost(&run);
@@ -275,22 +281,6 @@ impl<'a> Search<'a> {
         self.rejected.get(&fingerprint(plan)) == Some(&true)
     }
 
-    /// Removes as many as it can of the things that `count` counts: all at once, then by halves,
-    /// quarters and so on, down to `finest` at a time.
-    pub fn reduce(
-        &mut self,
-        finest: usize,
-        count: impl Fn(&Plan) -> usize,
-        remove: impl Fn(&mut Plan, Range<usize>),
-    ) -> Result<(), TriageError> {
-        let mut size = count(&self.plan);
-        while size > 0 {
-            self.sweep(Luck::Same, size, &count, &remove)?;
-            size = if size <= finest { 0 } else { size.div_ceil(2).min(count(&self.plan)) };
-        }
-        Ok(())
-    }
-
     /// Goes once through the things that `count` counts, trying to remove `size` at a time.
     pub fn sweep(
         &mut self,
@@ -312,26 +302,49 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Looks by bisection for the least of some ascending `values` that `set` can apply to the
-    /// present plan. The least of all is tried first, since most things do not matter.
-    pub fn lower<T: Copy>(
-        &mut self,
-        values: &[T],
-        set: impl Fn(&mut Plan, T),
-    ) -> Result<(), TriageError> {
-        let start = self.plan.clone();
-        let (mut low, mut high, mut middle) = (0, values.len(), 0);
-        while low < high {
-            let mut plan = start.clone();
-            set(&mut plan, values[middle]);
-            if plan == self.plan || self.try_each(Luck::Same, vec![plan])?.is_some() {
-                high = middle;
-            } else {
-                low = middle + 1;
-            }
-            middle = low.midpoint(high);
-        }
+    /// Whether a candidate can be judged without a new run.
+    pub fn knows(&self, candidate: &Plan) -> bool {
+        *candidate == self.plan
+            || self.is_out_of_budget()
+            || self.rejected.contains_key(&fingerprint(candidate))
+            || self.foreseen.contains_key(&fingerprint(&self.screened(candidate.clone())))
+    }
+
+    /// Whether to run a candidate beside so many others, if it has this chance of being needed.
+    pub fn is_worth_running(&self, others: usize, chance: f64) -> bool {
+        others < self.oracle.jobs() && (self.oracle.has_jobs_to_itself() || chance >= CHANCE_MIN)
+    }
+
+    /// Runs candidates that may soon be tried. That changes nothing but how long trying them takes.
+    pub fn run_ahead(&mut self, candidates: Vec<Plan>) -> Result<(), TriageError> {
+        let mut seen = HashSet::new();
+        let unknown =
+            candidates.into_iter().filter(|it| !self.knows(it)).map(|it| self.screened(it));
+        let plans = Vec::from_iter(unknown.filter(|it| seen.insert(fingerprint(it))));
+        let runs = self.run_until(&plans, |_, _| false)?;
+        self.foreseen.extend(plans.iter().map(fingerprint).zip(runs));
         Ok(())
+    }
+
+    /// A candidate as it is first run.
+    fn screened(&self, plan: Plan) -> Plan {
+        Plan { calm_for: self.enough_calm(&plan).unwrap_or(plan.calm_for), ..plan }
+    }
+
+    fn run_until(
+        &mut self,
+        plans: &[Plan],
+        wanted: impl Fn(usize, &Run) -> bool + Sync,
+    ) -> Result<Vec<Option<Run>>, TriageError> {
+        if let [plan] = plans
+            && let Some(run) = self.foreseen.remove(&fingerprint(plan))
+        {
+            return Ok(vec![run]);
+        }
+        let Batch { runs, cpu, serial } = run_until(self.oracle, plans, self.limits, wanted)?;
+        self.cpu += cpu;
+        self.serial = (self.serial.0 + serial.0, self.serial.1 + serial.1);
+        Ok(runs)
     }
 
     fn cost(&self, run: &Run) -> u64 {

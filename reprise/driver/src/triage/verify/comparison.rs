@@ -238,6 +238,7 @@ impl<'a> Comparison<'a> {
                 _ => Verdict::Inconclusive,
             },
             is_identified,
+            was_stopped: false,
             before,
             after: self.tally(|trial| &trial.after, is_counted),
             counterexample: against.or(doubtful),

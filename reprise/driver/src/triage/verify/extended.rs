@@ -77,7 +77,6 @@ impl<'a> ExtendedSearch<'a> {
     pub fn run(
         mut self,
         seeds: Seeds<impl Iterator<Item = Plan>, impl Iterator<Item = Plan>>,
-        mut progress: impl FnMut(usize),
     ) -> Result<(), TriageError> {
         let Comparison { trials, after, .. } = self.comparison;
         if !trials.iter().any(Trial::is_catch) {
@@ -88,15 +87,10 @@ impl<'a> ExtendedSearch<'a> {
             parents.zip(0..).take(STRETCHED_MAX.min(trials.len())).map(|(parent, n)| {
                 with_capped_load(stretch(&parent.plan, after.catalog(), n), &trials[0].plan)
             });
-        let mut runs = 0;
-        let mut count = |more| {
-            runs += more;
-            progress(runs);
-        };
         let Seeds { recorded, fresh } = seeds;
-        self.seen.stretched = self.try_plans(Source::Stretched, stretched, false, &mut count)?;
-        self.seen.rerun = self.try_plans(Source::Seed, recorded, true, &mut count)?;
-        let fresh = self.try_plans(Source::Seed, fresh, false, &mut count)?;
+        self.seen.stretched = self.try_plans(Source::Stretched, stretched, false)?;
+        self.seen.rerun = self.try_plans(Source::Seed, recorded, true)?;
+        let fresh = self.try_plans(Source::Seed, fresh, false)?;
         self.seen.seeds = self.seen.rerun + fresh;
         Ok(())
     }
@@ -108,7 +102,6 @@ impl<'a> ExtendedSearch<'a> {
         source: Source,
         mut plans: impl Iterator<Item = Plan>,
         are_recorded: bool,
-        count: &mut dyn FnMut(usize),
     ) -> Result<usize, TriageError> {
         let (mut tried, mut events) = (0, 0);
         self.shrinks_left = SHRINKS_MAX;
@@ -123,7 +116,6 @@ impl<'a> ExtendedSearch<'a> {
             }
             let batch = run_all(&Checking(self.comparison.after), &round)?;
             self.seen.cpu += batch.cpu;
-            count(batch.runs.len());
             for (plan, run) in round.into_iter().zip(batch.runs) {
                 let Some(run) = run else { continue };
                 (tried, events) = (tried + 1, events + run.events);

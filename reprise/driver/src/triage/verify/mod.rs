@@ -42,6 +42,8 @@ pub struct Verification {
     pub verdict: Verdict,
     /// Whether it is known which bug is in question. If not, none can be shown to be fixed.
     pub is_identified: bool,
+    /// Whether an oracle was stopped before all the runs had been made.
+    pub was_stopped: bool,
     /// The runs of the build that had the failure, if there was one to ask.
     pub before: Option<Tally>,
     /// The runs of the build in question.
@@ -136,7 +138,7 @@ pub struct Seeds<Recorded, Fresh> {
 
 /// Runs `plan` and at most `variations_max` variations on `after`, and on `before` if given. It
 /// stops early when the answer is plain. Unless the bug has shown, `after` then runs stretched
-/// variations and `seeds`. `progress` is told the number of runs so far.
+/// variations and `seeds`. If an oracle is stopped midway, the verdict is never `Fixed`.
 ///
 /// The bug in question is `known`, or else the plan's failure on `before`.
 pub fn verify(
@@ -146,11 +148,31 @@ pub fn verify(
     known: Option<&Failure>,
     variations_max: usize,
     seeds: Seeds<impl Iterator<Item = Plan>, impl Iterator<Item = Plan>>,
-    mut progress: impl FnMut(usize),
 ) -> Result<Verification, TriageError> {
     let mut comparison = Comparison::start(before, after, plan, known)?;
-    let mut population = Population::new(&comparison);
-    let mut seen = loop {
+    let varied = run_variations(&mut comparison, variations_max);
+    let mut seen = comparison.weigh();
+    let finished = varied.and_then(|()| {
+        if seen.verdict != Verdict::NotFixed {
+            unreported::compare(&comparison, &mut seen)?;
+        }
+        if seen.verdict != Verdict::NotFixed {
+            ExtendedSearch::new(&comparison, &mut seen).run(seeds)?;
+        }
+        Ok(())
+    });
+    match finished {
+        Err(TriageError::Stopped) if seen.verdict == Verdict::NotFixed => Ok(seen),
+        Err(TriageError::Stopped) => {
+            Ok(Verification { verdict: Verdict::Inconclusive, was_stopped: true, ..seen })
+        }
+        finished => finished.map(|()| seen),
+    }
+}
+
+fn run_variations(comparison: &mut Comparison<'_>, most: usize) -> Result<(), TriageError> {
+    let mut population = Population::new(comparison);
+    loop {
         let (seen, tried) = (comparison.weigh(), comparison.variations());
         let catches = seen.before.as_ref().map_or(0, |before| before.failed);
         let is_plain = match seen.verdict {
@@ -160,21 +182,12 @@ pub fn verify(
         };
         let is_within_reach = (CATCHES_NEEDED / 4..CATCHES_NEEDED).contains(&catches);
         let events_max = if is_within_reach { 3 * EVENTS_MAX } else { EVENTS_MAX };
-        if is_plain || tried >= variations_max || comparison.events() >= events_max {
-            break seen;
+        if is_plain || tried >= most || comparison.events() >= events_max {
+            return Ok(());
         }
-        let numbers = tried..variations_max.min(tried + ROUND);
-        let round = population.next_round(after.catalog(), numbers);
+        let round =
+            population.next_round(comparison.after.catalog(), tried..most.min(tried + ROUND));
         population
             .learn(comparison.run(round)?, |it| it.sides().any(Observed::fails_like_original));
-        progress(comparison.variations());
-    };
-    if seen.verdict != Verdict::NotFixed {
-        unreported::compare(&comparison, &mut seen)?;
     }
-    if seen.verdict != Verdict::NotFixed {
-        let tried = comparison.variations();
-        ExtendedSearch::new(&comparison, &mut seen).run(seeds, |more| progress(tried + more))?;
-    }
-    Ok(seen)
 }

@@ -171,7 +171,7 @@ fn jittered(mut plan: Plan, rng: &mut KeyedRng) -> Plan {
     plan
 }
 
-/// Limits a variation's background load to a few times the original's.
+/// RunMode a variation's background load to a few times the original's.
 pub(super) fn with_capped_load(mut varied: Plan, original: &Plan) -> Plan {
     let rate = &mut varied.workload.rate;
     *rate = original.workload.rate.saturating_mul(RATE_FACTOR_MAX).min(*rate);
