@@ -358,7 +358,6 @@ fn to_json(state: &State, report: &Report, verdict: &Verdict) -> Value {
         "seeds_checked": totals.seeds_checked,
         "seeds_failed": totals.seeds_failed,
         "ignoring": campaign.goal.ignore.iter().map(|it| &it.id).collect::<Vec<_>>(),
-        "known_bugs": campaign.goal.declared,
         "seeds_ignored": seeds_ignored(report),
         "ignored_alike": totals.ignored_alike,
         "ignored_undecided": totals.ignored_undecided,
@@ -379,6 +378,7 @@ fn to_json(state: &State, report: &Report, verdict: &Verdict) -> Value {
         "coverage": coverage,
         "never_fired": never_json(coverage),
     });
+    json["known_bugs"] = json!(campaign.goal.declared);
     json["base_build_id"] = json!(campaign.goal.base);
     json["recheck_cpu_seconds"] = totals.recheck_cpu.as_secs_f64().into();
     if let Verdict::Incomplete(why) = verdict {

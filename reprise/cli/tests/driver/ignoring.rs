@@ -160,28 +160,6 @@ fn a_common_bug_that_was_in_the_findings_own_build_is_not_ignored_with_it() {
 }
 
 #[test]
-fn a_bug_with_the_same_wording_and_the_same_kind_of_fault_is_told_by_its_probes() {
-    let (workdir, early) = (Workdir::new(), "bug_early_reply");
-    let hunt = "hunt --build CLEAN --profile bugs.toml --properties unique_tickets -j2";
-    let profile = |bugs: &[&str]| {
-        workdir.profile("bugs.toml", bugs);
-        let faults = "only_faults = ['power_loss']\nfaults.power_loss.every = ['200ms', '400ms']";
-        workdir.write("bugs.toml", &format!("{faults}\n{}", workdir.read("bugs.toml")));
-    };
-    profile(&[early]);
-    let known = workdir.json(1, &format!("{hunt} --seeds 0..400"))["findings"][0].take();
-    let hunt = format!("{hunt} --seeds 0..400 --ignore {}", text(&known["id"]));
-    workdir.json(0, &hunt);
-
-    profile(&[early, UNSYNCED]);
-    let new = workdir.json(1, &hunt)["findings"][0].take();
-    assert!(text(&new["set_apart"]).contains("does not reach boot.recovered"), "{new:#}");
-    for finding in [known, new] {
-        assert!(workdir.read(text(&finding["plan"])).contains("power_loss"));
-    }
-}
-
-#[test]
 fn the_short_runs_that_were_left_out_are_listed_and_replay() {
     let workdir = Workdir::new();
     let ignore = find_and_ignore(&workdir, UNSYNCED, "");

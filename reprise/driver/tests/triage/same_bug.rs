@@ -214,3 +214,23 @@ fn a_verification_that_is_stopped_never_says_fixed() {
     assert_eq!(verdicts[..3], [Verdict::Inconclusive; 3]);
     assert_eq!(verdicts[3], Verdict::Fixed);
 }
+
+#[test]
+fn a_bug_with_the_same_wording_and_the_same_kind_of_fault_is_told_by_its_probes() {
+    let crashes = |nodes: &[u8]| {
+        let faults = nodes.iter().map(|&node| fault(5, node, Action::Crash)).collect();
+        Plan { faults, ..short(1, &[]) }
+    };
+    // The known bug is in the failover from node 0. The other needs any two crashes.
+    let leader = crashes(&[0]).faults.remove(0).target;
+    let oracle = failing(|plan| {
+        (plan.faults.iter().any(|it| it.target == leader) || plan.faults.len() > 1).then(stale)
+    });
+    let bug = KnownBug::learn(&oracle, &analyse(&oracle, &crashes(&[0])).unwrap()).unwrap();
+    let examine = |nodes| {
+        let case = (&crashes(nodes), &FailureType::of(&stale()));
+        KnownBug::examine(&[&bug], case, oracle.catalog(), |plan| oracle.run(plan)).unwrap()
+    };
+    assert!(matches!(examine(&[0]), Likeness::Same(_)));
+    assert!(matches!(examine(&[1, 2]), Likeness::Other(_, why) if why.contains("failover")));
+}
