@@ -64,8 +64,8 @@ The design above passed a hunt with two bugs in two cases. A common second bug i
 |---|---|
 | Another kind of fault stands in only if it fails **under the same lucks** as the bug's own: 32 lucks of one plan, Fisher's exact test at 1e-5. | That a plan fails with a crash says nothing of which bug it met. That it fails and passes with the same draws does. `bug_no_resend` is still ignored whole, and the planted twin is not. |
 | A power loss, a disk error, a damaged disk, a lost disk, a clock fault, a change of version and an operator's step are needs of their own, and a failure must have **each** need. | The shrinker has already tried a plain crash in their place. |
-| A failure that misses half of the bug's probes is set apart. | It was only counted as undecided, and the hunt passed. |
-| If most passing variations miss some of the bug's probes, only those count. | Probes of the outage outvoted the bug's own, and split `late_copy` by `leader.resent`. |
+| A failure that misses most of the bug's probes is set apart. | It was only counted as undecided, and the hunt passed. |
+| If most passing variations miss some of the bug's probes, only those count. | Probes of the outage would outvote the bug's own. We did not measure what this gains. |
 | Short runs that are left out are recorded, as a sample. | They were only counted, so nobody could look at them. |
 
 The price is that one bug is listed twice more often. `early_reply` was, when its first plan kept a stall that a luckier plan did without.

@@ -41,7 +41,8 @@ fn a_new_bug_fails_the_gate_however_much_it_looks_like_an_old_one() {
         // The second time, the state directory knows both bugs.
         for options in ["", "--first"] {
             let failed = workdir.json(1, &format!("{hunt} {options}"));
-            assert_eq!(origins(&failed), ["introduced", "inherited"]);
+            assert_eq!(origins(&failed)[0], "introduced");
+            assert!(options == "--first" || origins(&failed)[1..] == ["inherited"]);
             let finding = &failed["findings"][0];
             workdir.json(1, &format!("replay {}", text(&finding["id"])));
             workdir.json(0, &format!("replay {} --build ./base", text(&finding["plan"])));

@@ -189,13 +189,13 @@ impl KnownBug {
         special.chain(Some(self.faults.clone()).filter(|it| !it.is_empty()))
     }
 
-    /// Its probes that a run missed, unless the run reached most of them. An edit may have removed a
+    /// Its probes that a run missed, if it missed most of them. An edit may have removed a
     /// probe, and that says nothing.
     fn missed_probes(&self, catalog: &Catalog, run: &Run) -> Option<BTreeSet<String>> {
         let declared = catalog.probes.iter().map(|it| &it.name);
         let own = BTreeSet::from_iter(declared.filter(|it| self.probes.contains(*it)).cloned());
         let missed = &own - &probes(catalog, run);
-        (run.outcome.is_some() && 2 * missed.len() >= own.len().max(1)).then_some(missed)
+        (run.outcome.is_some() && 2 * missed.len() > own.len()).then_some(missed)
     }
 
     /// Whether a failing run has its wording, and reaches all its probes, of which there are some.

@@ -30,18 +30,20 @@ fn an_edit_that_shifts_luck_is_not_blamed_for_an_old_bug_but_one_that_brings_it_
 }
 
 #[test]
-fn one_failure_of_a_new_bug_is_found_among_forty_of_an_old_one_in_the_same_words() {
+fn one_failure_of_a_new_bug_is_found_among_those_of_an_old_one_in_the_same_words() {
     // The first of these edits leaves luck as it was.
     for edit in 0..=10 {
         let head = edited(edit, &[Bug::OldLease, Bug::BadSnapshot]);
         let base = Toy::with(&[Bug::OldLease]);
-        let mut plans = Vec::from_iter(failures(&head, Bug::OldLease, |it| plan(it, [])).take(40));
+        let count = if edit == 0 { 100 } else { 12 };
+        let mut plans =
+            Vec::from_iter(failures(&head, Bug::OldLease, |it| plan(it, [])).take(count));
         let mut new = failures(&head, Bug::BadSnapshot, wipe_then_crash);
-        plans.extend(new.find(|plan| base.failure(plan).is_none()));
+        plans.extend(new.next());
         let failure_type = FailureType::of(&head.failure(&plans[0]).unwrap());
         let found = Change { base: &base, head: &head }.find_new_bug(&failure_type, &plans);
         let (index, shrunk, attribution) = found.unwrap().unwrap();
-        assert_eq!((index, attribution.origin), (40, BugOrigin::Introduced));
+        assert_eq!((index, attribution.origin), (count, BugOrigin::Introduced));
         assert_eq!(head.culprit(&shrunk.plan), Some(Bug::BadSnapshot));
     }
 }

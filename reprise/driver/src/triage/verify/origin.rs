@@ -5,6 +5,7 @@ use crate::runner::{Run, RunError};
 use crate::triage::known_bug::has_symptom;
 use crate::triage::oracle::Checking;
 use crate::triage::parallel::run_all;
+use crate::triage::shrink::shrink_roughly;
 use crate::triage::{FailureType, Oracle, ShrunkFailure, TriageError, analyse};
 use reprise_plan::{Action, Catalog, Failure, FailureKind, Plan, Target};
 use serde::{Deserialize, Serialize};
@@ -90,10 +91,13 @@ impl Change<'_> {
         let change = Change { base: &base, ..*self };
         let (suspects, repeated) = change.screen(failure_type, plans)?;
         let is_schedule_kept = repeated >= REPEATS_PER_SUSPECT * suspects.len();
-        let mut duels = Vec::new();
+        let (mut duels, mut events) = (Vec::new(), 0);
         for (index, failure) in suspects.into_iter().take(SUSPECTS_MAX) {
-            duels.push((index, Duel::start(&change, &plans[index], &failure)?));
-            if duels.iter().map(|(_, duel)| duel.cost()).sum::<u64>() >= STAGE_EVENTS {
+            // A whole plan's variations would mostly meet the old bug, through its other faults.
+            let (plan, work) = shrink_roughly(&OnlyAfter(change), &plans[index])?;
+            duels.push((index, Duel::start(&change, &plan, &failure)?));
+            events += work;
+            if events >= 4 * STAGE_EVENTS {
                 break;
             }
         }
@@ -129,20 +133,21 @@ impl Change<'_> {
     }
 
     /// The failures that the base does not repeat, by their places in `plans`, and the number that it
-    /// does.
+    /// does. Those whose plans pass on the base come first.
     fn screen(
         &self,
         failure_type: &FailureType,
         plans: &[Plan],
     ) -> Result<(Vec<(usize, Failure)>, usize), TriageError> {
-        let (mut suspects, mut repeated, mut events) = (Vec::new(), 0, 0);
+        let (mut suspects, mut lesser, mut repeated, mut events) = (Vec::new(), Vec::new(), 0, 0);
         for (round, first) in plans.chunks(ROUND).zip((0..).step_by(ROUND)) {
             let (head, base) = (run_all(self.head, round)?.runs, run_all(self.base, round)?.runs);
             for (pair, index) in head.into_iter().zip(base).zip(first..) {
                 let (Some(head), Some(base)) = pair else { continue };
                 events += cost(&head) + cost(&base);
                 match head.failure.clone().filter(|_| has_symptom(&head, failure_type)) {
-                    Some(failure) if shown_by(&failure, &head, &base)[1] => repeated += 1,
+                    Some(failure) if repeats(&failure, &head, &base) => repeated += 1,
+                    Some(it) if shown_by(&it, &head, &base)[1] => lesser.push((index, it)),
                     failure => suspects.extend(failure.map(|it| (index, it))),
                 }
             }
@@ -150,8 +155,13 @@ impl Change<'_> {
                 break;
             }
         }
-        Ok((suspects, repeated))
+        Ok(([suspects, lesser].concat(), repeated))
     }
+}
+
+/// Whether the base fails at the very same point. Anywhere else, it may have met another bug.
+fn repeats(failure: &Failure, head: &Run, base: &Run) -> bool {
+    shown_by(failure, head, base)[1] && head.events == base.events
 }
 
 /// The base, made to accept plans that name a setting, an operation, a probe or a `buggify!` site which
@@ -225,7 +235,7 @@ impl Oracle for OnlyAfter<'_> {
     fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
         let mut run = self.0.head.run(plan)?;
         if let Some(failure) = &run.failure
-            && shown_by(failure, &run, &self.0.base.run(plan)?)[1]
+            && repeats(failure, &run, &self.0.base.run(plan)?)
         {
             run.failure = None;
         }
