@@ -12,7 +12,7 @@ fn origins(hunt: &Value) -> Vec<&str> {
 /// The hunt of a build with these bugs, against a base that has [`OLD`].
 fn gate(workdir: &Workdir, bugs: &[&str]) -> String {
     workdir.plant("base", &[OLD]);
-    format!("hunt {} --base ./base --seeds 0..60 -j2", workdir.plant("head", bugs))
+    format!("hunt {} --base ./base --seeds 0..60 -j1", workdir.plant("head", bugs))
 }
 
 #[test]
@@ -37,7 +37,9 @@ fn a_new_bug_fails_the_gate_however_much_it_looks_like_an_old_one() {
     let twin = OLD.replace("0..5000", "9000..10000");
     for new in ["9000..10000/1/liveness/stuck/Nothing moves.", &twin] {
         let workdir = Workdir::new();
-        let hunt = gate(&workdir, &[OLD, new]);
+        // The old bug comes first, so that the new one's failures are put down to it.
+        let first = (0..).find(|&seed| workdir.lot(seed) < 5_000).unwrap();
+        let hunt = gate(&workdir, &[OLD, new]).replace("0..60", &format!("{first}..100"));
         // The second time, the state directory knows both bugs.
         for options in ["", "--first"] {
             let failed = workdir.json(1, &format!("{hunt} {options}"));

@@ -1,0 +1,34 @@
+# Judging a change against its base
+
+## The problem
+
+While main had any bug, every harmless change failed its hunt. `--ignore` needed a state directory, and goes by how a failure looks, so it could hide a new bug that looks like an old one.
+
+## Whose bug is a failure?
+
+| Option | Outcome |
+|---|---|
+| Hunt both builds, and compare their symptoms | Not built. It doubles the search, blames a change for a rare bug that only one hunt met, and misses every new bug with an old symptom. |
+| Run the failing plan on the base | Not enough. Almost any edit shifts luck, so the base passes the plans of its own bugs. It is kept as a shortcut: a base that makes the very same run has the bug, even if a function was renamed. |
+| **Run variations with fresh luck on both builds** | Chosen. It is `verify` with the builds swapped, and shares its population of variations. |
+
+Only variations that fail on one build count: +1 for the change, -4 for the base. The test ends at +16 or -12. Two equal builds reach +16 once in about 30,000 tests, by arithmetic.
+The weight lets an edit, such as a shorter lease, make an old bug up to about four times as likely.
+
+## A new bug among an old one's failures
+
+A finding has one example, and a twin may be any of its other failures. Those are all run on the base. If the change keeps the schedule, the base repeats all but the twin's.
+If it does not, every failure is a suspect, and successive halving picks the one whose variations speak most against the change. That one is shrunk, and judged on new runs.
+
+Our first version varied each suspect's whole plan, and cleared any plan that also failed on the base. It missed the toy's one `BadSnapshot` among forty failures of `OldLease`, which most whole plans meet.
+Suspects are now shrunk roughly first, and only a failure at the very same event clears one. The test then finds one in 100 if luck is kept, and one in 12 under each of ten shifts. We did not try forty again: only 32 are varied.
+
+## Going past inherited bugs
+
+Comparing each failure where it happens would need both builds on every worker, and a shrink for each failure after a shift of luck. Instead the hunt is a series of ordinary campaigns.
+Each stops at its first finding, and the next ignores that if it is inherited. A farm needed no new task. The price is that the comparisons run on the user's machine, and that rounds wait for one another.
+
+## Building a revision
+
+A reverse patch onto a copy of the workspace would have reused `--patch`. But it leaves untracked files, submodules and path dependencies outside the workspace as the change has them, so the base could have the new bug.
+The revision is checked out whole, with an index of its own.
