@@ -380,6 +380,7 @@ mod tests {
                     stats: value.iter().map(|&value| ("writes".into(), value)).collect(),
                     probe_hits: Vec::new(),
                     probe_last_hit: Vec::new(),
+                    turns: Vec::new(),
                     ignored: None,
                     also_ignored: Vec::new(),
                     cut_short: false,

@@ -39,6 +39,11 @@ pub struct View {
     // measured. No journal entry covers it.
     #[arg(long)]
     states: bool,
+    /// List every system call of an executable, with its arguments and result
+    // Off because calls bury the events. Use it to see why a program does not start. The gain was not
+    // measured. See journal/looking-inside-executables.md.
+    #[arg(long)]
+    syscalls: bool,
     /// Print the nodes' states just after this event, or at this time
     #[arg(long, value_name = "EVENT|TIME")]
     state_at: Option<Point>,
@@ -94,6 +99,7 @@ impl View {
             nodes: Some(self.nodes.clone()).filter(|nodes| !nodes.is_empty()),
             window: self.from.or(self.until).map(|_| window),
             states: self.states,
+            system_calls: self.syscalls,
             ..TraceOptions::default()
         })
     }
@@ -102,7 +108,7 @@ impl View {
     pub fn print(&self, runner: &mut Runner, input: &Input, run: &Run, filed: bool) -> Result<()> {
         let options = self.options(runner)?;
         let by_node = !self.nodes.is_empty() && self.state_at.is_none() && self.disk_at.is_none();
-        let filtered = by_node || options.window.is_some() || self.states;
+        let filtered = by_node || options.window.is_some() || self.states || self.syscalls;
         let mut out = Out(Some(std::io::BufWriter::new(std::io::stdout())));
         if self.show || (filtered && !filed) {
             runner.trace(input, &options, |event| out.print(|| list_event(&event)))?;

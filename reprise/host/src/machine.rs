@@ -119,6 +119,14 @@ pub trait Machine: crate::Scheduling {
     /// How many machines the network has.
     fn machines(&self) -> usize;
 
+    /// A thread's next choice, which the search may steer. If the plan holds it back, this says how
+    /// long to wait before asking again.
+    fn choose(&mut self, thread: u32) -> Result<u64, Span>;
+
+    /// Asks for this long without faults. Until those in force have ended, this says how long to wait
+    /// before asking again.
+    fn ask_for_quiet(&mut self, length: Span) -> Option<Span>;
+
     /// Which version of its program the machine has installed. It is zero until an `upgrade` fault.
     fn version(&self) -> u8;
 

@@ -58,6 +58,8 @@ pub struct Interest {
     pub trace: bool,
     /// The trace is to say where the event's sends and disk calls were made.
     pub callers: bool,
+    /// The trace is to list every system call.
+    pub system_calls: bool,
     /// A guided search collects features from the run.
     pub features: bool,
 }

@@ -27,9 +27,10 @@ mod sys;
 
 pub use image::Image;
 pub use kernel::{User, interpreter_of};
+pub use kernel::tester_calls::{SDK_LIBRARY, STOP_FAULTS_COMMAND};
 pub use loader::{Dependencies, LoadError, dependencies};
 pub use log_line::{is_rust_panic, readable_line};
 pub use memory::{from_bytes, raw_bytes};
-pub use process::{Command, Process};
+pub use process::{Command, Process, Spawn};
 pub use report::{Frame, LongComputation, Report, Stack, Stream};
 pub use root::{Branch, Entry, EntryId, Roots, Table, Tree, TreeError};

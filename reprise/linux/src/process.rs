@@ -24,6 +24,15 @@ pub struct Command {
     pub user: User,
 }
 
+/// How to run a further command beside a process, as `docker exec` does.
+#[derive(Clone, Copy, Debug)]
+pub struct Spawn {
+    /// Names it in [`Report::CommandEnded`](crate::Report::CommandEnded).
+    pub tag: u32,
+    /// Whether its output goes to [`Stream::Captured`](crate::Stream::Captured).
+    pub is_captured: bool,
+}
+
 /// A running program, with its threads and child processes. It emits each
 /// [`Report`](crate::Report) to the system's checks. Dropping it kills it.
 ///
@@ -39,13 +48,28 @@ impl Process {
     /// If the host is not the simulator, or has no directory tree.
     pub fn boot(image: &Image, node: NodeId, command: &Command, host: &mut dyn Host) -> Process {
         let mut kernel = Box::new(Kernel::new(image, node, command, host));
-        Running::handle(&mut kernel, host, |running| running.start(command));
+        Running::handle(&mut kernel, host, |running| running.start(command, None));
         Process(kernel)
+    }
+
+    /// Starts a further command on the same machine. It ends with the main process at the latest.
+    pub fn spawn(&mut self, command: &Command, spawn: Spawn, host: &mut dyn Host) {
+        Running::handle(&mut self.0, host, |running| running.start(command, Some(spawn)));
+    }
+
+    /// Kills the commands with this tag, and all that they have started.
+    pub fn kill(&mut self, tag: u32, host: &mut dyn Host) {
+        Running::handle(&mut self.0, host, |running| running.kill_spawned(tag));
     }
 
     /// What its threads are doing, in a few `name: value` lines.
     pub fn describe(&self) -> String {
         self.0.describe()
+    }
+
+    /// What each thread waits for, in the order of [`Process::stacks`].
+    pub fn waits(&self) -> Vec<String> {
+        self.0.threads.iter().map(|(thread, _)| self.0.describe_wait(thread)).collect()
     }
 
     /// The stack of each thread.

@@ -18,6 +18,15 @@ pub enum Report {
     },
     /// It has read bytes that another machine sent. This is reported at most ten times a second.
     Received,
+    /// It has asked the tester for a choice.
+    Chose,
+    /// A [spawned](crate::Spawn) command has ended.
+    CommandEnded {
+        /// The tag that it was given.
+        tag: u32,
+        /// Its exit status, or 128 and the number of the signal that ended it.
+        code: u8,
+    },
     /// The line that it has just printed begins the message of a Rust panic. It may live on.
     Panicked {
         /// The thread that panicked.
@@ -116,6 +125,8 @@ pub enum Stream {
     Stderr,
     /// `/dev/antithesis`, where an Antithesis SDK writes its assertions.
     Sdk,
+    /// Either output of a [spawned](crate::Spawn) command that is kept out of the log.
+    Captured,
 }
 
 /// A thread's call stack.

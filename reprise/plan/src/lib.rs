@@ -6,6 +6,7 @@
 //! otherwise.
 
 mod catalog;
+mod choices;
 mod failure;
 mod fault;
 mod fault_kind;
@@ -23,6 +24,7 @@ mod trace;
 mod workload;
 
 pub use catalog::{Catalog, DeclaredBug, FaultChoice, Setting, SiteInfo};
+pub use choices::{Bias, Choices, Turn};
 pub use failure::{Failure, FailureKind, HandlerInfo};
 pub use fault::{Action, Chance, CrashPoint, Fate, Fault, Pick, Target, Throttle, Trigger};
 pub use fault_kind::{FaultKind, UnknownFaultKind};

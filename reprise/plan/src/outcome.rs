@@ -35,6 +35,9 @@ pub struct Outcome {
     pub probe_last_hit: Vec<Option<Span>>,
     /// What each of the plan's faults did, in the plan's order.
     pub faults: Vec<FaultEffect>,
+    /// The choices that client programs took. Only given with a violation, for the shrinker.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub turns: Vec<crate::Turn>,
 }
 
 /// A hash of a trace, or of its beginning.

@@ -192,6 +192,9 @@ pub struct TraceOptions {
     /// Include the bytes of all that is sent, since a description may leave some out.
     #[serde(default, skip_serializing_if = "is_default")]
     pub bytes: bool,
+    /// Include every system call of an executable.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub system_calls: bool,
     /// Keys, values and other texts to look for in all bytes that are sent, written and read.
     #[serde(default, skip_serializing_if = "is_default")]
     pub follow: Vec<String>,

@@ -47,6 +47,9 @@ pub struct Workload {
     /// Further operations, which look for stale reads and lost writes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub read_after_write: Option<ReadAfterWrite>,
+    /// The choices from which executables make their own load.
+    #[serde(default, skip_serializing_if = "crate::fault::is_default")]
+    pub choices: crate::Choices,
 }
 
 /// Load that follows the faults. When a fault starts or ends, or a node boots or gains a role, a

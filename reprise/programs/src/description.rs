@@ -43,6 +43,7 @@ pub struct Description {
     /// Each command is given for each node at which a step may be aimed.
     pub runbook: Vec<OperatorStep<Vec<Machine>>>,
     pub known_bugs: Vec<reprise::plan::DeclaredBug>,
+    pub roles: Vec<Role<Vec<Machine>>>,
     /// The reference profile, as TOML.
     pub profile: String,
     pub trial: Trial,
@@ -76,6 +77,15 @@ pub struct Trial {
     /// Whether any of them may use an SDK, and whether any called its `setup_complete`.
     pub uses_sdk: bool,
     pub completed_setup: bool,
+    /// Whether any took a choice from the tester.
+    pub chose: bool,
+    /// The shapes of the errors that they logged, which are therefore harmless.
+    pub usual_errors: BTreeSet<String>,
+    /// The roles that some node had, and the last output of each one's status command.
+    #[serde(skip)]
+    pub roles: BTreeSet<usize>,
+    #[serde(skip)]
+    pub last_status: BTreeMap<usize, Vec<String>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -105,6 +115,33 @@ pub struct Machine {
     pub is_final: bool,
 }
 
+/// A `[[role]]` table, whose command is a `C`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Role<C> {
+    pub name: String,
+    /// The pattern of a line that shows the role: in the output of `status`, or else in the log.
+    pub prints: Option<String>,
+    /// The pattern of a line in the log that ends it.
+    pub loses: Option<String>,
+    /// A command that runs on each node, and succeeds where that has the role.
+    pub status: Option<C>,
+    #[serde(default = "half_a_second")]
+    pub every: Span,
+}
+
+fn half_a_second() -> Span {
+    Span::millis(500)
+}
+
+impl<C> Role<C> {
+    pub fn convert<D, E>(&self, convert: impl FnOnce(&C) -> Result<D, E>) -> Result<Role<D>, E> {
+        let (name, prints, loses) = (self.name.clone(), self.prints.clone(), self.loses.clone());
+        let status = self.status.as_ref().map(convert).transpose()?;
+        Ok(Role { name, prints, loses, status, every: self.every })
+    }
+}
+
 /// An `[[operator]]` table, whose commands are `C`s. The fields are those of [`reprise::Step`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -112,6 +149,8 @@ pub struct OperatorStep<C> {
     pub name: String,
     pub stages: Vec<OperatorStage<C>>,
     pub goes_back_to: Option<String>,
+    /// The role that its target must have.
+    pub target: Option<String>,
     #[serde(default)]
     pub must_finish: bool,
 }
@@ -157,6 +196,7 @@ impl<C> OperatorStep<C> {
             name,
             stages: stages.collect::<Result<_, E>>()?,
             goes_back_to,
+            target: self.target.clone(),
             must_finish: self.must_finish,
         })
     }

@@ -28,6 +28,8 @@ pub struct Loaded {
     pub node_settings: Vec<&'static str>,
     pub runbook: Vec<reprise::Step>,
     pub commands: runbook::Commands,
+    pub roles: Vec<&'static str>,
+    pub step_targets: Vec<(String, String)>,
     /// In order of name.
     pub probes: Vec<Site>,
     pub required_probes: Vec<String>,
@@ -78,6 +80,10 @@ pub fn load(bundle: Bundle, image: Image) {
             .collect(),
         runbook,
         commands,
+        roles: description.roles.iter().map(|it| &*it.name.clone().leak()).collect(),
+        step_targets: Vec::from_iter(
+            description.runbook.iter().filter_map(|it| Some((it.name.clone(), it.target.clone()?))),
+        ),
         client_ports: (0..description.nodes).map(client_port).collect(),
         probes: description.trial.probes.iter().map(probe).collect(),
         node_settings: description.node_settings.iter().map(|it| &*it.clone().leak()).collect(),

@@ -18,8 +18,10 @@ mod node;
 mod pack;
 mod readiness;
 mod redis;
+mod roles;
 mod runbook;
 mod system;
+mod tester_files;
 
 use std::path::Path;
 use std::process::exit;

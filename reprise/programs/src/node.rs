@@ -4,13 +4,20 @@ use crate::checks::exits::is_client;
 use crate::description::Machine;
 use crate::finally::{self, FinalPhase};
 use crate::loaded::loaded;
+use crate::roles::{self, Roles};
 use crate::runbook;
 use reprise::{Errand, Finished, Tool};
 use reprise_host::{Event, Host, Node, NodeId, Site, SocketId, Span, TimerId};
-use reprise_linux::{Command, Process, User};
+use reprise_linux::{Command, Process, User, Spawn};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
+
+/// The tag of a role's status command.
+pub const STATUS: u32 = u32::MAX;
+/// Each role has a timer for that command, from this one on. The process itself has timer 0.
+const STATUS_TIMERS: u8 = 8;
+const STATUS_RETRY: Span = Span::millis(20);
 
 /// What the checks leave for the nodes to act on, since only a node has a host.
 #[derive(Default)]
@@ -27,14 +34,18 @@ pub struct Pending {
     pub final_phase: Option<FinalPhase>,
     /// Whether the operator's latest tool has exited with success.
     pub tool_has_succeeded: bool,
+    pub roles: Roles,
+    /// Each machine's process while it lives, for a finding to describe.
+    pub processes: BTreeMap<NodeId, Weak<RefCell<Process>>>,
 }
 
 pub struct ProgramNode {
     node: NodeId,
     /// `None` once a client program has finished.
-    process: Option<Process>,
+    process: Option<Rc<RefCell<Process>>>,
     /// A final command that waits for its turn.
     waiting: Option<Command>,
+    settings: BTreeMap<String, u64>,
     pending: Rc<RefCell<Pending>>,
 }
 
@@ -45,7 +56,8 @@ impl ProgramNode {
         settings: &BTreeMap<String, u64>,
         pending: Rc<RefCell<Pending>>,
     ) -> ProgramNode {
-        let mut booted = ProgramNode { node, process: None, waiting: None, pending };
+        let mut booted =
+            ProgramNode { node, process: None, waiting: None, settings: settings.clone(), pending };
         booted.hit_probes(host);
         if booted.pending.borrow().finished.contains(&node) || booted.must_stop() {
             return booted;
@@ -57,8 +69,10 @@ impl ProgramNode {
             booted.waiting = Some(command);
             return booted;
         }
-        booted.process = Some(Process::boot(&loaded().image, node, &command, host));
-        booted.hit_probes(host);
+        for (place, role) in roles::all().filter(|it| it.1.status.is_some() && !is_client(node)) {
+            host.set_timer(TimerId(STATUS_TIMERS + place as u8), role.every);
+        }
+        booted.start(host, &command);
         booted
     }
 
@@ -78,12 +92,29 @@ impl ProgramNode {
         pending.borrow_mut().tool_has_succeeded = false;
         let (node, on) = (errand.node, errand.machine);
         let command = command(&loaded().commands[errand.name][node.index()], on, host, settings);
-        let process = Some(Process::boot(&loaded().image, on, &command, host));
-        Box::new(ProgramNode { node, process, waiting: None, pending })
+        let process = Some(Rc::new(Process::boot(&loaded().image, on, &command, host).into()));
+        Box::new(ProgramNode { node, process, waiting: None, settings: settings.clone(), pending })
     }
 
     pub fn describe(&self) -> String {
-        self.process.as_ref().map(Process::describe).unwrap_or_default()
+        self.process.as_ref().map(|it| it.borrow().describe()).unwrap_or_default()
+    }
+
+    pub fn has_role(&self, role: &str) -> bool {
+        self.pending.borrow().roles.has(self.node, role)
+    }
+
+    fn run_status(&mut self, host: &mut dyn Host, timer: TimerId) {
+        let (place, node) = (usize::from(timer.0 - STATUS_TIMERS), self.node);
+        if !self.pending.borrow_mut().roles.begin_status(node, place) {
+            return host.set_timer(timer, STATUS_RETRY);
+        }
+        let role = &loaded().description.roles[place];
+        host.set_timer(timer, role.every);
+        let status = role.status.as_ref().expect("only such a role has a timer");
+        let command = command(&status[node.index()], node, host, &self.settings);
+        let spawn = Spawn { tag: STATUS, is_captured: true };
+        self.with_process(host, |process, host| process.spawn(&command, spawn, host));
     }
 
     /// Clients stop for the final commands, so that those see a system at rest.
@@ -95,11 +126,11 @@ impl ProgramNode {
 
     fn with_process(&mut self, host: &mut dyn Host, act: impl FnOnce(&mut Process, &mut dyn Host)) {
         let must_stop = self.must_stop();
-        let Some(process) = &mut self.process else { return };
+        let Some(process) = &self.process else { return };
         if must_stop {
             return host.exit(format_args!("stopped for the final commands"));
         }
-        act(process, host);
+        act(&mut process.borrow_mut(), host);
         self.hit_probes(host);
     }
 
@@ -113,7 +144,13 @@ impl ProgramNode {
         let files = host.machine().expect("the simulator offers machines").files();
         phase.write_history(&*files).expect("no fault strikes this machine");
         drop(pending);
-        self.process = Some(Process::boot(&loaded().image, self.node, &command, host));
+        self.start(host, &command);
+    }
+
+    fn start(&mut self, host: &mut dyn Host, command: &Command) {
+        let process = Rc::new(Process::boot(&loaded().image, self.node, command, host).into());
+        self.pending.borrow_mut().processes.insert(self.node, Rc::downgrade(&process));
+        self.process = Some(process);
         self.hit_probes(host);
     }
 
@@ -162,6 +199,9 @@ impl Node for ProgramNode {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
         match self.waiting.take() {
             Some(command) => self.start_in_turn(host, command),
+            None if let Event::Timer(timer @ TimerId(STATUS_TIMERS..)) = event => {
+                self.run_status(host, timer)
+            }
             None => self.with_process(host, |process, host| process.handle(host, event)),
         }
     }

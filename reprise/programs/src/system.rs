@@ -3,10 +3,10 @@
 use crate::checks::computations::Computations;
 use crate::checks::exits::{Exits, is_client};
 use crate::checks::liveness::{Finish, LIVENESS, Liveness};
-use crate::checks::{assertions, disk_model};
+use crate::checks::{assertions, disk_model, threads};
 use crate::finally::{self, FinalPhase};
 use crate::loaded::loaded;
-use crate::node::{Pending, ProgramNode};
+use crate::node::{Pending, ProgramNode, STATUS};
 use crate::pack::trial;
 use crate::readiness::{Condition, Readiness, WAIT_FOR_SERVICE};
 use crate::redis;
@@ -63,6 +63,7 @@ impl System for Programs {
         Spec {
             name: &description.name,
             nodes: description.nodes,
+            roles: &loaded().roles,
             operations: redis::operations(description.redis.as_ref()),
             properties: &loaded().properties,
             settings: [&usual_settings[..], &description.settings].concat(),
@@ -84,6 +85,7 @@ impl System for Programs {
             node_settings: &loaded.node_settings,
             has_machine_clock: true,
             probes: &loaded.probes,
+            step_targets: &loaded.step_targets,
             required_probes: &loaded.required_probes,
         }
     }
@@ -102,7 +104,8 @@ impl System for Programs {
             exits: Exits::new(setup, description.machines.len()),
             history: Recorder::new(setup, description.promises.clone())?,
             liveness: Liveness::new(setup),
-            is_live: false,
+            // Clients that the plan holds back cannot show that the system serves.
+            is_live: setup.workload.choices.only.is_some(),
             readiness: Readiness::new(setup),
             redis,
             settings: setup.settings.clone(),
@@ -197,7 +200,7 @@ impl System for Programs {
             world.reported(self.check_liveness(world)).map_err(|stuck| self.with_cause(stuck))?;
             let unfinished = finally::next_command(&self.pending.borrow().finished);
             if let Some(mut violation) = unfinished.map(finally::unfinished) {
-                violation.evidence.extend(self.exits.quote_all());
+                violation.evidence.extend(self.exits.quote_all().chain(self.threads()));
                 return Err(violation);
             }
             self.history.check_all_was_tested(world)
@@ -235,6 +238,10 @@ impl System for Programs {
             Some((end, _)) => format!("{}... ({} bytes)", &text[..end], bytes.len()),
             None => text,
         }
+    }
+
+    fn has_role(node: &ProgramNode, role: &str) -> bool {
+        node.has_role(role)
     }
 
     fn describe_node(node: &ProgramNode) -> String {
@@ -336,6 +343,7 @@ impl Programs {
             Observation::Booting(node) => {
                 self.exits.booting(world, node);
                 self.history.restart(node);
+                self.pending.borrow_mut().roles.booting(node);
                 Ok(())
             }
             Observation::Down { node, .. } => self.exits.report_exception_of(node),
@@ -346,6 +354,18 @@ impl Programs {
                 Ok(())
             }
             Observation::Emitted { node, event } => match event.downcast_ref() {
+                Some(Report::Line { stream: Stream::Captured, text, .. }) => {
+                    self.pending.borrow_mut().roles.read_status(node, text);
+                    Ok(())
+                }
+                Some(&Report::CommandEnded { tag: STATUS, code }) => {
+                    self.pending.borrow_mut().roles.end_status(node, code == 0);
+                    Ok(())
+                }
+                Some(Report::Chose) => {
+                    trial::note(|trial| trial.chose = true);
+                    Ok(())
+                }
                 // One thread may end the process while another is half way through a line. What is
                 // left of that line could read as another key or value.
                 Some(Report::Line { text, is_whole: false, .. })
@@ -426,6 +446,9 @@ impl Programs {
             }
         } else {
             self.log_lines += 1;
+            if !is_client(node) {
+                self.pending.borrow_mut().roles.read_log(node, text);
+            }
             self.exits.read_line(world, node, text);
         }
         Ok(())
@@ -463,9 +486,17 @@ impl Programs {
     /// Says what is known of why the system does not serve.
     fn with_cause(&mut self, mut stuck: Violation) -> Violation {
         self.exits.last_failed_start().unwrap_or_else(|| {
-            stuck.evidence.extend(self.exits.quote_all());
+            stuck.evidence.extend(self.exits.quote_all().chain(self.threads()));
             stuck
         })
+    }
+
+    fn threads(&self) -> Vec<String> {
+        let pending = self.pending.borrow();
+        let living = pending.processes.iter().filter_map(|(&on, it)| Some((on, it.upgrade()?)));
+        living
+            .flat_map(|(machine, process)| threads::describe(machine, &process.borrow()))
+            .collect()
     }
 
     fn with_disk_model(&self, world: &dyn Inspector, mut violation: Violation) -> Violation {

@@ -34,6 +34,7 @@ pub(crate) enum Purpose {
     Tcp = 96,
     Scheduling = 128,
     Preemption,
+    Choice = 160,
 }
 
 impl Purpose {

@@ -146,6 +146,16 @@ fn workload(load: &Workload, duration: Span, catalog: &Catalog) -> Checked {
         let field = format_args!("workload.only_during[{index}].from");
         within(field, window.from, Span::ZERO, window.until)?;
     }
+    for (index, bias) in load.choices.biases.iter().enumerate() {
+        let field = |name| format!("workload.choices.biases[{index}].{name}");
+        within(field("favourites"), bias.favourites, 1, u32::MAX)?;
+        within(field("percent"), bias.percent, 0, 100)?;
+    }
+    for (index, turn) in load.choices.only.iter().flatten().enumerate() {
+        span(format_args!("workload.choices.only[{index}].at"), turn.at)?;
+        let field = format_args!("workload.choices.only[{index}].machine");
+        within(field, turn.machine.0, catalog.nodes, 15)?;
+    }
 
     if let Some(load) = &load.read_after_write {
         let field = |name| format!("workload.read_after_write.{name}");

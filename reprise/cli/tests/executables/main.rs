@@ -6,6 +6,7 @@ mod workdir;
 
 mod assertions;
 mod compose;
+mod diagnosis;
 mod exits;
 mod histories;
 mod known_bugs;
@@ -14,6 +15,7 @@ mod phases;
 mod rewriting;
 mod roots;
 mod saved_data;
+mod steering;
 mod verdicts;
 
 use reprise_farm::fixtures::own_address;

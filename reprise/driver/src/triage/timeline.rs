@@ -36,6 +36,7 @@ fn remap(plan: &mut Plan, map: impl Fn(Span) -> Span) {
     for change in &mut plan.luck_changes {
         change.at = map(change.at);
     }
+    plan.workload.choices.times_mut().for_each(|time| *time = map(*time));
     (plan.starts_at, plan.calm_at) = (map(plan.starts_at), map(plan.calm_at));
 }
 

@@ -102,7 +102,7 @@ fn restore_load(plan: &mut Plan, rng: &mut KeyedRng) {
         workload.skip_operations.clear();
     }
     if !rng.one_in(4) {
-        workload.only_during = None;
+        (workload.only_during, workload.choices.only) = (None, None);
     }
     let arrivals = u64::from(workload.rate) * plan.calm_at.as_micros() / 1_000_000;
     if rng.one_in(4) && arrivals < ARRIVALS_ENOUGH {

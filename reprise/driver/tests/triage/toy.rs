@@ -288,6 +288,7 @@ impl Toy {
             ignored: None,
             also_ignored: Vec::new(),
             cut_short: false,
+            turns: Vec::new(),
             probe_last_hit: PROBES.map(|name| hits(name).max()).into(),
             faults: plan.faults.iter().map(effect).collect(),
         };
@@ -376,6 +377,7 @@ pub fn plan(seed: u64, extra: impl IntoIterator<Item = Fault>) -> Plan {
             bursts: (1..20).map(burst).collect(),
             only_during: None,
             read_after_write: None,
+            choices: Default::default(),
         },
         faults: everyday.chain(extra).collect(),
     }

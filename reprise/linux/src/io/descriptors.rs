@@ -9,8 +9,8 @@ use libc::{O_CLOEXEC, O_NONBLOCK, O_RDONLY, O_WRONLY};
 const DESCRIPTORS_MAX: usize = 65_536;
 
 impl Kernel {
-    pub fn open_standard_streams(&mut self) {
-        let output = [Stream::Stdout, Stream::Stderr].map(|it| (Kind::Output(it), O_WRONLY));
+    pub fn open_standard_streams(&mut self, streams: [Stream; 2]) {
+        let output = streams.map(|it| (Kind::Output(it), O_WRONLY));
         for (kind, flags) in [(Kind::Null, O_RDONLY)].into_iter().chain(output) {
             assert!(self.open_object(kind, flags).is_ok(), "a new process has no descriptors");
         }

@@ -87,7 +87,7 @@ impl Kernel {
                 }
                 (0, &mut directory.position)
             }
-            Kind::Null | Kind::Zero | Kind::Random => return Ok(0),
+            Kind::Null | Kind::Zero | Kind::Random | Kind::Choices => return Ok(0),
             _ => return fail(ESPIPE),
         };
         let target = match whence {

@@ -74,6 +74,7 @@ enum Kind {
     Null,
     Zero,
     Random,
+    Choices,
     ReadOnly(synthetic::ReadOnlyFile),
     File(files::OpenFile),
     Directory(paths::OpenDirectory),
@@ -127,7 +128,7 @@ pub(crate) struct Io {
     locks: Vec<locks::Lock>,
 
     /// The unfinished line of each stream of output.
-    lines: [Vec<u8>; 3],
+    lines: [Vec<u8>; 4],
     /// Whether any process has had a shared mapping that it could change.
     has_writable_mappings: bool,
     /// The store that last made a page of a shared mapping watched.

@@ -20,10 +20,12 @@ impl Running<'_> {
 
     /// Reports the lines that were left unfinished.
     pub fn flush_output(&mut self) {
-        for stream in [Stream::Stdout, Stream::Stderr, Stream::Sdk] {
-            if !self.io.lines[stream as usize].is_empty() {
-                self.end_line(stream, false);
-            }
+        [Stream::Stdout, Stream::Stderr, Stream::Sdk].into_iter().for_each(|it| self.flush(it));
+    }
+
+    pub fn flush(&mut self, stream: Stream) {
+        if !self.io.lines[stream as usize].is_empty() {
+            self.end_line(stream, false);
         }
     }
 
@@ -31,10 +33,11 @@ impl Running<'_> {
         let line = &mut self.kernel.io.lines[stream as usize];
         let text = String::from_utf8_lossy(line).into_owned();
         line.clear();
-        if stream != Stream::Sdk {
-            self.machine().printed(&text, crate::readable_line);
+        if matches!(stream, Stream::Sdk | Stream::Captured) {
+            return self.host.emit(&Report::Line { stream, text, is_whole });
         }
-        let is_panic = stream != Stream::Sdk && crate::is_rust_panic(&text);
+        self.machine().printed(&text, crate::readable_line);
+        let is_panic = crate::is_rust_panic(&text);
         let is_traceback = is_whole && text.ends_with("Traceback (most recent call last):");
         self.host.emit(&Report::Line { stream, text, is_whole });
         if is_panic && let Some(stack) = self.kernel.panicking_stack() {

@@ -159,7 +159,9 @@ impl Kernel {
             _ if object.socket.is_some() => other(S_IFSOCK | 0o777),
             Kind::Channel(_) => other(S_IFIFO | 0o600),
             // Standard output is like a terminal, so that C programs flush each line of it.
-            Kind::Output(_) | Kind::Null | Kind::Zero | Kind::Random => other(S_IFCHR | 0o666),
+            Kind::Output(_) | Kind::Null | Kind::Zero | Kind::Random | Kind::Choices => {
+                other(S_IFCHR | 0o666)
+            }
             _ => other(0o600),
         })
     }

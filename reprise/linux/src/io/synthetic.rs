@@ -73,7 +73,8 @@ impl Kernel {
             "/dev/random" | "/dev/urandom" => Synthetic::Device(Kind::Random),
             "/dev/stdout" => Synthetic::Device(Kind::Output(Stream::Stdout)),
             "/dev/stderr" => Synthetic::Device(Kind::Output(Stream::Stderr)),
-            "/dev/antithesis" => Synthetic::Device(Kind::Output(Stream::Sdk)),
+            "/dev/choice" => Synthetic::Device(Kind::Choices),
+            "/dev/antithesis" | "/tmp/sdk.jsonl" => Synthetic::Device(Kind::Output(Stream::Sdk)),
             "/dev" | "/proc" | "/proc/self" | "/proc/self/fd" | "/proc/self/task" => {
                 Synthetic::Directory
             }

@@ -197,6 +197,9 @@ impl Running<'_> {
                     self.call().progress += count
                 }
                 Ok(()) => return Ok((done + count) as u64),
+                Err(EAGAIN) if matches!(self.io.kind(id), Kind::Choices) => {
+                    return self.wait_for_tester();
+                }
                 Err(EAGAIN) => return self.would_block(id, transfer.flags, false),
                 Err(error) => return if done > 0 { Ok(done as u64) } else { fail(error) },
             }
@@ -219,6 +222,8 @@ impl Running<'_> {
             Kind::Directory(_) => return Err(EISDIR),
             Kind::Null | Kind::Output(_) => {}
             Kind::Zero => bytes.resize(most.min(STREAM_BYTES_MAX), 0),
+            // One choice for each read, so that a buffered reader takes none in advance.
+            Kind::Choices => bytes.extend(&self.take_choice()?.to_le_bytes()[..most.min(8)]),
             Kind::Random => {
                 bytes.resize(most.min(STREAM_BYTES_MAX), 0);
                 self.fill_with_random(bytes);
@@ -316,7 +321,7 @@ impl Running<'_> {
     fn write_object(&mut self, id: ObjectId, bytes: &[u8], transfer: &Transfer) -> Result<usize> {
         match *self.io.kind(id) {
             Kind::Output(stream) => self.print(stream, bytes),
-            Kind::Null | Kind::Zero | Kind::Random | Kind::ReadOnly(_) => {}
+            Kind::Null | Kind::Zero | Kind::Random | Kind::Choices | Kind::ReadOnly(_) => {}
             _ if transfer.offset.is_some() => return Err(ESPIPE),
             Kind::Tcp(_) => return self.write_connection(id, bytes),
             Kind::Channel(_) => return self.write_channel(id, bytes, &transfer.ancillary.passed),

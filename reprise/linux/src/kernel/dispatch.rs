@@ -38,13 +38,27 @@ impl Running<'_> {
         }
         let answer = match (decided, call) {
             (Some(decided), _) => decided.map_err(Stop::Error),
-            (None, Some(Sysno::futex)) => self.futex(arguments),
+            (None, Some(Sysno::futex)) => {
+                let answer = self.futex(arguments);
+                if self.scheduler.interest.system_calls {
+                    self.trace_call(self.describe_call(Sysno::futex, arguments), &answer);
+                }
+                answer
+            }
             (None, Some(call)) => {
                 if self.thread().call.is_none() {
                     self.observe_call(call);
                 }
                 let traced = self.effects_before_call();
+                let words = self
+                    .scheduler
+                    .interest
+                    .system_calls
+                    .then(|| self.describe_call(call, arguments));
                 let answer = self.dispatch(call, arguments);
+                if let Some(words) = words {
+                    self.trace_call(words, &answer);
+                }
                 // A call that found nothing to do has taken no time, and most calls are such.
                 if !matches!(answer, Err(Stop::Wait(_) | Stop::Error(EAGAIN)))
                     && call != Sysno::epoll_wait
@@ -56,7 +70,7 @@ impl Running<'_> {
                 }
                 answer
             }
-            (None, None) => fail(ENOSYS),
+            (None, None) => self.tester_call(number, arguments),
         };
         if self.is_halted {
             return false;
@@ -75,7 +89,7 @@ impl Running<'_> {
         {
             return self.cannot_run(limit);
         }
-        let name = || call.map_or("", |call| call.name());
+        let name = || call.map_or("stop-faults", |call| call.name());
         let result = match answer {
             Ok(value) => {
                 if (self.refused.is_some() || self.missed_hint.is_some())
@@ -149,7 +163,7 @@ impl Running<'_> {
     /// Says whether the thread runs on, to handle a signal.
     #[inline]
     fn wait_or_interrupt(&mut self, wait: Wait, call: Option<Sysno>) -> bool {
-        if !self.has_signal() || matches!(wait, Wait::Sync | Wait::Vfork(_)) {
+        if !self.has_signal() || matches!(wait, Wait::Sync | Wait::Vfork(_) | Wait::Descheduled) {
             self.begin_waiting(wait);
             return false;
         }

@@ -10,7 +10,7 @@ use crate::memory::{AddressSpace, STACK_BYTES, raw_bytes};
 use crate::slab::Slab;
 use crate::sys::PAGE;
 use crate::sys::switch::Registers;
-use crate::{Command, Stack};
+use crate::{Command, Spawn, Stack, Stream};
 
 /// Settings that a program gets unless its command has its own.
 const DEFAULT_ENVIRONMENT: [(&str, &str); 2] = [
@@ -23,8 +23,8 @@ const DEFAULT_ENVIRONMENT: [(&str, &str); 2] = [
 ];
 
 impl Running<'_> {
-    /// Starts the node's main process.
-    pub fn start(&mut self, command: &Command) {
+    /// Starts the node's main process, or a further command beside it.
+    pub fn start(&mut self, command: &Command, spawn: Option<Spawn>) {
         let mut environment = command.environment.clone();
         for (name, value) in DEFAULT_ENVIRONMENT {
             environment.entry(name.into()).or_insert_with(|| value.into());
@@ -49,13 +49,13 @@ impl Running<'_> {
             }
         };
         let pid = self.next_tid;
-        self.processes.insert(GuestProcess {
+        let id = self.processes.insert(GuestProcess {
             pid,
-            parent: None,
-            is_orphan: false,
+            parent: spawn.map(|_| MAIN),
+            is_orphan: spawn.is_some(),
             parent_death_signal: 0,
             group: pid,
-            session: 1,
+            session: if spawn.is_some() { pid } else { 1 },
             borrowed_stack: None,
             memory,
             descriptors: Slab::default(),
@@ -71,9 +71,16 @@ impl Running<'_> {
             limits: FIRST_LIMITS,
             preferences: Default::default(),
         });
-        self.open_standard_streams();
-        self.inherit_time_waits();
-        self.add_thread(MAIN, registers, file_name(&command.program), ThreadSignals::default());
+        self.current_process = id;
+        self.open_standard_streams(match spawn {
+            Some(Spawn { is_captured: true, .. }) => [Stream::Captured; 2],
+            _ => [Stream::Stdout, Stream::Stderr],
+        });
+        match spawn {
+            Some(spawn) => _ = self.spawned.insert(id, spawn.tag),
+            None => self.inherit_time_waits(),
+        }
+        self.add_thread(id, registers, file_name(&command.program), ThreadSignals::default());
     }
 
     /// Lays out a new address space as Linux does, and returns it with its first thread's registers.

@@ -29,6 +29,7 @@ mod signal_frames;
 mod signals;
 mod stacks;
 mod system_info;
+pub(crate) mod tester_calls;
 mod time;
 mod users;
 mod ways_out;
@@ -79,6 +80,8 @@ pub(crate) struct Kernel {
     scheduler: scheduler::Scheduler,
     /// Children that have ended, and that their parents have yet to wait for.
     zombies: Vec<processes::Zombie>,
+    /// The tag of each process that was started from outside, beside the main one.
+    spawned: BTreeMap<ProcessId, u32>,
     next_tid: u32,
     threads_started: u32,
     /// Set once the node is to run no further.
@@ -288,6 +291,7 @@ impl Kernel {
             current_process: MAIN,
             scheduler: scheduler::Scheduler::default(),
             zombies: Vec::new(),
+            spawned: BTreeMap::new(),
             // Five digits always, so that a program's output keeps its length from run to run.
             next_tid: 10_000 + (luck % 20_000) as u32,
             listing_seed: luck,

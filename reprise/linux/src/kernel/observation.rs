@@ -1,6 +1,6 @@
 //! What traces and the guided search learn from system calls.
 
-use super::{Running, machine};
+use super::{Answer, Running, Stop, machine};
 use syscalls::x86_64::Sysno;
 
 /// A call site is so many frames, which reaches past a standard library's wrappers.
@@ -27,6 +27,49 @@ impl Running<'_> {
         if kernel.threads.get(kernel.current).is_some() {
             machine(self.host).trace_callers(earlier, &callers);
         }
+    }
+
+    /// A system call with its first arguments, much as `strace` prints it.
+    #[cold]
+    pub(super) fn describe_call(&self, call: Sysno, arguments: [u64; 6]) -> String {
+        use Sysno::*;
+        let paths: &[usize] = match call {
+            open | creat | stat | lstat | statfs | access | execve | mkdir | rmdir | unlink
+            | chdir | readlink | chmod | truncate => &[0],
+            openat | newfstatat | statx | faccessat | faccessat2 | mkdirat | unlinkat
+            | readlinkat | fchmodat => &[1],
+            rename | link | symlink => &[0, 1],
+            renameat | renameat2 | linkat => &[1, 3],
+            _ => &[],
+        };
+        let describe = |(place, &word): (usize, &u64)| match word {
+            _ if paths.contains(&place)
+                && let Ok(path) = self.memory().string(word) =>
+            {
+                format!("{path:?}")
+            }
+            0..0x10_0000 | 0xffff_f000..=0xffff_ffff | 0xffff_ffff_ffff_f000.. => {
+                (word as i32).to_string()
+            }
+            _ => format!("{word:#x}"),
+        };
+        let arguments = Vec::from_iter(arguments[..4].iter().enumerate().map(describe)).join(", ");
+        format!("thread {}: {}({arguments})", self.thread_name(self.current), call.name())
+    }
+
+    #[cold]
+    pub(super) fn trace_call(&mut self, call: String, answer: &Answer) {
+        let result = match answer {
+            Ok(value @ 0..0x10_0000) => format!("= {value}"),
+            Ok(value) => format!("= {value:#x}"),
+            Err(Stop::Error(error) | Stop::Refused(error)) => {
+                format!("= {}", syscalls::Errno::new(error.0).name().unwrap_or("an error"))
+            }
+            Err(Stop::Wait(_)) => "waits".into(),
+            Err(Stop::NoReturn) => "does not return".into(),
+            Err(Stop::Unsupported(_)) => "is unsupported".into(),
+        };
+        self.machine().trace(format!("{call} {result}"));
     }
 
     /// Called before the first try of a system call.

@@ -316,6 +316,9 @@ impl Running<'_> {
         };
         let GuestProcess { pid, group, is_orphan, .. } = process;
         self.wake_all(|wait| matches!(wait, Wait::Child | Wait::Lock) || wait == Wait::Vfork(id));
+        if let Some(tag) = self.spawned.remove(&id) {
+            self.report_end_of_command(tag, status);
+        }
         if is_orphan {
             return;
         }
@@ -340,6 +343,23 @@ impl Running<'_> {
         let Some(Refusal { call, stack, .. }) = refusal else { return false };
         self.halt(&Report::Unsupported { call, stack, then: Some(Box::new(failure.clone())) });
         true
+    }
+
+    pub fn kill_spawned(&mut self, tag: u32) {
+        for (id, _) in Vec::from_iter(self.spawned.extract_if(.., |_, it| *it == tag)) {
+            let session = self.processes[id].session;
+            while let Some(&member) = self.processes.find_all(|it| it.session == session).last() {
+                self.end_process(member, End::Exited(0));
+            }
+        }
+    }
+
+    fn report_end_of_command(&mut self, tag: u32, status: i32) {
+        let code = if status & 0x7f == 0 { status >> 8 } else { 128 + status } as u8;
+        self.flush(crate::Stream::Captured);
+        if !self.blame_refusal(&Report::Exited { code, terminated: false }) {
+            self.host.emit(&Report::CommandEnded { tag, code });
+        }
     }
 
     fn report_crash_of_child(&mut self, signal: i32, stack: Stack) {

@@ -4,6 +4,7 @@ use super::{Kernel, ThreadId, Wait};
 use crate::Stack;
 use crate::loader::{Frame, Lines};
 use crate::memory::Module;
+use syscalls::x86_64::Sysno;
 
 const FRAMES_MAX: usize = 48;
 /// A damaged stack may lead round in a circle.
@@ -133,6 +134,20 @@ impl Kernel {
             }));
         }
         Stack { thread: self.thread_name(id), frames }
+    }
+
+    /// What a thread waits for, in words that follow its name.
+    pub fn describe_wait(&self, id: ThreadId) -> String {
+        let thread = &self.threads[id];
+        let call = thread.call.as_ref().and_then(|_| Sysno::new(thread.registers.rax as usize));
+        let Some((wait, call)) = thread.wait.zip(call) else { return "is running".into() };
+        let object = match (wait, thread.held) {
+            (Wait::Object(_), Some((descriptor, _))) => format!(" on descriptor {descriptor}"),
+            (Wait::Lock, _) => " for a file lock".into(),
+            _ => String::new(),
+        };
+        let limit = if thread.wakes_at == super::NEVER { " with no timeout" } else { "" };
+        format!("waits in {}{object}{limit}", call.name())
     }
 
     pub fn describe(&self) -> String {

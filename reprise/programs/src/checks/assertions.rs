@@ -7,8 +7,6 @@ use super::violation_on;
 use reprise::{Inspector, NodeId, Violation};
 use serde::Deserialize;
 
-/// The SDKs write to the file that this variable names, and the simulator offers it as a device.
-pub const VARIABLE: (&str, &str) = ("ANTITHESIS_SDK_LOCAL_OUTPUT", "/dev/antithesis");
 /// A finding quotes this much of a line that cannot be read.
 const QUOTED_CHARACTERS: usize = 500;
 

@@ -9,6 +9,7 @@ use super::logged::{Logged, Traces};
 use super::{exceptions, violation_on};
 use crate::finally::{self, FINAL_CHECK};
 use crate::loaded::loaded;
+use crate::pack::trial;
 use reprise::{Inspector, NodeId, Setup, Span, Violation};
 use reprise_linux::{Report, Stack, readable_line};
 use reprise_plan::{Action, Catalog};
@@ -84,6 +85,20 @@ fn shape(line: &str) -> String {
             && !word.contains(|it: char| it.is_ascii_digit() || it.is_control() || it == '\u{fffd}')
     };
     words.filter(is_fixed).take(WORDS).collect::<Vec<_>>().join(" ")
+}
+
+/// Whether a line has the level of an error.
+fn is_error(line: &str) -> bool {
+    const LEVELS: [&str; 6] = ["ERROR", "FATAL", "PANIC", "CRITICAL", "SEVERE", "EMERG"];
+    let is_level = |word: &str| {
+        let name = word.trim_start_matches("level=").trim_matches(|it: char| !it.is_alphabetic());
+        // In lower case it may be prose, unless it is set apart as in `[error]` or `error:`.
+        let is_set_apart = word.starts_with("level=") || word.ends_with([':', ']']);
+        LEVELS
+            .iter()
+            .any(|&level| name == level || is_set_apart && name.eq_ignore_ascii_case(level))
+    };
+    line.split_whitespace().any(is_level)
 }
 
 /// What a line says of a panic, if it is the first of one: Rust's place, or Go's message.
@@ -187,6 +202,10 @@ impl Exits {
         if line.trim().is_empty() {
             return;
         }
+        trial::note(|trial| {
+            let line = readable_line(line);
+            trial.usual_errors.extend(is_error(&line).then(|| shape(&line)));
+        });
         let Watched { traces, last_lines, .. } = &mut self.machines[node.index()];
         if let Some(logged) = traces.read(last_lines.last(), line, world.since_boot()) {
             self.judge_logged(world, node, logged);
@@ -405,6 +424,8 @@ impl Exits {
             }
             Report::Line { .. }
             | Report::Received
+            | Report::Chose
+            | Report::CommandEnded { .. }
             | Report::Panicked { .. }
             | Report::Uncaught
             | Report::AfterScript { .. }
@@ -447,11 +468,16 @@ impl Exits {
         // While the system is set up, a process may fail for as long as it needs the others.
         machine.failed_starts += u32::from(!machine.is_setting_up);
         let is_persistent = machine.failed_starts >= FAILED_STARTS_MAX;
-        let last_words = machine.last_lines.last().map(|line| shape(&readable_line(line)));
-        let symptom = last_words.filter(|words| !words.is_empty()).unwrap_or_else(|| how.clone());
+        // What follows the first error is mostly the same for every cause, such as "Aborting".
+        let usual = &loaded().description.trial.usual_errors;
+        let lines = machine.last_lines.iter().map(|line| readable_line(line));
+        let error = lines.clone().find(|line| is_error(line) && !usual.contains(&shape(line)));
+        let words = error.clone().or_else(|| lines.clone().next_back()).map(|line| shape(&line));
+        let symptom = words.filter(|words| !words.is_empty()).unwrap_or_else(|| how.clone());
         let summary = format!("{node} {how} each time that it was started with no fault in force.");
         let violation = Violation::new(Violation::FAILED_START, &symptom, summary);
-        let evidence = self.quote(node, QUOTED_LINES).collect();
+        let error = error.map(|line| format!("{node}'s first error: {line}"));
+        let evidence = error.into_iter().chain(self.quote(node, QUOTED_LINES)).collect();
         self.failed_start = Some(violation_on(world, node, Violation { evidence, ..violation }));
         self.failed_start.take_if(|_| is_persistent).map_or(Ok(()), Err)
     }

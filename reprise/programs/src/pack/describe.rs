@@ -9,6 +9,7 @@ use crate::bundle::Blobs;
 use crate::description::{BlobId, Description, Machine, Trial};
 use crate::finally;
 use crate::readiness::{WAIT_FOR_SERVICE, stated_conditions};
+use crate::tester_files;
 use reprise::Setting;
 use reprise_host::{NodeId, Span, address_of};
 use reprise_linux::Branch;
@@ -22,6 +23,7 @@ const NO_LOAD: &str =
 const QUICK_START: Span = Span::millis(500);
 /// The other runs have faults from the boot on, since a first start has bugs of its own.
 const WAITING_PERCENT: u32 = 90;
+const STEERING: &str = "workload.steered_percent = 60";
 const MACHINES_MAX: usize = 16;
 const DEFAULT_PROFILE: &str = include_str!("default_profile.toml");
 
@@ -48,6 +50,7 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<(Description, Contents)
     check_promises(&file)
         .map_err(|problem| PackError::Invalid(format!("[promises]: {problem}")))?;
     check_runbook(&file, nodes + clients)?;
+    super::roles::check(&file)?;
     placeholders::check(&file)?;
 
     let mut contents = Contents {
@@ -71,6 +74,8 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<(Description, Contents)
         .iter()
         .map(|step| step.convert(&mut for_each_node))
         .collect::<Result<_, PackError>>()?;
+    let roles = file.role.iter().map(|role| role.convert(&mut for_each_node));
+    let roles = roles.collect::<Result<_, PackError>>()?;
     for command in machines.iter_mut().rev().take(count(&file.finally)) {
         command.is_final = true;
         command.environment.insert(finally::HISTORY.0.into(), finally::HISTORY.1.into());
@@ -89,6 +94,9 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<(Description, Contents)
     for (place, source) in &file.read_only {
         contents.roots.share(&absolute("/", place)?, source)?;
     }
+    for (path, bytes) in tester_files::FILES {
+contents.roots.put_in_all(path, Branch::read_only(bytes.to_vec().leak()))?;
+    }
 
     let mut known_bugs = file.known_bug.clone();
     for bug in &mut known_bugs {
@@ -106,6 +114,7 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<(Description, Contents)
         settings,
         runbook,
         known_bugs,
+        roles,
         node_settings: file
             .settings
             .iter()
@@ -131,13 +140,6 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<(Description, Contents)
 
 fn check_runbook(file: &SystemFile, machines: usize) -> Result<(), PackError> {
     let named = |name: &str| file.operator.iter().filter(|step| step.name == name).count();
-    let is_plain = |it: &Group| {
-        it.count == 1
-            && it.files.is_empty()
-            && it.text_files.is_empty()
-            && it.upgrades.is_empty()
-            && !(it.may_fail || it.sets_up || it.ready.is_some())
-    };
     for step in &file.operator {
         let problem = if machines == MACHINES_MAX {
             "the operator needs a machine too, so leave out a node or a client"
@@ -145,7 +147,7 @@ fn check_runbook(file: &SystemFile, machines: usize) -> Result<(), PackError> {
             "its name must be one word, and no other step's"
         } else if step.goes_back_to.as_ref().is_some_and(|it| *it == step.name || named(it) == 0) {
             "`goes_back_to` must name another step"
-        } else if !step.commands().all(is_plain) {
+        } else if !step.commands().all(Group::is_plain_command) {
             "a command takes only `program`, `args`, `env`, `directory` and `libraries`"
         } else {
             continue;
@@ -203,6 +205,15 @@ pub fn wait_for_a_slow_start(description: &mut Description) {
     {
         let rule = format!("{{ range = 1, percent = {WAITING_PERCENT} }}");
         let mut profile = table(&format!("settings.{WAIT_FOR_SERVICE} = {rule}"));
+        overlay(&mut profile, table(&description.profile));
+        description.profile = profile.to_string();
+    }
+}
+
+/// Has the search steer the programs' choices, if they took any in the trial run.
+pub fn steer_choices(description: &mut Description) {
+    if description.trial.chose {
+        let mut profile = table(STEERING);
         overlay(&mut profile, table(&description.profile));
         description.profile = profile.to_string();
     }

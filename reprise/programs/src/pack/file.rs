@@ -24,6 +24,8 @@ pub struct SystemFile {
     /// Here each `plan` is the path of a file.
     #[serde(default)]
     pub known_bug: Vec<reprise::plan::DeclaredBug>,
+    #[serde(default)]
+    pub role: Vec<crate::description::Role<Group>>,
     pub redis: Option<RedisClients>,
     /// Directories in which to look for libraries before the system's own.
     #[serde(default)]
@@ -144,6 +146,17 @@ pub struct Group {
     /// Whether it is a command that must succeed before any fault.
     #[serde(default)]
     pub sets_up: bool,
+}
+
+impl Group {
+    /// Whether it has only the keys that suit a command on some other table's machine.
+    pub fn is_plain_command(&self) -> bool {
+        self.count == 1
+            && self.files.is_empty()
+            && self.text_files.is_empty()
+            && self.upgrades.is_empty()
+            && !(self.may_fail || self.sets_up || self.ready.is_some())
+    }
 }
 
 fn two_minutes() -> Span {

@@ -6,7 +6,7 @@ use super::local::{self, Copying};
 use super::roots::{COMMON, Roots};
 use super::{PackError, gather, placeholders};
 use crate::bundle::Blobs;
-use crate::checks::assertions;
+use crate::tester_files;
 use crate::description::{BlobId, Machine};
 use reprise_host::NodeId;
 use reprise_linux::{Branch, EntryId, User, dependencies, interpreter_of};
@@ -48,13 +48,12 @@ pub fn machine(
         };
     let hostname = group.hostname.as_ref().map_or(id.to_string(), fill);
     let usual = [
-        assertions::VARIABLE,
-        ("HOME", &home),
+        ("HOME", &*home),
         ("HOSTNAME", &hostname),
         ("PATH", if root == COMMON { gather::PATH } else { PATH_IN_A_ROOT }),
     ];
     let of_image = image.env.iter().flatten().filter_map(|it| it.split_once('='));
-    let environment: BTreeMap<String, String> = (usual.into_iter().chain(of_image))
+    let environment: BTreeMap<String, String> = (usual.into_iter().chain(tester_files::VARIABLES).chain(of_image))
         .map(|(name, value)| (name.into(), value.into()))
         .chain(group.env.iter().map(|(name, value)| (name.clone(), fill(value))))
         .collect();

@@ -12,7 +12,10 @@ mod oci;
 mod placeholders;
 mod roots;
 mod survey;
+mod roles;
 pub mod trial;
+
+pub use placeholders::fill as fill_placeholders;
 
 use crate::bundle::Bundle;
 use crate::description::{Code, Description};
@@ -114,6 +117,7 @@ pub fn pack(file: &Path, output: &Path, cache: &Path) -> Result<(), PackError> {
     };
     description.trial = findings.seen;
     describe::wait_for_a_slow_start(&mut description);
+    describe::steer_choices(&mut description);
     contents.roots.common.add_used(&findings.sought.places);
     write_build(output, &bundle(&description, &mut contents, &findings.loaded), &runtime)
 }

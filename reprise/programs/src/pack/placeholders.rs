@@ -23,6 +23,7 @@ pub fn fill(text: &str, id: NodeId, not_placeholders: &[String]) -> String {
 /// Refuses a word in braces that nothing would fill in, since it is most likely misspelt.
 pub fn check(file: &SystemFile) -> Result<(), PackError> {
     let commands = file.operator.iter().flat_map(|step| step.commands());
+    let commands = commands.chain(file.role.iter().flat_map(|role| &role.status));
     for (key, takes_settings, text) in file.groups().chain(commands).flat_map(texts) {
         let mut known = Vec::from(of_machine(NodeId(0)).map(|(word, _)| word));
         known.extend(file.settings.keys().map(String::as_str).filter(|_| takes_settings));

@@ -106,6 +106,9 @@ pub fn run_and_print(bundle: Bundle, installed: &str) -> Result<(), PackError> {
 }
 
 fn print_seen(outcome: Outcome) -> Result<(), PackError> {
+    if outcome.violation.is_none() {
+        note(|trial| super::roles::check_trial(&loaded().description, trial)).transpose()?;
+    }
     if let Some(violation) = outcome.violation.filter(is_bad_setup) {
         return Err(PackError::TrialFailed(Box::new(violation)));
     }

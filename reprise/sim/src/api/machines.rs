@@ -31,6 +31,8 @@ pub struct Machines {
     pub probes: &'static [Site],
     /// The names of the probes that some run must hit for a hunt to pass.
     pub required_probes: &'static [String],
+    /// The steps of the runbook whose target must have a role, each with that role.
+    pub step_targets: &'static [(String, String)],
 }
 
 /// A file or directory that exists, durably, before the first boot. So do the directories above it.

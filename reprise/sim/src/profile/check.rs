@@ -44,6 +44,7 @@ pub(super) fn check(rules: &Rules, catalog: &Catalog) -> Checked {
         one_of("aim.roles", role, catalog.roles.iter().map(String::as_str))?;
     }
     percent("workload.zipf_percent", rules.workload.zipf_percent)?;
+    percent("workload.steered_percent", rules.workload.steered_percent)?;
     span("workload.hot_keys_move_every", rules.workload.hot_keys_move_every)?;
     percent("aim.probe_percent", rules.aim.probe_percent)?;
     percent("aim.episode_percent", rules.aim.episode_percent)?;

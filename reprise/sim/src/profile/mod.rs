@@ -103,6 +103,7 @@ pub(crate) struct WorkloadRules {
     pub keys: Range<u32>,
     pub key_skew: Range<u32>,
     pub zipf_percent: u32,
+    pub steered_percent: u32,
     pub hot_keys_move_every: Range<Span>,
     pub value_bytes_min: Range<u32>,
     pub value_bytes_max: Range<u32>,

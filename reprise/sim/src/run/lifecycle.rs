@@ -59,7 +59,7 @@ impl Simulation<'_, '_> {
     /// Ends a process, for a fault or because it exited. A fault also acts on a node that is down.
     pub(super) fn kill(&mut self, node: NodeId, fault: Option<usize>, cause: u64) {
         let now = self.world.now;
-        let striking = fault.filter(|_| now < self.world.calm_at);
+        let striking = fault.filter(|_| now < self.world.calm_at && !self.world.is_quiet());
         let mut held_jobs = Vec::new();
         if let Some(fault) = striking {
             let damage = damage_by(&self.world.faults[fault].fault.action);

@@ -212,7 +212,7 @@ impl Simulation<'_, '_> {
 
     #[inline(never)]
     fn handle_rare(&mut self, queued: &QueuedEvent) {
-        let calm = self.world.now >= self.world.calm_at;
+        let calm = self.world.now >= self.world.calm_at || self.world.is_quiet();
         match queued.due {
             Due::Luck(luck) => self.world.set_luck(luck),
             Due::Departure(from, outgoing) => {
@@ -229,6 +229,9 @@ impl Simulation<'_, '_> {
                 self.world.depart(from, outgoing, queued);
             }
             Due::Remember { fault } => self.remember_disks(fault),
+            Due::Arm { .. } | Due::Fire { .. } | Due::Land { .. } if self.world.is_quiet() => {}
+            // A quiet period has ended it already.
+            Due::Lift { fault } if self.world.faults[fault].until < self.world.now => {}
             Due::Arm { fault } => self.world.arm(fault),
             Due::Fire { fault } => self.strike(fault, queued.cause),
             Due::Land { fault, node } if self.world.stop_waiting(fault, node) => {
@@ -421,6 +424,7 @@ impl Simulation<'_, '_> {
             stats: stats.map(|(name, count)| (name.into(), count)).collect(),
             probe_hits: probes.map(|probe| probe.hits).collect(),
             probe_last_hit: last_hits.filter(|_| world.violation.is_some()).collect(),
+            turns: if world.violation.is_some() { world.chooser.taken } else { Vec::new() },
             violation: world.violation,
             ignored: world.ignored.into_inner(),
             also_ignored: world.also_ignored.into_inner(),

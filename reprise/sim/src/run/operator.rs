@@ -154,7 +154,7 @@ impl Simulation<'_, '_> {
         let (step, _) = world.step_of(fault);
         let since =
             step.goes_back_to.map(|it| world.operator.saved.get(it).map(|(began, ..)| *began));
-        if now >= world.calm_at || since == Some(None) {
+        if now >= world.calm_at || world.is_quiet() || since == Some(None) {
             self.world.withhold(fault, node);
             return None;
         }

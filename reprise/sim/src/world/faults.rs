@@ -126,6 +126,7 @@ impl World<'_> {
                     && state.fault.crash_point.as_ref().is_none_or(|it| it.before.is_none())
                     && state.effect.struck.is_none()
                     && self.is_in_time(state.fault)
+                    && state.fault.at.as_micros() >= self.quiet_until
                     && self.fixed_targets(state.fault, None).contains(node)
             });
             let planned = certain.map(|state| state.fault.at.as_micros());
@@ -199,7 +200,7 @@ impl World<'_> {
             prober: self.faults[index].prober,
             role: &|role| holders(role).iter().max_by_key(preference),
         };
-        let machines = aim.resolve(&fault.target);
+        let machines = aim.resolve(self.target_of_step(fault).as_ref().unwrap_or(&fault.target));
         let nodes = machines.without(aim.replaced);
         let far_side = fault.action.far_side().map_or(self.servers(), |side| aim.resolve(side));
         if machines == NodeSet::default() {
@@ -238,6 +239,14 @@ impl World<'_> {
             self.predict_kills();
         }
         self.direct_after_strike(index);
+    }
+
+    /// The role at which the runbook aims an operator's step, whatever the plan says.
+    fn target_of_step(&self, fault: &Fault) -> Option<reprise_plan::Target> {
+        let Action::Operator(words) = &fault.action else { return None };
+        let mut steps = self.hooks.machines.step_targets.iter();
+        let (_, role) = steps.find(|(step, _)| words.split(' ').next() == Some(step))?;
+        Some(reprise_plan::Target::Role(role.clone()))
     }
 
     fn strike_node(&mut self, index: usize, node: NodeId) {

@@ -30,6 +30,24 @@ impl Machine for Context<'_, '_> {
         self.world.first_replaced.into()
     }
 
+    fn choose(&mut self, thread: u32) -> Result<u64, Span> {
+        let value = self.world.choose(self.node, thread)?;
+        if self.is_alive() {
+            self.world.recorder.call(b'?', value, || format!("choice: {value}"));
+        }
+        Ok(value)
+    }
+
+    fn ask_for_quiet(&mut self, length: Span) -> Option<Span> {
+        self.is_alive().then_some(())?;
+        let wait = self.world.ask_for_quiet(length);
+        self.world.recorder.call(b'q', length.as_micros(), || match wait {
+            Some(_) => "wait for the faults in force to end".into(),
+            None => format!("begin a quiet period of {length}"),
+        });
+        wait
+    }
+
     fn version(&self) -> u8 {
         self.world.machines[self.node.index()].version
     }

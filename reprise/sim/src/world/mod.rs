@@ -4,6 +4,7 @@
 //! Nothing here is generic, so an edit to a system does not recompile this module.
 
 mod bandwidth;
+mod choices;
 mod clients;
 mod connections;
 mod directed;
@@ -18,6 +19,7 @@ mod machine;
 mod network;
 mod os_calls;
 mod queue;
+mod quiet;
 mod recorder;
 mod resources;
 mod roles;
@@ -61,6 +63,8 @@ pub(crate) struct World<'a> {
     pub hooks: SystemHooks,
     pub sim_settings: SimSettings,
     pub calm_at: u64,
+    quiet_until: u64,
+    pub chooser: choices::Chooser,
 
     pub now: u64,
     pub luck: u64,
@@ -197,6 +201,8 @@ impl<'a> World<'a> {
             hooks,
             sim_settings: SimSettings::new(settings),
             calm_at: NEVER,
+            quiet_until: 0,
+            chooser: Default::default(),
             now: plan.starts_at.as_micros(),
             luck: 0,
             queue: queue::Queue::default(),

@@ -107,7 +107,8 @@ impl Scheduling for Context<'_, '_> {
         let recorder = &self.world.recorder;
         let trace = recorder.traced.is_some();
         let callers = trace && recorder.wants_stacks();
-        Interest { trace, callers, features: self.world.is_sampled() }
+        let system_calls = trace && recorder.options.as_ref().is_some_and(|it| it.system_calls);
+        Interest { trace, callers, system_calls, features: self.world.is_sampled() }
     }
 
     fn traced_effects(&self) -> usize {

@@ -25,7 +25,7 @@ use serde::Serialize;
 use sources::SourceExcerpt;
 
 /// No more lines of evidence than this are shown.
-const EVIDENCE_LIMIT: usize = 24;
+const EVIDENCE_LIMIT: usize = 400;
 
 /// The whole report, ready to print or draw.
 #[derive(Serialize)]
@@ -92,7 +92,9 @@ impl Report {
             summary: observed,
             evidence,
             faults: faults::faults(case, summary, experiments),
-            setting: setting::tell(case, failed_at),
+            setting: Vec::from_iter(
+                setting::tell(case, failed_at).into_iter().chain(states::role_changes(summary)),
+            ),
             steps: steps::steps(case, summary, selection, excerpt),
             left_out: selection.left_out,
             failed_at,

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 const RECENT: Span = Span::secs(5);
 /// No more fields than this are compared.
 const FIELD_LIMIT: usize = 24;
+const ROLE_CHANGE_LIMIT: usize = 6;
 
 /// Each field with its values. Nodes that agree are named together, so that an outlier stands out.
 pub fn compare(summary: &Summary) -> Vec<(String, String)> {
@@ -53,6 +54,19 @@ pub fn compare(summary: &Summary) -> Vec<(String, String)> {
         rows.push((shortened(name, 24), join(groups, "  │  ")));
     }
     rows
+}
+
+/// The last changes of role before the point of failure, if there were any.
+pub fn role_changes(summary: &Summary) -> Option<(&'static str, String)> {
+    let tracks = (0..).map(NodeId).zip(&summary.nodes);
+    let all = tracks.flat_map(|(node, it)| it.roles.iter().map(move |(at, to)| (*at, node, to)));
+    let mut changes = Vec::from_iter(all.filter(|&(at, ..)| at <= summary.failure.1));
+    changes.sort_by_key(|&(at, ..)| at);
+    let latest = changes[changes.len().saturating_sub(ROLE_CHANGE_LIMIT)..].iter();
+    let told = latest.map(|(at, node, roles)| {
+        format!("{} {node}: {}", clock(*at), if roles.is_empty() { "none" } else { roles })
+    });
+    (!changes.is_empty()).then(|| ("Roles", join(told, "; ")))
 }
 
 /// The messages delivered just before the point of failure, with the last of each kind. A system

@@ -8,6 +8,7 @@
 //! 3. Thin what is left, down to single messages and operations. That makes the plan easy to read
 //!    but fragile, so it comes last.
 
+mod choices;
 mod faults;
 mod load;
 mod random;
@@ -171,5 +172,6 @@ fn thin(search: &mut Search<'_>) -> Result<(), TriageError> {
     time::end_early(search)?;
     time::end_when_damaged(search)?;
     weaken::narrow_faults(search)?;
-    load::thin(search)
+    load::thin(search)?;
+    choices::thin(search)
 }

@@ -4,6 +4,7 @@
 //! and `draws` has the small choices. All times are multiples of the system's *reaction time*: how
 //! long it takes to react to a fault, as given by the high end of the profile's `aim.episode_gap`.
 
+mod choices;
 mod draws;
 mod mutation;
 mod patterns;
@@ -106,6 +107,7 @@ impl<'a> Mutator<'a> {
     /// Sets the start of the calm to a little after the last fault has begun, and not before
     /// `earliest`.
     pub fn close(mut self, earliest: Span) -> Plan {
+        self.steer(earliest);
         self.plan.faults.sort_by_key(|fault| fault.at);
         let latest = self.plan.faults.last().map_or(earliest, |fault| fault.at.max(earliest));
         self.plan.calm_at = latest + self.reaction_times(LAST_FAULT_MIN_PERCENT.into(), 110);

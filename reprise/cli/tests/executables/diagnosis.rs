@@ -1,0 +1,39 @@
+//! Ways to look inside a system of executables that has failed.
+
+use crate::run;
+use crate::steering::{machine, system};
+use serde_json::json;
+
+const POWER_LOSSES: &str = "only_faults = [\"power_loss\"]\nfaults.power_loss.every = \"1s\"";
+
+#[test]
+fn a_liveness_finding_says_where_each_thread_waits() {
+    let server = machine("node", "server", "-1") + "env.SULKS = \"yes\"\n";
+    let workdir = system(&(server + &machine("client", "device", "")), POWER_LOSSES);
+    let found = run(&workdir, 1, "replay 1")["violation"].clone();
+    assert_eq!(found["property"], "liveness");
+    let expected = "n0 thread guest (0) waits in accept on descriptor 3 with no timeout: accept < serve < main";
+    assert!(found["evidence"].to_string().contains(expected), "{found:#}");
+}
+
+#[test]
+fn a_trace_lists_system_calls_if_asked() {
+    let workdir = system(&machine("node", "server", "-1"), "only_faults = []");
+    for (option, is_listed) in [("--syscalls", true), ("", false)] {
+        run(&workdir, 0, &format!("replay 1 --trace trace {option}"));
+        let trace = workdir.read("trace");
+        assert_eq!(trace.contains(r#"mkdir(\"started\", 448,"#), is_listed, "{trace}");
+        assert_eq!(trace.contains("= ENOENT"), is_listed);
+    }
+}
+
+#[test]
+fn a_failed_start_is_named_by_its_first_error_that_a_good_start_lacks() {
+    let script = "echo '[ERROR] no huge pages'; echo 'no error so far'
+        if test -e started; then echo '[ERROR] page 7 is torn'; echo '[ERROR] Aborting'; exit 1; fi
+        : >started; exec guest server -1";
+    let machines = format!("[[node]]\nprogram = \"/bin/sh\"\nargs = {}\n", json!(["-c", script]));
+    let crashes = POWER_LOSSES.replace("power_loss", "crash");
+    let workdir = system(&(machines + &machine("node", "member", "")), &crashes);
+    assert_eq!(run(&workdir, 1, "replay 1")["violation"]["symptom"], "ERROR page is torn");
+}

@@ -1,0 +1,65 @@
+//! What a program can ask of the tester: a choice, a quiet period, or to take an SDK's message.
+
+use super::{Answer, Running, Stop, Wait, fail, unsupported};
+use crate::errno::{EAGAIN, ENOSYS, Result};
+use crate::{Report, Stream};
+use reprise_host::Span;
+
+include!("../../guest/numbers.rs");
+
+const QUIET_SECONDS_MAX: f64 = 1e9;
+
+/// The command that asks for a quiet period, whose one argument is a number of seconds.
+pub const STOP_FAULTS_COMMAND: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/stop-faults"));
+/// The library through which Antithesis's SDKs take their choices and send their messages.
+pub const SDK_LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libvoidstar.so"));
+
+impl Running<'_> {
+    #[cold]
+    pub(super) fn tester_call(&mut self, number: u32, [first, second, ..]: [u64; 6]) -> Answer {
+        match number {
+            CHOOSE => match self.take_choice() {
+                Ok(value) => self.memory().write(first, value)?,
+                Err(_) => return self.wait_for_tester(),
+            },
+            SDK_MESSAGE => {
+                let mut bytes = Vec::new();
+                self.memory().append(first, second as usize, &mut bytes)?;
+                self.hash(xxhash_rust::xxh3::xxh3_64(&bytes));
+                let text = String::from_utf8_lossy(&bytes).into_owned();
+                self.host.emit(&Report::Line { stream: Stream::Sdk, text, is_whole: true });
+            }
+            STOP_FAULTS => return self.stop_faults(first),
+            _ => return fail(ENOSYS),
+        }
+        Ok(0)
+    }
+
+    /// With `EAGAIN`, the thread must [wait](Self::wait_for_tester) for its turn.
+    pub fn take_choice(&mut self) -> Result<u64> {
+        let thread = self.thread().ordinal;
+        self.host.emit(&Report::Chose);
+        let choice = self.machine().choose(thread);
+        choice.inspect_err(|&wait| self.ask_again_after(wait)).or(Err(EAGAIN))
+    }
+
+    fn stop_faults(&mut self, argument: u64) -> Answer {
+        let text = if argument == 0 { String::new() } else { self.memory().string(argument)? };
+        let Ok(seconds @ 0.0..=QUIET_SECONDS_MAX) = text.trim().parse::<f64>() else {
+            return unsupported(format_args!("`{text}` in place of a number of seconds"));
+        };
+        let length = Span::micros((seconds * 1e6) as u64);
+        let Some(wait) = self.machine().ask_for_quiet(length) else { return Ok(0) };
+        self.ask_again_after(wait);
+        self.wait_for_tester()
+    }
+
+    fn ask_again_after(&mut self, wait: Span) {
+        self.call().deadline = Some(self.clock.monotonic + wait.as_micros() * 1_000);
+    }
+
+    /// No program expects these calls to be interrupted, so the thread only seems slow.
+    pub fn wait_for_tester(&self) -> Answer {
+        Err(Stop::Wait(Wait::Descheduled))
+    }
+}
