@@ -104,4 +104,5 @@ pub(crate) fn drop_load(plan: &mut Plan, gone: Window) {
         windows.iter().any(|window| window.from < burst.at + burst.lasts && burst.at < window.until)
     });
     plan.workload.only_during = Some(windows);
+    plan.workload.choices.only.iter_mut().for_each(|it| it.retain(|turn| !gone.contains(turn.at)));
 }

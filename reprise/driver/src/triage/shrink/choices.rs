@@ -2,21 +2,24 @@
 
 use super::search::{Luck, Search};
 use crate::triage::TriageError;
-use reprise_plan::{Plan, Turn};
+use reprise_plan::{Plan, Span, Turn};
 
 /// A request whose choices are taken as it goes may have up to so many turns.
 const TURNS_PER_REQUEST_MAX: usize = 6;
 /// Those are looked for one by one only among so few.
 const FEW_TURNS: usize = 48;
+/// Load goes on this long after the failure, which may come later once faults are removed.
+const MARGIN: Span = Span::secs(2);
 
-/// Writes the turns of the failing run into the plan, and removes all that it can.
+/// Drops the turns that come well after the failure, which are most of a run's cost.
+pub(super) fn drop_late(search: &mut Search<'_>) -> Result<(), TriageError> {
+    let until = search.failed_run().at() + MARGIN;
+    if until < search.failed_run().run.simulated { keep_until(search, until) } else { Ok(()) }
+}
+
+/// Removes every turn that it can.
 pub(super) fn thin(search: &mut Search<'_>) -> Result<(), TriageError> {
-    let outcome = search.failed_run().run.outcome.as_ref();
-    let taken = outcome.map(|it| it.turns.clone()).unwrap_or_default();
-    let keep_only = |turns| move |plan: &mut Plan| plan.workload.choices.only = Some(turns);
-    if taken.is_empty() || !search.try_edit(Luck::Same, keep_only(taken))? {
-        return Ok(());
-    }
+    keep_until(search, search.failed_run().run.simulated)?;
     loop {
         let before = turns(search.plan()).len();
         search.reduce(
@@ -35,6 +38,17 @@ pub(super) fn thin(search: &mut Search<'_>) -> Result<(), TriageError> {
             return Ok(());
         }
     }
+}
+
+/// Writes the turns that the failing run took, up to this time, into the plan.
+fn keep_until(search: &mut Search<'_>, until: Span) -> Result<(), TriageError> {
+    let taken = search.failed_run().run.outcome.iter().flat_map(|it| &it.turns);
+    let kept = Vec::from_iter(taken.filter(|turn| turn.at <= until).cloned());
+    if kept.is_empty() { Ok(()) } else { search.try_edit(Luck::Same, keep_only(kept)).map(drop) }
+}
+
+fn keep_only(turns: Vec<Turn>) -> impl FnOnce(&mut Plan) {
+    |plan| plan.workload.choices.only = Some(turns)
 }
 
 fn turns(plan: &Plan) -> &[Turn] {

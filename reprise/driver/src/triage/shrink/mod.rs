@@ -106,6 +106,7 @@ pub(crate) fn shrink_roughly(oracle: &dyn Oracle, plan: &Plan) -> Result<(Plan, 
 }
 
 fn trim(search: &mut Search<'_>) -> Result<(), TriageError> {
+    choices::drop_late(search)?;
     time::end_early(search)?;
     time::end_when_damaged(search)?;
     faults::drop_idle(search)
