@@ -8,3 +8,6 @@ So errors that the trial run also printed are passed over.
 **Stacks** of a `liveness` finding are evidence, so that a farm and `replay` have them too. Threads with the same wait and stack share a line, since a pool may have hundreds.
 
 **System calls** are listed only with `--syscalls`. They outnumber all other effects, and `explain` would have to skip them.
+
+**A command at an event** is part of a copy of the plan, so the run is the same up to that event. Freezing the world would have kept the state exact, but `psql` needs the server to answer.
+So the system runs on, with no new faults, and the run ends with the command. A bug that ends the run sooner is reported as an error that asks for an earlier event.

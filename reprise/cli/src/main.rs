@@ -20,6 +20,7 @@ mod subject;
 mod system_file;
 mod triage;
 mod view;
+mod visit;
 
 use answer::{Answer, Exit};
 use clap::Parser;

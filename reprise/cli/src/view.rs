@@ -8,7 +8,9 @@ use anyhow::{Context as _, Result, bail, ensure};
 use reprise_driver::explain::{States, list_event, list_files};
 use reprise_driver::runner::{Build, Input, Mode, Run, Runner, Source};
 use reprise_plan::EventKind::{Connection, JobDone, Message, Synced, Timer};
-use reprise_plan::{Actor, Effect, FileState, NodeId, Span, TraceEvent, TraceOptions, Window};
+use reprise_plan::{
+    Actor, Effect, FileState, NodeId, Span, TraceEvent, TraceOptions, Visit, Window,
+};
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
@@ -56,6 +58,12 @@ pub struct View {
     /// Run under gdb, and stop at the start of this event's handler
     #[arg(long, value_name = "EVENT", value_parser = parse_event, conflicts_with = "json")]
     debug_at: Option<u64>,
+    /// Run the command after `--` on one --node just after this event, and print its output
+    #[arg(long, value_name = "EVENT", value_parser = parse_event, requires = "command")]
+    exec_at: Option<u64>,
+    /// The command for --exec-at
+    #[arg(last = true, requires = "exec_at")]
+    command: Vec<String>,
 }
 
 /// A place in a run.
@@ -102,6 +110,14 @@ impl View {
             system_calls: self.syscalls,
             ..TraceOptions::default()
         })
+    }
+
+    /// The command to run on a node, if one was given.
+    pub fn visit(&self, run: &Run) -> Result<Option<Visit>> {
+        let Some(after_event) = self.exec_at else { return Ok(None) };
+        exists("--exec-at", after_event, run)?;
+        let [node] = self.nodes[..] else { bail!("--exec-at: name one node, as in --node n0") };
+        Ok(Some(Visit { after_event, node, command: self.command.clone() }))
     }
 
     /// Prints events and states, as asked. `filed` says that the filters went to a trace file.

@@ -26,8 +26,8 @@ mod slab;
 mod sys;
 
 pub use image::Image;
-pub use kernel::{User, interpreter_of};
 pub use kernel::tester_calls::{SDK_LIBRARY, STOP_FAULTS_COMMAND};
+pub use kernel::{User, interpreter_of};
 pub use loader::{Dependencies, LoadError, dependencies};
 pub use log_line::{is_rust_panic, readable_line};
 pub use memory::{from_bytes, raw_bytes};

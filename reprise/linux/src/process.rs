@@ -29,8 +29,8 @@ pub struct Command {
 pub struct Spawn {
     /// Names it in [`Report::CommandEnded`](crate::Report::CommandEnded).
     pub tag: u32,
-    /// Whether its output goes to [`Stream::Captured`](crate::Stream::Captured).
-    pub is_captured: bool,
+    /// Where both its outputs go, if not to the log.
+    pub output: Option<crate::Stream>,
 }
 
 /// A running program, with its threads and child processes. It emits each

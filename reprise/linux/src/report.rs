@@ -127,6 +127,8 @@ pub enum Stream {
     Sdk,
     /// Either output of a [spawned](crate::Spawn) command that is kept out of the log.
     Captured,
+    /// The same, for a command of the user's, which may run at the same time.
+    Visitor,
 }
 
 /// A thread's call stack.

@@ -50,6 +50,28 @@ pub struct Workload {
     /// The choices from which executables make their own load.
     #[serde(default, skip_serializing_if = "crate::fault::is_default")]
     pub choices: crate::Choices,
+    /// A command of the user's, with which to look at a node.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub visit: Option<Visit>,
+}
+
+/// A command that runs beside an executable. No new fault strikes from then on, and the run ends with it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Visit {
+    /// It starts after this event, as soon as the node is running.
+    pub after_event: u64,
+    /// Where it runs.
+    pub node: crate::NodeId,
+    /// The program and its arguments.
+    pub command: Vec<String>,
+}
+
+impl Visit {
+    /// The timer by which the node is told to start it.
+    pub const TIMER: reprise_host::TimerId = reprise_host::TimerId(u8::MAX);
+    /// The symptom with which the run then ends. The evidence is the command's output.
+    pub const ENDED: &str = "the command has ended";
 }
 
 /// Load that follows the faults. When a fault starts or ends, or a node boots or gains a role, a

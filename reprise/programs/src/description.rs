@@ -1,7 +1,7 @@
 //! A system as a build stores it: the user's TOML file with every path, default and library
 //! resolved, so that nothing in it refers to the machine on which it was made.
 
-use reprise_host::Span;
+use reprise_host::{NodeId, Span};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -43,7 +43,8 @@ pub struct Description {
     /// Each command is given for each node at which a step may be aimed.
     pub runbook: Vec<OperatorStep<Vec<Machine>>>,
     pub known_bugs: Vec<reprise::plan::DeclaredBug>,
-    pub roles: Vec<Role<Vec<Machine>>>,
+    pub roles: Vec<Role>,
+    pub test_commands: Vec<TestCommand>,
     /// The reference profile, as TOML.
     pub profile: String,
     pub trial: Trial,
@@ -81,6 +82,9 @@ pub struct Trial {
     pub chose: bool,
     /// The shapes of the errors that they logged, which are therefore harmless.
     pub usual_errors: BTreeSet<String>,
+    /// The test commands that have run.
+    #[serde(skip)]
+    pub commands: BTreeSet<usize>,
     /// The roles that some node had, and the last output of each one's status command.
     #[serde(skip)]
     pub roles: BTreeSet<usize>,
@@ -115,31 +119,44 @@ pub struct Machine {
     pub is_final: bool,
 }
 
-/// A `[[role]]` table, whose command is a `C`.
+/// A command of an Antithesis test template.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TestCommand {
+    pub machine: NodeId,
+    pub template: String,
+    pub path: String,
+    pub kind: CommandKind,
+}
+
+/// What the start of its name says of when it runs.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CommandKind {
+    First,
+    Parallel,
+    Serial,
+    Singleton,
+    Anytime,
+    Eventually,
+    Finally,
+}
+
+/// A `[[role]]` table.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Role<C> {
+pub struct Role {
     pub name: String,
     /// The pattern of a line that shows the role: in the output of `status`, or else in the log.
     pub prints: Option<String>,
     /// The pattern of a line in the log that ends it.
     pub loses: Option<String>,
     /// A command that runs on each node, and succeeds where that has the role.
-    pub status: Option<C>,
+    pub status: Option<Vec<String>>,
     #[serde(default = "half_a_second")]
     pub every: Span,
 }
 
 fn half_a_second() -> Span {
     Span::millis(500)
-}
-
-impl<C> Role<C> {
-    pub fn convert<D, E>(&self, convert: impl FnOnce(&C) -> Result<D, E>) -> Result<Role<D>, E> {
-        let (name, prints, loses) = (self.name.clone(), self.prints.clone(), self.loses.clone());
-        let status = self.status.as_ref().map(convert).transpose()?;
-        Ok(Role { name, prints, loses, status, every: self.every })
-    }
 }
 
 /// An `[[operator]]` table, whose commands are `C`s. The fields are those of [`reprise::Step`].

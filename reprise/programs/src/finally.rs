@@ -62,6 +62,12 @@ pub fn next_command(finished: &BTreeSet<NodeId>) -> Option<NodeId> {
     commands().find(|it| !finished.contains(it))
 }
 
+/// How much longer to wait for commands that have had this long, if at all.
+pub fn more_time(waited: Span) -> Option<Span> {
+    let left = loaded().description.finish_within.saturating_sub(waited);
+    (left > Span::ZERO).then(|| waited.max(POLL_EVERY).min(left))
+}
+
 pub fn unfinished(command: NodeId) -> Violation {
     let summary = format!(
         "The final command on {command} gave no verdict in {}. If it needs longer, raise \

@@ -3,6 +3,7 @@
 use crate::bundle::Bundle;
 use crate::checks::exits::CLIENT_EXIT;
 use crate::checks::liveness::LIVENESS;
+use crate::composer::TEST_COMMAND;
 use crate::description::{Description, Machine};
 use crate::finally::FINAL_CHECK;
 use crate::pack::PackError;
@@ -68,6 +69,7 @@ pub fn load(bundle: Bundle, image: Image) {
     let mut properties = vec![LINEARIZABILITY, LIVENESS, CLIENT_EXIT];
     properties.extend(description.promises.properties());
     properties.extend(description.machines.iter().any(|it| it.is_final).then_some(FINAL_CHECK));
+    properties.extend((!description.test_commands.is_empty()).then_some(TEST_COMMAND));
     properties.retain(|&it| it != LINEARIZABILITY || description.promises.registers.is_none());
     let loaded = Loaded {
         image,

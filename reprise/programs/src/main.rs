@@ -8,9 +8,11 @@
 //! - `system` runs the description, with a `node` for each process, and no faults until `readiness`.
 //! - `checks` check what the programs print and how they end, and `redis` has ready-made clients.
 //! - `finally` has the commands that give their own verdicts at the end.
+//! - `roles` finds the leader, and `composer` schedules the commands of an Antithesis test template.
 
 mod bundle;
 mod checks;
+mod composer;
 mod description;
 mod finally;
 mod loaded;

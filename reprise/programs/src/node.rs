@@ -1,14 +1,17 @@
 //! A machine's process, as a node of the simulator.
 
 use crate::checks::exits::is_client;
+use crate::composer::{self, Composer};
 use crate::description::Machine;
 use crate::finally::{self, FinalPhase};
 use crate::loaded::loaded;
+use crate::pack::fill_placeholders;
 use crate::roles::{self, Roles};
 use crate::runbook;
 use reprise::{Errand, Finished, Tool};
 use reprise_host::{Event, Host, Node, NodeId, Site, SocketId, Span, TimerId};
-use reprise_linux::{Command, Process, User, Spawn};
+use reprise_linux::{Command, Process, Spawn, Stream, User};
+use reprise_plan::Visit;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
@@ -17,6 +20,11 @@ use std::rc::{Rc, Weak};
 pub const STATUS: u32 = u32::MAX;
 /// Each role has a timer for that command, from this one on. The process itself has timer 0.
 const STATUS_TIMERS: u8 = 8;
+/// The tag of the user's own command.
+pub const VISIT: u32 = u32::MAX - 1;
+const COMPOSER_TIMER: TimerId = TimerId(1);
+/// The composer takes choices as if it were this thread.
+const COMPOSER_THREAD: u32 = u32::MAX;
 const STATUS_RETRY: Span = Span::millis(20);
 
 /// What the checks leave for the nodes to act on, since only a node has a host.
@@ -35,6 +43,9 @@ pub struct Pending {
     /// Whether the operator's latest tool has exited with success.
     pub tool_has_succeeded: bool,
     pub roles: Roles,
+    pub composer: Composer,
+    /// The words of the user's own command.
+    pub visit: Vec<String>,
     /// Each machine's process while it lives, for a finding to describe.
     pub processes: BTreeMap<NodeId, Weak<RefCell<Process>>>,
 }
@@ -71,6 +82,9 @@ impl ProgramNode {
         }
         for (place, role) in roles::all().filter(|it| it.1.status.is_some() && !is_client(node)) {
             host.set_timer(TimerId(STATUS_TIMERS + place as u8), role.every);
+        }
+        if composer::has_commands(node) {
+            host.set_timer(COMPOSER_TIMER, Span::ZERO);
         }
         booted.start(host, &command);
         booted
@@ -112,8 +126,36 @@ impl ProgramNode {
         let role = &loaded().description.roles[place];
         host.set_timer(timer, role.every);
         let status = role.status.as_ref().expect("only such a role has a timer");
-        let command = command(&status[node.index()], node, host, &self.settings);
-        let spawn = Spawn { tag: STATUS, is_captured: true };
+        let words = Vec::from_iter(status.iter().map(|it| fill_placeholders(it, node, &[])));
+        let spawn = Spawn { tag: STATUS, output: Some(Stream::Captured) };
+        self.run_beside(host, &words[0], &words[1..], spawn);
+    }
+
+    fn run_test_commands(&mut self, host: &mut dyn Host) {
+        let machine = host.machine().expect("the simulator offers machines");
+        let choose = || machine.choose(COMPOSER_THREAD);
+        let orders = self.pending.borrow_mut().composer.orders(self.node, choose);
+        host.set_timer(COMPOSER_TIMER, orders.ask_again_after);
+        for place in orders.kill {
+            self.with_process(host, |process, host| process.kill(place as u32, host));
+        }
+        for place in orders.start {
+            let spawn = Spawn { tag: place as u32, output: None };
+            self.run_beside(host, &composer::command(place).path, &[], spawn);
+        }
+    }
+
+    fn run_visit(&mut self, host: &mut dyn Host) {
+        let words = self.pending.borrow().visit.clone();
+        let spawn = Spawn { tag: VISIT, output: Some(Stream::Visitor) };
+        self.run_beside(host, &words[0], &words[1..], spawn);
+    }
+
+    /// Runs a program with the user, directory and environment of the machine's own.
+    fn run_beside(&mut self, host: &mut dyn Host, program: &str, words: &[String], spawn: Spawn) {
+        let machine = &loaded().description.machines[self.node.index()];
+        let own = command(machine, self.node, host, &self.settings);
+        let command = Command { program: program.into(), arguments: words.into(), ..own };
         self.with_process(host, |process, host| process.spawn(&command, spawn, host));
     }
 
@@ -199,6 +241,8 @@ impl Node for ProgramNode {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
         match self.waiting.take() {
             Some(command) => self.start_in_turn(host, command),
+            None if matches!(event, Event::Timer(COMPOSER_TIMER)) => self.run_test_commands(host),
+            None if matches!(event, Event::Timer(Visit::TIMER)) => self.run_visit(host),
             None if let Event::Timer(timer @ TimerId(STATUS_TIMERS..)) = event => {
                 self.run_status(host, timer)
             }

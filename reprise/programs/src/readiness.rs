@@ -26,6 +26,8 @@ pub enum Condition {
     /// Some call has succeeded.
     Served,
     WarmedUp,
+    /// The `first_` test command, which starts after all the above, has ended.
+    FirstCommand,
 }
 
 /// The conditions that the description states, or that its programs do through an SDK.
@@ -46,14 +48,20 @@ pub struct Readiness {
 }
 
 impl Readiness {
-    pub fn new(setup: &Setup<'_>) -> Readiness {
+    pub fn new(setup: &Setup<'_>, has_first_command: bool) -> Readiness {
         let mut awaited = stated_conditions(&loaded().description);
         awaited.extend((setup.settings[WAIT_FOR_SERVICE] > 0).then_some(Condition::Served));
+        awaited.extend(has_first_command.then_some(Condition::FirstCommand));
         Readiness { awaited }
     }
 
     pub fn is_ready(&self) -> bool {
         self.awaited.is_empty()
+    }
+
+    /// Whether all has happened that does not need a test command.
+    pub fn allows_test_commands(&self) -> bool {
+        self.awaited.iter().all(|it| matches!(it, Condition::Served | Condition::FirstCommand))
     }
 
     pub fn meet(&mut self, condition: Condition) {
@@ -114,6 +122,7 @@ fn never_ready(condition: Condition, world: &dyn Inspector) -> Violation {
         Condition::Finished(node) => (Some(node), format!("{node} has not exited with status 0")),
         Condition::SetupComplete => (None, "no program has called `setup_complete`".into()),
         Condition::Served => (None, "no call has succeeded".into()),
+        Condition::FirstCommand => (None, "the `first_` command has not ended".into()),
         Condition::WarmedUp => unreachable!("the warm-up ends before the deadline"),
     };
     let summary = format!(

@@ -1,6 +1,6 @@
 //! Which node has which role, from its log or from a status command. See journal/roles-of-executables.md.
 
-use crate::description::{Machine, Role};
+use crate::description::Role;
 use crate::loaded::loaded;
 use crate::pack::trial;
 use reprise_host::NodeId;
@@ -19,7 +19,7 @@ struct Asking {
     output: Vec<String>,
 }
 
-pub fn all() -> impl Iterator<Item = (usize, &'static Role<Vec<Machine>>)> {
+pub fn all() -> impl Iterator<Item = (usize, &'static Role)> {
     loaded().description.roles.iter().enumerate()
 }
 

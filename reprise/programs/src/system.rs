@@ -4,9 +4,10 @@ use crate::checks::computations::Computations;
 use crate::checks::exits::{Exits, is_client};
 use crate::checks::liveness::{Finish, LIVENESS, Liveness};
 use crate::checks::{assertions, disk_model, threads};
+use crate::composer::{self, Composer, Phase};
 use crate::finally::{self, FinalPhase};
 use crate::loaded::loaded;
-use crate::node::{Pending, ProgramNode, STATUS};
+use crate::node::{Pending, ProgramNode, STATUS, VISIT};
 use crate::pack::trial;
 use crate::readiness::{Condition, Readiness, WAIT_FOR_SERVICE};
 use crate::redis;
@@ -17,7 +18,7 @@ use reprise::{
     PlanError, Rng, Setting, Setup, Span, Spec, Survival, System, Violation,
 };
 use reprise_linux::{LongComputation, Report, Stream};
-use reprise_plan::Catalog;
+use reprise_plan::{Catalog, Visit};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -41,6 +42,8 @@ pub struct Programs {
     redis: Option<RegisterClients>,
     settings: BTreeMap<String, u64>,
     log_lines: u64,
+    /// What the user's own command has printed.
+    visit_output: Vec<String>,
     /// The hits of required assertions that the trial run did not declare, as statistics.
     late_probes: BTreeMap<String, u64>,
 }
@@ -58,6 +61,7 @@ impl System for Programs {
             // neither keeps its meaning. See journal/whole-sectors.md and journal/readiness.md.
             setting("blocks_keep_order", 0, 0, 1),
             setting(WAIT_FOR_SERVICE, 0, 0, 1),
+            setting(composer::SCHEDULE, 0, 0, composer::SCHEDULE_MAX),
             setting("tcp_buffer_bytes", 256 << 10, 1 << 10, 16 << 20),
         ];
         Spec {
@@ -96,9 +100,13 @@ impl System for Programs {
             let nodes = redis.nodes.unwrap_or(description.nodes);
             RegisterClients::new(setup, nodes).speaking(redis::encode, redis::parse)
         });
+        let composer = Composer::new(setup.settings[composer::SCHEDULE]);
+        let readiness = Readiness::new(setup, composer.is_setting_up());
+        let visit = setup.workload.visit.as_ref().map(|it| it.command.clone()).unwrap_or_default();
         Ok(Programs {
             pending: Rc::new(
-                Pending { planned_length: setup.ends_at, ..Pending::default() }.into(),
+                Pending { planned_length: setup.ends_at, composer, visit, ..Pending::default() }
+                    .into(),
             ),
             computations: Computations::default(),
             exits: Exits::new(setup, description.machines.len()),
@@ -106,7 +114,8 @@ impl System for Programs {
             liveness: Liveness::new(setup),
             // Clients that the plan holds back cannot show that the system serves.
             is_live: setup.workload.choices.only.is_some(),
-            readiness: Readiness::new(setup),
+            readiness,
+            visit_output: Vec::new(),
             redis,
             settings: setup.settings.clone(),
             log_lines: 0,
@@ -163,7 +172,13 @@ impl System for Programs {
                 redis.drive(clients, &ClientEvent::Arrival(read));
             }
         }
-        let Err(never_ready) = self.readiness.drive(clients, &event) else { return Ok(()) };
+        let checked = self.readiness.drive(clients, &event);
+        self.release_test_commands();
+        if matches!(event, ClientEvent::Calm) && self.is_judged_by_test_commands() {
+            self.pending.borrow_mut().composer.phase = Phase::Resting;
+            self.is_live = true;
+        }
+        let Err(never_ready) = checked else { return Ok(()) };
         bug_first(self.check_so_far(clients), || Err(self.with_cause(never_ready)))
     }
 
@@ -175,12 +190,18 @@ impl System for Programs {
         let is_ending = self.pending.borrow().final_phase.is_some();
         let for_clients = if is_ending { None } else { self.time_for_clients(world) };
         for_clients
+            .or_else(|| self.time_for_test_commands(world))
             .or_else(|| self.time_for_final_commands(world))
             .or_else(|| self.time_for_computations(world))
     }
 
     fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
-        let Err(violation) = self.check(world, seen) else { return Ok(()) };
+        let checked = self.check(world, seen);
+        self.release_test_commands();
+        let Err(violation) = checked else { return Ok(()) };
+        if violation.symptom == Visit::ENDED {
+            return Err(violation);
+        }
         // What has gone wrong already is a bug, even if the run cannot be finished.
         bug_first(Err(violation), || self.check_so_far(world))
             .map_err(|violation| self.with_disk_model(world, violation))
@@ -199,7 +220,8 @@ impl System for Programs {
         let checked = bug_first(self.check_so_far(world), || {
             world.reported(self.check_liveness(world)).map_err(|stuck| self.with_cause(stuck))?;
             let unfinished = finally::next_command(&self.pending.borrow().finished);
-            if let Some(mut violation) = unfinished.map(finally::unfinished) {
+            let awaited = self.pending.borrow().composer.awaited().map(composer::unfinished);
+            if let Some(mut violation) = awaited.or(unfinished.map(finally::unfinished)) {
                 violation.evidence.extend(self.exits.quote_all().chain(self.threads()));
                 return Err(violation);
             }
@@ -229,6 +251,8 @@ impl System for Programs {
         self.history.stats(stats);
         stats.extend(self.late_probes.clone());
         stats.extend(self.exits.logged.clone());
+        let started = self.pending.borrow().composer.started;
+        stats.extend((started > 0).then(|| ("test_commands".into(), started)));
         stats.insert("log_lines".into(), self.log_lines);
     }
 
@@ -297,7 +321,53 @@ impl Programs {
             .then(|| self.liveness.lengthen(world.now(), description.recover_within))?
     }
 
+    fn release_test_commands(&mut self) {
+        let phase = &mut self.pending.borrow_mut().composer.phase;
+        if *phase == Phase::AwaitingSetUp && self.readiness.allows_test_commands() {
+            *phase = Phase::Driving;
+        }
+    }
+
+    /// With no history, it is the template's own last command that checks recovery.
+    fn is_judged_by_test_commands(&self) -> bool {
+        !loaded().description.test_commands.is_empty()
+            && self.redis.is_none()
+            && self.history.history().calls().is_empty()
+            && loaded()
+                .description
+                .trial
+                .first_calls
+                .keys()
+                .all(|&it| composer::has_commands(NodeId(it)))
+    }
+
+    fn time_for_test_commands(&mut self, world: &dyn Inspector) -> Option<Span> {
+        self.pending.borrow().composer.awaited()?;
+        world.reported(self.check_liveness(world)).ok()?;
+        self.is_live = true;
+        let phase = &mut self.pending.borrow_mut().composer.phase;
+        let began = if let Phase::Ending { began } = *phase { began } else { world.now() };
+        *phase = Phase::Ending { began };
+        finally::more_time(world.now() - began)
+    }
+
+    fn end_test_command(
+        &mut self,
+        world: &dyn Inspector,
+        place: usize,
+        code: u8,
+    ) -> Result<(), Violation> {
+        self.pending.borrow_mut().composer.ended(place);
+        self.readiness.meet(Condition::FirstCommand);
+        if code == 0 {
+            return Ok(());
+        }
+        self.check_so_far(world)?;
+        Err(self.exits.failed_command(world, place, code))
+    }
+
     fn time_for_final_commands(&mut self, world: &dyn Inspector) -> Option<Span> {
+        self.pending.borrow().composer.awaited().is_none().then_some(())?;
         finally::next_command(&self.pending.borrow().finished)?;
         world.reported(self.check_liveness(world)).ok()?;
         // The clients are about to be stopped, so liveness is not judged again.
@@ -309,8 +379,7 @@ impl Programs {
         let (now, mut pending) = (world.now(), self.pending.borrow_mut());
         let phase =
             pending.final_phase.get_or_insert_with(|| FinalPhase::new(now, self.history.history()));
-        let left = loaded().description.finish_within.saturating_sub(now - phase.began);
-        (left > Span::ZERO).then(|| (now - phase.began).max(finally::POLL_EVERY).min(left))
+        finally::more_time(now - phase.began)
     }
 
     /// A run that fails anyway need not wait for them.
@@ -344,6 +413,7 @@ impl Programs {
                 self.exits.booting(world, node);
                 self.history.restart(node);
                 self.pending.borrow_mut().roles.booting(node);
+                self.pending.borrow_mut().composer.booting(node);
                 Ok(())
             }
             Observation::Down { node, .. } => self.exits.report_exception_of(node),
@@ -362,6 +432,18 @@ impl Programs {
                     self.pending.borrow_mut().roles.end_status(node, code == 0);
                     Ok(())
                 }
+                Some(Report::Line { stream: Stream::Visitor, text, .. }) => {
+                    self.visit_output.push(text.clone());
+                    Ok(())
+                }
+                Some(&Report::CommandEnded { tag: VISIT, code }) => {
+                    let summary = format!("The command on {node} exited with status {code}.");
+                    let ended = Violation::new(Violation::UNSUPPORTED, Visit::ENDED, summary);
+                    Err(Violation { evidence: std::mem::take(&mut self.visit_output), ..ended })
+                }
+                Some(&Report::CommandEnded { tag, code }) => {
+                    self.end_test_command(world, tag as usize, code)
+                }
                 Some(Report::Chose) => {
                     trial::note(|trial| trial.chose = true);
                     Ok(())
@@ -377,6 +459,11 @@ impl Programs {
                     self.read_assertion(world, node, text, *is_whole)
                 }
                 Some(Report::Line { text, .. }) => self.read_line(world, node, text),
+                Some(Report::Exited { code: 0, .. })
+                    if is_client(node) && composer::has_commands(node) =>
+                {
+                    Err(composer::stranded(node))
+                }
                 Some(Report::Exited { code: 0, .. }) if is_client(node) => {
                     self.pending.borrow_mut().finished.insert(node);
                     let finish = Finish { at: world.now(), since_boot: world.since_boot() };

@@ -146,6 +146,12 @@ fn workload(load: &Workload, duration: Span, catalog: &Catalog) -> Checked {
         let field = format_args!("workload.only_during[{index}].from");
         within(field, window.from, Span::ZERO, window.until)?;
     }
+    if let Some(visit) = &load.visit {
+        within("workload.visit.node", visit.node.0, 0, catalog.nodes - 1)?;
+        if visit.command.is_empty() {
+            return Err(PlanError::new("workload.visit.command", "it is empty; name a program"));
+        }
+    }
     for (index, bias) in load.choices.biases.iter().enumerate() {
         let field = |name| format!("workload.choices.biases[{index}].{name}");
         within(field("favourites"), bias.favourites, 1, u32::MAX)?;

@@ -30,6 +30,9 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let (mut runner, input) = (Runner::new(&subject.build), Input::Plan(&subject.plan));
     let options = args.view.options(&mut runner)?;
     let run = subject.check(&mut runner)?;
+    if let Some(visit) = args.view.visit(&run)? {
+        return crate::visit::run(&subject, &mut runner, visit);
+    }
     if let Some(path) = &args.trace {
         let cannot_write = || format!("--trace: cannot write {}", path.display());
         let mut file = BufWriter::new(File::create(path).with_context(cannot_write)?);

@@ -37,3 +37,18 @@ fn a_failed_start_is_named_by_its_first_error_that_a_good_start_lacks() {
     let workdir = system(&(machines + &machine("node", "member", "")), &crashes);
     assert_eq!(run(&workdir, 1, "replay 1")["violation"]["symptom"], "ERROR page is torn");
 }
+
+#[test]
+fn a_command_sees_a_node_as_it_is_at_an_event() {
+    let machines = format!("tools = [\"ls\"]\n{}", machine("node", "member", "n1"));
+    let workdir = system(&machines, "only_faults = []");
+    let build = run(&workdir, 0, "replay 1 --trace trace")["build_id"].clone();
+    let event = workdir.read("trace").lines().position(|it| it.contains("n1 leads")).unwrap();
+    let visit = |event: usize, command: &str, status| {
+        let options = format!("--build {} --node n0 --exec-at {event}", build.as_str().unwrap());
+        workdir.run(&format!("replay 1 --json {options} -- {command}")).json(status)
+    };
+    assert_eq!(visit(event - 1, "guest status", 0)["output"], json!(["role:standby"]));
+    assert_eq!(visit(event, "ls /data", 0)["output"], json!(["leads"]));
+    assert!(visit(event, "psql", 2)["error"].to_string().contains("list the program in `tools`"));
+}

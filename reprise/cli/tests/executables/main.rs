@@ -16,6 +16,7 @@ mod rewriting;
 mod roots;
 mod saved_data;
 mod steering;
+mod test_commands;
 mod verdicts;
 
 use reprise_farm::fixtures::own_address;

@@ -46,7 +46,7 @@ fn a_malformed_request_for_a_quiet_period_is_no_pass() {
 
 const LOG_ROLE: &str = "[[role]]\nname = \"leader\"\nprints = \"{name} leads*term\"\n";
 const STATUS_ROLE: &str = "[[role]]\nname = \"leader\"\nprints = \"role:primary\"\n\
-                           status = { program = \"./guest\", args = [\"status\"] }\n";
+                           status = [\"./guest\", \"status\"]\n";
 const STEP: &str =
     "[[operator]]\nname = \"demote\"\ntarget = \"leader\"\nstages = [{ kill = \"target\" }]\n";
 

@@ -377,6 +377,7 @@ pub fn plan(seed: u64, extra: impl IntoIterator<Item = Fault>) -> Plan {
             bursts: (1..20).map(burst).collect(),
             only_during: None,
             read_after_write: None,
+            visit: None,
             choices: Default::default(),
         },
         faults: everyday.chain(extra).collect(),

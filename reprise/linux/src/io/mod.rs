@@ -128,7 +128,7 @@ pub(crate) struct Io {
     locks: Vec<locks::Lock>,
 
     /// The unfinished line of each stream of output.
-    lines: [Vec<u8>; 4],
+    lines: [Vec<u8>; 5],
     /// Whether any process has had a shared mapping that it could change.
     has_writable_mappings: bool,
     /// The store that last made a page of a shared mapping watched.

@@ -33,7 +33,7 @@ impl Running<'_> {
         let line = &mut self.kernel.io.lines[stream as usize];
         let text = String::from_utf8_lossy(line).into_owned();
         line.clear();
-        if matches!(stream, Stream::Sdk | Stream::Captured) {
+        if matches!(stream, Stream::Sdk | Stream::Captured | Stream::Visitor) {
             return self.host.emit(&Report::Line { stream, text, is_whole });
         }
         self.machine().printed(&text, crate::readable_line);

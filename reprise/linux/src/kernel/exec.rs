@@ -32,7 +32,12 @@ impl Running<'_> {
         let environment: Vec<_> =
             environment.iter().map(|(name, value)| format!("{name}={value}")).collect();
         let arguments = [std::slice::from_ref(&command.program), &command.arguments].concat();
-        let found = self.find_program(&command.directory, &command.program, arguments);
+        let find = |path: &str| self.find_program(&command.directory, path, arguments.clone());
+        let search_path =
+            command.environment.get("PATH").filter(|_| !command.program.contains('/'));
+        let mut folders = search_path.into_iter().flat_map(|it| it.split(':'));
+        let found = folders.find_map(|folder| find(&format!("{folder}/{}", command.program)).ok());
+        let found = found.map_or_else(|| find(&command.program), Ok);
         let loaded = found.and_then(|it| Ok((self.load(&command.program, &it, &environment)?, it)));
         let ((memory, registers), program) = match loaded {
             Ok(loaded) => loaded,
@@ -73,11 +78,11 @@ impl Running<'_> {
         });
         self.current_process = id;
         self.open_standard_streams(match spawn {
-            Some(Spawn { is_captured: true, .. }) => [Stream::Captured; 2],
+            Some(Spawn { output: Some(stream), .. }) => [stream; 2],
             _ => [Stream::Stdout, Stream::Stderr],
         });
         match spawn {
-            Some(spawn) => _ = self.spawned.insert(id, spawn.tag),
+            Some(spawn) => _ = self.spawned.insert(id, spawn),
             None => self.inherit_time_waits(),
         }
         self.add_thread(id, registers, file_name(&command.program), ThreadSignals::default());

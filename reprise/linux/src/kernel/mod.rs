@@ -80,8 +80,8 @@ pub(crate) struct Kernel {
     scheduler: scheduler::Scheduler,
     /// Children that have ended, and that their parents have yet to wait for.
     zombies: Vec<processes::Zombie>,
-    /// The tag of each process that was started from outside, beside the main one.
-    spawned: BTreeMap<ProcessId, u32>,
+    /// Each process that was started from outside, beside the main one.
+    spawned: BTreeMap<ProcessId, crate::Spawn>,
     next_tid: u32,
     threads_started: u32,
     /// Set once the node is to run no further.

@@ -8,7 +8,7 @@ use super::{
 };
 use crate::errno::{EAGAIN, ECHILD, EINVAL, EPERM, ESRCH, Result};
 use crate::sys::switch::Registers;
-use crate::{Report, Stack};
+use crate::{Report, Spawn, Stack};
 use libc::{
     CLONE_CHILD_CLEARTID, CLONE_CHILD_SETTID, CLONE_PARENT_SETTID, CLONE_SETTLS, CLONE_THREAD,
     CLONE_VFORK, CLONE_VM,
@@ -316,8 +316,8 @@ impl Running<'_> {
         };
         let GuestProcess { pid, group, is_orphan, .. } = process;
         self.wake_all(|wait| matches!(wait, Wait::Child | Wait::Lock) || wait == Wait::Vfork(id));
-        if let Some(tag) = self.spawned.remove(&id) {
-            self.report_end_of_command(tag, status);
+        if let Some(spawn) = self.spawned.remove(&id) {
+            self.report_end_of_command(spawn, status);
         }
         if is_orphan {
             return;
@@ -346,7 +346,7 @@ impl Running<'_> {
     }
 
     pub fn kill_spawned(&mut self, tag: u32) {
-        for (id, _) in Vec::from_iter(self.spawned.extract_if(.., |_, it| *it == tag)) {
+        for (id, _) in Vec::from_iter(self.spawned.extract_if(.., |_, it| it.tag == tag)) {
             let session = self.processes[id].session;
             while let Some(&member) = self.processes.find_all(|it| it.session == session).last() {
                 self.end_process(member, End::Exited(0));
@@ -354,9 +354,9 @@ impl Running<'_> {
         }
     }
 
-    fn report_end_of_command(&mut self, tag: u32, status: i32) {
+    fn report_end_of_command(&mut self, Spawn { tag, output }: Spawn, status: i32) {
         let code = if status & 0x7f == 0 { status >> 8 } else { 128 + status } as u8;
-        self.flush(crate::Stream::Captured);
+        output.into_iter().for_each(|stream| self.flush(stream));
         if !self.blame_refusal(&Report::Exited { code, terminated: false }) {
             self.host.emit(&Report::CommandEnded { tag, code });
         }

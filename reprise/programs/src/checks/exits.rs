@@ -7,6 +7,8 @@
 
 use super::logged::{Logged, Traces};
 use super::{exceptions, violation_on};
+use crate::composer;
+use crate::description::TestCommand;
 use crate::finally::{self, FINAL_CHECK};
 use crate::loaded::loaded;
 use crate::pack::trial;
@@ -452,6 +454,16 @@ impl Exits {
             "The client {node} exited with status {code}{after}. If it is meant to, give it `may_fail = true`."
         );
         Violation::new(CLIENT_EXIT.0, symptom.trim_end(), summary)
+    }
+
+    pub fn failed_command(&self, world: &dyn Inspector, place: usize, code: u8) -> Violation {
+        let TestCommand { machine, template, path, .. } = composer::command(place);
+        let name = path.rsplit('/').next().unwrap_or_default();
+        let summary = format!("The test command {path} on {machine} exited with status {code}.");
+        let symptom = format!("{template}/{name} status {code}");
+        let violation = Violation::new(composer::TEST_COMMAND.0, &symptom, summary);
+        let evidence = self.quote(*machine, QUOTED_LINES).collect();
+        violation_on(world, *machine, Violation { evidence, ..violation })
     }
 
     fn count_failure(

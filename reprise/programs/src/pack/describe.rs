@@ -3,9 +3,10 @@
 
 use super::file::{Group, SystemFile, VariedSetting};
 use super::machine::{Contents, absolute, machine};
-use super::roots::Roots;
+use super::roots::{COMMON, Roots};
 use super::{PackError, placeholders};
 use crate::bundle::Blobs;
+use crate::composer::{SCHEDULE, SCHEDULE_MAX};
 use crate::description::{BlobId, Description, Machine, Trial};
 use crate::finally;
 use crate::readiness::{WAIT_FOR_SERVICE, stated_conditions};
@@ -74,8 +75,11 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<(Description, Contents)
         .iter()
         .map(|step| step.convert(&mut for_each_node))
         .collect::<Result<_, PackError>>()?;
-    let roles = file.role.iter().map(|role| role.convert(&mut for_each_node));
-    let roles = roles.collect::<Result<_, PackError>>()?;
+    let mut roles = file.role.clone();
+    let has_common_root = machines[..nodes].iter().any(|it| it.root == COMMON);
+    for words in roles.iter_mut().flat_map(|it| &mut it.status).filter(|_| has_common_root) {
+        words[0] = contents.roots.common.add_program(&words[0])?;
+    }
     for command in machines.iter_mut().rev().take(count(&file.finally)) {
         command.is_final = true;
         command.environment.insert(finally::HISTORY.0.into(), finally::HISTORY.1.into());
@@ -84,6 +88,9 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<(Description, Contents)
                 "is where a [[finally]] command gets the history; put your file elsewhere";
             return Err(PackError::Invalid(format!("{} {problem}", finally::HISTORY.1)));
         }
+    }
+    for tool in &file.tools {
+        contents.roots.common.add_program(tool)?;
     }
     contents.roots.common.add_unwinder()?;
     for (path, text) in
@@ -95,7 +102,7 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<(Description, Contents)
         contents.roots.share(&absolute("/", place)?, source)?;
     }
     for (path, bytes) in tester_files::FILES {
-contents.roots.put_in_all(path, Branch::read_only(bytes.to_vec().leak()))?;
+        contents.roots.put_in_all(path, Branch::read_only(bytes.to_vec().leak()))?;
     }
 
     let mut known_bugs = file.known_bug.clone();
@@ -103,6 +110,10 @@ contents.roots.put_in_all(path, Branch::read_only(bytes.to_vec().leak()))?;
         let path = base.join(&bug.plan);
         bug.plan = std::fs::read_to_string(&path).map_err(|it| PackError::Unreadable(path, it))?;
     }
+    let test_commands = super::test_commands::find(&machines, nodes as u8, &mut contents.roots)?;
+    // The commands start at readiness, so not even the trial run can wait to see what that will be.
+    let says_when_ready = file.warm_up > Span::ZERO || machines.iter().any(|it| it.ready.is_some());
+    let awaits_sdk = (!test_commands.is_empty()).then_some(!says_when_ready);
     let settings = settings(&file)?;
     let first_program = Path::new(&machines[0].programs[0]).file_name().unwrap_or_default();
     let description = Description {
@@ -121,13 +132,14 @@ contents.roots.put_in_all(path, Branch::read_only(bytes.to_vec().leak()))?;
             .filter(|it| it.1.per_node)
             .map(|it| it.0.clone())
             .collect(),
-        profile: profile(&file, versions > 1),
+        profile: profile(&file, versions > 1, !test_commands.is_empty()),
+        test_commands,
         redis: file.redis,
         damaged_disks: file.damaged_disks,
         may_not_reach: file.may_not_reach,
         expected_exceptions: file.expected_exceptions,
         warm_up: file.warm_up,
-        setup_complete: file.setup_complete,
+        setup_complete: file.setup_complete.or(awaits_sdk),
         ready_within: file.ready_within,
         recover_within: file.recover_within,
         finish_within: file.finish_within,
@@ -212,7 +224,7 @@ pub fn wait_for_a_slow_start(description: &mut Description) {
 
 /// Has the search steer the programs' choices, if they took any in the trial run.
 pub fn steer_choices(description: &mut Description) {
-    if description.trial.chose {
+    if description.trial.chose || !description.test_commands.is_empty() {
         let mut profile = table(STEERING);
         overlay(&mut profile, table(&description.profile));
         description.profile = profile.to_string();
@@ -263,7 +275,7 @@ fn table(text: &str) -> Table {
     text.parse().expect("our own profiles are TOML")
 }
 
-fn profile(file: &SystemFile, has_upgrades: bool) -> String {
+fn profile(file: &SystemFile, has_upgrades: bool, has_test_commands: bool) -> String {
     let mut profile = table(DEFAULT_PROFILE);
     if file.profile.get("settings").is_some_and(|it| it.get("tears_leave_garbage").is_some()) {
         // That setting describes a tear within a sector, and would otherwise have no effect.
@@ -272,6 +284,9 @@ fn profile(file: &SystemFile, has_upgrades: bool) -> String {
     if file.redis.is_none() {
         // Client programs make their own load.
         overlay(&mut profile, table(NO_LOAD));
+    }
+    if has_test_commands {
+        overlay(&mut profile, table(&format!("settings.{SCHEDULE}.range = [0, {SCHEDULE_MAX}]")));
     }
     if has_upgrades {
         overlay(&mut profile, table("faults.upgrade.percent = 90"));

@@ -25,7 +25,10 @@ pub struct SystemFile {
     #[serde(default)]
     pub known_bug: Vec<reprise::plan::DeclaredBug>,
     #[serde(default)]
-    pub role: Vec<crate::description::Role<Group>>,
+    pub role: Vec<crate::description::Role>,
+    /// Further programs to put in the build, for `replay --exec-at`.
+    #[serde(default)]
+    pub tools: Vec<String>,
     pub redis: Option<RedisClients>,
     /// Directories in which to look for libraries before the system's own.
     #[serde(default)]

@@ -6,8 +6,8 @@ use super::local::{self, Copying};
 use super::roots::{COMMON, Roots};
 use super::{PackError, gather, placeholders};
 use crate::bundle::Blobs;
-use crate::tester_files;
 use crate::description::{BlobId, Machine};
+use crate::tester_files;
 use reprise_host::NodeId;
 use reprise_linux::{Branch, EntryId, User, dependencies, interpreter_of};
 use std::collections::{BTreeMap, BTreeSet};
@@ -53,10 +53,11 @@ pub fn machine(
         ("PATH", if root == COMMON { gather::PATH } else { PATH_IN_A_ROOT }),
     ];
     let of_image = image.env.iter().flatten().filter_map(|it| it.split_once('='));
-    let environment: BTreeMap<String, String> = (usual.into_iter().chain(tester_files::VARIABLES).chain(of_image))
-        .map(|(name, value)| (name.into(), value.into()))
-        .chain(group.env.iter().map(|(name, value)| (name.clone(), fill(value))))
-        .collect();
+    let environment: BTreeMap<String, String> =
+        (usual.into_iter().chain(tester_files::VARIABLES).chain(of_image))
+            .map(|(name, value)| (name.into(), value.into()))
+            .chain(group.env.iter().map(|(name, value)| (name.clone(), fill(value))))
+            .collect();
 
     let mut words = Vec::from_iter(group.args.iter().map(fill));
     match &group.program {

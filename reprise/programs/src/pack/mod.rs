@@ -10,9 +10,10 @@ mod local;
 mod machine;
 mod oci;
 mod placeholders;
+mod roles;
 mod roots;
 mod survey;
-mod roles;
+mod test_commands;
 pub mod trial;
 
 pub use placeholders::fill as fill_placeholders;

@@ -23,8 +23,10 @@ pub fn fill(text: &str, id: NodeId, not_placeholders: &[String]) -> String {
 /// Refuses a word in braces that nothing would fill in, since it is most likely misspelt.
 pub fn check(file: &SystemFile) -> Result<(), PackError> {
     let commands = file.operator.iter().flat_map(|step| step.commands());
-    let commands = commands.chain(file.role.iter().flat_map(|role| &role.status));
-    for (key, takes_settings, text) in file.groups().chain(commands).flat_map(texts) {
+    let statuses =
+        file.role.iter().flat_map(|it| &it.status).flatten().map(|it| ("status", false, it));
+    for (key, takes_settings, text) in file.groups().chain(commands).flat_map(texts).chain(statuses)
+    {
         let mut known = Vec::from(of_machine(NodeId(0)).map(|(word, _)| word));
         known.extend(file.settings.keys().map(String::as_str).filter(|_| takes_settings));
         let is_literal = |word: &str| file.not_placeholders.iter().any(|it| it == word);

@@ -25,8 +25,8 @@ pub fn check(file: &SystemFile) -> Result<(), PackError> {
             "each alternative in `prints` and `loses` must have some text, within one line"
         } else if role.status.is_some() && role.loses.is_some() {
             "each answer of `status` decides afresh, so remove `loses`"
-        } else if role.status.as_ref().is_some_and(|it| !it.is_plain_command()) {
-            "`status` takes only `program`, `args`, `env`, `directory` and `libraries`"
+        } else if role.status.as_ref().is_some_and(Vec::is_empty) {
+            "`status` is empty; give it a program and its arguments"
         } else if !(Span::millis(10)..=Span::secs(3600)).contains(&role.every) {
             "`every` must be from 10ms to an hour"
         } else {

@@ -10,6 +10,7 @@ use super::survey::{Sought, Survey};
 use crate::bundle::Bundle;
 use crate::checks::assertions::{Assertion, completes_setup};
 use crate::checks::liveness;
+use crate::composer;
 use crate::description::Trial;
 use crate::loaded::{self, loaded};
 use crate::system::Programs;
@@ -99,19 +100,31 @@ pub fn run_and_print(bundle: Bundle, installed: &str) -> Result<(), PackError> {
 
     let seen = Trial { uses_sdk: mentions_sdk(), ..Trial::default() };
     *SEEN.lock().expect("no run has begun") = Some(seen);
+    // One run has only some of the test commands, and all must show what they use.
+    for schedule in (0..composer::covering_schedules()).rev() {
+        plan.settings.insert(composer::SCHEDULE.into(), schedule);
+        if schedule > 0 {
+            check(reprise::run::<Programs>(&plan, &mut ()).map_err(PackError::invalid)?)?;
+        }
+    }
     let finish = |outcome: Result<Outcome, PlanError>| {
         crate::exit_status(outcome.map_err(PackError::invalid).and_then(print_seen))
     };
     reprise::run_supervised::<Programs>(plan, finish).map(drop).map_err(PackError::invalid)
 }
 
-fn print_seen(outcome: Outcome) -> Result<(), PackError> {
+fn check(outcome: Outcome) -> Result<(), PackError> {
     if outcome.violation.is_none() {
         note(|trial| super::roles::check_trial(&loaded().description, trial)).transpose()?;
     }
     if let Some(violation) = outcome.violation.filter(is_bad_setup) {
         return Err(PackError::TrialFailed(Box::new(violation)));
     }
+    Ok(())
+}
+
+fn print_seen(outcome: Outcome) -> Result<(), PackError> {
+    check(outcome)?;
     let seen = SEEN.lock().expect("the run is over").take().expect("this is a trial");
     let code = loaded().image.unexpected_code().into_iter();
     let loaded = code.map(|(name, bytes)| (name, xxh3_128(bytes)));

@@ -66,6 +66,7 @@ impl Expansion<'_> {
             bursts,
             only_during: None,
             read_after_write: None,
+            visit: None,
             choices: self.choices(),
         }
     }

@@ -126,6 +126,7 @@ fn simulate<'a>(
     let states = vec![None; world.machines.len()];
     let mut simulation = Simulation {
         story: world.plan.script.as_deref().map(story::Story::new),
+        visit: world.plan.workload.visit.as_ref(),
         world,
         delayed_plan,
         checks,
@@ -152,6 +153,8 @@ struct Simulation<'s, 'a> {
     processes: &'s mut dyn Processes,
     arrivals: Arrivals<'a>,
     story: Option<Box<story::Story>>,
+    /// The user's command, until it has started.
+    visit: Option<&'a reprise_plan::Visit>,
     /// Each node's state as last traced.
     states: Vec<Option<String>>,
     /// By node and followed text, the files that held it when last traced.
@@ -199,6 +202,9 @@ impl Simulation<'_, '_> {
             }
             if self.world.is_setting_up() {
                 self.end_set_up_if_ready();
+            }
+            if self.visit.is_some() {
+                self.visit_if_due();
             }
             self.world.report_margins();
             if self.world.now >= self.world.next_sample {

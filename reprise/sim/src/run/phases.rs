@@ -2,7 +2,7 @@
 
 use super::Simulation;
 use crate::world::Due;
-use reprise_plan::{Actor, EventKind, Plan};
+use reprise_plan::{Actor, EventKind, Plan, Visit};
 
 impl Simulation<'_, '_> {
     #[cold]
@@ -14,6 +14,18 @@ impl Simulation<'_, '_> {
             self.world.recorder.describe(|event| event.detail = format!("{took} after the boot"));
             self.begin_arrivals();
         }
+    }
+
+    #[cold]
+    pub(super) fn visit_if_due(&mut self) {
+        let world = &mut self.world;
+        let is_due = |it: &mut &Visit| {
+            world.recorder.current() >= it.after_event && world.machine(it.node).is_serving()
+        };
+        let Some(&Visit { node, .. }) = self.visit.take_if(is_due) else { return };
+        world.ask_for_quiet(crate::validate::MAX_SPAN);
+        world.machine(node).local_time = world.now.max(world.machine(node).local_time);
+        world.set_timer(node, Visit::TIMER, 0);
     }
 
     pub(super) fn begin_arrivals(&mut self) {

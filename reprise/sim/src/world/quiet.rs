@@ -15,7 +15,7 @@ impl World<'_> {
 
     /// Keeps new faults away until `length` after those in force have ended. Returns how long to wait
     /// before asking again, unless none is in force.
-    pub(super) fn ask_for_quiet(&mut self, length: Span) -> Option<Span> {
+    pub fn ask_for_quiet(&mut self, length: Span) -> Option<Span> {
         let now = self.now;
         self.calm();
         let mut last_end = (0..self.faults.len()).filter_map(|fault| self.wind_up(fault)).max();

@@ -1,0 +1,85 @@
+//! Antithesis's test templates.
+
+use crate::run;
+use crate::steering::{machine, system};
+use crate::workdir::{Workdir, list, number, text};
+use std::collections::BTreeSet;
+
+const CLIENT: &str = r#"
+[[client]]
+program = "/bin/sh"
+args = ["-c", """sleep 1; : >set_up
+echo '{"antithesis_setup": {"status": "complete"}}' >>$ANTITHESIS_OUTPUT_DIR/sdk.jsonl; exec sleep 9999"""]
+"#;
+
+/// Each fails if it runs at a time when its kind must not.
+const COMMANDS: [(&str, &str); 10] = [
+    ("a/first_one", "test -e set_up; test ! -e first; sleep 1; : >first"),
+    ("a/first_two", "test -e set_up; test ! -e first; : >first"),
+    (
+        "a/parallel_driver_p",
+        "test -e first; : >p.$$; sleep 0.3; test ! -e alone; test ! -e single; rm p.$$",
+    ),
+    ("a/serial_driver_s", "test ! -e alone; : >alone; sleep 0.3; test ! -e p.*; rm alone"),
+    (
+        "a/singleton_driver_s",
+        "test -e first; test ! -e single; : >single; : >alone; sleep 20; rm alone",
+    ),
+    ("a/anytime_a", "test -e first; test ! -e last"),
+    ("a/eventually_e", "test ! -e last; : >last; sleep 30; test ! -e single || test -e alone"),
+    ("a/finally_f", "test ! -e last; : >last; test ! -e alone; test ! -e p.*"),
+    ("a/helper_h", "false"),
+    ("b/parallel_driver_p", "test -e set_up; test ! -e first"),
+];
+
+fn with_commands<'a>(commands: impl IntoIterator<Item = (&'a str, String)>) -> Workdir {
+    let shared = "read_only.\"/opt/antithesis/test/v1\" = \"v1\"\n";
+    let machines = [shared, &machine("node", "server", "-1"), CLIENT].concat();
+    let workdir = system(&machines, "duration = \"3s\"");
+    for (name, script) in commands {
+        std::fs::create_dir_all(workdir.path(&format!("v1/{name}")).parent().unwrap()).unwrap();
+        workdir.write(&format!("v1/{name}"), &script);
+    }
+    workdir
+}
+
+#[test]
+fn each_kind_of_command_runs_when_it_should_and_its_status_is_a_verdict() {
+    let hunt = "hunt --seeds 0..40 --jobs 2 --no-shrink";
+    let scripts = COMMANDS.map(|(name, script)| (name, format!("#!/bin/sh -e\n{script}\n")));
+    let workdir = with_commands(scripts.clone());
+    run(&workdir, 0, hunt);
+    assert!(number(&run(&workdir, 0, "replay 1")["stats"]["test_commands"]) > 0);
+
+    for broken in [&[1, 4, 9][..], &[2, 3], &[0, 5], &[6, 7]] {
+        let mut scripts = scripts.clone();
+        broken.iter().for_each(|&it| scripts[it].1 += "exit 3");
+        let findings = run(&with_commands(scripts), 1, hunt)["findings"].clone();
+        assert_eq!(
+            BTreeSet::from_iter(list(&findings).iter().map(|it| text(&it["symptom"]).to_owned())),
+            BTreeSet::from_iter(broken.iter().map(|&it| format!("{} status 3", COMMANDS[it].0)))
+        );
+    }
+}
+
+#[test]
+fn a_template_that_cannot_work_is_refused() {
+    let (driver, script) = ("a/anytime_a", "#!/bin/sh\n");
+    for (commands, naming) in [
+        (
+            &[(driver, script), ("a/paralel_driver_p", script)][..],
+            "paralel_driver_p would never run",
+        ),
+        (&[(driver, "true")], "begin a script with `#!`"),
+        (&[("a/finally_f", script)], "add a driver"),
+        (&[("anytime_a", script)], "no test command would run"),
+        (&[(driver, script), ("a/finally_f", "#!/bin/sh\nsleep 999")], "raise `finish_within`"),
+    ] {
+        let workdir = with_commands(commands.iter().map(|&(name, it)| (name, it.into())));
+        let error = run(&workdir, 2, "build")["error"].clone();
+        assert!(text(&error).contains(naming), "{error}");
+    }
+    let workdir = with_commands([(driver, script.into())]);
+    workdir.write("reprise.toml", &workdir.read("reprise.toml").replace("9999", "1"));
+    assert!(text(&run(&workdir, 2, "build")["error"]).contains("sleep infinity"));
+}

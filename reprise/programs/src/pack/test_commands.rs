@@ -1,0 +1,84 @@
+//! Finds the commands of Antithesis test templates in the machines' roots.
+
+use super::PackError;
+use super::roots::{COMMON, Roots};
+use crate::description::{CommandKind as Kind, Machine, TestCommand};
+use reprise_host::NodeId;
+use reprise_linux::interpreter_of;
+
+const FOLDER: &str = "/opt/antithesis/test/v1";
+const HELPER: &str = "helper_";
+const PREFIXES: [(&str, Kind); 7] = [
+    ("first_", Kind::First),
+    ("parallel_driver_", Kind::Parallel),
+    ("serial_driver_", Kind::Serial),
+    ("singleton_driver_", Kind::Singleton),
+    ("anytime_", Kind::Anytime),
+    ("eventually_", Kind::Eventually),
+    ("finally_", Kind::Finally),
+];
+
+pub fn find(
+    machines: &[Machine],
+    nodes: u8,
+    roots: &mut Roots,
+) -> Result<Vec<TestCommand>, PackError> {
+    let mut commands = Vec::new();
+    for (&Machine { root, is_final, sets_up, .. }, machine) in
+        machines.iter().zip((0..).map(NodeId))
+    {
+        // Every machine sees the common root, and the tests are meant for its clients.
+        if is_final || sets_up || root == COMMON && machine.0 < nodes {
+            continue;
+        }
+        let mut list = |path: &str| {
+            let names = roots.find(root, path).into_iter().flat_map(|it| it.children.keys());
+            Vec::from_iter(names.filter(|it| !it.starts_with(HELPER)).cloned())
+        };
+        let templates = Vec::from_iter(
+            list(FOLDER).into_iter().map(|it| (list(&format!("{FOLDER}/{it}")), it)),
+        );
+        for (name, template) in
+            templates.iter().flat_map(|(names, it)| names.iter().map(move |name| (name, it)))
+        {
+            let path = format!("{FOLDER}/{template}/{name}");
+            let (mode, bytes) =
+                roots.find(root, &path).map_or((0, &[][..]), |it| (it.entry.mode, it.contents));
+            let is_program = mode & 0o100 != 0
+                && (bytes.starts_with(b"\x7fELF") || interpreter_of(bytes).is_some());
+            let problem = match PREFIXES.iter().find(|(prefix, _)| name.starts_with(prefix)) {
+                Some(&(_, kind)) if is_program => {
+                    commands.push(TestCommand { machine, template: template.clone(), path, kind });
+                    continue;
+                }
+                Some(_) => "cannot be run; `chmod +x` it, and begin a script with `#!`".into(),
+                None if is_program => {
+                    format!(
+                        "would never run; begin its name with {} or {HELPER}",
+                        PREFIXES.map(|it| it.0).join(", ")
+                    )
+                }
+                None => continue,
+            };
+            return Err(PackError::Machine(
+                machine,
+                PackError::Invalid(format!("{path} {problem}")).into(),
+            ));
+        }
+    }
+    if commands.is_empty() && roots.tree(COMMON).get(FOLDER).is_some() {
+        return Err(PackError::Invalid(format!(
+            "no test command would run; put them in a folder within {FOLDER}, and add a [[client]] that stays up"
+        )));
+    }
+    let drives =
+        |it: &TestCommand| !matches!(it.kind, Kind::First | Kind::Eventually | Kind::Finally);
+    let is_driven =
+        |template: &str| commands.iter().any(|it| it.template == template && drives(it));
+    match commands.iter().find(|it| !is_driven(&it.template)) {
+        Some(TestCommand { template, .. }) => Err(PackError::Invalid(format!(
+            "{FOLDER}/{template} has nothing to run among the faults; add a driver or an `anytime_` command"
+        ))),
+        None => Ok(commands),
+    }
+}
