@@ -159,7 +159,9 @@ impl Kernel {
     fn lend_stack_to(&mut self, child: ProcessId) {
         const SHARED_BYTES: u64 = 4_096;
         let top = self.thread().registers.rsp;
-        let words = (top..top + SHARED_BYTES).step_by(8);
+        // The heap follows the main stack, and a part of the child's would not fit the parent's.
+        let heap = self.memory().stack_top();
+        let words = (top..top + SHARED_BYTES).step_by(8).take_while(|&at| at < heap || top >= heap);
         let bytes = words.map_while(|at| self.memory().read::<[u8; 8]>(at).ok()).flatten();
         self.processes[child].borrowed_stack = Some((top, bytes.collect()));
     }
