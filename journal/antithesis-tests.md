@@ -19,3 +19,5 @@ go through all of them, and each gets a trial run. Higher values combine them at
 
 **Differences.** Antithesis starts the last command as faults stop, and we do after the calm, so its retries are seldom needed. It strikes a workload's container with faults too.
 Ours include power losses, which would lose the unsynced files of a `first_` that was never written to survive them. So a service with test commands is a client by default.
+
+**A bug that this found.** A shell command aborted in `malloc`. A child of `vfork` hands the top 4 KiB of its stack back to its parent, and with a small environment those reached into the heap.

@@ -16,8 +16,9 @@ pub const SCHEDULE_MAX: u64 = 1 << 20;
 /// How often a machine starts commands. Each start may be that of an interpreter, and so is dear.
 const START_EVERY: Span = Span::millis(250);
 const LOOK_EVERY: Span = Span::millis(50);
-/// A machine has room for eight programs, and a command is often a script with a child.
+/// A machine has room for eight programs. A command may have a child, and a shell script a pipeline.
 const AT_ONCE_MAX: usize = 3;
+const SHELLS_AT_ONCE_MAX: usize = 2;
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum Phase {
@@ -185,8 +186,9 @@ impl Composer {
         let on_machine = |all: &[usize]| {
             Vec::from_iter(all.iter().copied().filter(|&it| command(it).machine == machine))
         };
-        let (own, room) =
-            (on_machine(&self.repeated), AT_ONCE_MAX - on_machine(&self.running).len());
+        let has_shell = on_machine(&self.repeated).iter().any(|&it| command(it).is_shell_script);
+        let most = if has_shell { SHELLS_AT_ONCE_MAX } else { AT_ONCE_MAX };
+        let (own, room) = (on_machine(&self.repeated), most - on_machine(&self.running).len());
         if own.is_empty() || room == 0 {
             return Ok(());
         }

@@ -126,6 +126,7 @@ pub struct TestCommand {
     pub template: String,
     pub path: String,
     pub kind: CommandKind,
+    pub is_shell_script: bool,
 }
 
 /// What the start of its name says of when it runs.

@@ -97,3 +97,20 @@ fn a_compose_file_that_cannot_be_honoured_is_refused_with_the_place_and_the_reme
         .replace("  profile", "  ignore: [services.store.devices]\n  profile");
     run(&workdir, &ignoring, 0, "build");
 }
+
+#[test]
+fn a_service_with_test_commands_runs_them_as_a_client() {
+    let workdir = project();
+    shell(
+        &workdir,
+        "mkdir tests; printf '#!/bin/sh\\nexit $STATUS' >tests/anytime_a; chmod +x tests/*",
+    );
+    let service = "services:\n  tests:\n    <<: *common\n    command: store .\n    x-reprise: { ready: history }\n    \
+                   environment: [STATUS=3]\n    volumes: [./tests:/opt/antithesis/test/v1/main]\n";
+    let found =
+        run(&workdir, &COMPOSE.replace("services:\n", service), 1, "replay 1")["violation"].clone();
+    assert_eq!(
+        (text(&found["symptom"]), &found["nodes"]),
+        ("main/anytime_a status 3", &json!([2]))
+    );
+}

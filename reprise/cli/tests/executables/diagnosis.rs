@@ -40,7 +40,7 @@ fn a_failed_start_is_named_by_its_first_error_that_a_good_start_lacks() {
 
 #[test]
 fn a_command_sees_a_node_as_it_is_at_an_event() {
-    let machines = format!("tools = [\"ls\"]\n{}", machine("node", "member", "n1"));
+    let machines = format!("tools = [\"/usr/bin/ls\"]\n{}", machine("node", "member", "n1"));
     let workdir = system(&machines, "only_faults = []");
     let build = run(&workdir, 0, "replay 1 --trace trace")["build_id"].clone();
     let event = workdir.read("trace").lines().position(|it| it.contains("n1 leads")).unwrap();

@@ -28,7 +28,13 @@ const STEERING: &str = "workload.steered_percent = 60";
 const MACHINES_MAX: usize = 16;
 const DEFAULT_PROFILE: &str = include_str!("default_profile.toml");
 
-pub fn describe(file: SystemFile, base: &Path) -> Result<(Description, Contents), PackError> {
+pub fn describe(mut file: SystemFile, base: &Path) -> Result<(Description, Contents), PackError> {
+    let mut contents = Contents {
+        roots: Roots::new(base, &file.library_path)?,
+        blobs: Blobs::default(),
+        not_placeholders: file.not_placeholders.clone(),
+    };
+    super::test_commands::spare_their_services(&mut file, &mut contents.roots);
     let count = |groups: &[Group]| groups.iter().map(|it| usize::from(it.count)).sum::<usize>();
     let (nodes, clients) = (count(&file.node), count(&file.client) + count(&file.finally));
     if nodes == 0 || nodes + clients > MACHINES_MAX {
@@ -54,11 +60,6 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<(Description, Contents)
     super::roles::check(&file)?;
     placeholders::check(&file)?;
 
-    let mut contents = Contents {
-        roots: Roots::new(base, &file.library_path)?,
-        blobs: Blobs::default(),
-        not_placeholders: file.not_placeholders.clone(),
-    };
     let mut machines = Vec::new();
     let groups = file.groups();
     let versions = 1 + groups.clone().map(|group| group.upgrades.len()).max().unwrap_or_default();

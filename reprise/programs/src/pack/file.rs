@@ -149,6 +149,9 @@ pub struct Group {
     /// Whether it is a command that must succeed before any fault.
     #[serde(default)]
     pub sets_up: bool,
+    /// Whether it is a compose service whose kind is not stated.
+    #[serde(skip)]
+    pub may_be_client: bool,
 }
 
 impl Group {

@@ -1,6 +1,7 @@
 //! Finds the commands of Antithesis test templates in the machines' roots.
 
 use super::PackError;
+use super::file::{Group, SystemFile};
 use super::roots::{COMMON, Roots};
 use crate::description::{CommandKind as Kind, Machine, TestCommand};
 use reprise_host::NodeId;
@@ -17,6 +18,18 @@ const PREFIXES: [(&str, Kind); 7] = [
     ("eventually_", Kind::Eventually),
     ("finally_", Kind::Finally),
 ];
+
+/// Makes clients of the compose services that have test commands, unless that would leave no node.
+pub fn spare_their_services(file: &mut SystemFile, roots: &mut Roots) {
+    // An error in a root is reported later, with its machine.
+    let mut has_commands = |group: &Group| {
+        group.may_be_client
+            && roots.of(group, String::clone).is_ok_and(|it| roots.find(it, FOLDER).is_some())
+    };
+    if !file.node.iter().all(&mut has_commands) {
+        file.client.extend(file.node.extract_if(.., |group| has_commands(group)));
+    }
+}
 
 pub fn find(
     machines: &[Machine],
@@ -48,7 +61,15 @@ pub fn find(
                 && (bytes.starts_with(b"\x7fELF") || interpreter_of(bytes).is_some());
             let problem = match PREFIXES.iter().find(|(prefix, _)| name.starts_with(prefix)) {
                 Some(&(_, kind)) if is_program => {
-                    commands.push(TestCommand { machine, template: template.clone(), path, kind });
+                    let is_shell_script = interpreter_of(bytes)
+                        .is_some_and(|words| words.iter().any(|it| it.ends_with("sh")));
+                    commands.push(TestCommand {
+                        machine,
+                        template: template.clone(),
+                        path,
+                        kind,
+                        is_shell_script,
+                    });
                     continue;
                 }
                 Some(_) => "cannot be run; `chmod +x` it, and begin a script with `#!`".into(),

@@ -300,8 +300,12 @@ impl Service<'_, '_> {
         let gathered = json!({ "args": words, "env": environment, "mounts": mounts, "volumes": volumes, "aliases": aliases });
         table.extend(fields(&gathered)?.into_iter().chain(fields(extension)?));
         let read = || {
+            let may_be_client = !table.contains_key("kind");
             let kind = table.remove("kind").map_or(Ok(kind), serde_json::from_value)?;
-            serde_json::Result::Ok((kind, serde_json::from_value(table.into())?))
+            serde_json::Result::Ok((
+                kind,
+                Group { may_be_client, ..serde_json::from_value(table.into())? },
+            ))
         };
         read().map_err(|error| error.to_string())
     }
