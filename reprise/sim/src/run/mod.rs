@@ -236,8 +236,7 @@ impl Simulation<'_, '_> {
             }
             Due::Remember { fault } => self.remember_disks(fault),
             Due::Arm { .. } | Due::Fire { .. } | Due::Land { .. } if self.world.is_quiet() => {}
-            // A quiet period has ended it already.
-            Due::Lift { fault } if self.world.faults[fault].until < self.world.now => {}
+            Due::Lift { fault } if self.world.was_cut_short(fault) => {}
             Due::Arm { fault } => self.world.arm(fault),
             Due::Fire { fault } => self.strike(fault, queued.cause),
             Due::Land { fault, node } if self.world.stop_waiting(fault, node) => {

@@ -13,6 +13,11 @@ impl World<'_> {
         self.now < self.quiet_until
     }
 
+    /// Whether a quiet period has already ended a fault whose planned end is now.
+    pub fn was_cut_short(&self, fault: usize) -> bool {
+        self.quiet_until > 0 && self.faults[fault].until < self.now
+    }
+
     /// Keeps new faults away until `length` after those in force have ended. Returns how long to wait
     /// before asking again, unless none is in force.
     pub fn ask_for_quiet(&mut self, length: Span) -> Option<Span> {
