@@ -33,6 +33,11 @@ The table of entries is read in place from the mapped build, so neither a proces
 Its weakness is a file that only a fault leads to. So a used file brings its folder, and a shell script brings the commands that it names. A folder or an image has no such weakness.
 The trial's result is remembered with a hash of every answer that this machine gave, the missing files included, so a remembered trial and a new one give the same build.
 
+At first every subfolder of under 16 MiB came along, with the libraries that it links. For a Python client that was all of Debian's other Python packages, and through them ICU and Samba:
+199 MB of files, and more than a farm takes. The subfolders now share one allowance.
+
+An operator's tools and later versions never start in the trial, so each installed one is also run by itself.
+
 The first version put a link at a script's interpreter whenever its path had been tidied. With `/bin` a link to `usr/bin`, that made `/usr/bin/sh` a link to itself.
 
 Times are an input to the build's ID. Keeping all of them would give each checkout and each recompilation another ID. So they are kept for installed files and whole roots,
@@ -47,3 +52,9 @@ and keeps nothing, since a run may not change what the next one sees.
 
 Images start as root and drop to their own user, with `gosu` or `setpriv`. So processes have IDs and capabilities. Files still have no owners: each belongs to whoever asks.
 That passes every check that a server makes of its own directory, and misses bugs of ownership, which faults do not cause.
+
+## Measured
+
+On an overloaded machine, once each. A folder of 1.3 GB and 8,211 entries packed in 3.0 s of CPU, or 5.2 s with its trial run. Nearly all of that is the kernel copying the build.
+An entrypoint like that of PostgreSQL's image, with `initdb`, a temporary server and `psql`, ran unchanged from that folder.
+The files for a Python service and its client came to 72 MB with the shared allowance, and the build to 47 MB compressed.

@@ -1,18 +1,28 @@
 //! `cargo xtask executables`: checks that the example executables run the same way every time.
 //!
 //! Finding a bug in one of them is no failure of this check. A mismatch between two runs of a seed
-//! is, and so are an unsupported system call and a run in which no operation succeeds.
+//! is, and so are an unsupported system call and a run in which no operation succeeds. Where an example
+//! has a setting that gives up durability, a hunt must find that.
 
 use crate::driver::{self, Driver};
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use std::path::PathBuf;
 
-const EXAMPLES: [&str; 5] = ["chainkv", "etcd", "grpc", "redis", "rocksdb"];
+/// The others take minutes of CPU each.
+const CHEAP: [&str; 6] = ["chainkv", "compose", "etcd", "grpc", "redis", "rocksdb"];
+const EXAMPLES: [&str; 8] =
+    ["chainkv", "compose", "etcd", "grpc", "postgresql", "redis", "rocksdb", "zookeeper"];
+/// An example, its setting that makes writes durable, and the one that does not.
+const UNSYNCED: [[&str; 3]; 3] = [
+    ["compose", "--appendfsync always", "--appendfsync no"],
+    ["postgresql", "--fsync=on", "--fsync=off"],
+    ["zookeeper", "forceSync=yes", "forceSync=no"],
+];
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The examples to check [default: all]
+    /// The examples to check [default: all but postgresql and zookeeper]
     #[arg(value_parser = EXAMPLES)]
     examples: Vec<String>,
     /// How many seeds of each to check
@@ -27,8 +37,10 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<()> {
     let driver = args.driver.get()?;
-    let is_chosen =
-        |name: &&str| args.examples.is_empty() || args.examples.contains(&name.to_string());
+    let is_chosen = |name: &&str| {
+        args.examples.is_empty() && CHEAP.contains(name)
+            || args.examples.contains(&name.to_string())
+    };
     std::thread::scope(|scope| {
         let driver = &driver;
         let start = |name| scope.spawn(move || check(driver, args, name).context(name));
@@ -40,7 +52,9 @@ pub fn run(args: &Args) -> Result<()> {
 fn check(driver: &Driver, args: &Args, name: &str) -> Result<()> {
     let state = args.state.join(name).display().to_string();
     let ask = |words: &[&str]| driver.json(&[words, &["--state", &state]].concat());
-    let build = ask(&["build", "--system", &format!("examples/{name}/reprise.toml")])?;
+    let file = if name == "compose" { "compose.yaml" } else { "reprise.toml" };
+    let description = format!("examples/{name}/{file}");
+    let build = ask(&["build", "--system", &description])?;
     let build = build["build_id"].as_str().context("the build has no ID")?;
 
     let seeds = format!("0..{}", args.seeds);
@@ -53,6 +67,24 @@ fn check(driver: &Driver, args: &Args, name: &str) -> Result<()> {
 
     let writes = &ask(&["replay", "0", "--build", build])?["stats"]["writes_acked"];
     ensure!(writes.as_u64() > Some(0), "no write succeeded in seed 0");
+    if let Some([_, safe, risky]) = UNSYNCED.into_iter().find(|it| it[0] == name) {
+        // Beside the original, since its paths are relative.
+        let changed = format!("examples/{name}/unsynced.{file}");
+        std::fs::write(&changed, std::fs::read_to_string(description)?.replace(safe, risky))?;
+        let hunt = ask(&[
+            "hunt",
+            "--system",
+            &changed,
+            "--seeds",
+            "0..40",
+            "--jobs",
+            "4",
+            "--first",
+            "--no-shrink",
+        ]);
+        std::fs::remove_file(changed)?;
+        ensure!(hunt?["findings"][0]["property"] == "linearizability", "{risky} was not found");
+    }
     println!("{name}: {} seeds checked, {} of them failed", args.seeds, hunt["seeds_failed"]);
     Ok(())
 }

@@ -44,8 +44,8 @@ fn main() {
             pack::pack(Path::new(file), Path::new(build), Path::new(cache))
         }
         (None, _) => Err(pack::PackError::Invalid(USAGE.into())),
-        (Some(bundle), [command, installed]) if command == pack::trial::COMMAND => {
-            pack::trial::run_and_print(bundle, &installed.to_string_lossy())
+        (Some(bundle), [command, request]) if command == pack::trial::COMMAND => {
+            pack::trial::run_and_print(bundle, &request.to_string_lossy())
         }
         (Some(bundle), _) => {
             let image = loaded::image(&bundle, Arc::new(bundle.roots())).unwrap_or_else(|error| {

@@ -78,5 +78,9 @@ fn copy(from: &dyn FileTree, to: &dyn FileTree, path: &str) -> Result<(), PathEr
     }
     let mut bytes = vec![0; found.size as usize];
     from.open(path)?.read(0, &mut bytes)?;
-    Ok(to.create(path)?.write(0, &bytes)?)
+    let file = to.create(path)?;
+    // The mode also tells a symbolic link from a file.
+    file.metadata()
+        .inspect(|new| to.change_attributes(new.inode, &|it| it.mode = found.attributes.mode));
+    Ok(file.write(0, &bytes)?)
 }

@@ -113,6 +113,21 @@ time.sleep(1000)";
 }
 
 #[test]
+fn a_command_that_only_an_operator_runs_finds_its_files_too() {
+    let workdir = Workdir::new();
+    compile(&workdir, &["-o", "store"]);
+    shell(&workdir, "mkdir -p app/bin app/share; touch app/share/data");
+    workdir.write("app/bin/tool", "#!/bin/sh\ntest -e ${0%/*}/../share/data && kill -ABRT $$");
+    shell(&workdir, "chmod +x app/bin/tool");
+    let step = "[[operator]]\nname = 'look'\nstages = [{ beside = { program = 'app/bin/tool' } }]";
+    workdir.write(
+        "reprise.toml",
+        &format!("[[node]]\nprogram = './store'\nargs = ['.']\n{step}{SHORT}"),
+    );
+    assert_eq!(crate::first_finding(&workdir, 1)["property"], "program_crash");
+}
+
+#[test]
 fn a_folder_is_a_root_in_which_a_server_keeps_only_what_it_syncs() {
     let workdir = with_base();
     let node = "[[node]]\nroot = 'base'\nprogram = 'sh'\nargs = ['-c', 'cd /var/lib/store && exec store .']\n";

@@ -76,7 +76,7 @@ impl Kernel {
     }
 
     /// The target, if a symbolic link is there.
-    fn link_at(&self, place: &Place) -> Option<String> {
+    pub(super) fn link_at(&self, place: &Place) -> Option<String> {
         match (place.beneath, place.disk) {
             (Some((id, entry)), _) => {
                 entry.is_link().then(|| from_bytes(self.image.roots.contents(id)))

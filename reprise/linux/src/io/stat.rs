@@ -120,7 +120,12 @@ impl Kernel {
     }
 
     pub(super) fn status_of_path(&self, path: &str) -> Result<Status> {
-        if let Some(descriptor) = self.descriptor_at(path) {
+        if (path.starts_with("/proc/") || path.starts_with("/dev/"))
+            && let place = self.place(path)
+            && let (None, Some(target)) = (place.disk, self.link_at(&place))
+        {
+            return Ok(Status::synthetic(path, libc::S_IFLNK | 0o777, target.len() as u64));
+        } else if let Some(descriptor) = self.descriptor_at(path) {
             return self.status_of_object(self.object_of(descriptor)?);
         }
         Ok(match self.synthetic(path) {

@@ -22,8 +22,8 @@ const LIBRARY_DIRECTORIES: [&str; 6] = [
 const LOCAL_LIBRARIES: &str = "/usr/local/lib";
 /// A folder with one of these has its own path written in its files.
 const UNMOVABLE: [&str; 2] = ["conda-meta", "pyvenv.cfg"];
-/// A larger folder is packed only if the trial run used something in it.
-const UNUSED_FOLDER_BYTES_MAX: u64 = 16 << 20;
+/// How much may come along of the subfolders in which the trial run used nothing, for each folder.
+const UNUSED_BYTES_MAX: u64 = 12 << 20;
 
 pub struct Gatherer {
     /// The description's directory, from which relative paths start.
@@ -119,6 +119,13 @@ impl Gatherer {
             return Ok(given);
         }
         unreachable!("there is no end of places")
+    }
+
+    /// Whether a program that has been added is a script, or is installed itself.
+    pub fn uses_installed_files(&mut self, program: &str) -> bool {
+        let Ok(place) = self.tree.resolve(program) else { return false };
+        self.installed.entry(&place).is_some()
+            || self.tree.get(&place).is_some_and(|it| it.contents.starts_with(b"#!"))
     }
 
     /// Adds a program under the path by which it finds its own files, if it is installed anywhere.
@@ -327,30 +334,44 @@ impl Gatherer {
         }
         // Settings that no program reads may hold passwords.
         folders.retain(|it| !is_common(it) && within(it, "/etc").is_none());
-        let mut spares = BTreeSet::new();
-        for folder in folders {
-            for name in self.installed.list(folder).into_keys() {
-                spares.extend(self.all_unless_large(format!("{folder}/{name}")));
-            }
-        }
-        spares.iter().for_each(|place| self.add_spare(place));
+        folders.iter().for_each(|folder| self.add_rest_of(folder, &folders));
     }
 
-    /// A file's place, or the places in a folder unless that is large.
-    fn all_unless_large(&self, top: String) -> Vec<String> {
-        let (mut places, mut visited, mut bytes) = (vec![top], 0, 0);
-        while let Some(place) = places.get(visited).cloned() {
-            visited += 1;
-            let Ok(found) = self.installed.path_of(&place).symlink_metadata() else { continue };
-            if found.is_dir() {
-                places.extend(self.installed.list(&place).keys().map(|it| format!("{place}/{it}")));
-            } else if visited > 1 {
-                bytes += found.len();
-            }
-            if bytes > UNUSED_FOLDER_BYTES_MAX {
-                return Vec::new();
+    /// Adds a folder's files, and the smallest of its unused subfolders. If there is no room for
+    /// all, it most likely holds many packages, so the libraries that those link are left out.
+    fn add_rest_of(&mut self, folder: &str, used: &BTreeSet<&str>) {
+        let mut parts = Vec::new();
+        for (name, entry) in self.installed.list(folder) {
+            let place = format!("{folder}/{name}");
+            if !entry.is_directory() {
+                parts.push((0, vec![place]));
+            } else if !used.contains(&*place) {
+                parts.extend(self.all_unless_large(place));
             }
         }
-        places
+        parts.sort();
+        let (all_fit, mut total) =
+            (parts.iter().map(|it| it.0).sum::<u64>() <= UNUSED_BYTES_MAX, 0);
+        for (bytes, places) in parts {
+            total += bytes;
+            for place in places.iter().filter(|_| total <= UNUSED_BYTES_MAX) {
+                if all_fit { self.add_spare(place) } else { drop(self.reach(place)) }
+            }
+        }
+    }
+
+    /// The size of a folder, and all the places in it.
+    fn all_unless_large(&self, top: String) -> Option<(u64, Vec<String>)> {
+        let (mut places, mut visited, mut bytes) = (vec![top], 0, 0);
+        while let Some(place) = places.get(visited).filter(|_| bytes <= UNUSED_BYTES_MAX).cloned() {
+            visited += 1;
+            let found = self.installed.path_of(&place).symlink_metadata().ok()?;
+            if found.is_dir() {
+                places.extend(self.installed.list(&place).keys().map(|it| format!("{place}/{it}")));
+            } else {
+                bytes += found.len();
+            }
+        }
+        (bytes <= UNUSED_BYTES_MAX).then_some((bytes, places))
     }
 }

@@ -11,6 +11,9 @@ use std::path::Path;
 /// Smaller files are copied, since a process can have only so many mappings.
 const MAPPED_BYTES_MIN: u64 = 256 << 10;
 
+/// It holds earlier builds, so a folder that included it would give another build each time.
+const STATE_FOLDER: &str = ".reprise";
+
 /// How a folder is copied.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Copying {
@@ -65,7 +68,14 @@ pub fn contents(path: &Path, entry: Entry) -> Result<&'static [u8], PackError> {
 pub fn copy(path: &Path, how: Copying) -> Result<Branch, PackError> {
     let special =
         || PackError::Invalid(format!("{} is neither a file nor a folder", path.display()));
-    copy_unless_special(&path.canonicalize().map_err(unreadable(path))?, how)?.ok_or_else(special)
+    let real = path.canonicalize().map_err(unreadable(path))?;
+    if real.is_dir()
+        && (real.parent().is_none() || real.starts_with("/proc") || real.starts_with("/sys"))
+    {
+        let problem = "has the files of this machine's kernel; name only the files that are needed";
+        return Err(PackError::Invalid(format!("{} {problem}", path.display())));
+    }
+    copy_unless_special(&real, how)?.ok_or_else(special)
 }
 
 fn copy_unless_special(path: &Path, how: Copying) -> Result<Option<Branch>, PackError> {
@@ -88,6 +98,9 @@ fn copy_unless_special(path: &Path, how: Copying) -> Result<Option<Branch>, Pack
         for child in fs::read_dir(path).map_err(unreadable(path))? {
             let child = child.map_err(unreadable(path))?;
             let name = from_bytes(child.file_name().as_bytes());
+            if name == STATE_FOLDER {
+                continue;
+            }
             branch.children.extend(copy_unless_special(&child.path(), how)?.map(|it| (name, it)));
         }
     }

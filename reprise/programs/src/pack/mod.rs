@@ -20,7 +20,6 @@ pub use placeholders::fill as fill_placeholders;
 
 use crate::bundle::Bundle;
 use crate::description::{Code, Description};
-use installed::Installed;
 use machine::Contents;
 use reprise_host::NodeId;
 use reprise_linux::{LoadError, Table, TreeError};
@@ -30,7 +29,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::{fs, io};
-use trial::Findings;
+use trial::{Findings, Request};
 use xxhash_rust::xxh3::xxh3_128;
 
 /// The CPU seconds after which the trial run is given up.
@@ -108,8 +107,20 @@ pub fn pack(file: &Path, output: &Path, cache: &Path) -> Result<(), PackError> {
         Some(findings) => findings,
         None => {
             write_build(output, &untried, &runtime)?;
-            let findings: Findings = serde_json::from_slice(&run_trial(output, &installed)?)
-                .map_err(PackError::invalid)?;
+            let mut findings =
+                run_trial(output, Request { installed: installed.clone(), rehearsed: None })?;
+            let commands = trial::untried_commands(&description).into_iter();
+            for command in commands.filter(|it| {
+                it.root == roots::COMMON
+                    && contents.roots.common.uses_installed_files(&it.programs[0])
+            }) {
+                let more = run_trial(
+                    output,
+                    Request { installed: installed.clone(), rehearsed: Some(command) },
+                )?;
+                findings.sought.extend(more.sought);
+                findings.loaded.extend(more.loaded);
+            }
             let kept = serde_json::to_vec(&(&findings, findings.sought.fingerprint(&installed)));
             // Without the cache, the next command only takes longer.
             let _ = fs::create_dir_all(cache).and_then(|()| fs::write(&remembered, kept?));
@@ -171,13 +182,13 @@ fn crash_report(stderr: &[u8]) -> Option<String> {
     Some(report.detail.into())
 }
 
-fn run_trial(build: &Path, installed: &Installed) -> Result<Vec<u8>, PackError> {
+fn run_trial(build: &Path, request: Request) -> Result<Findings, PackError> {
     let script = format!("ulimit -t {TRIAL_CPU_SECONDS}; exec \"$0\" {} \"$1\"", trial::COMMAND);
     let mut shell = Command::new("/bin/sh");
     shell
         .args(["-c", &script])
         .arg(build)
-        .arg(serde_json::to_string(installed).expect("it is plain data"));
+        .arg(serde_json::to_string(&request).expect("it is plain data"));
     let output = shell.stdin(Stdio::null()).output();
     let output = output.map_err(PackError::invalid)?;
     let said = String::from_utf8_lossy(&output.stderr);
@@ -185,7 +196,7 @@ fn run_trial(build: &Path, installed: &Installed) -> Result<Vec<u8>, PackError> 
         return Err(PackError::Invalid(format!("the trial run had to be stopped: {crash}")));
     }
     match output.status.code() {
-        Some(0) => Ok(output.stdout),
+        Some(0) => serde_json::from_slice(&output.stdout).map_err(PackError::invalid),
         Some(_) => {
             Err(PackError::Invalid(format!("{}{said}", String::from_utf8_lossy(&output.stdout))))
         }

@@ -22,6 +22,11 @@ pub struct Sought {
 }
 
 impl Sought {
+    pub fn extend(&mut self, other: Sought) {
+        self.places.extend(other.places);
+        self.listed.extend(other.listed);
+    }
+
     /// Changes whenever this machine would now answer differently.
     pub fn fingerprint(&self, installed: &Installed) -> u64 {
         let state =

@@ -6,12 +6,13 @@
 //! And it shows how to tell when the system is ready, and which installed files it uses.
 
 use super::PackError;
+use super::installed::Installed;
 use super::survey::{Sought, Survey};
 use crate::bundle::Bundle;
 use crate::checks::assertions::{Assertion, completes_setup};
 use crate::checks::liveness;
 use crate::composer;
-use crate::description::Trial;
+use crate::description::{Description, Machine, Trial};
 use crate::loaded::{self, loaded};
 use crate::system::Programs;
 use reprise::{Profile, Span};
@@ -27,6 +28,31 @@ pub const COMMAND: &str = "trial";
 static SEEN: Mutex<Option<Trial>> = Mutex::new(None);
 
 static SURVEY: OnceLock<Arc<Survey>> = OnceLock::new();
+
+/// What `pack` tells the trial run.
+#[derive(Serialize, Deserialize)]
+pub struct Request {
+    pub installed: Installed,
+    /// A command to run alone, only to see which files it uses.
+    pub rehearsed: Option<Machine>,
+}
+
+/// The commands that only faults start: the operator's, and later versions of the programs.
+pub fn untried_commands(description: &Description) -> Vec<Machine> {
+    let tools = description.runbook.iter().flat_map(|it| it.commands()).filter_map(|it| it.first());
+    let mut commands = Vec::from_iter(tools.cloned());
+    for machine in &description.machines {
+        for later in &machine.programs {
+            if *later != machine.programs[0] && commands.iter().all(|it| it.programs[0] != *later) {
+                commands.push(Machine {
+                    programs: vec![later.clone(); machine.programs.len()],
+                    ..machine.clone()
+                });
+            }
+        }
+    }
+    commands
+}
 
 /// All that the trial run tells `pack`.
 #[derive(Serialize, Deserialize)]
@@ -83,9 +109,17 @@ fn mentions_sdk() -> bool {
     texts.any(|text| names.iter().any(|name| name.find(text).is_some()))
 }
 
-/// `installed` says what the programs may see of this machine, in JSON.
-pub fn run_and_print(bundle: Bundle, installed: &str) -> Result<(), PackError> {
-    let installed = serde_json::from_str(installed).map_err(PackError::invalid)?;
+/// `request` is in JSON.
+pub fn run_and_print(mut bundle: Bundle, request: &str) -> Result<(), PackError> {
+    let Request { installed, rehearsed } =
+        serde_json::from_str(request).map_err(PackError::invalid)?;
+    let is_rehearsal = rehearsed.is_some();
+    if let Some(command) = rehearsed {
+        let alone = &mut bundle.description;
+        (alone.machines, alone.nodes) = (vec![Machine { ready: None, ..command }], 1);
+        alone.test_commands.clear();
+        (alone.setup_complete, alone.recover_within) = (Some(false), Span::ZERO);
+    }
     let survey = SURVEY.get_or_init(|| Arc::new(Survey::begin(bundle.roots(), installed)));
     let mut image = loaded::image(&bundle, survey.clone())?;
     image.keep_unexpected_code();
@@ -103,12 +137,15 @@ pub fn run_and_print(bundle: Bundle, installed: &str) -> Result<(), PackError> {
     // One run has only some of the test commands, and all must show what they use.
     for schedule in (0..composer::covering_schedules()).rev() {
         plan.settings.insert(composer::SCHEDULE.into(), schedule);
-        if schedule > 0 {
+        if schedule > 0 && !is_rehearsal {
             check(reprise::run::<Programs>(&plan, &mut ()).map_err(PackError::invalid)?)?;
         }
     }
-    let finish = |outcome: Result<Outcome, PlanError>| {
-        crate::exit_status(outcome.map_err(PackError::invalid).and_then(print_seen))
+    let finish = move |outcome: Result<Outcome, PlanError>| {
+        let judge = |outcome| if is_rehearsal { Ok(()) } else { check(outcome) };
+        crate::exit_status(
+            outcome.map_err(PackError::invalid).and_then(judge).map(|()| print_seen()),
+        )
     };
     reprise::run_supervised::<Programs>(plan, finish).map(drop).map_err(PackError::invalid)
 }
@@ -123,15 +160,13 @@ fn check(outcome: Outcome) -> Result<(), PackError> {
     Ok(())
 }
 
-fn print_seen(outcome: Outcome) -> Result<(), PackError> {
-    check(outcome)?;
+fn print_seen() {
     let seen = SEEN.lock().expect("the run is over").take().expect("this is a trial");
     let code = loaded().image.unexpected_code().into_iter();
     let loaded = code.map(|(name, bytes)| (name, xxh3_128(bytes)));
     let mut findings = Findings { seen, sought: sought(), loaded: loaded.collect() };
     findings.loaded.sort();
     println!("{}", serde_json::to_string(&findings).expect("it is plain data"));
-    Ok(())
 }
 
 /// Other failures without faults, such as an endless loop, are bugs, which the hunt will report.

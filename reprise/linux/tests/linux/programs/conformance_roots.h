@@ -40,6 +40,7 @@ static void symbolic_links(void) {
     int ends[2];
     pipe(ends), write(ends[1], "piped", 5), dup2(ends[0], 50), dup2(open("../f", O_RDONLY), 51);
     TEXT(contents("/dev/fd/50")), TEXT(contents("/proc/self/fd/51")), TEXT(contents("/dev/fd/52")), TEXT(contents("/proc/self/cwd/../f"));
+    SHOW(lstat("/proc/self/exe", &status)), SHOW(S_ISLNK(status.st_mode)), SHOW(stat("/proc/self/exe", &status)), SHOW(S_ISREG(status.st_mode));
 }
 
 static int run_script(const char *text, int mode) {

@@ -82,7 +82,6 @@ impl Service<'_, '_> {
             volumes,
             aliases,
         };
-        service.set("hostname", name);
         if given["image"].is_null() {
             service.project.problems.push(format!(
                 "{place} needs an `image`; build one, name it there, and save it in images/"
@@ -289,6 +288,10 @@ impl Service<'_, '_> {
         if let Some(entrypoint) = self.entrypoint.take() {
             words.splice(..0, entrypoint);
             self.set("program", (!words.is_empty()).then(|| words.remove(0)));
+        }
+        // Replicas keep the names that tell them apart.
+        if self.table.get("count").is_none_or(|it| it == 1) {
+            self.table.entry("hostname").or_insert(self.name.into());
         }
         let mut kind = Kind::Node;
         if self.is_set_up_command() {
