@@ -1,214 +1,177 @@
-//! Making a backup that is known to be complete.
+//! Making a backup of a running cluster that is known to be complete.
 //!
-//! A disk cannot vouch for itself: it may be old, or have lost the end of its log, or belong to a
-//! node that had been dropped. So a backup first asks the cluster for a read that a round confirms.
-//! The index of that read covers every write that was acknowledged before the backup began. It then
-//! copies the stopped node's files, and fetches what the copy lacks until that index is committed
-//! in it.
+//! No node can vouch for itself: it may have been dropped from the chain without knowing it. So a
+//! backup first asks the cluster for a read that a round confirms. The index of that read covers every
+//! write that was acknowledged before the backup began. It then copies a snapshot that reaches that
+//! index, as a rebuild does.
 
 use crate::chain::all_nodes;
+use crate::download::Download;
 use crate::io::{Io, Outbox, Timer};
 use crate::job::JobOutput;
-use crate::protocol::{Protocol, TICK};
-use crate::storage::{self, Store};
+use crate::protocol::TICK;
+use crate::storage::{self, Catalog};
 use crate::streams::Streams;
-use crate::{BackupError, BootId, Config, Member, Message, NODES, Position, ReadId, ReadMode};
-use alloc::boxed::Box;
+use crate::{BackupError, BootId, Config, LineageId, Message, NODES, Position, ReadId, ReadMode};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use reprise_host::{Disk, Event, Host, Node, NodeId, Span};
 
-/// After this many ticks without progress, another node is asked.
-const SOURCE_TICKS: u64 = 6;
-
 /// A backup in the making. Its host's disk is the backup's folder.
 pub struct Backup {
-    /// The stopped node's directory, which is only read.
-    data: Arc<dyn Disk>,
     folder: Arc<dyn Disk>,
     config: Config,
+    /// For the names and keys of the files that it makes itself.
+    random: Vec<u64>,
     outbox: Outbox,
     read: ReadId,
-    /// Ticks since the last progress. A clock would count the time that copying the files takes.
+    /// The answer to that.
+    target: Option<(LineageId, u64)>,
+    /// Always the same node if it answers, since only its tables are in an earlier backup.
+    lender: NodeId,
+    download: Download,
+    catalog: Option<Catalog>,
+    /// Ticks since the last progress.
     idle_ticks: u64,
     idle_ticks_max: u64,
-    /// `None` until the read has been answered.
-    copy: Option<Box<Copier>>,
-    /// The committed position that the copy has reached, or why it cannot.
-    outcome: Option<Result<Position, BackupError>>,
-}
-
-struct Copier {
-    protocol: Protocol,
-    /// The index of the read.
-    target: u64,
-    source: NodeId,
-    /// The end of the checkpoint in the node's own files.
-    own_checkpoint: u64,
-    /// Whether a node has shown that this checkpoint is of its history.
-    is_matched: bool,
-    progress: u64,
+    failure: Option<BackupError>,
 }
 
 impl Backup {
-    /// It gives up once it has made no progress for as long as `patience`.
+    /// The folder may hold tables, of an earlier backup or an interrupted one, and nothing else. It
+    /// gives up once it has made no progress for as long as `patience`.
     pub fn begin(
         host: &mut dyn Host,
-        data: Arc<dyn Disk>,
         config: Config,
         patience: Span,
     ) -> Result<Backup, BackupError> {
-        let folder = host.disk();
-        storage::ensure_empty(&*folder)?;
-        let mut outbox = Outbox::default();
+        let (folder, mut outbox) = (host.disk(), Outbox::default());
+        storage::begin_backup(&*folder)?;
         outbox.streams = Streams::of_backup();
-        let read = ReadId { boot: BootId(host.random()), number: 0 };
         Io { host, me: config.node, outbox: &mut outbox }.set_timer(Timer::Tick, Span::ZERO);
         Ok(Backup {
-            data,
             folder,
+            lender: next_lender(config.node, &config),
             config,
+            random: (0..3).map(|_| host.random()).collect(),
             outbox,
-            read,
+            read: ReadId { boot: BootId(host.random()), number: 0 },
+            target: None,
+            download: Download::default(),
+            catalog: None,
             idle_ticks: 0,
             idle_ticks_max: patience.as_micros() / TICK.as_micros() + 1,
-            copy: None,
-            outcome: None,
+            failure: None,
         })
     }
 
     /// Whether it needs no more events.
     pub fn is_over(&self) -> bool {
-        self.outcome.is_some()
+        self.failure.is_some() || self.download.is_complete()
     }
 
-    /// Checks the copy and writes its manifest, or leaves the folder empty. Gives the position at
-    /// which the copy's log ends. Call it once the backup is over, and its jobs have ended.
-    pub fn finish(self) -> Result<Position, BackupError> {
-        let Backup { folder, config, copy, outcome, .. } = self;
-        drop(copy);
-        let confirmed = outcome.expect("it is over").map(Some);
-        storage::finish_backup(folder, &config, confirmed)
+    /// Checks the copy and writes its manifest. Gives the position that it reflects. Call it once the
+    /// backup is over, and its jobs have ended.
+    pub fn finish(mut self) -> Result<Position, BackupError> {
+        self.failure.map_or(Ok(()), Err)?;
+        let mut random = || self.random.pop().expect("it makes a manifest and one log file");
+        let catalog = self.catalog.expect("it is over");
+        let written = catalog.write_directory(&self.folder, &self.config, &mut random);
+        storage::finish_backup(
+            self.folder,
+            &self.config,
+            written.map(|()| true).map_err(Into::into),
+        )
     }
 
-    fn try_handle(&mut self, host: &mut dyn Host, event: Event<'_>) -> Result<(), BackupError> {
-        let streams = &mut self.outbox.streams;
+    fn try_handle(&mut self, io: &mut Io<'_>, event: Event<'_>) -> Result<(), BackupError> {
         match event {
-            Event::Timer(_) => self.tick(host)?,
+            Event::Timer(_) => self.tick(io)?,
             Event::Received { conn, bytes } => {
-                let Some(from) = streams.party(conn) else { return Ok(()) };
-                for bytes in streams.received(from, bytes) {
-                    self.receive(host, from, &bytes)?;
+                let Some(from) = io.outbox.streams.party(conn) else { return Ok(()) };
+                for bytes in io.outbox.streams.received(from, bytes) {
+                    self.receive(io, from, &bytes);
                 }
             }
             Event::Closed(conn) => {
-                streams.party(conn).into_iter().for_each(|it| streams.closed(it))
+                let Some(node) = io.outbox.streams.party(conn) else { return Ok(()) };
+                io.outbox.streams.closed(node);
+                if node == self.lender && self.catalog.is_none() {
+                    self.lender = next_lender(node, &self.config);
+                }
+            }
+            Event::JobDone(output) => {
+                let JobOutput::ChunkWritten(table) = JobOutput::unbox(output) else {
+                    unreachable!("it starts no other job")
+                };
+                self.download.written(io, table)?;
             }
             _ => {}
         }
-        let Some(copy) = &mut self.copy else { return Ok(()) };
-        let io = &mut Io { host, me: self.config.node, outbox: &mut self.outbox };
-        match event {
-            Event::Synced { result, .. } => result.map(|()| copy.protocol.log_synced(io))?,
-            Event::JobDone(output) => copy.protocol.job_done(io, JobOutput::unbox(output))?,
-            _ => {}
+        let Some((_, index)) = self.target else { return Ok(()) };
+        let (from, chunk_bytes) = ((self.lender, index), self.config.settings.chunk_bytes);
+        self.download.advance(io, from, chunk_bytes);
+        if let Some(catalog) = self.download.take_catalog() {
+            self.download.fetch(storage::keep_only(&*self.folder, &catalog.tables)?);
+            self.download.advance(io, from, chunk_bytes);
+            self.catalog = Some(catalog);
         }
-        let source = copy.reached().is_none().then_some(copy.source);
-        copy.protocol.advance_copy(io, source)?;
-        let log = &copy.protocol.store().log;
-        self.outcome = copy.reached().filter(|_| log.is_settled()).map(Ok);
         Ok(())
     }
 
-    fn tick(&mut self, host: &mut dyn Host) -> Result<(), BackupError> {
-        let me = self.config.node;
-        let io = &mut Io { host, me, outbox: &mut self.outbox };
+    fn tick(&mut self, io: &mut Io<'_>) -> Result<(), BackupError> {
         io.set_timer(Timer::Tick, TICK);
-        for node in all_nodes().filter(|&node| node != me) {
+        for node in all_nodes().filter(|&node| node != io.me) {
             if !io.outbox.streams.is_open(node)
                 && let Some(conn) = io.host.connect(node)
             {
                 io.outbox.streams.opened(io.host, node, conn);
-                // What the copy lacks should still be in the logs once the files are copied.
-                io.send(node, Message::SnapshotKeep { after: 0 });
             }
         }
-        self.idle_ticks += 1;
+        self.idle_ticks = if self.download.is_writing() { 0 } else { self.idle_ticks + 1 };
         let has_given_up = self.idle_ticks > self.idle_ticks_max;
-        let Some(copy) = &mut self.copy else {
+        if self.target.is_none() {
             let (read, mode) = (self.read, ReadMode::ClockFree);
             io.send_to_peers(all_nodes(), &Message::Read { read, mode, commands: Vec::new() });
             return if has_given_up { Err(BackupError::NoChain) } else { Ok(()) };
-        };
-        let progress = copy.protocol.copy_progress();
-        let awaits_disk = copy.protocol.store().log.is_syncing();
-        if core::mem::replace(&mut copy.progress, progress) != progress || awaits_disk {
-            self.idle_ticks = 0;
-        } else if has_given_up {
-            let found = copy.protocol.store().log.last();
-            return Err(BackupError::Incomplete { found, needed: copy.target });
-        } else if self.idle_ticks.is_multiple_of(SOURCE_TICKS) {
-            let mut following =
-                (1..NODES as u8).map(|it| NodeId((copy.source.0 + it) % NODES as u8));
-            copy.source = following.find(|&it| it != me).expect("there are five");
         }
-        copy.protocol.tick_copy(io);
-        Ok(())
+        // At most two nodes are out of a chain that serves.
+        if self.idle_ticks > 0 && self.idle_ticks.is_multiple_of(self.idle_ticks_max.div_ceil(3)) {
+            self.lender = next_lender(self.lender, &self.config);
+        }
+        if has_given_up { Err(BackupError::Incomplete) } else { Ok(()) }
     }
 
-    fn receive(
-        &mut self,
-        host: &mut dyn Host,
-        from: NodeId,
-        bytes: &[u8],
-    ) -> Result<(), BackupError> {
-        let io = &mut Io { host, me: self.config.node, outbox: &mut self.outbox };
-        match (&mut self.copy, Message::decode(bytes)) {
-            (None, Some(Message::ReadDone { read, index, .. })) if read == self.read => {
-                storage::copy_files(&*self.data, self.folder.clone(), &self.config)?;
-                let store = Store::open(io.host, &self.config)?;
-                if Message::lineage(bytes) != Some(store.log.lineage().id) {
-                    return Err(BackupError::OtherLineage);
-                }
-                let me = Member { node: io.me, boot: read.boot };
-                self.copy = Some(Box::new(Copier {
-                    target: index,
-                    source: from,
-                    own_checkpoint: store.checkpoint().index,
-                    is_matched: false,
-                    progress: 0,
-                    protocol: Protocol::new(io, me, self.config.settings, store),
-                }));
-                self.idle_ticks = 0;
-                io.set_timer(Timer::Tick, Span::ZERO);
+    fn receive(&mut self, io: &mut Io<'_>, from: NodeId, bytes: &[u8]) {
+        let Some((message, lineage)) = Message::decode(bytes).zip(Message::lineage(bytes)) else {
+            return;
+        };
+        match (self.target, message) {
+            (None, Message::ReadDone { read, index, .. }) if read == self.read => {
+                (self.target, self.idle_ticks) = (Some((lineage, index)), 0);
             }
-            (Some(copy), Some(message))
-                if Message::lineage(bytes) == Some(copy.protocol.lineage().id) =>
-            {
-                copy.is_matched |= copy.protocol.receive_for_copy(io, from, message)?;
+            // An index of another lineage would prove nothing.
+            (Some((serving, _)), message) if lineage == serving => {
+                self.idle_ticks =
+                    self.download.receive(io, from, message).map_or(self.idle_ticks, |_| 0);
             }
             _ => {}
         }
-        Ok(())
     }
 }
 
-impl Copier {
-    /// The last committed position, once that covers the read.
-    fn reached(&self) -> Option<Position> {
-        let store = self.protocol.store();
-        // Only a matching log or a snapshot commits more than the files themselves claim.
-        let is_confirmed = self.is_matched || store.committed() > self.own_checkpoint;
-        store.log.position(store.committed()).filter(|it| is_confirmed && it.index >= self.target)
-    }
+/// A backup acts for its configuration's node, and so cannot connect to that one.
+fn next_lender(after: NodeId, config: &Config) -> NodeId {
+    let mut following = (1..).map(|step| NodeId((after.0 + step) % NODES as u8));
+    following.find(|&node| node != config.node).expect("there are five")
 }
 
 impl Node for Backup {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
-        if !self.is_over()
-            && let Err(error) = self.try_handle(host, event)
-        {
-            self.outcome = Some(Err(error));
+        if !self.is_over() {
+            let (me, mut outbox) = (self.config.node, core::mem::take(&mut self.outbox));
+            self.failure = self.try_handle(&mut Io { host, me, outbox: &mut outbox }, event).err();
+            self.outbox = outbox;
         }
     }
 }

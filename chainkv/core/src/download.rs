@@ -175,7 +175,12 @@ impl Download {
             self.queue.1 = if is_last { 0 } else { offset + length };
             sometimes!(io.host, self.stage == Stage::Fetching, "snapshot.several_chunks");
         }
-        let (now, wait) = (io.host.now(), (self.last_answer * 2).clamp(TICK, REPEAT_WAIT_MAX));
+        // A backup's connection seldom loses anything, and nothing keeps repeats from piling up on it.
+        let wait = match io.outbox.streams.carries(lender) {
+            true => (self.last_answer * 2).max(REPEAT_WAIT_MAX),
+            false => (self.last_answer * 2).clamp(TICK, REPEAT_WAIT_MAX),
+        };
+        let (now, wait) = (io.host.now(), if self.catalog == Some(NO_FILE) { TICK } else { wait });
         for chunk in &mut self.chunks {
             let Chunk { file, offset, length, asked, .. } = *chunk;
             if chunk.bytes.is_none() && asked.is_none_or(|(_, last)| now.since(last) >= wait) {

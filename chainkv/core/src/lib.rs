@@ -53,5 +53,5 @@ pub use settings::{Config, SettingError, SettingInfo, Settings};
 pub use storage::{
     BackupError, Batch, Contents, DISK_VERSION, Entry, Lane, Provenance, Recovered, RequestId,
     SegmentFormat, Session, Summary, import, import_checkpoint, is_backup, is_half_restored,
-    mark_damaged, recover, restore, salvage, segment_number,
+    mark_damaged, recover, restore, salvage, segment_number, verify_backup,
 };

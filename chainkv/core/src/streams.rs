@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use reprise_host::{ConnId, Host, NodeId};
 
 /// Messages for a connection that is this far behind are lost, as they would be between nodes.
-const UNSENT_BYTES_MAX: usize = 1 << 20;
+const UNSENT_BYTES_MAX: usize = 16 << 20;
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
 
 /// The nodes, and then a backup of each.

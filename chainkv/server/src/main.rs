@@ -30,6 +30,7 @@ enum Command {
     Relocate(relocate::Arguments),
     Rotate(rotate::Arguments),
     Backup(backup::BackupArguments),
+    Verify(backup::VerifyArguments),
     Restore(backup::RestoreArguments),
     Inspect(convert::InspectArguments),
     Convert(convert::ConvertArguments),
@@ -44,6 +45,7 @@ fn version() -> &'static str {
 fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Backup(arguments) => backup::back_up(&arguments),
+        Command::Verify(arguments) => backup::verify(&arguments),
         Command::Restore(arguments) => backup::restore(&arguments),
         Command::Inspect(arguments) => convert::inspect(&arguments),
         Command::Convert(arguments) => convert::convert(&arguments),

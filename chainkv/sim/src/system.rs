@@ -53,8 +53,6 @@ pub struct ChainKv {
     config: Config,
     workload: Workload,
     runbook: Runbook,
-    /// The directory of the node that is being backed up.
-    mounted: std::rc::Rc<std::cell::Cell<Option<std::sync::Arc<dyn reprise::Disk>>>>,
     record: Record,
     checks: Checks,
     stats: Stats,
@@ -160,7 +158,6 @@ impl System for ChainKv {
         Ok(ChainKv {
             workload: Workload::new(setup, &settings, options)?,
             runbook: Runbook::new(password),
-            mounted: Default::default(),
             record: Record::new(),
             checks: Checks::new(setup, &config),
             stats: Stats::default(),
@@ -188,15 +185,11 @@ impl System for ChainKv {
     }
 
     fn tools(&self) -> impl Fn(&Errand<'_>, &mut dyn Host) -> Box<dyn Tool> + 'static {
-        let (config, mounted) = (self.config.clone(), self.mounted.clone());
-        move |errand, host| tools::start(errand, host, &config, mounted.take())
+        let config = self.config.clone();
+        move |errand, host| tools::start(errand, host, &config)
     }
 
     fn operate(&mut self, clients: &mut dyn Clients, errand: &Errand<'_>) {
-        if errand.name == "mount" {
-            self.mounted.set(Some(clients.durable_copy(errand.node)));
-            return clients.end_errand(errand.id, self.workload.has_begun());
-        }
         self.runbook.begin(clients, errand);
     }
 

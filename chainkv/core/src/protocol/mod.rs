@@ -29,6 +29,7 @@ use crate::chain::all_nodes;
 use crate::engine::StorageError;
 use crate::io::{Io, info, warning};
 use crate::job::JobOutput;
+use crate::message::is_node;
 use crate::storage::{Incoming, Store};
 use crate::{Epoch, Member, Message, Processes, Route, Settings, Status};
 use catch_up::{CatchUp, Fetched, Need, Sender};
@@ -331,7 +332,9 @@ impl Protocol {
             }
             JobOutput::LoanMade(peer, loan) => {
                 let (index, answer) = store.loan_made(peer, loan?);
-                self.sender.on_keep(store, peer, index);
+                if is_node(peer) {
+                    self.sender.on_keep(store, peer, index);
+                }
                 self.send_lent(io, peer, answer);
             }
             JobOutput::ChunkRead(peer, answer) => {

@@ -1,12 +1,12 @@
-//! A backup's files: a copy of one replica's, and a manifest of their checksums.
+//! A backup's files: those of one replica's directory, and a manifest of their checksums.
 //!
 //! The files check their own contents, but cannot tell that a copy is incomplete: a log that was
 //! cut short looks like a write that a crash interrupted. The manifest can.
 
-use super::directory::{RESTORED, STATE, is_data_file, is_incoming, remove_incoming};
+use super::directory::{RESTORED, STATE, is_data_file, is_incoming, remove_where};
 use super::offline::{Recovered, recover};
 use super::{Contents, sealed};
-use crate::engine::StorageError;
+use crate::engine::{FileId, FileInfo, StorageError};
 use crate::{Config, Epoch, Lineage, Position};
 use alloc::format;
 use alloc::string::String;
@@ -17,6 +17,8 @@ use xxhash_rust::xxh3::Xxh3;
 
 /// Written last, so a backup that has one is whole.
 const MANIFEST: &str = "manifest";
+/// A backup makes this first, and renames it to [`MANIFEST`] last.
+const BACKING_UP: &str = "backing-up";
 /// Manifests list one of these two names, which have no file, to tell the backup's [`Provenance`].
 const CONFIRMED: &str = "confirmed";
 const SALVAGED: &str = "salvaged";
@@ -54,19 +56,9 @@ pub enum BackupError {
     /// Nobody said what a complete copy must hold.
     #[error("no chain of this version answered, so the copy cannot be shown to be complete")]
     NoChain,
-    /// Its positions cannot be compared with the cluster's.
-    #[error(
-        "the directory holds another history than the cluster that is serving; back up another node"
-    )]
-    OtherLineage,
-    /// The nodes stopped answering, or their logs do not continue the copy's.
-    #[error("the copy ends at {found:?}, and could not catch up with the chain at #{needed}")]
-    Incomplete {
-        /// Where the copy's log ends.
-        found: Position,
-        /// The index that it had to reach.
-        needed: u64,
-    },
+    /// The nodes stopped answering.
+    #[error("no node sent all of its data in time")]
+    Incomplete,
     /// The caller did not agree to restore such a backup.
     #[error("this backup was salvaged, and may lack acknowledged writes")]
     Salvaged,
@@ -88,17 +80,13 @@ pub fn salvage(
     backup: Arc<dyn Disk>,
     config: &Config,
 ) -> Result<Position, BackupError> {
-    ensure_empty(&*backup)?;
+    begin_backup(&*backup)?;
     let copied = copy_files(data, backup.clone(), config);
-    finish_backup(backup, config, copied.map(|()| None))
+    finish_backup(backup, config, copied.map(|()| false))
 }
 
 /// Copies a directory's data, and makes sure that a boot would keep it.
-pub(crate) fn copy_files(
-    data: &dyn Disk,
-    backup: Arc<dyn Disk>,
-    config: &Config,
-) -> Result<(), BackupError> {
+fn copy_files(data: &dyn Disk, backup: Arc<dyn Disk>, config: &Config) -> Result<(), BackupError> {
     if is_half_restored(data)? {
         let why = "a restore into the data directory was interrupted";
         return Err(StorageError::Foreign(why.into()).into());
@@ -109,23 +97,21 @@ pub(crate) fn copy_files(
     recover_whole(backup, config).map(drop)
 }
 
-/// Reads every key of a copy and writes its manifest. `copied` has the committed position that the
-/// cluster confirmed, if it was asked. After any error the folder is left empty.
+/// Reads all of a copy and writes its manifest. `copied` says whether the cluster
+/// has confirmed it. After any error the folder is left empty.
 pub(crate) fn finish_backup(
     backup: Arc<dyn Disk>,
     config: &Config,
-    copied: Result<Option<Position>, BackupError>,
+    copied: Result<bool, BackupError>,
 ) -> Result<Position, BackupError> {
     let finished = copied.and_then(|confirmed| {
-        remove_incoming(&*backup)?;
-        // Recovery may write, so the checksums are taken after it.
-        let position = verify(backup.clone(), config, confirmed)?;
-        let mut manifest = checksums(&*backup)?;
-        manifest.push((if confirmed.is_some() { CONFIRMED } else { SALVAGED }.into(), 0));
-        backup.sync()?;
-        let file = backup.create(MANIFEST)?;
+        let (position, mut manifest) = verify(backup.clone(), config)?;
+        manifest.push((if confirmed { CONFIRMED } else { SALVAGED }.into(), 0));
+        let file = backup.open_or_create(BACKING_UP)?;
         sealed::write(&*file, &manifest)?;
         file.sync()?;
+        backup.sync()?;
+        backup.rename(BACKING_UP, MANIFEST)?;
         backup.sync()?;
         Ok(position)
     });
@@ -177,6 +163,37 @@ pub fn import(
     Ok((fill_once(&manifest, &data, config, write)?, provenance))
 }
 
+/// Checks that no file of a backup, of any format, has changed since it was made and found sound.
+pub fn verify_backup(backup: &dyn Disk) -> Result<Provenance, BackupError> {
+    let (manifest, provenance) = read_manifest(backup, true)?;
+    copy_back(backup, &manifest, None).map(|()| provenance)
+}
+
+/// Marks a folder that holds only tables, or else clears an unfinished backup of all but those.
+pub(crate) fn begin_backup(folder: &dyn Disk) -> Result<(), BackupError> {
+    let (names, is_table) = (folder.list()?, |name: &str| FileId::from_name(name).is_some());
+    let is_unfinished = names.iter().any(|name| name == BACKING_UP);
+    let is_leftover =
+        |it: &str| is_unfinished && !is_table(it) && (is_incoming(it) || is_data_file(it));
+    if !names.iter().all(|name| name == BACKING_UP || is_table(name) || is_leftover(name)) {
+        return Err(BackupError::NotEmpty);
+    }
+    remove_where(folder, is_leftover)?;
+    folder.open_or_create(BACKING_UP)?.resize(0)?;
+    Ok(folder.sync()?)
+}
+
+/// Removes all tables but these, which are in order, and gives those that are missing.
+pub(crate) fn keep_only(
+    folder: &dyn Disk,
+    tables: &[FileInfo],
+) -> Result<Vec<FileInfo>, DiskError> {
+    let is_wanted = |id| tables.binary_search_by_key(&id, |it| it.id).is_ok();
+    remove_where(folder, |name| FileId::from_name(name).is_some_and(|id| !is_wanted(id)))?;
+    let names = folder.list()?;
+    Ok(tables.iter().filter(|it| names.binary_search(&it.id.name()).is_err()).copied().collect())
+}
+
 /// Whether a backup into this folder was finished.
 pub fn is_backup(folder: &dyn Disk) -> Result<bool, DiskError> {
     Ok(folder.list()?.iter().any(|name| name == MANIFEST))
@@ -215,7 +232,9 @@ fn fill_once(
     if is_half_restored(&**data)? && data.list()?.iter().all(is_leftover) {
         clear(&**data)?;
     }
-    ensure_empty(&**data)?;
+    if !data.list()?.is_empty() {
+        return Err(BackupError::NotEmpty);
+    }
     let restored = fill(source, data, config, write);
     if restored.is_err() {
         clear(&**data)?;
@@ -251,8 +270,8 @@ fn fill(
     let mark = data.create(RESTORING)?;
     data.sync()?;
     write()?;
-    let position = verify(data.clone(), config, None)?;
-    sealed::write(&*mark, &((source, checksums(&**data)?), position))?;
+    let (position, files) = verify(data.clone(), config)?;
+    sealed::write(&*mark, &((source, files), position))?;
     mark.sync()?;
     data.sync()?;
     data.rename(RESTORING, RESTORED)?;
@@ -291,22 +310,15 @@ fn copy_back(
     Ok(())
 }
 
-/// Recovers as a boot would, and reads every table, since the engine finds damage only where it
-/// reads. The files must lead to `committed`.
-fn verify(
-    disk: Arc<dyn Disk>,
-    config: &Config,
-    committed: Option<Position>,
-) -> Result<Position, BackupError> {
+/// Recovers as a boot would, and reads every file, since the engine finds damage only where it reads.
+/// Gives the position at which the log ends, and the checksums. Recovery may write, so it comes first.
+fn verify(disk: Arc<dyn Disk>, config: &Config) -> Result<(Position, Manifest), BackupError> {
     let Recovered { store, last_position, .. } = recover_whole(disk.clone(), config)?;
-    for file in store.table.view().files() {
-        if checksum(&*disk.open(&file.id.name())?, None)? != file.checksum {
-            return Err(damaged(&file.id.name(), "fails its checksum"));
-        }
-    }
-    match committed.filter(|&position| !store.reaches(position)) {
-        Some(needed) => Err(BackupError::Incomplete { found: last_position, needed: needed.index }),
-        None => Ok(last_position),
+    let manifest = checksums(&*disk)?;
+    let mut files = store.table.view().files().into_iter();
+    match files.find(|it| manifest.binary_search(&(it.id.name().into(), it.checksum)).is_err()) {
+        Some(file) => Err(damaged(&file.id.name(), "fails its checksum")),
+        None => Ok((last_position, manifest)),
     }
 }
 
@@ -346,10 +358,6 @@ fn clear(disk: &dyn Disk) -> Result<(), DiskError> {
         disk.sync()?;
     }
     Ok(())
-}
-
-pub(crate) fn ensure_empty(disk: &dyn Disk) -> Result<(), BackupError> {
-    if disk.list()?.is_empty() { Ok(()) } else { Err(BackupError::NotEmpty) }
 }
 
 fn open(backup: &dyn Disk, name: &str) -> Result<Arc<dyn File>, BackupError> {

@@ -2,7 +2,7 @@
 
 use super::segment_format::{SegmentFormat, segment_name};
 use super::summary::{Owner, Summary};
-use super::{Batch, directory, version};
+use super::{Batch, Catalog, directory, version};
 use crate::command::{RESERVED_PREFIX, transfer_ids};
 use crate::engine::{FileId, Keys, StorageError};
 use crate::{Command, Config, Entry, Epoch, Lineage, Position};
@@ -100,6 +100,23 @@ impl Contents<'_> {
             first.escape_ascii(),
             RESERVED_PREFIX.escape_ascii(),
         )))
+    }
+}
+
+impl Catalog {
+    /// Makes a replica's directory of one that holds only these tables.
+    pub(crate) fn write_directory(
+        &self,
+        disk: &Arc<dyn Disk>,
+        config: &Config,
+        random: &mut dyn FnMut() -> u64,
+    ) -> Result<(), StorageError> {
+        let mut engine = self.open(disk, config, random())?;
+        directory::adopt_incoming(&**disk, &mut *engine)?;
+        let (keys, summary, lineage) = (&*engine.view(), &self.summary, self.lineage);
+        let promised = summary.applied.epoch;
+        let contents = Contents { keys, summary, entries: &[], promised, lineage, blank: false };
+        Ok(contents.write_log(&**disk, config, random)?)
     }
 }
 

@@ -31,8 +31,10 @@ mod trial;
 mod values;
 mod version;
 
-pub use backup::{BackupError, Provenance, import, is_backup, is_half_restored, restore, salvage};
-pub(crate) use backup::{copy_files, ensure_empty, finish_backup};
+pub use backup::{
+    BackupError, Provenance, import, is_backup, is_half_restored, restore, salvage, verify_backup,
+};
+pub(crate) use backup::{begin_backup, finish_backup, keep_only};
 pub use batch::Batch;
 pub(crate) use count::Growth;
 pub use directory::mark_damaged;

@@ -1,25 +1,31 @@
-//! `chainkv backup` and `chainkv restore`.
+//! `chainkv backup`, `chainkv verify` and `chainkv restore`.
 
 use crate::config::NodeFile;
 use crate::credentials::random;
 use anyhow::{Context, Result, anyhow, ensure};
+use chainkv_core::engine::FileId;
 use chainkv_core::{Backup, BackupError, Provenance};
 use chainkv_old_formats::{OldReplica, is_old};
-use reprise_host::Span;
 use reprise_host::os::{Directory, Setup, run_tool};
-use std::path::PathBuf;
+use reprise_host::{Disk, Host, Span};
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
-/// Copy a stopped node's data into a new folder, and have the cluster complete the copy
+/// Copy a running cluster's data into a new folder
 ///
 /// The exit status is 0 only if the copy holds every write that was acknowledged before this
-/// command began. The other nodes must be serving, and their peer ports within reach.
+/// command began. A chain must be serving, and the nodes' peer ports within reach. If it is
+/// interrupted, run it again: it keeps what it has copied.
 #[derive(clap::Args)]
 pub struct BackupArguments {
     #[command(flatten)]
     paths: Paths,
-    /// Ask no other node, and save what the directory holds, which may lack acknowledged writes
+    /// An earlier backup on the same file system, made with the same FILE. What it has is hard-linked,
+    /// and not fetched. Either folder can be deleted without harm to the other
+    #[arg(long, value_name = "FOLDER", conflicts_with = "salvage")]
+    since: Option<PathBuf>,
+    /// Ask no other node, and save what the stopped node's directory holds, which may lack acknowledged writes
     // Saves a copy when no chain serves. Off because such a copy can lack acknowledged writes: 42
     // of 100, and all 100, in the audit. Use it only for what is left of a dead cluster. The gain
     // was not measured. See journal/bug-operator-6-incomplete-backup.md.
@@ -43,9 +49,16 @@ pub struct RestoreArguments {
     salvage: bool,
 }
 
+/// Read all of a backup, and exit with 0 only if it is complete and undamaged
+#[derive(clap::Args)]
+pub struct VerifyArguments {
+    /// The backup's folder
+    backup: PathBuf,
+}
+
 #[derive(clap::Args)]
 struct Paths {
-    /// The node's configuration, in TOML. The node must be stopped
+    /// The configuration of the node that the backup is for, in TOML
     file: PathBuf,
     /// The backup's folder
     backup: PathBuf,
@@ -54,27 +67,30 @@ struct Paths {
 pub fn back_up(arguments: &BackupArguments) -> Result<ExitCode> {
     let Paths { file, backup } = &arguments.paths;
     let (setup, config) = NodeFile::load(file)?;
-    let data = Arc::new(Directory::lock(&setup.directory).context("stop the node first")?);
-    ensure!(
-        !is_old(&*data)?,
-        "{} has files of an earlier format. Back it up with the program that wrote it, or first run \
-         `chainkv serve`, which upgrades it or says how to convert it",
-        setup.directory.display()
-    );
     let made = if arguments.salvage {
-        chainkv_core::salvage(&*data, Arc::new(Directory::lock(backup)?), &config)
+        let data = Directory::lock(&setup.directory).context("stop the node first")?;
+        ensure!(
+            !is_old(&data)?,
+            "{} has files of an earlier format. Back it up with the program that wrote it, or first run \
+             `chainkv serve`, which upgrades it or says how to convert it",
+            setup.directory.display()
+        );
+        chainkv_core::salvage(&data, Arc::new(Directory::lock(backup)?), &config)
     } else {
         let setup = Setup { directory: backup.clone(), ..setup.clone() };
         let patience = Span::secs(arguments.wait.into());
-        run_tool(&setup, |host| Backup::begin(host, data, config, patience), Backup::is_over)?
-            .and_then(Backup::finish)
+        let begin = |host: &mut dyn Host| -> Result<Backup> {
+            let begun = Backup::begin(host, config, patience)?;
+            arguments.since.iter().try_for_each(|earlier| link_tables(earlier, backup))?;
+            Ok(begun)
+        };
+        run_tool(&setup, begin, Backup::is_over)??.finish()
     };
     let position = made
         .map_err(advise)
         .with_context(|| format!("no backup was made in {}", backup.display()))?;
     println!(
-        "Backed up node {} to {}, and read every key of the copy. Its log ends at {position:?}.",
-        setup.node.0,
+        "Backed up to {}, and read all of the copy. Its log ends at {position:?}.",
         backup.display()
     );
     if arguments.salvage {
@@ -82,19 +98,41 @@ pub fn back_up(arguments: &BackupArguments) -> Result<ExitCode> {
             "warning: this copy MAY LACK acknowledged writes. `restore` will need --salvage."
         );
     } else {
-        println!(
-            "It holds every write acknowledged before the backup began. Start the node again."
-        );
+        println!("It holds every write acknowledged before the backup began.");
     }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn link_tables(earlier: &Path, backup: &Path) -> Result<()> {
+    for name in open(earlier)?.list()? {
+        if FileId::from_name(&name).is_some() && !backup.join(&name).exists() {
+            std::fs::hard_link(earlier.join(&name), backup.join(&name))
+                .with_context(|| format!("cannot link to the files of {}", earlier.display()))?;
+        }
+    }
+    Ok(())
+}
+
+fn open(backup: &Path) -> Result<Directory> {
+    ensure!(backup.is_dir(), "there is no folder {}", backup.display());
+    Ok(Directory::lock(backup)?)
+}
+
+pub fn verify(VerifyArguments { backup }: &VerifyArguments) -> Result<ExitCode> {
+    let provenance = chainkv_core::verify_backup(&open(backup)?)?;
+    ensure!(
+        provenance == Provenance::Confirmed,
+        "every file is undamaged, but no cluster confirmed this backup, so it may lack acknowledged writes"
+    );
+    println!("Every file is undamaged. It holds every write acknowledged before it began.");
     Ok(ExitCode::SUCCESS)
 }
 
 pub fn restore(arguments: &RestoreArguments) -> Result<ExitCode> {
     let Paths { file, backup } = &arguments.paths;
     let (setup, config) = NodeFile::load(file)?;
-    ensure!(backup.is_dir(), "there is no folder {}", backup.display());
+    let source = open(backup)?;
     let data = Arc::new(Directory::lock(&setup.directory).context("stop the node first")?);
-    let source = Directory::lock(backup)?;
     let restored = if chainkv_core::is_backup(&source)? && is_old(&source)? {
         let old = OldReplica::read(&source).map_err(BackupError::from);
         old.and_then(|old| old.convert(data, &config, arguments.salvage, &mut random))
@@ -126,7 +164,8 @@ fn advise(error: BackupError) -> anyhow::Error {
             "See `chainkv status`. If the nodes run an earlier version, back up with the program that they run. \
              If the cluster is lost, --salvage saves what this directory holds"
         }
-        BackupError::Incomplete { .. } | BackupError::OtherLineage | BackupError::Blank => {
+        BackupError::Incomplete => "Run this again, perhaps with a longer --wait",
+        BackupError::Blank => {
             "Start the node, wait until `chainkv status` exits with 0, stop it, and try again"
         }
         BackupError::Salvaged => "To restore it all the same, add --salvage",

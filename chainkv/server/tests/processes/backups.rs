@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::PathBuf;
 use std::process::{Command, Output};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -210,10 +210,7 @@ fn a_backup_under_load_holds_every_write_that_was_acknowledged_before_it_began()
     let (backup, promised) = std::thread::scope(|scope| {
         scope.spawn(write);
         let has_written = |count| written.load(Ordering::SeqCst) >= count;
-        eventually("some writes precede the stop", || has_written(100));
-        nodes.stop();
-        let at_stop = written.load(Ordering::SeqCst);
-        eventually("some follow it", || has_written(at_stop + 100));
+        eventually("some writes precede it", || has_written(200));
         let promised = written.load(Ordering::SeqCst);
         let backup = nodes.run("backup", "copy");
         is_over.store(true, Ordering::SeqCst);
@@ -255,18 +252,79 @@ fn a_backup_does_not_believe_a_tail_that_was_frozen_while_the_chain_went_on() {
 }
 
 #[test]
-fn a_backup_is_refused_for_a_directory_of_an_earlier_lineage_that_is_further_along() {
+fn a_backup_takes_nothing_from_a_node_of_an_earlier_lineage_that_is_further_along() {
     let mut nodes = Nodes::serving("");
     nodes.write(100);
-    nodes.stop();
-    nodes.copy_directory("data/2", "earlier");
+    nodes.processes[3] = None;
+    nodes.copy_directory("data/3", "earlier");
     nodes.lose_every_disk();
     nodes.found();
     nodes.write(1);
-    nodes.stop();
-    nodes.copy_directory("earlier", "data/2");
-    assert_unable(&nodes.run("backup", "copy"), "another history");
-    assert_eq!(nodes.files("copy").count(), 0);
+    nodes.processes[3] = None;
+    nodes.copy_directory("earlier", "data/3");
+    nodes.start(&[3]);
+    nodes.assert_backup_holds(1);
+    assert_eq!(read(nodes.port, "DBSIZE"), "1");
+}
+
+#[test]
+fn a_later_backup_fetches_only_what_is_new_and_outlives_the_earlier_one() {
+    let mut nodes = Nodes::serving("");
+    nodes.write(1_000);
+    assert_success(&nodes.run("backup", "earlier"));
+    assert_eq!(redis(nodes.port, "SET order1000 new"), "OK");
+    let since = format!("backup --since {}", nodes.path("earlier").display());
+    assert_unable(&nodes.run(&since, "earlier"), "not empty");
+    assert_success(&nodes.run(&since, "copy"));
+    let files = nodes.files("copy").map(|it| it.metadata().unwrap());
+    let fetched: u64 = files.filter(|it| it.nlink() == 1).map(|it| it.len()).sum();
+    assert!(fetched < 10_000, "{fetched} bytes are new");
+    fs::remove_dir_all(nodes.path("earlier")).unwrap();
+    nodes.restore_and_find(1_001);
+}
+
+#[test]
+fn verify_and_a_later_backup_notice_any_damaged_file() {
+    let nodes = Nodes::serving("");
+    nodes.write(10);
+    assert_success(&nodes.run("backup", "copy"));
+    let verify = || feed(chainkv().arg("verify").arg(nodes.path("copy")), "");
+    for file in Vec::from_iter(nodes.files("copy")) {
+        let (sound, mut rotten) = (fs::read(&file).unwrap(), fs::read(&file).unwrap());
+        rotten[sound.len() / 2] ^= 1;
+        fs::remove_file(&file).unwrap();
+        assert_unable(&verify(), "is missing");
+        fs::write(&file, rotten).unwrap();
+        let name = file.file_name().unwrap().to_str().unwrap();
+        assert_unable(&verify(), name);
+        if name.starts_with("table.") {
+            let since = format!("backup --since {}", nodes.path("copy").display());
+            assert_unable(&nodes.run(&since, "later"), name);
+        }
+        fs::write(&file, sound).unwrap();
+        assert_success(&verify());
+    }
+}
+
+#[test]
+fn a_backup_can_be_run_again_whichever_sync_it_was_killed_at() {
+    let mut nodes = Nodes::serving("");
+    nodes.write(10);
+    let paths = [nodes.path("2.toml"), nodes.path("copy")];
+    for number in 1.. {
+        let mut backup = Command::new("strace");
+        let kill = format!("--inject=fsync:signal=KILL:when={number}");
+        backup.args(["-o", "/dev/null", &kill, env!("CARGO_BIN_EXE_chainkv"), "backup"]);
+        if feed(backup.args(&paths), "").status.code().is_some() {
+            assert!(number > 3, "there are only {number} syncs");
+            break;
+        }
+        if !feed(chainkv().arg("verify").arg(&paths[1]), "").status.success() {
+            assert_success(&nodes.run("backup", "copy"));
+        }
+        fs::remove_dir_all(&paths[1]).unwrap();
+    }
+    nodes.restore_and_find(10);
 }
 
 #[test]
@@ -315,6 +373,7 @@ fn recover_starts_no_empty_cluster_while_the_restored_node_is_still_booting() {
 #[test]
 fn an_interrupted_restore_is_not_served_and_can_be_run_again() {
     let mut nodes = Nodes::with_one_stopped();
+    nodes.write(10);
     assert!(nodes.run("backup", "copy").status.success());
     nodes.lose_every_disk();
     // The kernel kills a process that writes past this limit.

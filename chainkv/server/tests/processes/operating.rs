@@ -182,14 +182,7 @@ fn a_backup_restores_a_lost_cluster_unless_it_is_damaged() {
     };
     assert_eq!(redis(cluster.port, "MSET alice 10 bob 0"), "OK");
     assert_eq!(redis(cluster.port, "TRANSFER alice bob 4 ID rent"), "1");
-    assert_unable(&run("backup", "node2.toml"), "stop the node first");
-    cluster.await_full_chain();
-    // While it is paused, the supervisor does not start the node again.
-    signal(cluster.supervisor.0.id(), Signal::STOP);
-    signal(cluster.pids()[2], Signal::TERM);
-    eventually("the node has stopped", || is_gone(cluster.pids()[2]));
     assert!(run("backup", "node2.toml").status.success());
-    signal(cluster.supervisor.0.id(), Signal::CONT);
     cluster.stop();
     assert_unable(&run("restore", "node2.toml"), "not empty");
     (0..5).for_each(|node| cluster.wipe(node));

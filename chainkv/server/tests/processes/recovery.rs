@@ -113,11 +113,6 @@ fn a_directory_of_an_earlier_cluster_is_reported_and_never_recovered_from_by_acc
     assert!(!status.status.success() && text(&status).contains("DIFFERENT HISTORIES"));
     assert_eq!(read(nodes.port, "GET key"), "new");
 
-    nodes.kill(&[4]);
-    let paths = ["4.toml", "backup"].map(|name| nodes.folder.path().join(name));
-    assert_unable(&feed(chainkv().arg("backup").args(paths), ""), "another history");
-    nodes.start(&[4]);
-
     nodes.kill(&[0, 1, 2, 3]);
     nodes.start(&[0, 1, 2, 3]);
     assert_unable(&on_ports("recover", nodes.port, "recover\n"), "different histories");

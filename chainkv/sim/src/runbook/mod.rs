@@ -25,7 +25,7 @@ pub const STEPS: &[Step] = &[
     step("replace", &[EmptyDisk(Target)]),
     step("recover", &[Ask("end_wait")]),
     step("recover_from_one", &[EmptyDisk(Others), Start(Others), Ask("end_wait")]),
-    step("backup", &[Stop(Target), Ask("mount"), Beside("backup")]),
+    step("backup", &[Beside("backup")]),
     Step {
         name: "restore",
         stages: &[

@@ -1,8 +1,7 @@
 //! `chainkv backup` and `chainkv restore`, as processes of the simulator.
 
 use chainkv_core::{Backup, BackupError, Config, Position};
-use reprise::{Disk, Errand, Event, Finished, Host, Node, Span, Tool};
-use std::sync::Arc;
+use reprise::{Errand, Event, Finished, Host, Node, Span, Tool};
 
 /// The default of `backup --wait`.
 const PATIENCE: Span = Span::secs(20);
@@ -17,16 +16,11 @@ pub enum ToolEvent {
     NotEmpty,
 }
 
-pub fn start(
-    errand: &Errand<'_>,
-    host: &mut dyn Host,
-    config: &Config,
-    data: Option<Arc<dyn Disk>>,
-) -> Box<dyn Tool> {
+pub fn start(errand: &Errand<'_>, host: &mut dyn Host, config: &Config) -> Box<dyn Tool> {
     let config = Config { node: errand.node, ..config.clone() };
     let Some((folder, _)) = &errand.saved else {
         host.emit(&ToolEvent::BackupBegun);
-        return match Backup::begin(host, data.expect("it was mounted"), config, PATIENCE) {
+        return match Backup::begin(host, config, PATIENCE) {
             Ok(backup) => Box::new(BackupTool { backup: Some(backup), has_succeeded: false }),
             Err(error) => Box::new(Finished(exit(host, Err(error)))),
         };

@@ -215,7 +215,7 @@ def backup(run):
     writer.start()
     time.sleep(2)
     folder = f'{cluster.root}/backup'
-    run.expect('S55', cluster.command('backup', node.file, f'{folder}-live')[0] != 0, 'a running node is not backed up')
+    run.expect('S55', cluster.command('backup', node.file, f'{folder}-live')[0] == 0, 'a running cluster is backed up')
     promised = len(written)
     node.terminate()
     status, text = cluster.command('backup', node.file, folder)

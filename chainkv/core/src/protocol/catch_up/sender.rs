@@ -5,18 +5,17 @@ use crate::download::CHUNKS_MAX;
 use crate::io::Io;
 use crate::job::{self, JobOutput};
 use crate::storage::Store;
-use crate::streams::PARTIES;
-use crate::{Entry, Message, Position, Status};
+use crate::{Entry, Message, NODES, Position, Status};
 use alloc::vec::Vec;
 use reprise_host::{NodeId, always, buggify, sometimes};
 
 #[derive(Default)]
 pub(in crate::protocol) struct Sender {
     /// The peers for which an IO task is reading.
-    reading_for: [bool; PARTIES],
+    reading_for: [bool; NODES],
     /// For each peer that is being rebuilt, the index after which it needs the log. This lasts
     /// while the peer is away, so that it can resume; `log_pin_bytes` bounds the cost.
-    pins: [Option<u64>; PARTIES],
+    pins: [Option<u64>; NODES],
 }
 
 impl Sender {
@@ -27,10 +26,6 @@ impl Sender {
 
     pub(in crate::protocol) fn on_keep(&mut self, store: &Store, from: NodeId, after: u64) {
         self.pins[from.index()] = Some(after.max(store.log.base().index));
-    }
-
-    pub(in crate::protocol) fn unpin(&mut self, backup: NodeId) {
-        self.pins[backup.index()] = None;
     }
 
     pub(in crate::protocol) fn on_status(&mut self, from: NodeId, status: &Status) {
