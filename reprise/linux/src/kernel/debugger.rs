@@ -38,6 +38,9 @@ impl Kernel {
             thread.escape_default()
         ));
         say(format_args!("tbreak *{stop:#x}"));
+        say(format_args!("handle SIGSEGV nostop noprint pass\ncatch signal SIGSEGV"));
+        say(format_args!("set language c\ncondition $bpnum *(char *)&REPRISE_LINUX_FAULT_IS_REAL"));
         crate::sys::debugger::stop(&commands);
+        self.arena.forget_what_is_in_place();
     }
 }

@@ -291,7 +291,6 @@ impl Running<'_> {
         let threads = self.threads.find_all(|it| it.process == id);
         threads.iter().for_each(|&it| self.abandon_robust_mutexes(it));
         threads.into_iter().for_each(|it| self.forget_thread(it));
-        self.processes[id].memory.activate();
         let process = self.processes.remove(id).expect("the process exists");
         process.descriptors.iter().for_each(|(_, descriptor)| self.release(descriptor.object));
         self.io.drop_process_locks(id, None);

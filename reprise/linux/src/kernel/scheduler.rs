@@ -261,7 +261,7 @@ impl Running<'_> {
     pub(super) fn run_guest(&mut self) -> Exit {
         let Kernel { threads, processes, scheduler, arena, clock, current, .. } = &mut *self.kernel;
         let thread = &mut threads[*current];
-        processes[thread.process].memory.activate();
+        processes[thread.process].memory.enter();
         let allowed = scheduler.slice.min(scheduler.until_fault);
         let mut left = allowed;
         let exit = arena.processor.run(&mut thread.registers, &mut left);

@@ -27,6 +27,7 @@ use crate::sys::pages::{self, Access};
 use crate::sys::{FIXED_END, PAGE};
 use elf::Elf;
 use functions::Functions;
+use rangemap::RangeMap;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -156,23 +157,26 @@ impl Executable {
         self.relays.as_ref().map(|it| it.pages.clone())
     }
 
-    /// Where there is no backstop, only rewritten pages may run.
-    pub fn let_code_run(&self, base: u64) {
-        let protect = |range: &Range<u64>, access| {
-            pages::protect(base + range.start..base + range.end, access)
-        };
+    /// The protection of all its pages but the writable ones. Where there is no backstop, only
+    /// rewritten pages may run.
+    pub fn protections(&self) -> RangeMap<u64, Access> {
         let has_backstop = crate::sys::traps::has_backstop();
         let code = if has_backstop { &self.executable_pages } else { &self.rewritten_pages };
-        for part in [self.span.start..self.writable.start, self.writable.end..self.span.end] {
-            protect(&part, Access::Read);
-            for pages in code.iter().chain([&self.stub_pages]) {
-                let end = pages.end.min(part.end);
-                protect(&(pages.start.max(part.start).min(end)..end), Access::Code);
-            }
+        let code = code.iter().chain([&self.stub_pages]).cloned().chain(self.relay_pages());
+        let layers = std::iter::once((self.span.clone(), Access::Read))
+            .chain(code.map(|it| (it, Access::Code)))
+            .chain(self.doubtful_pages.iter().map(|&it| (it..it + PAGE, Access::Read)));
+        let mut protections = RangeMap::from_iter(layers.filter(|it| !it.0.is_empty()));
+        if !self.writable.is_empty() {
+            protections.remove(self.writable.clone());
         }
-        self.relays.iter().for_each(|it| protect(&it.pages, Access::Code));
-        let doubtful = self.doubtful_pages.iter().filter(|page| !self.writable.contains(page));
-        doubtful.for_each(|&page| protect(&(page..page + PAGE), Access::Read));
+        protections
+    }
+
+    pub fn let_code_run(&self, base: u64) {
+        for (range, access) in self.protections() {
+            pages::protect(base + range.start..base + range.end, access);
+        }
     }
 
     /// Sharing its pages takes real system calls, which are forbidden during a run.

@@ -2,14 +2,13 @@
 
 use super::{ANONYMOUS, AddressSpace, strings};
 use crate::errno::{EFAULT, ENAMETOOLONG, Result};
-use crate::sys::pages::{self, Access};
+use crate::sys::pages::Access;
 use bytemuck::Pod;
 
 impl AddressSpace {
     /// Makes sure that the simulator can touch these bytes on the program's behalf.
     #[inline]
     pub(super) fn check(&self, address: u64, length: usize, writes: bool) -> Result<()> {
-        self.activate();
         let range = address..address.checked_add(length as u64).ok_or(EFAULT)?;
         let is_mapped = self.slot + ANONYMOUS <= range.start && range.end <= self.anonymous_end
             || self.mappings.borrowed.covers(&range)
@@ -31,7 +30,7 @@ impl AddressSpace {
     pub fn read_bytes(&self, address: u64, buffer: &mut [u8]) -> Result<()> {
         if !buffer.is_empty() {
             self.check(address, buffer.len(), false)?;
-            pages::read(address, buffer);
+            self.in_region(address, |region, member| region.read(member, address, buffer));
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ const BORROWED_CHUNKS_MAX: u64 = 64;
 
 impl AddressSpace {
     /// Makes a range one where `mmap` may map, if it consists of whole chunks that can be lent, and
-    /// that no unrelated process has. Each takes a chunk off the slot's end, to be parked there.
+    /// that no unrelated process has.
     /// A program that `insists` on part of a chunk gets all of it.
     pub fn borrow(&mut self, range: Range<u64>, insists: bool) {
         let is_whole = (range.start | range.end).is_multiple_of(CHUNK);
@@ -24,12 +24,8 @@ impl AddressSpace {
         let chunks =
             range.step_by(CHUNK as usize).filter(|&it| !self.mappings.may_hold(&(it..it + CHUNK)));
         let chunks = Vec::from_iter(chunks);
-        let end = self.mappings.end().saturating_sub(chunks.len() as u64 * CHUNK);
-        self.activate();
-        if end >= self.anonymous_end.max(self.slot + SLOT_BYTES - BORROWED_CHUNKS_MAX * CHUNK)
-            && self.arena.lend(self.id, &chunks)
-        {
-            self.mappings.set_end(end);
+        let count = (self.mappings.borrowed.iter().count() + chunks.len()) as u64;
+        if count <= BORROWED_CHUNKS_MAX && self.arena.lend(self.seats.slot, &chunks) {
             for chunk in chunks {
                 self.mappings.borrowed.set(chunk..chunk + CHUNK, true);
                 self.record_protection(chunk..chunk + CHUNK, Access::None);

@@ -1,66 +1,112 @@
-//! The code of executables that are linked at a fixed address.
+//! Executables that are linked at a fixed address.
 //!
-//! All nodes that run one such executable share its code, and only their data takes turns. The code
-//! itself moves only when a node with another executable runs next.
+//! All processes that run one such executable share its code, and its static data is a region. Where
+//! two executables overlap, the pages of the one that is not running are moved to a *parking area*.
 
+use super::region::Region;
 use crate::loader::Executable;
-use crate::sys::pages;
+use crate::sys::pages::{self, Access};
+use rangemap::RangeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// Each executable has this much room in which to wait.
 const PARKING_BYTES: u64 = 2 << 30;
 
+struct Known {
+    executable: Arc<Executable>,
+    /// Of all but its static data.
+    protections: RangeMap<u64, Access>,
+}
+
+/// Its methods take the regions of the executables, in the order of their numbers.
 pub(super) struct FixedCode {
-    parking: std::ops::Range<u64>,
-    known: Vec<Arc<Executable>>,
-    in_place: Option<usize>,
+    parking: Range<u64>,
+    known: Vec<Known>,
+    /// Whose pages are at each address.
+    in_place: RangeMap<u64, usize>,
+    latest: Option<usize>,
 }
 
 impl FixedCode {
-    pub const fn new(parking: std::ops::Range<u64>) -> FixedCode {
-        FixedCode { parking, known: Vec::new(), in_place: None }
+    pub fn new(parking: Range<u64>) -> FixedCode {
+        FixedCode { parking, known: Vec::new(), in_place: RangeMap::new(), latest: None }
     }
 
-    fn parked_at(&self, index: usize) -> u64 {
-        self.parking.start + index as u64 * PARKING_BYTES
+    pub fn capacity(&self) -> usize {
+        ((self.parking.end - self.parking.start) / PARKING_BYTES) as usize
     }
 
-    /// Moves all of an executable but its writable pages from one base to another.
-    fn relocate(&self, index: usize, from: u64, to: u64) {
-        let Executable { span, writable, .. } = &*self.known[index];
-        let relays = self.known[index].relay_pages();
-        for part in [span.start..writable.start, writable.end..span.end].into_iter().chain(relays) {
-            if !part.is_empty() {
-                pages::relocate(from + part.start..from + part.end, to + part.start);
+    fn parked_at(&self, number: usize) -> u64 {
+        self.parking.start + number as u64 * PARKING_BYTES
+    }
+
+    /// Moves part of an executable from one base to another. Most kernels move pages with several
+    /// protections slowly, and an emulator gives them all that of the first.
+    fn relocate(
+        &self,
+        number: usize,
+        range: &Range<u64>,
+        [from, to]: [u64; 2],
+        regions: &[Region],
+    ) {
+        let code = self.known[number].protections.overlapping(range);
+        let code = code.map(|(it, _)| it.start.max(range.start)..it.end.min(range.end));
+        for part in code.chain(regions[number].real.parts(range.clone()).map(|it| it.0)) {
+            pages::relocate(from + part.start..from + part.end, to + part.start);
+        }
+    }
+
+    /// Puts an executable at its own addresses.
+    #[inline]
+    pub fn put_in_place(&mut self, number: usize, regions: &[Region]) {
+        if self.latest.replace(number) != Some(number) {
+            self.move_in(number, regions);
+        }
+    }
+
+    fn move_in(&mut self, number: usize, regions: &[Region]) {
+        let executable = &self.known[number].executable;
+        for range in [executable.span.clone()].into_iter().chain(executable.relay_pages()) {
+            let mut missing = Vec::from_iter(self.in_place.gaps(&range));
+            for (held, &other) in self.in_place.overlapping(&range).filter(|it| *it.1 != number) {
+                let part = held.start.max(range.start)..held.end.min(range.end);
+                self.relocate(other, &part, [0, self.parked_at(other)], regions);
+                missing.push(part);
             }
+            for part in missing {
+                self.relocate(number, &part, [self.parked_at(number), 0], regions);
+            }
+            self.in_place.insert(range, number);
         }
     }
 
-    /// Puts an executable's code at its own addresses. No data may be there.
-    pub fn put_in_place(&mut self, executable: &Arc<Executable>) {
-        let known = self.known.iter().position(|it| Arc::ptr_eq(it, executable));
-        if known.is_some() && known == self.in_place {
-            return;
+    /// An executable's number. One that is new is mapped in its parking area.
+    pub fn number_of(&mut self, executable: &Arc<Executable>, regions: &mut [Region]) -> usize {
+        if let Some(number) =
+            self.known.iter().position(|it| Arc::ptr_eq(&it.executable, executable))
+        {
+            return number;
         }
-        if let Some(other) = self.in_place.take() {
-            self.relocate(other, 0, self.parked_at(other));
+        let unused = self.known.iter().position(|it| Arc::strong_count(&it.executable) == 1);
+        let number = unused.unwrap_or(self.known.len());
+        assert!(number < self.capacity(), "too many executables with a fixed address");
+        let left = self.in_place.iter().filter(|it| *it.1 == number).map(|it| it.0.clone());
+        for range in Vec::from_iter(left) {
+            pages::unmap(range.clone());
+            self.in_place.remove(range);
         }
-        let index = known.unwrap_or_else(|| self.add(executable));
-        self.relocate(index, self.parked_at(index), 0);
-        // An emulator gives all the pages that it moves the protection of the first.
-        executable.let_code_run(0);
-        self.in_place = Some(index);
-    }
+        let new = Known { executable: executable.clone(), protections: executable.protections() };
+        self.known.splice(number..self.known.len().min(number + 1), [new]);
+        self.latest = None;
 
-    fn add(&mut self, executable: &Arc<Executable>) -> usize {
-        let unused = self.known.iter().position(|it| Arc::strong_count(it) == 1);
-        let index = unused.unwrap_or(self.known.len());
-        assert!(
-            self.parked_at(index) < self.parking.end,
-            "too many executables with a fixed address"
-        );
-        self.known.splice(index..self.known.len().min(index + 1), [executable.clone()]);
-        executable.map(self.parked_at(index));
-        index
+        let (base, data) = (self.parked_at(number), executable.writable.clone());
+        executable.map(base);
+        if !data.is_empty() {
+            super::arena::map_without_access(base + data.start..base + data.end);
+        }
+        regions[number].real = Default::default();
+        regions[number].real.note(data, Access::None);
+        number
     }
 }

@@ -38,11 +38,6 @@ impl Mappings {
         self.bounds.end
     }
 
-    pub fn set_end(&mut self, end: u64) {
-        self.cut(end..self.bounds.end);
-        self.bounds.end = end;
-    }
-
     pub fn may_hold(&self, range: &Range<u64>) -> bool {
         self.bounds.start <= range.start && range.end <= self.bounds.end
             || self.borrowed.covers(range)

@@ -7,11 +7,12 @@ mod copies;
 mod fixed_code;
 mod mappings;
 mod ranges;
+mod region;
 mod sharing;
 mod strings;
 mod usage;
 
-pub(crate) use arena::Arena;
+pub(crate) use arena::{Arena, handle_fault};
 pub(crate) use copies::SOURCE_BYTES_MAX;
 pub(crate) use mappings::Purpose;
 pub use strings::{from_bytes, raw_bytes};
@@ -20,9 +21,10 @@ use crate::errno::{ENOMEM, Result};
 use crate::loader::{Executable, owners};
 use crate::sys::PAGE;
 use crate::sys::pages::{self, Access};
-use arena::{ANONYMOUS, SLOT_BYTES, SpaceId, stagger};
+use arena::{ANONYMOUS, CHUNK, SLOT_BYTES, Seats, SpaceId, stagger};
 use mappings::Mappings;
 use ranges::Ranges;
+use region::{Member, Region};
 use reprise_host::Patches;
 use std::cell::RefCell;
 use std::ops::Range;
@@ -93,8 +95,7 @@ pub(crate) struct AddressSpace {
     arena: Rc<Arena>,
     id: SpaceId,
     slot: u64,
-    /// Whether another address space may need the same addresses.
-    takes_turns: bool,
+    seats: Seats,
     /// Whether it has been found to hold much memory.
     pub is_large: bool,
     pub modules: Vec<Module>,
@@ -103,7 +104,6 @@ pub(crate) struct AddressSpace {
     heap_end: u64,
     mappings: Mappings,
     pub marks: Marks,
-    segments: Vec<sharing::Segment>,
     /// The pages of generated code that must not run freely, until they next change.
     doubtful: Ranges,
     /// The end of the anonymous memory that the arena has given it.
@@ -122,10 +122,10 @@ impl AddressSpace {
         let (id, slot) = arena.create(node).ok_or(ENOMEM)?;
         let stack_top = slot + HEAP + stagger(node);
         let mut space = AddressSpace {
+            seats: arena.seats(id),
             arena,
             id,
             slot,
-            takes_turns: false,
             is_large: false,
             modules: Vec::new(),
             stack_top,
@@ -133,7 +133,6 @@ impl AddressSpace {
             mappings: Mappings::new(slot + MAPPINGS + stagger(node)..slot + SLOT_BYTES),
             anonymous_end: slot + ANONYMOUS,
             marks: Marks::default(),
-            segments: Vec::new(),
             doubtful: Ranges::default(),
             protected: Vec::new(),
             tracked_writes: RefCell::default(),
@@ -144,27 +143,26 @@ impl AddressSpace {
     }
 
     fn extend(&mut self, end: u64) {
-        self.activate();
-        let added = self.arena.extend(self.id, end);
+        let added = self.anonymous_end..self.anonymous_end.max(end.next_multiple_of(CHUNK));
+        self.arena.extend(self.seats.slot, added.end);
         self.anonymous_end = added.end;
         self.record_protection(added, Access::None);
     }
 
     /// Puts the pages in place, so that the process can run.
     #[inline]
-    pub fn activate(&self) {
-        if self.takes_turns && self.arena.activate(self.id) {
-            self.finish_moving_in();
-        }
+    pub fn enter(&self) {
+        self.arena.enter(self.id);
     }
 
-    fn finish_moving_in(&self) {
-        self.fetch_shared_pages();
-        // An emulator takes moved pages to have the protection of the first. It would retry a store
-        // to a protected one for ever.
-        if !crate::sys::traps::has_backstop() {
-            self.protected.iter().for_each(|&(start, end, it)| pages::protect(start..end, it));
+    /// Acts on the region in which it has an address.
+    #[inline]
+    fn in_region<T>(&self, address: u64, act: impl FnOnce(&mut Region, Member) -> T) -> T {
+        if address < self.slot + ANONYMOUS {
+            self.arena.activate(self.id);
         }
+        let seat = self.seats.at(address);
+        act(&mut self.arena.region(seat), seat.member)
     }
 
     pub fn stack_top(&self) -> u64 {
@@ -173,10 +171,13 @@ impl AddressSpace {
 
     /// Maps an executable, and returns its base.
     pub fn load(&mut self, executable: &Arc<Executable>, patches: Patches) -> Result<u64> {
-        self.activate();
         let base = self.arena.place(self.id, executable).ok_or(ENOMEM)?;
+        self.seats = self.arena.seats(self.id);
+        let data = base + executable.writable.start..base + executable.writable.end;
+        self.in_region(data.start, |region, member| {
+            region.reset(member, data, &executable.data, Access::All, pages::clear)
+        });
         executable.choose_patches(base, patches);
-        self.takes_turns |= executable.is_fixed;
         for pages in &executable.executable_pages {
             self.marks.runnable.set(base + pages.start..base + pages.end, true);
         }
@@ -221,36 +222,27 @@ impl AddressSpace {
     }
 
     pub fn fork(&mut self) -> Result<AddressSpace> {
-        self.takes_turns = true;
-        self.activate();
-        let unreadable = self.protected.iter().filter(|(.., access)| *access == Access::None);
-        unreadable.clone().for_each(|&(start, end, _)| pages::protect(start..end, Access::All));
-        let private = Ranges::from_iter(self.used()).without(&self.pages_to_share());
-        let id = self.arena.fork(self.id, &Vec::from_iter(private.iter()));
-        unreadable.for_each(|&(start, end, _)| pages::protect(start..end, Access::None));
-        let id = id.ok_or(ENOMEM)?;
+        let id = self.arena.fork(self.id, self.pages_to_share().iter()).ok_or(ENOMEM)?;
         let mut child = AddressSpace {
             arena: self.arena.clone(),
             id,
-            segments: self.share_with(id),
+            seats: self.arena.seats(id),
             modules: self.modules.clone(),
             mappings: self.mappings.clone(),
             marks: self.marks.clone(),
-            doubtful: Ranges::default(),
-            protected: Vec::new(),
+            doubtful: self.doubtful.clone(),
+            protected: self.protected.clone(),
             tracked_writes: RefCell::default(),
             ..*self
         };
         let wiped = child.mappings.parts(0..u64::MAX, |it| it == Purpose::WipedOnFork);
         wiped.into_iter().for_each(|part| child.discard(part));
-        self.protected.iter().for_each(|&(start, end, access)| child.protect(start..end, access));
         Ok(child)
     }
 
     /// Moves the end of the heap if it can, and returns where that is.
     pub fn set_break(&mut self, end: u64) -> u64 {
         if (self.stack_top..=self.slot + MAPPINGS).contains(&end) {
-            self.activate();
             let (old, new) = (self.heap_end.next_multiple_of(PAGE), end.next_multiple_of(PAGE));
             if new < old {
                 self.marks.forget(&(new..old));
@@ -277,8 +269,10 @@ impl AddressSpace {
         }
         self.extend(range.end);
         self.stop_sharing(&range);
-        self.unprotect(range.clone());
-        self.mappings.remove(range.clone()).into_iter().for_each(pages::clear);
+        // Free pages have no access, and each change of that walks all their page tables.
+        let access = if purpose == Purpose::Reserved { Access::None } else { Access::All };
+        self.mappings.remove(range.clone()).into_iter().for_each(|it| self.clear(it, access));
+        self.protect(range.clone(), access);
         self.marks.forget(&range);
         self.mappings.insert(range, purpose);
         Ok(())
@@ -290,9 +284,8 @@ impl AddressSpace {
 
     /// Makes some pages of the main stack as they were before their first use.
     pub fn reset_stack(&mut self, range: Range<u64>) {
-        self.unprotect(range.clone());
         self.marks.forget(&range);
-        self.clear(range);
+        self.clear(range, Access::All);
     }
 
     /// Whether `mmap` has handed this page out.
@@ -360,7 +353,7 @@ impl AddressSpace {
                 .filter(|it| !it.is_empty()),
         );
         for part in self.mappings.private_in(range).into_iter().chain(others) {
-            if access == Access::All { self.unprotect(part) } else { self.protect(part, access) }
+            self.protect(part, access);
         }
     }
 
@@ -386,8 +379,7 @@ impl AddressSpace {
         for part in anonymous.without(&self.marks.shared).iter().chain([heap]) {
             if !part.is_empty() {
                 let protected = Vec::from_iter(self.protected_pages(part.clone()));
-                self.unprotect(part.clone());
-                self.clear(part);
+                self.clear(part, Access::All);
                 protected.into_iter().for_each(|(pages, access)| self.protect(pages, access));
             }
         }
@@ -405,7 +397,14 @@ impl AddressSpace {
     /// Copies whole pages that are about to be unmapped onto a new mapping.
     pub fn copy_pages(&mut self, from: Range<u64>, to: u64) {
         self.unprotect(from.clone());
-        pages::copy_touched(from.clone(), to);
+        let mut bytes = [0; PAGE as usize];
+        self.in_region(to, |region, member| {
+            let filled = region.not_zero(member, from.clone());
+            for page in filled.into_iter().flat_map(|it| it.step_by(PAGE as usize)) {
+                region.read(member, page, &mut bytes);
+                region.write(member, to + (page - from.start), &bytes, false);
+            }
+        });
         // Unmapping leaves reserved pages as they are.
         self.protect(from, Access::None);
     }
@@ -420,16 +419,22 @@ impl AddressSpace {
     }
 
     pub fn protect(&mut self, range: Range<u64>, access: Access) {
-        self.unprotect(range.clone());
-        self.note_edges(&range);
-        pages::protect(range.clone(), access);
-        self.record_protection(range, access);
+        self.protect_really(range.clone(), access);
+        while let Some((start, end, old)) = self.protection_in(&range) {
+            self.protected.remove(self.protected.partition_point(|it| it.0 < start));
+            self.record_protection(start..range.start, old);
+            self.record_protection(range.end..end, old);
+        }
+        self.doubtful.set(range.clone(), false);
+        if access != Access::All {
+            self.record_protection(range, access);
+        }
     }
 
-    /// Static data is moved in pieces that each have one protection.
-    fn note_edges(&self, range: &Range<u64>) {
-        if range.start < self.slot + ANONYMOUS && !arena::LENT.contains(&range.start) {
-            self.arena.split_at(self.id, [range.start, range.end]);
+    fn protect_really(&self, range: Range<u64>, access: Access) {
+        if !range.is_empty() {
+            self.arena.limit_mappings(self.seats.at(range.start));
+            self.in_region(range.start, |region, member| region.protect(member, range, access));
         }
     }
 
@@ -468,7 +473,7 @@ impl AddressSpace {
         if is_doubtful {
             self.doubtful.set(page..page + PAGE, true);
         } else {
-            pages::protect(page..page + PAGE, Access::Code);
+            self.protect_really(page..page + PAGE, Access::Code);
         }
     }
 
@@ -479,7 +484,7 @@ impl AddressSpace {
             Access::All | Access::Guarded => Access::WritableCode,
             _ => Access::Code,
         };
-        pages::protect(page..page + PAGE, access);
+        self.protect_really(page..page + PAGE, access);
     }
 
     fn record_protection(&mut self, range: Range<u64>, access: Access) {
@@ -494,15 +499,7 @@ impl AddressSpace {
     }
 
     pub fn unprotect(&mut self, range: Range<u64>) {
-        self.activate();
-        while let Some((start, end, access)) = self.protection_in(&range) {
-            self.protected.retain(|it| it.0 != start);
-            self.note_edges(&range);
-            pages::protect(start.max(range.start)..end.min(range.end), Access::All);
-            self.record_protection(start..range.start, access);
-            self.record_protection(range.end..end, access);
-        }
-        self.doubtful.set(range, false);
+        self.protect(range, Access::All);
     }
 
     #[inline]
@@ -528,40 +525,44 @@ impl AddressSpace {
     /// Writes mapped bytes whatever their protection. Says whether any were tracked.
     #[inline]
     pub fn overwrite(&self, address: u64, bytes: &[u8]) -> bool {
-        self.activate();
         let protected = || self.protected_pages(address..address + bytes.len() as u64);
-        if protected().next().is_none() {
-            pages::write(address, bytes);
+        let is_protected = protected().next().is_some();
+        self.in_region(address, |region, member| {
+            region.write(member, address, bytes, is_protected)
+        });
+        if !is_protected {
             return false;
         }
-        protected().for_each(|(pages, _)| pages::protect(pages, Access::All));
-        pages::write(address, bytes);
-        protected().for_each(|(pages, access)| pages::protect(pages, access));
+        // Code must be searched again before it runs.
+        protected().for_each(|(pages, access)| self.protect_really(pages, access));
         protected().any(|(_, access)| access == Access::Tracked)
     }
 
-    /// Zeroes whole unprotected pages. A large process gives them back to the real machine.
-    fn clear(&self, range: Range<u64>) {
-        if self.is_large { pages::map(range, Access::All, None) } else { pages::clear(range) }
+    /// Zeroes whole mapped pages, and protects them. A large process gives them back to the real machine.
+    fn clear(&mut self, range: Range<u64>, access: Access) {
+        let give_back = |range| pages::map(range, Access::All, None);
+        let clear = if self.is_large { give_back } else { pages::clear };
+        self.in_region(range.start, |it, member| {
+            it.reset(member, range.clone(), &[], access, clear)
+        });
+        self.protect(range, access);
     }
 
     /// Zeroes whole mapped pages, and takes all access to them away.
     pub fn withdraw(&mut self, range: Range<u64>) {
-        self.unprotect(range.clone());
-        self.clear(range.clone());
-        self.protect(range, Access::None);
+        self.clear(range, Access::None);
     }
 }
 
 impl Drop for AddressSpace {
     fn drop(&mut self) {
-        self.stop_sharing(&(0..u64::MAX));
-        self.arena.destroy(self.id, || {
-            // Static data is made ready by the next program that has it.
-            for range in self.used() {
-                pages::protect(range.clone(), Access::All);
-                self.clear(range);
-            }
-        });
+        // Static data is made ready by the next program that has it.
+        if self.arena.region(self.seats.slot).count() == 1 {
+            self.protected.clear();
+            self.stop_sharing(&(0..u64::MAX));
+            self.used().into_iter().for_each(|range| self.clear(range, Access::All));
+            self.protect_really(self.slot + ANONYMOUS..self.anonymous_end, Access::None);
+        }
+        self.arena.destroy(self.id);
     }
 }

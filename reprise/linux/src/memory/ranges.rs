@@ -28,12 +28,6 @@ impl Ranges {
         rest
     }
 
-    /// Takes out what is in another set too, and returns that.
-    pub fn take(&mut self, other: &Ranges) -> Vec<Range<u64>> {
-        let before = std::mem::replace(self, self.without(other));
-        before.without(self).0
-    }
-
     pub fn contains(&self, address: u64) -> bool {
         self.0.iter().any(|it| it.contains(&address))
     }

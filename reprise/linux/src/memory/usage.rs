@@ -5,10 +5,10 @@
 
 use super::{AddressSpace, Purpose};
 use crate::sys::PAGE;
-use crate::sys::pages::{self, Access};
+use crate::sys::pages::Access;
 use std::ops::Range;
 
-/// A process that has mapped less than this is not worth counting.
+/// A process that holds less than this counts as empty, which can mostly be told without reading it.
 const SMALL_BYTES: u64 = 256 << 20;
 
 fn bytes_in(ranges: impl IntoIterator<Item = Range<u64>>) -> u64 {
@@ -22,13 +22,15 @@ impl AddressSpace {
     }
 
     fn filled_among(&self, ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
-        self.activate();
         let mut filled = Vec::new();
         for range in ranges {
             let mut end = range.end;
             let unreadable = self.protected_pages(range.clone()).filter(|it| it.1 == Access::None);
             for pages in unreadable.map(|it| it.0).chain(Some(range.start..range.start)) {
-                filled.extend(pages::not_zero(pages.end..end));
+                let readable = pages.end..end;
+                filled.extend(
+                    self.in_region(range.start, |it, member| it.not_zero(member, readable)),
+                );
                 end = pages.start;
             }
         }
@@ -58,7 +60,12 @@ impl AddressSpace {
 
     /// Counts the bytes that it holds, apart from files' pages, which Linux could write out.
     pub fn count_bytes(&mut self) -> u64 {
-        let filled = if bytes_in(self.used()) < SMALL_BYTES { Vec::new() } else { self.filled() };
+        let at_most =
+            |it: Range<u64>| self.in_region(it.start, |region, _| region.bytes_held_at_most(it));
+        let may_be_large = bytes_in(self.used()) >= SMALL_BYTES
+            && self.used().into_iter().map(at_most).sum::<u64>() >= SMALL_BYTES;
+        let filled = may_be_large.then(|| self.filled());
+        let filled = filled.filter(|it| bytes_in(it.clone()) >= SMALL_BYTES).unwrap_or_default();
         let is_file = |it| matches!(it, Purpose::File | Purpose::SharedFile);
         let of_files =
             bytes_in(filled.iter().flat_map(|it| self.mappings.parts(it.clone(), is_file)));

@@ -27,6 +27,15 @@ pub enum Access {
 }
 
 impl Access {
+    /// What the processor makes of it.
+    pub fn real(self) -> Access {
+        if self.bits() == libc::PROT_READ { Access::Read } else { self }
+    }
+
+    pub fn allows_stores(self) -> bool {
+        self.bits() & libc::PROT_WRITE != 0
+    }
+
     fn bits(self) -> i32 {
         match self {
             Access::None => libc::PROT_NONE,
@@ -164,28 +173,36 @@ pub fn clear(range: Range<u64>) {
     }
 }
 
-/// Copies anonymous pages onto pages that are all zeros.
-pub fn copy_touched(from: Range<u64>, to: u64) {
-    runs(from.clone(), |run, in_memory| {
-        if in_memory || *MAY_SWAP {
-            copy_unless_zero(run.clone(), to + (run.start - from.start));
-        }
+/// Lets the real machine have some pages whose contents no longer matter.
+pub fn abandon(range: Range<u64>) {
+    let (start, length) = checked(&range);
+    // SAFETY: the range is the guests'.
+    unsafe { libc::madvise(start, length, libc::MADV_DONTNEED) };
+}
+
+/// How many bytes of some anonymous pages may be other than zeros.
+pub fn resident_bytes(range: Range<u64>) -> u64 {
+    let mut bytes = 0;
+    runs(range, |run, in_memory| {
+        bytes += u64::from(in_memory || *MAY_SWAP) * (run.end - run.start)
     });
+    bytes
+}
+
+pub fn is_zero(page: u64) -> bool {
+    let mut bytes = [0; 256];
+    (page..page + PAGE).step_by(bytes.len()).all(|at| {
+        read(at, &mut bytes);
+        bytes == [0; 256]
+    })
 }
 
 /// The runs of readable anonymous pages that are not all zeros.
 pub fn not_zero(range: Range<u64>) -> Vec<Range<u64>> {
-    let (mut found, mut bytes): (Vec<Range<u64>>, _) = (Vec::new(), [0; 256]);
-    let mut has_data = |page: &u64| {
-        (*page..page + PAGE).step_by(256).any(|at| {
-            read(at, &mut bytes);
-            bytes != [0; 256]
-        })
-    };
+    let mut found: Vec<Range<u64>> = Vec::new();
     runs(range, |run, in_memory| {
-        for page in
-            run.step_by(PAGE as usize).take_while(|_| in_memory || *MAY_SWAP).filter(&mut has_data)
-        {
+        let pages = run.step_by(PAGE as usize).take_while(|_| in_memory || *MAY_SWAP);
+        for page in pages.filter(|&it| !is_zero(it)) {
             match found.last_mut() {
                 Some(last) if last.end == page => last.end += PAGE,
                 _ => found.push(page..page + PAGE),
@@ -195,14 +212,13 @@ pub fn not_zero(range: Range<u64>) -> Vec<Range<u64>> {
     found
 }
 
-fn copy_unless_zero(from: Range<u64>, to: u64) {
-    let mut page = [0; PAGE as usize];
-    for at in from.clone().step_by(page.len()) {
-        read(at, &mut page);
-        if page != [0; PAGE as usize] {
-            write(to + (at - from.start), &page);
-        }
-    }
+/// Copies one page onto another.
+#[inline]
+pub fn copy(from: u64, to: u64) {
+    let ((source, length), (target, _)) =
+        (checked(&(from..from + PAGE)), checked(&(to..to + PAGE)));
+    // SAFETY: both pages are the guests'.
+    unsafe { target.copy_from(source, length) };
 }
 
 #[inline]

@@ -46,10 +46,25 @@ pub(super) fn install() {
     if !HAS_BACKSTOP.replace(true) {
         LACKS_BACKSTOP.fetch_or(!install_backstop(), Relaxed);
         allow_cpuid(false);
+        enlarge_signal_stack();
     }
 }
 
-/// The handler runs on the alternate stack that Rust's runtime gives each thread.
+/// The alternate stack that Rust's runtime gives a thread has little room for a handler's own work.
+fn enlarge_signal_stack() {
+    const BYTES_MIN: usize = 64 << 10;
+    // SAFETY: all zeros is a valid `stack_t`, and the new stack is never freed.
+    unsafe {
+        let mut stack: libc::stack_t = std::mem::zeroed();
+        libc::sigaltstack(std::ptr::null(), &mut stack);
+        if stack.ss_size < BYTES_MIN {
+            let ss_sp = vec![0_u8; BYTES_MIN].leak().as_mut_ptr().cast();
+            let stack = libc::stack_t { ss_sp, ss_flags: 0, ss_size: BYTES_MIN };
+            assert_eq!(libc::sigaltstack(&stack, std::ptr::null_mut()), 0);
+        }
+    }
+}
+
 fn catch(signal: c_int) {
     // SAFETY: all zeros is a valid `sigaction`, and the handler has the signature that
     // `SA_SIGINFO` calls for.
@@ -170,6 +185,7 @@ extern "C" fn handle(signal: c_int, info: &siginfo_t, context: &mut ucontext_t) 
         _ if !in_guest => pass_on(signal, info, context),
         SIGSYS if is_32_bit_call(info) => leave_guest(Reason::Syscall32, context),
         SIGSYS => leave_guest(Reason::Syscall, context),
+        SIGSEGV if info.si_code > 0 && may_try_again(info, fs) => {}
         SIGSEGV | SIGBUS if let Some(retry) = switch::retry_of_clock_call(rip) => {
             context.uc_mcontext.gregs[libc::REG_RAX as usize] = libc::SYS_clock_gettime;
             context.uc_mcontext.gregs[RIP] = retry as i64;
@@ -195,6 +211,19 @@ extern "C" fn handle(signal: c_int, info: &siginfo_t, context: &mut ucontext_t) 
             pass_on(signal, info, context);
             switch::set_fs_base(fs);
         },
+    }
+}
+
+/// Lets a guest that takes turns have the page that it needs. The kernel keeps all its registers
+/// meanwhile, so it cannot tell.
+fn may_try_again(info: &siginfo_t, fs: u64) -> bool {
+    // SAFETY: SIGSEGV sets `si_addr`. Host code runs with the host's base, and the host itself is
+    // only waiting in `Processor::run`.
+    unsafe {
+        switch::set_fs_base(load(HOST_FS));
+        let is_handled = crate::memory::handle_fault(info.si_addr() as u64);
+        switch::set_fs_base(fs);
+        is_handled || super::debugger::repeats_fault()
     }
 }
 
