@@ -5,10 +5,13 @@
 //! store to the page takes that right away again. A page that has one is *doubtful*, even if those
 //! bytes are data or part of another instruction, since a jump may land anywhere. It never runs
 //! freely: its instructions run from copies, or a step at a time.
+//!
+//! Copies take no simulated time, and the scheduler never hears of them. So a run is the same
+//! whichever of its harmless instructions run from copies.
 
 use super::{Kernel, Running};
 use crate::loader::{OPCODE_BYTES_MAX, asks_the_processor, opcodes_in};
-use crate::memory::SOURCE_BYTES_MAX;
+use crate::memory::{Handling, SOURCE_BYTES_MAX};
 use crate::sys::PAGE;
 use crate::sys::pages::Access;
 use crate::sys::switch::{Exit, TRAP_FLAG};
@@ -17,8 +20,6 @@ use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic, Register};
 const INSTRUCTION_BYTES_MAX: usize = 15;
 /// A step takes as long as many ordinary preemption points.
 const STEP_WORK: u64 = 16;
-/// So many copies count as one preemption point. They should take little simulated time, as other code does.
-const COPIES_PER_POINT: u32 = 16;
 
 impl Kernel {
     /// The instruction at an address. It is invalid if it cannot be read.
@@ -48,18 +49,24 @@ impl Running<'_> {
     /// [`Exit::Countdown`] means that the thread can simply go on.
     #[cold]
     pub(super) fn run_generated_code(&mut self, mut exit: Exit) -> Exit {
-        while let Exit::Fault { signal: libc::SIGSEGV, address, is_fetch, .. } = exit
-            && crate::sys::traps::has_backstop()
-            && crate::sys::is_guest_address(address)
-        {
-            let (page, rip) = (address / PAGE * PAGE, self.thread().registers.rip);
-            exit = if is_fetch && self.memory().may_run(page) {
-                if !self.memory().is_doubtful(page) {
-                    let is_doubtful = self.has_opcode(page);
-                    self.process_mut().memory.guard_code(page, is_doubtful);
+        loop {
+            let (page, is_fetch) = match exit {
+                Exit::Unlinked => {
+                    exit = self.run_copies().unwrap_or_else(|| self.step());
+                    continue;
                 }
-                let must_check = self.memory().is_doubtful(page);
-                if must_check && self.use_slice(1) { self.run_doubtful() } else { Exit::Countdown }
+                Exit::Fault { signal: libc::SIGSEGV, address, is_fetch, .. }
+                    if crate::sys::traps::has_backstop()
+                        && crate::sys::is_guest_address(address) =>
+                {
+                    (address / PAGE * PAGE, is_fetch)
+                }
+                _ => return exit,
+            };
+            let rip = self.thread().registers.rip;
+            exit = if is_fetch && self.memory().may_run(page) {
+                self.search(page);
+                if self.memory().is_doubtful(page) { Exit::Unlinked } else { self.run_guest() }
             } else if !is_fetch && self.memory().access_at(page) == Access::Guarded {
                 self.process_mut().memory.unprotect(page..page + PAGE);
                 // Code that stores to its own page would otherwise take turns with the two faults.
@@ -67,40 +74,52 @@ impl Running<'_> {
                     .contains(&(page / PAGE));
                 if is_own { self.step() } else { Exit::Countdown }
             } else {
-                break;
+                return exit;
             };
         }
-        exit
     }
 
-    /// Runs an instruction, and then more for as long as they are on doubtful pages.
-    fn run_doubtful(&mut self) -> Exit {
-        loop {
-            for _ in 0..COPIES_PER_POINT {
-                let exit = self.run_copy().unwrap_or_else(|| self.step());
-                let page = self.thread().registers.rip / PAGE * PAGE;
-                if exit != Exit::Countdown || !self.memory().is_doubtful(page) {
-                    return exit;
-                }
-            }
-            if !self.use_slice(1) {
-                return Exit::Countdown;
-            }
+    fn search(&mut self, page: u64) {
+        if !self.memory().is_doubtful(page) {
+            let is_doubtful = self.has_opcode(page);
+            self.process_mut().memory.guard_code(page, is_doubtful);
         }
     }
 
-    /// Runs the next few instructions from a copy, if the first can be copied.
-    fn run_copy(&mut self) -> Option<Exit> {
+    /// Also guards the page, if it holds generated code, so that no copy outlives a change.
+    fn handling_of(&mut self, page: u64) -> Handling {
+        if !self.memory().may_run(page) || self.memory().is_rewritten(page) {
+            return Handling::InPlace;
+        } else if !self.memory().is_guarded(page) {
+            self.search(page);
+        }
+        if self.memory().is_doubtful(page) { Handling::Doubtful } else { Handling::Harmless }
+    }
+
+    /// Runs the thread on from a copy, unless its next instruction is doubtful and cannot be copied.
+    fn run_copies(&mut self) -> Option<Exit> {
         let (rip, mut bytes) = (self.thread().registers.rip, [0; SOURCE_BYTES_MAX]);
-        let on_page = (PAGE - rip % PAGE) as usize;
+        let (on_page, mut handling) =
+            ((PAGE - rip % PAGE) as usize, self.handling_of(rip / PAGE * PAGE));
         let mut length = on_page.min(SOURCE_BYTES_MAX);
-        // The next page may not be guarded, so an instruction that reaches into it is copied alone.
-        if on_page < INSTRUCTION_BYTES_MAX && self.memory().may_run(rip + on_page as u64) {
-            length = length.max(self.instruction_at(rip).len());
+        // An instruction that reaches into the next page is copied alone.
+        if on_page < INSTRUCTION_BYTES_MAX
+            && self.memory().may_run(rip / PAGE * PAGE)
+            && let whole = self.instruction_at(rip).len()
+            && whole > on_page
+        {
+            length = whole;
+            handling = match (handling, self.handling_of(rip + on_page as u64)) {
+                (Handling::Doubtful, Handling::InPlace) => return None,
+                (own, Handling::Harmless) => own,
+                (_, next) => next,
+            };
         }
-        let source = &mut bytes[..length];
+        let source = &mut bytes[..if handling == Handling::InPlace { 0 } else { length }];
         self.memory().read_bytes(rip, source).ok()?;
-        self.thread().registers.rip = self.arena.copy_of(rip, source)?;
+        let Kernel { threads, processes, current, current_process, .. } = &mut *self.kernel;
+        let registers = &mut threads[*current].registers;
+        processes[*current_process].memory.enter_copy(registers, source, handling)?;
         let (exit, stopped_at) = (self.run_guest(), self.thread().registers.rip);
         if let Some(origin) = self.arena.origin_of(stopped_at) {
             let (spare, registers) = (self.arena.processor.spare(), &mut self.thread().registers);
@@ -141,7 +160,7 @@ impl Running<'_> {
         self.thread().registers.flags |= TRAP_FLAG;
         let exit = self.run_guest();
         pages.iter().for_each(|&page| self.memory().open_for_stepping(page, false));
-        self.charge(STEP_WORK);
+        self.use_slice(STEP_WORK);
         match exit {
             Exit::Fault { signal: libc::SIGTRAP, code: libc::TRAP_TRACE, .. } => Exit::Countdown,
             other => other,

@@ -88,10 +88,9 @@ impl Kernel {
         Some(number >> 32)
     }
 
-    /// Counts work that may end the time slice. Says whether any of that is left.
-    pub(super) fn use_slice(&mut self, work: u64) -> bool {
+    /// Counts work that may end the time slice.
+    pub(super) fn use_slice(&mut self, work: u64) {
         self.scheduler.slice = self.scheduler.slice.saturating_sub(work);
-        self.scheduler.slice > 0
     }
 
     fn deschedule(&mut self, nanos: u64) {
@@ -219,6 +218,7 @@ impl Running<'_> {
             in_call = exit == Exit::Syscall;
             match exit {
                 Exit::Syscall | Exit::Countdown => {}
+                Exit::Unlinked => unreachable!("copies run only within `run_generated_code`"),
                 Exit::Turns => {
                     self.end_slice_of_turns();
                     return false;

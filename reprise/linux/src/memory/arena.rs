@@ -6,13 +6,14 @@
 //! writable pages of each slot are a [`Region`], and so are those of each such program.
 
 use super::Module;
-use super::copies::{Copies, Origin};
+use super::copies::{Copies, Handling, Origin};
 use super::fixed_code::FixedCode;
+use super::links::{Links, TABLE_BYTES};
 use super::region::{Member, Region};
 use crate::loader::{Executable, RELAY_OFFSET};
 use crate::slab::Slab;
 use crate::sys::pages::{self, Access};
-use crate::sys::switch::Processor;
+use crate::sys::switch::{Processor, Registers};
 use crate::sys::{FIXED_END, GUEST_RANGE};
 use std::cell::{Cell, RefCell, RefMut};
 use std::ops::Range;
@@ -32,7 +33,8 @@ pub const LENT: Range<u64> = GUEST_RANGE.start..16 << 40;
 /// After the slots, each region has this much room for its frames.
 const FRAME_BYTES: u64 = 16 << 30;
 const CODE_PARKING: u64 = GUEST_RANGE.end - SLOT_BYTES;
-const COPIES: u64 = GUEST_RANGE.end - (32 << 20);
+const COPIES: u64 = GUEST_RANGE.end - (128 << 20);
+const LINKS: u64 = COPIES - SPACES_MAX as u64 * TABLE_BYTES;
 /// On all nodes together.
 const SPACES_MAX: usize = 127;
 /// Just above what programs themselves may need, and below what Linux allows.
@@ -91,6 +93,8 @@ struct State {
     shut_for: Vec<Option<SpaceId>>,
     fixed_code: FixedCode,
     copies: Copies,
+    /// By address space.
+    links: Slab<Links>,
 }
 
 static STATE: LazyLock<Mutex<State>> = LazyLock::new(|| {
@@ -103,6 +107,7 @@ static STATE: LazyLock<Mutex<State>> = LazyLock::new(|| {
         shut_for: vec![None; SLOTS],
         fixed_code,
         copies: Copies::new(COPIES..GUEST_RANGE.end),
+        links: Slab::default(),
     })
 });
 
@@ -248,9 +253,30 @@ impl Arena {
         self.entered.set(None);
     }
 
-    /// Where a copy of the first instructions of some code is, if one can be made.
-    pub fn copy_of(&self, address: u64, code: &[u8]) -> Option<u64> {
-        self.state().copies.get(address, code)
+    /// Sends a thread to a copy of `code`, which is where it stands, if one can be made.
+    pub(super) fn enter_copy(
+        &self,
+        id: SpaceId,
+        registers: &mut Registers,
+        code: &[u8],
+        handling: Handling,
+    ) -> Option<()> {
+        let State { copies, links, .. } = &mut *self.state();
+        if copies.make_room() {
+            *links = Slab::default();
+        }
+        let entrance = copies.get(registers.rip, code, handling)?;
+        if links.get(id).is_none() {
+            links.put(id, Links::new(LINKS + id as u64 * TABLE_BYTES, copies.unlinked()));
+        }
+        links[id].add(registers.rip, entrance);
+        self.processor.enter_copy(registers, entrance, links[id].table);
+        Some(())
+    }
+
+    /// Makes copies ask the simulator again before they jump to some pages.
+    pub(super) fn unlink(&self, id: SpaceId, range: &Range<u64>) {
+        self.state().links.get_mut(id).into_iter().for_each(|it| it.remove(range));
     }
 
     /// What an address stands for, if it is in such a copy.
@@ -354,8 +380,9 @@ impl Arena {
     /// Ends an address space. The last of a slot must have zeroed and shut its anonymous memory.
     pub fn destroy(&self, id: SpaceId) {
         self.activate(id);
-        let State { regions, spaces, shut_for, .. } = &mut *self.state();
+        let State { regions, spaces, shut_for, links, .. } = &mut *self.state();
         let Space { seats, unloaded, .. } = spaces[id].clone();
+        links.remove(id);
         spaces.remove(id);
         unloaded.iter().for_each(reopen);
         shut_for[seats.slot.region] = None;

@@ -24,7 +24,8 @@ impl AddressSpace {
         let chunks =
             range.step_by(CHUNK as usize).filter(|&it| !self.mappings.may_hold(&(it..it + CHUNK)));
         let chunks = Vec::from_iter(chunks);
-        let count = (self.mappings.borrowed.iter().count() + chunks.len()) as u64;
+        let earlier: u64 = self.mappings.borrowed.iter().map(|it| it.end - it.start).sum();
+        let count = earlier / CHUNK + chunks.len() as u64;
         if count <= BORROWED_CHUNKS_MAX && self.arena.lend(self.seats.slot, &chunks) {
             for chunk in chunks {
                 self.mappings.borrowed.set(chunk..chunk + CHUNK, true);

@@ -2,10 +2,15 @@
 //!
 //! A copy holds only instructions that were decoded from the address at which the thread really
 //! arrived, and ends at the first jump that is taken. So nothing hidden in their bytes can run.
+//!
+//! That jump leads straight to the next copy, through the process's [links](super::links). Coming
+//! back to a doubtful page from original code costs a fault, so harmless generated code is copied
+//! too, for as long as the thread keeps coming back.
 
+use super::links::offset_of_entry;
 use crate::loader::asks_the_processor;
 use crate::sys::pages::{self, Access};
-use crate::sys::switch::{GATE, REASON, Reason, SAVED, SPARE};
+use crate::sys::switch::{GATE, LINKS, PATIENCE, REASON, Reason, SAVED, SPARE, TARGET};
 use iced_x86::{
     Code, CpuidFeature, Decoder, DecoderOptions, Encoder, FlowControl, Instruction,
     InstructionInfoFactory, Mnemonic, OpKind, Register,
@@ -16,6 +21,20 @@ use std::ops::Range;
 /// The most code that one copy stands for.
 pub const SOURCE_BYTES_MAX: usize = 128;
 const COPY_BYTES_MAX: u64 = 32 * SOURCE_BYTES_MAX as u64;
+
+/// So many copies take about as much longer than their originals as one fault does.
+const HARMLESS_COPIES_MAX: u64 = 1024;
+
+/// What is to be done with the code at an address.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Handling {
+    /// It must run from a copy.
+    Doubtful,
+    /// It may.
+    Harmless,
+    /// It runs where it is.
+    InPlace,
+}
 
 /// The instruction for which a part of a copy stands.
 #[derive(Clone, Copy)]
@@ -29,8 +48,8 @@ pub struct Origin {
 pub(super) struct Copies {
     room: Range<u64>,
     end: u64,
-    /// By the address of its source: the bytes of that, and where the copy is.
-    known: BTreeMap<u64, (Vec<u8>, u64)>,
+    /// By the address of its source: the bytes of that, its handling, and the copy's entrance.
+    known: BTreeMap<u64, (Vec<u8>, Handling, u64)>,
     /// By the address of the part, in order.
     origins: Vec<(u64, Origin)>,
 }
@@ -40,21 +59,40 @@ impl Copies {
         Copies { end: room.end, room, known: BTreeMap::new(), origins: Vec::new() }
     }
 
-    /// Where to run the first instructions of `source`, unless the very first cannot be copied.
-    pub fn get(&mut self, address: u64, source: &[u8]) -> Option<u64> {
-        if let Some((_, copy)) = self.known.get(&address).filter(|it| it.0 == source) {
-            return Some(*copy);
-        }
-        if self.end + COPY_BYTES_MAX > self.room.end {
+    /// Makes room for one more copy. Says whether all earlier ones were thrown away for that.
+    pub fn make_room(&mut self) -> bool {
+        let is_full = self.end + COPY_BYTES_MAX > self.room.end;
+        if is_full {
+            let mut unlinked = Block::default();
+            unlinked.leave();
             pages::map(self.room.clone(), Access::WritableCode, None);
-            *self = Copies { end: self.room.start, ..Copies::new(self.room.clone()) };
+            pages::write(self.unlinked(), &unlinked.code);
+            let end = self.unlinked() + unlinked.code.len() as u64;
+            *self = Copies { end, ..Copies::new(self.room.clone()) };
         }
-        let copy = Block::make(address, source)?;
+        is_full
+    }
+
+    /// The entrance that always asks the simulator.
+    pub fn unlinked(&self) -> u64 {
+        self.room.start
+    }
+
+    /// The entrance for the first instructions of `source`, unless the very first cannot be copied.
+    pub fn get(&mut self, address: u64, source: &[u8], handling: Handling) -> Option<u64> {
+        let known = self.known.get(&address).filter(|it| it.0 == source && it.1 == handling);
+        if let Some(&(.., entrance)) = known {
+            return Some(entrance);
+        }
+        let copy = match Block::make(address, source, handling) {
+            None if handling == Handling::Harmless => Block::make(address, &[], Handling::InPlace)?,
+            made => made?,
+        };
         let start = self.end;
         pages::write(start, &copy.code);
         self.end += copy.code.len() as u64;
         self.origins.extend(copy.origins.into_iter().map(|(at, it)| (start + at as u64, it)));
-        self.known.insert(address, (source.into(), start));
+        self.known.insert(address, (source.into(), handling, start));
         Some(start)
     }
 
@@ -82,8 +120,12 @@ struct Block {
 }
 
 impl Block {
-    fn make(start: u64, source: &[u8]) -> Option<Block> {
+    fn make(start: u64, source: &[u8], handling: Handling) -> Option<Block> {
         let (mut copy, mut next) = (Block::default(), start);
+        copy.add_entrance(start, handling);
+        if handling == Handling::InPlace {
+            return Some(copy);
+        }
         for instruction in Decoder::with_ip(64, source, start, DecoderOptions::NONE) {
             let (length, parts) = (copy.code.len(), copy.origins.len());
             let bytes = &source[(next - start) as usize..][..instruction.len()];
@@ -99,8 +141,37 @@ impl Block {
             }
         }
         copy.stands_for(next, None);
-        copy.leave_for(next);
+        copy.jump_to(next);
         (next != start).then_some(copy)
+    }
+
+    /// A thread comes here with the address that it wants in [`TARGET`], and its `rcx` in [`SAVED`].
+    fn add_entrance(&mut self, start: u64, handling: Handling) {
+        self.stands_for(start, None);
+        self.with_word(&[0x8b, 0x0c, 0x25], TARGET); // mov ecx, [TARGET]
+        self.with_word(&[0x8d, 0x89], start.wrapping_neg()); // lea ecx, [rcx - low half]
+        self.code.extend([0xe3, 2, 0xeb, 15]); // jrcxz to the high half; jmp to leave
+        self.with_word(&[0x8b, 0x0c, 0x25], TARGET + 4); // mov ecx, [TARGET + 4]
+        self.with_word(&[0x8d, 0x89], (start >> 32).wrapping_neg()); // lea ecx, [rcx - high half]
+        self.code.extend([0xe3, 23]); // jrcxz past
+        self.leave();
+        match handling {
+            Handling::Doubtful => {
+                self.with_word(&[0xc7, 0x04, 0x25], PATIENCE); // mov dword [PATIENCE], the most
+                self.with_word(&[], HARMLESS_COPIES_MAX);
+                return self.restore_rcx();
+            }
+            Handling::Harmless => {
+                self.with_word(&[0x8b, 0x0c, 0x25], PATIENCE); // mov ecx, [PATIENCE]
+                self.code.extend([0x8d, 0x49, 0xff]); // lea ecx, [rcx - 1]
+                self.with_word(&[0x89, 0x0c, 0x25], PATIENCE); // mov [PATIENCE], ecx
+                self.code.extend([0xe3, 2, 0xeb, 15]); // jrcxz to the original; jmp past
+            }
+            Handling::InPlace => {}
+        }
+        self.restore_rcx();
+        self.with_word(&[0xff, 0x24, 0x25], TARGET); // jmp [TARGET]
+        self.restore_rcx();
     }
 
     /// Says whether the next instruction can follow, unless this one cannot be copied.
@@ -130,7 +201,7 @@ impl Block {
                 let opposite = (instruction.condition_code() as u8 - 1) ^ 1;
                 self.code.extend([0x70 | opposite, 0]);
                 let start = self.code.len();
-                self.leave_for(instruction.near_branch_target());
+                self.jump_to(instruction.near_branch_target());
                 self.code[start - 1] = (self.code.len() - start) as u8;
                 return Some(true);
             }
@@ -159,7 +230,7 @@ impl Block {
         if is_call {
             self.code.extend([0x48, 0x8d, 0x64, 0x24, 0xf8]); // lea rsp, [rsp - 8]
         }
-        self.leave();
+        self.jump_to_rcx();
         Some(false)
     }
 
@@ -208,16 +279,33 @@ impl Block {
         self.with_word(&[0x48, 0x89, 0x0c, 0x25], SAVED); // mov [SAVED], rcx
     }
 
-    fn leave_for(&mut self, target: u64) {
-        self.save_rcx();
-        self.set(Register::RCX, target);
-        self.leave();
+    fn restore_rcx(&mut self) {
+        self.with_word(&[0x48, 0x8b, 0x0c, 0x25], SAVED); // mov rcx, [SAVED]
     }
 
-    /// The thread resumes at the address in `rcx`.
+    fn jump_to(&mut self, target: u64) {
+        self.save_rcx();
+        self.set(Register::RCX, target);
+        self.with_word(&[0x48, 0x89, 0x0c, 0x25], TARGET); // mov [TARGET], rcx
+        self.with_word(&[0x48, 0x8b, 0x0c, 0x25], LINKS); // mov rcx, [LINKS]
+        self.with_word(&[0xff, 0xa1], offset_of_entry(target)); // jmp [rcx + entry]
+    }
+
+    fn jump_to_rcx(&mut self) {
+        self.with_word(&[0x48, 0x89, 0x0c, 0x25], TARGET); // mov [TARGET], rcx
+        self.with_word(&[0x48, 0x89, 0x04, 0x25], SPARE); // mov [SPARE], rax
+        self.with_word(&[0x48, 0x8b, 0x04, 0x25], LINKS); // mov rax, [LINKS]
+        self.code.extend([0x0f, 0xb7, 0xc9]); // movzx ecx, cx
+        self.code.extend([0x48, 0x8b, 0x0c, 0xc8]); // mov rcx, [rax + 8 * rcx]
+        self.with_word(&[0x48, 0x8b, 0x04, 0x25], SPARE); // mov rax, [SPARE]
+        self.code.extend([0xff, 0xe1]); // jmp rcx
+    }
+
+    /// Asks the simulator for the code at [`TARGET`]. It takes 23 bytes.
     fn leave(&mut self) {
+        self.with_word(&[0x48, 0x8b, 0x0c, 0x25], TARGET); // mov rcx, [TARGET]
         self.with_word(&[0xc6, 0x04, 0x25], REASON); // mov byte [REASON], reason
-        self.code.push(Reason::Countdown as u8);
+        self.code.push(Reason::Unlinked as u8);
         self.with_word(&[0xff, 0x24, 0x25], GATE); // jmp [GATE]
     }
 }

@@ -5,6 +5,7 @@ mod arena;
 mod beyond_the_slot;
 mod copies;
 mod fixed_code;
+mod links;
 mod mappings;
 mod ranges;
 mod region;
@@ -13,7 +14,7 @@ mod strings;
 mod usage;
 
 pub(crate) use arena::{Arena, handle_fault};
-pub(crate) use copies::SOURCE_BYTES_MAX;
+pub(crate) use copies::{Handling, SOURCE_BYTES_MAX};
 pub(crate) use mappings::Purpose;
 pub use strings::{from_bytes, raw_bytes};
 
@@ -21,6 +22,7 @@ use crate::errno::{ENOMEM, Result};
 use crate::loader::{Executable, owners};
 use crate::sys::PAGE;
 use crate::sys::pages::{self, Access};
+use crate::sys::switch::Registers;
 use arena::{ANONYMOUS, CHUNK, SLOT_BYTES, Seats, SpaceId, stagger};
 use mappings::Mappings;
 use ranges::Ranges;
@@ -104,7 +106,9 @@ pub(crate) struct AddressSpace {
     heap_end: u64,
     mappings: Mappings,
     pub marks: Marks,
-    /// The pages of generated code that must not run freely, until they next change.
+    /// The pages of generated code that have been searched since they last changed, and those of
+    /// them that must not run freely.
+    searched: Ranges,
     doubtful: Ranges,
     /// The end of the anonymous memory that the arena has given it.
     anonymous_end: u64,
@@ -133,6 +137,7 @@ impl AddressSpace {
             mappings: Mappings::new(slot + MAPPINGS + stagger(node)..slot + SLOT_BYTES),
             anonymous_end: slot + ANONYMOUS,
             marks: Marks::default(),
+            searched: Ranges::default(),
             doubtful: Ranges::default(),
             protected: Vec::new(),
             tracked_writes: RefCell::default(),
@@ -196,6 +201,7 @@ impl AddressSpace {
         let module = self.modules.remove(index);
         let (base, Executable { span, writable, .. }) = (module.base, &*module.executable);
         self.marks.forget(&(base + span.start..base + span.end));
+        self.arena.unlink(self.id, &(base + span.start..base + span.end));
         self.protect(base + writable.start..base + writable.end, Access::None);
         self.arena.unload(self.id, module);
     }
@@ -230,6 +236,7 @@ impl AddressSpace {
             modules: self.modules.clone(),
             mappings: self.mappings.clone(),
             marks: self.marks.clone(),
+            searched: self.searched.clone(),
             doubtful: self.doubtful.clone(),
             protected: self.protected.clone(),
             tracked_writes: RefCell::default(),
@@ -419,13 +426,18 @@ impl AddressSpace {
     }
 
     pub fn protect(&mut self, range: Range<u64>, access: Access) {
+        if range.is_empty() {
+            return;
+        }
         self.protect_really(range.clone(), access);
         while let Some((start, end, old)) = self.protection_in(&range) {
             self.protected.remove(self.protected.partition_point(|it| it.0 < start));
             self.record_protection(start..range.start, old);
             self.record_protection(range.end..end, old);
         }
+        self.searched.set(range.clone(), false);
         self.doubtful.set(range.clone(), false);
+        self.arena.unlink(self.id, &range);
         if access != Access::All {
             self.record_protection(range, access);
         }
@@ -465,11 +477,27 @@ impl AddressSpace {
         self.doubtful.contains(page) || self.module_at(page).is_some_and(by_loader)
     }
 
+    /// Whether a page has been searched, and the program itself has not stored to it since.
+    pub fn is_guarded(&self, page: u64) -> bool {
+        self.searched.contains(page)
+    }
+
+    /// Sends a thread to a copy of `code`, which is where it stands, if one can be made.
+    pub fn enter_copy(
+        &self,
+        registers: &mut Registers,
+        code: &[u8],
+        handling: Handling,
+    ) -> Option<()> {
+        self.arena.enter_copy(self.id, registers, code, handling)
+    }
+
     /// Records the search of a page, which holds until its bytes or its protection next change.
     pub fn guard_code(&mut self, page: u64, is_doubtful: bool) {
         if self.access_at(page) == Access::All {
             self.protect(page..page + PAGE, Access::Guarded);
         }
+        self.searched.set(page..page + PAGE, true);
         if is_doubtful {
             self.doubtful.set(page..page + PAGE, true);
         } else {
@@ -533,7 +561,8 @@ impl AddressSpace {
         if !is_protected {
             return false;
         }
-        // Code must be searched again before it runs.
+        // Code must be searched or copied again before it runs.
+        self.arena.unlink(self.id, &(address / PAGE * PAGE..address + bytes.len() as u64));
         protected().for_each(|(pages, access)| self.protect_really(pages, access));
         protected().any(|(_, access)| access == Access::Tracked)
     }

@@ -1,25 +1,26 @@
 //! A set of addresses.
 
+use rangemap::RangeSet;
 use std::ops::Range;
 
-/// In no order, and without overlaps.
+/// Unlike a plain [`RangeSet`], it takes empty ranges too.
 #[derive(Clone, Default)]
-pub(crate) struct Ranges(Vec<Range<u64>>);
+pub(crate) struct Ranges(RangeSet<u64>);
 
-/// The ranges must not overlap.
 impl FromIterator<Range<u64>> for Ranges {
     fn from_iter<T: IntoIterator<Item = Range<u64>>>(ranges: T) -> Ranges {
-        Ranges(ranges.into_iter().collect())
+        Ranges(ranges.into_iter().filter(|it| !it.is_empty()).collect())
     }
 }
 
 impl Ranges {
     /// Puts a range in the set, or takes it out.
     pub fn set(&mut self, range: Range<u64>, is_member: bool) {
-        let cut = self.0.extract_if(.., |it| it.start < range.end && range.start < it.end);
-        let rests = Vec::from_iter(cut.flat_map(|it| [it.start..range.start, range.end..it.end]));
-        let kept = rests.into_iter().chain(is_member.then_some(range));
-        self.0.extend(kept.filter(|it| !it.is_empty()));
+        match is_member {
+            _ if range.is_empty() => {}
+            true => self.0.insert(range),
+            false => self.0.remove(range),
+        }
     }
 
     pub fn without(&self, other: &Ranges) -> Ranges {
@@ -29,16 +30,16 @@ impl Ranges {
     }
 
     pub fn contains(&self, address: u64) -> bool {
-        self.0.iter().any(|it| it.contains(&address))
+        self.0.contains(&address)
     }
 
     #[inline]
     pub fn covers(&self, range: &Range<u64>) -> bool {
-        self.contains(range.start) && Ranges(vec![range.clone()]).without(self).is_empty()
+        self.0.get(&range.start).is_some_and(|it| range.end <= it.end)
     }
 
     pub fn overlaps(&self, range: &Range<u64>) -> bool {
-        self.0.iter().any(|it| it.start < range.end && range.start < it.end)
+        self.0.overlaps(range)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -38,6 +38,11 @@ pub(super) const FAULT_IS_FETCH: u64 = CONTROL + 168;
 const INTERRUPT_FRAME: u64 = CONTROL + 176;
 /// How many more turns of loops the thread may make.
 pub const TURNS: u64 = CONTROL + 216;
+/// For copies of generated code: the table of links, the address that is being jumped to, and how
+/// many more copies of harmless code may run before the thread goes back to the original.
+pub const LINKS: u64 = CONTROL + 224;
+pub const TARGET: u64 = CONTROL + 232;
+pub const PATIENCE: u64 = CONTROL + 240;
 
 /// With this flag, the processor traps after one instruction.
 pub const TRAP_FLAG: u64 = 0x100;
@@ -59,6 +64,7 @@ pub enum Reason {
     Syscall32,
     Unportable,
     Turns,
+    Unlinked,
     Fault,
     Spinning,
 }
@@ -78,6 +84,8 @@ pub enum Exit {
     Unportable,
     /// It made as many turns of loops as it was allowed.
     Turns,
+    /// A copy of its code jumped to an address whose own copy it does not know.
+    Unlinked,
     /// The processor refused an instruction.
     Fault {
         signal: i32,
@@ -336,7 +344,7 @@ impl Processor {
             );
         }
         *countdown = load(COUNTDOWN);
-        const EXITS: [Exit; 8] = [
+        const EXITS: [Exit; 9] = [
             Exit::Syscall,
             Exit::Countdown,
             Exit::Cpuid,
@@ -345,6 +353,7 @@ impl Processor {
             Exit::Syscall32,
             Exit::Unportable,
             Exit::Turns,
+            Exit::Unlinked,
         ];
         match load(REASON) as usize {
             reason if reason < EXITS.len() => EXITS[reason],
@@ -375,6 +384,14 @@ impl Processor {
     #[inline]
     pub fn allow_turns(&self, turns: u64) {
         store(TURNS, turns);
+    }
+
+    /// Sends a thread to the entrance of a copy, as another copy would.
+    pub fn enter_copy(&self, registers: &mut Registers, entrance: u64, links: u64) {
+        store(LINKS, links);
+        store(SAVED, registers.rcx);
+        store(TARGET, std::mem::replace(&mut registers.rip, entrance));
+        store(PATIENCE, load(PATIENCE).max(1));
     }
 
     /// What the guest last put in [`SPARE`].
