@@ -1,6 +1,6 @@
 //! What a build has installed: its roots, and the code in them that has been rewritten.
 
-use crate::loader::{Executable, LoadError, dependencies};
+use crate::loader::{Executable, LoadError, dependencies, rewrite};
 use crate::root::{Branch, Roots, Table, Tree};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -19,17 +19,17 @@ pub struct Image {
 
 impl Image {
     /// Takes roots, and the executables and libraries in them that runs are expected to load, each
-    /// with its path. Rewriting those takes about 30 ms for each megabyte of code, and makes real
-    /// system calls, so do it once and before any run. Each run rewrites any others for itself.
+    /// with its path and what [`rewrite`] made of it. This makes real system calls, so do it once
+    /// and before any run. Each run rewrites any others for itself.
     pub fn with_roots<'a>(
         roots: Arc<dyn Roots>,
-        expected: impl IntoIterator<Item = (&'a str, &'static [u8])>,
+        expected: impl IntoIterator<Item = (&'a str, &'static [u8], &'a [u8])>,
     ) -> Result<Image, LoadError> {
         crate::kernel::check_processor()?;
         crate::sys::pages::prepare();
         let mut code = Rewritten::new();
-        for (path, bytes) in expected {
-            let executable = Executable::load(file_name(path), bytes, true)
+        for (path, bytes, rewriting) in expected {
+            let executable = Executable::load(file_name(path), bytes, rewriting, true)
                 .map_err(|error| LoadError::InFile { path: path.into(), source: error.into() })?;
             code.insert(bytes.as_ptr().addr(), Arc::new(executable));
         }
@@ -67,7 +67,9 @@ impl Image {
         });
         let code = files.iter().filter(|(_, bytes)| dependencies(bytes).is_ok());
         let roots = Arc::new(Table::new(table.leak(), blobs));
-        Image::with_roots(roots, code.map(|(path, &bytes)| (&**path, bytes)))
+        let rewritings = code.clone().map(|it| rewrite(it.1)).collect::<Result<Vec<_>, _>>()?;
+        let code = code.zip(&rewritings).map(|((path, &bytes), it)| (&**path, bytes, &it[..]));
+        Image::with_roots(roots, code)
     }
 }
 

@@ -54,6 +54,7 @@ pub struct Description {
 pub struct Code {
     pub name: String,
     pub blob: BlobId,
+    pub rewriting: BlobId,
 }
 
 /// What the programs did in the trial run. Times count from the boot.

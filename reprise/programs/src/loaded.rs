@@ -37,7 +37,11 @@ pub struct Loaded {
 }
 
 pub fn image(bundle: &Bundle, roots: Arc<dyn Roots>) -> Result<Image, PackError> {
-    let code = bundle.description.code.iter().map(|it| (&*it.name, bundle.blob(it.blob)));
+    let code = bundle
+        .description
+        .code
+        .iter()
+        .map(|it| (&*it.name, bundle.blob(it.blob), bundle.blob(it.rewriting)));
     Image::with_roots(roots, code).map_err(PackError::invalid)
 }
 

@@ -98,7 +98,8 @@ impl Kernel {
         if dependencies(bytes).is_err() {
             return Ok(None);
         }
-        let executable = Executable::load(file_name(&file.path), bytes, false)
+        let executable = crate::rewrite(bytes)
+            .and_then(|it| Executable::load(file_name(&file.path), bytes, &it, false))
             .or_else(|error| unsupported(format_args!("{}: {error}", file.path)))?;
         Ok(Some(late.entry(key).or_insert(Arc::new(executable)).clone()))
     }

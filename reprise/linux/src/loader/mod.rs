@@ -11,6 +11,7 @@ mod loops;
 pub(crate) mod owners;
 mod patches;
 mod rewrite;
+mod rewriting;
 mod stubs;
 mod targets;
 mod turns;
@@ -20,6 +21,7 @@ mod unwind;
 pub use elf::{Dependencies, dependencies};
 pub(crate) use lines::Lines;
 pub(crate) use patches::{Landing, RELAY_OFFSET, is_patch};
+pub use rewriting::rewrite;
 pub(crate) use unportable::{OPCODE_BYTES_MAX, asks_the_processor, is_approximation, opcodes_in};
 pub(crate) use unwind::Frame;
 
@@ -28,6 +30,7 @@ use crate::sys::{FIXED_END, PAGE};
 use elf::Elf;
 use functions::Functions;
 use rangemap::RangeMap;
+use rewriting::Rewriting;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -179,20 +182,22 @@ impl Executable {
         }
     }
 
-    /// Sharing its pages takes real system calls, which are forbidden during a run.
+    /// Takes a file, and what [`rewrite`] made of it. Sharing its pages takes
+    /// real system calls, which are forbidden during a run.
     pub fn load(
         name: &str,
         bytes: &'static [u8],
+        rewriting: &[u8],
         may_share: bool,
     ) -> Result<Executable, LoadError> {
         let mut elf = Elf::parse(bytes)?;
         let mut memory = elf.lay_out()?;
-        let unwinder = unwind::Unwinder::new(&elf);
-        let functions = Functions::find(&elf, unwinder.ranges());
+        let rewriting = Rewriting::read(rewriting);
+        rewriting.edit(&mut memory);
+        let functions = rewriting.functions(bytes);
         let owners = owners::add_table(&mut elf, &functions);
-        let rewrite::Rewritten { code, stubs, pieces, doubtful_pages } =
-            rewrite::rewrite(&elf, &functions, owners, &mut memory);
-        let rewritten_pages = rewrite::safe_pages(&elf, &memory, &pieces);
+        let Rewriting { stub_code: code, stubs, rewritten_pages, doubtful_pages, .. } = rewriting;
+        let unwinder = unwind::Unwinder::new(&elf, rewriting.unwinding_entries);
 
         let alignment = if elf.is_fixed { LARGE_PAGE } else { PAGE };
         let start = (elf.span.start / alignment * alignment).max(elf.span.start.min(0x1_0000));
@@ -206,7 +211,7 @@ impl Executable {
             return Err(LoadError::TooLarge);
         }
         let data = memory.at(elf.writable.start).into();
-        let parts = vec![(memory.start, memory.bytes), (elf.span.end, code)];
+        let parts = vec![(memory.start, memory.bytes), (elf.span.end, code.into())];
         let contents = Contents::new(span.clone(), parts, may_share);
 
         Ok(Executable {

@@ -15,6 +15,7 @@ use super::rewrite::is_system_call;
 use crate::sys::PAGE;
 use crate::sys::pages::{self, Access};
 use reprise_host::Patches;
+use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -30,7 +31,7 @@ pub(crate) fn is_patch(bytes: [u8; JUMP_BYTES as usize]) -> bool {
     matches!(bytes, [0xe8 | 0xe9, TRAP, TRAP, TRAP, TRAP])
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) enum Kind {
     Jump(u32),
     /// It takes the place of a call, so that the callee returns to the program's own code.
@@ -43,6 +44,7 @@ pub(super) enum Kind {
     Nothing,
 }
 
+#[derive(Serialize, Deserialize)]
 pub(super) struct Patch {
     start: u32,
     length: u8,

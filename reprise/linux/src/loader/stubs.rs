@@ -5,6 +5,7 @@ use super::elf::Layout;
 use super::patches::{Kind, Patch};
 use crate::sys::switch::{COUNTDOWN, GATE, REASON, Reason, SAVED, SPARE, SYSCALL_GATE, TURNS};
 use iced_x86::{Code, Encoder, Instruction, InstructionInfoFactory, OpKind, Register};
+use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 /// The length of the code that leaves the guest, once `rcx` is saved.
@@ -44,7 +45,7 @@ pub(super) struct Surroundings {
 }
 
 /// How the stubs relate to the original code.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct StubMap {
     /// Addresses in stubs, in order, with those of the instructions for which they stand.
     origins: Vec<(u32, u32)>,

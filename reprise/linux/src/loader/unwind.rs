@@ -18,29 +18,30 @@ pub(crate) struct Frame {
 pub(super) struct Unwinder {
     tables: EhFrame<EndianSlice<'static, LittleEndian>>,
     bases: BaseAddresses,
-    /// The code that each entry describes, in order of address.
-    entries: Vec<(Range<u64>, EhFrameOffset)>,
+    /// The code that each entry describes, and its offset, in order of address.
+    entries: Vec<(Range<u64>, usize)>,
 }
 
 impl Unwinder {
-    pub fn new(elf: &Elf<'static>) -> Unwinder {
+    pub fn new(elf: &Elf<'static>, entries: Vec<(Range<u64>, usize)>) -> Unwinder {
         let (address, bytes) = elf.section(".eh_frame").unwrap_or_default();
         let tables = EhFrame::new(bytes, LittleEndian);
         let bases = BaseAddresses::default().set_eh_frame(address);
-        let (mut entries, mut all) = (Vec::new(), tables.entries(&bases));
+        Unwinder { tables, bases, entries }
+    }
+
+    pub fn find_entries(elf: &Elf<'static>) -> Vec<(Range<u64>, usize)> {
+        let Unwinder { tables, bases, mut entries } = Unwinder::new(elf, Vec::new());
+        let mut all = tables.entries(&bases);
         while let Ok(Some(entry)) = all.next() {
             if let CieOrFde::Fde(partial) = entry
                 && let Ok(entry) = partial.parse(EhFrame::cie_from_offset)
             {
-                entries.push((entry.initial_address()..entry.end_address(), entry.offset().into()));
+                entries.push((entry.initial_address()..entry.end_address(), entry.offset()));
             }
         }
         entries.sort_by_key(|(range, _)| range.start);
-        Unwinder { tables, bases, entries }
-    }
-
-    pub fn ranges(&self) -> impl Iterator<Item = Range<u64>> {
-        self.entries.iter().map(|(range, _)| range.clone())
+        entries
     }
 
     pub fn caller(
@@ -54,8 +55,10 @@ impl Unwinder {
             let (rip, rbp) = (read(frame.rbp.checked_add(8)?)?, read(frame.rbp)?);
             return Some(Frame { rip, rsp: frame.rbp + 16, rbp });
         };
-        let entry =
-            self.tables.fde_from_offset(&self.bases, *offset, EhFrame::cie_from_offset).ok()?;
+        let entry = self
+            .tables
+            .fde_from_offset(&self.bases, EhFrameOffset(*offset), EhFrame::cie_from_offset)
+            .ok()?;
         if entry.is_signal_trampoline() {
             // The stack holds the `ucontext_t` of the code that the signal interrupted.
             let saved = |register: i32| read(frame.rsp + 40 + 8 * register as u64);

@@ -10,6 +10,7 @@ mod local;
 mod machine;
 mod oci;
 mod placeholders;
+mod rewritings;
 mod roles;
 mod roots;
 mod survey;
@@ -25,6 +26,7 @@ use reprise_host::NodeId;
 use reprise_linux::{LoadError, Table, TreeError};
 use reprise_plan::Violation;
 use reprise_plan::protocol::{REPLY_MARK, Reply};
+use rewritings::Rewritings;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -73,7 +75,7 @@ fn indented(lines: &[String]) -> String {
     lines.iter().map(|line| format!("\n    {line}")).collect()
 }
 
-/// Writes the build to `output`. The results of the trial run are kept in `cache`.
+/// Writes the build to `output`. The results of rewriting and of the trial run are kept in `cache`.
 pub fn pack(file: &Path, output: &Path, cache: &Path) -> Result<(), PackError> {
     let unreadable = |path: &Path, error| PackError::Unreadable(path.into(), error);
     let text = fs::read_to_string(file).map_err(|error| unreadable(file, error))?;
@@ -93,8 +95,11 @@ pub fn pack(file: &Path, output: &Path, cache: &Path) -> Result<(), PackError> {
     let (mut description, mut contents) = describe::describe(system, base)?;
     let own_path = std::env::current_exe().map_err(PackError::invalid)?;
     let runtime = fs::read(&own_path).map_err(|error| unreadable(&own_path, error))?;
-    let (untried, installed) =
-        (bundle(&description, &mut contents, &[]), contents.roots.common.installed.clone());
+    let rewritings = &mut Rewritings::new(cache, &runtime);
+    let (untried, installed) = (
+        bundle(&description, &mut contents, &[], rewritings)?,
+        contents.roots.common.installed.clone(),
+    );
     let identity = (xxh3_128(&runtime), &untried.description, &contents.blobs.by_hash, &installed);
     let remembered =
         cache.join(format!("{:032x}.json", xxh3_128(format!("{identity:?}").as_bytes())));
@@ -131,28 +136,34 @@ pub fn pack(file: &Path, output: &Path, cache: &Path) -> Result<(), PackError> {
     describe::wait_for_a_slow_start(&mut description);
     describe::steer_choices(&mut description);
     contents.roots.common.add_used(&findings.sought.places);
-    write_build(output, &bundle(&description, &mut contents, &findings.loaded), &runtime)
+    write_build(
+        output,
+        &bundle(&description, &mut contents, &findings.loaded, rewritings)?,
+        &runtime,
+    )
 }
 
 /// Adds the roots as they now are. `loaded` has the name and the hash of further code in them.
-fn bundle(description: &Description, contents: &mut Contents, loaded: &[(String, u128)]) -> Bundle {
+fn bundle(
+    description: &Description,
+    contents: &mut Contents,
+    loaded: &[(String, u128)],
+    rewritings: &mut Rewritings,
+) -> Result<Bundle, PackError> {
     let Contents { roots, blobs, .. } = contents;
     let table = Table::encode(&roots.trees(), |bytes| blobs.add(bytes).0);
-    let mut code = Vec::from_iter(
-        roots
-            .common
-            .code
-            .iter()
-            .map(|(name, bytes)| Code { name: name.clone(), blob: blobs.add(bytes) }),
-    );
-    let packed = |(name, hash): &(String, u128)| {
-        Some(Code { name: name.clone(), blob: *blobs.by_hash.get(hash)? })
-    };
-    code.extend(loaded.iter().filter_map(packed));
-    code.sort_by_key(|it| it.blob.0);
-    code.dedup_by_key(|it| it.blob);
+    let linked = roots.common.code.iter().map(|(name, bytes)| (name, blobs.add(bytes)));
+    let mut code = Vec::from_iter(linked);
+    code.extend(loaded.iter().filter_map(|(name, hash)| Some((name, *blobs.by_hash.get(hash)?))));
+    code.sort_by_key(|(_, blob)| blob.0);
+    code.dedup_by_key(|(_, blob)| *blob);
+    let rewritten = code.into_iter().map(|(name, blob)| {
+        let rewriting = blobs.add(rewritings.of(name, blobs.list[blob.0])?);
+        Ok(Code { name: name.clone(), blob, rewriting })
+    });
+    let code = rewritten.collect::<Result<_, PackError>>()?;
     let description = Description { roots: blobs.add(table.leak()), code, ..description.clone() };
-    Bundle { description, blobs: blobs.list.clone() }
+    Ok(Bundle { description, blobs: blobs.list.clone() })
 }
 
 fn run_build_command(command: &str, directory: &Path) -> Result<(), PackError> {
