@@ -14,6 +14,7 @@ mod crash;
 mod diagnosis;
 mod diff;
 mod experiments;
+mod growth;
 mod history;
 mod leaked_static;
 mod mismatch;

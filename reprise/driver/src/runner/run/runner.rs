@@ -5,6 +5,7 @@
 
 use super::confirmed::Confirmations;
 use super::counted::CountedRuns;
+use super::growth::{Growth, has_memory_to_spare};
 use super::process::{Process, Sink, misunderstood};
 use super::recording::Recording;
 use super::{Input, Run, RunError, crash};
@@ -27,9 +28,6 @@ pub(super) const SECOND: usize = 1;
 /// The slot of the process that is started anew for each run.
 pub(super) const FRESH: usize = PERSISTENT;
 
-/// A process that has grown beyond this is replaced, so that one big run or a slow leak does not
-/// hold memory for the rest of a campaign.
-const RESIDENT_BYTES_MAX: u64 = 120 << 20;
 /// How often a run is tried while its processes keep vanishing.
 const ATTEMPTS_MAX: usize = 24;
 /// So many fresh processes in a row must vanish alike before the system is blamed.
@@ -53,6 +51,7 @@ pub struct Runner {
     pub(super) has_handlers: bool,
     pub(super) counted: CountedRuns,
     pub(super) confirmations: Confirmations,
+    growth: Growth,
 }
 
 /// One run in one process.
@@ -88,6 +87,7 @@ impl Runner {
             has_handlers,
             counted,
             confirmations: Confirmations::default(),
+            growth: Growth::default(),
         };
         runner.under(&emulator)
     }
@@ -252,6 +252,7 @@ impl Runner {
     ) -> Result<Attempt, RunError> {
         let is_traced = !matches!(tracing, Tracing::Off);
         let request = Request::Run(input.subject(), tracing, limits);
+        let was_new = self.needs_process(slot);
         let answer = self.ask(slot, &request, sink)?;
         let process = self.processes[slot].as_mut().expect("it was just asked");
         let has_vanished = answer.is_err();
@@ -273,7 +274,8 @@ impl Runner {
         if run.outcome.is_some() {
             run.peak_memory = process.peak_memory();
         }
-        process.retired |= slot == FRESH || run.peak_memory > RESIDENT_BYTES_MAX;
+        process.retired |= slot == FRESH
+            || self.growth.is_too_large(run.peak_memory, was_new, has_memory_to_spare);
         if process.retired {
             process.end();
         }
