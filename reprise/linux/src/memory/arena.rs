@@ -97,10 +97,11 @@ struct State {
     links: Slab<Links>,
 }
 
-static STATE: LazyLock<Mutex<State>> = LazyLock::new(|| {
+/// Boxed, because a run that changes a static variable is made once more, in case that is a leak.
+static STATE: LazyLock<Mutex<Box<State>>> = LazyLock::new(|| {
     let fixed_code = FixedCode::new(CODE_PARKING..GUEST_RANGE.end - (2 << 30));
     let rooms = (slot_start(SLOTS)..).step_by(FRAME_BYTES as usize).map(|it| it..it + FRAME_BYTES);
-    Mutex::new(State {
+    Mutex::new(Box::new(State {
         slots: vec![Slot::default(); SLOTS],
         regions: rooms.take(SLOTS + fixed_code.capacity()).map(Region::new).collect(),
         spaces: Slab::default(),
@@ -108,7 +109,7 @@ static STATE: LazyLock<Mutex<State>> = LazyLock::new(|| {
         fixed_code,
         copies: Copies::new(COPIES..GUEST_RANGE.end),
         links: Slab::default(),
-    })
+    }))
 });
 
 thread_local!(static HELD: RefCell<Weak<Arena>> = const { RefCell::new(Weak::new()) });
@@ -119,7 +120,7 @@ pub struct Arena {
     /// The address space whose code was last put in place, and the one that last ran.
     active: Cell<Option<SpaceId>>,
     entered: Cell<Option<SpaceId>>,
-    state: RefCell<MutexGuard<'static, State>>,
+    state: RefCell<MutexGuard<'static, Box<State>>>,
 }
 
 fn slot_start(slot: usize) -> u64 {
@@ -179,7 +180,7 @@ impl Arena {
 
     #[inline]
     fn state(&self) -> RefMut<'_, State> {
-        RefMut::map(self.state.borrow_mut(), |it| &mut **it)
+        RefMut::map(self.state.borrow_mut(), |it| &mut ***it)
     }
 
     #[inline]
