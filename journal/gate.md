@@ -32,3 +32,24 @@ Each stops at its first finding, and the next ignores that if it is inherited. A
 
 A reverse patch onto a copy of the workspace would have reused `--patch`. But it leaves untracked files, submodules and path dependencies outside the workspace as the change has them, so the base could have the new bug.
 The revision is checked out whole, with an index of its own.
+
+## Results
+
+`cargo xtask gate` gives chainkv's base three bugs, and hunts each change with `--first`. The machine was crowded, so we ran only a few cases, once each, and with small budgets. Figures are core-seconds.
+
+| Change | Budget | Verdict | Inherited findings | In all | Shrinking | Comparing |
+|---|--:|---|--:|--:|--:|--:|
+| `silent-tail-not-waited-for` | 40 | introduced | 1 | 31 | 2 | 27 |
+| `tail-commits-on-own-sync` | 40 | introduced | 0 | 2 | 0 | 1 |
+| `boot-trusts-page-cache` | 40 | introduced | 2 | 29 | 9 | 18 |
+| `snapshot-rename-unsynced` | 40 | introduced | 2 | 75 | 27 | 45 |
+| `boot-commits-whole-log` | 40 | introduced | 4 | 165 | 66 | 92 |
+| `start-on-majority` | 40 | introduced | 2 | 40 | 2 | 36 |
+| harmless `last-free-lane` | 8 | passed | 6 | 209 | 13 | 176 |
+| harmless `shorter-lease` | 8 | passed | 7 | 191 | 23 | 158 |
+
+None had an undecided finding. None of the six was caught under an inherited symptom, so only the toy and the testbed show that.
+
+A pass is dear when the base's bugs are common. `timed-out-write-refused` is reached by any outage, and is listed and judged once for each set of faults, five times or more.
+An edit that hardly shifts luck also gave no score either way: one finding took 1,248 variations, of which 307 and 306 failed. The test now ends after 64 shared failures, or at once if the base fails at the same event.
+The six planted bugs were measured before that change. We gave up two harmless edits that were still running on the older code.

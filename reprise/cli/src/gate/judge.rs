@@ -78,7 +78,7 @@ impl<'a> Judge<'a> {
         let mut inherited = BTreeMap::new();
         for &round in rounds {
             for stored in self.state.findings(round)? {
-                if stored.finding.is_inherited() {
+                if stored.finding.is_inherited() && stored.finding.failure.kind.is_bug() {
                     inherited.entry(stored.finding.failure_type.clone()).or_insert(stored.finding);
                 }
             }

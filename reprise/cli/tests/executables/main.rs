@@ -12,6 +12,7 @@ mod histories;
 mod known_bugs;
 mod operators;
 mod phases;
+mod revisions;
 mod rewriting;
 mod roots;
 mod saved_data;

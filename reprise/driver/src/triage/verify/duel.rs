@@ -21,14 +21,15 @@ const BASE_WEIGHT: i64 = 4;
 /// Two builds that fail equally often reach this score once in 30,000 tests.
 const INTRODUCED_AT: i64 = 16;
 const INHERITED_AT: i64 = -12;
-/// So many failures of both builds, the plan's own among them, leave no doubt.
+/// So many failures of both builds, and hardly any of the change alone, leave no doubt. It takes four
+/// times as many if the base passes the plan itself.
 const SHARED_ENOUGH: usize = 16;
 /// If the base never fails, this many failures of the change are enough in the end.
 const UNMATCHED_ENOUGH: usize = 8;
 const VARIATIONS_MAX: usize = 2_048;
 /// These take about a core-minute.
 const EVENTS_MAX: u64 = 100_000_000;
-/// A run that must be waited out counts as this many events.
+/// A run that must be waited out, or is given up, counts as this many events.
 const RUNAWAY_EVENTS: u64 = 5_000_000;
 
 pub(super) struct Duel<'a> {
@@ -81,12 +82,13 @@ impl<'a> Duel<'a> {
     pub fn plain_origin(&self) -> Option<BugOrigin> {
         let Trial { before, after, .. } = &self.comparison.trials[0];
         let [head, base, both] = self.counts();
-        let is_shared = both >= SHARED_ENOUGH && head <= base;
-        let is_same = before.iter().zip(after).any(|(a, b)| is_same_run(&a.run, &b.run));
+        let enough = if self.fails_on_base() { SHARED_ENOUGH } else { 4 * SHARED_ENOUGH };
+        let is_shared = both >= enough && head <= base + 1;
+        let is_same = before.iter().zip(after).any(|(a, b)| repeats(&self.failure, &a.run, &b.run));
         match self.score() {
             INTRODUCED_AT.. => Some(BugOrigin::Introduced),
             ..=INHERITED_AT => Some(BugOrigin::Inherited),
-            _ => (self.fails_on_base() && (is_same || is_shared)).then_some(BugOrigin::Inherited),
+            _ => (is_same || is_shared).then_some(BugOrigin::Inherited),
         }
     }
 
@@ -125,8 +127,8 @@ impl<'a> Duel<'a> {
 
 /// What a run counts for, in events.
 pub(super) fn cost(run: &Run) -> u64 {
-    let ran_away = run.failure.as_ref().is_some_and(|it| is_runaway(&FailureType::of(it)));
-    run.events + if ran_away { RUNAWAY_EVENTS } else { 0 }
+    let is_slow = |it: &Failure| !it.kind.is_bug() || is_runaway(&FailureType::of(it));
+    run.events + if run.failure.as_ref().is_some_and(is_slow) { RUNAWAY_EVENTS } else { 0 }
 }
 
 /// Whether a trial shows the failure on the change, and on the base.
@@ -147,6 +149,11 @@ pub(super) fn shown_by(failure: &Failure, head: &Run, base: &Run) -> [bool; 2] {
         _ => shows(failure, &run.failure),
     });
     [on_head, on_base || (on_head && is_same_run(head, base))]
+}
+
+/// Whether the base fails at the very same point. Anywhere else, it may have met another bug.
+pub(super) fn repeats(failure: &Failure, head: &Run, base: &Run) -> bool {
+    shown_by(failure, head, base)[1] && head.events == base.events
 }
 
 /// Whether two runs did the very same and then failed, though an edit may have renamed the function

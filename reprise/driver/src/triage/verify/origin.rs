@@ -1,6 +1,6 @@
 //! Whether a change brought a bug, or its base had that already.
 
-use super::duel::{Duel, cost, shown_by};
+use super::duel::{Duel, cost, repeats, shown_by};
 use crate::runner::{Run, RunError};
 use crate::triage::known_bug::has_symptom;
 use crate::triage::oracle::Checking;
@@ -157,11 +157,6 @@ impl Change<'_> {
         }
         Ok(([suspects, lesser].concat(), repeated))
     }
-}
-
-/// Whether the base fails at the very same point. Anywhere else, it may have met another bug.
-fn repeats(failure: &Failure, head: &Run, base: &Run) -> bool {
-    shown_by(failure, head, base)[1] && head.events == base.events
 }
 
 /// The base, made to accept plans that name a setting, an operation, a probe or a `buggify!` site which
