@@ -139,6 +139,18 @@ impl Replica {
     }
 }
 
+/// What the check of equal state reads.
+impl Replica {
+    pub fn log_position(&self) -> u64 {
+        self.applied as u64
+    }
+
+    /// A register that was only read is the same as none.
+    pub fn state_hash(&self) -> u64 {
+        reprise::replicas::hash_items(self.registers.iter().filter(|(_, value)| **value != 0))
+    }
+}
+
 impl Node for Replica {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
         match event {

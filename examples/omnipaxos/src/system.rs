@@ -3,6 +3,7 @@
 use crate::node::{Applied, Decided, NODES, Replica};
 use crate::session::{Envelope, KINDS};
 use reprise::registers::{self, RegisterClients, Request};
+use reprise::replicas::{DURABLE_WRITES, EQUAL_STATE};
 use reprise::{
     Agreement, ClientEvent, Clients, Host, Inspector, Machines, NodeId, Observation, OsCalls,
     PlanError, Setting, Setup, Spec, System, TimerId, Violation, decode,
@@ -47,7 +48,14 @@ impl System for Store {
             roles: &["leader", "candidate", "follower"],
             message_kinds: KINDS,
             operations: registers::OPERATIONS,
-            properties: &[registers::LINEARIZABILITY, registers::LIVENESS, AGREEMENT, DURABILITY],
+            properties: &[
+                registers::LINEARIZABILITY,
+                registers::LIVENESS,
+                AGREEMENT,
+                DURABILITY,
+                EQUAL_STATE,
+                DURABLE_WRITES,
+            ],
             settings: vec![Setting { name: "batch_size".into(), default: 1, min: 1, max: 16 }],
             reference_profile: include_str!("reference.toml"),
         }
@@ -59,7 +67,7 @@ impl System for Store {
 
     fn new(setup: &Setup<'_>) -> Result<Store, PlanError> {
         Ok(Store {
-            clients: RegisterClients::new(setup, NODES),
+            clients: RegisterClients::new(setup, NODES).expecting_copies(NODES / 2 + 1),
             applied: Agreement::new(AGREEMENT.0, |index| format!("the request at index {index}")),
             decided: Default::default(),
         })
@@ -79,6 +87,7 @@ impl System for Store {
     }
 
     fn observe(&mut self, world: &dyn Inspector, seen: Observation) -> Result<(), Violation> {
+        self.clients.observe(world, &seen);
         let Observation::Emitted { node, event } = seen else { return Ok(()) };
         if let Some(&Applied(index, request)) = event.downcast_ref() {
             self.applied.claim(world, node, index, request)?;
@@ -107,6 +116,14 @@ impl System for Store {
             true => "candidate",
             false => "follower",
         }
+    }
+
+    fn log_position(node: &Replica) -> Option<u64> {
+        Some(node.log_position())
+    }
+
+    fn state_hash(node: &Replica) -> u64 {
+        node.state_hash()
     }
 
     fn message_kind(bytes: &[u8]) -> Option<usize> {

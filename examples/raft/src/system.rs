@@ -5,6 +5,7 @@ use crate::message;
 use crate::node::{NODES, Replica};
 use raft::{Config, StateRole};
 use reprise::registers::{self, RegisterClients};
+use reprise::replicas::{DURABLE_WRITES, EQUAL_STATE};
 use reprise::{
     ClientEvent, Clients, Host, Inspector, Machines, NodeId, Observation, OsCalls, PlanError,
     Setting, Setup, Spec, System, TimerId, Violation,
@@ -13,7 +14,7 @@ use std::collections::BTreeMap;
 
 const PROPERTIES: &[(&str, &str)] = {
     let [a, b, c, d, e] = Invariants::PROPERTIES;
-    &[registers::LINEARIZABILITY, registers::LIVENESS, a, b, c, d, e]
+    &[registers::LINEARIZABILITY, registers::LIVENESS, EQUAL_STATE, DURABLE_WRITES, a, b, c, d, e]
 };
 
 /// The settings in which nodes may differ.
@@ -65,7 +66,7 @@ impl System for Store {
         };
         Ok(Store {
             config,
-            clients: RegisterClients::new(setup, NODES),
+            clients: RegisterClients::new(setup, NODES).expecting_copies(NODES / 2 + 1),
             invariants: Invariants::new(),
         })
     }
@@ -89,6 +90,7 @@ impl System for Store {
     }
 
     fn observe(&mut self, world: &dyn Inspector, seen: Observation) -> Result<(), Violation> {
+        self.clients.observe(world, &seen);
         self.invariants.observe(world, &seen)
     }
 
@@ -111,6 +113,14 @@ impl System for Store {
             StateRole::Candidate | StateRole::PreCandidate => "candidate",
             StateRole::Follower => "follower",
         }
+    }
+
+    fn log_position(node: &Replica) -> Option<u64> {
+        Some(node.log_position())
+    }
+
+    fn state_hash(node: &Replica) -> u64 {
+        node.state_hash()
     }
 
     fn message_kind(bytes: &[u8]) -> Option<usize> {

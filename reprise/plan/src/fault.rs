@@ -91,7 +91,7 @@ pub enum Fate {
     Torn,
 }
 
-/// A moment inside the system's code, given by either a probe or a role.
+/// A moment inside the system's code, given by a probe, a role or a message.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Trigger {
@@ -102,12 +102,26 @@ pub struct Trigger {
     /// that wait for one role, each gain sets off only those with the earliest `at`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub role: Option<String>,
+    /// The fault fires just after a node has sent this kind of message, and that node is its
+    /// `prober`. Faults wait their turn as they do for a role.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sent: Option<String>,
+    /// Likewise, but the receiver is the `prober`, and a fault on links catches the message itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub incoming: Option<String>,
     /// Fire only once the node that hit the probe has made this many more host or disk calls.
     #[serde(default, skip_serializing_if = "is_default")]
     pub after_calls: u32,
     /// Then wait this much longer.
     #[serde(default, skip_serializing_if = "is_default")]
     pub delay: Span,
+}
+
+impl Trigger {
+    /// The kind of message that it waits for, if any.
+    pub fn message(&self) -> Option<&String> {
+        self.sent.as_ref().or(self.incoming.as_ref())
+    }
 }
 
 /// The nodes that a fault affects.
@@ -120,7 +134,7 @@ pub enum Target {
     Nodes(Vec<NodeId>),
     /// One node that has this role, as the system names it. If none has, nothing happens.
     Role(String),
-    /// The node that hit the trigger's probe, or gained its role.
+    /// The node that set off the trigger.
     Prober,
     /// Every node that any of these names.
     AnyOf(Vec<Target>),
@@ -269,6 +283,14 @@ pub enum Action {
     Loss(Pick),
     /// Messages from the target arrive twice, the copy up to `lasts` later.
     Duplicate(Pick),
+    /// Old messages from the target arrive again, when they are most easily taken for new ones:
+    /// just ahead of the first few of their kind after any node has booted or gained a role.
+    Echo {
+        /// Which messages. The chance is for each of those occasions.
+        pick: Pick,
+        /// The greatest age of a copy.
+        by: Span,
+    },
     /// Messages from the target are held for up to `by`, so that later ones pass them.
     Reorder {
         /// Which messages.
@@ -295,6 +317,16 @@ pub enum Action {
         bytes_per_second: u64,
         /// The chance that a client is one of them.
         per_million: Chance,
+    },
+
+    /// The clients leave out operations, whatever the target. Steady load soon overwrites or repairs
+    /// what a bug has left behind.
+    Lull {
+        /// The chance for each.
+        per_million: Chance,
+        /// The kind of operation that goes on. Reads after writes then do too.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        except: Option<String>,
     },
 
     /// The target's disk completes no sync, and no job runs.
@@ -385,6 +417,7 @@ macro_rules! pick_in {
         match $action {
             Action::Loss(pick)
             | Action::Duplicate(pick)
+            | Action::Echo { pick, .. }
             | Action::Reorder { pick, .. }
             | Action::Corrupt(pick)
             | Action::Clog(pick) => Some(pick),

@@ -29,7 +29,8 @@ impl Renamed {
             self.update_target(&mut fault.target);
             if let Some(trigger) = &mut fault.on {
                 self.update(&mut trigger.probe);
-                trigger.role.iter_mut().for_each(|role| self.update(role));
+                let names = [&mut trigger.role, &mut trigger.sent, &mut trigger.incoming];
+                names.into_iter().flatten().for_each(|name| self.update(name));
             }
             if let Some(Some(far_side)) = fault.action.far_side_mut() {
                 self.update_target(far_side);

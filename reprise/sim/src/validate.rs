@@ -204,12 +204,16 @@ impl FaultCheck<'_> {
     fn all(&self) -> Checked {
         span("lasts", self.fault.lasts)?;
         if let Some(trigger) = &self.fault.on {
-            match &trigger.role {
-                None => site("on.probe", &trigger.probe, &self.catalog.probes)?,
-                Some(role) if trigger.probe.is_empty() => {
-                    named("on.role", role, &self.catalog.roles)?
+            let kinds = &self.catalog.message_kinds;
+            match (&*trigger.probe, &trigger.role, &trigger.sent, &trigger.incoming) {
+                (probe, None, None, None) => site("on.probe", probe, &self.catalog.probes)?,
+                ("", Some(role), None, None) => named("on.role", role, &self.catalog.roles)?,
+                ("", None, Some(kind), None) => named("on.sent", kind, kinds)?,
+                ("", None, None, Some(kind)) => named("on.incoming", kind, kinds)?,
+                _ => {
+                    let problem = "give only one of `probe`, `role`, `sent` and `incoming`";
+                    return Err(PlanError::new("on", problem));
                 }
-                Some(_) => return Err(PlanError::new("on", "give a probe or a role, not both")),
             }
             span("on.delay", trigger.delay)?;
         }
@@ -227,7 +231,13 @@ impl FaultCheck<'_> {
             | Action::Duplicate(pick)
             | Action::Corrupt(pick)
             | Action::Clog(pick) => self.pick("", pick),
-            Action::Reorder { pick, by, .. } => self.pick("pick.", pick).and(span("by", *by)),
+            Action::Lull { per_million, except } => {
+                within("per_million", per_million.0, 0, Chance::CERTAIN.0)?;
+                except.iter().try_for_each(|it| named("except", it, &self.catalog.operations))
+            }
+            Action::Reorder { pick, by, .. } | Action::Echo { pick, by } => {
+                self.pick("pick.", pick).and(span("by", *by))
+            }
             Action::Rollback { by }
             | Action::DiskSlow { by }
             | Action::ReadSlow { by }

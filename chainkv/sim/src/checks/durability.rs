@@ -256,7 +256,7 @@ impl Durability {
         node: NodeId,
     ) -> Result<Option<Recovered>, Violation> {
         if !context.chains.intact().any(|intact| intact == node)
-            || !context.world.reports(PROPERTY.0)
+            || !(context.world.reports(PROPERTY.0) || context.world.is_searched())
         {
             return Ok(None);
         }

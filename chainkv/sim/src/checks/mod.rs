@@ -207,7 +207,7 @@ impl Checks {
     pub fn begin(&mut self, world: &dyn Inspector) {
         let from_history = [linearizability::PROPERTY, liveness::PROPERTY, replies::PROPERTY];
         let mut others = PROPERTIES.iter().filter(|property| !from_history.contains(property));
-        self.watches_nodes = others.any(|(name, _)| world.reports(name));
+        self.watches_nodes = world.is_searched() || others.any(|(name, _)| world.reports(name));
     }
 
     /// An order to recover changes the chain and holds writes up, whatever the faults are. It may also
@@ -271,7 +271,10 @@ impl Checks {
 
     #[inline]
     fn defer(&mut self, world: &dyn Inspector, verdict: Result<(), Violation>) {
-        if let Err(mut violation) = world.reported(verdict) {
+        // Slowness leads to no wrong answer, so a search need not hear of it.
+        if verdict.as_ref().is_err_and(|it| world.reports(&it.property))
+            && let Err(mut violation) = world.reported(verdict)
+        {
             violation.events.push(world.event_number());
             self.deferred.get_or_insert(Violation { at: Some(world.now()), ..violation });
         }
@@ -517,7 +520,7 @@ impl Checks {
         workload: &Workload,
     ) -> Result<(), Violation> {
         let checked = [durability::PROPERTY, agreement::PROPERTY, money::PROPERTY, files::PROPERTY];
-        if !checked.iter().any(|(name, _)| world.reports(name)) {
+        if !world.is_searched() && !checked.iter().any(|(name, _)| world.reports(name)) {
             return Ok(());
         }
         let disks =

@@ -17,9 +17,9 @@ use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-/// In a mixed hunt, short runs get this many times the CPU time of reference seeds. It is under 3,
-/// so that reference seeds keep a quarter of the whole although the driver takes a little too.
-const GUIDED_PER_REFERENCE: f64 = 2.75;
+/// In a mixed hunt, short runs get this many times the CPU time of reference seeds, which find far
+/// fewer bugs for their cost. See journal/spending-by-yield.md.
+const GUIDED_PER_REFERENCE: f64 = 10.0;
 /// In a hunt with no reference seeds, a seed stands for this many short runs.
 const STEPS_PER_SEED: u32 = 200;
 /// One step in so many may be the second run of a candidate for the corpus. Early in a search most

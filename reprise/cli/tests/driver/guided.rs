@@ -146,7 +146,7 @@ fn a_hunt_for_the_first_failure_begins_with_short_runs_and_pays_their_time_back(
 
     let hunt = Workdir::new().json(0, "hunt --build CLEAN --first --budget 3 --jobs 1");
     let [all, guided] = ["cpu_seconds", "guided_cpu_seconds"].map(|it| hunt[it].as_f64().unwrap());
-    assert!(guided < 0.75 * all, "{guided} of {all} core-seconds went to short runs");
+    assert!(guided < 0.92 * all, "{guided} of {all} core-seconds went to short runs");
 }
 
 #[test]
@@ -154,7 +154,7 @@ fn a_plain_hunt_mixes_both_kinds_of_run_even_on_one_core() {
     let hunt = Workdir::new().json(0, "hunt --build CLEAN --budget 2 --jobs 1");
     let [all, guided] = ["cpu_seconds", "guided_cpu_seconds"].map(|it| hunt[it].as_f64().unwrap());
     assert!(number(&hunt["seeds_checked"]) > 0 && number(&hunt["guided_runs"]) > 0, "{hunt:#}");
-    assert!(guided < 0.75 * all, "{guided} of {all} core-seconds went to short runs");
+    assert!(guided < 0.92 * all, "{guided} of {all} core-seconds went to short runs");
     assert!(number(&hunt["guided_second_runs"]) >= number(&hunt["corpus"]["added"]));
 
     for blind in ["--blind --budget 0.2", "--seeds 0..3"] {

@@ -43,7 +43,7 @@ impl FaultFamily {
             }
             Pause | Suspend | Freeze | Preempt | ThreadStall | DiskStall | DiskSlow | JobStall
             | CpuSlow | ThrottleDisk | ReadSlow => &[Family::Stall],
-            Partition | Loss | Duplicate | Reorder | Corrupt | Clog | Swizzle
+            Partition | Loss | Duplicate | Echo | Lull | Reorder | Corrupt | Clog | Swizzle
             | BreakConnections | Throttle | ThrottleClients => &[Family::Network],
             BitRot | MisdirectedWrite => &[Family::Storage],
             Wipe | Rollback | Spare | SaveDisk | LoadDisk => &[Family::LostDisk],

@@ -34,6 +34,12 @@ pub trait Inspector {
         true
     }
 
+    /// Whether a search is making this run. It steers by violations that the plan does not report,
+    /// so a check for damage that clients have yet to see is then worth making.
+    fn is_searched(&self) -> bool {
+        false
+    }
+
     /// Reports how far the run is from breaking a rule, as [`margin!`](reprise_host::margin) does.
     fn margin(&self, _name: &'static str, _value: u64) {}
 

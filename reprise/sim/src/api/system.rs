@@ -140,6 +140,18 @@ pub trait System: Sized {
         false
     }
 
+    /// How far a node has applied the replicated log, for the check of
+    /// [`EQUAL_STATE`](crate::replicas::EQUAL_STATE). It is asked after every handler.
+    fn log_position(_node: &Self::Node) -> Option<u64> {
+        None
+    }
+
+    /// A hash of the state that the log has given it, such as
+    /// [`hash_items`](crate::replicas::hash_items) makes. It is asked when the position has changed.
+    fn state_hash(_node: &Self::Node) -> u64 {
+        panic!("the system has a `log_position`; implement `System::state_hash` too")
+    }
+
     /// Whether a process that has just booted relies on its machine never being frozen with all its
     /// clocks. The fault `freeze` then only suspends it.
     fn is_never_frozen(_node: &Self::Node) -> bool {

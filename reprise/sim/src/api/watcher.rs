@@ -84,6 +84,9 @@ pub trait Watcher {
     /// Called when a client reports that an operation has succeeded.
     fn answered(&mut self, _answer: Answer) {}
 
+    /// Called at the end with the first violation of each property that the plan does not report.
+    fn left_out(&mut self, _violation: reprise_plan::Violation) {}
+
     /// Called with each margin that the system has reported, once the handler has returned.
     fn margin(&mut self, _name: &'static str, _value: u64) {}
 }

@@ -25,6 +25,17 @@ impl Expansion<'_> {
                 let by = rule.by.log_uniform(rng);
                 return self.on_messages(rule, victim, rng, |pick| Action::reorder(pick, by));
             }
+            FaultKind::Echo => {
+                let by = self.oldest_echo();
+                return self.on_messages(rule, victim, rng, |pick| Action::Echo { pick, by });
+            }
+            FaultKind::Lull => {
+                let except = rng.pick(&self.catalog.operations).filter(|_| rng.percent(50));
+                let kept =
+                    if rng.percent(50) { 0 } else { rng.log_uniform(20_000, 300_000) as u32 };
+                let per_million = Chance(rule.per_million.clamp(Chance::CERTAIN.0 - kept));
+                (100, Action::Lull { per_million, except: except.cloned() })
+            }
             FaultKind::Swizzle if rng.percent(50) => {
                 return (self.with_others(victim, rng), Action::Swizzle);
             }
@@ -115,6 +126,12 @@ impl Expansion<'_> {
             victim
         };
         (target, action)
+    }
+
+    /// A network that delays a duplicate only so long cannot make an older echo.
+    pub(super) fn oldest_echo(&self) -> Span {
+        let rules = &self.rules.faults;
+        rules[&FaultKind::Echo].by.high.min(rules[&FaultKind::Duplicate].lasts.high)
     }
 
     /// For most I/O errors, a later call than the next. Otherwise only the first of a handler's

@@ -108,7 +108,12 @@ impl Expansion<'_> {
         let probe = rng.pick(&self.catalog.probes)?.name.clone();
         let after_calls = if rng.percent(25) { 0 } else { rng.log_uniform(1, 40) as u32 };
         let delay = if rng.percent(75) { 0 } else { rng.log_uniform(100, 500_000) };
-        Some(Trigger { probe, role: None, after_calls, delay: rounded(Span::micros(delay)) })
+        Some(Trigger {
+            probe,
+            after_calls,
+            delay: rounded(Span::micros(delay)),
+            ..Trigger::default()
+        })
     }
 
     /// A node, by role or by number.

@@ -1,10 +1,11 @@
 //! Every feature that this search has seen, each with a plan that shows it.
 
+use super::cues::Cues;
 use super::features::{Detail, Hit};
-use crate::Rng;
 use crate::expand::Moment;
 use crate::luck::mix;
 use crate::profile::Signal;
+use crate::{Condition, Rng};
 use reprise_plan::Plan;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
@@ -22,15 +23,24 @@ pub(super) struct Entry {
     pub plan: Rc<Plan>,
     pub moment: Moment,
     pub detail: Detail,
-    events: u64,
+    pub events: u64,
     /// How many runs have shown it.
     runs: u64,
     /// How many plans have been made from it.
     pub mutations: u64,
 }
 
+impl Entry {
+    pub fn new(plan: &Rc<Plan>, moment: Moment, detail: Detail, events: u64) -> Entry {
+        Entry { plan: plan.clone(), moment, detail, events, runs: 1, mutations: 0 }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct FeatureMap {
+    pub cues: Cues,
+    /// How the nodes were at the end of the latest run, which shows the roles that only one has.
+    pub settled: [Condition; 16],
     entries: BTreeMap<Signal, Vec<Entry>>,
     /// From a feature's ID to its place among the entries of its signal.
     places: FxHashMap<u64, usize>,
@@ -45,8 +55,8 @@ fn id(signal: Signal, feature: u64) -> u64 {
 
 impl FeatureMap {
     /// Takes the distinct features of one run. Returns those that were new, with their IDs.
-    pub fn add(&mut self, plan: Plan, hits: Vec<Hit>, rng: &mut Rng) -> Vec<(Signal, u64)> {
-        let (plan, mut new) = (Rc::new(plan), Vec::new());
+    pub fn add(&mut self, plan: &Rc<Plan>, hits: Vec<Hit>, rng: &mut Rng) -> Vec<(Signal, u64)> {
+        let mut new = Vec::new();
         for Hit { signal, feature, moment, detail, events } in hits {
             let (id, entries) = (id(signal, feature), self.entries.entry(signal).or_default());
             if let Some(&place) = self.places.get(&id) {
@@ -64,8 +74,7 @@ impl FeatureMap {
                     self.margins.entry(measure).or_default().insert(distance, entries.len());
                 }
                 self.places.insert(id, entries.len());
-                let plan = plan.clone();
-                entries.push(Entry { plan, moment, detail, events, runs: 1, mutations: 0 });
+                entries.push(Entry::new(plan, moment, detail, events));
                 new.push((signal, id));
             }
         }

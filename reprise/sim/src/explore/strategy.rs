@@ -3,8 +3,9 @@
 //! Only plans and [`Strategy::shares`] are saved between processes. A strategy learns everything
 //! else again when it replays the saved plans.
 
-use super::feature_map::{FeatureMap, OVERHEAD};
-use super::features::{Extractor, Hit};
+use super::feature_map::{Entry, FeatureMap, OVERHEAD};
+use super::features::{Detail, Extractor, RunFeatures};
+use super::hidden_damage::{self, Leads};
 use super::shares::{Shares, Spent};
 use super::size::UsualSize;
 use super::specialists::{Context, SPECIALISTS};
@@ -14,13 +15,14 @@ use crate::run::run_in;
 use crate::{Rng, System, Watcher};
 use reprise_plan::{Catalog, NodeId, Outcome, Plan, PlanError, Seed, Span};
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 /// This many runs are made before any is mutated, so that what is rare can be told from what is
 /// not.
-const RUNS_BEFORE_MUTATIONS: u64 = 40;
+const RUNS_BEFORE_MUTATIONS: u64 = 4;
 /// Random plans find shallow bugs soonest, so they get extra turns early on: half of all turns
 /// after this many runs, and ever fewer later.
-const RUNS_AT_HALF_RANDOM: u32 = 200;
+const RUNS_AT_HALF_RANDOM: u32 = 30;
 /// Describing nodes is expensive, so only some runs compare counters, and none of the first do.
 const COUNTER_ORDER_PERCENT: u32 = 35;
 const RUNS_BEFORE_COUNTER_ORDER: u64 = 1_000;
@@ -30,6 +32,7 @@ pub(super) struct Candidate {
     pub plan: Plan,
     /// Who pays for it, unless it came from the corpus.
     turn: Option<Turn>,
+    follows_lead: bool,
     compares_counters: bool,
 }
 
@@ -49,14 +52,12 @@ struct Family {
     specialists: Shares,
 }
 
-/// What a run showed, apart from its outcome.
-pub(super) struct RunFeatures(Vec<Hit>);
-
 pub(super) struct Strategy {
     rules: Rules,
     catalog: Catalog,
     rng: Rng,
     features: FeatureMap,
+    leads: Leads,
     /// The profile's, and then its variants'.
     families: Vec<Family>,
     usual_size: UsualSize,
@@ -79,6 +80,7 @@ impl Strategy {
             usual_size: UsualSize::new(&rules, &catalog),
             usual_cost: OVERHEAD,
             features: FeatureMap::default(),
+            leads: Leads::default(),
             runs: 0,
             rules,
             catalog,
@@ -88,6 +90,9 @@ impl Strategy {
 
     /// A plan from the family and the specialist whose turn it is.
     pub fn propose(&mut self) -> Candidate {
+        if let Some(plan) = self.follow_lead() {
+            return Candidate { follows_lead: true, ..self.adopt(plan) };
+        }
         loop {
             let (plan, turn) = self.take_turn();
             let Some(shared_by) = self.usual_size.admit(&plan, &mut self.rng) else {
@@ -98,6 +103,13 @@ impl Strategy {
             self.charge(turn, OVERHEAD);
             return Candidate { turn: Some(Turn { shared_by, ..turn }), ..self.adopt(plan) };
         }
+    }
+
+    fn follow_lead(&mut self) -> Option<Plan> {
+        let Strategy { rules, catalog, rng, features, leads, usual_size, .. } = self;
+        let lead = Some(leads.next(rng)?);
+        let plan = hidden_damage::propose(&mut Context { rules, catalog, features, rng, lead })?;
+        usual_size.admit(&plan, rng).map(|_| plan)
     }
 
     /// If the specialist has nothing to work on, its turn is spent on a random plan, which may give
@@ -115,7 +127,7 @@ impl Strategy {
             Some(variant) => (&rules.variants[variant], &mut FeatureMap::default()),
             None => (&*rules, features),
         };
-        let mut context = Context { rules, catalog, features, rng };
+        let mut context = Context { rules, catalog, features, rng, lead: None };
         let plan = specialist.and_then(|it| (SPECIALISTS[it].propose)(&mut context));
         let plan = plan.unwrap_or_else(|| context.new_plan().fresh());
         (plan, Turn { family, specialist, shared_by: 1 })
@@ -131,7 +143,7 @@ impl Strategy {
     pub fn adopt(&mut self, plan: Plan) -> Candidate {
         let compares_counters =
             self.runs >= RUNS_BEFORE_COUNTER_ORDER && self.rng.percent(COUNTER_ORDER_PERCENT);
-        Candidate { plan, turn: None, compares_counters }
+        Candidate { plan, turn: None, follows_lead: false, compares_counters }
     }
 
     /// A mutation of `parent` around something that happened on `node` at time `at`.
@@ -162,21 +174,31 @@ impl Strategy {
         let (plan, idle_gap) = (&candidate.plan, reaction_time(&self.rules) / 8);
         let mut extractor = Extractor::new(watcher, &self.catalog, &signals, plan, idle_gap);
         let outcome = run_in::<S>(&self.catalog, plan, &mut extractor)?;
-        let (cost, hits) = (extractor.cost(), extractor.hits);
+        let (cost, seen) = (extractor.cost(), extractor.finish());
         if let Some(turn) = candidate.turn {
             self.charge(turn, cost / turn.shared_by);
             let earlier = self.runs.min(31);
             self.usual_cost =
                 (self.usual_cost * earlier + OVERHEAD + cost / turn.shared_by) / (earlier + 1);
         }
-        Ok((outcome, RunFeatures(hits)))
+        Ok((outcome, seen))
     }
 
     /// Learns from a run that passed. Returns the features that no earlier run had shown. The
     /// corpus keeps a plan for the sake of these, so each must mean the same in every build.
     pub fn learn(&mut self, candidate: Candidate, seen: RunFeatures, _: &Outcome) -> Vec<u64> {
         self.runs += 1;
-        let new = self.features.add(candidate.plan, seen.0, &mut self.rng);
+        let plan = Rc::new(candidate.plan);
+        if candidate.follows_lead {
+            self.leads.charge(seen.cost / self.usual_cost);
+        }
+        for (symptom, moment) in seen.leads {
+            let run = Entry::new(&plan, moment, Detail::None, seen.cost);
+            self.leads.add(symptom, run, !candidate.follows_lead, &mut self.rng);
+        }
+        self.features.cues.add(seen.cues);
+        self.features.settled = seen.settled;
+        let new = self.features.add(&plan, seen.hits, &mut self.rng);
         if let Some(Turn { family, specialist: Some(specialist), .. }) = candidate.turn {
             // A new feature is worth less the more of its kind there are.
             let worth =

@@ -6,6 +6,7 @@ pub mod engine;
 mod eras;
 pub mod history;
 pub mod registers;
+pub mod replicas;
 
 pub use agreement::Agreement;
 pub use calls::Calls;

@@ -230,6 +230,8 @@ impl Rules {
             (_, FaultKind::SaveDisk) if self.allows(FaultKind::LoadDisk) => true,
             (Some(kinds), _) => kinds.contains(&kind),
             (None, FaultKind::Buggify) => self.buggify.percent > 0,
+            (None, FaultKind::Echo) if self.allows(FaultKind::Duplicate) => true,
+            (None, FaultKind::Lull) if self.workload.rate.high > 0 => true,
             (None, _) => self.faults[&kind].percent > 0,
         }
     }
@@ -296,6 +298,7 @@ impl FaultRule {
             *rate = range.clamp(*rate);
         }
         if let Action::Preempt { per_million }
+        | Action::Lull { per_million, .. }
         | Action::ThreadStall { per_million, .. }
         | Action::ThrottleClients { per_million, .. } = action
         {
@@ -303,6 +306,7 @@ impl FaultRule {
         }
         match action {
             Action::Reorder { by, .. }
+            | Action::Echo { by, .. }
             | Action::Rollback { by }
             | Action::DiskSlow { by }
             | Action::ReadSlow { by }

@@ -98,6 +98,8 @@ pub(super) trait Processes {
     fn roles(&self, node: NodeId, roles: &[&str]) -> u32;
     fn describe(&self, node: NodeId) -> Option<String>;
     fn status(&self, node: NodeId) -> Option<String>;
+    /// Its log position and the hash of its state, unless it is still at the `known` position.
+    fn replica(&self, node: NodeId, known: Option<u64>) -> Option<(u64, u64)>;
 }
 
 type Tools = Box<dyn Fn(&Errand<'_>, &mut dyn Host) -> Box<dyn Tool>>;
@@ -158,6 +160,12 @@ impl<S: System, B: Fn(NodeId, &mut dyn Host) -> Option<S::Node>> Processes for P
         let Some(process) = &self.processes[node.index()] else { return 0 };
         let roles = roles.iter().zip(0..u32::BITS);
         roles.fold(0, |held, (role, bit)| held | u32::from(S::has_role(process, role)) << bit)
+    }
+
+    fn replica(&self, node: NodeId, known: Option<u64>) -> Option<(u64, u64)> {
+        let process = self.processes[node.index()].as_ref()?;
+        let position = S::log_position(process).filter(|&it| Some(it) != known)?;
+        Some((position, S::state_hash(process)))
     }
 
     fn describe(&self, node: NodeId) -> Option<String> {

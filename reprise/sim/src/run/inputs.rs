@@ -224,6 +224,7 @@ impl Simulation<'_, '_> {
         self.processes.running(node).handle(&mut host, event());
         host.leave();
         self.watch_roles(node, false);
+        self.compare_state(node);
         self.trace_state(node);
     }
 

@@ -52,6 +52,7 @@ impl Simulation<'_, '_> {
         host.leave();
         self.world.machine(node).is_never_frozen = self.processes.is_never_frozen(node);
         self.watch_roles(node, !first);
+        self.compare_state(node);
         self.states[node.index()] = None;
         self.trace_state(node);
     }

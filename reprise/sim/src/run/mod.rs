@@ -2,6 +2,7 @@
 //! the checks.
 
 mod disk_trace;
+mod equal_state;
 mod erased;
 mod inputs;
 mod lifecycle;
@@ -127,6 +128,7 @@ fn simulate<'a>(
     let mut simulation = Simulation {
         story: world.plan.script.as_deref().map(story::Story::new),
         visit: world.plan.workload.visit.as_ref(),
+        equal_state: equal_state::EqualState::new(&world),
         world,
         delayed_plan,
         checks,
@@ -155,6 +157,7 @@ struct Simulation<'s, 'a> {
     story: Option<Box<story::Story>>,
     /// The user's command, until it has started.
     visit: Option<&'a reprise_plan::Visit>,
+    equal_state: Option<equal_state::EqualState>,
     /// Each node's state as last traced.
     states: Vec<Option<String>>,
     /// By node and followed text, the files that held it when last traced.
@@ -351,6 +354,9 @@ impl Simulation<'_, '_> {
     fn arrive(&mut self, source: usize) {
         let arrival = self.arrivals.take(source);
         let label = self.world.hooks.spec.operations[arrival.operation];
+        if self.world.drops_arrival(|excepted| excepted == label) {
+            return self.schedule_arrival(source);
+        }
         let content = arrival.rng.clone().next_u64() ^ arrival.operation as u64;
         self.begin(Actor::Client(arrival.client), EventKind::Arrival, label, content, None);
         self.world.counts.arrivals += 1;
@@ -406,6 +412,9 @@ impl Simulation<'_, '_> {
         self.trace_disks();
         let mut world = self.world;
         world.recorder.end();
+        for violation in world.unreported.take() {
+            world.recorder.watcher.left_out(violation);
+        }
         let simulated = world.plan_time(world.now);
         for index in 0..world.faults.len() {
             let struck = world.faults[index].effect.struck;

@@ -71,7 +71,7 @@ impl World<'_> {
         let Some(director) = &mut self.director else { return };
         let poll_every = director.load.poll_every;
         match fault.action {
-            Action::Buggify { .. } => return,
+            Action::Buggify { .. } | Action::Echo { .. } => return,
             Action::Partition { .. } if poll_every > Span::ZERO && !director.is_polling => {
                 director.is_polling = true;
                 self.schedule_periodic(poll_every, Step::Poll);
@@ -127,7 +127,8 @@ impl World<'_> {
                     windows.iter().any(|window| window.contains(Span::micros(now)))
                 };
                 let is_wanted = now >= load.from.as_micros()
-                    && self.plan.workload.only_during.as_ref().is_none_or(is_open);
+                    && self.plan.workload.only_during.as_ref().is_none_or(is_open)
+                    && !self.drops_arrival(|_| !matches!(directed, Directed::Write { .. }));
                 return is_wanted.then(|| (directed, self.directed_rng()));
             }
             Step::Write => self.write_through(writer),

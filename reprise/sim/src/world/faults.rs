@@ -52,7 +52,7 @@ impl<'a> FaultState<'a> {
         let message_kind = fault.action.pick().and_then(|pick| {
             catalog.message_kinds.iter().position(|name| Some(name) == pick.kind.as_ref())
         });
-        let on_probe = fault.on.as_ref().filter(|trigger| trigger.role.is_none());
+        let on_probe = fault.on.as_ref().filter(|trigger| !trigger.probe.is_empty());
         FaultState {
             fault,
             key: mix(hash_bytes(family.as_bytes()), fault.salt.into()),
@@ -343,10 +343,12 @@ impl World<'_> {
                 self.begin_preempting(index, node)
             }
             Action::Buggify { .. } => self.sites.enable(site, node, index),
+            Action::Lull { .. } => self.lulls.push(index),
             // These act on links, which `apply_to_links` has dealt with.
             Action::Partition { clients: false, .. }
             | Action::Loss(_)
             | Action::Duplicate(_)
+            | Action::Echo { .. }
             | Action::Reorder { .. }
             | Action::Corrupt(_)
             | Action::Clog(_)
@@ -398,6 +400,7 @@ impl World<'_> {
     pub fn lift(&mut self, index: usize) {
         self.recorder.note(|| Effect::FaultEnded(index));
         self.faults[index].active = false;
+        self.lulls.retain(|&lull| lull != index);
         self.direct_after_lift(index);
         self.links.iter_mut().for_each(|link| link.relieve(index));
         let FaultState { fault, nodes, site, .. } = self.faults[index];
@@ -416,6 +419,19 @@ impl World<'_> {
                 _ => {}
             }
         }
+    }
+
+    /// Whether a lull drops an arrival. `goes_on` is asked with the operation that it excepts.
+    #[inline]
+    pub fn drops_arrival(&mut self, goes_on: impl Fn(&str) -> bool) -> bool {
+        let drops = |&lull: &usize| {
+            matches!(&self.faults[lull].fault.action, Action::Lull { per_million, except }
+                if !except.as_deref().is_some_and(&goes_on)
+                    && self.fault_rng(lull, NodeId(0), self.now).per_million(per_million.0))
+        };
+        let lull = self.lulls.iter().copied().find(drops);
+        lull.inspect(|&lull| self.took_effect(lull, || "an operation was left out".into()))
+            .is_some()
     }
 
     /// Begins the calm: cancels every fault that is still waiting for a probe or a disk call.
@@ -443,7 +459,7 @@ fn lasts_a_while(action: &Action) -> bool {
         | ClockBreak | Buggify => true,
         Throttle | ThrottleClients | ThrottleDisk | ReadSlow | CpuSlow | FewDescriptors
         | DiskNearlyFull => true,
-        Spare => true,
+        Spare | Echo | Lull => true,
         Reconfigure | SaveDisk | LoadDisk | Operator => false,
         // A kill or a pause schedules its own end, since it may take effect after it has fired.
         Crash | PowerLoss | Pause | Suspend | Freeze | Upgrade | Downgrade | Wipe | Rollback => {

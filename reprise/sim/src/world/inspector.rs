@@ -47,6 +47,10 @@ impl Inspector for World<'_> {
         properties.is_empty() || properties.iter().any(|it| it == property)
     }
 
+    fn is_searched(&self) -> bool {
+        self.recorder.watcher.wants_samples()
+    }
+
     fn least_skew(&self, a: NodeId, b: NodeId, since: Span) -> Span {
         let [a, b] = [a, b].map(|node| &self.machines[node.index()].wall);
         Span::micros(a.least_distance(b, since.as_micros() + self.delay(), self.present()))

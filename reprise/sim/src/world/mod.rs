@@ -9,6 +9,7 @@ mod clients;
 mod connections;
 mod directed;
 mod due;
+mod echoes;
 mod faults;
 mod foresight;
 mod host;
@@ -76,6 +77,9 @@ pub(crate) struct World<'a> {
     pub next_sample: u64,
     margins: std::cell::RefCell<Vec<(&'static str, u64)>>,
     pub roles: roles::RoleWatch,
+    echoes: echoes::Echoes,
+    /// The lulls that are in force.
+    lulls: Vec<usize>,
     /// Present if the plan asks for reads after writes.
     pub director: Option<Box<Director>>,
 
@@ -108,6 +112,8 @@ pub(crate) struct World<'a> {
     pub violation: Option<Violation>,
     pub ignored: OnceCell<Violation>,
     pub also_ignored: RefCell<Vec<IgnoredSymptom>>,
+    /// For a search, the first violation of each property that the plan leaves out.
+    pub unreported: RefCell<Vec<Violation>>,
     /// Whether the run has come to its final checks.
     pub has_reached_end: bool,
     pub counts: Counts,
@@ -209,6 +215,9 @@ impl<'a> World<'a> {
             next_sample: NEVER,
             recorder: recorder::Recorder::new(watcher, plan.starts_at.as_micros()),
             roles: roles::RoleWatch::new(plan),
+            echoes: echoes::Echoes::new(plan),
+            lulls: Vec::new(),
+            unreported: RefCell::default(),
             margins: Default::default(),
             director: None,
             running: None,
@@ -331,6 +340,13 @@ impl<'a> World<'a> {
             let note = format!("this may follow from `{property}: {symptom}`, which was ignored");
             violation.evidence.push(note);
         }
-        report.selects(&violation).then_some(violation)
+        if report.selects(&violation) {
+            return Some(violation);
+        }
+        let mut unreported = self.unreported.borrow_mut();
+        if unreported.iter().all(|known| known.property != violation.property) {
+            unreported.push(violation);
+        }
+        None
     }
 }

@@ -67,11 +67,11 @@ impl World<'_> {
             Action::Partition { one_way, .. } => (far_side, !one_way),
             Action::Swizzle => (far_side, true),
             Action::Throttle(throttle) => (far_side, throttle.whole_machine),
-            _ if action.pick().is_some() => (far_side, false),
-            Action::Spare { stale_peers: Some(_), .. } => {
+            Action::Spare { stale_peers: Some(_), .. } | Action::Echo { .. } => {
                 self.faults[index].far_side = far_side;
                 return false;
             }
+            _ if action.pick().is_some() => (far_side, false),
             _ => return false,
         };
         self.faults[index].far_side = far_side;
@@ -106,6 +106,7 @@ impl World<'_> {
     pub fn transmit(&mut self, mut message: OutgoingMessage<'_>) {
         message.to = self.route(Party::Node(message.from), message.to);
         let OutgoingMessage { from, to, .. } = message;
+        self.note_message(from, to, message.kind);
         let (now, latency, reorders) =
             (self.now, self.sim_settings.network, self.sim_settings.network_reorders);
         let key = self.key(Purpose::Link, u64::from(from.0) << 8 | u64::from(to.0));
@@ -117,7 +118,11 @@ impl World<'_> {
             arrival = arrival.max(link.last_arrival);
             link.last_arrival = arrival;
         }
-        if link.faults.is_empty() {
+        let is_sound = link.faults.is_empty();
+        if !self.echoes.faults.is_empty() && now < self.calm_at {
+            self.echo(message, bits);
+        }
+        if is_sound {
             self.post(arrival, message);
         } else {
             self.transmit_through_faults(arrival, bits, message);
@@ -125,7 +130,7 @@ impl World<'_> {
     }
 
     #[inline]
-    fn post(&mut self, at: u64, message: OutgoingMessage<'_>) {
+    pub(super) fn post(&mut self, at: u64, message: OutgoingMessage<'_>) {
         let OutgoingMessage { from, to, kind, cause, digest, bytes, .. } = message;
         let input = Input::Message { from, kind, breaks: self.link(from, to).breaks };
         self.queue.push_bytes(at, Due::Inbound(to, input), cause, digest, bytes);

@@ -1,57 +1,93 @@
-//! Notices when a node gains a role, for the faults and the load that wait for that.
+//! Notices when a node gains a role or sends a message, for the faults and the load that wait for that.
 
-use super::{Due, World};
+use super::targets::mentions_role;
+use super::{Due, NodeSet, World};
 use reprise_host::NodeId;
-use reprise_plan::Plan;
+use reprise_plan::{Action, Fault, Plan};
 
 pub(crate) struct RoleWatch {
     /// Asking for roles after every handler costs time, so it is done only if the plan needs it.
     pub is_needed: bool,
     /// A bit for each role that each node had after its last handler.
     held: [u32; 16],
-    /// The faults that wait, in order of time, each with its role's bit.
-    waiting: Vec<(usize, u32)>,
+    /// The faults that wait, in order of time.
+    waiting: Vec<(usize, Cue)>,
+}
+
+/// What a fault waits for: a role's bit, or a kind of message.
+#[derive(Clone, Copy, PartialEq)]
+enum Cue {
+    Role(u32),
+    Sent(u16),
+    Incoming(u16),
 }
 
 impl RoleWatch {
     pub fn new(plan: &Plan) -> RoleWatch {
-        let awaits_role = plan.faults.iter().flat_map(|it| &it.on).any(|on| on.role.is_some());
-        let is_needed = awaits_role || plan.workload.read_after_write.is_some();
+        let follows_roles = |it: &Fault| {
+            matches!(it.action, Action::Echo { .. }) || it.on.iter().any(|on| on.role.is_some())
+        };
+        let is_needed =
+            plan.faults.iter().any(follows_roles) || plan.workload.read_after_write.is_some();
         RoleWatch { is_needed, held: [0; 16], waiting: Vec::new() }
     }
 }
 
 impl World<'_> {
-    pub(super) fn await_role(&mut self, fault: usize) {
-        let role = self.faults[fault].fault.on.as_ref().and_then(|on| on.role.as_deref());
-        let mut roles = self.hooks.spec.roles.iter().zip(0..u32::BITS);
-        if let Some((_, bit)) = roles.find(|(known, _)| Some(**known) == role) {
-            self.roles.waiting.push((fault, 1 << bit));
-        }
+    pub(super) fn await_cue(&mut self, fault: usize) {
+        let (Some(on), spec) = (&self.faults[fault].fault.on, &self.hooks.spec) else { return };
+        let place = |names: &[&str], name: &Option<String>| {
+            names.iter().position(|&known| Some(known) == name.as_deref()).map(|it| it as u16)
+        };
+        let role = place(spec.roles, &on.role).and_then(|bit| 1u32.checked_shl(bit.into()));
+        let cue = (role.map(Cue::Role))
+            .or(place(spec.message_kinds, &on.sent).map(Cue::Sent))
+            .or(place(spec.message_kinds, &on.incoming).map(Cue::Incoming));
+        self.roles.waiting.extend(cue.map(|cue| (fault, cue)));
     }
 
     /// Takes a node's roles after one of its handlers, or after its boot.
     pub fn note_roles(&mut self, node: NodeId, held: u32, has_restarted: bool) {
         let gained = held & !std::mem::replace(&mut self.roles.held[node.index()], held);
         if gained != 0 {
-            self.set_off_by_roles(node, gained);
+            self.set_off(node, |cue| matches!(cue, Cue::Role(role) if role & gained != 0));
         }
         if gained != 0 || has_restarted {
+            self.echoes.era += 1;
             self.direct_after_change(node);
         }
     }
 
-    fn set_off_by_roles(&mut self, node: NodeId, gained: u32) {
+    /// Takes a message that is about to meet the faults on its link.
+    #[inline]
+    pub(super) fn note_message(&mut self, from: NodeId, to: NodeId, kind: u16) {
+        if !self.roles.waiting.is_empty() && from.max(to).0 < self.node_count {
+            self.set_off(from, |cue| cue == Cue::Sent(kind));
+            self.set_off(to, |cue| cue == Cue::Incoming(kind));
+        }
+    }
+
+    fn set_off(&mut self, node: NodeId, has_come: impl Fn(Cue) -> bool) {
         let (faults, waiting) = (&self.plan.faults, &mut self.roles.waiting);
-        let Some(&(first, _)) = waiting.iter().find(|(_, role)| role & gained != 0) else { return };
-        let is_due = |&mut (fault, role): &mut (usize, u32)| {
-            role & gained != 0 && faults[fault].at == faults[first].at
+        let Some(&(first, _)) = waiting.iter().find(|(_, cue)| has_come(*cue)) else { return };
+        let is_due = |&mut (fault, cue): &mut (usize, Cue)| {
+            has_come(cue) && faults[fault].at == faults[first].at
         };
-        for (fault, _) in Vec::from_iter(waiting.extract_if(.., is_due)) {
-            let delay = faults[fault].on.as_ref().map_or(0, |on| on.delay.as_micros());
-            if self.now + delay < self.calm_at {
-                self.faults[fault].prober = Some(node);
-                self.schedule(self.now + delay, Due::Fire { fault });
+        for (index, cue) in Vec::from_iter(waiting.extract_if(.., is_due)) {
+            let fault = &faults[index];
+            let at = self.now + fault.on.as_ref().map_or(0, |on| on.delay.as_micros());
+            if at >= self.calm_at {
+                continue;
+            }
+            self.faults[index].prober = Some(node);
+            // The sender may be in the middle of a handler, so any other fault waits for its end.
+            let is_on_links = fault.action.pick().is_some()
+                || matches!(fault.action, Action::Partition { clients: false, .. });
+            let catches_message = matches!(cue, Cue::Incoming(_)) && at == self.now;
+            if catches_message && is_on_links && !mentions_role(fault) {
+                self.strike(index, &|_| NodeSet::default());
+            } else {
+                self.schedule(at, Due::Fire { fault: index });
             }
         }
     }

@@ -44,9 +44,9 @@ pub(super) enum Boundary {
 }
 
 impl World<'_> {
-    /// Lets a fault wait for its probe or its role.
+    /// Lets a fault wait for its trigger.
     pub fn arm(&mut self, fault: usize) {
-        self.await_role(fault);
+        self.await_cue(fault);
         if let Some(probe) = self.faults[fault].probe.filter(|_| self.now < self.calm_at) {
             self.sites.probes[probe].waiting.push(fault);
         }

@@ -178,7 +178,8 @@ impl<const FLAW: u8> Toy for Lease<FLAW> {
         use reprise_plan::FaultKind::*;
         let Observation::Emitted { event, .. } = seen else { return Ok(()) };
         // Waiting is no defence against requests that come late.
-        let delays = [Pause, Suspend, Freeze, CpuSlow, Clog, Swizzle, Reorder, Duplicate, Throttle];
+        let delays =
+            [Pause, Suspend, Freeze, CpuSlow, Clog, Swizzle, Reorder, Duplicate, Echo, Throttle];
         let is_late = |it: &reprise::FiredFault| {
             delays.contains(&it.action.kind())
                 || it.action.kind() == Spare && it.nodes != [NodeId(0)]

@@ -2,6 +2,7 @@
 
 mod aiming;
 mod clocks;
+mod coincidences;
 mod connections;
 mod determinism;
 mod disks;

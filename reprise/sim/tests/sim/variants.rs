@@ -17,7 +17,9 @@ impl Node for Idle {
     fn handle(&mut self, _: &mut dyn Host, _: Event<'_>) {}
 }
 
+/// With no signals every plan is new. Mutations go to whichever variant has rare features.
 const PROFILE: &str = "settings.width = 2
+    guided.signals = []
     bursts.count = 0
     load_windows.percent = 0
     variants.wide = { share = 25, calm = '4s', settings.width = 64 }

@@ -77,6 +77,7 @@ impl FaultTrack {
             Partition { .. }
                 | Loss(_)
                 | Duplicate(_)
+                | Action::Echo { .. }
                 | Reorder { .. }
                 | Corrupt(_)
                 | Clog(_)

@@ -84,11 +84,13 @@ fn describe(case: &Case<'_>, index: usize, fault: &Fault, track: &FaultTrack) ->
     let lasts = roughly(until.saturating_sub(start));
     let mut notes = Vec::new();
     if let Some(trigger) = &fault.on {
-        let mut note = match &trigger.role {
-            Some(role) => format!("set off by a node becoming {role}"),
-            None => format!("set off by probe {}", site(&case.catalog.probes, &trigger.probe)),
+        let mut note = match (&trigger.role, &trigger.sent, &trigger.incoming) {
+            (Some(role), ..) => format!("set off by a node becoming {role}"),
+            (_, Some(kind), _) => format!("set off by a node sending {kind}"),
+            (.., Some(kind)) => format!("set off by {kind} on its way to a node"),
+            _ => format!("set off by probe {}", site(&case.catalog.probes, &trigger.probe)),
         };
-        if trigger.after_calls > 0 && trigger.role.is_none() {
+        if trigger.after_calls > 0 && !trigger.probe.is_empty() {
             note += &format!(", {} later", count(trigger.after_calls as usize, "host call"));
         }
         if trigger.delay > Span::ZERO {
@@ -214,6 +216,19 @@ fn action(case: &Case<'_>, fault: &Fault, who: &str, lasts: Span) -> String {
                 _ => String::new(),
             };
             format!("{} delayed by {least}{} {during}", messages(pick, who), roughly(*by))
+        }
+        Action::Echo { pick, by } => {
+            let (messages, by) = (messages(pick, who), roughly(*by));
+            format!(
+                "old copies of {messages}, up to {by} old, arrive after each boot or change of role {during}"
+            )
+        }
+        Action::Lull { per_million, except } => {
+            let other = except.as_ref().map_or(String::new(), |kind| format!(" other than {kind}"));
+            format!(
+                "clients leave out {}% of their operations{other} {during}",
+                per_million.0 / 10_000
+            )
         }
         Action::Corrupt(pick) => format!("{} corrupted {during}", messages(pick, who)),
         Action::Clog(pick) => format!("{} held {during}, then delivered", messages(pick, who)),

@@ -115,7 +115,7 @@ fn plainer_actions(struck: &FiredFault<'_>) -> Vec<Fault> {
         &Action::ThreadStall { per_million, .. } => vec![Action::Preempt { per_million }],
         Action::Terminate | Action::Operator(_) => vec![Action::Crash],
         Action::PowerLoss | Action::Partition { .. } => vec![Action::Crash],
-        Action::SaveDisk(_) => vec![],
+        Action::SaveDisk(_) | Action::Echo { .. } | Action::Lull { .. } => vec![],
         Action::Spare { .. } => vec![Action::Crash, Action::Pause, Action::Wipe],
         Action::Upgrade | Action::Downgrade | Action::Reconfigure(_) => vec![Action::Crash],
         Action::Wipe | Action::Rollback { .. } | Action::LoadDisk(_) => {

@@ -104,7 +104,7 @@ impl<'a> Mutator<'a> {
     pub fn trigger(&mut self, probe: Option<usize>) -> Option<Trigger> {
         let Some(probe) = probe else { return self.swarm.trigger(&mut self.rng) };
         let probe = self.swarm.catalog.probes[probe].name.clone();
-        Some(Trigger { probe, role: None, after_calls: self.calls(), delay: Span::ZERO })
+        Some(Trigger { probe, after_calls: self.calls(), ..Trigger::default() })
     }
 
     pub fn calls(&mut self) -> u32 {
@@ -154,6 +154,16 @@ impl<'a> Mutator<'a> {
         pool.truncate(count as usize);
         pool.sort();
         pool
+    }
+
+    /// The largest minority that leaves out `node`, and the other nodes.
+    pub fn minority_without(&mut self, node: NodeId) -> (Vec<NodeId>, Vec<NodeId>) {
+        let mut nodes: Vec<NodeId> = self.nodes().collect();
+        self.rng.shuffle(&mut nodes);
+        nodes.sort_by_key(|&other| other == node);
+        let mut rest = nodes.split_off((nodes.len() - 1) / 2);
+        rest.sort();
+        (nodes, rest)
     }
 
     /// Victims that are most often one node.

@@ -4,18 +4,21 @@
 //! and `draws` has the small choices. All times are multiples of the system's *reaction time*: how
 //! long it takes to react to a fault, as given by the high end of the profile's `aim.episode_gap`.
 
+mod backdrops;
 mod choices;
 mod draws;
+mod moves;
 mod mutation;
 mod patterns;
 mod quorum_shift;
+mod reflexes;
 
 use super::Expansion;
 use crate::profile::{Range, Rules};
 use crate::validate::MIN_DIRECTED_INTERVAL;
 use crate::{Condition, Rng};
 use reprise_plan::{
-    Action, Catalog, Fault, FaultKind, NodeId, Plan, ReadAfterWrite, Seed, Span, Target, Workload,
+    Action, Catalog, Fault, FaultKind, NodeId, Plan, ReadAfterWrite, Seed, Span, Workload,
 };
 
 /// The most nodes that a system may have.
@@ -70,11 +73,7 @@ impl<'a> Mutator<'a> {
     /// Starts from `parent`, or from new settings, a new workload and no faults.
     pub fn new(rules: &'a Rules, catalog: &'a Catalog, seed: Seed, parent: Option<&Plan>) -> Self {
         let swarm = Expansion { rules, catalog, seed };
-        let allowed = |kind: FaultKind, percent| match &rules.only_faults {
-            Some(kinds) => kinds.contains(&kind),
-            None => percent > 0,
-        };
-        let kinds = swarm.kinds_where(allowed);
+        let kinds = swarm.kinds_where(|kind, _| rules.allows(kind));
         let plan = parent.cloned().unwrap_or_else(|| swarm.empty_plan());
         let mut mutator = Mutator { rng: swarm.rng("mutate", ""), swarm, kinds, plan };
         if parent.is_none() {
@@ -95,12 +94,7 @@ impl<'a> Mutator<'a> {
         let moment = Moment::plain(self.reaction_times(low, high), self.any_node());
         let count = self.rng.log_uniform(4, FRESH_FAULTS_MAX.into());
         self.add_patterns(&moment, count, QUORUM_SHIFTS_IN_FRESH_PERCENT);
-        let sites = if self.rng.percent(35) { self.rng.log_uniform(1, 8) } else { 0 };
-        for _ in 0..sites {
-            if let Some(action) = self.buggify() {
-                self.add(Span::ZERO, self.reaction_time() * 100, Target::All, action);
-            }
-        }
+        self.add_backdrop();
         self.close(moment.at)
     }
 
@@ -219,8 +213,8 @@ impl<'a> Expansion<'a> {
     }
 }
 
-/// A buggify window changes how code behaves for a long time, and saving a disk changes nothing. So
-/// neither is an event in the run.
+/// A buggify window or an echo is in force for a long time, and saving a disk changes nothing. So
+/// none of them is an event in the run.
 pub(crate) fn is_event(fault: &Fault) -> bool {
-    !matches!(fault.action, Action::Buggify { .. } | Action::SaveDisk(_))
+    !matches!(fault.action, Action::Buggify { .. } | Action::Echo { .. } | Action::SaveDisk(_))
 }

@@ -3,13 +3,14 @@
 use super::counters::Counters;
 use super::line_shape::line_shape;
 use super::margins::Margins;
-use super::{Detail, Hit};
+use super::{Detail, Hit, RunFeatures};
 use crate::digest::hash_bytes;
 use crate::expand::Moment;
+use crate::explore::cues::Cue;
 use crate::luck::mix;
 use crate::profile::Signal;
-use crate::{Answer, Condition, Describe, DiskPoint, Handler, OsShim, Survival, Watcher};
-use reprise_plan::{Actor, Catalog, EventKind, NodeId, Plan, Span};
+use crate::{Answer, Condition, Describe, DiskPoint, Handler, OsShim, Rng, Survival, Watcher};
+use reprise_plan::{Actor, Catalog, EventKind, NodeId, Plan, Span, Violation};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// The senders of this many events are remembered. It bounds the memory.
@@ -63,7 +64,7 @@ pub(in crate::explore) struct Extractor<'a> {
     /// The disk calls of the present handler.
     disk_calls: Vec<u64>,
     listed: FxHashSet<u64>,
-    pub hits: Vec<Hit>,
+    seen: RunFeatures,
 }
 
 impl<'a> Extractor<'a> {
@@ -99,13 +100,17 @@ impl<'a> Extractor<'a> {
             unacknowledged: None,
             disk_calls: Vec::new(),
             listed: FxHashSet::with_capacity_and_hasher(2_048, Default::default()),
-            hits: Vec::new(),
+            seen: RunFeatures::default(),
         }
     }
 
     /// What the run has cost so far, in events.
     pub fn cost(&self) -> u64 {
         self.events + self.blocking_calls * EVENTS_PER_BLOCKING_CALL
+    }
+
+    pub fn finish(self) -> RunFeatures {
+        RunFeatures { cost: self.cost(), settled: self.present.conditions, ..self.seen }
     }
 
     fn is_node(&self, machine: NodeId) -> bool {
@@ -123,7 +128,7 @@ impl<'a> Extractor<'a> {
     fn hit_with(&mut self, signal: Signal, feature: u64, detail: Detail) {
         if self.counts(signal) && self.listed.insert(mix(signal as u64, feature)) {
             let (moment, events) = (self.present, self.cost());
-            self.hits.push(Hit { signal, feature, moment, detail, events });
+            self.seen.hits.push(Hit { signal, feature, moment, detail, events });
         }
     }
 
@@ -185,8 +190,8 @@ impl<'a> Extractor<'a> {
         }
         if is_stale {
             self.mark(mix(kind_hash, outlived_a_process.into()));
-        } else {
-            self.mark(kind_hash);
+        } else if self.mark(kind_hash) && self.catalog.message_kinds.iter().any(|it| it == kind) {
+            self.seen.cues.push(Cue::Message(kind));
         }
     }
 
@@ -291,6 +296,7 @@ impl Watcher for Extractor<'_> {
         self.present.probe = Some(probe);
         let counts = self.mark(self.probe_names[probe]);
         self.present.probe = None;
+        self.seen.cues.extend(counts.then_some(Cue::Probe(probe)));
         counts
     }
 
@@ -352,6 +358,19 @@ impl Watcher for Extractor<'_> {
                 self.hit_margin(u64::from(stopped) << 1 | u64::from(cut_off), margin.as_micros());
             }
         }
+    }
+
+    fn left_out(&mut self, Violation { property, symptom, at, nodes, .. }: Violation) {
+        // That is no hidden damage, and is mostly due to the search's short calm.
+        if property == crate::registers::LIVENESS.0 {
+            return;
+        }
+        let symptom = mix(hash_bytes(property.as_bytes()), hash_bytes(symptom.as_bytes()));
+        let nodes: Vec<_> = nodes.into_iter().filter(|&node| self.is_node(node)).collect();
+        let node = *Rng::new(self.events).pick(&nodes).unwrap_or(&self.present.node);
+        // Damage that the final checks find has been there since the system recovered.
+        let at = at.unwrap_or(self.present.at).min(self.calm_at + self.idle_gap * 16);
+        self.seen.leads.push((symptom, Moment { at, node, ..self.present }));
     }
 
     fn margin(&mut self, name: &'static str, value: u64) {

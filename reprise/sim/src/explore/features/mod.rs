@@ -15,6 +15,19 @@ use crate::expand::Moment;
 use crate::profile::Signal;
 use reprise_plan::{NodeId, Span};
 
+/// What a run showed, apart from its outcome.
+#[derive(Default)]
+pub(super) struct RunFeatures {
+    pub hits: Vec<Hit>,
+    pub cues: Vec<super::cues::Cue>,
+    /// Each violation that the plan left out: a hash of its symptom, and where it was.
+    pub leads: Vec<(u64, Moment)>,
+    /// How the nodes were at its end.
+    pub settled: [crate::Condition; 16],
+    /// In events.
+    pub cost: u64,
+}
+
 /// A feature, and where a run showed it.
 pub(super) struct Hit {
     pub signal: Signal,

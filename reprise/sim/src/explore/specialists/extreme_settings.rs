@@ -23,7 +23,7 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
 }
 
 /// Puts this share of the settings, and of the workload's sizes, at a limit.
-fn move_to_limits(mutator: &mut Mutator<'_>, percent: u32) {
+pub(super) fn move_to_limits(mutator: &mut Mutator<'_>, percent: u32) {
     let (rules, rng) = (mutator.rules(), &mut mutator.rng);
     for (name, rule) in rules.settings.iter().filter(|(_, rule)| rule.percent != Some(0)) {
         // A setting with a range of its own for short runs is a size, which is best small.

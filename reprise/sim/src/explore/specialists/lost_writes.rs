@@ -5,7 +5,7 @@
 use super::Context;
 use crate::expand::{Moment, Mutator};
 use crate::profile::Signal;
-use reprise_plan::{FaultKind, Action, CrashPoint, Fate, NodeId, Plan, Span, Target};
+use reprise_plan::{FaultKind, Action, CrashPoint, Fate, Plan, Span, Target};
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let is_after_write = context.rng.percent(35);
@@ -50,7 +50,7 @@ fn leave_changes_in_cache(mutator: &mut Mutator<'_>, moment: &Moment) -> Option<
 /// minority may stay away afterwards or lose its disks, so that the rest must recover without it.
 fn cut_power(mutator: &mut Mutator<'_>, moment: &Moment) -> Option<Span> {
     let action = mutator.plain(&[FaultKind::PowerLoss])?;
-    let (away, rest) = minority_without(mutator, moment.node);
+    let (away, rest) = mutator.minority_without(moment.node);
     mutator.hand_over(moment.at, moment.at, moment.at);
     let target = if mutator.rng.percent(60) { Target::All } else { Target::Nodes(rest) };
     let (down_for, point) = (
@@ -79,18 +79,8 @@ pub(super) fn fail_over(mutator: &mut Mutator<'_>, moment: &Moment) -> Span {
     for _ in 0..rounds {
         at = next;
         mutator.hand_over(at, at, at);
-        let (away, _) = minority_without(mutator, moment.node);
+        let (away, _) = mutator.minority_without(moment.node);
         next += mutator.cut_off(&away, at);
     }
     at
-}
-
-/// The largest minority that leaves out `node`, and the other nodes.
-fn minority_without(mutator: &mut Mutator<'_>, node: NodeId) -> (Vec<NodeId>, Vec<NodeId>) {
-    let mut nodes: Vec<NodeId> = mutator.nodes().collect();
-    mutator.rng.shuffle(&mut nodes);
-    nodes.sort_by_key(|&other| other == node);
-    let mut rest = nodes.split_off((nodes.len() - 1) / 2);
-    rest.sort();
-    (nodes, rest)
 }

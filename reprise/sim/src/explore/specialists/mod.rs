@@ -13,11 +13,12 @@
 //! `hunt --guided`. Some plans are random even then. No report counts runs by specialist, but the
 //! first line of a corpus file has each one's present share, as a percentage of its base share.
 
+use super::cues::Cue;
 use super::feature_map::{Entry, FeatureMap};
 use crate::Rng;
 use crate::expand::Mutator;
 use crate::profile::{Rules, Signal};
-use reprise_plan::{Catalog, Plan, Seed};
+use reprise_plan::{Catalog, Plan, Seed, Trigger};
 
 /// Declares each specialist's module, and lists it with its base shares of the CPU: under the
 /// profile itself, and under a variant.
@@ -46,15 +47,28 @@ specialists! {
     crash_points: [6, 0],
     lost_writes: [12, 0],
     long_faults: [8, 20],
+    cycles: [40, 30],
+    reflexes: [12, 0],
     seeds: [2, 20],
 }
+
+type Propose = fn(&mut Context<'_>) -> Option<Plan>;
+
+/// Those that can work on a lead in place of a rare feature.
+pub(super) const FOLLOWING_LEADS: [Propose; 5] = [
+    rare_features::propose,
+    stale_reads::propose,
+    lost_writes::propose,
+    reflexes::once_more,
+    reflexes::on_more_nodes,
+];
 
 pub(crate) struct Specialist {
     pub name: &'static str,
     pub(super) share: u32,
     pub(super) share_in_variants: u32,
     /// Makes a plan, unless it has nothing to work on.
-    pub(super) propose: fn(&mut Context<'_>) -> Option<Plan>,
+    pub(super) propose: Propose,
 }
 
 /// What a specialist works with.
@@ -63,6 +77,8 @@ pub(super) struct Context<'a> {
     pub catalog: &'a Catalog,
     pub features: &'a mut FeatureMap,
     pub rng: &'a mut Rng,
+    /// A run with hidden damage, which stands in for any rare feature.
+    pub lead: Option<Entry>,
 }
 
 /// The signals whose rare features are worth going back to.
@@ -88,9 +104,27 @@ impl<'a> Context<'a> {
         Mutator::new(self.rules.of(parent), self.catalog, Seed(self.rng.next_u64()), Some(parent))
     }
 
+    /// Something that the system does, for a fault to wait for. What happens all the time, such as a
+    /// heartbeat, is seldom chosen, and so is what hardly any run reaches.
+    pub fn cue(&mut self) -> Option<Trigger> {
+        let (catalog, none) = (self.catalog, Trigger::default());
+        let cue = self.features.cues.pick(self.rng).filter(|_| !self.rng.percent(20));
+        Some(match cue {
+            Some(Cue::Message(kind)) => Trigger { sent: Some(kind.into()), ..none },
+            Some(Cue::Probe(probe)) => {
+                let after_calls = self.rng.log_uniform(0, 40) as u32;
+                Trigger { probe: catalog.probes[probe].name.clone(), after_calls, ..none }
+            }
+            None => Trigger { role: Some(self.rng.pick(&catalog.roles)?.clone()), ..none },
+        })
+    }
+
     /// A feature that few runs have shown. Signals take turns, so that one with countless features
     /// cannot crowd out the rest.
     pub fn rare_feature(&mut self) -> Option<Entry> {
+        if self.lead.is_some() {
+            return self.lead.clone();
+        }
         let known = RARE_SIGNALS.into_iter().filter(|&signal| self.features.count(signal) > 0);
         let signal = *self.rng.pick(&known.collect::<Vec<_>>())?;
         self.features.rare(signal, DRAWS, self.rng)

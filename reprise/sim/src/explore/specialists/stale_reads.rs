@@ -3,12 +3,14 @@
 
 use super::Context;
 use crate::expand::{Moment, Mutator};
-use reprise_plan::{FaultKind, NodeId, Pick, Plan, Span, Target, Trigger};
+use reprise_plan::{Action, FaultKind, NodeId, Pick, Plan, Span, Target, Trigger};
 
 /// The share of plans in which the reader is cut off as a failover begins for some other reason.
 /// Its lease is then as fresh as it can be, where one that causes the failover has had time to
 /// expire.
 const DURING_FAILOVER_PERCENT: u32 = 50;
+/// The share of the other plans in which a rival is already waiting to take over.
+const RIVAL_PERCENT: u32 = 35;
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let entry = context.rare_feature()?;
@@ -61,6 +63,10 @@ fn cut_off_at_once(mut mutator: Mutator<'_>, reader: NodeId, moment: &Moment) ->
     if mutator.rng.percent(50) {
         mutator.hand_over(moment.at, moment.at, moment.at);
     }
+    let moment = match mutator.rng.percent(RIVAL_PERCENT) {
+        true => Moment { at: raise_rival(&mut mutator, reader, moment.at)?, ..moment },
+        false => moment,
+    };
     let mut side = vec![reader];
     while side.len() < mutator.nodes().count() / 2 && mutator.rng.percent(35) {
         let node = mutator.any_node();
@@ -73,6 +79,21 @@ fn cut_off_at_once(mut mutator: Mutator<'_>, reader: NodeId, moment: &Moment) ->
         mislead(&mut mutator, reader, &moment, lasts);
     }
     Some(mutator.close(moment.at + lasts / 2))
+}
+
+/// Has a minority lose touch with the reader alone, until they want it replaced. Then the nodes that
+/// have stood by it often restart. Returns when that is.
+fn raise_rival(mutator: &mut Mutator<'_>, reader: NodeId, at: Span) -> Option<Span> {
+    mutator.can_shift_quorum().then_some(())?;
+    let ((rivals, mut loyal), lasts) = (mutator.minority_without(reader), mutator.reaction_times(40, 120));
+    let cut = Action::Partition { from: Some(Target::Nodes(rivals)), one_way: false, clients: false };
+    mutator.add(at, lasts, Target::Nodes(vec![reader]), cut);
+    loyal.retain(|&node| node != reader);
+    if let Some(action) = mutator.plain(&[FaultKind::Crash, FaultKind::PowerLoss]).filter(|_| mutator.rng.percent(70)) {
+        let down_for = mutator.reaction_times(0, 2);
+        mutator.add(at + lasts, down_for, Target::Nodes(loyal), action);
+    }
+    Some(at + lasts)
 }
 
 /// Adds a fault that makes the reader believe that its lease lasts longer, or makes the other nodes

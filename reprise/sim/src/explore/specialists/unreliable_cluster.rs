@@ -18,19 +18,13 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let from = mutator.reaction_times(25, 50);
     for _ in 0..mutator.rng.between(1, 3) {
         let action = bad_condition(&mut mutator, &context.catalog.message_kinds)?;
-        // The profile limits how long one fault lasts, so several follow each other.
-        let longest = context.rules.faults[&action.kind()].lasts.high.max(mutator.reaction_time());
-        let mut at = from;
-        while at < plan.calm_at {
-            mutator.add(at, longest.min(plan.calm_at - at), Target::All, action.clone());
-            at += longest;
-        }
+        mutator.add_throughout((from, plan.calm_at), Target::All, action);
     }
     mutator.plan.faults.sort_by_key(|fault| fault.at);
     Some(mutator.plan)
 }
 
-fn bad_condition(mutator: &mut Mutator<'_>, kinds: &[String]) -> Option<Action> {
+pub(super) fn bad_condition(mutator: &mut Mutator<'_>, kinds: &[String]) -> Option<Action> {
     let kind = mutator.rng.pick(kinds).filter(|_| mutator.rng.percent(30)).cloned();
     let highest = if kind.is_some() { 900_000 } else { 450_000 };
     let per_million = Chance(mutator.rng.between(100_000, highest) as u32);

@@ -1,5 +1,6 @@
 //! Records the clients' history, checks it for linearizability, and describes any contradiction.
 
+use super::copies::Copies;
 use super::model::Registers;
 use super::order::likely_order;
 use super::{Op, Value};
@@ -16,6 +17,7 @@ pub(super) struct HistoryChecker {
     /// The history numbers keys in the order of their first use, since they index tables.
     numbers: BTreeMap<Key, Key>,
     pub losses: Vec<AllowedLoss>,
+    pub copies: Option<Copies>,
 }
 
 #[derive(Clone, Copy)]
@@ -34,6 +36,7 @@ impl HistoryChecker {
             notes: Vec::new(),
             numbers: BTreeMap::new(),
             losses: Vec::new(),
+            copies: None,
         }
     }
 
@@ -42,6 +45,7 @@ impl HistoryChecker {
     }
 
     pub fn call(&mut self, world: &dyn Inspector, client: u32, op: Op) -> u32 {
+        self.copies.iter_mut().for_each(|copies| copies.call(world, op));
         self.notes.push(Note { op, client, called: world.now(), answer: None });
         let (mut numbered, next) = (op, self.numbers.len() as Key);
         let (Op::Read { key } | Op::Write { key, .. } | Op::Swap { key, .. }) = &mut numbered;
@@ -52,6 +56,7 @@ impl HistoryChecker {
     /// An operation with no output was refused.
     pub fn end(&mut self, world: &dyn Inspector, id: u32, node: NodeId, output: Option<Value>) {
         self.notes[id as usize].answer = Some((node, world.now(), world.event_number()));
+        self.copies.iter_mut().for_each(|it| it.end(world, self.notes[id as usize].op, output));
         match output {
             Some(output) => self.history.finish(OpId(id), output),
             None => self.history.refuse(OpId(id)),

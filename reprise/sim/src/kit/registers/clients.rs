@@ -117,6 +117,20 @@ impl RegisterClients {
         RegisterClients { encode, calls: Calls::new(TIMEOUT, parse), ..self }
     }
 
+    /// Has them check [`DURABLE_WRITES`](crate::replicas::DURABLE_WRITES), for a store that keeps
+    /// each value as [`encode`] writes it, on so many disks. Pass on calls of `observe` too.
+    pub fn expecting_copies(mut self, copies: u8) -> RegisterClients {
+        self.checker.copies = Some(super::copies::Copies::new(self.nodes, copies));
+        self
+    }
+
+    /// Looks for those copies whenever a node boots.
+    pub fn observe(&mut self, world: &dyn Inspector, seen: &crate::Observation<'_>) {
+        if let crate::Observation::Booting(_) = seen {
+            self.checker.copies.iter_mut().for_each(|copies| copies.check(world));
+        }
+    }
+
     /// Acts for the clients. They use the timer with token zero, and those of [`Calls`].
     pub fn drive(&mut self, clients: &mut dyn Clients, event: &ClientEvent<'_>) {
         clients.allowed_losses().clone_into(&mut self.checker.losses);
@@ -144,7 +158,10 @@ impl RegisterClients {
     /// As [`finish`](Self::finish), but leaves out violations that the plan does not report.
     pub fn check(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
         world.reported(self.check_linearizability())?;
-        world.reported(self.check_liveness())
+        world.reported(self.check_liveness())?;
+        let Some(copies) = &mut self.checker.copies else { return Ok(()) };
+        copies.check(world);
+        world.reported(copies.verdict.clone())
     }
 
     /// Checks the history so far, which may be done at any time.

@@ -9,6 +9,7 @@
 
 mod checker;
 mod clients;
+mod copies;
 mod model;
 mod order;
 
