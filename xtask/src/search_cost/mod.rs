@@ -5,6 +5,7 @@
 //! into a plot. They are apart so that trials can run on machines that have neither the source nor a compiler.
 
 mod report;
+mod suite;
 mod trial;
 mod waits;
 
@@ -20,6 +21,8 @@ const CLEAN: &str = "clean";
 pub enum Command {
     /// Compile the clean build and one for each patch into a folder
     Build(BuildArgs),
+    /// Compile the bugs of the benchmark, and the clean build of each of its systems
+    Suite(suite::Args),
     /// Hunt each build of a folder several times, up to the first failure that counts
     Run(trial::Args),
     /// Print each bug's cost under each label, and the geometric means
@@ -52,6 +55,7 @@ pub struct BuildArgs {
 pub fn run(command: &Command) -> Result<()> {
     match command {
         Command::Build(args) => build(args),
+        Command::Suite(args) => suite::run(args),
         Command::Run(args) => trial::run(args),
         Command::Report(args) => report::run(args),
         Command::Waits(args) => waits::run(args),
@@ -62,19 +66,33 @@ fn build(args: &BuildArgs) -> Result<()> {
     let driver = Driver { directory: args.tree.clone(), ..args.driver.get()? };
     fs::create_dir_all(&args.into)?;
     for patch in [None].into_iter().chain(args.patches.iter().map(Some)) {
-        let state = tempfile::tempdir()?;
-        let mut words = vec!["build".into(), "--state".into(), text(state.path())];
-        for patch in args.common.iter().chain(patch) {
-            let path = patch.canonicalize().with_context(|| format!("no {}", patch.display()))?;
-            words.extend(["--patch".into(), text(&path)]);
-        }
-        let built = driver.json(&[&words[..], &args.options].concat())?;
         let name = patch.and_then(|patch| patch.file_stem()).unwrap_or(CLEAN.as_ref());
-        let copy = args.into.join(name);
-        fs::copy(built["path"].as_str().context("the driver gave no path")?, &copy)?;
-        println!("{}", copy.display());
+        compile(&driver, args.common.iter().chain(patch), &args.options, &args.into.join(name))?;
     }
     Ok(())
+}
+
+fn compile<'a>(
+    driver: &Driver,
+    patches: impl Iterator<Item = &'a PathBuf>,
+    options: &[String],
+    copy: &Path,
+) -> Result<()> {
+    let state = tempfile::tempdir()?;
+    let mut words = vec!["build".into(), "--state".into(), text(state.path())];
+    for patch in patches {
+        let path = patch.canonicalize().with_context(|| format!("no {}", patch.display()))?;
+        words.extend(["--patch".into(), text(&path)]);
+    }
+    let built = driver.json(&[&words[..], options].concat())?;
+    fs::copy(built["path"].as_str().context("the driver gave no path")?, copy)?;
+    println!("{}", copy.display());
+    Ok(())
+}
+
+/// The name of the clean build that goes with a bug's. In a suite, both begin with their system.
+fn clean_of(bug: &str) -> String {
+    bug.split_once('.').map_or(CLEAN.into(), |(system, _)| format!("{system}.{CLEAN}"))
 }
 
 fn text(path: &Path) -> String {

@@ -1,7 +1,7 @@
 //! Trials. Each is a hunt from fresh seeds, on one core or on a whole farm, up to a failure that
 //! counts or to its cap.
 
-use super::{CLEAN, text};
+use super::{clean_of, text};
 use crate::driver::{self, Driver};
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
@@ -35,6 +35,9 @@ pub struct Args {
     /// failure counts]
     #[arg(long, value_name = "A,B", value_delimiter = ',')]
     properties: Vec<String>,
+    /// With --properties, count failed assertions and crashes too, as a hunt reports them
+    #[arg(long)]
+    with_crashes: bool,
     /// Start each trial from a copy of this corpus [default: from nothing]
     #[arg(long, value_name = "DIR")]
     corpus: Option<PathBuf>,
@@ -104,10 +107,12 @@ fn bugs(args: &Args) -> Result<Vec<String>> {
     let folder = fs::read_dir(&args.builds).context("--builds")?;
     let mut names: Vec<_> =
         folder.filter_map(|item| item.ok()?.file_name().into_string().ok()).collect();
-    for name in args.only.iter().map(String::as_str).chain([CLEAN]) {
-        ensure!(names.iter().any(|it| it == name), "{} has no `{name}`", args.builds.display());
+    for name in args.only.iter().cloned().chain(names.iter().map(|it| clean_of(it))) {
+        ensure!(names.contains(&name), "{} has no `{name}`", args.builds.display());
     }
-    names.retain(|name| name != CLEAN && (args.only.is_empty() || args.only.contains(name)));
+    names.retain(|name| {
+        *name != clean_of(name) && (args.only.is_empty() || args.only.contains(name))
+    });
     names.sort();
     Ok(names)
 }
@@ -197,13 +202,15 @@ impl Trials<'_> {
     fn counts(&self, finding: &Value) -> bool {
         let properties = &self.args.properties;
         let is_named = properties.iter().any(|name| finding["property"] == **name);
-        properties.is_empty() || (finding["kind"] == "violation" && is_named)
+        properties.is_empty()
+            || self.args.with_crashes
+            || (finding["kind"] == "violation" && is_named)
     }
 
     /// A plan that fails without the planted bug shows a real one, and is kept beside the rows.
     fn passes_when_clean(&self, bug: &str, finding: &Value, state: &[String]) -> Result<bool> {
         let plan = finding["plan"].as_str().context("a finding has no plan")?;
-        let clean = text(&self.args.builds.join(CLEAN).canonicalize()?);
+        let clean = text(&self.args.builds.join(clean_of(bug)).canonicalize()?);
         let words = ["replay", plan, "--build", &clean].map(String::from);
         let passes = self.driver.json(&[&words[..], state].concat())?["violation"].is_null();
         if !passes {
