@@ -177,8 +177,12 @@ impl<M: Model> History<M> {
                 InBranch::Unanswered(hint) => (Outcome::Unknown, hint),
                 InBranch::Absent => (Outcome::Refused, None),
             };
-            let before = op.before.filter(|&next| matches!(standing(next), InBranch::Whole(_)));
-            branch.ops.push(Op { input: op.input.clone(), outcome, hint, before, ..*op });
+            let is_open = matches!(outcome, Outcome::Unknown);
+            let before =
+                op.before.filter(|&next| is_open && matches!(standing(next), InBranch::Whole(_)));
+            let returned =
+                if matches!(outcome, Outcome::Returned(_)) { op.returned } else { NEVER };
+            branch.ops.push(Op { input: op.input.clone(), outcome, hint, before, returned, ..*op });
         }
         let returned = self.returns.iter().filter(|&&id| branch.op(id).output().is_some());
         History { returns: returned.copied().collect(), ..branch }
