@@ -182,14 +182,20 @@ pub enum OperatorStage<C> {
     EmptyDisk(reprise::Whom),
     Start(reprise::Whom),
     Wait(reprise::Span),
+    SameTarget,
+    FetchDisk,
+    AcceptLoss,
     OnNode(C),
+    Repeatable(C),
     Beside(C),
 }
 
 impl<C> OperatorStep<C> {
     pub fn commands(&self) -> impl Iterator<Item = &C> {
         self.stages.iter().filter_map(|stage| match stage {
-            OperatorStage::OnNode(command) | OperatorStage::Beside(command) => Some(command),
+            OperatorStage::OnNode(command)
+            | OperatorStage::Repeatable(command)
+            | OperatorStage::Beside(command) => Some(command),
             _ => None,
         })
     }
@@ -206,6 +212,10 @@ impl<C> OperatorStep<C> {
                 &EmptyDisk(whom) => EmptyDisk(whom),
                 &Start(whom) => Start(whom),
                 &Wait(span) => Wait(span),
+                SameTarget => SameTarget,
+                FetchDisk => FetchDisk,
+                AcceptLoss => AcceptLoss,
+                Repeatable(command) => Repeatable(convert(command)?),
                 OnNode(command) => OnNode(convert(command)?),
                 Beside(command) => Beside(convert(command)?),
             })

@@ -26,6 +26,10 @@ pub fn load(steps: &[OperatorStep<Vec<Machine>>]) -> (Vec<Step>, Commands) {
                 &OperatorStage::EmptyDisk(whom) => Stage::EmptyDisk(whom),
                 &OperatorStage::Start(whom) => Stage::Start(whom),
                 &OperatorStage::Wait(span) => Stage::Wait(span),
+                OperatorStage::SameTarget => Stage::SameTarget,
+                OperatorStage::FetchDisk => Stage::FetchDisk,
+                OperatorStage::AcceptLoss => Stage::AcceptLoss,
+                OperatorStage::Repeatable(command) => Stage::Repeatable(tool(command)),
                 OperatorStage::OnNode(command) => Stage::OnNode(tool(command)),
                 OperatorStage::Beside(command) => Stage::Beside(tool(command)),
             }

@@ -240,6 +240,18 @@ impl System for Programs {
         if is_allowed { Survival::Everything } else { Survival::Nothing }
     }
 
+    /// The disks that a restore has emptied count as damaged until the system takes writes again.
+    fn survives_now(&self, world: &dyn Inspector, damage: &[Damage]) -> Survival {
+        let has_served = |since: &Span| self.redis.iter().any(|it| it.has_written_since(*since));
+        let is_mended = |damage: &Damage| {
+            world.allowed_losses().iter().any(|loss| {
+                let until = loss.until.filter(has_served);
+                until.is_some_and(|until| (loss.from..=until).contains(&damage.at))
+            }) && damage.kind == reprise::DamageKind::Wipe
+        };
+        Self::survives(&Vec::from_iter(damage.iter().copied().filter(|it| !is_mended(it))))
+    }
+
     fn last_progress(&self) -> Option<Span> {
         self.redis.as_ref()?.last_progress()
     }

@@ -14,7 +14,8 @@ pub struct Step {
     /// What the operator does, in order.
     pub stages: &'static [Stage],
     /// The step whose files it gets, as a restore gets a backup's. It is left out until that one has
-    /// succeeded, and may lose what was written since that one began. Other steps may lose nothing.
+    /// succeeded, and may lose what was written since that one began. Other steps may lose nothing,
+    /// unless they [accept a loss](Stage::AcceptLoss).
     pub goes_back_to: Option<&'static str>,
     /// After a failure or an interruption the operator begins it again, even once faults have
     /// stopped. Set this for a step that cannot be left half done.
@@ -36,6 +37,11 @@ pub enum Stage {
     /// Aims the rest of the step where the step that it goes back to was aimed, for a backup that fits
     /// only the node from which it was taken.
     SameTarget,
+    /// Copies the target's disk to the operator's machine, for a backup that is made on the node.
+    FetchDisk,
+    /// The point of no return, as when the operator agrees to force a recovery. From here to its end the
+    /// step may lose any write, and it is never given up: after a failure it goes on from here again.
+    AcceptLoss,
     /// Lets time pass.
     Wait(Span),
     /// Kills the target's process likewise, and runs the [tool](crate::System::tools) with this name

@@ -7,7 +7,7 @@ use super::Simulation;
 use crate::disk::{Drive, FileSystem, Mount};
 use crate::world::{Context, Due, Input, Power, Task, World};
 use crate::{AllowedLoss, DamageKind, Errand, Stage, Step, Survival, Whom};
-use reprise_host::NodeId;
+use reprise_host::{NodeId, Span};
 use reprise_plan::{Action, Actor, Effect, EventKind};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -206,14 +206,17 @@ impl Simulation<'_, '_> {
                 return Some(work);
             }
         }
-        if !work.step.must_finish {
+        let passed = &work.step.stages[..work.stage];
+        let no_return = passed.iter().rposition(|stage| *stage == Stage::AcceptLoss);
+        if !work.step.must_finish && no_return.is_none() {
             self.end_step(&work, false);
             return None;
         }
         if now >= failed_at + RETRY_AFTER {
             self.tell(&work, "begins again");
             self.world.give_new_disk(self.world.operator.machine);
-            (work.stage, work.stage_began, work.failed_at) = (0, None, None);
+            work.stage = no_return.map_or(0, |stage| stage + 1);
+            (work.stage_began, work.failed_at) = (None, None);
         }
         Some(work)
     }
@@ -280,6 +283,17 @@ impl Simulation<'_, '_> {
             Stage::SameTarget => {
                 work.node =
                     work.step.goes_back_to.map_or(work.node, |it| world.operator.saved[it].1);
+                Some(true)
+            }
+            Stage::FetchDisk => {
+                let files = world.machine(work.node).mount.drive().files.clone();
+                world.machine(world.operator.machine).mount.drive().files.replace_with(files);
+                Some(true)
+            }
+            Stage::AcceptLoss => {
+                let from = world.plan_time(now);
+                world.operator.losses.push(AllowedLoss { since: Span::ZERO, from, until: None });
+                self.tell(work, "may lose data from now on");
                 Some(true)
             }
             Stage::Wait(span) => (now >= began + span.as_micros()).then_some(true),

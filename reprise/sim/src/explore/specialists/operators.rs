@@ -49,7 +49,7 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
 
 /// Perhaps makes the trouble that calls for an operator. Returns when the operator comes.
 fn outage(mutator: &mut Mutator<'_>, moment: &Moment) -> Span {
-    match (mutator.rng.below(10), mutator.plain(&ABSENCES)) {
+    match (mutator.rng.below(12), mutator.plain(&ABSENCES)) {
         (0..3, _) if mutator.can_shift_quorum() => mutator.add_quorum_shift(moment),
         (3..6, Some(absence)) => {
             let away = mutator.victims(moment, 40);
@@ -59,6 +59,7 @@ fn outage(mutator: &mut Mutator<'_>, moment: &Moment) -> Span {
             restart_some(mutator, rest, moment.at, moment.at + alone);
             moment.at + alone
         }
+        (6..8, _) => mutator.add_rolling_outage(moment, 2),
         _ => moment.at,
     }
 }

@@ -52,6 +52,8 @@ pub struct RegisterClients {
     last_audited: Option<Span>,
     /// When the audit is to begin again, since a store may recover and then stop serving.
     second_audit_at: Option<Span>,
+    /// When the latest write that has succeeded was sent.
+    last_written: Span,
     answered: u64,
     written: u64,
     unanswered: u64,
@@ -102,6 +104,7 @@ impl RegisterClients {
             has_written: false,
             last_audited: None,
             second_audit_at: Some(setup.ends_at - second_audit_lasts),
+            last_written: Span::ZERO,
             answered: 0,
             written: 0,
             unanswered: 0,
@@ -187,6 +190,11 @@ impl RegisterClients {
     /// to answer a read of every key.
     pub fn last_progress(&self) -> Option<Span> {
         self.last_audited.filter(|_| !self.unread.is_empty())
+    }
+
+    /// Whether a write that was sent after this time has succeeded.
+    pub fn has_written_since(&self, time: Span) -> bool {
+        self.last_written > time
     }
 
     /// Whether any operation has succeeded.
@@ -318,6 +326,9 @@ impl RegisterClients {
                 }
                 self.note_success(op, output, source == Source::Audit);
                 let is_write = matches!(op, Op::Write { .. }) || op.leaves(output) != output;
+                if is_write {
+                    self.last_written = self.last_written.max(sent_at);
+                }
                 clients.answered(Answer { node, sent_at, is_write, directed });
             }
             Some(Reply::Refused { leader }) if may_move && refusals + 1 < self.nodes => {
