@@ -73,6 +73,9 @@ impl CrashPoint {
     /// Matches every sync, creation, rename and removal or, for an I/O error, all that it can fail.
     pub const ANY_CALL: &str = "*";
 
+    /// The same, but only from the start of the next operator's tool that runs on the target.
+    pub const ANY_CALL_OF_TOOL: &str = "* of a tool";
+
     /// The point before whichever call follows the next `skip`.
     pub fn after_calls(skip: u32) -> CrashPoint {
         CrashPoint { before: Some(CrashPoint::ANY_CALL.into()), skip, unsynced: Vec::new() }

@@ -62,10 +62,7 @@ impl Expansion<'_> {
             FaultKind::Spare => return (victim, self.spare(rule, rng)),
             FaultKind::LoadDisk => (2, Action::LoadDisk(image(rng))),
             FaultKind::SaveDisk => (70, Action::SaveDisk(image(rng))),
-            FaultKind::Operator => {
-                let (step, _) = rng.pick(&self.catalog.runbook).expect("the profile was checked");
-                (8, Action::Operator(step.clone()))
-            }
+            FaultKind::Operator => (8, self.step(rng)),
             FaultKind::Pause => (2, Action::Pause),
             FaultKind::Suspend => (2, Action::Suspend),
             FaultKind::Freeze => (2, Action::Freeze),

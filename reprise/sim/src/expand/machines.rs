@@ -22,6 +22,14 @@ impl Expansion<'_> {
         Action::Reconfigure(values.collect())
     }
 
+    pub(super) fn step(&self, rng: &mut Rng) -> Action {
+        let weight = |name| self.rules.aim.steps.get(name).map_or(1, |&weight| weight as usize);
+        let steps = self.catalog.runbook.iter();
+        let steps =
+            Vec::from_iter(steps.flat_map(|(name, _)| std::iter::repeat_n(name, weight(name))));
+        Action::Operator(rng.pick(&steps).expect("the profile was checked").to_string())
+    }
+
     /// Often about half of the peers stay with the old machine, so that each side may have a quorum.
     pub(super) fn spare(&self, rule: &FaultRule, rng: &mut Rng) -> Action {
         let mut peers: Vec<NodeId> = (0..self.catalog.nodes).map(NodeId).collect();

@@ -43,6 +43,10 @@ pub(super) fn check(rules: &Rules, catalog: &Catalog) -> Checked {
     for role in &rules.aim.roles {
         one_of("aim.roles", role, catalog.roles.iter().map(String::as_str))?;
     }
+    for (step, &weight) in &rules.aim.steps {
+        one_of("aim.steps", step, catalog.runbook.iter().map(|(name, _)| name.as_str()))?;
+        within(&format!("aim.steps.{step}"), weight, 1, 100)?;
+    }
     percent("workload.zipf_percent", rules.workload.zipf_percent)?;
     percent("workload.steered_percent", rules.workload.steered_percent)?;
     span("workload.hot_keys_move_every", rules.workload.hot_keys_move_every)?;

@@ -136,6 +136,7 @@ pub(crate) struct LoadWindowRules {
 pub(crate) struct AimRules {
     pub role_percent: u32,
     pub roles: Vec<String>,
+    pub steps: BTreeMap<String, u32>,
     pub probe_percent: u32,
     pub episode_percent: u32,
     pub episode_gap: Range<Span>,

@@ -4,7 +4,7 @@
 //! milliseconds while a step is under way, and nothing else in the simulator needs to know of steps.
 
 use super::Simulation;
-use crate::disk::{Drive, FileSystem, Mount};
+use crate::disk::{AwaitedCall, Drive, FileSystem, Mount};
 use crate::world::{Context, Due, Input, Power, Task, World};
 use crate::{AllowedLoss, DamageKind, Errand, Stage, Step, Survival, Whom};
 use reprise_host::{NodeId, Span};
@@ -28,6 +28,8 @@ pub(crate) struct Operator {
     pub errands: u64,
     pub result: Option<bool>,
     pub was_tool_killed: bool,
+    /// The kills that wait for a tool to start on a node.
+    pub awaited_calls: Vec<(NodeId, AwaitedCall)>,
     pub losses: Vec<AllowedLoss>,
 }
 
@@ -64,6 +66,7 @@ impl Operator {
             errands,
             result,
             was_tool_killed: false,
+            awaited_calls: Vec::new(),
             losses,
         }
     }
@@ -318,6 +321,10 @@ impl Simulation<'_, '_> {
         self.begin(Actor::Node(machine), EventKind::Fault, "tool", 0, None);
         self.world.took_effect(work.fault, || format!("the tool `{name}` starts"));
         self.world.reset_connections(machine);
+        let awaited = self.world.operator.awaited_calls.extract_if(.., |it| it.0 == machine).next();
+        if let Some((_, call)) = awaited {
+            self.world.machine(machine).mount.drive().instructions.awaited_call = Some(call);
+        }
         let mut host = Context::enter(&mut self.world, self.checks, machine, Task::Handler);
         self.processes.start_tool(machine, &errand, &mut host);
         host.leave();

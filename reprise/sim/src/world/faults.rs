@@ -257,6 +257,10 @@ impl World<'_> {
                 before.clone().map(|call| AwaitedCall { fault: index, call, skip: *skip });
             let (kind, kills) = (fault.action.kind(), kills_in_place(&fault.action));
             match awaited {
+                Some(it) if kills && it.call == CrashPoint::ANY_CALL_OF_TOOL => {
+                    let call = CrashPoint::ANY_CALL.into();
+                    return self.operator.awaited_calls.push((node, AwaitedCall { call, ..it }));
+                }
                 Some(_) if kills => return mount.drive().instructions.awaited_call = awaited,
                 None if kills => return self.land(index, node),
                 Some(call) if kind.is_io_error() => return mount.drive().fail_call(kind, call),
@@ -437,6 +441,7 @@ impl World<'_> {
     /// Begins the calm: cancels every fault that is still waiting for a probe or a disk call.
     pub fn calm(&mut self) {
         self.sites.disarm();
+        self.operator.awaited_calls.clear();
         for node in self.nodes() {
             let machine = self.machine(node);
             machine.countdowns.clear();

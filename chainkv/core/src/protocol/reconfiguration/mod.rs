@@ -167,6 +167,7 @@ impl Protocol {
         }
         self.reconfiguration.force = Some(Force { boots, until: now + FORCE_STANDS });
         emit!(io.host, CheckEvent::Ordered);
+        sometimes!(io.host, !own.blank, "order.obeyed");
         // A healthy chain that does not serve yet may be the one that the order is forming.
         if self.reconfiguration.proposal.is_none() && !own.healthy {
             self.propose(io, Reason::Forced);

@@ -3,8 +3,8 @@
 //! here follows an outage, may meet a fault, and is followed by the return of the past.
 
 use super::Context;
-use crate::expand::{Moment, Mutator, later_call};
-use reprise_plan::{Action, FaultKind, NodeId, Plan, Span, Target};
+use crate::expand::{Moment, Mutator};
+use reprise_plan::{Action, CrashPoint, FaultKind, NodeId, Plan, Span, Target};
 
 /// The share of plans that start from new settings and no other faults.
 const NEW_PLAN_PERCENT: u32 = 75;
@@ -70,9 +70,11 @@ fn disturb(mutator: &mut Mutator<'_>, moment: &Moment) {
     let Some(action) = mutator.plain(&kinds) else { return };
     let (at, lasts) = (moment.at + mutator.reaction_times(1, 150), mutator.time_away(&action));
     let target = if mutator.rng.percent(30) { Target::All } else { mutator.target(moment) };
-    if matches!(action, Action::Crash | Action::PowerLoss) {
-        let point = later_call(&mut mutator.rng);
-        return mutator.add_at_crash_point((at, lasts), target, action, point);
+    if matches!(action, Action::Crash | Action::PowerLoss) && mutator.rng.percent(50) {
+        let before = Some(CrashPoint::ANY_CALL_OF_TOOL.into());
+        let skip = mutator.rng.log_uniform(0, 100) as u32;
+        let point = CrashPoint { before, ..CrashPoint::after_calls(skip) };
+        return mutator.add_at_crash_point((moment.at, lasts), Target::All, action, point);
     }
     mutator.add(at, lasts, target, action);
 }
