@@ -1,8 +1,9 @@
 //! How much damage chainkv claims to survive.
 
 use crate::checks::Chains;
-use chainkv_core::{Config, recover};
-use reprise::{Damage, DamageKind, Inspector, Survival};
+use chainkv_core::engine::StorageError;
+use chainkv_core::{Config, NODES, recover};
+use reprise::{Damage, DamageKind, Inspector, NodeId, Survival};
 
 /// Every chain has at least three members, so two damaged nodes always leave one intact. Counting
 /// every node that was ever damaged is cautious, but does not rely on the store to say which have
@@ -20,7 +21,7 @@ pub fn survives(damage: &[Damage]) -> Survival {
 }
 
 /// Beyond that, any disks may be emptied or rolled back while another replica is intact. The last intact
-/// one may be emptied too, unless a node holds an old disk: the store must then be right, or silent.
+/// one may be emptied too, unless an old disk could then serve: the store must be right, or silent.
 pub fn survives_now(
     world: &dyn Inspector,
     chains: &Chains,
@@ -31,16 +32,24 @@ pub fn survives_now(
     // Corruption and replaced machines lie in wait, so a later chain may have no intact member.
     let is_plain =
         damage.iter().all(|it| matches!(it.kind, DamageKind::Wipe | DamageKind::Rollback));
-    if assured == Survival::Everything || !is_plain || chains.losses.is_in_doubt() {
+    if assured == Survival::Everything || !is_plain {
         return assured;
     }
-    let has_given_up = |node| {
-        let disk = recover(world.durable_copy(node), &Config { node, ..config.clone() });
-        disk.is_ok_and(|disk| disk.blank || disk.last_position.index == 0)
+    let is_emptied = |&node: &NodeId| {
+        node == last.node
+            || match recover(world.durable_copy(node), &Config { node, ..config.clone() }) {
+                Ok(disk) => disk.last_position.index == 0,
+                Err(error) => matches!(error, StorageError::Superseded(_) | StorageError::Outdated),
+            }
     };
-    if chains.intact().any(|node| node != last.node) {
+    let are_most_emptied = || (0..NODES as u8).map(NodeId).filter(is_emptied).count() > NODES / 2;
+    // Until a recovery that may lose writes is over, the disks that it left out are old ones.
+    let is_settled = !chains.losses.is_in_doubt();
+    if is_settled && chains.intact().any(|node| node != last.node) {
         Survival::Everything
-    } else if last.kind == DamageKind::Wipe && chains.with_old_disks().all(has_given_up) {
+    } else if last.kind == DamageKind::Wipe
+        && ((is_settled && !chains.has_old_disk()) || are_most_emptied())
+    {
         Survival::SafetyOnly
     } else {
         assured
@@ -51,7 +60,7 @@ pub fn survives_now(
 mod tests {
     use super::*;
     use DamageKind::{Corruption, Rollback, Spare, Wipe};
-    use reprise::{NodeId, Span};
+    use reprise::Span;
 
     fn after(harms: &[(u8, DamageKind)]) -> Survival {
         let damage = |&(node, kind)| Damage { node: NodeId(node), kind, at: Span::ZERO };

@@ -133,9 +133,9 @@ impl Chains {
         self.machines.iter().any(|it| it.running.is_some() && it.stopping == it.running)
     }
 
-    /// The nodes that were given an old disk, and have not served in a chain since.
-    pub fn with_old_disks(&self) -> impl Iterator<Item = NodeId> {
-        (0..NODES as u8).map(NodeId).filter(|node| self.machines[node.index()].may_be_old)
+    /// Whether a node was given an old disk, and has not served in a chain since.
+    pub fn has_old_disk(&self) -> bool {
+        self.machines.iter().any(|it| it.may_be_old)
     }
 
     /// The creation of each chain from this time on.

@@ -45,7 +45,7 @@ pub(super) fn check(rules: &Rules, catalog: &Catalog) -> Checked {
     }
     for (step, &weight) in &rules.aim.steps {
         one_of("aim.steps", step, catalog.runbook.iter().map(|(name, _)| name.as_str()))?;
-        within(&format!("aim.steps.{step}"), weight, 1, 100)?;
+        within(format!("aim.steps.{step}"), weight, 1, 100)?;
     }
     percent("workload.zipf_percent", rules.workload.zipf_percent)?;
     percent("workload.steered_percent", rules.workload.steered_percent)?;

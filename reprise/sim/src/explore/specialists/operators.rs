@@ -7,7 +7,7 @@ use crate::expand::{Moment, Mutator};
 use reprise_plan::{Action, CrashPoint, FaultKind, NodeId, Plan, Span, Target};
 
 /// The share of plans that start from new settings and no other faults.
-const NEW_PLAN_PERCENT: u32 = 75;
+const NEW_PLAN_PERCENT: u32 = 60;
 const ABSENCES: [FaultKind; 4] =
     [FaultKind::Partition, FaultKind::Partition, FaultKind::Crash, FaultKind::Pause];
 const RESTARTS: [FaultKind; 5] = [
@@ -26,6 +26,9 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     };
     let mut at = entry.map_or_else(|| mutator.reaction_times(40, 120), |it| it.moment.at);
     mutator.keep_until(at);
+    if mutator.rng.percent(50) && wipe_the_rest(&mut mutator, at).is_some() {
+        return Some(mutator.close(at));
+    }
     for _ in 0..mutator.rng.log_uniform(1, 2) {
         let mut kinds = vec![FaultKind::Operator; context.catalog.runbook.len()];
         kinds.extend([FaultKind::Spare, FaultKind::Reconfigure, FaultKind::Upgrade]);
@@ -45,6 +48,18 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
         }
     }
     Some(mutator.close(at))
+}
+
+/// Empties the disks that the last damage spared. What is left must be right, or silent.
+fn wipe_the_rest(mutator: &mut Mutator<'_>, at: Span) -> Option<()> {
+    let mut earlier = mutator.plan.faults.iter().rev();
+    let last = earlier.find(|it| matches!(it.action, Action::Wipe | Action::Rollback { .. }))?;
+    let Target::Nodes(damaged) = &last.target else { return None };
+    let rest = Vec::from_iter(mutator.nodes().filter(|node| !damaged.contains(node)));
+    let wipe = mutator.plain(&[FaultKind::Wipe]).filter(|_| !rest.is_empty())?;
+    let (after, lasts) = (mutator.reaction_times(0, 10), mutator.reaction_times(0, 10));
+    mutator.add(at + after, lasts, Target::Nodes(rest), wipe);
+    Some(())
 }
 
 /// Perhaps makes the trouble that calls for an operator. Returns when the operator comes.
