@@ -48,8 +48,7 @@ impl World<'_> {
             self.schedule(now, Due::Lift { fault });
         }
         let aftermath = match action {
-            Action::Reorder { by, at_least, .. } => by.as_micros() + at_least.as_micros(),
-            Action::ThreadStall { by, .. } => by.as_micros(),
+            Action::Reorder { by, .. } | Action::ThreadStall { by, .. } => by.as_micros(),
             _ => 0,
         };
         Some(self.faults[fault].until + aftermath).filter(|&end| end >= now)
