@@ -34,3 +34,6 @@ The stack's finding shrinks to exactly its 20 pushes.
 
 **A wrong guess.** The pass first ran last, with the other thinning. On PostgreSQL every earlier candidate then paid for 15 s of calm under full load, and the shrink had not ended after six minutes.
 Turns after the failure are now dropped before anything else. With the default profile, on an overloaded machine, 568 s were still not enough: three quarters of a run is the kernel's time.
+
+**A false success.** With 3 s of faults and 4 s of calm, PostgreSQL's lost update then shrank to no turns at all. A history with nothing to check had its calm lengthened, which let the clients go,
+and they made 48 transactions. A plan that lists its turns is now never given more time for that reason.

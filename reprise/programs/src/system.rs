@@ -38,6 +38,8 @@ pub struct Programs {
     liveness: Liveness,
     /// Set if the run has passed the check of liveness, which then need not be made again.
     is_live: bool,
+    /// Whether the plan holds the clients back, so that they are not to blame for doing little.
+    is_held_back: bool,
     readiness: Readiness,
     redis: Option<RegisterClients>,
     settings: BTreeMap<String, u64>,
@@ -112,8 +114,8 @@ impl System for Programs {
             exits: Exits::new(setup, description.machines.len()),
             history: Recorder::new(setup, description.promises.clone())?,
             liveness: Liveness::new(setup),
-            // Clients that the plan holds back cannot show that the system serves.
-            is_live: setup.workload.choices.only.is_some(),
+            is_live: false,
+            is_held_back: setup.workload.choices.only.is_some(),
             readiness,
             visit_output: Vec::new(),
             redis,
@@ -225,7 +227,7 @@ impl System for Programs {
                 violation.evidence.extend(self.exits.quote_all().chain(self.threads()));
                 return Err(violation);
             }
-            self.history.check_all_was_tested(world)
+            self.check_all_was_tested(world)
         });
         let checked = checked.and_then(|()| match self.computations.undecided() {
             Some((node, report)) => self.exits.check(world, node, &report),
@@ -326,7 +328,7 @@ impl Programs {
             if let Some(more) = trial::wait_for_set_up(world.since_boot()) {
                 return Some(more);
             }
-            !description.trial.has_final_calls && self.history.check_all_was_tested(world).is_err()
+            !description.trial.has_final_calls && self.check_all_was_tested(world).is_err()
         };
         // No amount of time mends a wrong answer.
         (may_pass && self.check_histories(world).is_ok())
@@ -572,8 +574,12 @@ impl Programs {
         })
     }
 
+    fn check_all_was_tested(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        if self.is_held_back { Ok(()) } else { self.history.check_all_was_tested(world) }
+    }
+
     fn check_liveness(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
-        if self.is_live {
+        if self.is_live || self.is_held_back {
             return Ok(());
         }
         self.liveness.had_faults = !world.fired_faults().is_empty();

@@ -61,6 +61,11 @@ int main(int count, char **arguments) {
         if (!ask(1)) return puts("no answer in the quiet"), 1;
     }
     while (!strcmp(name, "device")) ask(from_device() % 4);
+    for (int number = 0; !strcmp(name, "txn"); number++, usleep(50000)) {
+        from_device();
+        dprintf(1, "history: 1 txn read k write k %d\n", number + 1);
+        dprintf(1, number ? "history: 1 ok %d\n" : "history: 1 ok nil\n", number);
+    }
     if (!strcmp(name, "library")) {
         uint64_t (*choose)(void) = dlsym(dlopen("/usr/lib/libvoidstar.so", RTLD_NOW), "fuzz_get_random");
         for (;;) ask(choose() % 4);

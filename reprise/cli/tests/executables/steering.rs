@@ -87,6 +87,19 @@ fn a_role_that_cannot_work_is_refused() {
     }
 }
 
+#[test]
+fn a_client_gets_no_turn_that_the_plan_leaves_out() {
+    let machines = machine("node", "server", "-1") + &machine("client", "txn", "");
+    let workdir = system(&format!("promises.transactions = \"serializable\"\n{machines}"), "");
+    let mut plan = run(&workdir, 0, "plan 1");
+    for count in [0, 2] {
+        let turn = json!({ "at": "1s", "machine": 1, "values": ["7"] });
+        plan["workload"]["choices"] = json!({ "only": vec![turn; count] });
+        workdir.write("plan.json", &plan.to_string());
+        assert_eq!(run(&workdir, 0, "replay plan.json")["stats"]["ops_ok"], count);
+    }
+}
+
 mod slow {
     use super::*;
 

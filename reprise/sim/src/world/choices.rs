@@ -74,7 +74,8 @@ impl World<'_> {
     ) -> Result<OpenTurn, Span> {
         let now = self.machine(machine).local_time;
         let mut turn = OpenTurn { thread, at: now, choices: 0, planned: None, recorded: None };
-        let end = self.calm_at.saturating_add(self.plan.calm_for.as_micros());
+        // Final commands, which start after the calm, choose freely.
+        let end = self.calm_at.saturating_add(self.plan.calm_for.as_micros() + 1);
         // A node that waited for a turn would be paused, which only a fault may do.
         if machine.0 >= self.node_count && end != NEVER && now < end && !self.is_replaced(machine) {
             if let Some(only) = &self.plan.workload.choices.only {
