@@ -13,3 +13,8 @@ A process has 256 GiB of the simulator's address space. MariaDB reserves 8 TiB. 
 - **Lend whole aligned GiB,** the unit in which the arena already moves memory, from the unused addresses between 1 and 16 TiB. Chosen.
 
 Processes that want the same GiB could take turns, as forked ones do. That was not built: the second gets another address, and is `unsupported` if it then fails.
+
+## MongoDB 8
+
+The real program needed two things more. Its tcmalloc asks for 2 MiB with `MAP_FIXED_NOREPLACE`, so that flag now borrows the whole GiB around a request. That alone was the first guess, and only the third node still failed.
+The disassembly showed why: bits 42 to 44 of an address are a tag, and ordinary memory has tag 4. That is 16 to 20 TiB, which happens to hold the first two nodes' slots. It is also 80 to 84 TiB, which was unused and is now lent.

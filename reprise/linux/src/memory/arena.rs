@@ -21,19 +21,20 @@ use std::rc::{Rc, Weak};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 
 pub const SLOT_BYTES: u64 = 256 << 30;
-/// How many different programs a node can run at once.
+/// A node that runs more programs than this at once takes other nodes' free slots.
 const SLOTS_PER_NODE: usize = 8;
 const SLOTS: usize = 16 * SLOTS_PER_NODE;
 /// Offsets within a slot. Executables come first, and then their relays. Anonymous memory is mapped
 /// a chunk at a time.
 pub const ANONYMOUS: u64 = 4 << 30;
 pub const CHUNK: u64 = 1 << 30;
-/// The addresses below the slots. A chunk of them goes to the first family of processes that asks.
-pub const LENT: Range<u64> = GUEST_RANGE.start..16 << 40;
+/// The addresses below and above the arena's own. A chunk of them goes to the first family of processes
+/// that asks. Allocators keep tags in bits 42 to 44, so the ranges differ in those.
+pub const LENT: [Range<u64>; 2] = [GUEST_RANGE.start..16 << 40, 80 << 40..GUEST_RANGE.end];
 /// After the slots, each region has this much room for its frames.
 const FRAME_BYTES: u64 = 16 << 30;
-const CODE_PARKING: u64 = GUEST_RANGE.end - SLOT_BYTES;
-const COPIES: u64 = GUEST_RANGE.end - (128 << 20);
+const CODE_PARKING: u64 = LENT[1].start - SLOT_BYTES;
+const COPIES: u64 = LENT[1].start - (128 << 20);
 const LINKS: u64 = COPIES - SPACES_MAX as u64 * TABLE_BYTES;
 /// On all nodes together.
 const SPACES_MAX: usize = 127;
@@ -99,7 +100,7 @@ struct State {
 
 /// Boxed, because a run that changes a static variable is made once more, in case that is a leak.
 static STATE: LazyLock<Mutex<Box<State>>> = LazyLock::new(|| {
-    let fixed_code = FixedCode::new(CODE_PARKING..GUEST_RANGE.end - (2 << 30));
+    let fixed_code = FixedCode::new(CODE_PARKING..LENT[1].start - (2 << 30));
     let rooms = (slot_start(SLOTS)..).step_by(FRAME_BYTES as usize).map(|it| it..it + FRAME_BYTES);
     Mutex::new(Box::new(State {
         slots: vec![Slot::default(); SLOTS],
@@ -107,7 +108,7 @@ static STATE: LazyLock<Mutex<Box<State>>> = LazyLock::new(|| {
         spaces: Slab::default(),
         shut_for: vec![None; SLOTS],
         fixed_code,
-        copies: Copies::new(COPIES..GUEST_RANGE.end),
+        copies: Copies::new(COPIES..LENT[1].start),
         links: Slab::default(),
     }))
 });
@@ -124,7 +125,7 @@ pub struct Arena {
 }
 
 fn slot_start(slot: usize) -> u64 {
-    LENT.end + slot as u64 * SLOT_BYTES
+    LENT[0].end + slot as u64 * SLOT_BYTES
 }
 
 /// How far a node's memory is moved up within its slot. Nodes that run the same program would
@@ -205,8 +206,8 @@ impl Arena {
     /// An empty address space in the node's first free slot, and that slot's address.
     pub fn create(&self, node: usize) -> Option<(SpaceId, u64)> {
         let mut state = self.state();
-        let mut slots = node * SLOTS_PER_NODE..((node + 1) * SLOTS_PER_NODE).min(SLOTS);
-        let slot = slots.find(|&slot| state.regions[slot].count() == 0)?;
+        let own = node * SLOTS_PER_NODE..((node + 1) * SLOTS_PER_NODE).min(SLOTS);
+        let slot = own.chain((0..SLOTS).rev()).find(|&slot| state.regions[slot].count() == 0)?;
         (state.spaces.iter().count() < SPACES_MAX).then_some(())?;
         let seat = Seat { region: slot, member: state.regions[slot].join() };
         state.slots[slot].next_base = slot_start(slot) + stagger(node);
@@ -390,8 +391,10 @@ impl Arena {
         seats.all().for_each(|seat| regions[seat.region].leave(seat.member));
         let region = &mut regions[seats.slot.region];
         if region.count() == 0 {
-            region.real.parts(LENT).for_each(|(borrowed, _)| pages::unmap(borrowed));
-            region.real.forget(LENT);
+            for range in LENT {
+                region.real.parts(range.clone()).for_each(|(borrowed, _)| pages::unmap(borrowed));
+                region.real.forget(range);
+            }
         }
         self.forget_what_is_in_place();
     }

@@ -17,7 +17,8 @@ impl AddressSpace {
     /// A program that `insists` on part of a chunk gets all of it.
     pub fn borrow(&mut self, range: Range<u64>, insists: bool) {
         let is_whole = (range.start | range.end).is_multiple_of(CHUNK);
-        if !(is_whole || insists) || range.start < LENT.start || LENT.end < range.end {
+        let can_be_lent = LENT.iter().any(|it| it.start <= range.start && range.end <= it.end);
+        if !(can_be_lent && (is_whole || insists)) {
             return;
         }
         let range = range.start / CHUNK * CHUNK..range.end;

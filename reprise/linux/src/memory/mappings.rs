@@ -58,7 +58,7 @@ impl Mappings {
             return Some(hint);
         }
         let mut free_from = self.bounds.start;
-        for (&start, &(end, _)) in self.all.range(free_from..) {
+        for (&start, &(end, _)) in self.all.range(self.bounds.clone()) {
             if start - free_from >= length {
                 break;
             }

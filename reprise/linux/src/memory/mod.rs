@@ -274,7 +274,9 @@ impl AddressSpace {
         if !self.mappings.may_hold(&range) {
             return Err(ENOMEM);
         }
-        self.extend(range.end);
+        if !self.mappings.borrowed.contains(range.start) {
+            self.extend(range.end);
+        }
         self.stop_sharing(&range);
         // Free pages have no access, and each change of that walks all their page tables.
         let access = if purpose == Purpose::Reserved { Access::None } else { Access::All };

@@ -18,7 +18,7 @@ pub mod traps;
 use std::ops::Range;
 
 /// The addresses of guests' memory, apart from executables with a fixed address.
-pub const GUEST_RANGE: Range<u64> = 0x100_0000_0000..0x5000_0000_0000;
+pub const GUEST_RANGE: Range<u64> = 0x100_0000_0000..0x5400_0000_0000;
 
 /// Executables with a fixed address must end below this, where the control block begins.
 pub const FIXED_END: u64 = 0x7fe0_0000;

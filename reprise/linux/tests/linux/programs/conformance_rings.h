@@ -120,7 +120,7 @@ static void far_addresses(void) {
     SHOW(mprotect(edge + 1 - PAGE, 2 * PAGE, PROT_WRITE)), SHOW(edge[0] + edge[1]), SHOW(read(zeros, edge, 2)), edge[0] = edge[1] = 1;
     SHOW(ending_of(IN_CHILD(SHOW(edge[0]++ + edge[1]++), SHOW(mmap(wanted - (1 << 30), 1 << 30, PROT_NONE, flags, -1, 0) + (1 << 30) == wanted))));
     SHOW(edge[0] + edge[1]), SHOW(munmap(wanted, 1 << 30)), SHOW(read(zeros, edge, 1)), SHOW(mmap(wanted, 1 << 30, PROT_READ, flags, -1, 0) == wanted), SHOW(*edge);
-    char *small = (char *)(6L << 40) + 5 * PAGE;
+    char *small = (char *)(81L << 40) + 5 * PAGE;
     SHOW(mmap(small, PAGE, PROT_WRITE, flags | MAP_FIXED_NOREPLACE, -1, 0) == small), SHOW(read(zeros, small, 1)), SHOW(read(zeros, small - 1, 1));
 
     char *huge = mmap(NULL, 8L << 40, PROT_NONE, flags, -1, 0), *other = mmap(NULL, 1 << 30, PROT_NONE, flags, -1, 0);
