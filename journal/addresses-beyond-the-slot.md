@@ -18,3 +18,4 @@ Processes that want the same GiB could take turns, as forked ones do. That was n
 
 The real program needed two things more. Its tcmalloc asks for 2 MiB with `MAP_FIXED_NOREPLACE`, so that flag now borrows the whole GiB around a request. That alone was the first guess, and only the third node still failed.
 The disassembly showed why: bits 42 to 44 of an address are a tag, and ordinary memory has tag 4. That is 16 to 20 TiB, which happens to hold the first two nodes' slots. It is also 80 to 84 TiB, which was unused and is now lent.
+Lending above the slots broke two places that took every higher address for the slot's own. Then tcmalloc tried `MADV_REMOVE` on private memory, which Linux refuses.

@@ -278,7 +278,13 @@ impl Running<'_> {
             libc::MADV_DONTFORK | libc::MADV_DOFORK => {
                 memory.marks.not_inherited.set(range, advice == libc::MADV_DONTFORK)
             }
-            libc::MADV_REMOVE => return unsupported("MADV_REMOVE"),
+            libc::MADV_REMOVE => {
+                let files = [Purpose::File, Purpose::SharedFile, Purpose::WritableFile];
+                let has_backing = memory.marks.shared.overlaps(&range)
+                    || memory.module_at(start).is_some()
+                    || files.into_iter().any(|it| memory.has_pages_for(it, range.clone()));
+                return if has_backing { unsupported("MADV_REMOVE") } else { fail(EINVAL) };
+            }
             libc::MADV_WIPEONFORK if memory.marks.shared.overlaps(&range) => return fail(EINVAL),
             libc::MADV_WIPEONFORK => {
                 memory.change_purpose(range, Purpose::Data, Purpose::WipedOnFork)

@@ -122,6 +122,7 @@ static void far_addresses(void) {
     SHOW(edge[0] + edge[1]), SHOW(munmap(wanted, 1 << 30)), SHOW(read(zeros, edge, 1)), SHOW(mmap(wanted, 1 << 30, PROT_READ, flags, -1, 0) == wanted), SHOW(*edge);
     char *small = (char *)(81L << 40) + 5 * PAGE;
     SHOW(mmap(small, PAGE, PROT_WRITE, flags | MAP_FIXED_NOREPLACE, -1, 0) == small), SHOW(read(zeros, small, 1)), SHOW(read(zeros, small - 1, 1));
+    *small = 1, SHOW(madvise(small, PAGE, MADV_REMOVE)), SHOW(*small);
 
     char *huge = mmap(NULL, 8L << 40, PROT_NONE, flags, -1, 0), *other = mmap(NULL, 1 << 30, PROT_NONE, flags, -1, 0);
     SHOW(failed(huge)), SHOW(other < huge || other >= huge + (8L << 40)), SHOW(madvise(huge, 8L << 40, MADV_DONTDUMP));
