@@ -71,19 +71,14 @@ fn check(driver: &Driver, args: &Args, name: &str) -> Result<()> {
         // Beside the original, since its paths are relative.
         let changed = format!("examples/{name}/unsynced.{file}");
         std::fs::write(&changed, std::fs::read_to_string(description)?.replace(safe, risky))?;
-        let hunt = ask(&[
-            "hunt",
-            "--system",
-            &changed,
-            "--seeds",
-            "0..40",
-            "--jobs",
-            "4",
-            "--first",
-            "--no-shrink",
-        ]);
+        // Not with `--first`, since a damaged file may show before a lost write does.
+        let hunt = ask(&["hunt", "--system", &changed, "--seeds=0..24", "--jobs=4", "--no-shrink"]);
         std::fs::remove_file(changed)?;
-        ensure!(hunt?["findings"][0]["property"] == "linearizability", "{risky} was not found");
+        let is_loss = |it: &Value| it["property"] == "linearizability";
+        ensure!(
+            hunt?["findings"].as_array().is_some_and(|it| it.iter().any(is_loss)),
+            "{risky} was not found"
+        );
     }
     println!("{name}: {} seeds checked, {} of them failed", args.seeds, hunt["seeds_failed"]);
     Ok(())
