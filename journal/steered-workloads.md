@@ -37,3 +37,10 @@ Turns after the failure are now dropped before anything else. With the default p
 
 **A false success.** With 3 s of faults and 4 s of calm, PostgreSQL's lost update then shrank to no turns at all. A history with nothing to check had its calm lengthened, which let the clients go,
 and they made 48 transactions. A plan that lists its turns is now never given more time for that reason.
+
+| PostgreSQL 15, two clients, three keys, that short profile, seed 0 | Turns left | Runs | CPU |
+|---|--:|--:|--:|
+| Write skew at `REPEATABLE READ` | 2 | 27 | 63 s |
+| Lost update at `READ COMMITTED` | 2 | 17 | 33 s |
+
+Each history also has one unanswered call beyond its turns, since turns before readiness are not shrunk.
