@@ -53,3 +53,7 @@ None had an undecided finding. None of the six was caught under an inherited sym
 A pass is dear when the base's bugs are common. `timed-out-write-refused` is reached by any outage, and is listed and judged once for each set of faults, five times or more.
 An edit that hardly shifts luck also gave no score either way: one finding took 1,248 variations, of which 307 and 306 failed. The test now ends after 64 shared failures, or at once if the base fails at the same event.
 The six planted bugs were measured before that change. We gave up two harmless edits that were still running on the older code.
+Two more were stopped before their verdicts, with 13 and 18 findings, all inherited.
+
+`snapshot-skips-deleted-keys` was tried by hand, as a twin of a bug on the base. It passed the gate, with a budget of 40 and 416 core-seconds in all. The search does not seem to have met it:
+each of its 141 recorded failing short runs fails on the base with the same symptom, and 137 with the same trace.
