@@ -29,5 +29,5 @@ that takes no time, disk steps that are whole events, jobs whose syncs are free,
 
 Two are bugs of the store that the old simulator hid, and are now expected failures:
 
-- If all five nodes pause together for 400 to 480 ms at a time, the chain changes: in 47 of 50 seeds, against 4 of 10 at 380 ms and none of 40 below that.
+- If all five nodes pause together for 400 to 480 ms at a time, the chain changes: in 46 of 50 seeds, against 5 of 10 at 380 ms and none of 40 below that.
 - If every read of every disk takes 3 s, the tail is dropped. The old simulator delayed a lookup once, however many reads it made.
