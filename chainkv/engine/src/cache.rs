@@ -47,6 +47,9 @@ impl Cache {
     }
 
     fn shard(&self, place: Place) -> &Mutex<Shard> {
+        if let [only] = &self.shards[..] {
+            return only;
+        }
         let hash = foldhash::quality::FixedState::with_seed(1).hash_one(place);
         &self.shards[hash as usize % self.shards.len()]
     }

@@ -20,11 +20,10 @@ pub struct BuildChoice {
     /// The cargo package to build, if the workspace has several [env: REPRISE_PACKAGE]
     #[arg(long, value_name = "NAME")]
     pub package: Option<String>,
-    /// Compile for longer, to make runs cheaper [default: for a farm, and for a long hunt]
-    // Link-time optimisation made seeds cost 7% more than a profile-guided build's, where an
-    // incremental build's cost 13% more. Off because it takes minutes to compile, and an
-    // incremental rebuild took 2.5 s. Use it for benchmarks, or for a build ID that another machine
-    // can reproduce. See journal/incremental-builds.md.
+    /// Compile for longer, to make runs cheaper [default: for a long hunt]
+    // Link-time optimisation makes seeds 5% cheaper. Off because each edit then costs minutes of CPU,
+    // and not seconds. Use it for benchmarks, or for a build ID that another machine can reproduce.
+    // See journal/cheaper-seeds.md.
     #[arg(long, alias = "optimized", conflicts_with = "build")]
     pub optimised: bool,
 }

@@ -147,8 +147,10 @@ impl<T: Encode, const N: usize> Encode for [T; N] {
 }
 
 impl<'a, T: Decode<'a>, const N: usize> Decode<'a> for [T; N] {
+    #[inline]
     fn take(bytes: &mut &'a [u8]) -> Option<[T; N]> {
-        T::take_all(N, bytes)?.try_into().ok()
+        let items: [Option<T>; N] = core::array::from_fn(|_| take(bytes));
+        items.iter().all(Option::is_some).then(|| items.map(|item| item.expect("all were read")))
     }
 }
 

@@ -235,7 +235,7 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
         .map(|name| subject::find(cx, name, None, &args.farm).context("--ignore"));
     let to_ignore: Vec<_> = to_ignore.collect::<Result<_>>()?;
     let profile = args.profile.read()?;
-    let optimised = args.build.optimised || args.farm.farm.is_some() || is_long(args);
+    let optimised = args.build.optimised || is_long(args);
     let build = BuildChoice { optimised, ..args.build.clone() }.get(cx)?;
 
     let (declared, mut ignore) = declared_bugs(&build, args.jobs)?;

@@ -19,6 +19,7 @@ mod serve;
 mod standalone;
 mod sys;
 mod system_calls;
+mod train;
 mod watchdog;
 
 use crate::System;
@@ -61,6 +62,7 @@ pub fn main<S: System + 'static>() -> ! {
     logging::install();
     let result = match words[..] {
         ["serve", variant] => serve::serve::<S>(variant),
+        ["train"] => train::train::<S>(),
         ["run", _] => standalone::run::<S>(arguments[1].as_ref(), None),
         ["run", _, event] => standalone::run::<S>(arguments[1].as_ref(), Some(event)),
         _ => Err(USAGE.into()),

@@ -44,8 +44,7 @@ pub fn serve<S: System + 'static>(variant: &str) -> Status {
     under_watchdog(socket, move || {
         sys::vary_heap(variant);
         sys::find_generators();
-        let mut server =
-            Server { recorder, statics: Statics::snapshot(), profile: None, search: None };
+        let mut server = Server::new(recorder);
         // Emulators and some sandboxes refuse these two. The wrappers and comparison remain.
         sys::trap_cycle_counter();
         system_calls::trap(socket.as_raw_fd());
@@ -70,7 +69,7 @@ pub fn run_supervised<S: System + 'static>(
 }
 
 /// Does `work` on the simulation's thread, while this thread watches it. Then the process exits.
-fn under_watchdog(socket: &'static File, work: impl FnOnce() + Send + 'static) -> Status {
+pub fn under_watchdog(socket: &'static File, work: impl FnOnce() + Send + 'static) -> Status {
     let (introduce, introduction) = mpsc::channel();
     let builder = std::thread::Builder::new().name("simulation".into()).stack_size(THREAD_BYTES);
     builder.spawn(move || {
@@ -95,7 +94,7 @@ fn deeper_in_the_stack(frames: u8, work: &mut dyn FnMut()) {
     black_box(&padding);
 }
 
-struct Server {
+pub struct Server {
     recorder: FlightRecorder,
     statics: Statics,
     /// The latest profile, with its text unless it is the reference.
@@ -105,6 +104,10 @@ struct Server {
 }
 
 impl Server {
+    pub fn new(recorder: FlightRecorder) -> Server {
+        Server { recorder, statics: Statics::snapshot(), profile: None, search: None }
+    }
+
     fn serve<S: System>(&mut self, socket: &File) {
         channel::reply(&Reply::Ready { version: VERSION });
         for line in BufReader::new(socket).lines().map_while(Result::ok) {
@@ -115,7 +118,7 @@ impl Server {
         }
     }
 
-    fn answer<S: System>(
+    pub fn answer<S: System>(
         &mut self,
         request: Request<'_>,
         socket: &File,

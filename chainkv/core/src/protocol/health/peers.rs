@@ -115,11 +115,19 @@ impl Peers {
     /// Whether the cluster's own data fills a link from or to this node or that peer. All of a
     /// machine's links may share one queue.
     pub(super) fn is_loaded(&self, peer: NodeId, now: Instant) -> bool {
+        self.loaded(now).contains(peer)
+    }
+
+    /// All the peers for which that holds.
+    fn loaded(&self, now: Instant) -> NodeSet {
+        let mut ends = NodeSet::default();
         let own = [(self.me, self.busy_links)];
-        let mut busy = self.heard(now).map(|(node, it)| (node, it.busy_links)).chain(own);
-        busy.any(|(from, to)| {
-            [self.me, peer].iter().any(|&end| to.contains(end) || (from == end && !to.is_empty()))
-        })
+        for (from, to) in self.heard(now).map(|(node, it)| (node, it.busy_links)).chain(own) {
+            if !to.is_empty() {
+                ends = ends.iter().chain(to.iter()).chain([from]).collect();
+            }
+        }
+        if ends.contains(self.me) { all_nodes().collect() } else { ends }
     }
 
     /// Whether some node has lately sent this one more than its link could take at once.
@@ -152,9 +160,10 @@ impl Peers {
 
     /// The latest round trip to each peer. A single link may be the one that is full both ways.
     pub(super) fn round_trips(&self, now: Instant) -> [Span; NODES] {
+        let loaded = self.loaded(now);
         core::array::from_fn(|peer| {
             let trip = self.round_trips[peer];
-            let is_loaded = trip.is_loaded || self.is_loaded(NodeId(peer as u8), now);
+            let is_loaded = trip.is_loaded || loaded.contains(NodeId(peer as u8));
             let queueing = QUEUEING * 2 + self.allowance(NodeId(peer as u8), now);
             if is_loaded { trip.without(queueing) } else { trip.latest }
         })

@@ -5,6 +5,7 @@ use super::freshness::{Edit, Watch};
 use super::patch_check::PatchCheck;
 use super::patched::PatchedCopy;
 use super::slot::Slot;
+use super::training::{COUNTS, Counts};
 use super::workspace::{TARGET, Workspace};
 use super::{BuildError, Mode, Source, cpuid, functions, generators, patched, sources, unportable};
 use cargo_config2::Config;
@@ -30,8 +31,8 @@ const INCREMENTAL: Profile = Profile(
         "package.reprise-plan.incremental=false",
     ],
 );
-const OPTIMISED: Profile =
-    Profile("reprise", &["debug='line-tables-only'", "lto='fat'", "codegen-units=1"]);
+/// Fat link-time optimisation would gain 3% more, for minutes on one core.
+const OPTIMISED: Profile = Profile("reprise", &["debug='line-tables-only'", "lto='thin'"]);
 const DEBUGGABLE: Profile = Profile("reprise-debug", &["debug=true", "lto='off'", "opt-level=0"]);
 /// Backtraces need the symbols, and `always!` unwinds.
 const EVERY_PROFILE: [&str; 5] = [
@@ -47,6 +48,15 @@ const ATTEMPTS_MAX: usize = 4;
 
 /// Returns the executable's contents.
 pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
+    compile_with(source, false)
+}
+
+/// The same for an executable that counts what it does, for [`super::training`].
+pub fn compile_counting(source: &Source) -> Result<Vec<u8>, BuildError> {
+    compile_with(source, true)
+}
+
+fn compile_with(source: &Source, is_counting: bool) -> Result<Vec<u8>, BuildError> {
     let mut workspace = Workspace::of(source)?;
     let mut slot = Slot::take(&workspace, source)?;
     let config = Config::load_with_cwd(&workspace.root).map_err(unreadable)?;
@@ -57,7 +67,16 @@ pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
     }
     let names = folder_names(&config, &workspace, &slot.directory)?;
     let output_directory = slot.directory.join("target");
-    let mut cargo = cargo(source, &config, &workspace, &flags(&config, &names)?, &output_directory);
+    let wants_counts = !is_counting && source.mode != Mode::Debuggable;
+    let counts = if wants_counts { Counts::of(&workspace, &output_directory)? } else { None };
+    let mut flags = flags(&config, &names)?;
+    flags.extend(
+        counts
+            .iter()
+            .flat_map(Counts::flags)
+            .chain(is_counting.then(|| "-Cprofile-generate".into())),
+    );
+    let mut cargo = cargo(source, &config, &workspace, &flags, &output_directory);
     let Profile(profile, _) = Profile::of(source.mode);
     let path = output_directory.join(TARGET).join(profile).join(&workspace.binary);
     let begin_check = |copy| PatchCheck::begin(copy, &workspace, &output_directory);
@@ -104,6 +123,12 @@ pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
             Some(_) => {}
         }
     };
+    drop(slot);
+    if source.show_progress && counts.is_some_and(|counts| !counts.fit(&executable)) {
+        eprintln!(
+            "note: {COUNTS} is out of date, so runs cost more; `reprise build --train` renews it"
+        );
+    }
     let functions = functions::to_rewrite(&executable);
     cpuid::replace(&mut executable, &functions)?;
     // That may have moved one of these into a stub, which is among the functions too.
@@ -173,7 +198,7 @@ fn does_not_compile(package: String, cargo: &Output) -> BuildError {
     BuildError::Compile { package, messages: messages.join("\n") }
 }
 
-fn unreadable(error: cargo_config2::Error) -> BuildError {
+pub fn unreadable(error: cargo_config2::Error) -> BuildError {
     BuildError::Workspace(format!("cargo's configuration: {error}"))
 }
 
@@ -219,7 +244,11 @@ fn standard_library(
     Ok((source, format!("/rustc/{}", commit.unwrap_or("unknown"))))
 }
 
-fn ask_rustc(config: &Config, workspace: &Workspace, question: &str) -> Result<String, BuildError> {
+pub fn ask_rustc(
+    config: &Config,
+    workspace: &Workspace,
+    question: &str,
+) -> Result<String, BuildError> {
     let mut rustc = Command::from(config.rustc());
     let answer = rustc.arg(question).current_dir(&workspace.root).output().at("rustc")?;
     Ok(String::from_utf8_lossy(&answer.stdout).into_owned())

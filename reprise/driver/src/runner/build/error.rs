@@ -67,6 +67,9 @@ pub enum BuildError {
          build script that writes it use OUT_DIR"
     )]
     Unsettled(PathBuf),
+    /// The compiler's counts could not be made.
+    #[error("cannot train the build: {0}")]
+    Training(String),
     /// The code does not compile.
     #[error("package `{package}` does not compile\n{messages}")]
     Compile {

@@ -18,6 +18,7 @@ mod sources;
 mod steps;
 mod symbols;
 mod tracer;
+mod training;
 pub(super) mod unportable;
 mod workspace;
 
@@ -70,6 +71,12 @@ impl Source {
     /// The working tree of the workspace that holds `directory`.
     pub fn new(directory: impl Into<PathBuf>) -> Source {
         Source { directory: directory.into(), ..Source::default() }
+    }
+
+    /// Saves counts of what is hot beside the package's manifest, and gives that file's path. Later
+    /// builds are optimised by them.
+    pub fn train(&self) -> Result<PathBuf, BuildError> {
+        training::train(self)
     }
 
     /// The root of its workspace.

@@ -13,6 +13,8 @@ pub struct Workspace {
     pub target_directory: PathBuf,
     /// The simulation package.
     pub package: String,
+    /// Its folder.
+    pub folder: PathBuf,
     /// Its one binary.
     pub binary: String,
     /// The C functions that its version of `reprise` wants wrapped.
@@ -60,6 +62,7 @@ impl Workspace {
             scripted: scripted.map(|p| (p.name.to_string(), folder(p))).collect(),
             target_directory: metadata.target_directory.clone().into(),
             package: package.name.to_string(),
+            folder: folder(package),
             binary: binary.name.clone(),
             wrapped: wrapped(&metadata),
             generators: strings(package, "/reprise/generators"),
