@@ -65,10 +65,7 @@ impl Runner {
             (&it.property, &it.symptom) == (&violation.property, &violation.symptom)
         };
         'attempts: for _ in 0..ATTEMPTS_MAX {
-            let mut process = match self.start(FRESH) {
-                Err(RunError::Process(_)) => continue,
-                started => started?,
-            };
+            let mut process = self.start(FRESH)?;
             for patches in [Patches::Noting, Patches::Noted] {
                 let request =
                     Request::Run(input.subject(), Tracing::Off, Limits { patches, ..self.limits });

@@ -193,8 +193,15 @@ impl Runner {
         Ok(run)
     }
 
-    /// A new process, with the environment of this slot.
+    /// A new process, with the environment of this slot. One may be killed from outside before it is
+    /// ready, so this tries many times.
     pub(super) fn start(&self, slot: usize) -> Result<Process, RunError> {
+        let mut attempts = (1..ATTEMPTS_MAX).map(|_| self.start_once(slot));
+        let settled = attempts.find(|it| !matches!(it, Err(RunError::Process(_))));
+        settled.unwrap_or_else(|| self.start_once(slot))
+    }
+
+    fn start_once(&self, slot: usize) -> Result<Process, RunError> {
         if self.build.is_untrusted() && (self.build.supervisor.is_none() || self.program.len() > 1)
         {
             return Err(RunError::Process(format!(
@@ -302,18 +309,11 @@ impl Runner {
         request: &Request<'_>,
         sink: Sink<'_>,
     ) -> Result<Result<Reply<'static>, Box<Failure>>, RunError> {
-        let (mut delivered, mut suspicion, mut deaths, mut problem) = (0u64, None, 0, None);
+        let (mut delivered, mut suspicion, mut deaths) = (0u64, None, 0);
         for _ in 0..ATTEMPTS_MAX {
             let is_fresh = self.needs_process(slot);
             if is_fresh {
-                match self.start(slot) {
-                    Ok(process) => self.processes[slot] = Some(process),
-                    Err(error @ RunError::Ended(_)) => return Err(error),
-                    Err(error) => {
-                        problem = Some(error);
-                        continue;
-                    }
-                }
+                self.processes[slot] = Some(self.start(slot)?);
             }
             let process = self.processes[slot].as_mut().expect("it was just started");
             let mut seen = 0;
@@ -336,7 +336,7 @@ impl Runner {
             let may_be_to_blame = is_fresh && !status.contains("SIGKILL");
             suspicion = Some(failure).filter(|it| may_be_to_blame && it.handler.is_some());
         }
-        Err(problem.unwrap_or_else(keep_being_killed))
+        Err(keep_being_killed())
     }
 }
 

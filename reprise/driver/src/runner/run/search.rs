@@ -58,11 +58,7 @@ impl Runner {
         shares: Shares,
     ) -> Result<SearchProcess, RunError> {
         // Its own slot gives it an environment unlike that of any second run.
-        let process = match self.start(FRESH + 1) {
-            // It may have been killed from outside before it was ready.
-            Err(RunError::Process(_)) => self.start(FRESH + 1),
-            started => started,
-        }?;
+        let process = self.start(FRESH + 1)?;
         Ok(SearchProcess {
             process,
             seed,
