@@ -24,6 +24,15 @@ pub(super) fn likely_order(history: &History<Registers>) -> Vec<OpId> {
             saw_it.extend((op.leaves(found) == found).then_some(id));
         }
     }
+    // A swap whose value was seen saw what it expected, which is older. No reply need show that, since a
+    // restore's era leaves some out.
+    for id in history.ids().rev().filter(|&id| *history.outcome(id) == Outcome::Unknown) {
+        if let Op::Swap { key, expected, value } = *history.input(id)
+            && witnesses.contains_key(&(key, value))
+        {
+            witnesses.entry((key, expected)).or_default();
+        }
+    }
 
     let (mut writes, mut swaps) = (Vec::new(), BTreeMap::new());
     for id in history.ids() {
@@ -60,4 +69,14 @@ pub(super) fn likely_order(history: &History<Registers>) -> Vec<OpId> {
     }
     zones.sort();
     zones.into_iter().flat_map(|(_, zone)| zone).collect()
+}
+
+#[test]
+fn an_unanswered_swap_whose_value_was_seen_shows_the_write_before_it() {
+    let mut history = History::new(Registers);
+    let write = history.call(Op::Write { key: 0, value: 1 });
+    let swap = history.call(Op::Swap { key: 0, expected: 1, value: 2 });
+    let read = history.call(Op::Read { key: 0 });
+    history.finish(read, 2);
+    assert_eq!(likely_order(&history), [write, swap, read]);
 }
