@@ -129,6 +129,11 @@ impl Chains {
             || self.replaced.contains(&(member.boot, machine, true))
     }
 
+    /// Whether a process has ever run on a replaced machine.
+    pub fn has_had_two_processes(&self) -> bool {
+        !self.replaced.is_empty()
+    }
+
     pub fn is_any_stopping(&self) -> bool {
         self.machines.iter().any(|it| it.running.is_some() && it.stopping == it.running)
     }

@@ -11,7 +11,7 @@ impl Checks {
     /// `recover` asks whether to go on from these nodes. It promises to lose nothing if one of them is
     /// intact, and no history is given up. Otherwise, an operator who agrees accepts a loss.
     ///
-    /// The operator who comes once faults have stopped is no step, and keeps an intact node's history.
+    /// The operator who comes once faults have stopped is no step, and keeps an intact node's history if it can.
     pub fn confirm_recovery(
         &mut self,
         world: &dyn Inspector,
@@ -25,14 +25,12 @@ impl Checks {
         let is_current = |node: &Status| node.field("lineage") == lineage;
         let is_intact = |node: &Status| {
             let number = node.number("node");
-            is_current(node)
-                && !node.is("blank")
-                && self.chains.intact().any(|it| number == u64::from(it.0))
+            !node.is("blank") && self.chains.intact().any(|it| number == u64::from(it.0))
         };
-        let is_safe = shown.iter().any(is_intact)
+        let is_safe = shown.iter().any(|node| is_intact(node) && is_current(node))
             && shown.iter().all(|node| is_current(node) || node.number("last_index") == 0)
             && !losses::has_replaced_machine(world);
-        if is_step && !is_safe {
+        if (is_step && !is_safe) || !shown.iter().any(is_intact) {
             self.accept_loss(world.now());
         }
         true

@@ -34,8 +34,10 @@ impl Waits {
                     || (lacks_disks && is_among_copies)
                     || (chains.may_be_split() && is_undecidable(&disks))
             }
-            // Every node runs, is the only one of its number and has room, and one disk is intact.
-            Wait::AbsentNodes | Wait::ReplacedProcess | Wait::FullDisk | Wait::OnlyCopies => false,
+            // A replaced machine that is named in a chain takes the vote from its spare.
+            Wait::ReplacedProcess => chains.has_had_two_processes(),
+            // Every node runs and has room, and one disk is intact.
+            Wait::AbsentNodes | Wait::FullDisk | Wait::OnlyCopies => false,
         }
     }
 }

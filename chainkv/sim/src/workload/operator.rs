@@ -186,6 +186,13 @@ impl Operator {
             self.reported = (wait, now);
         }
         let wait = wait.filter(|&wait| self.waits.is_documented(wait, chains));
+        let node = &self.nodes[at];
+        if wait == Some(Wait::ReplacedProcess)
+            && node.field("wait_nodes:").is_some_and(|it| it.contains(&at.to_string()))
+            && let Some(conn) = node.conn
+        {
+            say(clients, conn, "CHAINKV RESTART");
+        }
         if wait == Some(Wait::Split) && self.kept.is_none() && now >= self.reported.1 + PATIENCE {
             self.choose_history(clients, chains);
         }
@@ -206,15 +213,16 @@ impl Operator {
             .filter(|&first| self.nodes.iter().all(|it| it.field(name) == Some(first)))
     }
 
-    /// An intact disk holds every acknowledged write, so the operator loses none.
+    /// An intact disk holds every acknowledged write, so the operator loses none, unless all such are blank.
     fn choose_history(&mut self, clients: &mut dyn Clients, chains: &Chains) {
-        let intact = chains.intact().map(|node| &self.nodes[node.index()]);
-        let support = |node: &&Watched| {
+        let support = |&(at, node): &(usize, &Watched)| {
             let allies =
                 self.nodes.iter().filter(|it| it.field("lineage:") == node.field("lineage:"));
-            (node.field("serving:") == Some("1"), allies.count())
+            let is_intact = chains.intact().any(|intact| intact.index() == at);
+            (is_intact, node.field("serving:") == Some("1"), allies.count())
         };
-        let chosen = intact.filter(|node| node.field("blank:") == Some("0")).max_by_key(support);
+        let used = self.nodes.iter().enumerate().filter(|it| it.1.field("blank:") == Some("0"));
+        let chosen = used.max_by_key(support).map(|(_, node)| node);
         if let Some(lineage) = chosen.and_then(|node| node.field("lineage:")) {
             clients
                 .log(format_args!("the nodes are split, so the operator keeps lineage {lineage}"));
