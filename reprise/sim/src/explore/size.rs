@@ -12,7 +12,9 @@ use reprise_plan::{Catalog, Plan, Seed};
 /// So many random plans show what is usual.
 const SAMPLES: u64 = 16;
 /// A plan of up to this many times the usual size always runs.
-const ALWAYS_RUNS_UP_TO: u64 = 3;
+const ALWAYS_RUNS_UP_TO: u64 = 8;
+/// The same for a variant, which may have only a few turns in a process.
+const IN_VARIANTS_UP_TO: u64 = 3;
 
 /// The sums of [`measure`] over some random plans.
 pub(super) struct UsualSize([u64; 2]);
@@ -26,8 +28,9 @@ impl UsualSize {
 
     /// How many turns the plan's run stands for, unless it is not to run this time.
     pub fn admit(&self, plan: &Plan, rng: &mut Rng) -> Option<u64> {
+        let most = if plan.variant.is_empty() { ALWAYS_RUNS_UP_TO } else { IN_VARIANTS_UP_TO };
         let ratios = measure(plan).into_iter().zip(self.0).map(|(own, sum)| own * SAMPLES / sum);
-        let turns = 1 + ratios.fold(0, u64::max).saturating_sub(ALWAYS_RUNS_UP_TO);
+        let turns = 1 + ratios.fold(0, u64::max).saturating_sub(most);
         (turns == 1 || rng.below(turns) == 0).then_some(turns)
     }
 }

@@ -14,7 +14,8 @@ impl Mutator<'_> {
     /// Perhaps adds buggify sites, echoes and lulls to a plan that has its other faults.
     pub fn add_backdrop(&mut self) {
         if self.rng.percent(LULLS_PERCENT) {
-            self.add_lulls(Span::ZERO);
+            let first = self.plan.faults.iter().filter(|it| is_event(it)).map(|it| it.at).min();
+            self.add_lulls(first.unwrap_or_default());
         }
         let has_sites = self.rng.percent(BUGGIFY_PERCENT);
         for _ in 0..if has_sites { self.rng.log_uniform(1, SITES_MAX) } else { 0 } {
@@ -23,26 +24,26 @@ impl Mutator<'_> {
             }
         }
         if self.rng.percent(ECHOES_PERCENT) {
-            self.add_echoes(Span::ZERO);
+            self.add_echoes();
         }
     }
 
-    pub fn add_echoes(&mut self, from: Span) {
+    fn add_echoes(&mut self) {
         if self.kinds.contains(&FaultKind::Echo) {
             let chances = self.rules().faults[&FaultKind::Echo].per_million;
             let pick =
                 Pick { per_million: Chance(chances.log_uniform(&mut self.rng)), ..Pick::ALL };
             let action = Action::Echo { pick, by: self.swarm.oldest_echo() };
-            self.add(from, self.reaction_time() * THROUGHOUT, Target::All, action);
+            self.add(Span::ZERO, self.reaction_time() * THROUGHOUT, Target::All, action);
         }
     }
 
     /// Has the load stop soon after some of the faults from `from` on, so that the next few find the
     /// system as those left it. A lull that lets some operations through lasts to the end.
-    pub fn add_lulls(&mut self, mut from: Span) {
+    fn add_lulls(&mut self, mut from: Span) {
         let Some(lull) = self.plain(&[FaultKind::Lull]) else { return };
         if !matches!(lull, Action::Lull { per_million: Chance::CERTAIN, .. }) {
-            let at = from + self.reaction_times(20, 300);
+            let at = from + self.reaction_times(1, 200);
             return self.add(at, self.reaction_time() * THROUGHOUT, Target::All, lull);
         }
         let events = self.plan.faults.iter().filter(|it| is_event(it));

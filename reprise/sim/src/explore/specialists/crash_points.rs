@@ -9,13 +9,15 @@ use crate::disk::error_for;
 use crate::expand::{Moment, Mutator, later_call};
 use crate::explore::features::Detail;
 use crate::profile::Signal;
-use reprise_plan::{FaultKind, Action, CrashPoint, Fate, Plan, Span, Target};
+use reprise_plan::{FaultKind, Action, CrashPoint, Fate, Fault, Plan, Span, Target};
 
 /// Up to this many unsynced changes, every subset is tried.
 const SMALL: usize = 3;
 /// Healthy replicas would hide one node's loss. So in this share of plans every node dies, each
 /// when it reaches the point.
 const EVERY_NODE_PERCENT: u32 = 35;
+/// A timed crash may wait this long for a handler to land in, and so end this much later.
+const BOOT_SLACK: Span = Span::millis(10);
 
 /// The same disk calls may fail differently in a rare state, which crash points alone do not
 /// distinguish. So this share of plans cuts the power at one of the calls that follow a rare
@@ -46,7 +48,16 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
         false => Target::Nodes(vec![moment.node]),
     };
     let down_for = mutator.reaction_times(0, 10);
+    let is_everyone = target == Target::All;
     mutator.add_at_crash_point((at, down_for), target, action, point);
+    if is_everyone && mutator.rng.percent(50) {
+        // The others may reach the point only in a boot of their own, or after more work.
+        let restarts = |it: &&mut Fault| {
+            it.at < at && at <= it.at + it.lasts + BOOT_SLACK && matches!(it.action, Action::Crash | Action::PowerLoss)
+        };
+        mutator.plan.faults.iter_mut().filter(restarts).for_each(|it| it.target = Target::All);
+        mutator.add_steady_load(moment.at, moment.at + mutator.reaction_time() / 2);
+    }
 
     // Damage often shows only once the node has written more, and restarted again or taken over.
     let back = Moment { at: at + down_for + mutator.reaction_times(5, 50), ..moment };
@@ -81,7 +92,11 @@ fn at_random(mutator: &mut Mutator<'_>, point: CrashPoint) -> Option<(Action, Cr
     let kinds = [PowerLoss, PowerLoss, PowerLoss, Crash, SyncFailure, ReadError, WriteError];
     let action = mutator.plain(&kinds)?;
     // Reads and writes are not points, and calls that look alike are only one. Counting reaches them.
-    let point = if action.kind().is_io_error() { later_call(&mut mutator.rng) } else { point };
+    let mut point = if action.kind().is_io_error() { later_call(&mut mutator.rng) } else { point };
+    if action == Action::PowerLoss && mutator.rng.percent(60) {
+        let fates = [Fate::Kept, Fate::Dropped, Fate::Torn];
+        point.unsynced = (0..SMALL).map(|_| fates[mutator.rng.below(3) as usize]).collect();
+    }
     Some((action, point))
 }
 

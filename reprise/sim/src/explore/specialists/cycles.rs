@@ -13,7 +13,8 @@ const INHERITED_PERCENT: u32 = 35;
 const LIMITS_PERCENT: u32 = 40;
 const REFLEXES_PERCENT: u32 = 70;
 const BURSTS_PERCENT: u32 = 25;
-const STEADY_LOAD_PERCENT: u32 = 15;
+const STEADY_LOAD_PERCENT: u32 = 10;
+const AGED_PERCENT: u32 = 7;
 const BAD_CONDITION_PERCENT: u32 = 25;
 /// The share of rounds that have one more move, of their own.
 const OWN_MOVE_PERCENT: u32 = 25;
@@ -35,7 +36,10 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     mutator.plan.faults.retain(|fault| !is_event(fault));
     mutator.keep_until(Span::ZERO);
     mutator.read_after_write_from(Span::ZERO);
-    let (at, node) = (mutator.reaction_times(40, 100), mutator.any_node());
+    let (mut at, node) = (mutator.reaction_times(40, 100), mutator.any_node());
+    if mutator.rng.percent(AGED_PERCENT) {
+        at = age(&mut mutator, at);
+    }
     let start = Moment { conditions: context.features.settled, ..Moment::plain(at, node) };
 
     let backdrop = std::mem::take(&mut mutator.plan.faults);
@@ -89,4 +93,16 @@ fn add_moves(mutator: &mut Mutator<'_>, start: &Moment) -> Option<Span> {
     }
     let rest = if mutator.rng.percent(20) { Span::ZERO } else { mutator.reaction_times(5, 80) };
     Some((end? - start.at + rest).max(mutator.reaction_time() / 5))
+}
+
+/// Loads the system before any fault, since some code runs only once a log or a table is large.
+/// Returns when that ends.
+fn age(mutator: &mut Mutator<'_>, from: Span) -> Span {
+    let lasts = mutator.reaction_times(200, 800);
+    mutator.add_steady_load(from, from + lasts);
+    for _ in 0..mutator.rng.below(4) {
+        let at = from + mutator.share_of(lasts, 0, 90);
+        mutator.add_burst(at, 70);
+    }
+    from + lasts
 }
