@@ -2,10 +2,10 @@
 
 use super::cues::Cues;
 use super::features::{Detail, Hit};
+use crate::Rng;
 use crate::expand::Moment;
 use crate::luck::mix;
 use crate::profile::Signal;
-use crate::{Condition, Rng};
 use reprise_plan::Plan;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
@@ -40,7 +40,7 @@ impl Entry {
 pub(super) struct FeatureMap {
     pub cues: Cues,
     /// How the nodes were at the end of the latest run, which shows the roles that only one has.
-    pub settled: [Condition; 16],
+    pub settled: Option<Moment>,
     entries: BTreeMap<Signal, Vec<Entry>>,
     /// From a feature's ID to its place among the entries of its signal.
     places: FxHashMap<u64, usize>,

@@ -19,6 +19,8 @@ const FOLLOWERS_PERCENT: u32 = 10;
 /// ever less later, since some damage never reaches a client.
 const FIRST_PERCENT: u64 = 70;
 const TRIES_AT_HALF: u64 = 100;
+/// A follow-up keeps real damage. If it shows none, the lead may only have been due to a short calm.
+const TRIES_IF_VANISHED: u64 = 10;
 /// The share of follow-ups that only restart nodes and take them away. Specialists make the rest.
 const DEPEND_PERCENT: u32 = 50;
 
@@ -47,9 +49,11 @@ impl Leads {
         }
     }
 
-    /// Counts the latest follow-up as so many tries, if that is more than one.
-    pub fn charge(&mut self, tries: u64) {
-        self.by_symptom.entry(self.latest).and_modify(|it| it.tries += tries.saturating_sub(1));
+    /// Charges for the latest follow-up, which cost as much as `tries` usual runs and showed `leads`.
+    pub fn charge(&mut self, tries: u64, leads: &[(u64, Moment)]) {
+        let has_vanished = leads.iter().all(|&(symptom, _)| symptom != self.latest);
+        let more = tries.saturating_sub(1) + if has_vanished { TRIES_IF_VANISHED } else { 0 };
+        self.by_symptom.entry(self.latest).and_modify(|lead| lead.tries += more);
     }
 
     /// A run to follow up, if it is the turn of one.

@@ -190,7 +190,7 @@ impl Strategy {
         self.runs += 1;
         let plan = Rc::new(candidate.plan);
         if candidate.follows_lead {
-            self.leads.charge(seen.cost / self.usual_cost);
+            self.leads.charge(seen.cost / self.usual_cost, &seen.leads);
         }
         for (symptom, moment) in seen.leads {
             let run = Entry::new(&plan, moment, Detail::None, seen.cost);

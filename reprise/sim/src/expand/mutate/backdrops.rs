@@ -3,8 +3,8 @@
 use super::{Mutator, is_event};
 use reprise_plan::{Action, Burst, Chance, FaultKind, Pick, Span, Target};
 
-const BUGGIFY_PERCENT: u32 = 35;
-const SITES_MAX: u64 = 8;
+const BUGGIFY_PERCENT: u32 = 60;
+const SITES_MAX: u64 = 30;
 const ECHOES_PERCENT: u32 = 40;
 const LULLS_PERCENT: u32 = 45;
 /// Longer than a short plan's faults go on, in reaction times.

@@ -83,17 +83,39 @@ impl Mutator<'_> {
         Some(())
     }
 
-    /// The node loses the peer that it is dealing with, or the holder of a lease hears no more. The
-    /// node's own clock may jump, and cut short its wait for that lease.
+    /// The node loses a peer that it may be dealing with.
     fn take_another_away(&mut self, at: Span, on: Trigger) -> Option<()> {
         let action = self.plain(&[Partition, Partition, Crash, PowerLoss])?;
         let moment = Moment::plain(at, self.any_node());
         let (target, lasts) = (self.role_or_nodes(&moment), self.time_away(&action));
-        self.add_on(at, Some(on.clone()), lasts, target, action);
-        if let Some(jump) = self.plain(&[ClockBreak, ClockOffset]).filter(|_| self.rng.percent(40))
+        self.add_on(at, Some(on), lasts, target, action);
+        Some(())
+    }
+
+    /// Cuts off whoever answers reads alone as a failover begins, when its lease is fresh. The clock
+    /// of the node that takes over may then jump ahead, and cut short its wait for that lease.
+    pub fn strand_lease(&mut self, settled: &Moment, mut on: Trigger) -> Option<()> {
+        let (conditions, reader) = (&settled.conditions, settled.local_reader?.index());
+        let roles = self.swarm.catalog.roles.iter().zip((0..32).map(|bit| 1u32 << bit));
+        let holders = |bit| conditions.iter().filter(|it| it.roles & bit != 0).count();
+        let is_readers =
+            |&(_, bit): &(_, u32)| conditions[reader].roles & bit != 0 && holders(bit) == 1;
+        let holder = Target::Role(roles.clone().find(is_readers)?.0.clone());
+        // A role that nobody has in a settled system, such as candidate, begins a failover.
+        let passing: Vec<_> = roles.filter(|&(_, bit)| holders(bit) == 0).collect();
+        if let Some(&(role, _)) = self.rng.pick(&passing).filter(|_| self.rng.percent(65)) {
+            on = Trigger { role: Some(role.clone()), ..Trigger::default() };
+        }
+        let (cut, lasts) = (self.plain(&[Partition])?, self.reaction_times(40, 100));
+        self.add_on(settled.at, Some(on.clone()), lasts, holder, cut);
+        if let Some(mut jump) = self.plain(&[ClockBreak, ClockBreak, ClockOffset, ClockDrift])
+            && self.rng.percent(40)
         {
-            let on = Trigger { delay: on.delay + self.reaction_times(0, 10), ..on };
-            self.add_on(at, Some(on), lasts, Target::Prober, jump);
+            if let Action::ClockBreak { micros } | Action::ClockOffset { micros } = &mut jump {
+                *micros = micros.abs();
+            }
+            let on = Trigger { delay: self.reaction_times(1, 25), ..on };
+            self.add_on(settled.at, Some(on), lasts, Target::Prober, jump);
         }
         Some(())
     }

@@ -110,7 +110,7 @@ impl<'a> Extractor<'a> {
     }
 
     pub fn finish(self) -> RunFeatures {
-        RunFeatures { cost: self.cost(), settled: self.present.conditions, ..self.seen }
+        RunFeatures { cost: self.cost(), settled: Some(self.present), ..self.seen }
     }
 
     fn is_node(&self, machine: NodeId) -> bool {

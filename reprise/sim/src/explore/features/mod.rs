@@ -23,7 +23,7 @@ pub(super) struct RunFeatures {
     /// Each violation that the plan left out: a hash of its symptom, and where it was.
     pub leads: Vec<(u64, Moment)>,
     /// How the nodes were at its end.
-    pub settled: [crate::Condition; 16],
+    pub settled: Option<Moment>,
     /// In events.
     pub cost: u64,
 }

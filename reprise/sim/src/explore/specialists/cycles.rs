@@ -10,8 +10,9 @@ use reprise_plan::{Plan, Span, Target};
 /// The share of plans that take their settings, load and buggify sites from a plan with a rare feature.
 const INHERITED_PERCENT: u32 = 35;
 /// The shares of plans that have each optional part.
-const LIMITS_PERCENT: u32 = 40;
+const LIMITS_PERCENT: u32 = 60;
 const REFLEXES_PERCENT: u32 = 70;
+const LEASE_PERCENT: u32 = 25;
 const BURSTS_PERCENT: u32 = 25;
 const STEADY_LOAD_PERCENT: u32 = 10;
 const AGED_PERCENT: u32 = 7;
@@ -40,13 +41,16 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     if mutator.rng.percent(AGED_PERCENT) {
         at = age(&mut mutator, at);
     }
-    let start = Moment { conditions: context.features.settled, ..Moment::plain(at, node) };
+    let start = Moment { at, node, ..context.features.settled.unwrap_or(Moment::plain(at, node)) };
 
     let backdrop = std::mem::take(&mut mutator.plan.faults);
     let period = add_moves(&mut mutator, &start)?;
     let reflexes = if mutator.rng.percent(REFLEXES_PERCENT) { mutator.rng.log_uniform(1, 2) } else { 0 };
     for _ in 0..reflexes {
         context.cue().and_then(|on| mutator.add_reflex(at, on));
+    }
+    if mutator.rng.percent(LEASE_PERCENT) {
+        context.cue().and_then(|on| mutator.strand_lease(&start, on));
     }
     let round = mutator.plan.faults.clone();
     let (turns, has_bursts) = (mutator.rng.percent(60), mutator.rng.percent(BURSTS_PERCENT));
