@@ -222,6 +222,9 @@ impl System for ChainKv {
             self.runbook.apply(clients, remedy);
         }
         self.workload.answered.iter().for_each(|&op| self.stats.answered(&self.record, op));
+        for grievance in self.workload.connections.grievances.drain(..) {
+            self.checks.defer(clients, Err(grievance));
+        }
         let out_of_step = source.filter(|_| driven.is_err());
         clients
             .reported(driven.map_err(|violation| checks::replies::refile(clients, violation)))?;
@@ -231,6 +234,7 @@ impl System for ChainKv {
         // After a bad reply, later replies could be matched with the wrong commands.
         let Some(conn) = out_of_step else { return Ok(()) };
         clients.close(conn);
+        self.workload.connections.lost(clients, &mut self.record, conn);
         let closed = ClientEvent::Closed(conn);
         self.workload.drive(clients, &mut self.record, &self.checks.chains, closed)
     }
@@ -322,6 +326,10 @@ impl System for ChainKv {
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
         world.reported(self.runbook.check_reports(self.workload.orders()))?;
         self.checks.finish(world, &self.record, &self.workload)
+    }
+
+    fn service(&self) -> Option<reprise::Service> {
+        self.checks.service(&self.record, &self.workload)
     }
 
     fn survives(damage: &[Damage]) -> Survival {

@@ -40,4 +40,4 @@ pub use seed::{ParseSeedError, Seed};
 pub use trace::{
     Actor, Effect, EventKind, FileState, Note, TraceEvent, TraceOptions, UnsyncedChange,
 };
-pub use workload::{Burst, ReadAfterWrite, Visit, Window, Workload};
+pub use workload::{Burst, ReadAfterWrite, Shape, Visit, Window, Workload};

@@ -1,6 +1,6 @@
 //! The load that clients offer.
 
-use crate::Span;
+use crate::{NodeId, Span};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -38,7 +38,7 @@ pub struct Workload {
     pub value_bytes_max: u32,
     /// Background operations a second, over all clients.
     pub rate: u32,
-    /// Short periods of heavy load, on top of the background rate.
+    /// Periods of heavy load, or of clients with a shape of their own, on top of the background rate.
     #[serde(default)]
     pub bursts: Vec<Burst>,
     /// If present, arrivals outside these windows are dropped.
@@ -110,8 +110,52 @@ pub struct Burst {
     pub at: Span,
     /// How long it lasts.
     pub lasts: Span,
-    /// Operations a second.
+    /// Arrivals a second.
     pub rate: u32,
+    /// If present, the arrivals go in turn to clients of the burst's own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shape: Option<Shape>,
+}
+
+impl Burst {
+    /// More operations for the workload's usual clients.
+    pub fn new(at: Span, lasts: Span, rate: u32) -> Burst {
+        Burst { at, lasts, rate, shape: None }
+    }
+
+    /// About how many operations it makes at most.
+    pub fn operations(&self) -> u128 {
+        let each = self.shape.map_or(1, |shape| shape.depth.max(1));
+        u128::from(self.lasts.as_micros()) * u128::from(self.rate) * u128::from(each) / 1_000_000
+    }
+}
+
+/// How a burst's own clients behave. At each arrival one sends a pipeline of plain reads and writes,
+/// unless it still waits for its last. So the load is a closed loop, up to the burst's rate.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Shape {
+    /// How many they are.
+    pub clients: u32,
+    /// The commands in a pipeline. With none, a client only connects.
+    pub depth: u32,
+    /// A pipeline goes through so many keys in order, from a random one. All shaped clients share the
+    /// same keys, which other clients leave alone.
+    pub keys: u32,
+    /// The length of each value.
+    pub value_bytes: u32,
+    /// The share of those operations that are writes.
+    #[serde(default, skip_serializing_if = "crate::fault::is_default")]
+    pub writes_percent: u32,
+    /// The share of commands that are neither, such as pings and scans, if the system has any.
+    #[serde(default, skip_serializing_if = "crate::fault::is_default")]
+    pub others_percent: u32,
+    /// The one node that they use. By default they spread out, and leave a node that fails them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub node: Option<NodeId>,
+    /// If present, a client reads nothing until this long after it has sent its whole pipeline.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reads_after: Option<Span>,
 }
 
 /// A half-open stretch of time.

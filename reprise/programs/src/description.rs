@@ -20,6 +20,7 @@ pub struct Description {
     /// The executables and libraries that runs are expected to load.
     pub code: Vec<Code>,
     pub redis: Option<RedisClients>,
+    pub service: Option<crate::checks::service::Promise>,
     /// On how many nodes faults may destroy synced data.
     pub damaged_disks: usize,
     pub finish_upgrades: bool,

@@ -71,6 +71,7 @@ pub fn load(bundle: Bundle, image: Image) {
         description.trial.probes.keys().filter(|it| !description.may_not_reach.contains(it));
     let (runbook, commands) = runbook::load(&description.runbook);
     let mut properties = vec![LINEARIZABILITY, LIVENESS, CLIENT_EXIT];
+    properties.extend(description.service.is_some().then_some(reprise::AVAILABILITY));
     properties.extend(description.promises.properties());
     properties.extend(description.machines.iter().any(|it| it.is_final).then_some(FINAL_CHECK));
     properties.extend((!description.test_commands.is_empty()).then_some(TEST_COMMAND));

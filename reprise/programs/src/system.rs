@@ -170,7 +170,13 @@ impl System for Programs {
             if redis.has_success() {
                 self.note_success(clients);
             } else if self.readiness.wants_read(clients, &event) {
-                let read = Arrival { client: 0, operation: 0, rng: Rng::new(0), directed: None };
+                let read = Arrival {
+                    client: 0,
+                    operation: 0,
+                    rng: Rng::new(0),
+                    directed: None,
+                    shape: None,
+                };
                 redis.drive(clients, &ClientEvent::Arrival(read));
             }
         }
@@ -234,6 +240,13 @@ impl System for Programs {
             None => Ok(()),
         });
         checked.map_err(|violation| self.with_disk_model(world, violation))
+    }
+
+    fn service(&self) -> Option<reprise::Service> {
+        let promise = loaded().description.service.as_ref()?;
+        let mut operations = self.history.operations();
+        operations.extend(self.redis.iter().flat_map(RegisterClients::operations));
+        Some(promise.service(operations))
     }
 
     fn survives(damage: &[Damage]) -> Survival {

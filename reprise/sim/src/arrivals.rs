@@ -5,8 +5,9 @@
 //! a client, leaves the other arrivals unchanged, which the shrinker relies on.
 
 use crate::luck::{Purpose, mix};
+use crate::validate::MAX_CLIENTS;
 use crate::{Arrival, Rng};
-use reprise_plan::{Plan, Span};
+use reprise_plan::{Plan, Shape, Span};
 
 /// Bursts slower than this are counted as load windows in the statistics.
 const BURST_RATE: u32 = 10_000;
@@ -18,7 +19,7 @@ pub(crate) struct Arrivals<'p> {
     sources: Vec<Source>,
 }
 
-/// The background, or bursts of one rate that overlap.
+/// The background, a shaped burst, or other bursts of one rate that overlap.
 struct Source {
     key: u64,
     rate: u64,
@@ -26,6 +27,8 @@ struct Source {
     until: u64,
     next_slot: u64,
     upcoming: Option<Arrival>,
+    /// The shape of its own clients, and the number of the first.
+    own_clients: Option<(Shape, u32)>,
 }
 
 impl<'p> Arrivals<'p> {
@@ -46,9 +49,11 @@ impl<'p> Arrivals<'p> {
             until: until.min(ends_at).as_micros(),
             next_slot: from.max(plan.starts_at).as_micros() * u64::from(rate) / 1_000_000,
             upcoming: None,
+            own_clients: None,
         };
         let mut sources = vec![source(Purpose::Background, load.rate, Span::ZERO, ends_at)];
         let mut bursts = load.bursts.clone();
+        let shaped: Vec<_> = bursts.extract_if(.., |burst| burst.shape.is_some()).collect();
         bursts.sort_by_key(|burst| (burst.rate, burst.at));
         for burst in bursts {
             let next = source(Purpose::Burst, burst.rate, burst.at, burst.at + burst.lasts);
@@ -57,6 +62,10 @@ impl<'p> Arrivals<'p> {
                 Some(last) => last.until = last.until.max(next.until),
                 None => sources.push(next),
             }
+        }
+        for (nth, burst) in (1..).zip(shaped) {
+            let plain = source(Purpose::Burst, burst.rate, burst.at, burst.at + burst.lasts);
+            sources.push(Source { own_clients: burst.shape.zip(Some(nth * MAX_CLIENTS)), ..plain });
         }
         sources.retain(|source| source.rate > 0 && total > 0);
         Arrivals { plan, operations, sources }
@@ -92,19 +101,25 @@ impl<'p> Arrivals<'p> {
             let luck = change.map_or(self.plan.luck, |change| change.luck).0;
             let mut rng = Rng::new(mix(slot, mix(luck, source.key)));
 
-            let at = start + rng.below(1_000_000 / source.rate);
-            let client = rng.below(load.clients.into()) as u32;
+            let (at, client) = match source.own_clients {
+                Some((shape, first)) => (start, first + (slot % u64::from(shape.clients)) as u32),
+                None => (
+                    start + rng.below(1_000_000 / source.rate),
+                    rng.below(load.clients.into()) as u32,
+                ),
+            };
+            let shape = source.own_clients.map(|(shape, _)| shape);
             let weight = rng.below(self.operations.last()?.0);
             let operation = self.operations.iter().position(|&(sum, _)| weight < sum)?;
             let open = |windows: &Vec<reprise_plan::Window>| {
                 windows.iter().any(|window| window.contains(Span::micros(at)))
             };
             if (source.from..source.until).contains(&at)
-                && !self.operations[operation].1
+                && (shape.is_some() || !self.operations[operation].1)
                 && !load.skip_clients.contains(&client)
                 && load.only_during.as_ref().is_none_or(open)
             {
-                source.upcoming = Some(Arrival { client, operation, rng, directed: None });
+                source.upcoming = Some(Arrival { client, operation, rng, directed: None, shape });
                 return Some(at);
             }
         }

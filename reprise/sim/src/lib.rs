@@ -17,6 +17,7 @@
 //! - `profile` and `expand` turn a seed into a plan; `validate` checks a plan from anywhere.
 //! - `explore` is the guided search: many short plans, each chosen by what the earlier ones showed.
 //! - `kit` and `linearizability` are the ready-made clients and checks.
+//! - `service` checks that a few faulty nodes do not hold the others up.
 //! - `build` is the executable's `main`, which serves the driver. All `unsafe` code is in its
 //!   `sys`.
 //! - `run` is the event loop, `world` all that it acts on, and `disk` the largest part of that.
@@ -44,6 +45,7 @@ mod luck;
 mod profile;
 mod renamed;
 mod run;
+mod service;
 mod settings;
 mod validate;
 mod world;

@@ -44,6 +44,11 @@ const SETTINGS: [(&str, u64, u64, u64); 18] = [
     ("timer_slack_percent", 25, 0, 100),
 ];
 
+/// Whether a setting is one of the simulator's own delays.
+pub(crate) fn is_delay(name: &str) -> bool {
+    name.ends_with("_us") && SETTINGS.iter().any(|(own, ..)| *own == name)
+}
+
 /// The simulator's settings and then the system's. One that both name is shared, within the
 /// system's limits.
 pub(crate) fn all_settings(spec: &Spec) -> Vec<Setting> {

@@ -2,8 +2,8 @@
 
 use reprise_plan::script::Script;
 use reprise_plan::{
-    Action, Catalog, Chance, Fault, Pick, Plan, PlanError, Reporting, Setting, SiteInfo, Span,
-    Target, Workload,
+    Action, Catalog, Chance, Fault, Pick, Plan, PlanError, Reporting, Setting, Shape, SiteInfo,
+    Span, Target, Workload,
 };
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -18,6 +18,8 @@ pub(crate) const MAX_RATE: u32 = 1_000_000;
 pub(crate) const MAX_BANDWIDTH: u64 = 1 << 40;
 pub(crate) const MAX_DRIFT: i32 = 10_000;
 pub(crate) const MAX_ARRIVALS: u64 = 1_000_000_000;
+pub(crate) const MAX_DEPTH: u32 = 100_000;
+const MAX_SHAPES: usize = 64;
 const MAX_DIRECTED_KEYS: u32 = 10_000;
 pub(crate) const MIN_DIRECTED_INTERVAL: Span = Span::micros(100);
 
@@ -188,9 +190,34 @@ fn workload(load: &Workload, duration: Span, catalog: &Catalog) -> Checked {
     for (index, burst) in load.bursts.iter().enumerate() {
         span(format_args!("workload.bursts[{index}].at"), burst.at)?;
         span(format_args!("workload.bursts[{index}].lasts"), burst.lasts)?;
-        offer(&format_args!("workload.bursts[{index}].rate"), burst.rate, burst.lasts)?;
+        let field = format!("workload.bursts[{index}]");
+        burst.shape.iter().try_for_each(|it| shape(&field, it, catalog))?;
+        let rate = burst.rate.saturating_mul(burst.shape.map_or(1, |it| it.depth.max(1)));
+        offer(&format_args!("{field}.rate"), rate, burst.lasts)?;
+    }
+    if load.bursts.iter().filter(|burst| burst.shape.is_some()).count() > MAX_SHAPES {
+        let problem = format!("at most {MAX_SHAPES} may have a shape");
+        return Err(PlanError::new("workload.bursts", problem));
     }
     Ok(())
+}
+
+fn shape(burst: &str, shape: &Shape, catalog: &Catalog) -> Checked {
+    let node = shape.node.map_or(0, |node| node.0.into());
+    [
+        ("clients", shape.clients, 1, MAX_CLIENTS),
+        ("depth", shape.depth, 0, MAX_DEPTH),
+        ("keys", shape.keys, 1, MAX_DEPTH),
+        ("value_bytes", shape.value_bytes, 0, MAX_VALUE_BYTES),
+        ("writes_percent", shape.writes_percent, 0, 100),
+        ("others_percent", shape.others_percent, 0, 100),
+        ("node", node, 0, u32::from(catalog.nodes) - 1),
+    ]
+    .into_iter()
+    .try_for_each(|(name, it, min, max)| {
+        within(format_args!("{burst}.shape.{name}"), it, min, max)
+    })?;
+    span(format_args!("{burst}.shape.reads_after"), shape.reads_after.unwrap_or_default())
 }
 
 /// Names fields relative to the fault.

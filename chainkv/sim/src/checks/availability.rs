@@ -2,6 +2,7 @@
 //! disks: if nothing else happens for long enough, and the rest are a quorum, some write succeeds.
 //! On disks that are merely slow, clients may time out, but some write must still be executed.
 //!
+//! Unlike `service.rs`, it holds however many faults came before, since it knows who has a vote.
 //! It does not check time in which nodes copy from each other, and how many of the writes succeed.
 
 use super::View;
@@ -11,10 +12,7 @@ use reprise::linearizability::OpId;
 use reprise::plan::Violation;
 use reprise::{NodeId, Span};
 
-pub const PROPERTY: (&str, &str) = (
-    "availability",
-    "Writes go on during a lasting fault, as long as a quorum is untouched by it.",
-);
+pub const PROPERTY: (&str, &str) = reprise::AVAILABILITY;
 
 /// Beyond the store's own timeouts. It has room for the lease wait, and for several proposals that
 /// come to nothing.

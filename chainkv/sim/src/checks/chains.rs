@@ -6,6 +6,7 @@
 //! from the disk's contents, or a node that skipped a sync would simply count as damaged.
 
 use super::losses::Losses;
+use super::stops::Stop;
 use crate::record::EventTime;
 use chainkv_core::{BootId, Chain, CheckEvent, Epoch, LineageId, Member, NODES};
 use reprise::{Damage, DamageKind, Inspector, NodeId, Span};
@@ -49,6 +50,7 @@ struct Machine {
     booted_at: Span,
     /// The last process that began a planned stop.
     stopping: Option<BootId>,
+    stop: Option<Stop>,
     /// The processes that began after the disk's last damage, with none of it left.
     sound_boots: Vec<BootId>,
     /// Whether injected corruption may be in the files that it uses.
@@ -79,11 +81,6 @@ impl Chains {
     /// The chain of the highest epoch below this one.
     pub fn before(&self, epoch: Epoch) -> Option<&(Chain, EventTime)> {
         self.started.iter().rev().find(|(chain, _)| chain.epoch < epoch)
-    }
-
-    /// The chain that was current at this time.
-    pub fn at(&self, time: Span) -> Option<&Chain> {
-        self.started.iter().rev().find(|(_, created)| created.at <= time).map(|(chain, _)| chain)
     }
 
     /// When a process last booted or ended.
@@ -202,6 +199,19 @@ impl Chains {
         self.is_running(member) && self.machines[member.node.index()].stopping != Some(member.boot)
     }
 
+    /// Whether a chain without the process that is stopping has been current at some time from `since` on.
+    pub fn has_lacked(&self, node: NodeId, since: Span) -> bool {
+        let boot = self.machines[node.index()].stopping;
+        let first = self.started.iter().rposition(|(_, created)| created.at <= since).unwrap_or(0);
+        self.started[first..]
+            .iter()
+            .any(|(it, _)| it.members.iter().all(|it| Some(it.boot) != boot))
+    }
+
+    pub fn stop(&self, node: NodeId) -> Option<Stop> {
+        self.machines[node.index()].stop
+    }
+
     /// The nodes with no running process in the current chain.
     pub fn non_members(&self) -> impl Iterator<Item = NodeId> {
         let is_inside = |node| self.members().iter().any(|&m| m.node == node && self.is_running(m));
@@ -261,6 +271,7 @@ impl Chains {
             }
             CheckEvent::Stopping => {
                 machine.stopping = machine.running;
+                machine.stop = Some(Stop { began: world.now(), ended: None });
                 (self.boot_or_exit_at, self.has_had_planned_stop) = (world.now(), true);
             }
             CheckEvent::DamageFound => machine.found_damage = true,
@@ -350,6 +361,7 @@ impl Chains {
         self.boot_or_exit_at = self.boot_or_exit_at.max(now);
         let machine = &mut self.machines[node.index()];
         (machine.running, machine.found_damage) = (None, false);
+        machine.stop.iter_mut().for_each(|stop| stop.ended = stop.ended.or(Some(now)));
     }
 
     pub(super) fn damaged(&mut self, damage: Damage) {

@@ -7,9 +7,11 @@
 use super::View;
 use super::efficiency::PROPERTY;
 use super::excuses::{Nodes, faults_since, steadily_untouched, steady_slowness, untouched};
+use super::service::tolerance;
 use chainkv_core::{Chain, Member, NODES, Settings};
-use reprise::Span;
-use reprise::plan::Violation;
+use reprise::plan::FaultKind::{CpuSlow, DiskSlow, ReadSlow, ThrottleDisk};
+use reprise::plan::{Action, Violation};
+use reprise::{FiredFault, Span, Tolerance};
 
 /// Of each kind, in one run.
 const TOLERATED_MAX: usize = 3;
@@ -89,11 +91,23 @@ impl Churn {
     }
 }
 
-/// A chain has started after first boot.
+/// A chain has started after first boot. A shortage on all nodes alike is no cause, since no other
+/// chain would do better.
 pub fn check_has_cause(View { world, chains, .. }: &View<'_>) -> Result<(), Violation> {
-    if chains.has_had_planned_stop || !faults_since(*world, Span::ZERO).is_empty() {
-        return Ok(());
-    }
-    let summary = format!("no fault has struck, yet {}", chains.describe());
-    Err(Violation::new(PROPERTY.0, "the chain changes with no fault", summary))
+    let is_everywhere =
+        |it: &FiredFault<'_>| it.nodes.len() == NODES && [0, NODES].contains(&it.far_side.len());
+    let is_shortage = |action: &Action| match action.kind() {
+        DiskSlow | ThrottleDisk | ReadSlow | CpuSlow => true,
+        _ => tolerance(action) == Tolerance::Shortage,
+    };
+    let cause = match &faults_since(*world, Span::ZERO)[..] {
+        _ if chains.has_had_planned_stop => return Ok(()),
+        [] => "no fault".into(),
+        [only] if is_everywhere(only) && is_shortage(only.action) => {
+            format!("only {} everywhere", only.action.kind())
+        }
+        _ => return Ok(()),
+    };
+    let summary = format!("there has been {cause}, yet {}", chains.describe());
+    Err(Violation::new(PROPERTY.0, &format!("the chain changes with {cause}"), summary))
 }

@@ -136,6 +136,17 @@ pub fn may_silence(world: &dyn Inspector, node: NodeId, since: Span) -> bool {
     faults_since(world, since).iter().any(|it| it.nodes.contains(&node) && silences(it.action))
 }
 
+/// Whether a node's process has been paused, or short of processor time, from `since` on.
+pub fn was_held_up(world: &dyn Inspector, node: NodeId, since: Span) -> bool {
+    world.fired_faults().iter().any(|fired| {
+        matches!(
+            fired.action,
+            Action::Pause | Action::Suspend | Action::Freeze | Action::CpuSlow { .. }
+        ) && fired.nodes.contains(&node)
+            && fired.until >= since
+    })
+}
+
 fn kills(action: &Action) -> bool {
     matches!(
         action,
@@ -148,17 +159,21 @@ fn kills(action: &Action) -> bool {
     )
 }
 
+/// Whether it holds nothing up.
+pub fn is_harmless(action: &Action) -> bool {
+    match action {
+        Action::ClockOffset { .. } | Action::ClockDrift { .. } | Action::ClockBreak { .. } => true,
+        Action::Buggify { site, .. } => HARMLESS_SITES.iter().any(|it| site.starts_with(it)),
+        _ => matches!(action, Action::SaveDisk(_)),
+    }
+}
+
 fn matters(fired: &FiredFault<'_>, since: Span) -> bool {
     let lingers = match fired.action {
-        Action::ClockOffset { .. } | Action::ClockDrift { .. } | Action::ClockBreak { .. } => {
-            return false;
+        action if is_harmless(action) => return false,
+        Action::Buggify { .. } => {
+            return fired.last_effect.is_some_and(|at| at + RESIDUAL_DELAY >= since);
         }
-        Action::Buggify { site, .. } => {
-            let is_harmless = HARMLESS_SITES.iter().any(|harmless| site.starts_with(harmless));
-            return !is_harmless
-                && fired.last_effect.is_some_and(|at| at + RESIDUAL_DELAY >= since);
-        }
-        Action::SaveDisk(_) => return false,
         Action::Reorder { by, .. } => *by,
         Action::Duplicate(_) => fired.until.saturating_sub(fired.from),
         _ => Span::ZERO,

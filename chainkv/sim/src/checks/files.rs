@@ -1,6 +1,6 @@
 //! Verifies, on the synced log, the settings that bound a node's memory and shape its files:
 //! `window_entries`, `checkpoint_bytes`, `checkpoint_keys`, `segment_bytes` and `log_retain_bytes`.
-//! Also that no stray log file is left behind.
+//! Also that no stray log file is left behind, and that few files are open at once.
 //!
 //! It does not check disks that may be corrupt.
 
@@ -19,6 +19,10 @@ pub const PROPERTY: (&str, &str) =
 /// Only one checkpoint in this many has its size checked, since that means reading each of its
 /// entries.
 const CHECKPOINTS_PER_SAMPLE: u64 = 3;
+
+/// A node's descriptors must not grow with its data. A run has little data, so this is far below the
+/// number that the real host keeps from clients.
+const OPEN_FILES_MAX: usize = 32;
 
 pub struct Files {
     settings: Settings,
@@ -78,6 +82,7 @@ impl Files {
         }
         if let Some(previous) = previous.filter(|_| index.is_multiple_of(CHECKPOINTS_PER_SAMPLE)) {
             self.check_checkpoint(view, node, previous, index)?;
+            check_open_files(view, node)?;
         }
         self.check_segments(view, node)?;
         self.check_strays(view, node)?;
@@ -173,6 +178,15 @@ impl Files {
             "at rest, {node} has {bytes} bytes of log after its checkpoint; `checkpoint_bytes` is {limit}"
         );
         Err(violation(node, "a checkpoint comes too late", summary))
+    }
+}
+
+fn check_open_files(view: &View<'_>, node: NodeId) -> Result<(), Violation> {
+    match view.world.open_files(node) {
+        ..=OPEN_FILES_MAX => Ok(()),
+        open => {
+            Err(violation(node, "too many files are open", format!("{node} has {open} files open")))
+        }
     }
 }
 

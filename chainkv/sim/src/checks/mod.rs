@@ -14,6 +14,7 @@ mod churn;
 mod durability;
 mod durable_log;
 mod efficiency;
+mod endings;
 mod excuses;
 mod files;
 mod handlers;
@@ -32,13 +33,15 @@ mod rebuild;
 pub mod replies;
 mod rising_map;
 mod seen_requests;
+mod service;
 mod silence;
-mod single_fault;
+mod stops;
 mod storms;
 mod waits;
 
 pub use chains::Chains;
 pub use durable_log::logged_command;
+pub use endings::{Ending, Endings, Unanswered};
 pub use excuses::{has_low_latency, may_silence};
 pub use pace::Pace;
 pub use waits::Waits;
@@ -47,7 +50,7 @@ use crate::record::{Hint, Record};
 use crate::workload::{RESTING_CLIENTS, Workload};
 use agreement::Agreement;
 use availability::Availability;
-use chainkv_core::{CheckEvent, Config, Message};
+use chainkv_core::{CheckEvent, Config, Message, NODES};
 use churn::Churn;
 use durability::{Context, Durability, Occasion};
 use durable_log::DurableLogs;
@@ -60,9 +63,9 @@ use membership::Membership;
 use rebuild::Rebuilds;
 use reprise::linearizability::OpId;
 use reprise::plan::Violation;
-use reprise::{Damage, Inspector, NodeId, Setup, Span};
+use reprise::{Damage, Inspector, NodeId, Service, Setup, Span};
+use service::ServiceRecord;
 use silence::Silence;
-use single_fault::SingleFault;
 use std::collections::BTreeMap;
 use storms::Storms;
 
@@ -101,7 +104,7 @@ pub struct Checks {
     handlers: Handlers,
     rebuilds: Rebuilds,
     silence: Silence,
-    single_fault: SingleFault,
+    service: ServiceRecord,
     storms: Storms,
     has_low_latency: bool,
     fits_timeouts: bool,
@@ -191,7 +194,7 @@ impl Checks {
             handlers: Handlers::default(),
             rebuilds: Rebuilds::default(),
             silence: Silence::new(&config.settings),
-            single_fault: SingleFault::new(&config.settings),
+            service: ServiceRecord::new(&config.settings),
             storms: Storms::default(),
             has_low_latency: has_low_latency(setup, &config.settings),
             fits_timeouts: excuses::fits_timeouts(setup, &config.settings),
@@ -214,6 +217,7 @@ impl Checks {
     /// leave nodes out until an operator comes.
     pub fn excuse_delays(&mut self, now: Span) {
         self.ordered_at = Some(now);
+        self.service.set_excused(true, now);
     }
 
     /// A write that was sent at `called` has succeeded, which may show that a recovery is over.
@@ -221,7 +225,7 @@ impl Checks {
         let began = self.ordered_at.zip(self.chains.current()).map(|(at, it)| at.max(it.1.at));
         if began.is_some_and(|began| began < called) && self.chains.is_whole() {
             self.ordered_at = None;
-            self.single_fault.ignore_faults_before(now);
+            self.service.set_excused(false, now);
         }
     }
 
@@ -240,7 +244,6 @@ impl Checks {
         if !is_read {
             let called = record.details(op).called.at;
             self.chains.acknowledged(called, world.now());
-            self.single_fault.acknowledged(world.now());
             self.end_excuse(called, world.now());
         }
         if !self.watches_nodes {
@@ -270,7 +273,7 @@ impl Checks {
     }
 
     #[inline]
-    fn defer(&mut self, world: &dyn Inspector, verdict: Result<(), Violation>) {
+    pub fn defer(&mut self, world: &dyn Inspector, verdict: Result<(), Violation>) {
         // Slowness leads to no wrong answer, so a search need not hear of it.
         if verdict.as_ref().is_err_and(|it| world.reports(&it.property))
             && let Err(mut violation) = world.reported(verdict)
@@ -285,9 +288,20 @@ impl Checks {
             let verdict = self.availability.check(view!(self, world, record));
             self.defer(world, verdict);
         }
-        if self.has_time_limits() && self.has_served {
-            self.defer(world, self.single_fault.check(view!(self, world, record)));
+        for node in (0..NODES as u8).map(NodeId) {
+            self.check_stop(world, node);
         }
+    }
+
+    fn check_stop(&mut self, world: &dyn Inspector, node: NodeId) {
+        if self.watches_nodes {
+            self.defer(world, stops::check(world, &self.chains, node));
+        }
+    }
+
+    pub fn service(&self, record: &Record, workload: &Workload) -> Option<Service> {
+        let reads_late = |client| workload.connections.reads_late(client);
+        self.has_low_latency.then(|| self.service.service(record, reads_late))
     }
 
     pub fn emitted(
@@ -298,6 +312,13 @@ impl Checks {
         event: &CheckEvent,
     ) -> Result<(), Violation> {
         self.chains.emitted(world, node, event);
+        match event {
+            CheckEvent::ChainStarted(_) => self.service.note_members(&self.chains, world.now()),
+            CheckEvent::Stopping | CheckEvent::DamageFound | CheckEvent::Superseded => {
+                self.service.excuse_moment(world.now())
+            }
+            _ => {}
+        }
         if !self.watches_nodes {
             return Ok(());
         }
@@ -407,6 +428,10 @@ impl Checks {
         bytes: &[u8],
     ) -> Result<(), Violation> {
         let Some(kind) = Message::kind(bytes).filter(|_| self.watches_nodes) else { return Ok(()) };
+        let verdict = self.storms.check_copies(world, &self.chains, (from, to), bytes);
+        if verdict.is_err() {
+            self.defer(world, verdict);
+        }
         match self.watched[kind] {
             Watched::Nothing => return Ok(()),
             Watched::Renewed | Watched::Renew => return self.decode_sent(world, from, bytes),
@@ -455,6 +480,7 @@ impl Checks {
 
     pub fn delivered(&mut self, world: &dyn Inspector, from: NodeId, to: NodeId, bytes: &[u8]) {
         let Some(kind) = Message::kind(bytes).filter(|_| self.watches_nodes) else { return };
+        self.storms.delivered((from, to), bytes);
         if self.watched[kind] == Watched::Snapshot {
             self.log_size.transferring(to, world.now());
         } else if self.watched[kind] == Watched::Renewed
@@ -470,7 +496,9 @@ impl Checks {
         record: &Record,
         node: NodeId,
     ) -> Result<(), Violation> {
+        self.check_stop(world, node);
         self.chains.down(world.now(), node);
+        self.service.note_members(&self.chains, world.now());
         if !self.watches_nodes {
             return Ok(());
         }

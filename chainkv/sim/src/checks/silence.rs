@@ -5,10 +5,10 @@
 //! time.
 
 use super::availability::PROPERTY;
-use super::excuses::has_fired;
+use super::excuses::{has_fired, was_held_up};
 use chainkv_core::{NODES, Settings};
-use reprise::plan::{Action, Violation};
-use reprise::{FiredFault, Inspector, NodeId, Span};
+use reprise::plan::Violation;
+use reprise::{Inspector, NodeId, Span};
 
 /// Timers may be a little late.
 const SLACK: Span = Span::millis(250);
@@ -35,14 +35,8 @@ impl Silence {
         let now = world.now();
         let last = self.last_heartbeat[node.index()].replace(now);
         let Some(since) = last.filter(|&last| now > last + self.gap_max) else { return Ok(()) };
-        let stopped_it = |fired: &FiredFault<'_>| {
-            matches!(
-                fired.action,
-                Action::Pause | Action::Suspend | Action::Freeze | Action::CpuSlow { .. }
-            ) && fired.nodes.contains(&node)
-                && fired.until + self.gap_max >= since
-        };
-        if world.fired_faults().iter().any(stopped_it) || has_fired(world, "heartbeat.skip", since)
+        if was_held_up(world, node, since.saturating_sub(self.gap_max))
+            || has_fired(world, "heartbeat.skip", since)
         {
             return Ok(());
         }

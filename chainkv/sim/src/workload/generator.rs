@@ -35,6 +35,8 @@ pub struct Generator {
     /// When the latest operation arrived.
     now: Span,
     value_bytes: (u32, u32),
+    /// The length of the longest value that a shaped client writes.
+    shaped_bytes: u32,
     /// One value in this many is very long, whatever the plan's workload says. With 0, none is.
     long_values: u64,
     /// What clients last wrote to or heard of each key; `None` if it is untouched.
@@ -55,7 +57,10 @@ impl Generator {
         transfer_ids: u64,
         transaction_ids: u64,
     ) -> Result<Generator, PlanError> {
+        let shapes = workload.bursts.iter().filter_map(|burst| burst.shape);
+        let shaped_bytes = shapes.map(|shape| shape.value_bytes).max().unwrap_or(0);
         for (field, value, max) in [
+            ("workload.bursts.shape.value_bytes", shaped_bytes, VALUE_BYTES_MAX),
             ("workload.keys", workload.keys, KEYS_MAX),
             ("workload.value_bytes_max", workload.value_bytes_max, VALUE_BYTES_MAX),
         ] {
@@ -71,6 +76,7 @@ impl Generator {
             distribution: KeyDistribution::new(workload),
             now: Span::ZERO,
             value_bytes: (workload.value_bytes_min, workload.value_bytes_max),
+            shaped_bytes,
             long_values,
             latest: Vec::new(),
             transfer_ids,
@@ -200,9 +206,10 @@ impl Generator {
         matches!(key.space(), Space::Counter | Space::Account) && self.latest(key) != Value::Nil
     }
 
-    /// The length of the longest value that it may make.
+    /// The length of the longest value that any client may write.
     pub fn value_bytes_max(&self) -> usize {
-        (if self.long_values > 0 { VALUE_BYTES_MAX } else { self.value_bytes.1 }) as usize
+        let own = if self.long_values > 0 { VALUE_BYTES_MAX } else { self.value_bytes.1 };
+        own.max(self.shaped_bytes) as usize
     }
 
     /// Every group of keys that any command has named.

@@ -9,13 +9,14 @@ mod operator;
 mod recovery_client;
 pub mod resp;
 mod scanner;
+mod shaped;
 mod status_client;
 
 pub use generator::{FUNDS, OPERATIONS};
 pub use operator::{OPERATOR_PASSWORD, Remedy, log_in};
 pub use recovery_client::{Goal, RESTING_CLIENTS, RecoveryClient};
 
-use crate::checks::{Chains, Pace, has_low_latency};
+use crate::checks::{Chains, Endings, Pace, has_low_latency};
 use crate::record::Record;
 use backlog::Backlog;
 use chainkv_core::{NODES, ReadMode, Settings};
@@ -28,10 +29,12 @@ use reprise::linearizability::OpId;
 use reprise::plan::{PlanError, Violation};
 use reprise::{Arrival, ClientEvent, Clients, Setup, Span};
 use scanner::Scanner;
+use shaped::ShapedClients;
 use status_client::StatusClient;
 
 /// The clients' timers. One sweep serves every timeout, so that operations need none of their own.
 pub const SWEEP: u64 = 0;
+const SENDING: u64 = 16;
 const FIRST_BOOT: u64 = 1;
 const PROVE: u64 = 2;
 const SCAN: u64 = 3;
@@ -58,7 +61,8 @@ pub struct ClientOptions {
 
 pub struct Workload {
     generator: Generator,
-    connections: Connections,
+    pub connections: Connections,
+    shaped: ShapedClients,
     directed: DirectedClients,
     pub operator: Operator,
     pub backlog: Backlog,
@@ -90,6 +94,7 @@ impl Workload {
         options: ClientOptions,
     ) -> Result<Workload, PlanError> {
         let pace = Pace::new(setup, settings);
+        let endings = Endings::new(setup, settings, pace.network_worst);
         Ok(Workload {
             generator: Generator::new(
                 setup.workload,
@@ -97,7 +102,8 @@ impl Workload {
                 setup.settings["transfer_ids"],
                 setup.settings["transaction_ids"],
             )?,
-            connections: Connections::new(setup.calm_at, pace, options),
+            connections: Connections::new(setup.calm_at, pace, endings, options),
+            shaped: ShapedClients::new(setup.workload),
             directed: DirectedClients::new(setup.workload.keys),
             operator: Operator::new(setup.calm_at),
             backlog: Backlog::new(setup.calm_at, pace.timeout),
@@ -149,6 +155,10 @@ impl Workload {
         event: ClientEvent<'_>,
     ) -> Result<(), Violation> {
         self.answered.clear();
+        if let ClientEvent::Calm = event {
+            self.connections.abandon_pipelines(clients, record);
+            self.held.retain(|arrival| arrival.shape.is_none());
+        }
         match event {
             ClientEvent::Start => {
                 clients.set_timer(SWEEP, SWEEP_EVERY);
@@ -186,7 +196,14 @@ impl Workload {
                 {
                     return status_client.received(chains, conn, bytes);
                 }
-                self.connections.received(clients, record, conn, bytes, &mut self.answered)?;
+                self.connections.received(
+                    clients,
+                    record,
+                    chains,
+                    conn,
+                    bytes,
+                    &mut self.answered,
+                )?;
                 for &op in &self.answered {
                     let reply = record.reply(op).expect("it was answered");
                     self.generator.answered(record.history.input(op), reply);
@@ -194,9 +211,11 @@ impl Workload {
                 }
             }
             ClientEvent::Closed(conn) if self.operator.owns(conn) => self.operator.closed(conn),
-            ClientEvent::Closed(conn) => self.connections.lost(clients, record, conn),
+            ClientEvent::Closed(conn) => self.connections.closed(clients, record, chains, conn),
+            ClientEvent::Timer(SENDING) => self.connections.poll_sending(clients, record),
             ClientEvent::Timer(SWEEP) => {
                 clients.set_timer(SWEEP, SWEEP_EVERY);
+                self.scanner.iter_mut().for_each(|scanner| scanner.resume(clients, record));
                 self.connections.sweep(clients, record, chains)?;
             }
             ClientEvent::Timer(SCAN) => {
@@ -257,6 +276,9 @@ impl Workload {
         if let Some(directed) = arrival.directed {
             let parts = (&mut self.connections, &mut self.generator);
             return self.directed.issue(clients, record, parts, directed, &mut arrival.rng);
+        } else if let Some(shape) = arrival.shape {
+            let parts = (&mut self.connections, &mut self.generator);
+            return self.shaped.issue(clients, record, parts, arrival, shape);
         }
         let command = self.generator.command(arrival.operation, &mut arrival.rng, clients.now());
         let lane = lane_for(arrival.client, command.is_read());

@@ -15,6 +15,7 @@ use reprise::plan::Violation;
 use reprise::{Clients, ConnId, NodeId};
 
 const CLIENT: u32 = FIRST_OWN_CLIENT + 50;
+const PAGES_PER_PAUSE: u64 = 8;
 
 pub struct Scanner {
     pub conn: ConnId,
@@ -26,6 +27,8 @@ pub struct Scanner {
     listed: Vec<String>,
     /// The page that is awaited, as an operation, and its key. Without one, `DBSIZE` is awaited.
     page: Option<(OpId, String)>,
+    /// The cursor of the next page, while the client takes its time over the last.
+    paused_at: Option<i64>,
 }
 
 impl Scanner {
@@ -49,9 +52,15 @@ impl Scanner {
             record.count_command(conn, None);
         }
         let (unread, listed) = Default::default();
-        let mut scanner = Scanner { conn, node, unread, used, lasting, listed, page: None };
+        let mut scanner =
+            Scanner { conn, node, unread, used, lasting, listed, page: None, paused_at: None };
         scanner.ask(clients, record, 0);
         Some(scanner)
+    }
+
+    /// To be called every second or so.
+    pub fn resume(&mut self, clients: &mut dyn Clients, record: &mut Record) {
+        self.paused_at.take().into_iter().for_each(|cursor| self.ask(clients, record, cursor));
     }
 
     fn ask(&mut self, clients: &mut dyn Clients, record: &mut Record, cursor: i64) {
@@ -129,7 +138,10 @@ impl Scanner {
             self.listed.push(key);
         }
         if cursor != 0 {
-            self.ask(clients, record, cursor);
+            match clients.rng(CLIENT).below(PAGES_PER_PAUSE) {
+                0 => self.paused_at = Some(cursor),
+                _ => self.ask(clients, record, cursor),
+            }
             return Ok(());
         }
         resp::say(clients, self.conn, "DBSIZE");

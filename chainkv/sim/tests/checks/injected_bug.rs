@@ -21,6 +21,8 @@ pub type Inbox = Vec<(NodeId, Message)>;
 pub trait InjectedBug: Default + 'static {
     /// Settings that the store goes by in place of the plan's.
     const SETTINGS: &[(&str, u64)] = &[];
+    /// Whether the store is told of the output that its host has yet to send.
+    const SEES_UNSENT: bool = true;
 
     fn before_boot(&mut self, _me: NodeId, _disk: &dyn Disk) {}
 
@@ -42,6 +44,11 @@ pub trait InjectedBug: Default + 'static {
     }
 
     fn reply(&mut self, _bytes: &mut Vec<u8>) {}
+
+    /// What the store is told, when this much output waits for a client.
+    fn unsent(&mut self, bytes: usize) -> usize {
+        if Self::SEES_UNSENT { bytes } else { 0 }
+    }
 
     fn emit(&mut self, event: CheckEvent) -> Option<CheckEvent> {
         Some(event)
@@ -144,6 +151,10 @@ impl<S: InjectedBug> System for WithBug<S> {
         let verdict = self.0.finish(world);
         S::inspect(&self.0, &verdict);
         verdict
+    }
+
+    fn service(&self) -> Option<reprise::Service> {
+        self.0.service()
     }
 
     fn survives_now(&self, world: &dyn Inspector, damage: &[Damage]) -> Survival {
@@ -300,11 +311,13 @@ impl<S: InjectedBug> Host for InterceptingHost<'_, S> {
     }
 
     fn unsent(&mut self, conn: ConnId) -> usize {
-        self.host.unsent(conn)
+        self.bug.unsent(self.host.unsent(conn))
     }
 
     fn watch_unsent(&mut self, conn: ConnId, bytes: usize) {
-        self.host.watch_unsent(conn, bytes);
+        // A store that is told of more output than there is would be woken for ever.
+        let unsent = self.host.unsent(conn);
+        self.host.watch_unsent(conn, bytes.min(unsent.saturating_sub(1)));
     }
 
     fn raise_unsent_max(&mut self, bytes: usize) {
@@ -328,7 +341,7 @@ impl<S: InjectedBug> Host for InterceptingHost<'_, S> {
     }
 
     fn is_delivering(&mut self) -> bool {
-        self.host.is_delivering()
+        S::SEES_UNSENT && self.host.is_delivering()
     }
 
     fn machine(&mut self) -> Option<&mut dyn reprise::Machine> {

@@ -7,6 +7,7 @@ mod good_histories;
 mod guided;
 mod hints;
 mod injected_bug;
+mod known_bugs;
 mod lossy;
 mod order;
 mod overload;

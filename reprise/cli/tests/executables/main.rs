@@ -16,6 +16,7 @@ mod revisions;
 mod rewriting;
 mod roots;
 mod saved_data;
+mod service;
 mod steering;
 mod test_commands;
 mod verdicts;

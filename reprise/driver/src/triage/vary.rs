@@ -113,12 +113,12 @@ fn restore_load(plan: &mut Plan, rng: &mut KeyedRng) {
 /// Puts operations in flight where faults fire and end.
 pub(crate) fn add_bursts(plan: &mut Plan, rng: &mut KeyedRng) {
     let workload = &mut plan.workload;
-    let copied = workload.bursts.iter().map(|burst| burst.rate).max();
+    let copied = workload.bursts.iter().filter(|it| it.shape.is_none()).map(|it| it.rate).max();
     let rate = copied.unwrap_or(workload.rate.saturating_mul(BURST_FACTOR));
     for edge in plan.faults.iter().flat_map(|fault| [fault.at, fault.at + fault.lasts]) {
         if rng.one_in(2) {
             let lead = Span::millis(1 + rng.below(10));
-            workload.bursts.push(Burst { at: edge.saturating_sub(lead), lasts: lead * 2, rate });
+            workload.bursts.push(Burst::new(edge.saturating_sub(lead), lead * 2, rate));
         }
     }
 }

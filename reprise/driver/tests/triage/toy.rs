@@ -347,7 +347,7 @@ pub fn plan(seed: u64, extra: impl IntoIterator<Item = Fault>) -> Plan {
         let actions = [Action::Crash, Action::Pause, partition, Action::Swizzle, Action::DiskStall];
         fault(draw % 550, (draw >> 16) as u8 % 3, actions[(draw >> 32) as usize % 5].clone())
     });
-    let burst = |index| Burst { at: Span::secs(25) * index, lasts: Span::millis(20), rate: 60_000 };
+    let burst = |index| Burst::new(Span::secs(25) * index, Span::millis(20), 60_000);
     Plan {
         note: String::new(),
         luck: Seed(seed),

@@ -7,6 +7,7 @@ mod exceptions;
 pub mod exits;
 pub mod liveness;
 mod logged;
+pub mod service;
 pub mod threads;
 
 use reprise::{Inspector, NodeId, Violation};

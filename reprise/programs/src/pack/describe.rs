@@ -136,6 +136,7 @@ pub fn describe(mut file: SystemFile, base: &Path) -> Result<(Description, Conte
         profile: profile(&file, versions > 1, !test_commands.is_empty()),
         test_commands,
         redis: file.redis,
+        service: file.service,
         damaged_disks: file.damaged_disks,
         may_not_reach: file.may_not_reach,
         expected_exceptions: file.expected_exceptions,
@@ -188,7 +189,8 @@ fn check_promises(file: &SystemFile) -> Result<(), String> {
     } else if !promises.own_verbs.is_empty() && file.finally.iter().all(|it| it.count == 0) {
         return Err("nothing checks `own_verbs`; add a [[finally]] command that does".into());
     }
-    Ok(())
+    let nodes = file.node.iter().map(|group| usize::from(group.count)).sum();
+    file.service.iter().find_map(|it| it.problem(nodes)).map_or(Ok(()), |it| Err(it.into()))
 }
 
 fn check_phases(file: &SystemFile) -> Result<(), PackError> {

@@ -30,6 +30,7 @@ pub struct SystemFile {
     #[serde(default)]
     pub tools: Vec<String>,
     pub redis: Option<RedisClients>,
+    pub service: Option<crate::checks::service::Promise>,
     /// Directories in which to look for libraries before the system's own.
     #[serde(default)]
     pub library_path: Vec<String>,

@@ -41,6 +41,9 @@ pub struct Arrival {
     /// [`ReadAfterWrite`](reprise_plan::ReadAfterWrite). Clients that ignore this merely get more
     /// load around each fault, and find fewer stale reads.
     pub directed: Option<Directed>,
+    /// Present if the client is to send a whole pipeline in place of `operation`. Its number is then
+    /// beyond the workload's count. Clients that ignore this merely get more load.
+    pub shape: Option<reprise_plan::Shape>,
 }
 
 /// An operation that the simulator has chosen, and the node to send it to.

@@ -56,6 +56,9 @@ pub trait Inspector {
     /// What a node's present process has asked of its disk.
     fn disk_work(&self, node: NodeId) -> DiskWork;
 
+    /// How many handles to files a node's process holds.
+    fn open_files(&self, node: NodeId) -> usize;
+
     /// The faults that have struck so far, for checks that excuse what a fault can explain.
     fn fired_faults(&self) -> Vec<FiredFault<'_>>;
 

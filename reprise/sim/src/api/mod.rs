@@ -6,6 +6,7 @@ mod keys;
 mod machines;
 mod os_calls;
 mod runbook;
+mod service;
 mod system;
 mod watcher;
 
@@ -15,5 +16,6 @@ pub use keys::KeyDistribution;
 pub use machines::{InitialEntry, Machines, fill_in_settings};
 pub use os_calls::{EntropyUsed, OsCalls, OsShim};
 pub use runbook::{AllowedLoss, Errand, Finished, Stage, Step, Tool, Whom};
+pub use service::{AVAILABILITY, Operation, Service, ServiceLimits, Tolerance};
 pub use system::{Setup, Spec, Survival, System};
 pub use watcher::{Condition, Describe, DiskPoint, Handler, LogSource, StackSource, Watcher};

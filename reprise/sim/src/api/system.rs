@@ -119,6 +119,12 @@ pub trait System: Sized {
     /// [`Inspector::reported`].
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation>;
 
+    /// What the system promises while a few nodes are faulty, and what its clients got. It is asked
+    /// once a run has passed its other checks. List [`AVAILABILITY`](crate::AVAILABILITY) in the spec.
+    fn service(&self) -> Option<crate::Service> {
+        None
+    }
+
     /// The fault budget: what the system claims to survive, given this damage in order of time. The
     /// simulator asks before it does the last item, and skips that fault if the answer is
     /// [`Survival::Nothing`]. Only injected damage is listed, so a bug cannot use up the budget.

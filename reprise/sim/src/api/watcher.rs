@@ -53,6 +53,10 @@ pub trait Watcher {
         None
     }
 
+    /// Called before every handler of a twin: a further run, with which the finished one's service is
+    /// compared. Nothing else is told of those.
+    fn comparing(&mut self) {}
+
     /// Whether to call the methods below, asked once at the start.
     fn wants_samples(&self) -> bool {
         false

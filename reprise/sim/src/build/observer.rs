@@ -113,7 +113,7 @@ impl<'a> Observer<'a> {
 fn allowance(plan: &Plan) -> u64 {
     let count = |span: Span, rate: u64| u128::from(span.as_micros()) * u128::from(rate) / 1_000_000;
     let throughout = |rate| count(plan.calm_at, rate) + count(plan.calm_for, rate);
-    let bursts = plan.workload.bursts.iter().map(|burst| count(burst.lasts, burst.rate.into()));
+    let bursts = plan.workload.bursts.iter().map(|burst| burst.operations());
     let requests = plan.script.iter().flat_map(|script| &script.requests);
     let scripted = requests.map(|request| request.when.len() as u128);
     let operations = throughout(plan.workload.rate.into()) + bursts.chain(scripted).sum::<u128>();
@@ -186,6 +186,11 @@ impl Watcher for Observer<'_> {
             Request::Cue(cue) => cue,
             _ => None,
         }
+    }
+
+    fn comparing(&mut self) {
+        watchdog::note_progress();
+        output::count_afresh();
     }
 
     fn restarting(&mut self) {

@@ -1,6 +1,6 @@
 //! A drive's limits on speed, room and open files.
 
-use super::Drive;
+use super::{Drive, FileSystem};
 use crate::limits::{Descriptors, Limit, Limits, Pool};
 use reprise_host::DiskError;
 
@@ -51,6 +51,12 @@ impl DriveLimits {
     }
 }
 
+impl FileSystem {
+    pub fn open_handles(&self) -> usize {
+        self.inodes.iter().flatten().map(|it| it.handles as usize).sum()
+    }
+}
+
 impl Drive {
     /// Leaves room for `percent` of what the disk holds.
     pub fn nearly_fill(&mut self, percent: Limit) {
@@ -88,7 +94,7 @@ impl Drive {
         if self.is_cut() {
             return Ok(());
         }
-        let open = || self.files.inodes.iter().flatten().map(|it| it.handles as usize).sum();
+        let open = || self.files.open_handles();
         let refusal = self.device_faults.limits.descriptors.refusal(Pool::Files, now, open);
         let Some(fault) = refusal else { return Ok(()) };
         self.report.effects.push((fault, "a file could not be opened"));

@@ -21,7 +21,7 @@ fn ends_process(fault: &Fault) -> bool {
 }
 
 /// Whether it limits something that an idle system hardly uses.
-pub(super) fn needs_load(action: &Action) -> bool {
+pub(crate) fn needs_load(action: &Action) -> bool {
     use FaultKind::*;
     matches!(
         action.kind(),
@@ -104,7 +104,7 @@ impl Expansion<'_> {
                 Some(fault) => fault.at.saturating_sub(lasts * rng.between(10, 100) / 100),
                 None => rounded(Span::micros(rng.between(duration / 100, duration))),
             };
-            Burst { at, lasts, rate: rules.rate.log_uniform(&mut rng) }
+            Burst::new(at, lasts, rules.rate.log_uniform(&mut rng))
         };
         (0..rules.count.uniform(&mut self.rng("bursts", "count"))).map(place).collect()
     }
@@ -124,7 +124,7 @@ impl Expansion<'_> {
             let until = (at + rounded(rules.lasts.uniform(&mut rng))).min(self.rules.duration);
             match load_windows.last_mut().filter(|last| at <= last.at + last.lasts) {
                 Some(last) => last.lasts = last.lasts.max(until - last.at),
-                None => load_windows.push(Burst { at, lasts: until - at, rate }),
+                None => load_windows.push(Burst::new(at, until - at, rate)),
             }
         }
         load_windows

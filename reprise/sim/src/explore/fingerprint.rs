@@ -37,6 +37,10 @@ impl Watcher for Fingerprinter<'_> {
         self.supervisor.os_shim()
     }
 
+    fn comparing(&mut self) {
+        self.supervisor.comparing();
+    }
+
     fn restarting(&mut self) {
         self.supervisor.restarting();
         (self.latest_node, self.diverged) = (NodeId(0), None);

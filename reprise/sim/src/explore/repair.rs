@@ -155,12 +155,16 @@ fn repair_workload(load: &mut Workload, rules: &Rules) {
     }
 }
 
-/// Keeps those that fit the profile's load windows or its bursts, each and together.
+/// Keeps those that fit the profile's shapes, load windows or bursts, each and together.
 fn repair_bursts(all: &mut Vec<Burst>, rules: &Rules) {
     let (bursts, windows) = (&rules.bursts, &rules.load_windows);
     let mut time_left = bursts.lasts.high * bursts.count.high.max(PILED_BURSTS_MAX).into();
     let mut kept_windows: Vec<Burst> = Vec::new();
+    let mut shapes = 0..PILED_BURSTS_MAX;
     all.retain(|it| {
+        if it.shape.is_some() {
+            return rules.has_shapes() && rules.shapes.allow(it) && shapes.next().is_some();
+        }
         let overlaps =
             |other: &&Burst| other.at < it.at + it.lasts && it.at < other.at + other.lasts;
         if windows.percent > 0

@@ -6,12 +6,14 @@ use std::collections::BTreeMap;
 
 /// Marks the tokens of the timers that calls set.
 const TIMEOUT: u64 = 1 << 63;
+const READ: u64 = TIMEOUT | 1 << 62;
 
 /// The calls that clients have in flight, each on a connection of its own. A `Tag` is whatever the
 /// caller wants back when a call ends. Timers with tokens of 2<sup>63</sup> and over belong to
 /// this.
 pub struct Calls<Tag, Reply> {
     timeout: Span,
+    reads_after: Span,
     parse: fn(&[u8]) -> Option<Reply>,
     open: BTreeMap<ConnId, (Tag, Vec<u8>)>,
 }
@@ -20,12 +22,17 @@ impl<Tag, Reply> Calls<Tag, Reply> {
     /// `parse` is given all that a node has answered so far, until it finds a whole reply in that.
     /// `|bytes| decode(bytes)` will do for replies made by [`encode`](crate::encode).
     pub fn new(timeout: Span, parse: fn(&[u8]) -> Option<Reply>) -> Self {
-        Calls { timeout, parse, open: BTreeMap::new() }
+        Calls { timeout, reads_after: Span::ZERO, parse, open: BTreeMap::new() }
     }
 
     /// Changes how long later calls wait for their replies.
     pub fn set_timeout(&mut self, timeout: Span) {
         self.timeout = timeout;
+    }
+
+    /// Has later calls leave their replies unread for this long, before their timeouts begin.
+    pub fn set_reads_after(&mut self, wait: Span) {
+        self.reads_after = wait;
     }
 
     /// Sends a request.
@@ -39,7 +46,11 @@ impl<Tag, Reply> Calls<Tag, Reply> {
     ) {
         let conn = clients.connect(client, node);
         clients.write(conn, request);
-        clients.set_timer(TIMEOUT | conn.0, self.timeout);
+        clients.set_timer(TIMEOUT | conn.0, self.timeout + self.reads_after);
+        if self.reads_after > Span::ZERO {
+            clients.set_reading(conn, false);
+            clients.set_timer(READ | conn.0, self.reads_after);
+        }
         self.open.insert(conn, (tag, Vec::new()));
     }
 
@@ -57,6 +68,10 @@ impl<Tag, Reply> Calls<Tag, Reply> {
                 (conn, Some((self.parse)(answer)?))
             }
             ClientEvent::Closed(conn) => (conn, None),
+            ClientEvent::Timer(token) if token >= READ => {
+                clients.set_reading(ConnId(token - READ), true);
+                return None;
+            }
             ClientEvent::Timer(token) if token >= TIMEOUT => (ConnId(token - TIMEOUT), None),
             _ => return None,
         };

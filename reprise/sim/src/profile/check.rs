@@ -1,10 +1,10 @@
 //! Checks that every plan that a profile can give is valid.
 
-use super::{FaultRule, Range, Rules};
+use super::{FaultRule, Range, Rules, ShapeRules};
 use crate::expand::reaction_time;
 use crate::validate::{
-    MAX_ARRIVALS, MAX_BANDWIDTH, MAX_CLIENTS, MAX_DRIFT, MAX_KEY_SKEW, MAX_KEYS, MAX_RATE,
-    MAX_SPAN, MAX_VALUE_BYTES, named, one_of, reporting, setting, site, within,
+    MAX_ARRIVALS, MAX_BANDWIDTH, MAX_CLIENTS, MAX_DEPTH, MAX_DRIFT, MAX_KEY_SKEW, MAX_KEYS,
+    MAX_RATE, MAX_SPAN, MAX_VALUE_BYTES, named, one_of, reporting, setting, site, within,
 };
 use reprise_plan::{Catalog, Chance, FaultKind, PlanError, Span};
 use std::fmt::Display;
@@ -39,6 +39,7 @@ pub(super) fn check(rules: &Rules, catalog: &Catalog) -> Checked {
     }
     workload(rules, catalog)?;
     load(rules)?;
+    shapes(&rules.shapes)?;
     percent("aim.role_percent", rules.aim.role_percent)?;
     for role in &rules.aim.roles {
         one_of("aim.roles", role, catalog.roles.iter().map(String::as_str))?;
@@ -135,6 +136,16 @@ fn load(rules: &Rules) -> Checked {
         let affordable = MAX_ARRIVALS / 3 * 1_000_000 / lasts.as_micros().max(1);
         rate.check(field, 0, affordable.min(MAX_RATE.into()) as u32)
     })
+}
+
+fn shapes(rules: &ShapeRules) -> Checked {
+    rules.operations.check("shapes.operations", 0, MAX_DEPTH)?;
+    rules.clients.check("shapes.clients", 1, MAX_CLIENTS)?;
+    rules.idle_clients.check("shapes.idle_clients", 1, MAX_CLIENTS)?;
+    rules.depth.check("shapes.depth", 1, MAX_DEPTH)?;
+    rules.keys.check("shapes.keys", 1, MAX_DEPTH)?;
+    rules.value_bytes.check("shapes.value_bytes", 0, MAX_VALUE_BYTES.min(rules.bytes.high))?;
+    span("shapes.reads_after", rules.reads_after)
 }
 
 fn buggify(rules: &Rules, catalog: &Catalog) -> Checked {

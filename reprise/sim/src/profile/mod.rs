@@ -9,7 +9,7 @@ pub(crate) use range::Range;
 use crate::renamed::Renamed;
 use crate::{System, catalog};
 use layers::Layer;
-use reprise_plan::{Action, FaultChoice, FaultKind, Plan, PlanError, Reporting, Span};
+use reprise_plan::{Action, Burst, FaultChoice, FaultKind, Plan, PlanError, Reporting, Span};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use toml::Table;
@@ -88,6 +88,7 @@ pub(crate) struct Rules {
     pub workload: WorkloadRules,
     pub bursts: BurstRules,
     pub load_windows: LoadWindowRules,
+    pub shapes: ShapeRules,
     pub aim: AimRules,
     pub long_fault: LongFaultRules,
     pub guided: GuidedRules,
@@ -129,6 +130,37 @@ pub(crate) struct LoadWindowRules {
     pub percent: u32,
     pub lasts: Range<Span>,
     pub rate: Range<u32>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ShapeRules {
+    pub operations: Range<u32>,
+    pub bytes: Range<u32>,
+    pub clients: Range<u32>,
+    pub idle_clients: Range<u32>,
+    pub depth: Range<u32>,
+    pub keys: Range<u32>,
+    pub value_bytes: Range<u32>,
+    pub reads_after: Range<Span>,
+}
+
+impl ShapeRules {
+    /// Whether a burst has a shape, and asks for no more than these rules allow.
+    pub fn allow(&self, burst: &Burst) -> bool {
+        burst.shape.is_some_and(|shape| match shape.depth {
+            0 => burst.operations() <= self.idle_clients.high.into(),
+            _ => {
+                shape.clients <= self.clients.high
+                    && shape.depth <= self.depth.high
+                    && shape.keys <= self.keys.high
+                    && shape.value_bytes <= self.value_bytes.high
+                    && shape.reads_after <= Some(self.reads_after.high)
+                    && burst.operations() <= self.operations.high.into()
+                    && burst.operations() * u128::from(shape.value_bytes) <= self.bytes.high.into()
+            }
+        })
+    }
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -209,6 +241,12 @@ impl Rules {
     pub fn fixed_settings(&self) -> Vec<String> {
         let fixed = self.settings.iter().filter(|(_, rule)| rule.percent.unwrap_or(100) == 100);
         fixed.map(|(name, _)| name.clone()).collect()
+    }
+
+    /// A profile with neither bursts nor load windows wants no load beyond its background.
+    pub fn has_shapes(&self) -> bool {
+        self.shapes.operations.high > 0
+            && (self.bursts.count.high > 0 || self.load_windows.percent > 0)
     }
 
     pub fn fault_choice(&self) -> FaultChoice {

@@ -330,7 +330,7 @@ impl Simulation<'_, '_> {
         let content = rng.clone().next_u64() ^ (u64::from(key) << 8 | u64::from(node.0));
         self.begin(Actor::Client(client), EventKind::Arrival, label, content, Some(cause));
         self.world.counts.arrivals += 1;
-        let arrival = Arrival { client, operation, rng, directed: Some(directed) };
+        let arrival = Arrival { client, operation, rng, directed: Some(directed), shape: None };
         self.drive(ClientEvent::Arrival(arrival));
     }
 }

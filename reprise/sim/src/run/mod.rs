@@ -11,6 +11,7 @@ mod phases;
 mod sockets;
 mod spares;
 mod story;
+mod twins;
 
 pub(crate) use erased::Checks;
 pub(crate) use operator::Operator;
@@ -20,13 +21,16 @@ use crate::clock::true_wall_time;
 use crate::disk::Holders;
 use crate::luck::{Purpose, mix};
 use crate::renamed::Renamed;
+use crate::service::Struck;
 use crate::validate::validate;
 use crate::world::{
     Due, Flow, Foresight, NodeSet, Outgoing, QueuedEvent, SimulatedOs, SystemHooks, World,
 };
-use crate::{ClientEvent, Inspector, Observation, OsCalls, Setup, System, Watcher, catalog};
+use crate::{
+    ClientEvent, Inspector, Observation, OsCalls, Service, Setup, System, Watcher, catalog,
+};
 use erased::{ProcessTable, Processes};
-use reprise_host::{ConnId, NodeId};
+use reprise_host::{ConnId, NodeId, Span};
 use reprise_plan::{Actor, Catalog, EventKind, Outcome, Plan, PlanError, TraceHash};
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
@@ -53,10 +57,37 @@ pub(crate) fn run_in<S: System>(
     watcher: &mut dyn Watcher,
 ) -> Result<Outcome, PlanError> {
     let settings = validate(plan, catalog)?;
+    let finished = run_to::<S>(catalog, plan, &settings, watcher, None)?;
+    Ok(twins::judge::<S>(catalog, plan, &settings, watcher, finished))
+}
+
+/// Where a twin stops: at a time of the plan's, or else after so many events.
+#[derive(Clone, Copy)]
+struct Horizon {
+    until: Span,
+    events: u64,
+}
+
+/// A run whose service has yet to be judged.
+struct Finished {
+    outcome: Outcome,
+    struck: Vec<Struck>,
+    /// `None` if the run stopped early, or the system promises nothing.
+    service: Option<Service>,
+}
+
+fn run_to<S: System>(
+    catalog: &Catalog,
+    plan: &Plan,
+    settings: &BTreeMap<String, u64>,
+    watcher: &mut dyn Watcher,
+    horizon: Option<Horizon>,
+) -> Result<Finished, PlanError> {
     let mut foresight = Foresight::default();
     loop {
-        if let Some(outcome) = attempt::<S>(catalog, plan, &settings, watcher, &mut foresight)? {
-            return Ok(outcome);
+        if let Some(run) = attempt::<S>(catalog, plan, settings, watcher, &mut foresight, horizon)?
+        {
+            return Ok(run);
         }
         watcher.restarting();
     }
@@ -69,9 +100,10 @@ fn attempt<S: System>(
     settings: &BTreeMap<String, u64>,
     watcher: &mut dyn Watcher,
     foresight: &mut Foresight,
-) -> Result<Option<Outcome>, PlanError> {
+    horizon: Option<Horizon>,
+) -> Result<Option<Finished>, PlanError> {
     if S::OS_CALLS == OsCalls::Forbidden {
-        return run_valid::<S>(catalog, plan, settings, watcher, foresight, None);
+        return run_valid::<S>(catalog, plan, settings, watcher, foresight, horizon, None);
     }
     let advice =
         "it simulates OS clock and entropy calls, so run it through `reprise` or `reprise::test`";
@@ -81,7 +113,7 @@ fn attempt<S: System>(
     os_shim.set_entropy(mix(plan.luck.0, Purpose::Entropy.of(0)));
     os_shim.set_clocks(plan.starts_at, true_wall_time(plan.starts_at.as_micros()));
     let os_calls = Some(SimulatedOs::new(os_shim));
-    let outcome = run_valid::<S>(catalog, plan, settings, watcher, foresight, os_calls);
+    let outcome = run_valid::<S>(catalog, plan, settings, watcher, foresight, horizon, os_calls);
     os_shim.end_run();
     outcome
 }
@@ -92,8 +124,9 @@ fn run_valid<S: System>(
     settings: &BTreeMap<String, u64>,
     watcher: &mut dyn Watcher,
     foresight: &mut Foresight,
+    horizon: Option<Horizon>,
     os_calls: Option<Box<SimulatedOs>>,
-) -> Result<Option<Outcome>, PlanError> {
+) -> Result<Option<Finished>, PlanError> {
     let mut system = S::new(&Setup {
         settings,
         workload: &plan.workload,
@@ -111,9 +144,13 @@ fn run_valid<S: System>(
     );
     let checks: &mut dyn Checks =
         if plan.is_story_alone() { &mut story::Nobody } else { &mut system };
-    let mut outcome = simulate(world, &delayed_plan, checks, &mut processes, foresight);
-    outcome.iter_mut().for_each(|outcome| system.stats(&mut outcome.stats));
-    Ok(outcome)
+    let ended = simulate(world, &delayed_plan, checks, &mut processes, foresight, horizon);
+    Ok(ended.map(|(mut outcome, struck)| {
+        system.stats(&mut outcome.stats);
+        let is_whole = horizon.map_or(!outcome.cut_short, |it| outcome.simulated >= it.until);
+        let service = (is_whole && outcome.violation.is_none()).then(|| system.service()).flatten();
+        Finished { outcome, struck, service }
+    }))
 }
 
 fn simulate<'a>(
@@ -122,7 +159,8 @@ fn simulate<'a>(
     checks: &mut dyn Checks,
     processes: &mut dyn Processes,
     foresight: &mut Foresight,
-) -> Option<Outcome> {
+    horizon: Option<Horizon>,
+) -> Option<(Outcome, Vec<Struck>)> {
     let arrivals = Arrivals::new(world.plan, world.hooks.spec.operations);
     let states = vec![None; world.machines.len()];
     let mut simulation = Simulation {
@@ -138,13 +176,14 @@ fn simulate<'a>(
         states,
     };
     // A violation inside a handler unwinds to here. Anything else is the system's own panic.
-    if let Err(panic) = catch_unwind(AssertUnwindSafe(|| simulation.run()))
+    if let Err(panic) = catch_unwind(AssertUnwindSafe(|| simulation.run(horizon)))
         && !simulation.world.stopped
     {
         resume_unwind(panic);
     }
     *foresight = std::mem::take(&mut simulation.world.foresight);
-    (!simulation.world.must_restart).then(|| simulation.outcome())
+    let struck = simulation.world.struck();
+    (!simulation.world.must_restart).then(|| (simulation.outcome(), struck))
 }
 
 struct Simulation<'s, 'a> {
@@ -165,7 +204,7 @@ struct Simulation<'s, 'a> {
 }
 
 impl Simulation<'_, '_> {
-    fn run(&mut self) {
+    fn run(&mut self, horizon: Option<Horizon>) {
         if self.checks.is_ready() {
             self.world.begin_plan(self.delayed_plan);
         }
@@ -180,6 +219,11 @@ impl Simulation<'_, '_> {
             self.trace_disks();
             self.world.recorder.end();
             self.world.now = self.world.queue.pop(&mut queued);
+            if let Some(Horizon { until, events }) = horizon
+                && (self.world.now() >= until || self.world.recorder.events >= events)
+            {
+                return;
+            }
             match queued.due {
                 Due::Inbound(node, input) => self.deliver_to_machine(node, input, &mut queued),
                 Due::SyncEnds { .. } => self.end_sync(&mut queued),
@@ -437,8 +481,8 @@ impl Simulation<'_, '_> {
             simulated,
             stats: stats.map(|(name, count)| (name.into(), count)).collect(),
             probe_hits: probes.map(|probe| probe.hits).collect(),
-            probe_last_hit: last_hits.filter(|_| world.violation.is_some()).collect(),
-            turns: if world.violation.is_some() { world.chooser.taken } else { Vec::new() },
+            probe_last_hit: last_hits.collect(),
+            turns: world.chooser.taken,
             violation: world.violation,
             ignored: world.ignored.into_inner(),
             also_ignored: world.also_ignored.into_inner(),

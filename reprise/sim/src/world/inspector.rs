@@ -2,9 +2,10 @@
 
 use super::World;
 use crate::disk::{Drive, Mount};
+use crate::service::Struck;
 use crate::{Damage, DiskWork, FiredFault, Inspector, Survival};
 use reprise_host::{Disk, NodeId, Span};
-use reprise_plan::Violation;
+use reprise_plan::{Violation, Window};
 use std::cell::RefMut;
 use std::sync::Arc;
 
@@ -17,6 +18,23 @@ impl World<'_> {
     #[inline]
     fn present(&self) -> u64 {
         self.running.map_or(self.now, |node| self.machines[node.index()].local_time)
+    }
+
+    /// The faults that have struck, for the check of service.
+    pub fn struck(&self) -> Vec<Struck> {
+        let struck = self.faults.iter().enumerate().filter(|(_, it)| it.effect.struck.is_some());
+        struck
+            .map(|(index, state)| Struck {
+                index,
+                nodes: state.effect.nodes.iter().copied().collect(),
+                far_side: self.nodes_among(state.far_side),
+                during: Window {
+                    from: self.plan_time(state.from),
+                    until: self.plan_time(state.until),
+                },
+                effects: state.effect.between,
+            })
+            .collect()
     }
 }
 
@@ -68,6 +86,10 @@ impl Inspector for World<'_> {
         let machine = &self.machines[node.index()];
         let handler_calls = machine.mount.calls() - machine.job_calls;
         DiskWork { handler_calls, ..machine.disk_work }
+    }
+
+    fn open_files(&self, node: NodeId) -> usize {
+        self.drive(node).files.open_handles()
     }
 
     fn fired_faults(&self) -> Vec<FiredFault<'_>> {

@@ -51,8 +51,8 @@ use crate::luck::{Draws, Purpose, mix};
 use crate::settings::SimSettings;
 use crate::{Damage, Machines, Spec, Survival, System, Watcher};
 use reprise_host::{NodeId, TimerId};
-use reprise_plan::{Catalog, IgnoredSymptom, Plan, Violation};
-use std::cell::{OnceCell, RefCell};
+use reprise_plan::{Catalog, IgnoredSymptom, Plan, Reporting, Violation};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 /// A time that never comes.
@@ -110,7 +110,7 @@ pub(crate) struct World<'a> {
     pub stopped: bool,
     pub must_restart: bool,
     pub violation: Option<Violation>,
-    pub ignored: OnceCell<Violation>,
+    pub ignored: RefCell<Option<Violation>>,
     pub also_ignored: RefCell<Vec<IgnoredSymptom>>,
     /// For a search, the first violation of each property that the plan leaves out.
     pub unreported: RefCell<Vec<Violation>>,
@@ -245,7 +245,7 @@ impl<'a> World<'a> {
             stopped: false,
             must_restart: false,
             violation: None,
-            ignored: OnceCell::new(),
+            ignored: RefCell::default(),
             also_ignored: RefCell::default(),
             has_reached_end: false,
             counts: Counts::default(),
@@ -324,23 +324,10 @@ impl<'a> World<'a> {
     #[cold]
     fn filter(&self, mut violation: Violation) -> Option<Violation> {
         violation.at.get_or_insert(crate::Inspector::now(self));
-        let report = &self.plan.report;
-        if report.ignores(&violation.property, &violation.symptom) {
-            let (property, symptom) = (violation.property.clone(), violation.symptom.clone());
-            let first = self.ignored.get_or_init(|| violation);
-            let is_first = first.property == property && first.symptom == symptom;
-            let (this, mut others) =
-                (IgnoredSymptom { property, symptom }, self.also_ignored.borrow_mut());
-            if !is_first && !others.contains(&this) {
-                others.push(this);
-            }
-            return None;
-        }
-        if let Some(Violation { property, symptom, .. }) = self.ignored.get() {
-            let note = format!("this may follow from `{property}: {symptom}`, which was ignored");
-            violation.evidence.push(note);
-        }
-        if report.selects(&violation) {
+        let (ignored, others) =
+            (&mut self.ignored.borrow_mut(), &mut self.also_ignored.borrow_mut());
+        let violation = sift(&self.plan.report, violation, ignored, others)?;
+        if self.plan.report.selects(&violation) {
             return Some(violation);
         }
         let mut unreported = self.unreported.borrow_mut();
@@ -349,4 +336,28 @@ impl<'a> World<'a> {
         }
         None
     }
+}
+
+/// Gives the violation back unless it is ignored, in which case it is noted.
+pub(crate) fn sift(
+    report: &Reporting,
+    mut violation: Violation,
+    ignored: &mut Option<Violation>,
+    others: &mut Vec<IgnoredSymptom>,
+) -> Option<Violation> {
+    if report.ignores(&violation.property, &violation.symptom) {
+        let (property, symptom) = (violation.property.clone(), violation.symptom.clone());
+        let first = ignored.get_or_insert(violation);
+        let is_first = first.property == property && first.symptom == symptom;
+        let this = IgnoredSymptom { property, symptom };
+        if !is_first && !others.contains(&this) {
+            others.push(this);
+        }
+        return None;
+    }
+    if let Some(Violation { property, symptom, .. }) = ignored {
+        let note = format!("this may follow from `{property}: {symptom}`, which was ignored");
+        violation.evidence.push(note);
+    }
+    Some(violation)
 }

@@ -26,6 +26,10 @@ impl NodeSet {
         NodeSet(self.0 & !other.0)
     }
 
+    pub fn len(self) -> u32 {
+        self.0.count_ones()
+    }
+
     /// The node, if there is just one.
     pub fn only(self) -> Option<NodeId> {
         self.0.is_power_of_two().then(|| NodeId(self.0.ilog2() as u8))

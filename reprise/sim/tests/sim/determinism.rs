@@ -119,7 +119,7 @@ fn thinning_the_workload_leaves_the_other_arrivals_as_they_were() {
     };
     let mut plan = plan(json!([]));
     plan.workload.rate = 50;
-    plan.workload.bursts = vec![Burst { at: ms(1000), lasts: ms(10), rate: 60_000 }];
+    plan.workload.bursts = vec![Burst::new(ms(1000), ms(10), 60_000)];
     let mut expected = arrivals(&plan);
     assert_eq!(expected.len(), 250 + 600);
 
@@ -129,7 +129,7 @@ fn thinning_the_workload_leaves_the_other_arrivals_as_they_were() {
     assert_eq!(arrivals(&plan), expected);
 
     plan.workload.rate = 0;
-    plan.workload.bursts = vec![Burst { at: ms(1004), lasts: ms(3), rate: 60_000 }];
+    plan.workload.bursts = vec![Burst::new(ms(1004), ms(3), 60_000)];
     let trimmed = arrivals(&plan);
     assert!(trimmed.len() > 40 && trimmed.iter().all(|arrival| expected.contains(arrival)));
 }

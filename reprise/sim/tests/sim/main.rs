@@ -16,6 +16,7 @@ mod processes;
 mod rates;
 mod reads;
 mod reporting;
+mod service;
 mod shortages;
 mod specialists;
 mod tcp;

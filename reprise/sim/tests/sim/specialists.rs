@@ -154,7 +154,7 @@ fn a_saved_plan_is_unchanged_under_its_own_profile_and_fits_any_other() {
     }
 
     let mut hostile = search.prepare(SearchStep::Propose).unwrap().plan().clone();
-    hostile.workload.bursts = vec![Burst { at: ms(1), lasts: ms(25), rate: 500 }; 1_000];
+    hostile.workload.bursts = vec![Burst::new(ms(1), ms(25), 500); 1_000];
     assert_eq!(repaired(own, &hostile).unwrap().workload.bursts.len(), 28);
     hostile.calm_at = ms(10_000_000);
     assert_eq!(repaired(own, &hostile), None);

@@ -42,7 +42,7 @@ fn plans() -> Vec<Plan> {
             plan
         })
     };
-    (0..100).flat_map(of_process).collect()
+    (0..600).flat_map(of_process).collect()
 }
 
 #[test]

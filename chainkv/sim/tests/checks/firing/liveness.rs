@@ -95,7 +95,7 @@ fn availability_catches_a_chain_that_waits_for_a_dead_member() {
     }
     let mut plan = absence("26s");
     plan.calm_at = Span::secs(30);
-    fires::<SendsNoSeals>(&plan, "availability", "one failure stops writes for too long");
+    fires::<SendsNoSeals>(&absence("8s"), "availability", "service stops for too long");
     plan.faults[0].target = Target::Nodes(vec![NodeId(3), NodeId(4)]);
     fires::<SendsNoSeals>(&plan, "availability", "writes stop though a quorum is well");
 }
@@ -242,5 +242,5 @@ fn time_limits_apply_again_once_a_forced_recovery_is_over() {
     let crash = json!({ "at": "55s", "lasts": "20s", "target": { "nodes": [4] }, "do": "crash" });
     let mut plan = forced_recovery(&[crash]);
     plan.calm_at = Span::secs(80);
-    fires::<SendsNoSealsLater>(&plan, "availability", "one failure stops writes for too long");
+    fires::<SendsNoSealsLater>(&plan, "availability", "service stops for too long");
 }

@@ -45,6 +45,7 @@ macro_rules! edits_sent {
 }
 
 mod agreement;
+mod clients;
 mod durability;
 mod efficiency;
 mod lease;

@@ -4,7 +4,7 @@ use super::search::{Luck, Search, round_spans};
 use super::time;
 use crate::triage::TriageError;
 use crate::triage::timeline::{drop_load, load_windows};
-use reprise_plan::{Plan, ReadAfterWrite, Span, Window};
+use reprise_plan::{Plan, ReadAfterWrite, Shape, Span, Window};
 
 /// Clients are dropped in groups of at least this share of them, since there may be hundreds.
 const CLIENT_SHARE_FINEST: usize = 8;
@@ -41,6 +41,7 @@ fn drop_bursts(search: &mut Search<'_>, finest: usize) -> Result<(), TriageError
 /// Drops every burst, stretch of time, kind of operation and client that it can.
 pub(super) fn thin(search: &mut Search<'_>) -> Result<(), TriageError> {
     drop_bursts(search, 1)?;
+    thin_shapes(search)?;
     thin_directed_load(search)?;
     drop_stretches(search)?;
     if load_windows(search.plan()).is_empty() {
@@ -63,6 +64,33 @@ pub(super) fn thin(search: &mut Search<'_>) -> Result<(), TriageError> {
             plan.workload.skip_clients.sort_unstable();
         },
     )
+}
+
+/// Makes each burst's own clients as few and as plain as it can.
+fn thin_shapes(search: &mut Search<'_>) -> Result<(), TriageError> {
+    let steps: [fn(Shape) -> Shape; 7] = [
+        |it| Shape { reads_after: None, ..it },
+        |it| Shape { reads_after: it.reads_after.and(Some(Span::ZERO)), ..it },
+        |it| Shape { others_percent: 0, ..it },
+        |it| Shape { clients: it.clients.div_ceil(2), ..it },
+        |it| Shape { depth: it.depth.div_ceil(2), ..it },
+        |it| Shape { keys: it.keys.div_ceil(4), ..it },
+        |it| Shape { value_bytes: it.value_bytes.min((it.value_bytes / 4).max(16)), ..it },
+    ];
+    for burst in 0..search.plan().workload.bursts.len() {
+        let shape = |plan: &Plan| plan.workload.bursts.get(burst)?.shape;
+        for step in steps {
+            let mut tried = None;
+            while let thinner = shape(search.plan()).map(step)
+                && thinner != tried
+            {
+                let count = |plan: &Plan| usize::from(shape(plan) != thinner);
+                search.reduce(1, count, |plan, _| plan.workload.bursts[burst].shape = thinner)?;
+                tried = thinner;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Drops the reads after writes altogether, or else each optional part of them.

@@ -173,7 +173,7 @@ fn suffix(search: &Search<'_>, number: u64) -> Option<Plan> {
     if rng.one_in(2) {
         let at = from.saturating_sub(WARM_UP_LASTS).max(plan.starts_at);
         let rate = 1 + rng.below(WARM_UP_RATE_MAX) as u32;
-        plan.workload.bursts.push(Burst { at, lasts: WARM_UP_LASTS, rate });
+        plan.workload.bursts.push(Burst::new(at, WARM_UP_LASTS, rate));
     }
     if rng.one_in(2) {
         add_bursts(&mut plan, rng);

@@ -68,7 +68,7 @@ impl Mutator<'_> {
             let lengths = crate::profile::Range { low: bursts.lasts.low / 20, ..bursts.lasts };
             let lasts = lengths.often_high(high_percent, &mut self.rng);
             let rate = bursts.rate.log_uniform(&mut self.rng);
-            self.plan.workload.bursts.push(Burst { at, lasts, rate });
+            self.plan.workload.bursts.push(Burst::new(at, lasts, rate));
         }
     }
 
@@ -77,7 +77,7 @@ impl Mutator<'_> {
         let windows = &self.rules().load_windows;
         let (rate, lasts) = (windows.rate.often_high(50, &mut self.rng), windows.lasts.high);
         while at < until && windows.percent > 0 {
-            self.add_window(Burst { at, lasts: lasts.min(until - at), rate });
+            self.add_window(Burst::new(at, lasts.min(until - at), rate));
             at += lasts.max(self.reaction_time() / 8);
         }
     }

@@ -79,25 +79,25 @@ impl<'a> Mutator<'a> {
             let lasts = brief.log_uniform(&mut self.rng);
             let at = at.saturating_sub(self.share_of(lasts, 10, 100));
             let rate = bursts.rate.log_uniform(&mut self.rng);
-            self.plan.workload.bursts.push(Burst { at, lasts, rate });
+            self.plan.workload.bursts.push(Burst::new(at, lasts, rate));
         }
         if load_windows.percent > 0 && self.rng.percent(15 * odds) {
             let lengths = Range { low: load_windows.lasts.low / 8, ..load_windows.lasts };
             let lasts = rounded(lengths.log_uniform(&mut self.rng));
             let at = at.saturating_sub(self.share_of(lasts, 0, 50));
             let rate = load_windows.rate.log_uniform(&mut self.rng);
-            self.add_window(Burst { at, lasts, rate });
+            self.add_window(Burst::new(at, lasts, rate));
         }
     }
 
     /// Adds the part of a load window that follows those it overlaps. Together they would be more
     /// load than the profile asks the system to bear.
-    pub fn add_window(&mut self, Burst { at, lasts, rate }: Burst) {
+    pub fn add_window(&mut self, Burst { at, lasts, rate, .. }: Burst) {
         let (all, end) = (&mut self.plan.workload.bursts, at + lasts);
         let most = self.swarm.rules.load_windows.rate.high;
         let others = all.iter().filter(|it| it.rate <= most && it.at < end);
         let at = others.map(|it| it.at + it.lasts).fold(at, Span::max);
-        all.extend((at < end).then(|| Burst { at, lasts: end - at, rate }));
+        all.extend((at < end).then(|| Burst::new(at, end - at, rate)));
     }
 
     /// A trigger on this probe, or on any.
@@ -190,6 +190,27 @@ impl<'a> Mutator<'a> {
     /// A fault of this kind that concerns `victims`.
     pub fn of_kind(&mut self, kind: FaultKind, victims: Target) -> (Target, Action) {
         self.swarm.action(kind, &self.swarm.rules.faults[&kind], victims, &mut self.rng)
+    }
+
+    /// Draws an action's chance and delay again, from the upper parts of their ranges, and has it
+    /// strike messages of every kind.
+    pub fn strengthen(&mut self, action: &mut Action) {
+        let rule = &self.swarm.rules.faults[&action.kind()];
+        if let Some(pick) = action.pick_mut() {
+            pick.per_million.0 = match self.rng.percent(30) {
+                true => rule.per_million.high,
+                false => pick.per_million.0.max(rule.per_million.uniform(&mut self.rng)),
+            };
+            pick.kind = None;
+        }
+        if let Action::Reorder { by, .. }
+        | Action::DiskSlow { by }
+        | Action::ReadSlow { by }
+        | Action::CpuSlow { by } = action
+        {
+            let upper = Range { low: rule.by.low.max(rule.by.high / 16), ..rule.by };
+            *by = rounded(upper.log_uniform(&mut self.rng));
+        }
     }
 
     /// Usually makes a rollback go back to the time of an earlier fault, so that the node forgets

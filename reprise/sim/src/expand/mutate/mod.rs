@@ -12,6 +12,7 @@ mod mutation;
 mod patterns;
 mod quorum_shift;
 mod reflexes;
+mod shapes;
 
 use super::Expansion;
 use crate::profile::{Range, Rules};
@@ -121,6 +122,17 @@ impl<'a> Mutator<'a> {
             let value = if rng.percent(20) { range.low } else { range.often_high(25, rng) };
             self.plan.settings.insert(name.into(), value);
         }
+    }
+
+    /// Puts most delays and half of the other settings back to their defaults, where the profile
+    /// allows that, since systems promise most under those. Nothing is read back.
+    pub fn make_well(&mut self) {
+        let Plan { settings, fixed_settings, workload, .. } = &mut self.plan;
+        settings.retain(|name, _| {
+            let percent = if crate::settings::is_delay(name) { 15 } else { 50 };
+            fixed_settings.contains(name) || self.rng.percent(percent)
+        });
+        workload.read_after_write = None;
     }
 
     /// Has the plan read its writes back through every node from `from` on, unless it already does.

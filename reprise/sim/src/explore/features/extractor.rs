@@ -239,6 +239,10 @@ impl Watcher for Extractor<'_> {
         self.supervisor.os_shim()
     }
 
+    fn comparing(&mut self) {
+        self.supervisor.comparing();
+    }
+
     fn restarting(&mut self) {
         self.supervisor.restarting();
         let supervisor = std::mem::replace(&mut self.supervisor, Box::leak(Box::new(())));

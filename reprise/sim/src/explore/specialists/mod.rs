@@ -49,6 +49,8 @@ specialists! {
     long_faults: [8, 20],
     cycles: [40, 30],
     reflexes: [12, 0],
+    one_failure: [28, 0],
+    client_shapes: [12, 0],
     seeds: [2, 20],
 }
 

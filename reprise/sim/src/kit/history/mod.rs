@@ -8,7 +8,7 @@ mod model;
 
 pub use reprise_history::*;
 
-use crate::{Inspector, Setup};
+use crate::{Inspector, Operation, Setup};
 use reprise_host::NodeId;
 use reprise_plan::{FaultKind, PlanError, Violation};
 use std::collections::{BTreeMap, BTreeSet};
@@ -50,6 +50,20 @@ impl Recorder {
     /// The machine that was named with a call's latest line.
     pub fn node(&self, call: CallId) -> NodeId {
         self.places[call].0
+    }
+
+    /// Every call, for [`System::service`](crate::System::service). Lines name no node, so clients
+    /// must leave a faulty one within the system's limits.
+    pub fn operations(&self) -> Vec<Operation> {
+        let operation = |(call, &(_, event)): (&Call, _)| Operation {
+            kind: "calls",
+            node: None,
+            sent_at: call.began_at(),
+            ended_at: call.ended_at(),
+            has_succeeded: call.succeeded(),
+            event,
+        };
+        self.history.calls().iter().zip(&self.places).map(operation).collect()
     }
 
     /// Takes one of a client's lines, such as `7 add fruit fig` or `7 ok`, and gives its call.

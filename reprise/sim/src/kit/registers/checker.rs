@@ -5,7 +5,7 @@ use super::model::Registers;
 use super::order::likely_order;
 use super::{Op, Value};
 use crate::linearizability::{DEFAULT_BUDGET, History, Key, OpId, Outcome, Verdict, check};
-use crate::{AllowedLoss, Era, Inspector, Standing};
+use crate::{AllowedLoss, Era, Inspector, Operation, Standing};
 use reprise_host::{NodeId, Span};
 use reprise_plan::Violation;
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +25,9 @@ struct Note {
     op: Op,
     client: u32,
     called: Span,
+    /// The node that was asked first, and in which event.
+    asked: (NodeId, u64),
+    gave_up_at: Option<Span>,
     /// Who last answered, when, and in which event.
     answer: Option<(NodeId, Span, u64)>,
 }
@@ -44,9 +47,10 @@ impl HistoryChecker {
         self.notes.len() as u32
     }
 
-    pub fn call(&mut self, world: &dyn Inspector, client: u32, op: Op) -> u32 {
+    pub fn call(&mut self, world: &dyn Inspector, client: u32, node: NodeId, op: Op) -> u32 {
         self.copies.iter_mut().for_each(|copies| copies.call(world, op));
-        self.notes.push(Note { op, client, called: world.now(), answer: None });
+        let (called, asked) = (world.now(), (node, world.event_number()));
+        self.notes.push(Note { op, client, called, asked, gave_up_at: None, answer: None });
         let (mut numbered, next) = (op, self.numbers.len() as Key);
         let (Op::Read { key } | Op::Write { key, .. } | Op::Swap { key, .. }) = &mut numbered;
         *key = *self.numbers.entry(*key).or_insert(next);
@@ -60,6 +64,23 @@ impl HistoryChecker {
         match output {
             Some(output) => self.history.finish(OpId(id), output),
             None => self.history.refuse(OpId(id)),
+        }
+    }
+
+    pub fn give_up(&mut self, id: u32, now: Span) {
+        self.notes[id as usize].gave_up_at = Some(now);
+    }
+
+    /// An operation, as the check of service sees it.
+    pub fn operation(&self, id: u32) -> Operation {
+        let Note { op, called, asked, gave_up_at, answer, .. } = self.notes[id as usize];
+        Operation {
+            kind: if matches!(op, Op::Read { .. }) { "reads" } else { "writes" },
+            node: Some(asked.0),
+            sent_at: called,
+            ended_at: answer.map(|(_, at, _)| at).or(gave_up_at),
+            has_succeeded: matches!(self.history.outcome(OpId(id)), Outcome::Returned(_)),
+            event: answer.map_or(asked.1, |(.., event)| event),
         }
     }
 
@@ -155,7 +176,7 @@ impl HistoryChecker {
     }
 
     fn describe(&self, id: OpId) -> String {
-        let Note { op, client, called, answer } = &self.notes[id.0 as usize];
+        let Note { op, client, called, answer, .. } = &self.notes[id.0 as usize];
         let ending = match (answer, self.history.outcome(id), op) {
             (None, ..) => "no reply".into(),
             (Some((node, at, _)), Outcome::Returned(_), Op::Write { .. }) => {

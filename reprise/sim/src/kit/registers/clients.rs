@@ -3,10 +3,12 @@
 use super::checker::HistoryChecker;
 use super::{LIVENESS, Op, Reply, Request, Value};
 use crate::kit::Calls;
-use crate::{Answer, Arrival, ClientEvent, Clients, Directed, Inspector, KeyDistribution, Setup};
+use crate::{
+    Answer, Arrival, ClientEvent, Clients, Directed, Inspector, KeyDistribution, Operation, Setup,
+};
 use reprise_host::wire::{decode, encode};
 use reprise_host::{NodeId, Span};
-use reprise_plan::Violation;
+use reprise_plan::{Shape, Violation};
 use std::collections::{BTreeMap, BTreeSet};
 
 const FIRST_VALUE: Value = 700_000_000;
@@ -54,6 +56,11 @@ pub struct RegisterClients {
     second_audit_at: Option<Span>,
     /// When the latest write that has succeeded was sent.
     last_written: Span,
+    /// The operations of the plan's load whose clients read at once.
+    load: Vec<u32>,
+    /// The first key of the shaped clients, and how many calls each of them has open.
+    first_shaped_key: u32,
+    pipelines: BTreeMap<u32, u32>,
     answered: u64,
     written: u64,
     unanswered: u64,
@@ -72,6 +79,7 @@ struct Attempt {
 #[derive(Clone, Copy, PartialEq)]
 enum Source {
     Load,
+    Shaped(Shape),
     Directed(Directed),
     Audit,
 }
@@ -105,6 +113,9 @@ impl RegisterClients {
             last_audited: None,
             second_audit_at: Some(setup.ends_at - second_audit_lasts),
             last_written: Span::ZERO,
+            load: Vec::new(),
+            first_shaped_key: keys + 1 + setup.workload.read_after_write.map_or(0, |it| it.keys),
+            pipelines: BTreeMap::new(),
             answered: 0,
             written: 0,
             unanswered: 0,
@@ -141,6 +152,7 @@ impl RegisterClients {
             ClientEvent::Arrival(arrival) => self.arrive(clients, arrival),
             ClientEvent::Calm => {
                 self.unread.extend(self.changed.range(..self.keys));
+                self.unread.extend(self.changed.range(self.first_shaped_key..));
                 self.audit(clients);
             }
             ClientEvent::Timer(0) => self.audit(clients),
@@ -197,6 +209,11 @@ impl RegisterClients {
         self.last_written > time
     }
 
+    /// What the plan's load asked for and got, for [`System::service`](crate::System::service).
+    pub fn operations(&self) -> Vec<Operation> {
+        self.load.iter().map(|&id| self.checker.operation(id)).collect()
+    }
+
     /// Whether any operation has succeeded.
     pub fn has_success(&self) -> bool {
         self.answered > 0
@@ -225,6 +242,8 @@ impl RegisterClients {
     fn arrive(&mut self, clients: &mut dyn Clients, arrival: &Arrival) {
         if let Some(directed) = arrival.directed {
             return self.follow(clients, arrival.client, directed);
+        } else if let Some(shape) = arrival.shape {
+            return self.send_pipeline(clients, arrival, shape);
         }
         let key = self.distribution.pick(&mut arrival.rng.clone(), self.keys, clients.now());
         let op = match arrival.operation {
@@ -236,6 +255,34 @@ impl RegisterClients {
             }
         };
         self.begin(clients, arrival.client, op, Source::Load);
+    }
+
+    /// Each call has a connection of its own, so a pipeline is so many calls at once. Values are
+    /// numbers, whatever length the shape asks for.
+    fn send_pipeline(&mut self, clients: &mut dyn Clients, arrival: &Arrival, shape: Shape) {
+        let (client, mut rng) = (arrival.client, arrival.rng.clone());
+        let open = self.pipelines.entry(client).or_default();
+        if *open > 0 {
+            return;
+        }
+        *open = shape.depth.max(1);
+        if shape.depth == 0 {
+            clients.connect(client, shape.node.unwrap_or(self.contact(client)));
+        }
+        let first = rng.below(shape.keys.into()) as u32;
+        for key in (first..first + shape.depth).map(|nth| nth % shape.keys) {
+            let key = self.first_shaped_key + key;
+            let op = match rng.percent(shape.writes_percent) {
+                true => Op::Write { key, value: self.fresh_value() },
+                false => Op::Read { key },
+            };
+            self.begin(clients, client, op, Source::Shaped(shape));
+        }
+    }
+
+    fn contact(&self, client: u32) -> NodeId {
+        let first = NodeId((client % u32::from(self.nodes)) as u8);
+        self.contacts.get(&client).copied().unwrap_or(first)
     }
 
     /// The keys of directed operations come after the workload's and the audit's.
@@ -292,12 +339,15 @@ impl RegisterClients {
     }
 
     fn begin(&mut self, clients: &mut dyn Clients, client: u32, op: Op, source: Source) {
-        let request = Request { id: self.checker.call(clients, client, op), op };
-        let first = NodeId((client % u32::from(self.nodes)) as u8);
         let node = match source {
             Source::Directed(directed) => directed.node(),
-            Source::Load | Source::Audit => self.contacts.get(&client).copied().unwrap_or(first),
+            Source::Shaped(Shape { node: Some(node), .. }) => node,
+            Source::Load | Source::Shaped(_) | Source::Audit => self.contact(client),
         };
+        let request = Request { id: self.checker.call(clients, client, node, op), op };
+        if let Source::Load | Source::Shaped(Shape { reads_after: None, .. }) = source {
+            self.load.push(request.id);
+        }
         let sent_at = clients.now();
         self.send(clients, Attempt { client, node, request, sent_at, refusals: 0, source });
     }
@@ -309,6 +359,10 @@ impl RegisterClients {
             _ => TIMEOUT,
         };
         self.calls.set_timeout(timeout);
+        self.calls.set_reads_after(match attempt.source {
+            Source::Shaped(Shape { reads_after: Some(wait), .. }) => wait,
+            _ => Span::ZERO,
+        });
         self.calls.call(clients, attempt.client, attempt.node, &request, attempt);
     }
 
@@ -337,12 +391,16 @@ impl RegisterClients {
             }
             Some(Reply::Refused { .. }) => self.checker.end(clients, id, node, None),
             None => {
+                self.checker.give_up(id, clients.now());
                 self.unanswered += 1;
                 // Not if it has already found a better node since this request left.
                 if may_move && self.contacts.get(&client).is_none_or(|&contact| contact == node) {
                     self.contacts.insert(client, next);
                 }
             }
+        }
+        if let Source::Shaped(_) = source {
+            self.pipelines.entry(client).and_modify(|open| *open -= 1);
         }
         let is_read_back =
             matches!(source, Source::Audit | Source::Directed(Directed::ReadAll { .. }));

@@ -1,15 +1,19 @@
 //! Pipelined connections that time out and move to another node.
 
+mod pipelines;
+
 use super::ClientOptions;
 use super::resp::{self, Frame, Frames, NoFrame};
-use crate::checks::{Chains, Pace, liveness, may_silence, replies};
+use crate::checks::{Chains, Ending, Endings, Pace, Unanswered, liveness, may_silence, replies};
 use crate::model::Command;
 use crate::record::{Details, EventTime, Record, queues_id};
 use chainkv_core::{NODES, ReadMode};
+use pipelines::Pipeline;
 use reprise::linearizability::{OpId, Outcome};
 use reprise::plan::Violation;
-use reprise::{Clients, ConnId, NodeId, Span};
+use reprise::{Clients, ConnId, Inspector, NodeId, Span};
 use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
 
 /// A client moves to another node this often, and forgets which nodes failed it. So a fault's
 /// effect on which client uses which node wears off, and removing the fault leaves later traffic
@@ -23,6 +27,9 @@ const PATIENT: Span = Span::secs(8);
 
 /// How long into the calm a connection must be opened, to be sure that no fault has touched it.
 const SETTLING: Span = Span::secs(1);
+
+/// A node is given a long pipeline in parts, so that it can stop reading part of the way through.
+const WRITE_BYTES: usize = 128 << 10;
 
 /// One of a client's two connections, which is opened whenever it is needed.
 #[derive(Clone, Copy)]
@@ -41,6 +48,8 @@ struct Route {
     /// that period.
     stay: u64,
     failures: u64,
+    /// The longest pipeline that it has sent to each node, in bytes.
+    longest: [u64; NODES],
 }
 
 struct Connection {
@@ -49,8 +58,15 @@ struct Connection {
     opened_at: Span,
     /// How many of its commands have been answered.
     answered: usize,
-    /// When the oldest unanswered command's turn came.
+    /// When it last began to send with nothing unanswered, how many commands came before, and the
+    /// bytes that it has sent since.
+    began: (Span, usize),
+    bytes: u64,
+    /// Present if those commands were sent as one.
+    pipeline: Option<Pipeline>,
+    /// Since when it has been owed a reply and has taken none, and the longest that it ever was.
     waiting_since: Span,
+    unread_for: Span,
     /// When it was opened, or last had a reply.
     heard_at: Span,
     /// The beginning of a reply.
@@ -59,23 +75,66 @@ struct Connection {
     blamed: bool,
     /// Whether its node has refused a command that needs no chain, and so must refuse all the rest.
     is_refused: bool,
+    /// Whether a write has got `UNKNOWN`. The reads that went with it fail at the same time.
+    has_had_unknown: bool,
+    has_had_refusal: bool,
+    /// Whether it has sent commands whose replies the history has no place for.
+    has_others: bool,
+}
+
+impl Connection {
+    fn hear(&mut self, now: Span) {
+        self.unread_for = self.unread_for.max(now.saturating_sub(self.waiting_since));
+        self.waiting_since = now;
+    }
 }
 
 pub struct Connections {
     routes: FxHashMap<(u32, bool), Route>,
     /// By ID; `None` once closed.
     open: Vec<Option<Connection>>,
+    /// Those that read nothing until they have sent their pipelines.
+    sending: Vec<ConnId>,
+    /// The clients that have ever done so.
+    late_readers: BTreeSet<u32>,
     buffer: Vec<u8>,
     single_use_id: i64,
     calm_at: Span,
     pace: Pace,
+    endings: Endings,
+    /// What those checks have found since it was last taken.
+    pub grievances: Vec<Violation>,
     options: ClientOptions,
 }
 
 impl Connections {
-    pub fn new(calm_at: Span, pace: Pace, options: ClientOptions) -> Connections {
-        let (routes, open, buffer) = Default::default();
-        Connections { routes, open, buffer, single_use_id: 0, calm_at, pace, options }
+    pub fn new(calm_at: Span, pace: Pace, endings: Endings, options: ClientOptions) -> Connections {
+        let (routes, open, sending, late_readers, buffer, single_use_id) = Default::default();
+        Connections {
+            routes,
+            open,
+            sending,
+            late_readers,
+            buffer,
+            single_use_id,
+            calm_at,
+            pace,
+            endings,
+            grievances: Vec::new(),
+            options,
+        }
+    }
+
+    fn connection(&mut self, conn: ConnId) -> &mut Connection {
+        self.open[conn.0 as usize].as_mut().expect("it is open")
+    }
+
+    /// The open connections, in order.
+    fn in_use(&self) -> Vec<ConnId> {
+        let conns = self.routes.values().filter_map(|route| route.conn);
+        let mut conns: Vec<_> = conns.filter(|conn| self.open[conn.0 as usize].is_some()).collect();
+        conns.sort_unstable();
+        conns
     }
 
     pub fn send(
@@ -85,13 +144,38 @@ impl Connections {
         lane: Lane,
         command: Command,
     ) -> OpId {
-        let called = EventTime::of(clients);
+        let conn = self.connect(clients, record, lane);
+        let op = self.add(clients, record, conn, command);
+        self.flush(clients, conn);
+        op
+    }
+
+    fn flush(&mut self, clients: &mut dyn Clients, conn: ConnId) {
+        self.buffer.chunks(WRITE_BYTES).for_each(|part| clients.write(conn, part));
+        self.connection(conn).bytes += self.buffer.len() as u64;
+        let Connection { lane, node, bytes, .. } = *self.connection(conn);
+        let route = self.routes.entry((lane.client, lane.second)).or_default();
+        route.longest[node.index()] = route.longest[node.index()].max(bytes);
         self.buffer.clear();
-        let conn = self.connect(clients, record, lane, called.at);
-        let connection = self.open[conn.0 as usize].as_mut().expect("a route's connection is open");
-        if connection.answered == record.commands(conn).len() {
-            connection.waiting_since = called.at;
-        }
+    }
+
+    /// Adds a command that is no part of the history to those that are about to be sent.
+    pub fn add_other(&mut self, record: &mut Record, conn: ConnId, text: &str) {
+        resp::encode_text(text, &mut self.buffer);
+        record.count_command(conn, None);
+        self.connection(conn).has_others = true;
+    }
+
+    /// Adds a command to those that are about to be sent.
+    pub fn add(
+        &mut self,
+        world: &dyn Inspector,
+        record: &mut Record,
+        conn: ConnId,
+        command: Command,
+    ) -> OpId {
+        let called = EventTime::of(world);
+        let Connection { lane, node, .. } = *self.connection(conn);
         let is_transaction = match command {
             Command::AddOnce(..) => true,
             Command::GetMany(_) | Command::SetMany(..) | Command::Transfer(..) => {
@@ -125,8 +209,7 @@ impl Connections {
             let needs_id = matches!(command, Command::Transfer(.., None));
             resp::encode(&command, needs_id.then_some(self.single_use_id), &mut self.buffer);
         }
-        clients.write(conn, &self.buffer);
-        let (client, node, mode) = (lane.client, connection.node, connection.lane.mode);
+        let Lane { client, mode, .. } = lane;
         record.call(
             conn,
             command,
@@ -141,8 +224,25 @@ impl Connections {
         (answered < record.commands(conn).len()).then_some(conn)
     }
 
-    /// The lane's connection. One to the wrong node is given up as soon as it is idle.
-    fn connect(
+    /// The connection to which the lane's next commands are to be added.
+    pub fn connect(
+        &mut self,
+        clients: &mut dyn Clients,
+        record: &mut Record,
+        lane: Lane,
+    ) -> ConnId {
+        let now = clients.now();
+        let conn = self.choose(clients, record, lane, now);
+        let connection = self.connection(conn);
+        if connection.answered == record.commands(conn).len() {
+            (connection.began, connection.bytes) = ((now, connection.answered), 0);
+            connection.waiting_since = now;
+        }
+        conn
+    }
+
+    /// A connection to the wrong node is given up as soon as it is idle.
+    fn choose(
         &mut self,
         clients: &mut dyn Clients,
         record: &mut Record,
@@ -174,11 +274,18 @@ impl Connections {
             node,
             opened_at: now,
             answered: 0,
+            began: (now, 0),
+            bytes: 0,
+            pipeline: None,
             waiting_since: now,
+            unread_for: Span::ZERO,
             heard_at: now,
             partial: Vec::new(),
             blamed: false,
             is_refused: false,
+            has_had_unknown: false,
+            has_had_refusal: false,
+            has_others: false,
         }));
         if let Some(password) = self.options.password {
             resp::encode_text(&format!("AUTH {password}"), &mut self.buffer);
@@ -196,6 +303,7 @@ impl Connections {
         &mut self,
         clients: &mut dyn Clients,
         record: &mut Record,
+        chains: &Chains,
         conn: ConnId,
         bytes: &[u8],
         answered: &mut Vec<OpId>,
@@ -207,7 +315,10 @@ impl Connections {
             pending.extend_from_slice(bytes);
         }
         let mut frames = Frames(if pending.is_empty() { bytes } else { &pending });
-        let mut failed = false;
+        let (mut failed, mut is_turned_away) = (false, false);
+        // A clock that runs fast shortens the timeout a little.
+        let is_early = |sent_at: Span| now.at < sent_at + self.pace.timeout * 9 / 10;
+        connection.hear(now.at);
         loop {
             let unread = frames.0;
             let frame = match frames.take() {
@@ -221,7 +332,11 @@ impl Connections {
                 _ if connection.is_refused && !is_refusal => {
                     return Err(replies::unasked(node, unread));
                 }
-                Some(None) if is_refusal => connection.is_refused = true,
+                Some(None) if is_refusal && connection.has_others => {
+                    failed = true;
+                    is_turned_away |= is_early(connection.began.0);
+                }
+                Some(None) if is_refusal => (connection.is_refused, is_turned_away) = (true, true),
                 Some(&Some(op)) => {
                     let outcome = replies::interpret(record, op, frame)?;
                     match outcome {
@@ -231,20 +346,87 @@ impl Connections {
                     }
                     if outcome == Outcome::Unknown {
                         record.history.give_up(op);
+                        connection.has_had_unknown = true;
                     }
+                    is_turned_away |= is_refusal
+                        && !connection.has_had_unknown
+                        && is_early(record.details(op).called.at);
                     record.end(op, outcome, now);
                 }
                 Some(None) if matches!(frame, Frame::Status(b"OK" | b"QUEUED")) => {}
+                Some(None) if connection.has_others && !matches!(frame, Frame::Error(_)) => {}
                 _ => return Err(replies::unasked(node, unread)),
             }
             connection.answered += 1;
-            (connection.waiting_since, connection.heard_at) = (now.at, now.at);
+            connection.has_had_refusal |= is_refusal;
+            connection.heard_at = now.at;
         }
         connection.partial = frames.0.into();
+        let is_done = connection.answered == record.commands(conn).len();
+        let was_deadlocked = connection.pipeline.as_ref().is_some_and(|it| it.was_deadlocked);
         if failed {
             self.blame(conn);
+        } else if is_done && was_deadlocked && !connection.blamed {
+            self.grievances.push(self.ending(clients, chains, conn).deadlock());
+        }
+        if is_turned_away {
+            let checked = self.endings.check_refusal(&self.ending(clients, chains, conn));
+            self.grievances.extend(checked.err());
         }
         Ok(())
+    }
+
+    /// The far end has closed a connection, or it has broken.
+    pub fn closed(
+        &mut self,
+        clients: &mut dyn Clients,
+        record: &mut Record,
+        chains: &Chains,
+        conn: ConnId,
+    ) {
+        let Some(Some(connection)) = self.open.get_mut(conn.0 as usize) else { return };
+        let unanswered = &record.commands(conn)[connection.answered..];
+        let is_written =
+            |&op: &OpId| record.details(op).hint.is_some() && !record.history.input(op).is_read();
+        let is_begun = connection.pipeline.is_some() && connection.answered > connection.began.1;
+        let left = match unanswered {
+            _ if unanswered.iter().flatten().any(is_written) => Unanswered::Written,
+            [_, ..] if is_begun => Unanswered::RestOf(connection.bytes),
+            _ => Unanswered::NotBegun,
+        };
+        if !unanswered.is_empty() {
+            connection.hear(clients.now());
+        }
+        let checked = self.endings.check_close(&self.ending(clients, chains, conn), left);
+        let first = unanswered.iter().flatten().next().copied();
+        self.grievances.extend(checked.err().map(|it| record.cite(first.as_slice(), it)));
+        self.lost(clients, record, conn);
+    }
+
+    fn ending<'a>(&self, world: &'a dyn Inspector, chains: &'a Chains, conn: ConnId) -> Ending<'a> {
+        let connection = self.open[conn.0 as usize].as_ref().expect("it is open");
+        let &Connection { lane: Lane { client, .. }, node, opened_at, unread_for, .. } = connection;
+        let (reads_late, was_refused) = (self.reads_late(client), connection.has_had_refusal);
+        let longest = self.routes.values().map(|route| route.longest[node.index()]);
+        let pipelines = longest.filter(|&bytes| bytes > 0).collect();
+        Ending {
+            world,
+            chains,
+            client,
+            node,
+            opened_at,
+            unread_for,
+            reads_late,
+            was_refused,
+            pipelines,
+        }
+    }
+
+    fn abandon(&mut self, clients: &mut dyn Clients, record: &mut Record, conn: ConnId) {
+        clients.close(conn);
+        let before = record.in_flight;
+        self.lost(clients, record, conn);
+        record.abandoned += u64::from(before - record.in_flight);
     }
 
     /// Gives up on a connection. What it had not answered has an unknown outcome.
@@ -270,9 +452,10 @@ impl Connections {
         chains: &Chains,
     ) -> Result<(), Violation> {
         let now = clients.now();
-        let mut conns: Vec<ConnId> = self.routes.values().filter_map(|route| route.conn).collect();
-        conns.sort_unstable();
-        for conn in conns {
+        for conn in self.in_use() {
+            if self.sending.contains(&conn) {
+                continue;
+            }
             let Some(connection) = &self.open[conn.0 as usize] else { continue };
             let unanswered = &record.commands(conn)[connection.answered..];
             let Some(&oldest) = unanswered.iter().flatten().next() else { continue };
@@ -293,10 +476,7 @@ impl Connections {
                     }
                     clients.reported(answered)?;
                 }
-                clients.close(conn);
-                let before = record.in_flight;
-                self.lost(clients, record, conn);
-                record.abandoned += u64::from(before - record.in_flight);
+                self.abandon(clients, record, conn);
             }
         }
         Ok(())

@@ -1,0 +1,57 @@
+//! Clients with a [`Shape`] of their own, which send a whole pipeline at a time.
+
+use super::connections::{Connections, Lane};
+use super::generator::Generator;
+use crate::model::{Command, Condition, GROUP, Key, Space, Value};
+use crate::record::Record;
+use chainkv_core::ReadMode;
+use reprise::plan::{Shape, Workload};
+use reprise::{Arrival, Clients};
+
+/// The commands that are neither reads nor writes of a key. A pipeline has one kind.
+const OTHERS: [&str; 4] = ["PING", "INFO", "DBSIZE", "SCAN 0 COUNT 1"];
+
+pub struct ShapedClients {
+    /// The index of the first register that other clients leave alone.
+    first_key: u32,
+}
+
+impl ShapedClients {
+    pub fn new(workload: &Workload) -> ShapedClients {
+        let others = [workload.keys, workload.read_after_write.map_or(0, |it| it.keys)];
+        let first_key = others.iter().map(|keys| keys.next_multiple_of(GROUP)).sum();
+        ShapedClients { first_key }
+    }
+
+    pub fn issue(
+        &mut self,
+        clients: &mut dyn Clients,
+        record: &mut Record,
+        (connections, generator): (&mut Connections, &mut Generator),
+        Arrival { client, mut rng, .. }: Arrival,
+        shape: Shape,
+    ) {
+        let lane = Lane { client, second: false, mode: ReadMode::Auto, only: shape.node };
+        if connections.busy(record, lane).is_some() {
+            return;
+        }
+        let first = rng.below(shape.keys.into()) as u32;
+        let other = OTHERS[rng.below(OTHERS.len() as u64) as usize];
+        let conn = connections.connect(clients, record, lane);
+        for nth in first..first + shape.depth {
+            let key = Key::new(Space::Register, self.first_key + nth % shape.keys);
+            let command = if rng.below(100) < shape.others_percent.into() {
+                connections.add_other(record, conn, other);
+                continue;
+            } else if rng.below(100) < shape.writes_percent.into() {
+                let value = Value::text(rng.next_u64() as u32, shape.value_bytes);
+                Command::Set(key, value, Condition::Always)
+            } else {
+                Command::Get(key)
+            };
+            generator.sent(&command);
+            connections.add(clients, record, conn, command);
+        }
+        connections.send_pipeline(clients, conn, shape.reads_after);
+    }
+}

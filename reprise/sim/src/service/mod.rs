@@ -1,0 +1,267 @@
+//! The check of `availability`: a system's stated limits, held against what its clients got.
+//!
+//! A limit alone would give false alarms, since a plan's delays, settings or load may be too much for
+//! any system. So a run that exceeds one is compared with its *twins*: runs of the same plan that
+//! differ only from the first fault on, under several lucks. It fails only if it is far worse than
+//! each. Twins are made from the plan alone, so the verdict still depends on nothing else.
+//!
+//! `phases` finds when the limits hold, and `lapses` measures. See `journal/service-during-faults.md`.
+
+mod lapses;
+mod phases;
+
+pub(crate) use phases::Struck;
+
+use crate::luck::mix;
+use crate::{AVAILABILITY, Operation, Service};
+use lapses::{Demand, Lapse};
+use phases::Phase;
+use reprise_plan::{
+    Action, Fault, FaultKind, LuckChange, Plan, Seed, Span, Target, Violation, Window,
+};
+
+/// The first has the run's own luck.
+const TWINS: u64 = 3;
+/// A run fails if its lapse is over this many times as long as each twin's.
+const TIMES_WORSE: u64 = 3;
+
+/// Runs a twin until some time, and gives its service unless it did not get that far.
+pub(crate) type RunTwin<'a> = &'a mut dyn FnMut(&Plan, Span) -> Option<Service>;
+
+#[derive(Clone, Copy)]
+enum Rule {
+    /// Operations of this kind do not stop for long.
+    Stop(&'static str),
+    /// Nor do they stay slow.
+    Slowdown(&'static str),
+    /// Load keeps no node from coming back.
+    Rejoining,
+}
+
+/// How a twin differs from its run.
+#[derive(Clone, Copy)]
+enum Twin {
+    NoFault,
+    Dead,
+    NoLoad,
+}
+
+/// One rule in one phase.
+struct Case<'a> {
+    plan: &'a Plan,
+    service: &'a Service,
+    phase: &'a Phase,
+    rule: Rule,
+}
+
+/// Gives each way in which the run broke its limits to `report`, until that returns `true`.
+pub(crate) fn check(
+    plan: &Plan,
+    struck: &[Struck],
+    mut service: Service,
+    run_twin: RunTwin<'_>,
+    mut report: impl FnMut(Violation) -> bool,
+) {
+    let phases = phases::phases(plan, struck, &service);
+    if phases.is_empty() {
+        return;
+    }
+    service.operations.sort_by_key(|it| it.sent_at);
+    let mut kinds = Vec::new();
+    for Operation { kind, .. } in &service.operations {
+        kinds.extend((!kinds.contains(kind)).then_some(*kind));
+    }
+    for phase in &phases {
+        let rules = [Rule::Stop, Rule::Slowdown].map(|rule| kinds.iter().copied().map(rule));
+        let mut rules = rules.into_iter().flatten().chain([Rule::Rejoining]);
+        let case = |rule| Case { plan, service: &service, phase, rule };
+        if rules.find_map(|rule| case(rule).judge(run_twin)).is_some_and(&mut report) {
+            return;
+        }
+    }
+}
+
+impl Case<'_> {
+    fn judge(&self, run_twin: RunTwin<'_>) -> Option<Violation> {
+        let (limit, began) = (self.limit(), self.phase.episode.during.from);
+        (self.during().until > self.during().from + limit).then_some(())?;
+        let before = Window { from: began.saturating_sub(limit), until: began };
+        let mut usual = self.demand(self.service, before).usual().unwrap_or_default();
+        let (mut lapse, mut twins_worst) = (self.measure(self.service, usual), Span::ZERO);
+        for luck in 0..TWINS {
+            (lapse.length > self.allowed(twins_worst)).then_some(())?;
+            let mut twin = run_twin(&self.twin_plan(luck), self.during().until)?;
+            twin.operations.sort_by_key(|it| it.sent_at);
+            usual = usual.max(self.demand(&twin, self.during()).usual().unwrap_or_default());
+            twins_worst = twins_worst.max(self.measure(&twin, usual).length);
+            lapse = self.measure(self.service, usual);
+        }
+        let is_far_worse = lapse.length > self.allowed(twins_worst);
+        is_far_worse.then(|| self.violation(lapse, twins_worst, usual))
+    }
+
+    /// The longest lapse that passes, given the twins' longest.
+    fn allowed(&self, twins: Span) -> Span {
+        match self.rule {
+            Rule::Stop(_) | Rule::Slowdown(_) => self.limit().max(twins * TIMES_WORSE),
+            // The twins show how much there is to copy, which no stated time can cover.
+            Rule::Rejoining => self.limit() + twins * TIMES_WORSE,
+        }
+    }
+
+    fn limit(&self) -> Span {
+        let (limits, faulty) = (self.service.limits, self.phase.episode.faulty().len().into());
+        match self.rule {
+            Rule::Stop(_) => limits.stops_for * faulty,
+            Rule::Slowdown(_) => limits.slow_for * faulty,
+            Rule::Rejoining => limits.rejoins_in * faulty,
+        }
+    }
+
+    fn during(&self) -> Window {
+        let (Window { from, until }, ended) = (self.phase.during, self.phase.episode.during.until);
+        match self.rule {
+            Rule::Stop(_) => {
+                Window { from, until: until.min(ended + self.service.limits.rejoins_in) }
+            }
+            // A system may slow its clients down for a node that is catching up.
+            Rule::Slowdown(_) => Window { from, until: until.min(ended) },
+            Rule::Rejoining => Window { from: ended, until },
+        }
+    }
+
+    fn demand(&self, service: &Service, during: Window) -> Demand {
+        let kind = if let Rule::Stop(kind) | Rule::Slowdown(kind) = self.rule { kind } else { "" };
+        Demand::new(service, self.phase, kind, during)
+    }
+
+    fn measure(&self, service: &Service, usual: Span) -> Lapse {
+        let demand = self.demand(service, self.during());
+        match self.rule {
+            Rule::Stop(_) => demand.stop(self.limit()),
+            Rule::Slowdown(_) => demand.slowdown(self.limit(), usual, service.limits.slow_by),
+            Rule::Rejoining => lapses::absence(service, self.phase),
+        }
+    }
+
+    fn twin(&self) -> Twin {
+        match self.rule {
+            // A dead twin would excuse a system that is slow to get over a plain crash.
+            Rule::Stop(_) if self.phase.shortage.is_none() => Twin::NoFault,
+            Rule::Stop(_) | Rule::Slowdown(_) => Twin::Dead,
+            Rule::Rejoining => Twin::NoLoad,
+        }
+    }
+
+    fn twin_plan(&self, luck: u64) -> Plan {
+        let (mut twin, episode) = (self.plan.clone(), &self.phase.episode);
+        let Window { from, until } = episode.during;
+        let others = (0..).zip(&self.plan.faults).filter(|(it, _)| !episode.faults.contains(it));
+        let others = others.map(|(_, fault)| fault.clone());
+        let mut differs_from = from;
+        match self.twin() {
+            Twin::NoFault => twin.faults = others.collect(),
+            Twin::Dead => {
+                let faulty = Target::Nodes(episode.faulty().iter().collect());
+                let death = Fault::timed(from, until - from, faulty, Action::Crash);
+                twin.faults = others.chain([death]).collect();
+            }
+            Twin::NoLoad => {
+                let whole = vec![Window { from: Span::ZERO, until }];
+                for window in twin.workload.only_during.get_or_insert(whole) {
+                    (window.from, window.until) = (window.from.min(until), window.until.min(until));
+                }
+                differs_from = until;
+            }
+        }
+        if luck > 0 {
+            twin.luck_changes.retain(|change| change.at < differs_from);
+            let luck = Seed(mix(twin.luck.0, luck));
+            twin.luck_changes.push(LuckChange { at: differs_from, luck });
+        }
+        twin
+    }
+
+    /// The subtlest of the faults, which is the likeliest to have gone unnoticed. A symptom that named
+    /// them all would split one bug into a finding for each fault that happened to come with it.
+    fn cause(&self) -> String {
+        use FaultKind::*;
+        let has = |kinds: &[FaultKind]| {
+            let mut faults = self.phase.episode.faults.iter();
+            faults.any(|&it| kinds.contains(&self.plan.faults[it].action.kind()))
+        };
+        let causes: [(&[FaultKind], _); 6] = [
+            (&[Throttle], "a narrow link"),
+            (&[CpuSlow], "a slow processor"),
+            (&[Loss, Corrupt, Clog], "a lossy link"),
+            (&[Reorder, Swizzle], "a slow link"),
+            (&[ThrottleDisk, ReadSlow, DiskSlow], "a slow disk"),
+            (&[DiskStall, JobStall], "a stalled disk"),
+        ];
+        match (self.phase.shortage, causes.into_iter().find(|(kinds, _)| has(kinds))) {
+            (Some(shortage), _) => format!("a failure, with {shortage} everywhere"),
+            (None, cause) => cause.map_or("a failure", |(_, words)| words).into(),
+        }
+    }
+
+    fn violation(&self, lapse: Lapse, twins_worst: Span, usual: Span) -> Violation {
+        let episode = &self.phase.episode;
+        let (Lapse { from, until, length }, limit) = (lapse, self.limit());
+        // The kind of operation is no part of the symptom, since one bug mostly harms them all.
+        let (symptom, what) = match self.rule {
+            Rule::Stop(kind) => {
+                ("service stops for too long after", format!("no {kind} succeeded for {length}"))
+            }
+            Rule::Slowdown(kind) => (
+                "service stays slow after",
+                format!("{kind} failed, or took far longer than the usual {usual}, for {length}"),
+            ),
+            Rule::Rejoining => {
+                ("load keeps a node out after", format!("some node stayed out for {length}"))
+            }
+        };
+        let nodes: Vec<_> = episode.faulty().iter().collect();
+        let faulty = nodes.iter().map(ToString::to_string).collect::<Vec<_>>().join(" and ");
+        let summary = format!(
+            "faults struck only {faulty}, yet {what} between {from} and {until}; the limit is {limit}"
+        );
+        let twin = match self.twin() {
+            Twin::NoFault => "without those faults".into(),
+            Twin::Dead => format!("with {faulty} simply dead"),
+            Twin::NoLoad => "with no load after those faults".into(),
+        };
+        let mut evidence =
+            vec![format!("{twin}, that lasted at most {twins_worst} under {TWINS} lucks")];
+
+        let asked = self.demand(self.service, Window { from, until }).operations;
+        let mut shown = vec![0, asked.len() / 2, asked.len().saturating_sub(1)];
+        shown.dedup();
+        let shown = || shown.iter().filter_map(|&nth| asked.get(nth));
+        evidence.extend(shown().map(describe));
+        let symptom = match self.rule {
+            // A system that acts late has another bug than one that does not act, whatever the fault.
+            Rule::Slowdown(_) if length < limit * 3 / 2 => {
+                "service stays slow a little too long".into()
+            }
+            _ => format!("{symptom} {}", self.cause()),
+        };
+        Violation {
+            evidence,
+            nodes,
+            events: shown().map(|it| it.event).collect(),
+            at: Some(until),
+            ..Violation::new(AVAILABILITY.0, &symptom, summary)
+        }
+    }
+}
+
+fn describe(operation: &Operation) -> String {
+    let Operation { kind, node, sent_at, ended_at, has_succeeded, .. } = operation;
+    let to = node.map_or(String::new(), |node| format!(" to {node}"));
+    let ending = match ended_at {
+        Some(at) if *has_succeeded => format!("succeeded at {at}"),
+        Some(at) => format!("failed at {at}"),
+        None => "was never answered".into(),
+    };
+    format!("one of the {kind} was sent{to} at {sent_at}, and {ending}")
+}

@@ -1,0 +1,129 @@
+//! Finds the stretches of a run for which a system's limits hold.
+//!
+//! An *episode* is a series of faults that began when the system was well, with no time between them
+//! to get well again. It counts while all its faults can be put down to a few nodes, whatever their
+//! kinds and times. Each new fault begins a *phase*, and the limits apply to each phase.
+
+use crate::world::NodeSet;
+use crate::{Service, Tolerance};
+use reprise_plan::{Action, FaultKind, Plan, Span, Window};
+
+/// A fault that has struck.
+#[derive(Clone, Copy)]
+pub(crate) struct Struck {
+    /// Its place in the plan.
+    pub index: usize,
+    pub nodes: NodeSet,
+    /// The other ends of the links that it affects, if any.
+    pub far_side: NodeSet,
+    pub during: Window,
+    /// When it first and last made a difference.
+    pub effects: Option<(Span, Span)>,
+}
+
+pub(super) struct Phase {
+    pub during: Window,
+    /// A shortage on too many nodes to do without, which was there before the episode.
+    pub shortage: Option<FaultKind>,
+    pub episode: Episode,
+}
+
+#[derive(Clone)]
+pub(super) struct Episode {
+    /// From the start of its first fault to the end of its last.
+    pub during: Window,
+    /// Their places in the plan.
+    pub faults: Vec<usize>,
+    /// Each set of few enough nodes without which no fault would be left.
+    culprits: Vec<NodeSet>,
+}
+
+impl Episode {
+    /// The fewest nodes that the system could do without.
+    pub fn faulty(&self) -> NodeSet {
+        self.culprits.iter().copied().min_by_key(|nodes| nodes.len()).unwrap_or_default()
+    }
+
+    /// Every node that it might rightly do without, such as either end of a bad link.
+    pub fn suspects(&self) -> NodeSet {
+        let is_least = |nodes: &&NodeSet| {
+            self.culprits.iter().all(|other| other == *nodes || other.without(**nodes).len() > 0)
+        };
+        self.culprits.iter().filter(is_least).flat_map(|nodes| nodes.iter()).collect()
+    }
+
+    fn add(&mut self, fault: &Struck, sides: &[NodeSet], nodes_max: u32) {
+        self.during.until = self.during.until.max(fault.during.until);
+        self.faults.push(fault.index);
+        for earlier in std::mem::take(&mut self.culprits) {
+            for side in sides {
+                let both: NodeSet = earlier.iter().chain(side.iter()).collect();
+                if both.len() <= nodes_max && !self.culprits.contains(&both) {
+                    self.culprits.push(both);
+                }
+            }
+        }
+    }
+}
+
+impl Struck {
+    /// The time in which it may have held something up, if it did.
+    fn disturbs(&self, action: &Action) -> Option<Window> {
+        let Window { from, until } = self.during;
+        let until = until.max(self.effects.map_or(until, |(_, last)| last));
+        Some(match action {
+            Action::Buggify { .. } => self.effects.map(|(from, until)| Window { from, until })?,
+            Action::Reorder { by, .. } => Window { from, until: until + *by },
+            Action::Duplicate(_) => Window { from, until: until + until.saturating_sub(from) },
+            _ => Window { from, until },
+        })
+    }
+}
+
+pub(super) fn phases(plan: &Plan, struck: &[Struck], service: &Service) -> Vec<Phase> {
+    let (nodes_max, recovery) = (service.limits.faulty_nodes.into(), service.limits.rejoins_in);
+    let mut failures = Vec::new();
+    let mut others: Vec<_> = service.excused.iter().map(|&during| (during, None)).collect();
+    for fault in struck {
+        let action = &plan.faults[fault.index].action;
+        let Some(during) = fault.disturbs(action) else { continue };
+        let mut sides = vec![fault.nodes, fault.far_side];
+        sides.retain(|side| (1..=nodes_max).contains(&side.len()));
+        match ((service.tolerance)(action), sides.is_empty()) {
+            (Tolerance::Harmless, _) => {}
+            (Tolerance::Failure | Tolerance::Shortage, false) => {
+                failures.push((Struck { during, ..*fault }, sides))
+            }
+            (Tolerance::Shortage, true) => others.push((during, Some(action.kind()))),
+            (Tolerance::Failure | Tolerance::Excuse, _) => others.push((during, None)),
+        }
+    }
+    failures.sort_by_key(|(fault, ..)| fault.during.from);
+
+    let (mut phases, mut latest) = (Vec::new(), None::<Episode>);
+    for (nth, (fault, sides)) in failures.iter().enumerate() {
+        let from = fault.during.from;
+        latest.take_if(|episode| episode.during.until + recovery <= from);
+        let episode = latest.get_or_insert_with(|| Episode {
+            during: fault.during,
+            faults: Vec::new(),
+            culprits: vec![NodeSet::default()],
+        });
+        episode.add(fault, sides, nodes_max);
+
+        let began = episode.during.from;
+        let next = failures.get(nth + 1).map_or(plan.calm_at, |(it, ..)| it.during.from);
+        let (mut until, mut shortage) = (next.min(plan.calm_at), None);
+        for &(other, lacks) in others.iter().filter(|(it, _)| it.until + recovery > began) {
+            let is_background = lacks.is_some() && other.from < began;
+            until = until.min(if is_background { other.until } else { other.from });
+            shortage = shortage.or(lacks.filter(|_| is_background));
+        }
+        let was_well = !service.degraded.iter().any(|it| it.from < began && began < it.until);
+        if was_well && from < until && !episode.culprits.is_empty() {
+            let (during, episode) = (Window { from, until }, episode.clone());
+            phases.push(Phase { during, shortage, episode });
+        }
+    }
+    phases
+}
