@@ -51,6 +51,8 @@ const PASSWORD: &str = "sesame";
 /// One run of five replicas under load.
 pub struct ChainKv {
     config: Config,
+    /// Settings that nodes go by in place of the plan's, unknown to the checks. Tests of those set it.
+    pub wrong_settings: &'static [(&'static str, u64)],
     workload: Workload,
     runbook: Runbook,
     record: Record,
@@ -156,6 +158,7 @@ impl System for ChainKv {
             open_engine,
         };
         Ok(ChainKv {
+            wrong_settings: &[],
             workload: Workload::new(setup, &settings, options)?,
             runbook: Runbook::new(password),
             record: Record::new(),
@@ -166,15 +169,16 @@ impl System for ChainKv {
     }
 
     fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Replica> + 'static {
-        let config = self.config.clone();
+        let (config, wrong_settings) = (self.config.clone(), self.wrong_settings);
         move |node, host| {
             // A machine's clock starts at random. Asking the host for a number would alter boot IDs.
             let draw = Rng::new(host.now().0.as_micros()).below(100);
             let machine = host.machine().expect("the simulator offers machines");
             let never_frozen = draw < machine.setting("never_frozen_percent");
             let mut config = Config { node, never_frozen, ..config.clone() };
-            for name in Settings::ALL.iter().map(|info| info.name) {
-                config.settings.set(name, machine.setting(name)).expect("the plan is valid");
+            let planned = Settings::ALL.iter().map(|info| (info.name, machine.setting(info.name)));
+            for (name, value) in planned.chain(wrong_settings.iter().copied()) {
+                config.settings.set(name, value).expect("the plan is valid");
             }
             Replica::boot(host, config)
         }

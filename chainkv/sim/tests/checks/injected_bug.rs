@@ -68,9 +68,8 @@ pub trait InjectedBug: Default + 'static {
     fn inspect(_system: &ChainKv, _verdict: &Result<(), Violation>) {}
 }
 
-/// chainkv with a bug. The first field runs the checks with the plan's settings, and the second
-/// boots the nodes with the bug's.
-pub struct WithBug<S>(ChainKv, ChainKv, PhantomData<S>);
+/// chainkv with a bug.
+pub struct WithBug<S>(ChainKv, PhantomData<S>);
 
 pub struct BuggyNode<S> {
     replica: Replica,
@@ -85,15 +84,13 @@ impl<S: InjectedBug> System for WithBug<S> {
     }
 
     fn new(setup: &Setup<'_>) -> Result<Self, PlanError> {
-        let mut settings = setup.settings.clone();
-        settings.extend(S::SETTINGS.iter().map(|&(name, value)| (name.into(), value)));
-        let booted = ChainKv::new(&Setup { settings: &settings, ..*setup })?;
-        let checked = ChainKv::new(setup)?;
-        Ok(WithBug(checked, booted, PhantomData))
+        let mut system = ChainKv::new(setup)?;
+        system.wrong_settings = S::SETTINGS;
+        Ok(WithBug(system, PhantomData))
     }
 
     fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<BuggyNode<S>> + 'static {
-        let boot = self.1.booter();
+        let boot = self.0.booter();
         move |node, host| {
             let mut bug = S::default();
             bug.before_boot(node, &*host.disk());

@@ -102,7 +102,11 @@ fn rejoins_under(load: &str) {
     let story = story.when("proposal.to_grow").crash(Target::Prober).wait("6s");
     for outcome in Simulation::new().profile(&format!("{load}\n{fast}")).check_story(&story, 0..16)
     {
-        assert!(outcome.faults[1].struck.is_some(), "the node stayed out under load");
+        assert!(
+            outcome.faults[1].struck.is_some(),
+            "the node stayed out under load: {:?}",
+            outcome.stats
+        );
     }
 }
 
