@@ -215,7 +215,7 @@ fn a_handler_that_trusts_the_page_cache() {
 struct Committer(Misses);
 
 impl Chore for Committer {
-    const EXCUSES: &[FaultKind] = &[FaultKind::DiskSlow];
+    const EXCUSES: &[FaultKind] = &[FaultKind::DiskSlow, FaultKind::DiskStall];
 
     fn tick(&mut self, host: &mut dyn Host, _: NodeId, is_flawed: bool) {
         let Ok(file) = host.disk().open_or_create("state") else { return };
