@@ -1,4 +1,4 @@
-//! A database of layout 7 or 8 is taken over with every result.
+//! A database of layout 7, 8 or 9 is taken over with every result.
 //!
 //! The files were written by the versions that had those layouts, as their READMEs say.
 
@@ -7,7 +7,7 @@ use reprise_driver::triage::FailureType;
 use reprise_farm::api::{Ending, Exchange, FarmId, Task};
 use reprise_farm::database::{Database, Error};
 use reprise_farm::fixtures::{
-    FakeWorker, TestDatabase, fake, layout_7, layout_8, on_both_databases,
+    FakeWorker, TestDatabase, fake, layout_7, layout_8, layout_9, on_both_databases,
 };
 use reprise_plan::FailureKind::{Nondeterminism, Violation};
 use reprise_plan::Seed;
@@ -16,6 +16,7 @@ use std::time::Duration;
 on_both_databases!(
     every_result_is_kept_and_what_the_old_bugs_left_is_mended,
     campaigns_that_were_open_in_layout_8_keep_their_results_and_their_debts,
+    campaigns_of_layout_9_keep_their_results_and_go_on,
     an_upgrade_that_is_cut_short_changes_nothing_and_is_made_again,
     a_database_of_an_unknown_layout_is_refused_unharmed,
     a_running_campaign_lists_every_failure_of_a_crash_whose_symptom_gains_a_site,
@@ -69,10 +70,26 @@ fn campaigns_that_were_open_in_layout_8_keep_their_results_and_their_debts(datab
     }
 }
 
+fn campaigns_of_layout_9_keep_their_results_and_go_on(database: TestDatabase) {
+    let late = restore(&database, layout_9);
+    let (mut farm, mut workers) = (Farm::on(database), fake_workers(4, sevenths));
+    assert_eq!([1, 2].map(|id| farm.failing(FarmId(id))), [vec![0, 7, 14], vec![0, 7]]);
+    assert!(!farm.failing(FarmId(3)).contains(&0));
+    farm.db.exchange(&[&late]).unwrap();
+    assert!(farm.failing(FarmId(3)).contains(&0));
+
+    farm.pass(2 * LEASE_LIFE);
+    workers.iter_mut().for_each(|it| it.seed_time = Duration::from_millis(10));
+    for (id, failed) in [(1, 3), (2, 2), (3, 143)] {
+        let status = farm.finish(FarmId(id), &mut workers);
+        assert_eq!((status.seeds_failed, status.findings), (failed, 1), "farm-{id}");
+    }
+}
+
 #[test]
 fn an_upgraded_database_has_the_columns_and_indexes_of_a_new_one() {
-    let [new, from_7, from_8] =
-        [None, Some(layout_7 as fn(&str) -> _), Some(layout_8)].map(|old| {
+    let [new, from_7, from_8, from_9] =
+        [None, Some(layout_7 as fn(&str) -> _), Some(layout_8), Some(layout_9)].map(|old| {
             let database = TestDatabase::sqlite();
             old.map(|file| restore(&database, file));
             Database::open(&database.location()).unwrap();
@@ -81,7 +98,7 @@ fn an_upgraded_database_has_the_columns_and_indexes_of_a_new_one() {
              FROM sqlite_schema AS it LEFT JOIN pragma_table_info(it.name) AS columns",
         )
         });
-    assert_eq!([&from_7, &from_8], [&new; 2]);
+    assert_eq!([&from_7, &from_8, &from_9], [&new; 3]);
 }
 
 fn assert_taken_over(database: TestDatabase, late: &Exchange) {
@@ -142,7 +159,7 @@ fn an_upgrade_that_is_cut_short_changes_nothing_and_is_made_again(database: Test
 
 fn a_database_of_an_unknown_layout_is_refused_unharmed(database: TestDatabase) {
     restore(&database, layout_7);
-    for layout in [6, 10] {
+    for layout in [6, 11] {
         database.execute(&format!("UPDATE farm SET layout = {layout}"));
         let before = contents(&database);
         assert!(matches!(Database::open(&database.location()), Err(Error::Setup(_))));

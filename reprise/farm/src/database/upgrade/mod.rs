@@ -1,8 +1,9 @@
-//! Takes over a database of layout 7 or 8.
+//! Takes over a database of layout 7, 8 or 9.
 //!
 //! It is all one transaction, so a process that is killed part-way has changed nothing. The tables and
-//! the leases come first, since the later steps use the ordinary code, which reads only layout 9.
+//! the leases come first, since the later steps use the ordinary code, which reads only layout 10.
 
+mod branches;
 mod leases;
 mod rechecks;
 mod to_8;
@@ -13,16 +14,23 @@ use crate::database::{Error, Settings};
 
 /// Upgrades a database, unless its layout is unknown. Says whether it did.
 pub(super) fn from_layout(sql: &mut Sql, layout: i64) -> Result<bool, Error> {
-    if layout != 8 && !(layout == 7 && to_8::change_tables(sql)?) {
+    if !matches!(layout, 8 | 9) && !(layout == 7 && to_8::change_tables(sql)?) {
         return Ok(false);
     }
     tracing::info!(layout, "upgrading the database");
-    sql.long_script(include_str!("to_9.sql"))?;
-    leases::upgrade(sql)?;
-    if layout == 7 {
-        to_8::mend(sql)?;
+    if layout < 9 {
+        sql.long_script(include_str!("to_9.sql"))?;
     }
-    rechecks::upgrade(sql)?;
+    sql.long_script(include_str!("to_10_storage.sql"))?;
+    sql.long_script(include_str!("to_10_branches.sql"))?;
+    if layout < 9 {
+        leases::upgrade(sql)?;
+        if layout == 7 {
+            to_8::mend(sql)?;
+        }
+        rechecks::upgrade(sql)?;
+    }
+    branches::upgrade(sql)?;
     Ok(true)
 }
 

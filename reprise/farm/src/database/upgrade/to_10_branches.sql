@@ -1,0 +1,1 @@
+-- From layout 9 to 10: branches and findings.
