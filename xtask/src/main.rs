@@ -15,6 +15,7 @@ mod leaks;
 mod mutants;
 mod packages;
 mod pinned_zoo;
+mod release;
 mod search_cost;
 mod shell;
 mod tutorial;
@@ -50,6 +51,8 @@ enum Command {
     Mutants(mutants::Args),
     /// Check that the packaged crates compile from their own files
     Packages,
+    /// Make an archive of the programs, for machines that have no Rust
+    Release(release::Args),
     /// Follow the tutorial, and check that it works
     Tutorial(tutorial::Args),
 }
@@ -68,6 +71,7 @@ fn main() -> anyhow::Result<()> {
         Command::Leaks(args) => leaks::run(&args),
         Command::Mutants(args) => mutants::run(&args),
         Command::Packages => packages::run(),
+        Command::Release(args) => release::run(&args),
         Command::Tutorial(args) => tutorial::run(&args),
     }
 }

@@ -11,6 +11,7 @@ mod context;
 mod farm;
 mod gate;
 mod ignored;
+mod installation;
 mod jobs;
 mod profile;
 mod recorded_failures;

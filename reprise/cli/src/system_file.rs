@@ -3,8 +3,7 @@
 //! The driver knows nothing of that file. It gets hold of the runtime, `reprise-programs`, which
 //! reads the file and makes a copy of itself with every program and library inside.
 
-use crate::Context;
-use crate::commands::find_checkout;
+use crate::{Context, installation};
 use anyhow::{Context as _, Result, bail};
 use reprise_driver::runner::{Build, Mode, Source};
 use std::path::{Path, PathBuf};
@@ -36,7 +35,10 @@ fn runtime(cx: &Context) -> Result<PathBuf> {
         return Ok(std::path::absolute(path)?);
     }
     let given = std::env::var_os("REPRISE_CHECKOUT").map(PathBuf::from);
-    let checkout = find_checkout(given.as_deref()).ok().with_context(|| {
+    if let Some(path) = installation::released_runtime().filter(|_| given.is_none()) {
+        return Ok(path);
+    }
+    let checkout = installation::checkout(given.as_deref()).ok().with_context(|| {
         format!(
             "--system needs reprise's source to compile its runtime; set REPRISE_CHECKOUT to a \
              checkout, or {RUNTIME_VARIABLE} to what `reprise build --package {RUNTIME}` made in one"

@@ -14,21 +14,11 @@ jobs:
     defaults:
       run:
         working-directory: "{package}"
-    env:
-      # Where Cargo.toml looks for reprise.
-      CHECKOUT: "{checkout}"
-      # Set this variable, in the repository's settings, to the address of reprise's source.
-      SOURCE: ${{ vars.REPRISE_SOURCE }}
     steps:
       - uses: actions/checkout@v4
         with:
           submodules: true
           fetch-depth: 0 # the base of a pull request is built too
-      - name: Fetch reprise, unless it is a submodule
-        run: |
-          test -d "$CHECKOUT" && exit
-          sudo install -d -o "$USER" "$CHECKOUT"
-          git clone --depth 1 "${SOURCE:?set the variable REPRISE_SOURCE}" "$CHECKOUT"
       - uses: dtolnay/rust-toolchain@stable
         with:
           components: clippy
@@ -42,8 +32,11 @@ jobs:
           path: ~/reprise-corpus
           key: reprise-corpus-${{ github.run_id }}
           restore-keys: reprise-corpus-
-      - run: cargo install --locked --path "$CHECKOUT/reprise/cli"
+      - name: Install the version of reprise that Cargo.toml names
         if: github.event_name != 'push'
+        run: |
+          manifest=$(cargo metadata --format-version 1 | jq -r '.packages[] | select(.name == "reprise").manifest_path')
+          cargo install --locked --path "${manifest%/sim/Cargo.toml}/cli"
       # What is checked out is a merge, whose first parent is the branch that it would go into.
       - name: Hunt for bugs that the pull request brings
         if: github.event_name == 'pull_request'

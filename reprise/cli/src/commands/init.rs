@@ -1,7 +1,7 @@
 //! `reprise init`
 
 use crate::show::{note, quoted};
-use crate::{Answer, Context, Exit};
+use crate::{Answer, Context, Exit, installation};
 use anyhow::{Context as _, Result, ensure};
 use reprise_driver::runner::DEFAULT_STATE;
 use serde_json::json;
@@ -35,14 +35,23 @@ pub struct Args {
     /// The package's name [default: the directory's]
     #[arg(long)]
     name: Option<String>,
-    /// The checkout of reprise to depend on. A relative path stays relative [default: the one
-    /// that this program was compiled in]
+    /// The checkout of reprise to depend on. A relative path stays relative [default: the commit
+    /// that this program was installed from, or else the checkout that it was compiled in]
     #[arg(long, value_name = "DIR", env = "REPRISE_CHECKOUT")]
     checkout: Option<PathBuf>,
 }
 
+/// Where a package gets reprise's crates, which are in no registry.
+enum Origin {
+    Commit(installation::Commit),
+    Checkout(PathBuf),
+}
+
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
-    let checkout = find_checkout(args.checkout.as_deref())?;
+    let origin = match installation::commit().filter(|_| args.checkout.is_none()) {
+        Some(commit) => Origin::Commit(commit),
+        None => Origin::Checkout(installation::checkout(args.checkout.as_deref())?),
+    };
     for (file, _) in PACKAGE {
         let path = args.directory.join(file);
         ensure!(
@@ -62,20 +71,36 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
 
     let folder = package.file_name().unwrap_or_default();
     let name = args.name.unwrap_or_else(|| folder.to_string_lossy().into());
-    let dependency = match args.checkout {
-        Some(given) if given.is_relative() => relative(&checkout, &package),
-        _ => checkout.clone(),
+    let dependency = match &origin {
+        Origin::Commit(commit) => {
+            format!(r#"git = "{}", rev = "{}""#, commit.repository, commit.id)
+        }
+        Origin::Checkout(checkout) if args.checkout.is_some_and(|given| given.is_relative()) => {
+            format!(r#"path = "{}/reprise/sim""#, escaped(&relative(checkout, &package)))
+        }
+        Origin::Checkout(checkout) => {
+            note(
+                "note: Cargo.toml names reprise by its path on this machine. To share the package, \
+                 install reprise with `cargo install --git`, or give --checkout a submodule's path.",
+            );
+            format!(r#"path = "{}/reprise/sim""#, escaped(checkout))
+        }
     };
     let fill = |text: &str| {
         (text.replace("{name}", &name))
-            .replace("{checkout}", &escaped(&dependency))
+            .replace("{dependency}", &dependency)
             .replace("{package}", &escaped(&relative(&package, &root)))
     };
     for (file, text) in PACKAGE {
         write(&package.join(file), fill(text))?;
     }
     // The lock file holds the versions that reprise was tested with. Cargo drops the unused ones.
-    let lock = fs::read_to_string(checkout.join("Cargo.lock")).map(|text| ("Cargo.lock", text));
+    let checkout = match origin {
+        Origin::Commit(_) => installation::checkout(None).ok(),
+        Origin::Checkout(checkout) => Some(checkout),
+    };
+    let lock = checkout.as_ref().and_then(|it| fs::read_to_string(it.join("Cargo.lock")).ok());
+    let lock = lock.map(|text| ("Cargo.lock", text));
     for (file, text) in lock.into_iter().chain([(WORKFLOW.0, fill(WORKFLOW.1))]) {
         if !root.join(file).exists() {
             write(&root.join(file), text)?;
@@ -89,16 +114,10 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
              out of production."
         ));
     }
-    if dependency.is_absolute() {
-        note(
-            "note: Cargo.toml and the workflow name reprise by its path on this machine. To share \
-             the package, make reprise a submodule and give --checkout a relative path.",
-        );
-    }
-    Ok(answer(cx, &name, &package, &checkout))
+    Ok(answer(cx, &name, &package, checkout.as_deref()))
 }
 
-fn answer(cx: &Context, name: &str, package: &Path, checkout: &Path) -> Answer {
+fn answer(cx: &Context, name: &str, package: &Path, checkout: Option<&Path>) -> Answer {
     let mut text = format!("Created {name}, a small service that hands out IDs. Try:\n\n");
     if std::env::current_dir().is_ok_and(|here| here != package) {
         text += &format!("  cd {}\n", quoted(package));
@@ -106,24 +125,14 @@ fn answer(cx: &Context, name: &str, package: &Path, checkout: &Path) -> Answer {
     text += &format!(
         "  {}\n  cargo test\n\nThen put your own in src/, and its stories in tests/, or follow {}\n",
         cx.command("hunt --seconds 5"),
-        quoted(&checkout.join("docs/reprise/tutorial.md"))
+        quoted(&checkout.unwrap_or(Path::new("")).join("docs/reprise/tutorial.md"))
     );
-    let [path, checkout] = [package, checkout].map(Path::to_string_lossy);
+    let (path, checkout) = (package.to_string_lossy(), checkout.map(Path::to_string_lossy));
     Answer {
         exit: Exit::Clean,
         text,
         json: json!({ "name": name, "path": path, "checkout": checkout }),
     }
-}
-
-/// reprise's crates are in no registry, so a package depends on them by path.
-pub fn find_checkout(given: Option<&Path>) -> Result<PathBuf> {
-    let own = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2);
-    let path = given.or(own).unwrap_or(Path::new("."));
-    let checkout = fs::canonicalize(path).ok();
-    checkout.filter(|it| it.join("reprise/sim/Cargo.toml").is_file()).with_context(|| {
-        format!("{} is not a checkout of reprise; name one with --checkout", quoted(path))
-    })
 }
 
 /// Keeps the state directory out of commits, and out of the copies that get patched.

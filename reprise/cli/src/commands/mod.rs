@@ -17,7 +17,6 @@ mod verify;
 mod zoo;
 
 pub use hunt::seconds;
-pub use init::find_checkout;
 
 use crate::{Answer, Context};
 
