@@ -23,7 +23,7 @@ pub struct BuildChoice {
     /// Compile for longer, to make runs cheaper [default: for a long hunt]
     // Link-time optimisation makes seeds 5% cheaper. Off because each edit then costs minutes of CPU,
     // and not seconds. Use it for benchmarks, or for a build ID that another machine can reproduce.
-    // See journal/cheaper-seeds.md.
+    // See journal/compiler-counts.md.
     #[arg(long, alias = "optimized", conflicts_with = "build")]
     pub optimised: bool,
 }

@@ -11,7 +11,7 @@ pub struct Args {
     /// First learn what is hot, and save that as the package's reprise.profdata for all later builds
     // Runs then cost 0.7 as much. Off because it compiles everything three times, and needs
     // `llvm-profdata`. Use it once, and again when a build says that the file is out of date. See
-    // journal/cheaper-seeds.md.
+    // journal/compiler-counts.md.
     #[arg(long, conflicts_with_all = ["patches", "build", "system"])]
     train: bool,
 }

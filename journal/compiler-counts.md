@@ -1,0 +1,30 @@
+# Optimising builds by saved counts
+
+**Problem.** A checked seed cost 1.4 to 1.75 s, against a goal of 0.55. Its profile is flat: no function has over 6%. The engine's lookups are 12%,
+applying entries 16%, ticks 11%, clients and checks 16%, and decoding 7%.
+
+## Ways of compiling
+
+Eight reference seeds that were not trained on, alternating, in three rounds on an idle EPYC. The seven builds were compiled side by side, so their wall times are long.
+
+| Build | CPU seconds a run | First compilation, wall and CPU seconds | After a one-line edit |
+|---|---|---|---|
+| Incremental | 0.60, 0.69, 0.63 | 95, 365 | 7, 7 |
+| Not incremental | 0.57, 0.66, 0.57 | 89, 344 | 28, 118 |
+| Incremental, thin LTO | 0.62, 0.68, 0.65 | 87, 367 | 15, 163 |
+| **Incremental, PGO** | **0.43, 0.43, 0.44** | 45, 314 | 9, 10 |
+| Incremental, thin LTO, PGO | 0.41, 0.44, 0.42 | 50, 356 | 13, 185 |
+| **Thin LTO, PGO** | **0.41, 0.44, 0.41** | 50, 337 | 24, 227 |
+| Fat LTO, PGO | 0.40, 0.41, 0.39 | 140, 213 | not measured |
+
+So profile-guided optimisation (PGO) gains 1.45 times by itself, and edits stay incremental. Link-time optimisation (LTO) adds 5 to 8%.
+[An earlier trial](incremental-builds.md) on a smaller store found PGO worth only 13%, and removed it.
+
+**Choice.** The counts are a file in the package, which every build uses. Training during a hunt would cost a fresh clone two more
+compilations, more than most hunts use, and would need `llvm-profdata` everywhere. The price is a binary file that goes out of date, so a build checks that, and says so.
+`--optimised` now uses thin LTO, which runs on every core, and a farm's hunt starts on the incremental build.
+
+## Restarts
+
+In 40 seeds, 11 runs started again, which added 17% to their events. Each was for a kill inside a job's wait, and 7 of those kills had a fixed time and target.
+Putting such a kill off in long runs only was rejected: a fault would then mean something else once its plan had been shrunk.
