@@ -51,6 +51,6 @@ fn each_place_has_a_site_of_its_own_which_other_edits_leave_alone() {
     let sites = places.map(|(line, column)| site(source, line, column).unwrap());
     assert_eq!(std::collections::BTreeSet::from(sites).len(), places.len());
 
-    let edited = "fn other() {\n    read().unwrap();\n}\nfn open() {\n  log();\n  read().unwrap(); // Why.\n  assert!(b);";
+    let edited = "fn other() {\n    read().unwrap();\n}\nfn open() {\n  log();\n  read().unwrap(); // Why.\n  assert!(b);\n}";
     assert_eq!([site(edited, 6, 10), site(edited, 7, 3)], [Some(sites[0]), Some(sites[3])]);
 }

@@ -1,6 +1,6 @@
 //! From addresses in a build to lines of source, and the names of its static variables.
 
-use super::enclosing::{enclosing_function, enclosing_loop, outside_angle_brackets};
+use super::enclosing::{enclosing_function, enclosing_loop};
 use super::sources;
 use addr2line::Context;
 use addr2line::gimli::{DwarfSections, EndianSlice, LittleEndian, SectionId};
@@ -185,6 +185,18 @@ fn plain_name(name: &str) -> String {
     let path = outside_angle_brackets(name);
     let last = path.rsplit("::").find(|part| !part.is_empty()).unwrap_or(name);
     if last.contains("{closure") { "closure".into() } else { last.into() }
+}
+
+/// Leaves out generic arguments.
+fn outside_angle_brackets(text: &str) -> String {
+    let mut depth = 0;
+    let is_outside = |&letter: &char| {
+        depth += i32::from(letter == '<');
+        let outside = depth <= 0;
+        depth -= i32::from(letter == '>');
+        outside
+    };
+    text.replace("->", "").chars().filter(is_outside).collect()
 }
 
 #[test]
