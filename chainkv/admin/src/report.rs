@@ -76,7 +76,7 @@ pub fn findings(answered: &[&Status], members: usize) -> Vec<String> {
         let [copied, total] = ["rebuild_bytes", "rebuild_total_bytes"].map(|it| status.number(it));
         let behind = newest - status.number("last_index");
         if status.is("damage_found") {
-            lines.push(format!("Node {node} found its data DAMAGED, and set it aside."));
+            lines.push(format!("Node {node} found its data DAMAGED, and has yet to be rebuilt."));
         }
         if status.field("slow") == "stopping" {
             lines.push(format!("Node {node} is handing over before a planned stop."));

@@ -195,6 +195,9 @@ pub trait View: Keys + Send + Sync {
     /// Its tables, and a manifest that opens as this view in any directory that has them.
     fn export(&self) -> (Vec<FileInfo>, Vec<u8>);
 
+    /// Reads whichever manifest now has this name.
+    fn verify_manifest(&self, name: &str) -> Result<(), StorageError>;
+
     /// Roughly the size of its files.
     fn file_bytes(&self) -> u64;
 

@@ -1,7 +1,7 @@
 //! Work that is done off the event loop, and what it hands back.
 
 use crate::engine::{Engine, Merged, StorageError};
-use crate::storage::{Found, Growth, Incoming, Loan, PartialFile, ReadError};
+use crate::storage::{Found, Growth, Incoming, Loan, PartialFile, ReadError, Scrubbed};
 use crate::{Message, ReadId};
 use alloc::boxed::Box;
 use alloc::sync::Arc;
@@ -23,6 +23,7 @@ pub(crate) enum JobOutput {
     FreeSpace(Option<u64>),
     /// A read that was made only to be timed has ended.
     DiskProbed,
+    Scrubbed(Result<Scrubbed, ReadError>),
     Checkpointed(Result<Box<dyn Engine>, StorageError>),
     /// A merge has written its files, and then the engine has taken them into use.
     Merged(Result<Merged, StorageError>),
@@ -68,6 +69,7 @@ impl JobOutput {
                 | Self::ChunkRead(..)
                 | Self::LoanMade(..)
                 | Self::DiskProbed
+                | Self::Scrubbed(_)
         )
     }
 }

@@ -154,6 +154,8 @@ pub struct Status {
     pub caught_up: bool,
     /// It takes no entries until it has applied more of those that it has.
     pub congested: bool,
+    /// Its scrub has found damage, which it has yet to mend.
+    pub damaged: bool,
     /// Why no chain should have it, if it is far slower than most.
     pub slow: Option<Slowness>,
     /// As a member of a chain that has started, how far it and all before it have synced.
@@ -180,7 +182,7 @@ pub struct Status {
 layout!(struct Status {
     boot, lineage, promised, last_position, voted_in, blank, restored, has_data, forcing, route,
     hears, hears_on_time, missed_from, healthy, proposing, caught_up, congested, slow, synced, committed,
-    lacks_from, doubts_reads, delays, busy_links, rates, copy_rate, clocks,
+    lacks_from, doubts_reads, delays, busy_links, rates, copy_rate, damaged, clocks,
 });
 
 impl Status {

@@ -140,6 +140,7 @@ impl Replica {
                     let hurry = buggify!(io.host, "tick.early");
                     io.set_timer(Timer::Tick, if hurry { TICK / 4 } else { TICK });
                     protocol.tick(io);
+                    protocol.mend(io)?;
                     gateway.tick(io, protocol);
                 }
                 Timer::Proposer => protocol.proposer_timer(io),

@@ -105,6 +105,9 @@ settings! {
     log_retain_bytes = 12 * GIB, 0, 64 * GIB;
     /// Further log that is kept while a peer is being rebuilt, for it to go on from.
     log_pin_bytes = 8 * GIB, 0, 1024 * GIB;
+    /// The time in which a node reads all its data again, to find damage. It takes longer rather than
+    /// read over 32 MiB a second. With zero it never does.
+    scrub_ms = 3_600_000, 0, 1 << 40;
     /// Uncommitted entries beyond which requests wait at the head.
     window_entries = 256, 1, 4096;
     /// The size at which a message to a node that is catching up is cut off.

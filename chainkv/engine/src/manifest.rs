@@ -113,10 +113,10 @@ pub fn write(version: &Version, name: &str) -> Result<()> {
     Ok(version.files.disk.sync()?)
 }
 
-/// The version that a manifest names, or an empty one if there is no such file.
-pub fn read(files: Arc<Files>, name: &str) -> Result<Version> {
+/// A manifest's checked body, or `None` if there is no such file.
+pub fn read_body(files: &Files, name: &str) -> Result<Option<Vec<u8>>> {
     let file = match files.disk.open(name) {
-        Err(DiskError::NotFound) => return Ok(Version::empty(files)),
+        Err(DiskError::NotFound) => return Ok(None),
         opened => opened?,
     };
     let unsound = || StorageError::Damaged(format!("`{name}` fails its checksum"));
@@ -134,10 +134,12 @@ pub fn read(files: Arc<Files>, name: &str) -> Result<Version> {
     }
     let mut body = vec![0; body_bytes as usize];
     file.read(8 * HEADER_WORDS as u64, &mut body)?;
-    if xxh3_64(&body) != body_checksum {
-        return Err(unsound());
-    }
+    if xxh3_64(&body) == body_checksum { Ok(Some(body)) } else { Err(unsound()) }
+}
 
+/// The version that a manifest names, or an empty one if there is no such file.
+pub fn read(files: Arc<Files>, name: &str) -> Result<Version> {
+    let Some(body) = read_body(&files, name)? else { return Ok(Version::empty(files)) };
     let Body { next_number, summary, fresh, levels } =
         codec::decode(&body).ok_or_else(unknown_layout)?;
     files.next_number.store(next_number, Ordering::Relaxed);

@@ -6,7 +6,7 @@ use crate::filter::Fingerprint;
 use crate::run::Run;
 use crate::{Result, manifest};
 use bytes::Bytes;
-use chainkv_core::engine::{FileInfo, Keys, RESERVED_KEYS, View};
+use chainkv_core::engine::{FileInfo, Keys, RESERVED_KEYS, StorageError, View};
 use reprise_host::DiskError;
 use std::sync::{Arc, OnceLock};
 
@@ -65,6 +65,11 @@ impl View for Version {
 
     fn export(&self) -> (Vec<FileInfo>, Vec<u8>) {
         (self.tables().collect(), manifest::export(self))
+    }
+
+    fn verify_manifest(&self, name: &str) -> Result<()> {
+        let missing = || StorageError::Damaged(format!("`{name}` is missing"));
+        manifest::read_body(&self.files, name)?.map(drop).ok_or_else(missing)
     }
 
     fn file_bytes(&self) -> u64 {

@@ -29,13 +29,15 @@ const ROLES: [&str; Role::ALL.len()] = {
 
 /// A run writes about a megabyte. With production's sizes, a plan that mentions no settings would
 /// never checkpoint, trim or send a snapshot in more than one piece.
-const SMALL_DEFAULTS: [(&str, u64); 6] = [
+const SMALL_DEFAULTS: [(&str, u64); 7] = [
     ("checkpoint_bytes", 64 << 10),
     ("segment_bytes", 32 << 10),
     ("log_retain_bytes", 64 << 10),
     ("cache_bytes", 256 << 10),
     ("table_bytes", 16 << 10),
     ("chunk_bytes", 4 << 10),
+    // Plans that were saved without this setting did not scrub. Seeds do.
+    ("scrub_ms", 0),
 ];
 
 /// Nodes may differ in others too, but the checks take those from the plan.

@@ -28,6 +28,7 @@ const GAUGES: [(&str, &str); 14] = [
     ("quorum", "Whether it hears enough nodes to form a chain."),
     ("keys_estimate", "Its keys. One that was changed lately may be counted more than once."),
     ("state_bytes", "The size of the file that holds them."),
+    ("scrubbed_bytes", "How much of its tables this process has read, to find damage."),
     ("rebuild_bytes", "How much it has received of a peer's data, while it is rebuilt."),
     ("rebuild_total_bytes", "Roughly how much that will be."),
 ];

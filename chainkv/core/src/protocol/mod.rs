@@ -12,6 +12,7 @@ mod health;
 mod keep;
 mod lease;
 mod lineages;
+mod mend;
 mod pace;
 mod reads;
 mod reconfiguration;
@@ -66,6 +67,8 @@ pub(crate) struct Protocol {
     sender: Sender,
     health: Health,
     ticks: u64,
+    /// For how many of those it has been this node's turn to mend itself.
+    damaged_ticks: u64,
 }
 
 impl Protocol {
@@ -105,6 +108,7 @@ impl Protocol {
             sender: Sender::default(),
             health: Health::new(me.node, settings),
             ticks: 0,
+            damaged_ticks: 0,
         }
     }
 
@@ -203,6 +207,10 @@ impl Protocol {
         self.tick_reads(io);
         self.store.free_space.tick(io.host);
         self.store.tick_loans(io.host);
+        // Its jobs would keep a snapshot from being installed.
+        if self.membership.is_some() {
+            self.store.tick_scrub(io.host);
+        }
         self.make_room_for_log(io);
         self.tick_reconfiguration(io, now);
         self.catch_up.wait_for_busy_source(&self.health, self.me.node, now);
@@ -330,6 +338,7 @@ impl Protocol {
                 }
                 self.sender.read(io, peer, answer);
             }
+            JobOutput::Scrubbed(result) => store.scrubbed(io.host, result)?,
             JobOutput::LoanMade(peer, loan) => {
                 let (index, answer) = store.loan_made(peer, loan?);
                 if is_node(peer) {
@@ -420,6 +429,7 @@ impl Protocol {
             proposing: self.reconfiguration.is_public(),
             caught_up: self.membership.is_none() && is_supplied && !health.is_suspect(now),
             congested: self.store.is_congested(),
+            damaged: self.store.scrub.damage.is_some(),
             slow: health.slow(),
             synced: started(durable).map_or(0, |it| it.synced_upstream.min(durable)),
             committed: started(committed).map_or(0, |_| committed),

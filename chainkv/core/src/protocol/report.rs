@@ -81,6 +81,7 @@ impl Protocol {
         let wait_nodes: Vec<_> =
             wait_nodes.unwrap_or_default().iter().map(|it| it.to_string()).collect();
         let delays = self.health.delays(now);
+        let is_mending = store.found_damage && (log.is_blank() || store.is_restored);
         let flag = |flag: bool| u8::from(flag).to_string();
         let lines = [
             ("node", self.me.node.0.to_string()),
@@ -111,7 +112,8 @@ impl Protocol {
             ("round_trip_ms", delays.round_trip_ms.to_string()),
             ("rebuild_bytes", rebuild_bytes.to_string()),
             ("rebuild_total_bytes", rebuild_total_bytes.to_string()),
-            ("damage_found", flag(store.found_damage && (log.is_blank() || store.is_restored))),
+            ("damage_found", flag(is_mending || store.scrub.damage.is_some())),
+            ("scrubbed_bytes", store.scrub.bytes_read.to_string()),
             ("keys_estimate", store.keys_estimate().to_string()),
             ("state_bytes", store.state_bytes().to_string()),
             ("protocol", WIRE_VERSION.to_string()),

@@ -21,6 +21,7 @@ mod outgoing;
 mod probe;
 mod replies;
 mod scan;
+mod scrub;
 mod sealed;
 mod segment_format;
 mod segments;
@@ -45,6 +46,7 @@ pub(crate) use incoming::{Incoming, PartialFile};
 pub(crate) use lookups::Found;
 pub use offline::{Recovered, recover};
 pub(crate) use outgoing::{Catalog, Loan};
+pub(crate) use scrub::Scrubbed;
 pub use segment_format::{SegmentFormat, segment_number};
 pub(crate) use segments::ReadError;
 pub use summary::{Lane, Session, Summary};
@@ -65,6 +67,7 @@ use log::Log;
 use lookups::Lookups;
 use outgoing::Loans;
 use reprise_host::{Disk, Host, Instant, Instruments, buggify, emit, sometimes};
+use scrub::Scrub;
 use segments::Segment;
 use siphasher::sip::SipHasher13;
 use summary::Owner;
@@ -115,6 +118,7 @@ pub(crate) struct Store {
     /// The part of a snapshot that the boot found, until its copy goes on.
     pub(crate) found_incoming: Incoming,
     loans: Loans,
+    pub(crate) scrub: Scrub,
     /// An outdated state whose file stays until the log has been voided; see `outdated.rs`.
     deleted: Option<Table>,
     /// Jobs that hold a view of the engine.
@@ -202,6 +206,7 @@ impl Store {
             merges_awaited: 0,
             has_awaited_merge: false,
             loans: Loans::default(),
+            scrub: Scrub::from(origin),
             deleted: None,
             viewers: 0,
             lookups: Lookups::default(),

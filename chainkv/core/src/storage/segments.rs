@@ -12,6 +12,7 @@ use crate::engine::StorageError;
 use crate::job::{self, JobOutput};
 use crate::{Entry, Position};
 use alloc::collections::VecDeque;
+use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use alloc::{format, vec};
@@ -294,6 +295,11 @@ impl<E: Into<StorageError>> From<E> for ReadError {
 }
 
 impl LogRange {
+    pub(super) fn file_names(&self) -> Vec<String> {
+        let files = self.batches.chunk_by(|a, b| a.1.segment == b.1.segment);
+        files.map(|batches| segment_name(batches[0].1.segment)).collect()
+    }
+
     pub(crate) fn read(self, disk: &dyn Disk) -> Result<Vec<Entry>, ReadError> {
         let LogRange { mut after, limit, batches } = self;
         let (mut entries, mut weight, mut bytes) = (Vec::new(), 0, Vec::new());

@@ -14,6 +14,7 @@ mod overload;
 mod porcupine;
 mod reference;
 mod regressions;
+mod scrubbing;
 mod settings;
 mod slow_disks;
 mod space;

@@ -243,7 +243,8 @@ impl CatchUp {
             .filter(|&(node, it)| it.last_position > last || (has_more && Some(node) == present));
         let lender = self.snapshot.lender();
         let best = ahead.max_by_key(|&(node, peer)| {
-            (Some(node) == lender, peer.slow.is_none(), Some(node) == present, peer.last_position)
+            let is_sound = (!peer.damaged, peer.slow.is_none());
+            (Some(node) == lender, is_sound, Some(node) == present, peer.last_position)
         });
         match (need, best.map(|(node, _)| node)) {
             (Need::Best, best) => lender.or(best),

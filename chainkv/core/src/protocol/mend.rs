@@ -1,0 +1,31 @@
+//! When a node acts on damage that its scrub has found.
+//!
+//! It mends itself as for any other damage: it sets its data aside, and is rebuilt. But no client is
+//! waiting for those bytes, and several nodes may have rotted in different places. If each gave its
+//! data up at once, the cluster would stop. So they go one at a time, and only while all five serve.
+
+use super::Protocol;
+use crate::NODES;
+use crate::engine::StorageError;
+use crate::io::Io;
+use reprise_host::sometimes;
+
+/// For this long a node tells of its damage before it acts, so that two do not go together.
+const TICKS_OF_NOTICE: u64 = 8;
+
+impl Protocol {
+    pub(crate) fn mend(&mut self, io: &mut Io<'_>) -> Result<(), StorageError> {
+        let Some(what) = &self.store.scrub.damage else { return Ok(()) };
+        let peers = || self.health.peers.on_time(self.health.ticked_at());
+        let is_whole = peers().filter(|(_, peer)| peer.is_serving()).count() == NODES - 1;
+        let is_next = peers().all(|(node, peer)| !peer.damaged || node > self.me.node);
+        sometimes!(io.host, is_whole && !is_next, "scrub.waits_its_turn");
+        let can_go = is_whole && is_next && peers().any(|(_, peer)| !peer.damaged);
+        self.damaged_ticks = if can_go { self.damaged_ticks + 1 } else { 0 };
+        if self.damaged_ticks > TICKS_OF_NOTICE {
+            Err(StorageError::Damaged(what.clone()))
+        } else {
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Reading all the data again in the background, so that cold data cannot rot unnoticed on every
+//! replica. The store only notes what it finds; `protocol/mend.rs` decides when to act on that.
+
+use super::Store;
+use super::directory::STATE;
+use super::segments::{LogRange, ReadError};
+use crate::engine::{StorageError, View};
+use crate::io::warning;
+use crate::job::{self, JobOutput};
+use crate::protocol::TICK;
+use alloc::string::String;
+use reprise_host::{Disk, DiskError, Host, sometimes};
+
+/// The most that is read for each tick, whatever `scrub_ms` says. 12 TB then take about four days.
+const TICK_BYTES_MAX: u64 = 8 << 20;
+
+#[derive(Default)]
+pub(crate) struct Scrub {
+    /// Files are read in the order of their checksums, from this one on. That is a random order, and
+    /// each process starts at a random place, so no file is passed over for ever.
+    next: u64,
+    /// How many bytes may be read now, in thousandths. A long file overdraws it.
+    credit: i64,
+    /// Ticks since the manifest and the log were read.
+    ticks: u64,
+    is_reading: bool,
+    pub(crate) bytes_read: u64,
+    pub(crate) damage: Option<String>,
+}
+
+impl Scrub {
+    pub(super) fn from(next: u64) -> Scrub {
+        Scrub { next, ..Scrub::default() }
+    }
+}
+
+/// The size of the files that a job has read, and where the next goes on.
+pub(crate) type Scrubbed = (u64, u64);
+
+impl Store {
+    pub(crate) fn tick_scrub(&mut self, host: &mut dyn Host) {
+        let ticks_a_pass = self.config.settings.scrub_ms.div_ceil(TICK.as_micros() / 1_000);
+        let Some(share) = (1_000 * self.state_bytes()).checked_div(ticks_a_pass) else { return };
+        let scrub = &mut self.scrub;
+        if scrub.is_reading || scrub.damage.is_some() {
+            return;
+        }
+        scrub.credit = scrub.credit.min(0) + share.min(1_000 * TICK_BYTES_MAX) as i64;
+        scrub.ticks = (scrub.ticks + 1) % ticks_a_pass;
+        let (next, budget, ends_pass) = (scrub.next, scrub.credit.max(0) as u64, scrub.ticks == 0);
+        if budget > 0 || ends_pass {
+            scrub.is_reading = true;
+            let unsaved_max = 8 * self.config.settings.checkpoint_bytes;
+            let log = ends_pass.then(|| self.log.range(self.checkpoint.index, unsaved_max));
+            let view = self.acquire_view();
+            job::spawn_io(host, move |host| {
+                JobOutput::Scrubbed(read(&*host.disk(), &*view, log, next, budget.div_ceil(1_000)))
+            });
+        }
+    }
+
+    pub(crate) fn scrubbed(
+        &mut self,
+        host: &mut dyn Host,
+        result: Result<Scrubbed, ReadError>,
+    ) -> Result<(), StorageError> {
+        let scrub = &mut self.scrub;
+        scrub.is_reading = false;
+        match self.log.unless_trimmed(result) {
+            Ok(Some((bytes, next))) => {
+                (scrub.next, scrub.bytes_read) = (next, scrub.bytes_read + bytes);
+                scrub.credit -= 1_000 * bytes as i64;
+            }
+            Err(StorageError::Damaged(what)) => {
+                sometimes!(host, "scrub.finds_damage");
+                warning!(host, "{what}; this node will copy the data again once it can be spared");
+                scrub.damage = Some(what);
+            }
+            other => _ = other?,
+        }
+        Ok(())
+    }
+}
+
+fn read(
+    disk: &dyn Disk,
+    view: &dyn View,
+    log: Option<LogRange>,
+    mut next: u64,
+    budget: u64,
+) -> Result<Scrubbed, ReadError> {
+    // The page cache would hide what the device holds.
+    let uncache = |name: &str| match disk.open(name) {
+        Err(DiskError::NotFound) => Ok(()),
+        file => file?.drop_cache(),
+    };
+    if let Some(log) = log {
+        log.file_names().iter().map(String::as_str).chain([STATE]).try_for_each(uncache)?;
+        view.verify_manifest(STATE)?;
+        log.read(disk)?;
+    }
+    let (mut files, mut bytes) = (view.files(), 0);
+    files.sort_by_key(|file| !file.checksum.wrapping_sub(next));
+    while let Some(file) = files.pop_if(|_| bytes < budget) {
+        uncache(&file.id.name())?;
+        file.verify(disk)?;
+        (bytes, next) = (bytes + file.bytes, file.checksum.wrapping_add(1));
+    }
+    Ok((bytes, next))
+}

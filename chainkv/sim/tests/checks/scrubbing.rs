@@ -1,0 +1,98 @@
+//! Damage that no client's read would meet is found and mended, on one node at a time.
+
+use crate::injected_bug::{Inbox, InjectedBug, WithBug};
+use crate::{plan, run};
+use chainkv_core::{CheckEvent, Message};
+use reprise::{Disk, Host, NodeId, Span};
+use serde_json::json;
+use std::cell::{Cell, RefCell};
+
+thread_local! {
+    /// The nodes that have yet to rot, and how the name of the file begins.
+    static VICTIMS: RefCell<(Vec<u8>, &'static str)> = RefCell::default();
+    static MENDED: Cell<usize> = Cell::default();
+    static FEWEST_MEMBERS: Cell<usize> = Cell::default();
+}
+
+#[derive(Default)]
+struct Rots {
+    me: u8,
+    heartbeats: u32,
+}
+
+impl InjectedBug for Rots {
+    fn before_boot(&mut self, me: NodeId, _: &dyn Disk) {
+        self.me = me.0;
+    }
+
+    /// After about 15 s, it changes the largest such file. The next checkpoint is far off by then.
+    fn receive(&mut self, host: &mut dyn Host, from: NodeId, message: Message) -> Inbox {
+        self.heartbeats += u32::from(matches!(message, Message::Heartbeat(_)));
+        let (victims, prefix) = VICTIMS.with_borrow(Clone::clone);
+        if self.heartbeats == 120 && victims.contains(&self.me) {
+            VICTIMS.with_borrow_mut(|it| it.0.retain(|&node| node != self.me));
+            host.spawn_io(Box::new(move |host| {
+                let (disk, mut byte) = (host.disk(), [0]);
+                let names = disk.list().unwrap().into_iter().filter(|it| it.starts_with(prefix));
+                let files = names.map(|name| disk.open(&name).unwrap());
+                let file = files.max_by_key(|file| file.size().unwrap()).unwrap();
+                let at = file.size().unwrap() - 20;
+                file.read(at, &mut byte).unwrap();
+                file.write(at, &[!byte[0]]).and_then(|()| file.sync()).unwrap();
+                Box::new(())
+            }));
+        }
+        vec![(from, message)]
+    }
+
+    /// The checks know of no fault that would explain the damage, so they are not told of it.
+    fn emit(&mut self, event: CheckEvent) -> Option<CheckEvent> {
+        match &event {
+            CheckEvent::ChainStarted(chain) => {
+                FEWEST_MEMBERS.set(FEWEST_MEMBERS.get().min(chain.members.len()))
+            }
+            CheckEvent::DamageFound => {
+                MENDED.set(MENDED.get() + usize::from(self.heartbeats == 0));
+                return None;
+            }
+            _ => {}
+        }
+        Some(event)
+    }
+}
+
+/// Gives how many nodes set their data aside, and the shortest chain. Clients only write, and only in
+/// the first seconds.
+fn rot(victims: &[u8], prefix: &'static str, scrub_ms: u64) -> (usize, usize) {
+    VICTIMS.set((victims.into(), prefix));
+    FEWEST_MEMBERS.set(5);
+    let mut plan = serde_json::to_value(plan(json!([]))).unwrap();
+    plan["workload"] = json!({
+        "clients": 8, "mix": { "set": 1 }, "keys": 500, "key_skew": 1, "rate": 0,
+        "value_bytes_min": 100, "value_bytes_max": 100,
+        "bursts": [{ "at": "3s", "lasts": "3s", "rate": 300 }],
+    });
+    plan["report"] = json!({ "properties": ["linearizability", "liveness"] });
+    let mut plan = reprise::plan::Plan::from_json(&plan.to_string()).unwrap();
+    plan.calm_at = Span::secs(60);
+    plan.settings.extend([("scrub_ms".into(), scrub_ms), ("segment_bytes".into(), 1 << 20)]);
+    assert_eq!(run::<WithBug<Rots>>(&plan).violation, None);
+    (MENDED.take(), FEWEST_MEMBERS.get())
+}
+
+#[test]
+fn four_nodes_that_rot_together_are_mended_one_at_a_time() {
+    for prefix in ["table.", "state", "log."] {
+        assert_eq!(rot(&[0, 1, 3, 4], prefix, 1_000), (4, 4), "{prefix}");
+    }
+}
+
+#[test]
+fn without_a_scrub_nobody_notices() {
+    assert_eq!(rot(&[0, 1, 3, 4], "state", 0), (0, 5));
+}
+
+#[test]
+fn no_node_gives_its_data_up_if_all_are_damaged() {
+    assert_eq!(rot(&[0, 1, 2, 3, 4], "state", 1_000), (0, 5));
+}
