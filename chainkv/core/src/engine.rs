@@ -127,7 +127,7 @@ pub type Merge = Box<dyn FnOnce() -> Result<Merged, StorageError> + Send>;
 pub type Merged = Box<dyn Any + Send>;
 
 /// The one writer of a manifest. Dropping it is as safe as a crash, and writes nothing. After an
-/// error it gives that error for every further change.
+/// error it gives that error for every further change, unless it only lacked room for new files.
 pub trait Engine: Send {
     /// Makes a checkpoint and a merge durable, in one atomic step. Either may be left out.
     fn commit(
@@ -150,6 +150,9 @@ pub trait Engine: Send {
     fn commit_merge(&mut self, merged: Merged) -> Result<(), StorageError> {
         self.commit(None, Some(merged))
     }
+
+    /// The error that it gives for every change, if any.
+    fn failure(&self) -> Option<StorageError>;
 
     /// Whether merging has fallen so far behind that checkpoints should wait for it.
     fn is_behind(&self) -> bool;

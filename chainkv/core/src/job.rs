@@ -1,7 +1,7 @@
 //! Work that is done off the event loop, and what it hands back.
 
 use crate::engine::{Engine, Merged, StorageError};
-use crate::storage::{Found, Growth, Incoming, Loan, PartialFile, ReadError, Scrubbed};
+use crate::storage::{Found, Growth, Incoming, Loan, Log, PartialFile, ReadError, Scrubbed};
 use crate::{Message, ReadId};
 use alloc::boxed::Box;
 use alloc::sync::Arc;
@@ -13,6 +13,8 @@ use reprise_host::{DiskError, File, Host, JobHost, NodeId};
 pub(crate) enum JobOutput {
     /// The log's next file exists durably.
     SegmentCreated(Result<Arc<dyn File>, DiskError>),
+    /// The part of the log that the boot left unread.
+    OlderLogRead(Result<Box<Log>, StorageError>),
     /// Trimmed log files are gone.
     FilesRemoved(Result<(), DiskError>),
     /// So is the mark of a restored directory.
@@ -24,10 +26,10 @@ pub(crate) enum JobOutput {
     /// A read that was made only to be timed has ended.
     DiskProbed,
     Scrubbed(Result<Scrubbed, ReadError>),
-    Checkpointed(Result<Box<dyn Engine>, StorageError>),
+    Checkpointed(Result<(), StorageError>, Box<dyn Engine>),
     /// A merge has written its files, and then the engine has taken them into use.
     Merged(Result<Merged, StorageError>),
-    MergeCommitted(Result<Box<dyn Engine>, StorageError>),
+    MergeCommitted(Result<(), StorageError>, Box<dyn Engine>),
     /// Tables that nothing needs any more are gone.
     ViewReleased(Result<(), DiskError>),
     /// Keys for the next entries to be applied.
@@ -68,6 +70,7 @@ impl JobOutput {
                 | Self::GrowthCounted(_)
                 | Self::ChunkRead(..)
                 | Self::LoanMade(..)
+                | Self::OlderLogRead(_)
                 | Self::DiskProbed
                 | Self::Scrubbed(_)
         )

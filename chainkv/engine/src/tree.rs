@@ -9,7 +9,7 @@ use crate::{Result, manifest};
 use bytes::Bytes;
 use chainkv_core::Settings;
 use chainkv_core::engine::{Change, Engine, Merge, Merged, StorageError, View, draft_name};
-use reprise_host::Disk;
+use reprise_host::{Disk, DiskError};
 use std::sync::Arc;
 
 /// Opens an engine, as [`OpenEngine`](chainkv_core::engine::OpenEngine) describes.
@@ -36,10 +36,15 @@ struct Tree {
 impl Tree {
     /// Makes a change, unless one has failed before.
     fn change(&mut self, change: impl FnOnce(&mut Tree) -> Result<()>) -> Result<()> {
-        if self.failure.is_none() {
-            self.failure = change(self).inspect_err(|_| free_space(&self.version.files)).err();
-        }
-        self.failure.clone().map_or(Ok(()), Err)
+        self.failure.clone().map_or(Ok(()), Err)?;
+        let name = self.name.clone();
+        change(self).inspect_err(|error| {
+            free_space(&self.version.files);
+            // Up to a rename, only new files have been touched.
+            let is_harmless =
+                *error == DiskError::Full.into() && self.proposed.is_none() && self.name == name;
+            self.failure = (!is_harmless).then(|| error.clone());
+        })
     }
 
     fn save(&mut self, next: Version) -> Result<()> {
@@ -100,6 +105,10 @@ impl Engine for Tree {
             let files = version.files.clone();
             Ok(Box::new(version.merge().inspect_err(|_| free_space(&files))?))
         }))
+    }
+
+    fn failure(&self) -> Option<StorageError> {
+        self.failure.clone()
     }
 
     fn is_behind(&self) -> bool {

@@ -7,7 +7,7 @@ use crate::filter::{self, Fingerprint};
 use crate::table::{BLOCK_BYTES, Counts, Partition, Table, TableInfo};
 use chainkv_core::codec::{self, Encode};
 use chainkv_core::engine::{FileInfo, RESERVED_KEYS};
-use reprise_host::File;
+use reprise_host::{DiskError, File};
 use std::sync::Arc;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
@@ -43,6 +43,11 @@ impl Output {
     }
 
     fn flush(&mut self) -> Result<()> {
+        // The last of the room is the log's, which cannot wait for more.
+        if self.pin.files.disk.free_bytes().is_some_and(|room| room < 2 * self.buffer.len() as u64)
+        {
+            return Err(DiskError::Full.into());
+        }
         self.file.write(self.written, &self.buffer)?;
         self.hasher.update(&self.buffer);
         self.written = self.size();

@@ -15,7 +15,7 @@ const BUCKETS_MICROS: [u64; 12] = [
 ];
 
 /// The fields of a node's status that are numbers.
-const GAUGES: [(&str, &str); 14] = [
+const GAUGES: [(&str, &str); 15] = [
     ("serving", "Whether the node is in a chain that is in order, or hears from one."),
     ("voter", "Whether this process has been in a chain."),
     ("blank", "Whether its disk is new or was found damaged."),

@@ -211,7 +211,7 @@ impl Protocol {
         if self.membership.is_some() {
             self.store.tick_scrub(io.host);
         }
-        self.make_room_for_log(io);
+        self.tick_room(io);
         self.tick_reconfiguration(io, now);
         self.catch_up.wait_for_busy_source(&self.health, self.me.node, now);
         self.catch_up.tick(io, &self.store, self.membership.is_some(), now);
@@ -316,11 +316,21 @@ impl Protocol {
                 self.health.reads.stop(now);
                 self.time_a_read(io, now);
             }
-            JobOutput::Checkpointed(done) => {
-                store.end_checkpoint(io.host, done?, self.sender.pinned())
+            JobOutput::Checkpointed(result, engine) => {
+                if let Some(view) = store.engine_returned(io.host, result, engine)? {
+                    store.end_checkpoint(io.host, view, self.sender.pinned());
+                }
             }
-            JobOutput::Merged(merged) => store.merged(io.host, merged?),
-            JobOutput::MergeCommitted(engine) => store.merge_committed(io.host, engine?),
+            JobOutput::Merged(merged) => store.merged(io.host, merged)?,
+            JobOutput::MergeCommitted(result, engine) => {
+                if let Some(view) = store.engine_returned(io.host, result, engine)? {
+                    store.merge_committed(io.host, view);
+                }
+            }
+            JobOutput::OlderLogRead(older) => {
+                store.log.prepend(*older?);
+                store.trim_log(io.host, self.sender.pinned());
+            }
             JobOutput::ViewReleased(released) => released?,
             JobOutput::WritesLookedUp(found) => store.writes_looked_up(io.host, found)?,
             JobOutput::ReadLookedUp(id, found) => self.read_looked_up(io, id, found)?,
@@ -354,12 +364,12 @@ impl Protocol {
                 self.catch_up.wake();
                 let snapshot = &mut self.catch_up.snapshot;
                 match snapshot.download.written(io, table) {
-                    Err(DiskError::Full) => self.on_no_room(io)?,
+                    Err(DiskError::Full) => self.on_no_room(io),
                     saved => saved?.into_iter().for_each(|bytes| snapshot.table_saved(io, bytes)),
                 }
             }
             JobOutput::SnapshotWritten(Err(StorageError::Disk(DiskError::Full))) => {
-                self.on_no_room(io)?
+                self.on_no_room(io)
             }
             JobOutput::EmptyStateMade(empty) => self.empty_state_made(empty?),
             JobOutput::SnapshotWritten(file) => {
@@ -400,6 +410,7 @@ impl Protocol {
 
     fn need(&self) -> Need {
         match self.reconfiguration.need(self.me.node, self.store.log.last()) {
+            _ if matches!(self.room, Room::Awaited(_)) => Need::Awaited(None),
             Need::Best if matches!(self.room, Room::Lacking) => Need::Awaited(None),
             need => need,
         }

@@ -14,12 +14,16 @@ use crate::storage::{self, Incoming};
 use alloc::boxed::Box;
 use reprise_host::{DiskError, Host, sometimes};
 
+const RETRY_TICKS: u8 = 8;
+
 #[derive(Default)]
 pub(super) enum Room {
     #[default]
     Enough,
     /// A snapshot did not fit. Nothing is copied until a chain needs that.
     Lacking,
+    /// It did not fit, and there is no outdated data to delete. The copy goes on after this many ticks.
+    Awaited(u8),
     /// The snapshot at this position did not fit, and an empty state is to replace the outdated one.
     /// A job makes it.
     Making(Position, Option<Box<Incoming>>),
@@ -36,7 +40,7 @@ pub(super) enum LogRoom {
 }
 
 impl Protocol {
-    /// An error of the log ends the process, and with it the vote. But a voter waits out a full disk
+    /// An error of the log ends the process, and with it the vote. But a node waits out a full disk
     /// if a copy may be what has filled it, or if the next chain may need that vote. To its peers the
     /// disk is only stuck meanwhile.
     pub(crate) fn on_log_error(
@@ -50,10 +54,11 @@ impl Protocol {
             Some(_) => log.durable_index() == log.last().index,
             None => !self.is_serving(),
         };
-        let has_reason = may_be_needed || !self.catch_up.snapshot.is_empty();
+        let has_reason =
+            (self.voted_in.is_some() && may_be_needed) || !self.catch_up.snapshot.is_empty();
         // These free their room only once the log is settled, so the next process must do that.
         let is_deleting = matches!(self.room, Room::Making(_, Some(_))) || self.store.is_deleting();
-        if error != DiskError::Full || self.voted_in.is_none() || !has_reason || is_deleting {
+        if error != DiskError::Full || !has_reason || is_deleting {
             return Err(error);
         }
         if core::mem::replace(&mut self.log_room, LogRoom::Lacking) == LogRoom::Enough {
@@ -62,15 +67,25 @@ impl Protocol {
         Ok(())
     }
 
-    pub(super) fn make_room_for_log(&mut self, io: &mut Io<'_>) {
-        if self.log_room != LogRoom::Lacking {
-            return;
+    pub(super) fn lacks_room(&self) -> bool {
+        let for_copy = matches!(self.room, Room::Awaited(_));
+        self.log_room != LogRoom::Enough || self.store.lacks_room() || for_copy
+    }
+
+    pub(super) fn tick_room(&mut self, io: &mut Io<'_>) {
+        self.store.tick_checkpoints();
+        if let Room::Awaited(ticks) = self.room {
+            self.room = ticks.checked_sub(1).map_or(Room::Enough, Room::Awaited);
+            self.catch_up.snapshot.lender_failed_for = 0;
         }
-        if self.is_copy_needed() {
+        if self.lacks_room() && self.log_room != LogRoom::Trying && self.is_copy_needed() {
             job::spawn_io(io.host, |host| {
                 storage::remove_set_aside(&*host.disk(), host);
                 JobOutput::FreeSpace(host.disk().free_bytes())
             });
+        }
+        if self.log_room != LogRoom::Lacking {
+            return;
         }
         if self.catch_up.snapshot.is_empty() || matches!(self.room, Room::Making(_, Some(_))) {
             sometimes!(io.host, "log.written_again");
@@ -83,9 +98,14 @@ impl Protocol {
     }
 
     /// The write of a snapshot has found the disk full. It harmed no other file.
-    pub(super) fn on_no_room(&mut self, io: &mut Io<'_>) -> Result<(), StorageError> {
-        let snapshot = self.outdated_by().ok_or(DiskError::Full)?;
+    pub(super) fn on_no_room(&mut self, io: &mut Io<'_>) {
         self.catch_up.stop();
+        let Some(snapshot) = self.outdated_by() else {
+            sometimes!(io.host, "snapshot.does_not_fit");
+            warning!(io.host, "the disk is full; make room, and the node will go on by itself");
+            self.room = Room::Awaited(RETRY_TICKS);
+            return self.catch_up.snapshot.pause();
+        };
         self.catch_up.snapshot.forget(io);
         if self.is_copy_needed() {
             self.room = Room::Making(snapshot, None);
@@ -99,7 +119,6 @@ impl Protocol {
             self.room = Room::Lacking;
             Incoming::default().discard(io.host);
         }
-        Ok(())
     }
 
     pub(super) fn empty_state_made(&mut self, empty: Incoming) {

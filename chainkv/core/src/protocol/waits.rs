@@ -3,7 +3,6 @@
 use super::Protocol;
 use super::lineages::TICKS_TO_LISTEN;
 use super::reconfiguration::quorum::{can_be_forced, counts_among_five, is_replaced};
-use super::room::LogRoom;
 use crate::chain::{MAJORITY, NodeSet, all_nodes};
 use crate::{NODES, Status};
 use reprise_host::{Instant, NodeId};
@@ -59,7 +58,7 @@ impl Protocol {
             those(&|_, it| it.lineage.id != side.lineage.id && (!it.blank || it.has_data))
         };
 
-        if self.log_room != LogRoom::Enough {
+        if self.lacks_room() {
             return about(Wait::FullDisk, those(&|node, _| node == me));
         } else if self.ticks < TICKS_TO_LISTEN {
             return None;

@@ -3,21 +3,30 @@
 //! The engine goes to one job at a time: it writes a checkpoint, commits a merge, or both. The merge
 //! itself runs beside those. If merging falls behind, the next checkpoint waits for it.
 //! Memory then fills, and the node takes entries only as fast as merges end.
+//! A job that finds the disk full is tried again, since an exit would cost the node its vote.
 
 use crate::engine::{Change, Engine, Merged, StorageError, View};
+use crate::io::warning;
 use crate::job::{self, JobOutput};
 use alloc::boxed::Box;
+use alloc::sync::Arc;
 use alloc::vec::Vec;
-use reprise_host::{Host, Instant, Span, sometimes};
+use reprise_host::{DiskError, Host, Instant, Span, sometimes};
+
+const REST_TICKS: u8 = 2;
 
 /// Gives a checkpoint's changes in order, from the view of the one before.
-type Sort = Box<dyn FnOnce(&dyn View) -> Result<Vec<Change>, StorageError> + Send>;
+type Sort = Arc<dyn Fn(&dyn View) -> Result<Vec<Change>, StorageError> + Send + Sync>;
 
 pub(super) struct Checkpoints {
     /// `None` while a job owns it.
     engine: Option<Box<dyn Engine>>,
     /// A checkpoint that has begun, and has no job yet, with its summary.
     waiting: Option<(Sort, Vec<u8>)>,
+    /// The same while a job has it.
+    writing: Option<(Sort, Vec<u8>)>,
+    /// If the last job found the disk full, the ticks until the next is tried.
+    rest: Option<u8>,
     merging: Merging,
     is_back: bool,
     /// Counts the jobs that writes may have to wait for, and says when the latest began.
@@ -49,6 +58,8 @@ impl Checkpoints {
         Checkpoints {
             engine: Some(engine),
             waiting: None,
+            writing: None,
+            rest: None,
             merging: Merging::Idle,
             is_back: false,
             step,
@@ -56,7 +67,47 @@ impl Checkpoints {
     }
 
     pub(super) fn is_idle(&self) -> bool {
-        self.engine.is_some() && self.waiting.is_none() && matches!(self.merging, Merging::Idle)
+        !self.has_job() && self.waiting.is_none()
+    }
+
+    pub(super) fn has_job(&self) -> bool {
+        self.engine.is_none() || !matches!(self.merging, Merging::Idle)
+    }
+
+    pub(super) fn lacks_room(&self) -> bool {
+        self.rest.is_some() && (self.waiting.is_some() || self.writing.is_some())
+    }
+
+    /// Whether the job that had the engine has succeeded. If it lacked room, it will be tried again.
+    pub(super) fn has_committed(
+        &mut self,
+        host: &mut dyn Host,
+        result: Result<(), StorageError>,
+    ) -> Result<bool, StorageError> {
+        let (checkpoint, has_succeeded) =
+            (self.writing.take(), self.unless_full(host, result)?.is_some());
+        self.waiting = self.waiting.take().or(checkpoint.filter(|_| !has_succeeded));
+        self.rest.take_if(|_| has_succeeded);
+        Ok(has_succeeded)
+    }
+
+    fn unless_full<T>(
+        &mut self,
+        host: &mut dyn Host,
+        result: Result<T, StorageError>,
+    ) -> Result<Option<T>, StorageError> {
+        let Err(StorageError::Disk(DiskError::Full)) = result else { return result.map(Some) };
+        sometimes!(host, "checkpoint.lacks_room");
+        if self.rest.replace(REST_TICKS).is_none() {
+            warning!(host, "the disk is full; make room, and the node will go on by itself");
+        }
+        Ok(None)
+    }
+
+    pub(super) fn tick(&mut self) {
+        if let Some(ticks @ 1..) = &mut self.rest {
+            (*ticks, self.is_back) = (*ticks - 1, true);
+        }
     }
 
     pub(super) fn has_one_waiting(&self) -> bool {
@@ -69,10 +120,15 @@ impl Checkpoints {
         self.advance(host);
     }
 
-    pub(super) fn merged(&mut self, host: &mut dyn Host, merged: Merged) {
+    pub(super) fn merged(
+        &mut self,
+        host: &mut dyn Host,
+        merged: Result<Merged, StorageError>,
+    ) -> Result<(), StorageError> {
         sometimes!(host, self.engine.is_none(), "merge.ends_during_checkpoint");
-        self.merging = Merging::Uncommitted(merged);
+        self.merging = self.unless_full(host, merged)?.map_or(Merging::Idle, Merging::Uncommitted);
         self.advance(host);
+        Ok(())
     }
 
     /// For a job, which must see that it gets to [`Checkpoints::give_back`].
@@ -96,12 +152,15 @@ impl Checkpoints {
         }
     }
 
+    /// Trying again is no progress.
     fn count_step(&mut self, host: &mut dyn Host) {
-        self.step = (self.step.0 + 1, host.now());
+        if self.rest.is_none() {
+            self.step = (self.step.0 + 1, host.now());
+        }
     }
 
     fn advance(&mut self, host: &mut dyn Host) {
-        let Some(engine) = &self.engine else { return };
+        let (Some(engine), None | Some(0)) = (&self.engine, self.rest) else { return };
         let is_behind = engine.is_behind();
         if matches!(self.merging, Merging::Idle)
             && let Some(merge) = engine.next_merge()
@@ -117,17 +176,18 @@ impl Checkpoints {
         let merged = self.merging.take_uncommitted();
         if let Some((sort, summary)) = self.waiting.take_if(|_| !is_behind) {
             let mut engine = self.lend(host);
+            self.writing = Some((sort.clone(), summary.clone()));
             job::spawn(host, move |host| {
                 sometimes!(host, "checkpoint.writing");
                 let changes = sort(&*engine.view());
                 let written = changes.and_then(|it| engine.commit(Some((it, &summary)), merged));
-                JobOutput::Checkpointed(written.map(|()| engine))
+                JobOutput::Checkpointed(written, engine)
             });
         } else if let Some(merged) = merged {
             let mut engine = self.lend(host);
             job::spawn_io(host, move |host| {
                 sometimes!(host, "merge.committing");
-                JobOutput::MergeCommitted(engine.commit_merge(merged).map(|()| engine))
+                JobOutput::MergeCommitted(engine.commit_merge(merged), engine)
             });
         }
     }

@@ -69,6 +69,11 @@ impl<Commands> Entry<Commands> {
 }
 
 impl Entry {
+    /// Where these entries end, if they follow `after`.
+    pub(crate) fn end_of(entries: &[Entry], after: Position) -> Position {
+        entries.iter().fold(after, |position, entry| entry.position_after(position))
+    }
+
     /// How many of `entries` it takes to reach `limit` bytes, which the last may overshoot.
     pub(crate) fn count_within<'a>(
         entries: impl IntoIterator<Item = &'a Entry>,

@@ -32,7 +32,7 @@ pub struct Contents<'a> {
 impl Contents<'_> {
     /// Where the log ends.
     pub fn last_position(&self) -> Position {
-        end_of(self.entries, self.summary.applied)
+        Entry::end_of(self.entries, self.summary.applied)
     }
 
     /// Fails, and names the remedy, if only an operator can say which history this is.
@@ -72,7 +72,7 @@ impl Contents<'_> {
             file.write(0, &format.header())?;
             file.write(offset, &frame)?;
             file.sync()?;
-            after = end_of(entries, after);
+            after = Entry::end_of(entries, after);
             if rest.is_empty() {
                 break;
             }
@@ -149,8 +149,4 @@ pub fn import_checkpoint(
         return Err(error);
     }
     directory::adopt_incoming(&**disk, &mut *engine)
-}
-
-fn end_of(entries: &[Entry], after: Position) -> Position {
-    entries.iter().fold(after, |position, entry| entry.position_after(position))
 }

@@ -1,15 +1,19 @@
 //! The replicated log and the node's promise, with what is known about their durability.
 
 use super::batch::{Batch, ReadBatch};
-use super::segments::{Follows, LogRange, Place, ReadError, Segment, Segments};
+use super::segments::{self, Follows, LogRange, Place, ReadError, Segment, Segments};
 use super::version;
 use crate::engine::StorageError;
+use crate::io::warning;
 use crate::{Chain, Command, Entry, Epoch, Lineage, Position};
 use alloc::collections::VecDeque;
 use alloc::format;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
-use reprise_host::{Disk, File, Host, Instruments, buggify, sometimes};
+use reprise_host::{Disk, File, Host, Instruments, JobHost, buggify, sometimes};
+
+/// A boot reads this many segments, or as many more as it takes to reach the checkpoint.
+const BOOT_SEGMENTS: usize = 16;
 
 /// Changes are made in memory, and reach the disk through [`Log::flush`], one batch at a time.
 pub(crate) struct Log {
@@ -24,6 +28,8 @@ pub(crate) struct Log {
     /// Whether the snapshot that the log follows has yet to take its place on the disk. No batch
     /// may be written before it has.
     pub(super) awaits_snapshot: bool,
+    /// The numbers of the oldest segments, while an IO task is reading them. Only peers need those.
+    pub(crate) unread: Option<Vec<u64>>,
 }
 
 /// What replaying the batches gives.
@@ -116,15 +122,75 @@ impl Contents {
 }
 
 impl Log {
+    fn read(
+        disk: &Arc<dyn Disk>,
+        instruments: &mut dyn Instruments,
+        numbers: &[u64],
+        checkpoint: u64,
+    ) -> Result<Log, StorageError> {
+        let mut contents = Contents { blank: true, ..Contents::default() };
+        let replay = |batch: ReadBatch<'_>| contents.replay(batch, checkpoint);
+        let segments = Segments::recover(disk.clone(), instruments, numbers, replay)?;
+        let durable = contents.last.index;
+        Ok(Log {
+            segments,
+            contents,
+            durable,
+            dirty: false,
+            syncing: None,
+            awaits_snapshot: false,
+            unread: None,
+        })
+    }
+
+    /// For [`Log::prepend`]. The checkpoint has all their entries, so if any is damaged, all just go.
+    pub(super) fn read_older(
+        host: &mut dyn JobHost,
+        numbers: Vec<u64>,
+    ) -> Result<Log, StorageError> {
+        let disk = host.disk();
+        match Log::read(&disk, host, &numbers, u64::MAX) {
+            Err(StorageError::Damaged(what)) => {
+                warning!(host, "removing checkpointed log, because {what}");
+                segments::remove_all(&*disk, &numbers)?;
+                Log::read(&disk, host, &[], 0)
+            }
+            read => read,
+        }
+    }
+
+    pub(crate) fn prepend(&mut self, mut older: Log) {
+        let base = self.base();
+        // Otherwise a snapshot has made them void.
+        let is_continued = older.contains(base) && self.segments.base() == Some(base);
+        if is_continued {
+            older.contents.truncate(base);
+            self.contents.starts.splice(..0, older.contents.starts);
+            self.contents.base = older.contents.base;
+        }
+        self.segments.prepend(older.segments, if is_continued { base.index } else { 0 });
+        self.unread = None;
+    }
+
     /// Reads the log that continues from `checkpoint`.
     pub(super) fn recover(
         disk: Arc<dyn Disk>,
         instruments: &mut dyn Instruments,
         checkpoint: Position,
     ) -> Result<Log, StorageError> {
-        let mut contents = Contents { blank: true, ..Contents::default() };
-        let replay = |batch: ReadBatch<'_>| contents.replay(batch, checkpoint.index);
-        let segments = Segments::recover(disk, instruments, replay)?;
+        let (leftovers, mut numbers) = segments::list(&*disk)?;
+        let mut first = numbers.len().saturating_sub(BOOT_SEGMENTS);
+        let mut log = loop {
+            let log = Log::read(&disk, instruments, &numbers[first..], checkpoint.index)?;
+            if first == 0 || log.segments.base().is_some_and(|base| base.index <= checkpoint.index)
+            {
+                break log;
+            }
+            first = first.saturating_sub(numbers.len() - first);
+        };
+        numbers.truncate(first);
+        log.unread = (first > 0).then_some(numbers);
+        let contents = &log.contents;
         if contents.base.index > checkpoint.index {
             let base = contents.base;
             let hole =
@@ -135,16 +201,9 @@ impl Log {
             // Only the log says which history the checkpoint is of.
             return Err(StorageError::Damaged("there is a checkpoint but no log".into()));
         }
-        segments.remove_leftovers(instruments)?;
-        let durable = contents.last.index;
-        let mut log = Log {
-            segments,
-            contents,
-            durable,
-            dirty: false,
-            syncing: None,
-            awaits_snapshot: false,
-        };
+        // Until now the gap before the log could have been damage, and these all that is left to salvage.
+        sometimes!(instruments, !leftovers.is_empty(), "recovery.trimmed_segment_returned");
+        segments::remove_all(&*disk, &leftovers)?;
         if !log.contains(checkpoint) {
             sometimes!(instruments, "recovery.checkpoint_ahead_of_log");
             log.restart_after(checkpoint);
@@ -327,7 +386,9 @@ impl Log {
     /// Gives up files that hold nothing after index `up_to`, keeping at least `retain` bytes.
     pub(super) fn trim(&mut self, up_to: u64, retain: u64) -> Vec<Segment> {
         let mut trimmed = Vec::new();
-        while let Some(segment) = self.segments.take_oldest(up_to, retain) {
+        while self.unread.is_none()
+            && let Some(segment) = self.segments.take_oldest(up_to, retain)
+        {
             trimmed.push(segment);
             let base = self.segments.base().expect("a later batch remains");
             self.contents.base = base;

@@ -43,6 +43,7 @@ pub(crate) use directory::{mark_superseded, remove_set_aside};
 pub use entry::{Entry, RequestId};
 pub use import::{Contents, import_checkpoint};
 pub(crate) use incoming::{Incoming, PartialFile};
+pub(crate) use log::Log;
 pub(crate) use lookups::Found;
 pub use offline::{Recovered, recover};
 pub(crate) use outgoing::{Catalog, Loan};
@@ -63,7 +64,6 @@ use core::cmp::Ordering;
 use count::Counts;
 use directory::trust;
 use free_space::FreeSpace;
-use log::Log;
 use lookups::Lookups;
 use outgoing::Loans;
 use reprise_host::{Disk, Host, Instant, Instruments, buggify, emit, sometimes};
@@ -121,7 +121,7 @@ pub(crate) struct Store {
     pub(crate) scrub: Scrub,
     /// An outdated state whose file stays until the log has been voided; see `outdated.rs`.
     deleted: Option<Table>,
-    /// Jobs that hold a view of the engine.
+    /// Jobs that hold a view of the engine, or must end for some other reason before a snapshot is installed.
     viewers: usize,
     lookups: Lookups,
     counts: Counts,
@@ -169,6 +169,13 @@ impl Store {
             store.viewers += 1;
             job::spawn_io(host, move |host| {
                 JobOutput::ViewReleased(directory::remove_tables(&*host.disk(), strays))
+            });
+        }
+        if let Some(unread) = store.log.unread.clone() {
+            sometimes!(host, "recovery.leaves_older_log");
+            store.viewers += 1;
+            job::spawn_io(host, move |host| {
+                JobOutput::OlderLogRead(Log::read_older(host, unread).map(Box::new))
             });
         }
         store.free_space.measured(host.disk().free_bytes());
@@ -433,22 +440,49 @@ impl Store {
         self.count_growth(host);
     }
 
-    /// Takes a finished checkpoint into use and trims the log, sparing if it can what follows
-    /// `pinned`, which a peer that is being rebuilt needs.
+    /// Gives the engine's new view, unless its job lacked room.
+    pub(crate) fn engine_returned(
+        &mut self,
+        host: &mut dyn Host,
+        result: Result<(), StorageError>,
+        engine: Box<dyn Engine>,
+    ) -> Result<Option<Arc<dyn View>>, StorageError> {
+        let (checkpoints, view) = (&mut self.table.checkpoints, engine.view());
+        engine.failure().map_or(Ok(()), Err)?;
+        checkpoints.give_back(engine);
+        Ok(checkpoints.has_committed(host, result)?.then_some(view))
+    }
+
+    pub(crate) fn tick_checkpoints(&mut self) {
+        self.table.checkpoints.tick();
+    }
+
+    /// Whether a checkpoint is waiting for room on the disk.
+    pub(crate) fn lacks_room(&self) -> bool {
+        self.table.checkpoints.lacks_room()
+    }
+
+    /// Takes a finished checkpoint into use.
     pub(crate) fn end_checkpoint(
         &mut self,
         host: &mut dyn Host,
-        engine: Box<dyn Engine>,
+        view: Arc<dyn View>,
         pinned: Option<u64>,
     ) {
         let changes = self.table.end_checkpoint();
-        let old = self.table.replace_view(engine.view());
+        let old = self.table.replace_view(view);
         self.release(host, old, changes);
         self.lookups.last_round = None;
         self.checkpoint = self.next_checkpoint;
         sometimes!(host, self.is_full(), "checkpoint.held_up_writes");
         emit!(host, CheckEvent::Checkpointed { index: self.checkpoint.index });
+        self.trim_log(host, pinned);
+        let (saved, base) = (self.checkpoint.index, self.log.base().index);
+        info!(host, "checkpointed up to #{saved}; the log begins after #{base}");
+    }
 
+    /// If it can, it spares what follows `pinned`, which a peer that is being rebuilt needs.
+    pub(crate) fn trim_log(&mut self, host: &mut dyn Host, pinned: Option<u64>) {
         let settings = &self.config.settings;
         // One node's absence must not fill the disks of all the others.
         let room = self.free_space.bytes.unwrap_or(u64::MAX) / 2;
@@ -461,7 +495,6 @@ impl Store {
             sometimes!(host, "snapshot.pins_log");
             trimmed.extend(self.log.trim(saved, retain + settings.log_pin_bytes.min(room)));
         }
-        info!(host, "checkpointed up to #{saved}; the log begins after #{}", self.log.base().index);
         if !trimmed.is_empty() {
             sometimes!(host, "log.trimmed");
             emit!(host, CheckEvent::LogTrimmed);
@@ -470,19 +503,21 @@ impl Store {
                 JobOutput::FilesRemoved(trimmed.into_iter().try_for_each(|it| it.remove(&*disk)))
             });
         }
-        self.table.checkpoints.give_back(engine);
     }
 
-    pub(crate) fn merged(&mut self, host: &mut dyn Host, merged: Merged) {
-        self.table.checkpoints.merged(host, merged);
+    pub(crate) fn merged(
+        &mut self,
+        host: &mut dyn Host,
+        merged: Result<Merged, StorageError>,
+    ) -> Result<(), StorageError> {
+        self.table.checkpoints.merged(host, merged)
     }
 
-    pub(crate) fn merge_committed(&mut self, host: &mut dyn Host, engine: Box<dyn Engine>) {
+    pub(crate) fn merge_committed(&mut self, host: &mut dyn Host, view: Arc<dyn View>) {
         sometimes!(host, self.is_full(), "merge.held_up_writes");
         self.has_awaited_merge = self.is_full();
-        let old = self.table.replace_view(engine.view());
+        let old = self.table.replace_view(view);
         self.release(host, old, ());
-        self.table.checkpoints.give_back(engine);
     }
 
     /// Has an IO task free a view, with its files, and `garbage`, which could hold up the event loop
@@ -510,7 +545,7 @@ impl Store {
     /// state.
     pub(crate) fn can_install(&self) -> bool {
         let is_viewed = self.viewers > 0 || self.is_looking_up();
-        self.log.is_settled() && self.table.checkpoints.is_idle() && !is_viewed
+        self.log.is_settled() && !self.table.checkpoints.has_job() && !is_viewed
     }
 
     /// Replaces the state and the log with a complete snapshot that the log does not reach.

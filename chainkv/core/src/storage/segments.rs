@@ -52,17 +52,17 @@ pub(super) struct Segments {
 }
 
 impl Segments {
-    /// Passes every batch to `replay` in order, cuts off a torn one at the end, and leaves what
+    /// Passes every batch of these segments to `replay` in order, cuts off a torn one at the end, and leaves what
     /// it read durable.
     pub(super) fn recover(
         disk: Arc<dyn Disk>,
         instruments: &mut dyn Instruments,
+        numbers: &[u64],
         mut replay: impl FnMut(ReadBatch<'_>) -> Result<Follows, StorageError>,
     ) -> Result<Segments, StorageError> {
-        let numbers = last_run(segment_numbers(&*disk)?);
         let (segments, places) = (VecDeque::new(), VecDeque::new());
         let mut log = Segments { disk, segments, bytes: 0, open: None, places, buffer: vec![] };
-        for &number in &numbers {
+        for &number in numbers {
             let name = segment_name(number);
             let file = log.disk.open(&name)?;
             super::trust(&*file)?;
@@ -126,18 +126,12 @@ impl Segments {
         Ok(log)
     }
 
-    /// Removes the segments before a gap. Until the rest are known to reach the checkpoint, the gap
-    /// may be damage, and these may be all that an operator can salvage.
-    pub(super) fn remove_leftovers(
-        &self,
-        instruments: &mut dyn Instruments,
-    ) -> Result<(), StorageError> {
-        let first = self.segments.front().map_or(0, |segment| segment.format.number);
-        for leftover in segment_numbers(&*self.disk)?.into_iter().filter(|&number| number < first) {
-            sometimes!(instruments, "recovery.trimmed_segment_returned");
-            self.disk.remove(&segment_name(leftover))?;
-        }
-        Ok(())
+    /// Takes in the segments before its own, and their entries up to index `up_to`.
+    pub(super) fn prepend(&mut self, older: Segments, up_to: u64) {
+        older.segments.into_iter().rev().for_each(|segment| self.segments.push_front(segment));
+        let places = older.places.into_iter().rev().filter(|place| place.after.index < up_to);
+        places.for_each(|place| self.places.push_front(place));
+        self.bytes += older.bytes;
     }
 
     /// Starts to write and sync a batch. Once that is done, pass the place to [`Self::add`].
@@ -340,17 +334,19 @@ pub(super) enum Follows {
     Snapshot,
 }
 
-fn segment_numbers(disk: &dyn Disk) -> Result<Vec<u64>, StorageError> {
+/// The segments before the last gap in their numbers, and those after it. Removals are not synced, so
+/// trimmed ones may have returned.
+pub(super) fn list(disk: &dyn Disk) -> Result<(Vec<u64>, Vec<u64>), DiskError> {
     let mut numbers: Vec<u64> =
         disk.list()?.iter().filter_map(|name| segment_number(name)).collect();
     numbers.sort_unstable();
-    Ok(numbers)
+    let gap = numbers.windows(2).rposition(|pair| pair[0] + 1 != pair[1]);
+    let last_run = numbers.split_off(gap.map_or(0, |before| before + 1));
+    Ok((numbers, last_run))
 }
 
-/// The last run of consecutive segments. Removals are not synced, so older ones may have returned.
-fn last_run(mut numbers: Vec<u64>) -> Vec<u64> {
-    let gap = numbers.windows(2).rposition(|pair| pair[0] + 1 != pair[1]);
-    numbers.split_off(gap.map_or(0, |before| before + 1))
+pub(super) fn remove_all(disk: &dyn Disk, numbers: &[u64]) -> Result<(), DiskError> {
+    numbers.iter().try_for_each(|&number| disk.remove(&segment_name(number)))
 }
 
 fn damaged(segment: u64, offset: u64) -> StorageError {

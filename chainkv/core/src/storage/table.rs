@@ -115,7 +115,7 @@ impl Table {
         let frozen = Arc::new(core::mem::replace(&mut self.recent, next));
         (self.frozen, self.recent_bytes) = (Some(frozen.clone()), 0);
         let sort = move |view: &dyn View| with_expired_ids(&frozen, view);
-        self.checkpoints.begin(host, Box::new(sort), summary);
+        self.checkpoints.begin(host, Arc::new(sort), summary);
     }
 
     /// Gives the changes that are now saved. The view must be replaced next.

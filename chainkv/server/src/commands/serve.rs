@@ -51,11 +51,16 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     }));
     let (file, shared) = (arguments.file.clone(), setup.clone());
     std::thread::spawn(move || follow_peers(&file, &shared));
-    let is_terminated = Arc::new(AtomicBool::new(false));
+    let [is_booting, is_terminated] = [true, false].map(|flag| Arc::new(AtomicBool::new(flag)));
+    // A boot has nothing to hand over, may be cut short anywhere, and takes hours if it upgrades.
+    signal_hook::flag::register_conditional_shutdown(SIGTERM, 0, is_booting.clone())?;
     signal_hook::flag::register_conditional_default(SIGTERM, is_terminated.clone())?;
     signal_hook::flag::register(SIGTERM, is_terminated.clone())?;
     let Err(error) = reprise_host::os::run(&setup, |host| match boot(host, config) {
-        Ok(replica) => Some(Server { replica, is_terminated }),
+        Ok(replica) => {
+            is_booting.store(false, Ordering::SeqCst);
+            Some(Server { replica, is_terminated })
+        }
         // A restart would not help, so the usual exit status would mislead.
         Err(StorageError::Foreign(why)) => {
             log.warn(format_args!("exiting: {why}"));

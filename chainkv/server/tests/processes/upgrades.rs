@@ -120,3 +120,17 @@ fn a_backup_of_format_2_is_restored_with_every_key_and_id() {
     let _nodes = recover_after(&folder, port, "restore 2.toml backup");
     assert_has_all_of_format_2(port);
 }
+
+#[test]
+fn sigterm_ends_an_upgrade_at_once_and_it_can_begin_again() {
+    let (folder, port) = (unpack("format-2.tar.gz", &["data"]), free_ports(5));
+    let state = || std::fs::read(folder.path().join("data/2/state")).unwrap();
+    let (before, node) = (state(), serve(folder.path(), "orders", 2, port));
+    let mut traced = Command::new("strace");
+    traced.args(["-o", "/dev/null", "--inject=renameat:signal=TERM:when=1"]);
+    let stopped = feed(traced.arg(node.get_program()).args(node.get_args()), "");
+    assert!(stopped.status.success(), "{}", text(&stopped));
+    assert!(state() == before, "the upgrade went on to its end");
+    let _nodes = start(&folder, port);
+    assert_has_every_key_and_id(port);
+}

@@ -1,6 +1,7 @@
 //! Tests of the checks themselves, each of which must catch a store that breaks its promise, and
 //! scripted scenarios for the real store.
 
+mod absences;
 mod copies;
 mod firing;
 mod good_histories;
@@ -62,4 +63,17 @@ fn slow_copies(mut faults: Value, calm_at: reprise::Span) -> Plan {
     ];
     plan.settings.extend(settings.map(|(name, value)| (name.into(), value)));
     plan
+}
+
+/// A minute in which clients only write, and only in the first six seconds.
+fn written_once(faults: Value) -> Plan {
+    let plan = json!({
+        "luck": "1", "calm_at": "60s", "calm_for": "30s", "faults": faults,
+        "workload": {
+            "clients": 8, "mix": { "set": 1 }, "keys": 500, "key_skew": 1, "rate": 0,
+            "value_bytes_min": 100, "value_bytes_max": 100,
+            "bursts": [{ "at": "3s", "lasts": "3s", "rate": 300 }],
+        },
+    });
+    Plan::from_json(&plan.to_string()).unwrap()
 }

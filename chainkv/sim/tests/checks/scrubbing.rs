@@ -1,9 +1,11 @@
 //! Damage that no client's read would meet is found and mended, on one node at a time.
 
+#![expect(clippy::disallowed_macros, reason = "what a test counts must outlive the run")]
+
 use crate::injected_bug::{Inbox, InjectedBug, WithBug};
-use crate::{plan, run};
+use crate::{run, written_once};
 use chainkv_core::{CheckEvent, Message};
-use reprise::{Disk, Host, NodeId, Span};
+use reprise::{Disk, Host, NodeId};
 use serde_json::json;
 use std::cell::{Cell, RefCell};
 
@@ -61,20 +63,12 @@ impl InjectedBug for Rots {
     }
 }
 
-/// Gives how many nodes set their data aside, and the shortest chain. Clients only write, and only in
-/// the first seconds.
+/// Gives how many nodes set their data aside, and the shortest chain.
 fn rot(victims: &[u8], prefix: &'static str, scrub_ms: u64) -> (usize, usize) {
     VICTIMS.set((victims.into(), prefix));
     FEWEST_MEMBERS.set(5);
-    let mut plan = serde_json::to_value(plan(json!([]))).unwrap();
-    plan["workload"] = json!({
-        "clients": 8, "mix": { "set": 1 }, "keys": 500, "key_skew": 1, "rate": 0,
-        "value_bytes_min": 100, "value_bytes_max": 100,
-        "bursts": [{ "at": "3s", "lasts": "3s", "rate": 300 }],
-    });
-    plan["report"] = json!({ "properties": ["linearizability", "liveness"] });
-    let mut plan = reprise::plan::Plan::from_json(&plan.to_string()).unwrap();
-    plan.calm_at = Span::secs(60);
+    let mut plan = written_once(json!([]));
+    plan.report.properties = vec!["linearizability".into(), "liveness".into()];
     plan.settings.extend([("scrub_ms".into(), scrub_ms), ("segment_bytes".into(), 1 << 20)]);
     assert_eq!(run::<WithBug<Rots>>(&plan).violation, None);
     (MENDED.take(), FEWEST_MEMBERS.get())

@@ -1,16 +1,20 @@
-//! A node that sends its state must not run out of disk for it.
+//! Disks that are short of room.
+
+#![expect(clippy::disallowed_macros, reason = "what a test counts must outlive the run")]
 
 use crate::injected_bug::{Inbox, InjectedBug, WithBug};
 use crate::{run, slow_copies};
 use chainkv_core::{CheckEvent, Message};
 use reprise::{Host, NodeId};
 use serde_json::json;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::cell::Cell;
 
-/// The checkpoints that the sender wrote between the first request for a chunk and the last.
-static CHECKPOINTS: AtomicU64 = AtomicU64::new(0);
-static BOOTS: AtomicU64 = AtomicU64::new(0);
+thread_local! {
+    /// The checkpoints that the sender wrote between the first request for a chunk and the last.
+    static WHILE_SENDING: Cell<u64> = Cell::default();
+    static CHECKPOINTS: Cell<u64> = Cell::default();
+    static BOOTS: Cell<u64> = Cell::default();
+}
 
 #[derive(Default)]
 struct Counts {
@@ -25,7 +29,7 @@ impl InjectedBug for Counts {
             status.copy_rate = 0;
         }
         if let Message::SnapshotFetch { .. } = message {
-            CHECKPOINTS.fetch_max(*self.checkpoints.get_or_insert(0), Relaxed);
+            WHILE_SENDING.set(WHILE_SENDING.get().max(*self.checkpoints.get_or_insert(0)));
         }
         vec![(from, message)]
     }
@@ -34,7 +38,9 @@ impl InjectedBug for Counts {
         if let (CheckEvent::Checkpointed { .. }, Some(count)) = (&event, &mut self.checkpoints) {
             *count += 1;
         }
-        BOOTS.fetch_add(matches!(event, CheckEvent::Booted(_)).into(), Relaxed);
+        BOOTS.set(BOOTS.get() + u64::from(matches!(event, CheckEvent::Booted(_))));
+        CHECKPOINTS
+            .set(CHECKPOINTS.get() + u64::from(matches!(event, CheckEvent::Checkpointed { .. })));
         Some(event)
     }
 }
@@ -50,7 +56,21 @@ fn a_slow_rebuild_fills_no_other_disk() {
     let mut plan = slow_copies(json!([wipe, nearly_full]), reprise::Span::secs(120));
     plan.settings.extend([("table_bytes".into(), 2_048), ("reports_free_space".into(), 1)]);
     assert_eq!(run::<WithBug<Counts>>(&plan).violation, None);
-    assert_eq!(BOOTS.load(Relaxed), 6, "a node has exited");
-    let checkpoints = CHECKPOINTS.load(Relaxed);
+    assert_eq!(BOOTS.get(), 6, "a node has exited");
+    let checkpoints = WHILE_SENDING.get();
     assert!(checkpoints >= 20, "with only {checkpoints} checkpoints, no disk would have filled");
+}
+
+/// Nobody writes meanwhile, so the logs need no room.
+#[test]
+fn a_checkpoint_that_finds_the_disk_full_waits_for_room() {
+    let early = json!({ "buggify": { "site": "checkpoint.early", "per_million": 1_000_000 } });
+    let plan = crate::written_once(json!([
+        { "at": "10s", "lasts": "10s", "target": "all", "do": early },
+        { "at": "10s", "lasts": "15s", "target": "all", "do": "disk_full" },
+    ]));
+    assert_eq!(run::<WithBug<Counts>>(&plan).violation, None);
+    let (boots, checkpoints) = (BOOTS.take(), CHECKPOINTS.take());
+    run::<WithBug<Counts>>(&crate::written_once(json!([])));
+    assert_eq!((boots, checkpoints), (5, CHECKPOINTS.get() + 5));
 }

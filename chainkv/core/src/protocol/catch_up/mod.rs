@@ -73,6 +73,18 @@ pub(super) struct Fetched {
     pub(super) committed: u64,
 }
 
+impl Fetched {
+    /// With the entries of `next` too, if they follow its own.
+    fn joined(mut self, next: Fetched) -> Fetched {
+        if Entry::end_of(&self.entries, self.after) == next.after {
+            self.entries.extend(next.entries);
+            self.last_position = next.last_position;
+            self.committed = next.committed;
+        }
+        self
+    }
+}
+
 impl CatchUp {
     pub(super) fn new(io: &mut Io<'_>, store: &mut Store) -> CatchUp {
         let snapshot = SnapshotReceiver::new(io, store);
@@ -164,6 +176,20 @@ impl CatchUp {
         health: &Health,
         need: Need,
     ) {
+        if let Some(source) = self
+            .source
+            .as_mut()
+            .filter(|it| it.waiting.iter().any(|it| it.after == store.log.last()))
+            && can_take_more(store, need)
+        {
+            let (from, mut chunks) = (source.node, core::mem::take(&mut source.waiting));
+            chunks.sort_by_key(|it| it.after);
+            let joined = chunks
+                .into_iter()
+                .skip_while(|it| it.after != store.log.last())
+                .reduce(Fetched::joined);
+            joined.into_iter().for_each(|it| _ = self.on_fetched(io, store, need, from, it));
+        }
         self.ask(io, store, health, need);
         if let Some(source) = self.source.as_mut().filter(|source| source.sends_snapshot)
             && self.snapshot.advance(io, store, source.node)
@@ -173,7 +199,7 @@ impl CatchUp {
         }
     }
 
-    fn ask(&mut self, io: &mut Io<'_>, store: &mut Store, health: &Health, need: Need) {
+    fn ask(&mut self, io: &mut Io<'_>, store: &Store, health: &Health, need: Need) {
         if !self.wants_more || !can_take_more(store, need) {
             return;
         }
@@ -200,21 +226,11 @@ impl CatchUp {
             download.advance(io, (node, store.committed() + 1), store.config.settings.chunk_bytes);
             source.asked_at.take_if(|_| !download.awaits_answer());
             download.awaits_answer()
-        } else if !source.waiting.is_empty() {
-            source.waiting.sort_by_key(|it| it.after);
-            for Fetched { after, entries, committed, .. } in source.waiting.drain(..) {
-                if after == store.log.last() {
-                    self.rate.copied(entries.iter().map(Entry::weight).sum(), now);
-                    source.matched = merge(io, store, after, entries);
-                    store.commit(committed.min(source.matched));
-                }
-            }
-            self.wants_more = true;
-            false
         } else if source.asked_at.is_none_or(|at| now.since(at) >= source.repeat_after) {
             // One request at a time, repeated if it goes unanswered.
             let matched = source.matched.max(store.committed());
             let (last, extra_bytes) = (store.log.last(), source.extra_bytes);
+            source.waiting.clear();
             io.send(node, Message::Fetch { last, matched, extra_bytes });
             true
         } else {
@@ -281,11 +297,11 @@ impl CatchUp {
             self.rate.end_period();
             return false;
         }
-        let is_early = source.extra_bytes > 0 && after >= store.log.last() && !is_taken;
+        let may_fit_later = after == store.log.last() || after.index > store.log.last().index;
+        let is_early = source.extra_bytes > 0 && may_fit_later && !is_taken;
         if is_early && source.waiting.len() < CHUNKS_MAX {
             sometimes!(io.host, "copy.chunk_waits");
             source.waiting.push(Fetched { after, entries, last_position, committed });
-            self.wants_more |= after == store.log.last();
             return false;
         }
         if !can_take_more(store, need) {

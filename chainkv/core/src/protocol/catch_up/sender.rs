@@ -49,7 +49,10 @@ impl Sender {
         sometimes!(io.host, ours.is_some_and(|ours| ours != last), "fetch.logs_diverge");
         let shared = if ours == Some(last) { last.index } else { matched };
         let Some(after) = log.position(shared.min(last_position.index)) else {
-            return io.send(from, Message::SnapshotOffer { snapshot: store.checkpoint() });
+            if log.unread.is_none() {
+                io.send(from, Message::SnapshotOffer { snapshot: store.checkpoint() });
+            }
+            return;
         };
         let committed = store.committed();
         if after == last_position {
@@ -73,7 +76,7 @@ impl Sender {
                 while !rest.is_empty() {
                     let entries =
                         Vec::from_iter(rest.drain(..Entry::count_within(&rest, chunk_bytes)));
-                    let next = entries.iter().fold(after, |at, entry| entry.position_after(at));
+                    let next = Entry::end_of(&entries, after);
                     messages.push(Message::Fetched { after, entries, last_position, committed });
                     after = next;
                 }

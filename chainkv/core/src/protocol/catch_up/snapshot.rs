@@ -24,7 +24,7 @@ pub(in crate::protocol) struct SnapshotReceiver {
     pub(super) received_bytes: u64,
     total_bytes: u64,
     /// The ticks at which the lender was silent or slow, since it last answered and was not.
-    pub(super) lender_failed_for: u64,
+    pub(in crate::protocol) lender_failed_for: u64,
 }
 
 impl SnapshotReceiver {
@@ -85,6 +85,12 @@ impl SnapshotReceiver {
         emit!(io.host, CheckEvent::SnapshotDiscarded);
         assert!(!self.download.is_writing());
         *self = SnapshotReceiver::default();
+    }
+
+    /// A write has failed. The whole tables stay, and the copy goes on from the next catalog.
+    pub(in crate::protocol) fn pause(&mut self) {
+        self.download.end();
+        self.incoming.get_or_insert_default();
     }
 
     /// A job has handed the copy back.
