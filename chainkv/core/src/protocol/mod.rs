@@ -473,6 +473,7 @@ impl Protocol {
             }
         }
         self.sender.on_status(from, &status);
+        self.store.end_loan(io.host, from, |lent| lent <= status.last_position);
         if let Some(route) = status.route {
             self.learn_route(route);
             self.learn_of_start(io, route.epoch);

@@ -7,7 +7,6 @@
 use super::Protocol;
 use super::catch_up::Need;
 use crate::Position;
-use crate::engine::StorageError;
 use crate::io::{Io, warning};
 use crate::job::{self, JobOutput};
 use crate::storage::{self, Incoming};
