@@ -17,6 +17,9 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 use reprise_host::{Disk, Event, Host, Node, NodeId, Span};
 
+/// Each lender gets two turns. Damaged ones send all their tables but one, which looks like progress.
+const SILENT_LENDERS_MAX: usize = 2 * (NODES - 1);
+
 /// A backup in the making. Its host's disk is the backup's folder.
 pub struct Backup {
     folder: Arc<dyn Disk>,
@@ -29,6 +32,8 @@ pub struct Backup {
     target: Option<(LineageId, u64)>,
     /// Always the same node if it answers, since only its tables are in an earlier backup.
     lender: NodeId,
+    /// How many it has left because they fell silent.
+    silent_lenders: usize,
     download: Download,
     catalog: Option<Catalog>,
     /// Ticks since the last progress.
@@ -52,6 +57,7 @@ impl Backup {
         Ok(Backup {
             folder,
             lender: next_lender(config.node, &config),
+            silent_lenders: 0,
             config,
             random: (0..3).map(|_| host.random()).collect(),
             outbox,
@@ -138,7 +144,9 @@ impl Backup {
         // At most two nodes are out of a chain that serves.
         if self.idle_ticks > 0 && self.idle_ticks.is_multiple_of(self.idle_ticks_max.div_ceil(3)) {
             self.lender = next_lender(self.lender, &self.config);
+            self.silent_lenders += 1;
         }
+        let has_given_up = has_given_up || self.silent_lenders == SILENT_LENDERS_MAX;
         if has_given_up { Err(BackupError::Incomplete) } else { Ok(()) }
     }
 

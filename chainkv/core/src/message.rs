@@ -154,7 +154,7 @@ pub struct Status {
     pub caught_up: bool,
     /// It takes no entries until it has applied more of those that it has.
     pub congested: bool,
-    /// Its scrub has found damage, which it has yet to mend.
+    /// It has found damage, which it has yet to mend.
     pub damaged: bool,
     /// Why no chain should have it, if it is far slower than most.
     pub slow: Option<Slowness>,

@@ -69,6 +69,7 @@ pub(crate) struct Protocol {
     ticks: u64,
     /// For how many of those it has been this node's turn to mend itself.
     damaged_ticks: u64,
+    ticks_without_chain: u64,
 }
 
 impl Protocol {
@@ -109,6 +110,7 @@ impl Protocol {
             health: Health::new(me.node, settings),
             ticks: 0,
             damaged_ticks: 0,
+            ticks_without_chain: 0,
         }
     }
 
@@ -341,7 +343,8 @@ impl Protocol {
             }
             JobOutput::GrowthCounted(growth) => store.growth_counted(growth?),
             JobOutput::LogRead(peer, answer) => {
-                let answer = store.log.unless_trimmed(answer)?.unwrap_or_default();
+                let read = store.log.unless_trimmed(answer);
+                let answer = self.unless_damaged(io, peer, read)?.flatten().unwrap_or_default();
                 // A request is not progress, since this node's own disk may never answer it.
                 if let Some(&Message::Fetched { after, .. }) = answer.first() {
                     self.reconfiguration.log_served(io, peer, after);
@@ -358,7 +361,9 @@ impl Protocol {
             }
             JobOutput::ChunkRead(peer, answer) => {
                 store.chunk_read(peer);
-                self.send_lent(io, peer, answer?);
+                if let Some(chunk) = self.unless_damaged(io, peer, answer)? {
+                    self.send_lent(io, peer, chunk);
+                }
             }
             JobOutput::ChunkWritten(table) => {
                 self.catch_up.wake();

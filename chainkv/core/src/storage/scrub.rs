@@ -32,6 +32,13 @@ impl Scrub {
     pub(super) fn from(next: u64) -> Scrub {
         Scrub { next, ..Scrub::default() }
     }
+
+    pub(crate) fn note_damage(&mut self, host: &mut dyn Host, what: String) {
+        if self.damage.is_none() {
+            warning!(host, "{what}; this node will copy the data again once it can be spared");
+            self.damage = Some(what);
+        }
+    }
 }
 
 /// The size of the files that a job has read, and where the next goes on.
@@ -73,8 +80,7 @@ impl Store {
             }
             Err(StorageError::Damaged(what)) => {
                 sometimes!(host, "scrub.finds_damage");
-                warning!(host, "{what}; this node will copy the data again once it can be spared");
-                scrub.damage = Some(what);
+                scrub.note_damage(host, what);
             }
             other => _ = other?,
         }

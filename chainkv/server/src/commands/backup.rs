@@ -3,7 +3,7 @@
 use crate::config::NodeFile;
 use crate::credentials::random;
 use anyhow::{Context, Result, anyhow, ensure};
-use chainkv_core::engine::FileId;
+use chainkv_core::engine::{FileId, StorageError};
 use chainkv_core::{Backup, BackupError, Provenance};
 use chainkv_old_formats::{OldReplica, is_old};
 use reprise_host::os::{Directory, Setup, run_tool};
@@ -87,7 +87,13 @@ pub fn back_up(arguments: &BackupArguments) -> Result<ExitCode> {
         run_tool(&setup, begin, Backup::is_over)??.finish()
     };
     let position = made
-        .map_err(advise)
+        .map_err(|error| match (&error, &arguments.since) {
+            (BackupError::Storage(StorageError::Damaged(_)), Some(earlier)) => anyhow!(
+                "{error}. {} is probably damaged: verify it, and run this again without --since",
+                earlier.display()
+            ),
+            _ => advise(error),
+        })
         .with_context(|| format!("no backup was made in {}", backup.display()))?;
     println!(
         "Backed up to {}, and read all of the copy. Its log ends at {position:?}.",
@@ -115,7 +121,7 @@ fn link_tables(earlier: &Path, backup: &Path) -> Result<()> {
 
 fn open(backup: &Path) -> Result<Directory> {
     ensure!(backup.is_dir(), "there is no folder {}", backup.display());
-    Ok(Directory::lock(backup)?)
+    Ok(Directory::lock(backup)?.read_only())
 }
 
 pub fn verify(VerifyArguments { backup }: &VerifyArguments) -> Result<ExitCode> {
@@ -164,7 +170,9 @@ fn advise(error: BackupError) -> anyhow::Error {
             "See `chainkv status`. If the nodes run an earlier version, back up with the program that they run. \
              If the cluster is lost, --salvage saves what this directory holds"
         }
-        BackupError::Incomplete => "Run this again, perhaps with a longer --wait",
+        BackupError::Incomplete => {
+            "See `chainkv status`, and run this again, perhaps with a longer --wait"
+        }
         BackupError::Blank => {
             "Start the node, wait until `chainkv status` exits with 0, stop it, and try again"
         }

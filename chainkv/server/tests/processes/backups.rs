@@ -126,7 +126,7 @@ impl Nodes {
         self.folder.path().join(name)
     }
 
-    fn files(&self, directory: &str) -> impl Iterator<Item = PathBuf> {
+    fn files(&self, directory: &str) -> impl Iterator<Item = PathBuf> + use<> {
         fs::read_dir(self.path(directory)).unwrap().map(|file| file.unwrap().path())
     }
 
@@ -299,10 +299,54 @@ fn verify_and_a_later_backup_notice_any_damaged_file() {
         assert_unable(&verify(), name);
         if name.starts_with("table.") {
             let since = format!("backup --since {}", nodes.path("copy").display());
-            assert_unable(&nodes.run(&since, "later"), name);
+            let refusal = nodes.run(&since, "later");
+            assert_unable(&refusal, name);
+            assert_unable(&refusal, "without --since");
         }
         fs::write(&file, sound).unwrap();
         assert_success(&verify());
+    }
+}
+
+#[test]
+fn a_node_that_finds_damage_while_it_lends_serves_on() {
+    let mut nodes = Nodes::serving("checkpoint_keys = 300\nscrub_ms = 0");
+    nodes.write(400);
+    let rot = |nodes: &Nodes, node: u16| {
+        let has_table = || field(nodes.port + node, "state_bytes").parse::<u64>().unwrap() > 0;
+        eventually("it has checkpointed", has_table);
+        let files = nodes.files(&format!("data/{node}"));
+        let table = files.filter(|it| it.to_string_lossy().contains("/table.")).min().unwrap();
+        let mut bytes = fs::read(&table).unwrap();
+        bytes[100] ^= 1;
+        fs::write(table, bytes).unwrap();
+    };
+    // With one node away, no other can be spared for mending.
+    nodes.stop();
+    for node in [3, 4, 0] {
+        rot(&nodes, node);
+    }
+    assert_success(&nodes.run("backup", "copy"));
+    rot(&nodes, 1);
+    assert_unable(&nodes.run("backup --wait 3", "none"), "no backup was made");
+    for node in [3, 4, 0] {
+        assert_eq!(field(nodes.port + node, "damage_found"), "1");
+    }
+    nodes.restore_and_find(400);
+}
+
+#[test]
+fn a_backup_is_opened_only_for_reading() {
+    let mut nodes = Nodes::with_one_stopped();
+    assert_success(&nodes.run("backup", "copy"));
+    nodes.lose_every_disk();
+    for words in ["verify copy", "restore 2.toml copy"] {
+        let mut traced = Command::new("strace");
+        traced.args(["-y", "-o", "trace", "--trace=openat", env!("CARGO_BIN_EXE_chainkv")]);
+        assert_success(&feed(traced.args(words.split(' ')).current_dir(&nodes.folder), ""));
+        let trace = fs::read_to_string(nodes.path("trace")).unwrap();
+        let opened = Vec::from_iter(trace.lines().filter(|call| call.contains("/copy/")));
+        assert!(!opened.is_empty() && opened.iter().all(|it| it.contains("O_RDONLY")), "{trace}");
     }
 }
 

@@ -20,6 +20,7 @@ pub struct Directory {
     /// The lock is on the directory itself, so there is no lock file to list or to go stale. Files
     /// are named relative to this handle, since the path may come to name another process's directory.
     handle: fs::File,
+    access: OFlag,
 }
 
 impl Directory {
@@ -29,7 +30,7 @@ impl Directory {
             create_durably(&std::path::absolute(path)?)?;
             let handle = fs::File::open(path)?;
             once_released(ErrorKind::WouldBlock, || Ok(handle.try_lock()?))?;
-            Ok(Directory { handle })
+            Ok(Directory { handle, access: OFlag::O_RDWR })
         };
         lock().map_err(|error: io::Error| match error.kind() {
             ErrorKind::WouldBlock => HostError::Locked(path.into()),
@@ -37,8 +38,13 @@ impl Directory {
         })
     }
 
+    /// Opens files only for reading, so that they may be write-protected.
+    pub fn read_only(self) -> Directory {
+        Directory { access: OFlag::O_RDONLY, ..self }
+    }
+
     fn open_file(&self, name: &str, flags: OFlag) -> Result<Arc<dyn File>, DiskError> {
-        let flags = flags | OFlag::O_RDWR | OFlag::O_CLOEXEC;
+        let flags = flags | self.access | OFlag::O_CLOEXEC;
         let file = loop {
             match openat(&self.handle, name, flags, Mode::S_IRUSR | Mode::S_IWUSR) {
                 Err(Errno::EINTR) => {}
