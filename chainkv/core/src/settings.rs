@@ -103,7 +103,8 @@ settings! {
     /// Checkpointed log that is kept so that an absent node can catch up without a snapshot. This is
     /// over an hour of 24,000 writes a second. Beyond 256 MiB, at most a quarter of the data's size is kept.
     log_retain_bytes = 12 * GIB, 0, 64 * GIB;
-    /// Further log that is kept while a peer is being rebuilt, for it to go on from.
+    /// Further log that is kept while a peer is being rebuilt, for it to go on from. The node that it
+    /// is copying from keeps all that it needs.
     log_pin_bytes = 8 * GIB, 0, 1024 * GIB;
     /// The time in which a node reads all its data again, to find damage. It takes longer rather than
     /// read over 32 MiB a second. With zero it never does.

@@ -188,6 +188,7 @@ impl Protocol {
 
     fn send_lent(&mut self, io: &mut Io<'_>, borrower: NodeId, answer: Message) {
         self.reconfiguration.copy_advanced(io, Some(borrower));
+        self.sender.serves(borrower, true);
         io.send(borrower, answer);
     }
 
@@ -208,6 +209,7 @@ impl Protocol {
         self.tick_replication(io);
         self.tick_reads(io);
         self.store.free_space.tick(io.host);
+        self.sender.tick();
         self.store.tick_loans(io.host);
         // Its jobs would keep a snapshot from being installed.
         if self.membership.is_some() {

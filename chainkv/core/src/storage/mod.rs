@@ -467,7 +467,7 @@ impl Store {
         &mut self,
         host: &mut dyn Host,
         view: Arc<dyn View>,
-        pinned: Option<u64>,
+        pinned: [Option<u64>; 2],
     ) {
         let changes = self.table.end_checkpoint();
         let old = self.table.replace_view(view);
@@ -481,8 +481,9 @@ impl Store {
         info!(host, "checkpointed up to #{saved}; the log begins after #{base}");
     }
 
-    /// If it can, it spares what follows `pinned`, which a peer that is being rebuilt needs.
-    pub(crate) fn trim_log(&mut self, host: &mut dyn Host, pinned: Option<u64>) {
+    /// If it can, it spares what follows `pinned`, which a peer that is being rebuilt needs, and above
+    /// all what follows `copied`, which one is about to fetch from this node.
+    pub(crate) fn trim_log(&mut self, host: &mut dyn Host, [pinned, copied]: [Option<u64>; 2]) {
         let settings = &self.config.settings;
         // One node's absence must not fill the disks of all the others.
         let room = self.free_space.bytes.unwrap_or(u64::MAX) / 2;
@@ -493,7 +494,9 @@ impl Store {
         let mut trimmed = self.log.trim(pinned.map_or(saved, |it| it.min(saved)), retain);
         if pinned.is_some() {
             sometimes!(host, "snapshot.pins_log");
-            trimmed.extend(self.log.trim(saved, retain + settings.log_pin_bytes.min(room)));
+            let unwanted = copied.map_or(saved, |it| it.min(saved));
+            trimmed.extend(self.log.trim(unwanted, retain + settings.log_pin_bytes));
+            trimmed.extend(self.log.trim(saved, retain + room));
         }
         if !trimmed.is_empty() {
             sometimes!(host, "log.trimmed");

@@ -1,5 +1,6 @@
 //! Verifies that a checkpoint frees the log that it covers, beyond what the settings keep. Only a
-//! node that has heard of a rebuild may keep `log_pin_bytes` too, until that has ended.
+//! node that has heard of a rebuild may keep `log_pin_bytes` too, until that has ended. The node
+//! that lends the snapshot may keep all the log.
 //!
 //! Removals need not be synced, so a checkpoint is checked only once a later log file has been
 //! created, which syncs the directory. It does not check the engine's file, and a log cut too
@@ -21,15 +22,26 @@ pub struct LogSize {
     unchecked: [Option<(u64, u64, u64)>; NODES],
     /// When each last took part in a snapshot transfer.
     transfers: [Option<Span>; NODES],
+    /// When each last lent one.
+    loans: [Option<Span>; NODES],
 }
 
 impl LogSize {
     pub fn new(settings: &Settings) -> LogSize {
-        LogSize { settings: *settings, unchecked: [None; NODES], transfers: [None; NODES] }
+        LogSize {
+            settings: *settings,
+            unchecked: [None; NODES],
+            transfers: [None; NODES],
+            loans: [None; NODES],
+        }
     }
 
     pub fn transferring(&mut self, node: NodeId, now: Span) {
         self.transfers[node.index()] = Some(now);
+    }
+
+    pub fn lending(&mut self, node: NodeId, now: Span) {
+        self.loans[node.index()] = Some(now);
     }
 
     pub fn down(&mut self, node: NodeId) {
@@ -46,11 +58,16 @@ impl LogSize {
         let (newest, unchecked) = (logs.newest_file(node), &mut self.unchecked[node.index()]);
         // One more file may have been on its way at the time.
         let due = unchecked.take_if(|&mut (_, then, _)| newest > then + 1);
-        let transfer = self.transfers[node.index()].filter(|&at| {
+        let may_go_on = |at: Span| {
             let whole = chains.current().filter(|_| chains.is_whole());
             whole.is_none_or(|(_, created)| world.now() < at.max(created.at) + PINNED_FOR)
-        });
-        let pinned = transfer.map_or(0, |_| self.settings.log_pin_bytes);
+        };
+        let pinned =
+            match [self.loans, self.transfers].map(|it| it[node.index()].is_some_and(may_go_on)) {
+                [true, _] => u64::MAX / 2,
+                [false, true] => self.settings.log_pin_bytes,
+                [false, false] => 0,
+            };
         unchecked.get_or_insert((index, newest, self.settings.log_retain_bytes + pinned));
         let Some((checkpoint, _, kept_max)) = due else { return Ok(()) };
         // The oldest file may stay if the rest alone would be too little.

@@ -133,6 +133,8 @@ enum Watched {
     Heartbeat,
     /// It shows that a snapshot is being transferred between the two nodes.
     Snapshot,
+    /// The sender lends a snapshot.
+    Loan,
     /// Data for a node that is catching up.
     Chunk,
     /// Any other part of catching up or of a chain change.
@@ -175,6 +177,7 @@ impl Checks {
             "read_done" => Watched::ReadDone,
             "heartbeat" => Watched::Heartbeat,
             "snapshot_offer" | "snapshot_fetch" | "snapshot_keep" => Watched::Snapshot,
+            "snapshot_lent" => Watched::Loan,
             "fetched" | "snapshot_chunk" => Watched::Chunk,
             "seal" | "confirm" | "fetch" => Watched::Control,
             _ => Watched::Nothing,
@@ -445,6 +448,7 @@ impl Checks {
                 self.defer(world, verdict);
             }
             Watched::Snapshot => self.log_size.transferring(from, world.now()),
+            Watched::Loan => self.log_size.lending(from, world.now()),
             Watched::Chunk if bytes.len() > EMPTY_ANSWER_BYTES => {
                 self.availability.copying(world.now());
             }

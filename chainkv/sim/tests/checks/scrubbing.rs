@@ -1,20 +1,20 @@
 //! Damage that no client's read would meet is found and mended, on one node at a time.
 
-#![expect(clippy::disallowed_macros, reason = "what a test counts must outlive the run")]
-
 use crate::injected_bug::{Inbox, InjectedBug, WithBug};
 use crate::{run, written_once};
 use chainkv_core::{CheckEvent, Message};
 use reprise::{Disk, Host, NodeId};
 use serde_json::json;
-use std::cell::{Cell, RefCell};
+use std::sync::Mutex;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
-thread_local! {
-    /// The nodes that have yet to rot, and how the name of the file begins.
-    static VICTIMS: RefCell<(Vec<u8>, &'static str)> = RefCell::default();
-    static MENDED: Cell<usize> = Cell::default();
-    static FEWEST_MEMBERS: Cell<usize> = Cell::default();
-}
+/// The nodes that have yet to rot, and how the name of the file begins.
+static VICTIMS: Mutex<(Vec<u8>, &'static str)> = Mutex::new((Vec::new(), ""));
+static MENDED: AtomicUsize = AtomicUsize::new(0);
+static FEWEST_MEMBERS: AtomicUsize = AtomicUsize::new(0);
+/// Held by the test that is using those.
+static TURN: Mutex<()> = Mutex::new(());
 
 #[derive(Default)]
 struct Rots {
@@ -30,9 +30,9 @@ impl InjectedBug for Rots {
     /// After about 15 s, it changes the largest such file. The next checkpoint is far off by then.
     fn receive(&mut self, host: &mut dyn Host, from: NodeId, message: Message) -> Inbox {
         self.heartbeats += u32::from(matches!(message, Message::Heartbeat(_)));
-        let (victims, prefix) = VICTIMS.with_borrow(Clone::clone);
+        let (victims, prefix) = VICTIMS.lock().unwrap().clone();
         if self.heartbeats == 120 && victims.contains(&self.me) {
-            VICTIMS.with_borrow_mut(|it| it.0.retain(|&node| node != self.me));
+            VICTIMS.lock().unwrap().0.retain(|&node| node != self.me);
             host.spawn_io(Box::new(move |host| {
                 let (disk, mut byte) = (host.disk(), [0]);
                 let names = disk.list().unwrap().into_iter().filter(|it| it.starts_with(prefix));
@@ -51,10 +51,10 @@ impl InjectedBug for Rots {
     fn emit(&mut self, event: CheckEvent) -> Option<CheckEvent> {
         match &event {
             CheckEvent::ChainStarted(chain) => {
-                FEWEST_MEMBERS.set(FEWEST_MEMBERS.get().min(chain.members.len()))
+                _ = FEWEST_MEMBERS.fetch_min(chain.members.len(), Relaxed)
             }
             CheckEvent::DamageFound => {
-                MENDED.set(MENDED.get() + usize::from(self.heartbeats == 0));
+                MENDED.fetch_add(usize::from(self.heartbeats == 0), Relaxed);
                 return None;
             }
             _ => {}
@@ -65,13 +65,14 @@ impl InjectedBug for Rots {
 
 /// Gives how many nodes set their data aside, and the shortest chain.
 fn rot(victims: &[u8], prefix: &'static str, scrub_ms: u64) -> (usize, usize) {
-    VICTIMS.set((victims.into(), prefix));
-    FEWEST_MEMBERS.set(5);
+    let _turn = TURN.lock().unwrap();
+    *VICTIMS.lock().unwrap() = (victims.into(), prefix);
+    FEWEST_MEMBERS.store(5, Relaxed);
     let mut plan = written_once(json!([]));
     plan.report.properties = vec!["linearizability".into(), "liveness".into()];
     plan.settings.extend([("scrub_ms".into(), scrub_ms), ("segment_bytes".into(), 1 << 20)]);
     assert_eq!(run::<WithBug<Rots>>(&plan).violation, None);
-    (MENDED.take(), FEWEST_MEMBERS.get())
+    (MENDED.swap(0, Relaxed), FEWEST_MEMBERS.load(Relaxed))
 }
 
 #[test]

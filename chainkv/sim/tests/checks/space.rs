@@ -1,25 +1,31 @@
 //! Disks that are short of room.
 
-#![expect(clippy::disallowed_macros, reason = "what a test counts must outlive the run")]
-
 use crate::injected_bug::{Inbox, InjectedBug, WithBug};
 use crate::{run, slow_copies};
 use chainkv_core::{CheckEvent, Message};
 use reprise::{Host, NodeId};
 use serde_json::json;
-use std::cell::Cell;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, MutexGuard};
 
-thread_local! {
-    /// The checkpoints that the sender wrote between the first request for a chunk and the last.
-    static WHILE_SENDING: Cell<u64> = Cell::default();
-    static CHECKPOINTS: Cell<u64> = Cell::default();
-    static BOOTS: Cell<u64> = Cell::default();
+/// The checkpoints that the sender wrote between the first request for a chunk and the last.
+static WHILE_SENDING: AtomicUsize = AtomicUsize::new(0);
+static CHECKPOINTS: AtomicUsize = AtomicUsize::new(0);
+static BOOTS: AtomicUsize = AtomicUsize::new(0);
+/// Held by the test that is using those.
+static TURN: Mutex<()> = Mutex::new(());
+
+fn take_turn() -> MutexGuard<'static, ()> {
+    let turn = TURN.lock().unwrap();
+    [&BOOTS, &CHECKPOINTS].iter().for_each(|count| count.store(0, Relaxed));
+    turn
 }
 
 #[derive(Default)]
 struct Counts {
     /// Since this process was first asked for a chunk.
-    checkpoints: Option<u64>,
+    checkpoints: Option<usize>,
 }
 
 impl InjectedBug for Counts {
@@ -29,7 +35,7 @@ impl InjectedBug for Counts {
             status.copy_rate = 0;
         }
         if let Message::SnapshotFetch { .. } = message {
-            WHILE_SENDING.set(WHILE_SENDING.get().max(*self.checkpoints.get_or_insert(0)));
+            _ = WHILE_SENDING.fetch_max(*self.checkpoints.get_or_insert(0), Relaxed);
         }
         vec![(from, message)]
     }
@@ -38,15 +44,16 @@ impl InjectedBug for Counts {
         if let (CheckEvent::Checkpointed { .. }, Some(count)) = (&event, &mut self.checkpoints) {
             *count += 1;
         }
-        BOOTS.set(BOOTS.get() + u64::from(matches!(event, CheckEvent::Booted(_))));
+        BOOTS.fetch_add(usize::from(matches!(event, CheckEvent::Booted(_))), Relaxed);
         CHECKPOINTS
-            .set(CHECKPOINTS.get() + u64::from(matches!(event, CheckEvent::Checkpointed { .. })));
+            .fetch_add(usize::from(matches!(event, CheckEvent::Checkpointed { .. })), Relaxed);
         Some(event)
     }
 }
 
 #[test]
 fn a_slow_rebuild_fills_no_other_disk() {
+    let _turn = take_turn();
     let wipe = json!({ "at": "60s", "lasts": "1s", "target": { "nodes": [4] }, "do": "wipe" });
     // The data grows too, so this is too little for the loan and all the log that follows it.
     let nearly_full = json!({
@@ -56,21 +63,22 @@ fn a_slow_rebuild_fills_no_other_disk() {
     let mut plan = slow_copies(json!([wipe, nearly_full]), reprise::Span::secs(120));
     plan.settings.extend([("table_bytes".into(), 2_048), ("reports_free_space".into(), 1)]);
     assert_eq!(run::<WithBug<Counts>>(&plan).violation, None);
-    assert_eq!(BOOTS.get(), 6, "a node has exited");
-    let checkpoints = WHILE_SENDING.get();
+    assert_eq!(BOOTS.load(Relaxed), 6, "a node has exited");
+    let checkpoints = WHILE_SENDING.load(Relaxed);
     assert!(checkpoints >= 20, "with only {checkpoints} checkpoints, no disk would have filled");
 }
 
 /// Nobody writes meanwhile, so the logs need no room.
 #[test]
 fn a_checkpoint_that_finds_the_disk_full_waits_for_room() {
+    let _turn = take_turn();
     let early = json!({ "buggify": { "site": "checkpoint.early", "per_million": 1_000_000 } });
     let plan = crate::written_once(json!([
         { "at": "10s", "lasts": "10s", "target": "all", "do": early },
         { "at": "10s", "lasts": "15s", "target": "all", "do": "disk_full" },
     ]));
     assert_eq!(run::<WithBug<Counts>>(&plan).violation, None);
-    let (boots, checkpoints) = (BOOTS.take(), CHECKPOINTS.take());
+    let (boots, checkpoints) = (BOOTS.swap(0, Relaxed), CHECKPOINTS.swap(0, Relaxed));
     run::<WithBug<Counts>>(&crate::written_once(json!([])));
-    assert_eq!((boots, checkpoints), (5, CHECKPOINTS.get() + 5));
+    assert_eq!((boots, checkpoints), (5, CHECKPOINTS.load(Relaxed) + 5));
 }

@@ -9,6 +9,8 @@ use crate::{Entry, Message, NODES, Position, Status};
 use alloc::vec::Vec;
 use reprise_host::{NodeId, always, buggify, sometimes};
 
+const COPYING_TICKS: u8 = 40;
+
 #[derive(Default)]
 pub(in crate::protocol) struct Sender {
     /// The peers for which an IO task is reading.
@@ -16,15 +18,30 @@ pub(in crate::protocol) struct Sender {
     /// For each peer that is being rebuilt, the index after which it needs the log. This lasts
     /// while the peer is away, so that it can resume; `log_pin_bytes` bounds the cost.
     pins: [Option<u64>; NODES],
+    /// That bound does not hold for a peer that is copying from this node, or its rebuild might never
+    /// end. It counts as doing so for this many more ticks.
+    copying_for: [u8; NODES],
 }
 
 impl Sender {
-    /// The oldest index after which some peer needs the log.
-    pub(in crate::protocol) fn pinned(&self) -> Option<u64> {
-        self.pins.iter().flatten().copied().min()
+    /// The oldest index after which some peer needs the log, and the same for those that are copying.
+    pub(in crate::protocol) fn pinned(&self) -> [Option<u64>; 2] {
+        let copying = self.pins.iter().zip(self.copying_for).filter(|(_, ticks)| *ticks > 0);
+        [self.pins.iter().flatten().copied().min(), copying.filter_map(|(pin, _)| *pin).min()]
+    }
+
+    pub(in crate::protocol) fn tick(&mut self) {
+        self.copying_for = self.copying_for.map(|ticks| ticks.saturating_sub(1));
+    }
+
+    /// A peer is being served. Only a loan begins a copy.
+    pub(in crate::protocol) fn serves(&mut self, peer: NodeId, is_loan: bool) {
+        let ticks = self.copying_for.get_mut(peer.index()).filter(|it| is_loan || **it > 0);
+        ticks.into_iter().for_each(|ticks| *ticks = COPYING_TICKS);
     }
 
     pub(in crate::protocol) fn on_keep(&mut self, store: &Store, from: NodeId, after: u64) {
+        self.serves(from, false);
         self.pins[from.index()] = Some(after.max(store.log.base().index));
     }
 
@@ -43,6 +60,7 @@ impl Sender {
         (last, matched): (Position, u64),
         extra_bytes: u64,
     ) {
+        self.serves(from, false);
         let log = &store.log;
         let last_position = log.last_position();
         let ours = log.position(last.index);
