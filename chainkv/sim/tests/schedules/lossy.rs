@@ -46,13 +46,10 @@ fn settled() -> (Lab, [usize; 5]) {
 #[test]
 fn a_node_that_misses_every_other_heartbeat_leaves_a_chain_that_still_commits() {
     let (mut lab, [head, _, victim, ..]) = settled();
-    // Each node sends one in each tick of 250 ms.
-    for tick in 0..32 {
-        lab.lose(|_, to, kind| tick % 2 == 0 && to == victim && kind == "heartbeat");
-        for _ in 0..2 {
-            lab.send(head, "SET key value");
-            lab.wait(Span::millis(125));
-        }
+    // Each node sends one every 500 ms.
+    for beat in 0..16 {
+        lab.lose(|_, to, kind| beat % 2 == 0 && to == victim && kind == "heartbeat");
+        lab.longest_stop(head, Span::millis(500));
     }
     assert_eq!(lab.field(victim, "role"), "non_member");
 }

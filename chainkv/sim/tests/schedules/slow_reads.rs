@@ -50,7 +50,12 @@ fn the_chain_stays_if_every_disk_is_as_slow_to_read() {
 #[test]
 #[should_panic(expected = "reads take")]
 fn the_chain_stays_if_every_read_takes_seconds() {
-    slow_down_every_disk(3, &[3_000, 40_000]);
+    slow_down_every_disk(3, &[3_000]);
+}
+
+#[test]
+fn the_chain_stays_if_no_disk_answers_a_read() {
+    slow_down_every_disk(4, &[40_000]);
 }
 
 fn slow_down_every_disk(first_seed: u64, lags_ms: &[u64]) {
