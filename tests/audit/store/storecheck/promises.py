@@ -1,5 +1,5 @@
 """The promises, in short. Also the parts of the check, in order."""
-from . import availability, interface, safety
+from . import availability, copies, interface, safety
 
 PROMISES = {
     'J': 'The judge catches planted lies',
@@ -68,6 +68,11 @@ PROMISES = {
     'S63': 'Upgrades, with the same protocol or another',
     'S64': 'The store serves 60,000 operations a second',
     'S65': 'It holds 12 TB',
+    'S66': 'A backup of a running cluster is its state at one instant while the command ran',
+    'S67': 'It passes `verify`, whatever happens to the backups that share its files',
+    'S68': 'Rot in cold data is found and mended, on up to four nodes at once',
+    'S69': 'Those nodes are rebuilt one at a time, and writes go on',
+    'S70': 'Once full disks have room again, service resumes by itself',
 }
 
 PARTS = {part.__name__: part for part in (
@@ -77,4 +82,5 @@ PARTS = {part.__name__: part for part in (
     availability.crowded, availability.overload, availability.thin_network, availability.narrow_node,
     availability.far_rebuild, availability.busy_rebuild, availability.flooded_rebuild,
     availability.half_full, availability.planned,
-    availability.no_chain, interface.commands, interface.counting, interface.backup, interface.operator)}
+    availability.no_chain, interface.commands, interface.counting, interface.backup, interface.operator,
+    copies.backups, copies.stormy_backups, copies.rot, copies.full_disks)}
