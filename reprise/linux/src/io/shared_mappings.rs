@@ -236,9 +236,9 @@ impl Kernel {
         allowed: Access,
     ) -> Result<()> {
         let id = self.opened_object(descriptor)?;
-        let (access, mut bytes) = (self.io.objects[id].flags & libc::O_ACCMODE, Vec::new());
+        let access = self.io.objects[id].flags & libc::O_ACCMODE;
         let (length, writes) = ((range.end - range.start) as usize, allowed == Access::All);
-        match self.io.kind(id) {
+        let bytes = match self.io.kind(id) {
             _ if access == libc::O_WRONLY || is_shared && writes && access != libc::O_RDWR => {
                 return Err(EACCES);
             }
@@ -255,11 +255,11 @@ impl Kernel {
                 };
                 return self.share(mapping);
             }
-            Kind::ReadOnly(file) => file.read(Some(offset), length, &mut bytes),
-            Kind::Zero => {}
+            Kind::ReadOnly(file) => file.part(offset, length),
+            Kind::Zero => Default::default(),
             _ => return Err(ENODEV),
-        }
-        self.memory().write_bytes(range.start, &bytes)?;
+        };
+        self.processes[self.current_process].memory.write_bytes(range.start, &bytes)?;
         self.process_mut().memory.set_access(range, allowed);
         Ok(())
     }

@@ -42,12 +42,19 @@ impl ReadOnlyFile {
     }
 
     pub fn read(&mut self, at: Option<u64>, most: usize, bytes: &mut Vec<u8>) {
-        let start = at.unwrap_or(self.offset) as usize;
-        let rest = self.bytes.get(start..).unwrap_or_default();
-        bytes.extend(&rest[..most.min(rest.len())]);
-        let header = self.executable.as_ref().and_then(|it| it.header.get(start..));
-        bytes.iter_mut().zip(header.unwrap_or_default()).for_each(|(byte, new)| *byte = *new);
+        bytes.extend_from_slice(&self.part(at.unwrap_or(self.offset), most));
         self.offset += if at.is_none() { bytes.len() as u64 } else { 0 };
+    }
+
+    pub fn part(&self, start: u64, most: usize) -> Cow<'_, [u8]> {
+        let rest = self.bytes.get(start as usize..).unwrap_or_default();
+        let mut part = Cow::Borrowed(&rest[..most.min(rest.len())]);
+        if let Some(header) =
+            self.executable.as_ref().and_then(|it| it.header.get(start as usize..))
+        {
+            part.to_mut().iter_mut().zip(header).for_each(|(byte, new)| *byte = *new);
+        }
+        part
     }
 }
 

@@ -109,6 +109,13 @@ pub fn relocate(from: Range<u64>, to: u64) {
     }
 }
 
+/// The first of `mincore`'s answers that differs from this one. Most runs are very long.
+fn first_unlike(resident: &[u8], in_memory: bool) -> Option<usize> {
+    const STEP: usize = 64;
+    let alike = resident.as_chunks().0.iter().take_while(|it| **it == [u8::from(in_memory); STEP]);
+    (STEP * alike.count()..resident.len()).find(|&at| (resident[at] & 1 == 1) != in_memory)
+}
+
 /// Splits whole pages into runs that are in memory (`true`) and runs that are not.
 fn runs(range: Range<u64>, mut each: impl FnMut(Range<u64>, bool)) {
     let mut resident = [0u8; 4096];
@@ -119,7 +126,7 @@ fn runs(range: Range<u64>, mut each: impl FnMut(Range<u64>, bool)) {
         // SAFETY: the call writes one byte for each page.
         assert_eq!(unsafe { libc::mincore(start, length, resident.as_mut_ptr()) }, 0);
         let mut page = 0;
-        while let Some(more) = resident[page..].iter().position(|it| (it & 1 == 1) != in_memory) {
+        while let Some(more) = first_unlike(&resident[page..], in_memory) {
             page += more;
             let boundary = first + page as u64 * PAGE;
             if run_start < boundary {
