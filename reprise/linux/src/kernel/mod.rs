@@ -25,6 +25,7 @@ mod processes;
 mod programs;
 mod robust_mutexes;
 mod scheduler;
+mod short_sleeps;
 mod signal_frames;
 mod signals;
 mod stacks;

@@ -8,6 +8,7 @@
 //! the slice too. So a long computation takes simulated time in proportion to its turns.
 
 use super::hangs::Stride;
+use super::short_sleeps::ShortSleeps;
 use super::{Answer, Kernel, NEVER, Running, Stop, ThreadId, Wait, machine};
 use crate::Report;
 use crate::sys::switch::Exit;
@@ -40,6 +41,7 @@ pub(super) struct Scheduler {
     pub interest: Interest,
     /// Whether the latest system call was `sched_yield`.
     yielded: bool,
+    pub short_sleeps: Option<ShortSleeps>,
 }
 
 impl Kernel {
@@ -160,6 +162,7 @@ impl Running<'_> {
 
     /// Runs the current thread until it stops. Says whether it is still runnable.
     fn run_current(&mut self) -> bool {
+        self.note_activity();
         let mut in_call = self.thread().call.is_some();
         self.arena.processor.allow_turns(TURNS_PER_SLICE);
         loop {
@@ -170,6 +173,7 @@ impl Running<'_> {
                 if !thread.is_yielding() {
                     thread.computation.polling.note_call();
                 }
+                self.note_activity();
                 let goes_on = self.system_call();
                 self.charge(SYSTEM_CALL_WORK);
                 if !goes_on || self.is_halted {
@@ -379,6 +383,7 @@ impl Running<'_> {
         let thread = self.thread();
         (thread.wait, thread.wakes_at) = (Some(wait), wakes_at);
         (thread.busy_slices, thread.yields, thread.computation) = Default::default();
+        self.stretch_short_sleep();
         if matches!(wait, Wait::Futex { .. }) {
             self.check_for_lock_cycle();
         }

@@ -38,3 +38,10 @@ fn a_loop_that_has_no_way_out_or_repeats_itself_is_a_hang_of_the_function_that_h
         assert_eq!(stack.culprit(), case);
     }
 }
+
+#[test]
+fn a_thread_that_polls_with_short_sleeps_wakes_seldom_while_alone_but_misses_no_brief_state() {
+    let lines = Program::compile("short_sleeps.c", &[]).simulate("", 1, json!([])).lines;
+    let numbers = Vec::from_iter(lines.iter().map(|it| it.parse::<u64>().unwrap()));
+    assert!(matches!(numbers[..], [400..600, ..25]), "{numbers:?}");
+}
