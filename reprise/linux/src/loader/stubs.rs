@@ -193,17 +193,49 @@ impl Stubs {
 
     /// Starts a stub with the count of a loop's turn, just before `origin`, and returns its address.
     pub fn count_turn(&mut self, origin: u64, keeps_flags: bool) -> u64 {
-        let start = self.here();
+        // The way out comes first, so that a turn takes no jump here.
+        const COUNT_BYTES: [u64; 2] = [10, 38];
+        let way_out = self.here();
         self.stands_for(origin);
+        if !keeps_flags {
+            self.with_address(&[0x48, 0x89, 0x0c, 0x25], SAVED); // mov [SAVED], rcx
+        }
+        let start = self.here() + u64::from(LEAVE_BYTES);
+        let end = start + COUNT_BYTES[usize::from(keeps_flags)];
+        self.leave_having_saved(Reason::Turns, Some(end));
+        let back = |it: &Stubs| way_out.wrapping_sub(it.here() + 2) as u8;
         if keeps_flags {
-            self.count_keeping_flags(TURNS, Reason::Turns, None);
+            self.decrement_in_rcx(TURNS);
+            self.code.extend([0xe3, back(self)]); // jrcxz to the way out
+            self.with_address(&[0x48, 0x8b, 0x0c, 0x25], SAVED); // mov rcx, [SAVED]
         } else {
             self.with_address(&[0x48, 0xff, 0x0c, 0x25], TURNS); // dec qword [TURNS]
-            self.code.extend([0x75, 8 + LEAVE_BYTES]); // jnz past
-            self.leave(Reason::Turns, None);
+            self.code.extend([0x74, back(self)]); // jz to the way out
         }
-        self.map.counts.push(start..self.here());
+        assert_eq!(self.here(), end);
+        self.map.counts.push(way_out..end);
         start
+    }
+
+    /// Follows a count with the `end` of a loop, and then its `start`, so that further turns stay here.
+    pub fn add_loop(
+        &mut self,
+        count: u64,
+        start: &[Instruction],
+        end: &[Instruction],
+    ) -> Option<()> {
+        let (mut turn, first) = ([end, start].concat(), self.map.origins.len());
+        let branch = &mut turn[end.len() - 1];
+        branch.negate_condition_code();
+        branch.set_near_branch64(branch.next_ip());
+        for instruction in &turn {
+            self.stands_for(instruction.ip());
+            self.encode(instruction)?;
+        }
+        self.stands_for(end[0].ip());
+        let covered = &self.map.origins[first + 1..first + end.len()];
+        self.map.covered.extend(covered.iter().map(|&(now, origin)| (origin, now)));
+        self.jump(count)
     }
 
     /// Makes a stub that counts a turn and stands for a callee, and returns its address.
@@ -299,21 +331,22 @@ impl Stubs {
         self.jump_through(GATE, resume);
     }
 
-    fn count_down_keeping_flags(&mut self, resume: Option<u64>) {
-        if self.surroundings.may_preempt {
-            self.count_keeping_flags(COUNTDOWN, Reason::Countdown, resume);
-        }
-    }
-
-    fn count_keeping_flags(&mut self, counter: u64, reason: Reason, resume: Option<u64>) {
-        const RESTORE_BYTES: u8 = 8;
+    fn decrement_in_rcx(&mut self, counter: u64) {
         self.with_address(&[0x48, 0x89, 0x0c, 0x25], SAVED); // mov [SAVED], rcx
         self.with_address(&[0x48, 0x8b, 0x0c, 0x25], counter); // mov rcx, [counter]
         self.code.extend([0x48, 0x8d, 0x49, 0xff]); // lea rcx, [rcx - 1]
         self.with_address(&[0x48, 0x89, 0x0c, 0x25], counter); // mov [counter], rcx
+    }
+
+    fn count_down_keeping_flags(&mut self, resume: Option<u64>) {
+        const RESTORE_BYTES: u8 = 8;
+        if !self.surroundings.may_preempt {
+            return;
+        }
+        self.decrement_in_rcx(COUNTDOWN);
         self.code.extend([0xe3, 2, 0xeb, LEAVE_BYTES]); // jrcxz to leave; jmp to restore
         let next = self.here() + u64::from(LEAVE_BYTES + RESTORE_BYTES);
-        self.leave_having_saved(reason, resume.or(Some(next)));
+        self.leave_having_saved(Reason::Countdown, resume.or(Some(next)));
         self.with_address(&[0x48, 0x8b, 0x0c, 0x25], SAVED); // mov rcx, [SAVED]
         assert_eq!(self.here(), next);
     }

@@ -13,6 +13,8 @@ use std::ops::Range;
 
 /// So much of a loop, in instructions, is examined.
 const BODY_MAX: usize = 256;
+/// A straight loop of so few instructions is copied whole, since jumps to a stub would be most of it.
+const TIGHT_BODY_MAX: usize = 24;
 /// A count goes within so many instructions of a jump that may close a loop elsewhere.
 const BEFORE_A_JUMP: usize = 4;
 /// A function with so many computed jumps is an interpreter, with one for each of its handlers.
@@ -54,7 +56,14 @@ pub(super) fn count(
         else {
             continue;
         };
-        insert_count(&code[place.clone()], stubs, memory);
+        let is_tight = branch.is_jcc_short_or_near()
+            && branch.near_branch_target() == code[first].ip()
+            && place.end == last + 1
+            && last - first < TIGHT_BODY_MAX
+            && (first..last)
+                .all(|at| !is_taken[at] && code[at].flow_control() == FlowControl::Next);
+        let rest_of_loop = is_tight.then(|| &code[first..place.start]);
+        insert_count(&code[place.clone()], rest_of_loop, stubs, memory);
         is_taken[place].fill(true);
     }
 }
@@ -124,13 +133,21 @@ fn sets_all_flags(instruction: &Instruction) -> bool {
     matches!(instruction.mnemonic(), Add | And | Cmp | Sub | Test)
 }
 
-fn insert_count(place: &[Instruction], stubs: &mut Stubs, memory: &mut Layout) -> Option<()> {
+fn insert_count(
+    place: &[Instruction],
+    rest_of_loop: Option<&[Instruction]>,
+    stubs: &mut Stubs,
+    memory: &mut Layout,
+) -> Option<()> {
     let first = place.first()?;
     let kind = if first.is_call_near() {
         Kind::Call(stubs.count_turn_in_call(first.near_branch_target())? as u32)
     } else {
         let stub = stubs.count_turn(first.ip(), !sets_all_flags(first));
-        stubs.add(place, &vec![None; place.len()])?;
+        match rest_of_loop {
+            Some(rest) => stubs.add_loop(stub, rest, place)?,
+            None => _ = stubs.add(place, &vec![None; place.len()])?,
+        }
         Kind::Jump(stub as u32)
     };
     stubs.patch(memory, place, kind);
