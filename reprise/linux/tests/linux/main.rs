@@ -5,4 +5,5 @@ mod failures;
 mod hangs;
 mod lab;
 mod machines;
+mod memory;
 mod posix_timers;
