@@ -4,6 +4,7 @@
 //! *base*, which is added to all of them. The base of a file with a fixed address is zero.
 
 mod constants;
+mod differences;
 mod elf;
 mod functions;
 mod lines;

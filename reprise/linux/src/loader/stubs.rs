@@ -48,6 +48,7 @@ pub(super) struct Surroundings {
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct StubMap {
     /// Addresses in stubs, in order, with those of the instructions for which they stand.
+    #[serde(with = "super::differences")]
     origins: Vec<(u32, u32)>,
     /// The addresses to which system calls return, in order.
     pub call_returns: Vec<u64>,
@@ -60,6 +61,7 @@ pub(super) struct StubMap {
     /// The ends of those that are reached by a call, in order.
     pub counts_in_calls: Vec<u64>,
     /// The addresses that lie inside the jumps to stubs, in order, with those of their instructions now.
+    #[serde(with = "super::differences")]
     covered: Vec<(u32, u32)>,
 }
 

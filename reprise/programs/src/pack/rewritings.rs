@@ -39,3 +39,17 @@ impl Rewritings {
         Ok(self.known.entry(file.as_ptr().addr()).or_insert(bytes.leak()))
     }
 }
+
+#[test]
+fn the_cache_gives_nothing_stale_or_damaged() {
+    let cache = tempfile::tempdir().unwrap();
+    let [one, other] = ["/bin/true", "/bin/cat"].map(|it| &*fs::read(it).unwrap().leak());
+    let of = |file| Rewritings::new(cache.path(), b"runtime").of("name", file).unwrap();
+    let expected = reprise_linux::rewrite(one).unwrap();
+    assert!(of(other) != expected && of(one) == expected && of(one) == expected);
+
+    let kept =
+        fs::read_dir(cache.path().join("rewritten")).unwrap().next().unwrap().unwrap().path();
+    fs::write(&kept, &fs::read(&kept).unwrap()[1..]).unwrap();
+    assert!(of(one) == expected);
+}
