@@ -98,17 +98,27 @@ impl<'a> Elf<'a> {
         ranges.map(|it| it.start / PAGE * PAGE..it.end.next_multiple_of(PAGE))
     }
 
-    pub fn lay_out(&self) -> Result<Layout, LoadError> {
-        let mut layout = Layout { start: self.span.start, bytes: Vec::new() };
-        for segment in self.segments() {
+    /// The address of each segment, and the bytes that the file gives it.
+    pub fn parts(&self) -> Result<Vec<(u64, &'a [u8])>, LoadError> {
+        let part = |segment: &Segment| {
             let data = segment.data(LE, self.file.data()).ok();
             let data = data.filter(|data| data.len() as u64 <= segment.p_memsz(LE));
-            let data = data.ok_or_else(|| malformed("a segment is cut short"))?;
-            let range = segment.p_vaddr(LE)..segment.p_vaddr(LE) + data.len() as u64;
-            layout.bytes.resize(layout.bytes.len().max((range.end - layout.start) as usize), 0);
-            layout.get_mut(range).copy_from_slice(data);
-        }
-        Ok(layout)
+            Ok((segment.p_vaddr(LE), data.ok_or_else(|| malformed("a segment is cut short"))?))
+        };
+        self.segments().map(part).collect()
+    }
+
+    /// The addresses up to the last byte that the file gives.
+    pub fn given(&self) -> Range<u64> {
+        let ends = self.segments().map(|it| it.p_vaddr(LE) + it.p_filesz(LE).min(it.p_memsz(LE)));
+        self.span.start..ends.fold(self.span.start, u64::max)
+    }
+
+    pub fn lay_out(&self) -> Result<Layout, LoadError> {
+        let (parts, Range { start, end }) = (self.parts()?, self.given());
+        let mut bytes = vec![0; (end - start) as usize];
+        parts.into_iter().for_each(|part| super::contents::paste(part, start, &mut bytes));
+        Ok(Layout { start, bytes })
     }
 
     /// Nested functions keep a little code on the main stack. A file that is silent may do so too.

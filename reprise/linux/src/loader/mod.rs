@@ -4,6 +4,7 @@
 //! *base*, which is added to all of them. The base of a file with a fixed address is zero.
 
 mod constants;
+mod contents;
 mod differences;
 mod elf;
 mod functions;
@@ -28,13 +29,12 @@ pub(crate) use unwind::Frame;
 
 use crate::sys::pages::{self, Access};
 use crate::sys::{FIXED_END, PAGE};
+use contents::{Contents, paste};
 use elf::Elf;
 use functions::Functions;
 use rangemap::RangeMap;
 use rewriting::Rewriting;
-use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 
 /// Pages move between addresses fastest in aligned blocks of this size.
 const LARGE_PAGE: u64 = 2 << 20;
@@ -109,47 +109,6 @@ pub(crate) struct Executable {
     unwinder: unwind::Unwinder,
 }
 
-/// Some of an executable's pages.
-struct Contents {
-    pages: Range<u64>,
-    bytes: Bytes,
-}
-
-enum Bytes {
-    /// In a file in memory, which all nodes map, so that they share the processor's caches.
-    Shared(File),
-    /// By address. Each node gets a copy, since a sandbox forbids files in memory.
-    Copied(Vec<(u64, Vec<u8>)>),
-}
-
-impl Contents {
-    fn new(pages: Range<u64>, parts: Vec<(u64, Vec<u8>)>, may_share: bool) -> Contents {
-        if !may_share {
-            return Contents { pages, bytes: Bytes::Copied(parts) };
-        }
-        let share = || {
-            let file = pages::memory_file()?;
-            file.set_len(pages.end - pages.start)?;
-            parts.iter().try_for_each(|(at, bytes)| file.write_all_at(bytes, at - pages.start))?;
-            std::io::Result::Ok(file)
-        };
-        let bytes = share().map_or(Bytes::Copied(parts), Bytes::Shared);
-        Contents { pages, bytes }
-    }
-
-    fn map(&self, base: u64) {
-        let range = base + self.pages.start..base + self.pages.end;
-        match &self.bytes {
-            Bytes::Shared(file) => pages::map(range, Access::Read, Some(file)),
-            Bytes::Copied(parts) => {
-                pages::map(range.clone(), Access::All, None);
-                parts.iter().for_each(|(address, bytes)| pages::write(base + address, bytes));
-                pages::protect(range, Access::Read);
-            }
-        }
-    }
-}
-
 impl Executable {
     /// Maps a private copy of all its pages.
     pub fn map(&self, base: u64) {
@@ -192,9 +151,7 @@ impl Executable {
         may_share: bool,
     ) -> Result<Executable, LoadError> {
         let mut elf = Elf::parse(bytes)?;
-        let mut memory = elf.lay_out()?;
         let rewriting = Rewriting::read(rewriting);
-        rewriting.edit(&mut memory);
         let functions = rewriting.functions(bytes);
         let owners = owners::add_table(&mut elf, &functions);
         let Rewriting { stub_code: code, stubs, rewritten_pages, doubtful_pages, .. } = rewriting;
@@ -203,17 +160,29 @@ impl Executable {
         let alignment = if elf.is_fixed { LARGE_PAGE } else { PAGE };
         let start = (elf.span.start / alignment * alignment).max(elf.span.start.min(0x1_0000));
         let span = start..(elf.span.end + code.len() as u64).next_multiple_of(alignment);
-        let relays = patches::relays(&stubs.patches).map(|(at, code)| {
-            let end = (at + code.len() as u64).next_multiple_of(alignment);
-            Contents::new(at / alignment * alignment..end, vec![(at, code)], may_share)
+        let relays = patches::relay_range(&stubs.patches).map(|given| {
+            let pages = given.start / alignment * alignment..given.end.next_multiple_of(alignment);
+            let fill =
+                |start, buffer: &mut _| patches::fill_with_relays(&stubs.patches, start, buffer);
+            Contents::new(pages, &[given], fill, may_share)
         });
         let beyond = relays.as_ref().map_or(FIXED_END..FIXED_END, |it| it.pages.clone());
         if span.end > beyond.start || beyond.end > FIXED_END {
             return Err(LoadError::TooLarge);
         }
-        let data = memory.at(elf.writable.start).into();
-        let parts = vec![(memory.start, memory.bytes), (elf.span.end, code.into())];
-        let contents = Contents::new(span.clone(), parts, may_share);
+        let (parts, edits) =
+            (elf.parts()?, rewriting::place_edits(rewriting.edits, elf.span.start));
+        let fill = |start: u64, buffer: &mut [u8]| {
+            buffer.fill(0);
+            let end = start + buffer.len() as u64;
+            let later = &edits[edits.partition_point(|it| it.0 + it.1.len() as u64 <= start)..];
+            let layers = parts.iter().chain(later.iter().take_while(|it| it.0 < end)).copied();
+            layers.chain([(elf.span.end, code)]).for_each(|it| paste(it, start, buffer));
+        };
+        let mut data = vec![0; elf.given().end.saturating_sub(elf.writable.start) as usize];
+        fill(elf.writable.start, &mut data);
+        let given = [elf.given(), elf.span.end..elf.span.end + code.len() as u64];
+        let contents = Contents::new(span.clone(), &given, fill, may_share);
 
         Ok(Executable {
             name: name.into(),

@@ -77,19 +77,25 @@ impl Patch {
     }
 }
 
-/// The relays of some patches, which are in order: their address and their code.
-pub(super) fn relays(patches: &[Patch]) -> Option<(u64, Vec<u8>)> {
-    let (first, last) = (patches.first()?.start, patches.last()?.start);
-    let mut code = vec![TRAP; (last - first) as usize + JUMP_BYTES as usize];
-    for patch in patches {
+/// Where the relays of some patches lie. The patches are in order.
+pub(super) fn relay_range(patches: &[Patch]) -> Option<Range<u64>> {
+    let (first, last) = (patches.first()?.range().start, patches.last()?.range().start);
+    Some(first + RELAY_OFFSET..last + RELAY_OFFSET + JUMP_BYTES)
+}
+
+/// Gives the bytes of that range from some address on.
+pub(super) fn fill_with_relays(patches: &[Patch], start: u64, buffer: &mut [u8]) {
+    buffer.fill(TRAP);
+    let place = |patch: &Patch| patch.range().start + RELAY_OFFSET;
+    let [first, last] = [start - JUMP_BYTES, start + buffer.len() as u64]
+        .map(|address| patches.partition_point(|it| place(it) < address));
+    for patch in &patches[first..last] {
         if let Kind::Jump(target) | Kind::Call(target) = patch.kind {
-            let end = patch.start + (RELAY_OFFSET + JUMP_BYTES) as u32;
-            let relay = &mut code[(patch.start - first) as usize..];
-            relay[0] = 0xe9;
-            relay[1..5].copy_from_slice(&target.wrapping_sub(end).to_le_bytes());
+            let [a, b, c, d] =
+                target.wrapping_sub((place(patch) + JUMP_BYTES) as u32).to_le_bytes();
+            super::contents::paste((place(patch), &[0xe9, a, b, c, d]), start, buffer);
         }
     }
-    Some((u64::from(first) + RELAY_OFFSET, code))
 }
 
 /// What an illegal instruction in a patch means.

@@ -2,7 +2,7 @@
 //!
 //! It holds only what differs from the file, since a farm limits the size of a build.
 
-use super::elf::{Elf, Layout};
+use super::elf::Elf;
 use super::functions::{Function, Functions};
 use super::rewrite::{self, Rewritten};
 use super::stubs::StubMap;
@@ -18,7 +18,7 @@ pub(super) struct Rewriting<'a> {
     pub unwinding_entries: Vec<(Range<u64>, usize)>,
     /// The runs of bytes that change, each with the count of those before it that do not.
     #[serde(borrow)]
-    edits: Vec<(usize, &'a [u8])>,
+    pub edits: Vec<(usize, &'a [u8])>,
     pub stub_code: &'a [u8],
     pub stubs: StubMap,
     pub rewritten_pages: Vec<Range<u64>>,
@@ -76,12 +76,13 @@ impl<'a> Rewriting<'a> {
         });
         Functions(functions.collect())
     }
+}
 
-    pub fn edit(&self, memory: &mut Layout) {
-        let mut done = 0;
-        for &(unchanged, bytes) in &self.edits {
-            memory.bytes[done + unchanged..][..bytes.len()].copy_from_slice(bytes);
-            done += unchanged + bytes.len();
-        }
-    }
+/// Gives each edit its address, in a file whose first page is at `start`.
+pub(super) fn place_edits(edits: Vec<(usize, &[u8])>, mut start: u64) -> Vec<(u64, &[u8])> {
+    let placed = edits.into_iter().map(|(unchanged, bytes)| {
+        start += (unchanged + bytes.len()) as u64;
+        (start - bytes.len() as u64, bytes)
+    });
+    placed.collect()
 }
