@@ -35,6 +35,7 @@ pub type Member = usize;
 /// With more split pages than this in a range, its common pages are shut too, until they are used.
 /// Otherwise the kernel would need a mapping for each gap.
 const SCATTERED_PAGES_MAX: usize = 64;
+const PAGES_OPENED_SINGLY_MAX: usize = 1024;
 
 /// How a member has a page.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -172,7 +173,14 @@ impl Region {
     /// Gives the only member that is left the real pages.
     fn hand_over_to(&mut self, member: Member) {
         self.save_open_pages();
-        self.real.set_all(self.split.keys().map(|&it| (it..it + PAGE, Access::All)).collect());
+        // Each page that is opened alone may take two mappings.
+        let opened = match self.split.len() {
+            ..=PAGES_OPENED_SINGLY_MAX => {
+                Vec::from_iter(self.split.keys().map(|&it| it..it + PAGE))
+            }
+            _ => self.real.ranges(),
+        };
+        self.real.set_all(opened.into_iter().map(|it| (it, Access::All)).collect());
         let mut zeros = rangemap::RangeSet::new();
         for (page, it) in std::mem::take(&mut self.split) {
             match it.version(member) {
