@@ -16,7 +16,7 @@ use crate::description::{Description, Machine, Trial};
 use crate::loaded::{self, loaded};
 use crate::system::Programs;
 use reprise::{Profile, Span};
-use reprise_plan::{Outcome, PlanError, Seed, Violation};
+use reprise_plan::{Outcome, Seed, Violation};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, Mutex, OnceLock};
 use xxhash_rust::xxh3::xxh3_128;
@@ -135,19 +135,21 @@ pub fn run_and_print(mut bundle: Bundle, request: &str) -> Result<(), PackError>
     let seen = Trial { uses_sdk: mentions_sdk(), ..Trial::default() };
     *SEEN.lock().expect("no run has begun") = Some(seen);
     // One run has only some of the test commands, and all must show what they use.
-    for schedule in (0..composer::covering_schedules()).rev() {
-        plan.settings.insert(composer::SCHEDULE.into(), schedule);
-        if schedule > 0 && !is_rehearsal {
-            check(reprise::run::<Programs>(&plan, &mut ()).map_err(PackError::invalid)?)?;
+    let schedules = if is_rehearsal { 1 } else { composer::covering_schedules().max(1) };
+    let plans = (0..schedules).rev().map(|schedule| {
+        if composer::covering_schedules() > 0 {
+            plan.settings.insert(composer::SCHEDULE.into(), schedule);
         }
-    }
-    let finish = move |outcome: Result<Outcome, PlanError>| {
+        plan.clone()
+    });
+    reprise::run_supervised::<Programs>(plans.collect(), move |mut outcomes| {
         let judge = |outcome| if is_rehearsal { Ok(()) } else { check(outcome) };
-        crate::exit_status(
-            outcome.map_err(PackError::invalid).and_then(judge).map(|()| print_seen()),
-        )
-    };
-    reprise::run_supervised::<Programs>(plan, finish).map(drop).map_err(PackError::invalid)
+        let verdict =
+            (&mut outcomes).try_for_each(|it| it.map_err(PackError::invalid).and_then(judge));
+        crate::exit_status(verdict.map(|()| print_seen()))
+    })
+    .map(drop)
+    .map_err(PackError::invalid)
 }
 
 fn check(outcome: Outcome) -> Result<(), PackError> {

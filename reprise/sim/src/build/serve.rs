@@ -52,19 +52,21 @@ pub fn serve<S: System + 'static>(variant: &str) -> Status {
     })
 }
 
-/// Runs one plan with no driver, but under the watchdog and within the default limits, and exits
-/// with the status that `finish` gives. A run that has to be stopped writes a
+/// Runs plans with no driver, but under the watchdog and within the default limits, and exits
+/// with the status that `finish` gives. Each runs when `finish` asks for its outcome. A run that has to be stopped writes a
 /// [`Reply`] that says why to standard error. This returns only if the run cannot begin.
 pub fn run_supervised<S: System + 'static>(
-    plan: Plan,
-    finish: impl FnOnce(Result<Outcome, PlanError>) -> i32 + Send + 'static,
+    plans: Vec<Plan>,
+    finish: impl FnOnce(&mut dyn Iterator<Item = Result<Outcome, PlanError>>) -> i32 + Send + 'static,
 ) -> Status {
     let stderr = File::from(std::io::stderr().as_fd().try_clone_to_owned()?);
     under_watchdog(Box::leak(Box::new(stderr)), move || {
-        let (limits, mut recorder) = (Limits::default(), FlightRecorder::unread());
-        let mut observer = Observer::new(&plan, Tracing::Off, limits, &mut recorder);
         sys::trap_cycle_counter();
-        std::process::exit(finish(supervised(limits, || crate::run::<S>(&plan, &mut observer))))
+        std::process::exit(finish(&mut plans.iter().map(|plan| {
+            let (limits, mut recorder) = (Limits::default(), FlightRecorder::unread());
+            let mut observer = Observer::new(plan, Tracing::Off, limits, &mut recorder);
+            supervised(limits, || crate::run::<S>(plan, &mut observer))
+        })))
     })
 }
 
