@@ -123,8 +123,9 @@ impl Report {
         let (missed, hit): (Vec<_>, Vec<_>) =
             declared.chain(late).partition(|(_, hits)| hits.is_none_or(|it| it.total == 0));
         // A search for the first failure asks for no coverage, but it must have checked something.
+        // A hunt with a base stops at its first finding whatever the user asked, so it is not excused.
         // See journal/unreached-assertions.md.
-        if self.campaign.goal.first && !hit.is_empty() {
+        if self.campaign.goal.first && self.campaign.goal.base.is_none() && !hit.is_empty() {
             return None;
         }
         let names: Vec<String> = missed.iter().map(|(name, _)| format!("`{name}`")).collect();

@@ -63,6 +63,7 @@ impl Base {
         let build = match (&choice.system, head.package()) {
             (Some(file), _) => {
                 let file = copy_of(&here).join(file.file_name().unwrap_or_default());
+                refuse_paths_into(&top, &file)?;
                 crate::system_file::make(cx, &file)
             }
             (None, None) => bail!("add --system FILE, or name the base by its build"),
@@ -73,6 +74,27 @@ impl Base {
         };
         build.with_context(|| format!("cannot build commit {commit}"))
     }
+}
+
+/// Such a path would give the base the change's programs, and every bug would seem inherited.
+fn refuse_paths_into(working_tree: &Path, description: &Path) -> Result<()> {
+    let text = fs::read_to_string(description).unwrap_or_default();
+    // Packing reports a file that is no description.
+    let Ok(table) = text.parse::<toml::Table>() else { return Ok(()) };
+    let machines = table.values().flat_map(|it| match it {
+        toml::Value::Array(machines) => &machines[..],
+        machine => std::slice::from_ref(machine),
+    });
+    for program in machines.filter_map(|it| it.get("program")?.as_str()).map(Path::new) {
+        ensure!(
+            !(program.is_absolute()
+                && program.canonicalize().is_ok_and(|it| it.starts_with(working_tree))),
+            "the base's description names {}, which is the change's program; use a relative path, \
+             or name the base by its build",
+            program.display()
+        );
+    }
+    Ok(())
 }
 
 /// The directory from which the changed build is made.

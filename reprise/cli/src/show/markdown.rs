@@ -24,7 +24,9 @@ pub fn markdown(report: &Report) -> String {
         counted(totals.guided.runs, "short run"),
     );
     let shortfall = report.shortfall().map(|why| format!("the hunt {why}"));
-    let warnings = shortfall.into_iter().chain(stale_declarations(&campaign.goal));
+    let is_own_base = campaign.goal.base.as_ref() == Some(&campaign.build_id);
+    let same = is_own_base.then(|| "the base is the very same build, so it has every bug".into());
+    let warnings = shortfall.into_iter().chain(same).chain(stale_declarations(&campaign.goal));
     for warning in warnings.chain(undecided(totals)) {
         text += &format!("\n**Warning:** {}\n", literal(&warning));
     }

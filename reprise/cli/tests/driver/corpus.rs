@@ -219,3 +219,18 @@ fn a_forged_entry_that_asks_for_its_second_run_is_no_finding() {
     });
     workdir.json(0, &format!("{SEARCH} 100..102 --build CLEAN"));
 }
+
+#[test]
+fn a_hunt_starts_from_the_plan_that_a_story_has_left() {
+    let workdir = Workdir::new();
+    // So few runs do not draw this lot by themselves.
+    workdir.plant("rare", &["7777..7778/1/fresh_reads/stale/Old."]);
+    let hunt = "hunt --build ./rare --profile lots.toml --guided --seeds 0..2 -j1 --corpus corpus";
+    workdir.json(0, &format!("{hunt}-without-stories"));
+    let mut plan = workdir.json(0, "plan 1 --build ./rare --profile lots.toml");
+    plan["settings"]["lot"] = 1_007_777.into();
+    let stories = reprise_driver::test::stories_in(&workdir.path("corpus"), "testbed");
+    std::fs::create_dir_all(&stories).unwrap();
+    std::fs::write(stories.join("story.json"), plan.to_string()).unwrap();
+    assert_eq!(workdir.json(1, hunt)["findings"][0]["symptom"], "stale");
+}

@@ -67,3 +67,26 @@ fn a_base_that_does_not_exist_is_an_error() {
     reply.text(2);
     assert!(reply.errors().contains("neither a git revision"), "{}", reply.errors());
 }
+
+#[test]
+fn a_bug_that_handlers_declare_fails_no_hunt_and_hides_no_twin_from_the_gate() {
+    let (workdir, declaration) = (Workdir::new(), "# declares the stale read of lot 0");
+    let hunt = format!("hunt {} --seeds 0..60 -j1", workdir.plant("base", &[OLD, declaration]));
+    assert_eq!(workdir.json(0, &hunt)["findings"][0]["declared_as"], "old");
+
+    let twin = OLD.replace("0..5000", "8000..10000");
+    let head = workdir.plant("head", &[OLD, &twin, declaration]);
+    let failed = workdir.json(1, &format!("hunt {head} --base ./base --seeds 0..60 -j1"));
+    assert_eq!(origins(&failed), ["introduced", "inherited"]);
+
+    let fixed = format!("hunt {} --seeds 0..9", workdir.plant("fixed", &[declaration]));
+    assert!(workdir.json(0, &fixed)["known_bugs"][0]["not_reproduced"].is_string());
+}
+
+#[test]
+fn the_summary_warns_if_the_base_is_the_build_itself() {
+    let workdir = Workdir::new();
+    workdir
+        .json(0, &format!("{} --markdown pr.md", gate(&workdir, &[OLD]).replace("/head", "/base")));
+    assert!(workdir.read("pr.md").contains("the very same build"));
+}

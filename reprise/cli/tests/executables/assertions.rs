@@ -47,6 +47,17 @@ fn an_assertion_that_must_be_hit_needs_one_run_in_which_it_holds() {
 }
 
 #[test]
+fn a_change_that_puts_one_assertion_out_of_reach_does_not_pass_against_its_base() {
+    let [unmet, met] = [false, true].map(|it| line("sometimes", true, true, it));
+    let other = met.replace("it adds up", "it starts");
+    let base = system("", &format!("{other}; {met}"), ":");
+    let hunt = format!("{HUNT} --base {}", text(&run(&base, 0, "build")["path"]));
+    run(&base, 0, &hunt);
+    let hunt = run(&system("", &format!("{other}; {unmet}"), ":"), 2, &hunt);
+    assert!(text(&hunt["error"]).contains("`it adds up`"), "{hunt}");
+}
+
+#[test]
 fn an_assertion_that_only_a_fault_brings_to_light_must_be_hit_too() {
     let [unmet, met] = [false, true].map(|it| line("sometimes", true, true, it));
     run(&system("", ":", &unmet), 2, HUNT);

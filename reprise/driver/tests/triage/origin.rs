@@ -1,8 +1,9 @@
 //! A change is blamed for its own bugs alone, however it shifts luck.
 
 use crate::toy::{Bug, Toy, fault, plan, wipe_then_crash};
-use reprise_driver::triage::{BugOrigin, Change, FailureType, analyse};
-use reprise_plan::{Action, Plan};
+use reprise_driver::runner::{Run, RunError};
+use reprise_driver::triage::{BugOrigin, Change, FailureType, Oracle, TriageError, analyse};
+use reprise_plan::{Action, Catalog, Fault, Pick, Plan, PlanError, Setting, Target, Trigger};
 
 fn edited(edit: u64, bugs: &[Bug]) -> Toy {
     let mut toy = Toy::with(bugs);
@@ -57,4 +58,118 @@ fn a_new_bug_that_is_too_rare_to_show_again_is_not_called_inherited() {
     let known = analyse(&head, &failures(&head, Bug::Latent, plan_of).next().unwrap()).unwrap();
     let change = Change { base: &Toy::with(&[]), head: &head };
     assert_eq!(change.attribute(&known).unwrap().origin, BugOrigin::Undecided);
+}
+
+/// A toy with its own names for things. Like a real build, it refuses a plan that has any other.
+struct Named {
+    toy: Toy,
+    catalog: Catalog,
+    refuses: fn(&Plan) -> bool,
+}
+
+/// `ack` and `batch` are its names for the toy's, and it has `more` kinds of message and roles.
+fn named(bugs: &[Bug], [ack, batch]: [&str; 2], more: &[&str]) -> Named {
+    let toy = Toy::with(bugs);
+    let setting = |name: &str| Setting { name: name.into(), default: 1, min: 0, max: 99 };
+    let catalog = Catalog {
+        message_kinds: [ack, "append"].iter().chain(more).map(|&it| it.into()).collect(),
+        roles: more.iter().map(|&it| it.into()).collect(),
+        settings: [batch, "cache", "window"].map(setting).into(),
+        ..toy.catalog().clone()
+    };
+    Named { toy, catalog, refuses: |_| false }
+}
+
+impl Oracle for Named {
+    fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        let Catalog { message_kinds, settings, .. } = &self.catalog;
+        let text = serde_json::to_string(plan).unwrap();
+        let is_unknown = |name: &str| {
+            text.contains(&format!("\"{name}\"")) && !message_kinds.contains(&name.into())
+        };
+        let is_allowed = |(name, value): (&String, &u64)| {
+            settings.iter().any(|it| it.name == *name && *value <= it.max)
+        };
+        if ["ack", "done", "gossip"].into_iter().any(is_unknown)
+            || !plan.settings.iter().all(is_allowed)
+            || (self.refuses)(plan)
+        {
+            return Err(RunError::Invalid(PlanError::new("plan", "it is unknown")).into());
+        }
+        let text = text.replace(&format!("\"{}\"", message_kinds[0]), "\"ack\"");
+        let text = text.replace(&format!("\"{}\"", settings[0].name), "\"batch\"");
+        self.toy.run(&serde_json::from_str(&text).unwrap())
+    }
+}
+
+const USUAL: [&str; 2] = ["ack", "batch"];
+
+#[test]
+fn renaming_a_message_or_a_setting_that_an_old_bug_needs_is_not_blamed() {
+    for names @ [ack, batch] in [["done", "batch"], ["ack", "group"]] {
+        let head = named(&[Bug::LostAck], names, &[]);
+        let mut plan =
+            plan(1, [fault(9, 0, Action::Loss(Pick { kind: Some(ack.into()), ..Pick::ALL }))]);
+        plan.settings = [(batch.into(), 9)].into();
+        let change = Change { base: &named(&[Bug::LostAck], USUAL, &[]), head: &head };
+        let known = analyse(&head, &plan).unwrap();
+        assert_eq!(change.attribute(&known).unwrap().origin, BugOrigin::Inherited, "{names:?}");
+
+        let change = Change { base: &named(&[], USUAL, &[]), head: &head };
+        assert_eq!(change.attribute(&known).unwrap().origin, BugOrigin::Introduced, "{names:?}");
+    }
+}
+
+/// What is made of some failures of the old bug, and of one of the new if `head` has that.
+fn new_bug_among(base: &Named, head: &Named, edit: impl Fn(&mut Plan)) -> Option<BugOrigin> {
+    let mut plans = Vec::from_iter(failures(&head.toy, Bug::OldLease, |it| plan(it, [])).take(10));
+    let is_new = |plan: &Plan| head.toy.culprit(plan) == Some(Bug::BadSnapshot);
+    plans.extend((0..200).map(wipe_then_crash).find(is_new));
+    plans.iter_mut().for_each(edit);
+    let failure_type = FailureType::of(&head.toy.failure(&plans[0]).unwrap());
+    let found = Change { base, head }.find_new_bug(&failure_type, &plans).unwrap();
+    found.map(|(.., attribution)| attribution.origin)
+}
+
+#[test]
+fn a_new_bug_is_not_hidden_by_plans_that_name_what_the_change_added() {
+    fn late(action: Action) -> Fault {
+        fault(560, 1, action)
+    }
+    fn gossip() -> Option<String> {
+        Some("gossip".into())
+    }
+    let edits: [fn(&mut Plan); 4] = [
+        |it| it.faults.push(late(Action::Loss(Pick { kind: gossip(), ..Pick::ALL }))),
+        |it| it.faults.push(Fault { target: Target::Role("gossip".into()), ..late(Action::Wipe) }),
+        |it| {
+            let on = Some(Trigger { sent: gossip(), ..Trigger::default() });
+            it.faults.push(Fault { on, ..late(Action::Pause) });
+        },
+        |it| _ = it.settings.insert("cache".into(), 500),
+    ];
+    let base = named(&[Bug::OldLease], USUAL, &[]);
+    let found = edits.map(|edit| {
+        [&[Bug::OldLease][..], &[Bug::OldLease, Bug::BadSnapshot]].map(|bugs| {
+            let mut head = named(bugs, USUAL, &["gossip"]);
+            head.catalog.settings[1].max = 999;
+            new_bug_among(&base, &head, edit)
+        })
+    });
+    assert_eq!(found, [[None, Some(BugOrigin::Introduced)]; 4]);
+}
+
+#[test]
+fn a_failure_whose_plan_the_base_refuses_is_not_put_down_to_an_old_bug() {
+    let refuses = |plan: &Plan| plan.faults.iter().any(|it| it.action == Action::Wipe);
+    let base = Named { refuses, ..named(&[Bug::OldLease], USUAL, &[]) };
+    let head = named(&[Bug::OldLease, Bug::BadSnapshot], USUAL, &[]);
+    assert_eq!(new_bug_among(&base, &head, |_| ()), Some(BugOrigin::Undecided));
+
+    let needless = |plan: &mut Plan| plan.faults.push(fault(560, 1, Action::Wipe));
+    assert_eq!(new_bug_among(&base, &named(&[Bug::OldLease], USUAL, &[]), needless), None);
 }

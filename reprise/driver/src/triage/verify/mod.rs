@@ -13,6 +13,7 @@
 mod comparison;
 mod duel;
 mod extended;
+mod lenient;
 pub(super) mod origin;
 mod population;
 mod unreported;

@@ -1,13 +1,14 @@
 //! Whether a change brought a bug, or its base had that already.
 
 use super::duel::{Duel, cost, repeats, shown_by};
+use super::lenient::Lenient;
 use crate::runner::{Run, RunError};
 use crate::triage::known_bug::has_symptom;
 use crate::triage::oracle::Checking;
 use crate::triage::parallel::run_all;
 use crate::triage::shrink::shrink_roughly;
 use crate::triage::{FailureType, Oracle, ShrunkFailure, TriageError, analyse};
-use reprise_plan::{Action, Catalog, Failure, FailureKind, Plan, Target};
+use reprise_plan::{Catalog, Failure, FailureKind, Plan};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::fmt;
@@ -15,6 +16,8 @@ use std::fmt;
 const ROUND: usize = 32;
 /// The most failures that are varied in a search for a new bug among an old one's.
 const SUSPECTS_MAX: usize = 32;
+/// The most that are shrunk because the base refuses their plans.
+const REFUSED_MAX: usize = 8;
 /// The events of each stage in that search, which take about ten core-seconds.
 const STAGE_EVENTS: u64 = 15_000_000;
 /// A change has left the schedule alone if the base repeats so many failures for each that it passes.
@@ -78,10 +81,7 @@ impl Change<'_> {
     }
 
     /// Looks for a new bug among `plans`, whose failures have been put down to an old one. The result
-    /// has the place of the plan that shows it.
-    ///
-    /// A failure that the base repeats is cleared. The others get a few variations each, and the half
-    /// that speak most against the change go on, until one is left.
+    /// has the place of the plan that shows it. A failure that the base repeats is cleared.
     pub fn find_new_bug(
         &self,
         failure_type: &FailureType,
@@ -89,7 +89,31 @@ impl Change<'_> {
     ) -> Result<Option<(usize, ShrunkFailure, Attribution)>, TriageError> {
         let base = Lenient(*self);
         let change = Change { base: &base, ..*self };
-        let (suspects, repeated) = change.screen(failure_type, plans)?;
+        let Screened { suspects, refused, repeated } = change.screen(failure_type, plans)?;
+        if let Some(found) = self.judge_suspects(plans, suspects, repeated)? {
+            return Ok(Some(found));
+        }
+        // What the base refuses may be no part of the failure.
+        for index in refused.into_iter().take(REFUSED_MAX) {
+            let shrunk = analyse(self.head, &plans[index])?;
+            let attribution = self.attribute(&shrunk)?;
+            if attribution.origin != BugOrigin::Inherited {
+                return Ok(Some((index, shrunk, attribution)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Each suspect gets a few variations, and the half that speak most against the change go on,
+    /// until one is left.
+    fn judge_suspects(
+        &self,
+        plans: &[Plan],
+        suspects: Vec<(usize, Failure)>,
+        repeated: usize,
+    ) -> Result<Option<(usize, ShrunkFailure, Attribution)>, TriageError> {
+        let base = Lenient(*self);
+        let change = Change { base: &base, ..*self };
         let is_schedule_kept = repeated >= REPEATS_PER_SUSPECT * suspects.len();
         let (mut duels, mut events) = (Vec::new(), 0);
         for (index, failure) in suspects.into_iter().take(SUSPECTS_MAX) {
@@ -132,18 +156,19 @@ impl Change<'_> {
         Ok(Some((index, shrunk, attribution)))
     }
 
-    /// The failures that the base does not repeat, by their places in `plans`, and the number that it
-    /// does. Those whose plans pass on the base come first.
-    fn screen(
-        &self,
-        failure_type: &FailureType,
-        plans: &[Plan],
-    ) -> Result<(Vec<(usize, Failure)>, usize), TriageError> {
+    /// Runs the plans on both builds.
+    fn screen(&self, failure_type: &FailureType, plans: &[Plan]) -> Result<Screened, TriageError> {
+        let mut refused = Vec::new();
         let (mut suspects, mut lesser, mut repeated, mut events) = (Vec::new(), Vec::new(), 0, 0);
         for (round, first) in plans.chunks(ROUND).zip((0..).step_by(ROUND)) {
             let (head, base) = (run_all(self.head, round)?.runs, run_all(self.base, round)?.runs);
             for (pair, index) in head.into_iter().zip(base).zip(first..) {
-                let (Some(head), Some(base)) = pair else { continue };
+                let (Some(head), base) = pair else { continue };
+                let Some(base) = base else {
+                    events += cost(&head);
+                    refused.extend(has_symptom(&head, failure_type).then_some(index));
+                    continue;
+                };
                 events += cost(&head) + cost(&base);
                 match head.failure.clone().filter(|_| has_symptom(&head, failure_type)) {
                     Some(failure) if repeats(&failure, &head, &base) => repeated += 1,
@@ -155,67 +180,18 @@ impl Change<'_> {
                 break;
             }
         }
-        Ok(([suspects, lesser].concat(), repeated))
+        Ok(Screened { suspects: [suspects, lesser].concat(), refused, repeated })
     }
 }
 
-/// The base, made to accept plans that name a setting, an operation, a probe or a `buggify!` site which
-/// the change has added.
-struct Lenient<'a>(Change<'a>);
-
-impl Lenient<'_> {
-    fn adapted(&self, original: &Plan) -> Result<Plan, TriageError> {
-        let (mut plan, catalog) = (original.clone(), self.catalog());
-        let is_new =
-            |probe: &String| !probe.is_empty() && catalog.probes.iter().all(|it| it.name != *probe);
-        if plan.faults.iter().flat_map(|fault| &fault.on).any(|on| is_new(&on.probe))
-            && let Some(outcome) = self.0.head.run(original)?.outcome
-        {
-            // Such a fault strikes when and where it did on the changed build.
-            for (fault, effect) in plan.faults.iter_mut().zip(outcome.faults) {
-                if fault.on.take_if(|on| is_new(&on.probe)).is_some() {
-                    fault.at = effect.struck.unwrap_or(original.calm_at);
-                    fault.target = Target::Nodes(effect.nodes);
-                }
-            }
-        }
-        plan.faults.retain(|fault| match (&fault.action, &fault.target) {
-            (_, Target::Nodes(nodes)) if nodes.is_empty() => false,
-            (Action::Buggify { site, .. }, _) => {
-                catalog.buggify_sites.iter().any(|it| it.name == *site)
-            }
-            _ => true,
-        });
-        let is_setting = |name: &String| catalog.settings.iter().any(|it| it.name == *name);
-        plan.settings.retain(|name, _| is_setting(name));
-        plan.fixed_settings.retain(is_setting);
-        plan.workload.mix.retain(|name, _| catalog.operations.contains(name));
-        plan.workload.skip_operations.retain(|name| catalog.operations.contains(name));
-        let is_property = |name: &String| catalog.properties.iter().any(|it| it.0 == *name);
-        let is_added = |name: &String| {
-            !is_property(name) && self.0.head.catalog().properties.iter().any(|it| it.0 == *name)
-        };
-        plan.report.properties.retain(|name| !is_added(name));
-        Ok(plan)
-    }
-}
-
-impl Oracle for Lenient<'_> {
-    fn catalog(&self) -> &Catalog {
-        self.0.base.catalog()
-    }
-
-    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
-        self.0.base.run(&self.adapted(plan)?)
-    }
-
-    fn check(&self, plan: &Plan) -> Result<Run, TriageError> {
-        self.0.base.check(&self.adapted(plan)?)
-    }
-
-    fn jobs(&self) -> usize {
-        self.0.base.jobs()
-    }
+/// What the base makes of some failures, which are given by their places in a list.
+struct Screened {
+    /// Those that it does not repeat. Those whose plans pass there come first.
+    suspects: Vec<(usize, Failure)>,
+    /// Those whose plans it cannot run.
+    refused: Vec<usize>,
+    /// How many it repeats.
+    repeated: usize,
 }
 
 /// The changed build, less the failures that the base repeats. Shrinking on it cannot slip from a new

@@ -1,0 +1,161 @@
+//! Runs a changed build's plans on its base, which may not know all that they name.
+
+use super::origin::Change;
+use crate::runner::Run;
+use crate::triage::{Oracle, TriageError};
+use reprise_plan::{Action, Catalog, Plan, Target, Trigger};
+use std::collections::BTreeMap;
+
+/// The base, made to accept plans that name what the change has added or renamed.
+pub(super) struct Lenient<'a>(pub Change<'a>);
+
+/// A catalog's names of one sort.
+type Names = fn(&Catalog) -> Vec<&String>;
+
+const MESSAGES: Names = |it| it.message_kinds.iter().collect();
+const OPERATIONS: Names = |it| it.operations.iter().collect();
+const PROPERTIES: Names = |it| it.properties.iter().map(|it| &it.0).collect();
+const ROLES: Names = |it| it.roles.iter().collect();
+const SETTINGS: Names = |it| it.settings.iter().map(|it| &it.name).collect();
+const SITES: Names = |it| it.buggify_sites.iter().map(|it| &it.name).collect();
+const STEPS: Names = |it| it.runbook.iter().map(|it| &it.0).collect();
+
+/// Each `adapt` method returns whether the base can make sense of its argument afterwards.
+impl Lenient<'_> {
+    fn adapted(&self, original: &Plan) -> Result<Plan, TriageError> {
+        let mut plan = original.clone();
+        let mut lost_aim = Vec::new();
+        for (index, fault) in plan.faults.iter_mut().enumerate() {
+            if !(fault.on.iter_mut().all(|on| self.adapt_trigger(on))
+                && self.adapt_target(&mut fault.target))
+            {
+                lost_aim.push(index);
+            }
+        }
+        if !lost_aim.is_empty() {
+            // Such a fault strikes when and where it did on the changed build.
+            let outcome = self.0.head.run(original)?.outcome;
+            for index in lost_aim {
+                let effect = outcome.as_ref().and_then(|it| it.faults.get(index));
+                let fault = &mut plan.faults[index];
+                fault.on = None;
+                fault.at = effect.and_then(|it| it.struck).unwrap_or(original.calm_at);
+                fault.target = Target::Nodes(effect.map_or(Vec::new(), |it| it.nodes.clone()));
+                if let Some(far_side) = fault.action.far_side_mut() {
+                    far_side.take_if(|it| names_the_prober(it));
+                }
+            }
+        }
+        plan.faults.retain_mut(|fault| {
+            fault.target != Target::Nodes(Vec::new()) && self.adapt_action(&mut fault.action)
+        });
+        self.adapt_settings(&mut plan.settings);
+        plan.fixed_settings.retain_mut(|name| self.adapt(name, SETTINGS));
+        let mix = std::mem::take(&mut plan.workload.mix).into_iter();
+        plan.workload.mix = mix
+            .filter_map(|(mut name, it)| self.adapt(&mut name, OPERATIONS).then_some((name, it)))
+            .collect();
+        plan.workload.skip_operations.retain_mut(|name| self.adapt(name, OPERATIONS));
+        plan.report.properties.retain_mut(|name| self.adapt(name, PROPERTIES));
+        Ok(plan)
+    }
+
+    /// A change that adds as many names as it removes is taken to have renamed them.
+    fn adapt(&self, name: &mut String, sort: Names) -> bool {
+        let (base, head) = (sort(self.0.base.catalog()), sort(self.0.head.catalog()));
+        if base.contains(&&*name) {
+            return true;
+        }
+        let removed = Vec::from_iter(base.iter().filter(|it| !head.contains(it)));
+        let added = Vec::from_iter(head.iter().filter(|it| !base.contains(it)));
+        let place = added.iter().position(|it| **it == name);
+        let place = place.filter(|_| added.len() == removed.len());
+        place.map(|place| name.clone_from(removed[place])).is_some()
+    }
+
+    /// A value that the base does not allow gives way to its default. So does that of a renamed
+    /// setting with other limits, which may have another unit.
+    fn adapt_settings(&self, settings: &mut BTreeMap<String, u64>) {
+        let limits = |oracle: &dyn Oracle, name: &String| {
+            let setting = oracle.catalog().settings.iter().find(|it| it.name == *name)?;
+            Some((setting.min..=setting.max, setting.default))
+        };
+        for (own_name, value) in std::mem::take(settings) {
+            let mut name = own_name.clone();
+            self.adapt(&mut name, SETTINGS);
+            let of_base = limits(self.0.base, &name);
+            if (name == own_name || of_base == limits(self.0.head, &own_name))
+                && of_base.is_some_and(|(allowed, _)| allowed.contains(&value))
+            {
+                settings.insert(name, value);
+            }
+        }
+    }
+
+    fn adapt_trigger(&self, on: &mut Trigger) -> bool {
+        (on.probe.is_empty() || self.catalog().probes.iter().any(|it| it.name == on.probe))
+            && on.role.iter_mut().all(|role| self.adapt(role, ROLES))
+            && on.sent.iter_mut().chain(&mut on.incoming).all(|kind| self.adapt(kind, MESSAGES))
+    }
+
+    fn adapt_target(&self, target: &mut Target) -> bool {
+        match target {
+            Target::Role(role) => self.adapt(role, ROLES),
+            Target::AnyOf(targets) => targets.iter_mut().all(|it| self.adapt_target(it)),
+            Target::AllBut(target) => self.adapt_target(target),
+            _ => true,
+        }
+    }
+
+    fn adapt_action(&self, action: &mut Action) -> bool {
+        if let Some(far_side) = action.far_side_mut() {
+            far_side.take_if(|it| !self.adapt_target(it));
+        }
+        match action {
+            Action::Buggify { site, .. } => self.adapt(site, SITES),
+            Action::Lull { except, .. } => {
+                except.take_if(|name| !self.adapt(name, OPERATIONS));
+                true
+            }
+            Action::Reconfigure(settings) => {
+                self.adapt_settings(settings);
+                settings.retain(|name, _| self.catalog().node_settings.contains(name));
+                true
+            }
+            Action::Operator(words) => {
+                let arguments = words.split_off(words.find(' ').unwrap_or(words.len()));
+                let is_known = self.adapt(words, STEPS);
+                *words += &arguments;
+                is_known
+            }
+            _ => (action.pick_mut().and_then(|pick| pick.kind.as_mut()))
+                .is_none_or(|kind| self.adapt(kind, MESSAGES)),
+        }
+    }
+}
+
+fn names_the_prober(target: &Target) -> bool {
+    match target {
+        Target::AnyOf(targets) => targets.iter().any(names_the_prober),
+        Target::AllBut(target) => names_the_prober(target),
+        _ => *target == Target::Prober,
+    }
+}
+
+impl Oracle for Lenient<'_> {
+    fn catalog(&self) -> &Catalog {
+        self.0.base.catalog()
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.0.base.run(&self.adapted(plan)?)
+    }
+
+    fn check(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.0.base.check(&self.adapted(plan)?)
+    }
+
+    fn jobs(&self) -> usize {
+        self.0.base.jobs()
+    }
+}
