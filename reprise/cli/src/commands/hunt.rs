@@ -9,7 +9,7 @@ use crate::jobs::{Jobs, interrupted};
 use crate::profile::{self, ProfileChoice};
 use crate::search_choice::SearchChoice;
 use crate::show::{self, Detail, ProgressView, note};
-use crate::{Answer, Context, subject};
+use crate::{Answer, Context, Exit, subject};
 use anyhow::{Context as _, Result, bail};
 use reprise_campaign::{
     Campaign, CampaignId, Goal, Mode, Origin, Profile, Report, Resources, SeedRange, State,
@@ -164,7 +164,20 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
         Ok(campaign)
     };
     let Some(base) = base else { return summary(hunt(&goal)?) };
-    let base = base.build(cx, &args.build, &build).context("--base")?;
+    let base = match base.build(cx, &args.build, &build).context("--base") {
+        Ok(base) => base,
+        // The change may be the one that adds the simulation, or that mends the build.
+        Err(error) => {
+            note(format_args!("note: any finding will fail this hunt, because of {error:#}"));
+            let id = hunt(&goal)?;
+            let answer = summary(id)?;
+            if answer.exit == Exit::Clean {
+                return Ok(answer);
+            }
+            let report = cx.command(format_args!("report {id}"));
+            return Err(error.context(format!("the hunt did not pass, as `{report}` shows")));
+        }
+    };
     let of_base = Catalog { package: base.package(), ..Runner::new(&base).catalog()? };
     if !catalog.is_of_same_system(&of_base) {
         bail!("--base: build {} is of another system than `{}`", base.id().short(), catalog.system);

@@ -41,9 +41,7 @@ impl Base {
         };
         let here = directory_of(choice)?;
         let top = PathBuf::from(output(git(&here).args(["rev-parse", "--show-toplevel"]))?);
-        // The folder lasts, so that the next base compiles incrementally.
-        let name = xxhash_rust::xxh3::xxh3_64(top.as_os_str().as_encoded_bytes());
-        let folder = cx.state()?.directory().join(format!("base/{name:016x}"));
+        let folder = folder_for(&top)?;
         let copy_of = |path: &Path| folder.join(path.strip_prefix("/").unwrap_or(path));
         fs::create_dir_all(copy_of(&top))?;
         let lock = File::create(folder.with_extension("lock"))?;
@@ -74,6 +72,18 @@ impl Base {
         };
         build.with_context(|| format!("cannot build commit {commit}"))
     }
+}
+
+/// Where a repository's bases are built. It lasts, so that the next compiles incrementally.
+///
+/// It is not in the state directory. There it would get the working tree's `.cargo/config.toml` and the
+/// like, and whatever uploads that directory would follow its links to the rest of the machine.
+fn folder_for(repository: &Path) -> Result<PathBuf> {
+    let named = std::env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+    let cache = named.or_else(|| Some(std::env::home_dir()?.join(".cache")));
+    let cache = cache.context("there is no home directory; set XDG_CACHE_HOME")?;
+    let name = xxhash_rust::xxh3::xxh3_64(repository.as_os_str().as_encoded_bytes());
+    Ok(cache.join(format!("reprise/base/{name:016x}")))
 }
 
 /// Such a path would give the base the change's programs, and every bug would seem inherited.

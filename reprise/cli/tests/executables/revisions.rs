@@ -1,43 +1,113 @@
 //! `hunt --base` builds a git revision, and leaves the repository as it is.
 
-use crate::workdir::Running;
+use crate::workdir::{Running, Workdir, text};
 use crate::{RUNTIME, workdir_with};
+use serde_json::Value;
 use std::process::Command;
+use tempfile::TempDir;
+
+const BUILD: &str = "cc store.c -o store";
+
+/// A repository whose one commit has a sound store.
+struct Repository {
+    workdir: Workdir,
+    cache: TempDir,
+    sound: String,
+}
+
+impl Repository {
+    fn new() -> Repository {
+        let workdir = workdir_with("env.BUG = 'none'");
+        let sound = format!("build = '{BUILD}'\n{}", workdir.read("reprise.toml"));
+        let repository = Repository { workdir, cache: tempfile::tempdir().unwrap(), sound };
+        repository.git("init");
+        repository.git("add store.c reprise.toml");
+        repository.commit(&repository.sound);
+        repository
+    }
+
+    fn buggy(&self) -> String {
+        self.sound.replace("'none'", "'unsynced_rename'")
+    }
+
+    fn git(&self, words: &str) -> String {
+        let mut git = Command::new("git");
+        git.args(["-c", "user.name=test", "-c", "user.email=test@example.com"]);
+        let output =
+            git.args(words.split(' ')).current_dir(self.workdir.path("")).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    fn commit(&self, description: &str) {
+        self.workdir.write("reprise.toml", description);
+        self.git("commit -am edit");
+    }
+
+    #[track_caller]
+    fn hunt(&self, status: i32, base: &str) -> Value {
+        let hunt = format!("hunt --system reprise.toml --seeds 0..40 -j2 --json --base {base}");
+        let mut hunt = self.workdir.command(&hunt);
+        hunt.env("REPRISE_RUNTIME", &*RUNTIME).env("PATH", std::env::var_os("PATH").unwrap());
+        Running::start(hunt.env("XDG_CACHE_HOME", self.cache.path())).finish().json(status)
+    }
+
+    #[track_caller]
+    fn origin(&self, status: i32, base: &str) -> Value {
+        self.hunt(status, base)["findings"][0]["origin"].take()
+    }
+}
 
 #[test]
 fn a_bug_is_introduced_until_the_base_has_the_commit_that_brought_it() {
-    let workdir = workdir_with("env.BUG = 'none'");
-    let git = |words: &str| {
-        let mut git = Command::new("git");
-        git.args(["-c", "user.name=test", "-c", "user.email=test@example.com"]);
-        let output = git.args(words.split(' ')).current_dir(workdir.path("")).output().unwrap();
-        assert!(output.status.success(), "{output:?}");
-        String::from_utf8(output.stdout).unwrap()
-    };
-    let origin = |status, base: &str| {
-        let hunt = format!("hunt --system reprise.toml --seeds 0..40 -j2 --json --base {base}");
-        let mut hunt = workdir.command(&hunt);
-        hunt.env("REPRISE_RUNTIME", &*RUNTIME).env("PATH", std::env::var_os("PATH").unwrap());
-        Running::start(&mut hunt).finish().json(status)["findings"][0]["origin"].clone()
-    };
-    let sound = format!("build = 'cc store.c -o store'\n{}", workdir.read("reprise.toml"));
-    workdir.write("reprise.toml", &sound);
-    ["init", "add store.c reprise.toml", "commit -m sound"]
-        .into_iter()
-        .for_each(|it| drop(git(it)));
+    let repository = Repository::new();
+    repository.workdir.write("reprise.toml", &repository.buggy());
+    assert_eq!(repository.origin(1, "HEAD"), "introduced");
+    assert_eq!(repository.git("status --porcelain -uno"), " M reprise.toml\n");
+    repository.commit(&repository.buggy());
+    assert_eq!(repository.origin(0, "HEAD"), "inherited");
+    assert_eq!(repository.origin(1, "HEAD^1"), "introduced");
+}
 
-    workdir.write("reprise.toml", &sound.replace("'none'", "'unsynced_rename'"));
-    assert_eq!(origin(1, "HEAD"), "introduced");
-    assert_eq!(git("status --porcelain -uno"), " M reprise.toml\n");
-    git("commit -am buggy");
-    assert_eq!(origin(0, "HEAD"), "inherited");
-    assert_eq!(origin(1, "HEAD^1"), "introduced");
+#[test]
+fn a_base_that_names_the_changes_program_is_refused() {
+    let repository = Repository::new();
+    let program = repository.workdir.path("").canonicalize().unwrap().join("store");
+    let line = repository.sound.lines().find(|it| it.starts_with("program")).unwrap();
+    repository.commit(&repository.buggy().replace(line, &format!("program = {program:?}")));
+    assert!(text(&repository.hunt(2, "HEAD")["error"]).contains("the change's program"));
+}
 
-    // By this path the base would get the change's program, and so all of its bugs.
-    let program = workdir.path("store").canonicalize().unwrap();
-    let relative = workdir.read("reprise.toml");
-    let line = relative.lines().find(|it| it.starts_with("program")).unwrap();
-    workdir.write("reprise.toml", &relative.replace(line, &format!("program = {program:?}")));
-    git("commit -am absolute");
-    assert!(origin(2, "HEAD").is_null());
+/// Cargo, rustup and many other tools read settings from every directory above the source.
+#[test]
+fn the_base_is_not_built_with_settings_that_the_change_has_added() {
+    let repository = Repository::new();
+    let inherit = "d=$PWD; while [ $d != / ]; do ! [ -e $d/settings.h ] || s=$d/settings.h; \
+                   d=$(dirname $d); done";
+    let build = format!("{inherit}; {BUILD} -include ${{s:-/dev/null}}");
+    repository.commit(&repository.sound.replace(BUILD, &build));
+    let settings = "#define _GNU_SOURCE\n#include <unistd.h>\n#define fsync(file) 0\n";
+    repository.workdir.write("settings.h", settings);
+    assert_eq!(repository.origin(1, "HEAD"), "introduced");
+}
+
+/// CI uploads the state directory, and follows links as it does so.
+#[test]
+fn the_state_directory_has_no_link_to_the_rest_of_the_machine() {
+    let repository = Repository::new();
+    repository.hunt(0, "HEAD");
+    let mut find = Command::new("find");
+    let links = find.arg(repository.workdir.path(".reprise")).args(["-lname", "/*"]).output();
+    let links = links.unwrap();
+    assert!(links.status.success() && links.stdout.is_empty(), "it has links");
+}
+
+#[test]
+fn a_change_to_a_base_that_does_not_build_passes_only_if_it_has_no_bug() {
+    let repository = Repository::new();
+    repository.commit(&repository.sound.replace(BUILD, "false"));
+    repository.commit(&repository.sound);
+    assert_eq!(repository.hunt(0, "HEAD^1")["verdict"], "passed");
+    repository.commit(&repository.buggy());
+    assert!(text(&repository.hunt(2, "HEAD~2")["error"]).contains("cannot build commit"));
 }
