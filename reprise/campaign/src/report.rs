@@ -136,6 +136,11 @@ fn add_round(
                     *later = stored;
                 }
             }
+            // The last round has counted its seeds again, under the symptom that it ignores.
+            None if is_repeated && stored.finding.is_inherited() => {
+                stored.finding.seeds = 0;
+                findings.push(stored);
+            }
             None => findings.push(stored),
         }
     }
@@ -173,7 +178,28 @@ fn listed(
     for StoredFinding { finding, .. } in &mut listed {
         finding.seeds += seeds(&finding.recorded_type());
     }
-    Ok(listed)
+    Ok(with_inherited_merged(listed))
+}
+
+/// A comparison with a base judges each way to a symptom by itself. Those that the base has too are
+/// listed as one finding.
+fn with_inherited_merged(findings: Vec<StoredFinding>) -> Vec<StoredFinding> {
+    let mut merged: Vec<StoredFinding> = Vec::new();
+    for mut stored in findings {
+        let is_alike = |it: &&mut StoredFinding| {
+            let both = [&it.finding, &stored.finding];
+            both.iter().all(|it| it.is_inherited()) && both[0].failure_type == both[1].failure_type
+        };
+        let Some(kept) = merged.iter_mut().find(is_alike) else {
+            merged.push(stored);
+            continue;
+        };
+        if kept.finding.set_apart.is_some() && stored.finding.set_apart.is_none() {
+            std::mem::swap(kept, &mut stored);
+        }
+        kept.finding.seeds += stored.finding.seeds;
+    }
+    merged
 }
 
 fn earlier(state: &State, campaign: CampaignId) -> Result<Vec<(Recheck, StoredFinding)>, Error> {

@@ -12,7 +12,7 @@ use reprise_driver::runner::{Build, Input, Runner};
 use reprise_driver::triage::{
     Allowance, Attribution, BugOrigin, Change, FailureType, FindingId, KnownBug,
 };
-use reprise_plan::{Plan, Seed};
+use reprise_plan::{FailureKind, Plan, Seed};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The most failures with one symptom that are run on the base.
@@ -99,6 +99,7 @@ impl<'a> Judge<'a> {
                 set_apart: Some(format!("unlike {}, its plan passes on the base", old.id)),
                 attribution: Some(attribution),
                 sample: vec![seed],
+                shrunk: failure_type.kind != FailureKind::Nondeterminism,
                 example_seed: seed,
                 example_hash: None,
                 ..self.replayed(old.shown_by(shrunk))?

@@ -90,3 +90,51 @@ fn the_summary_warns_if_the_base_is_the_build_itself() {
         .json(0, &format!("{} --markdown pr.md", gate(&workdir, &[OLD]).replace("/head", "/base")));
     assert!(workdir.read("pr.md").contains("the very same build"));
 }
+
+#[test]
+fn a_change_that_brings_back_a_bug_is_blamed_though_its_declaration_was_left() {
+    let (workdir, declaration) = (Workdir::new(), "# declares the stale read of lot 0");
+    workdir.plant("base", &[declaration]);
+    let head = workdir.plant("head", &[OLD, declaration]);
+    let failed = workdir.json(1, &format!("hunt {head} --base ./base --seeds 0..60 -j1"));
+    assert_eq!(origins(&failed)[0], "introduced");
+}
+
+#[test]
+fn a_fix_is_not_blamed_for_the_bug_that_came_second_in_the_bases_runs() {
+    let first = "0..10000/1/liveness/stuck/Nothing moves.";
+    for (bugs, status, origin) in [(&[first, OLD][..], 0, "inherited"), (&[first], 1, "introduced")]
+    {
+        let workdir = Workdir::new();
+        let hunt = gate(&workdir, &[OLD]);
+        workdir.plant("base", bugs);
+        assert_eq!(origins(&workdir.json(status, &hunt)), [origin]);
+    }
+}
+
+#[test]
+fn new_nondeterminism_is_not_put_down_to_the_bases() {
+    let [old, new] = ["# some lots read an address", "# other lots read an address"];
+    let workdir = Workdir::new();
+    let seed_of = |lot, from| (from..).find(|&it| workdir.lot(it) % 20 == lot).unwrap();
+    let first = seed_of(7, 0);
+    // The old leak is met well before the new one.
+    let last = seed_of(13, first + 5);
+    workdir.plant("base", &[old]);
+    for (leaks, status, origin) in [(&[old][..], 0, "inherited"), (&[old, new], 1, "introduced")] {
+        let hunt = format!("hunt {} --base ./base -j1", workdir.plant("head", leaks));
+        let hunt = format!("{hunt} --seeds {first}..{} --state {origin}", last + 1);
+        assert_eq!(origins(&workdir.json(status, &hunt))[0], origin);
+    }
+}
+
+#[test]
+fn a_symptom_is_listed_once_however_many_ways_to_it_are_inherited() {
+    let workdir = Workdir::new();
+    let bugs = [OLD, "5000..9000/1/fresh_reads/stale/Other words say so."];
+    let hunt = gate(&workdir, &bugs);
+    workdir.plant("base", &bugs);
+    let passed = workdir.json(0, &hunt);
+    assert_eq!(origins(&passed), ["inherited"]);
+    assert_eq!(passed["findings"][0]["seeds"], passed["seeds_failed"]);
+}

@@ -173,3 +173,52 @@ fn a_failure_whose_plan_the_base_refuses_is_not_put_down_to_an_old_bug() {
     let needless = |plan: &mut Plan| plan.faults.push(fault(560, 1, Action::Wipe));
     assert_eq!(new_bug_among(&base, &named(&[Bug::OldLease], USUAL, &[]), needless), None);
 }
+
+/// A toy whose failures have other names.
+struct Reworded {
+    toy: Toy,
+    catalog: Catalog,
+    names: [&'static str; 2],
+}
+
+/// Whose bug a failure is, if the change shifts luck and gives the check this property and symptom.
+fn origin_after_renaming(names: [&'static str; 2], bugs_of_base: &[Bug]) -> BugOrigin {
+    let reworded = |toy: Toy, names: [&'static str; 2]| {
+        let properties = vec![(names[0].into(), String::new())];
+        Reworded { catalog: Catalog { properties, ..toy.catalog().clone() }, toy, names }
+    };
+    let base = reworded(Toy::with(bugs_of_base), ["reads", "stale"]);
+    let head = reworded(edited(1, &[Bug::OldLease]), names);
+    let plan = failures(&head.toy, Bug::OldLease, |it| plan(it, [])).next().unwrap();
+    Change { base: &base, head: &head }.attribute(&analyse(&head, &plan).unwrap()).unwrap().origin
+}
+
+impl Oracle for Reworded {
+    fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        let mut run = self.toy.run(plan)?;
+        run.trace_hash.0 ^= self.toy.edit;
+        if let Some(failure) = &mut run.failure {
+            [failure.property, failure.symptom] = self.names.map(Into::into);
+        }
+        Ok(run)
+    }
+}
+
+#[test]
+fn renaming_the_property_that_an_old_bug_breaks_is_not_blamed() {
+    let names = ["fresh_reads", "stale"];
+    assert_eq!(origin_after_renaming(names, &[Bug::OldLease]), BugOrigin::Inherited);
+    assert_eq!(origin_after_renaming(names, &[]), BugOrigin::Introduced);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it is blamed")]
+fn a_change_that_rewords_a_symptom_and_shifts_luck_is_not_blamed() {
+    let origin = origin_after_renaming(["reads", "outdated"], &[Bug::OldLease]);
+    assert_eq!(origin, BugOrigin::Inherited, "it is blamed");
+}

@@ -12,7 +12,7 @@ use crate::runner::Run;
 use crate::triage::difference::shows;
 use crate::triage::shrink::is_runaway;
 use crate::triage::{FailureType, TriageError};
-use reprise_plan::{Failure, FailureKind, Plan};
+use reprise_plan::{Failure, FailureKind, IgnoredSymptom, Plan};
 
 const ROUND: usize = 32;
 /// A failure of the base alone outweighs this many of the change alone. So a change is blamed for an
@@ -60,7 +60,7 @@ impl<'a> Duel<'a> {
     }
 
     /// Runs variations until the answer is plain, or no more are allowed.
-    pub fn finish(mut self) -> Result<Attribution, TriageError> {
+    pub fn finish(&mut self) -> Result<Attribution, TriageError> {
         while self.plain_origin().is_none()
             && self.comparison.variations() < self.variations_max()
             && self.cost() < EVENTS_MAX
@@ -90,6 +90,30 @@ impl<'a> Duel<'a> {
             ..=INHERITED_AT => Some(BugOrigin::Inherited),
             _ => (is_same || is_shared).then_some(BugOrigin::Inherited),
         }
+    }
+
+    /// The other violations that ended the base's runs, if they did so in most of those that speak
+    /// against the change. The base may have the bug behind them.
+    pub fn obstacles(&self) -> Vec<IgnoredSymptom> {
+        let trials = self.comparison.trials.iter();
+        let against = Vec::from_iter(trials.filter(|it| sides(&self.failure, it) == [true, false]));
+        let own = (&self.failure.property, &self.failure.symptom);
+        let mut others = Vec::from_iter(
+            (against.iter().filter_map(|it| it.after.as_ref()?.run.failure.as_ref()))
+                .filter(|it| it.kind == FailureKind::Violation)
+                .map(|it| (&it.property, &it.symptom))
+                .filter(|&it| it != own),
+        );
+        if 2 * others.len() <= against.len() {
+            return Vec::new();
+        }
+        others.sort();
+        others.dedup();
+        let ignored = |(property, symptom): (&String, &String)| IgnoredSymptom {
+            property: property.clone(),
+            symptom: symptom.clone(),
+        };
+        others.into_iter().map(ignored).collect()
     }
 
     /// The evidence against the change.

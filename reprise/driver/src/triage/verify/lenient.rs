@@ -57,7 +57,15 @@ impl Lenient<'_> {
             .collect();
         plan.workload.skip_operations.retain_mut(|name| self.adapt(name, OPERATIONS));
         plan.report.properties.retain_mut(|name| self.adapt(name, PROPERTIES));
+        plan.report.ignore.iter_mut().for_each(|it| _ = self.adapt(&mut it.property, PROPERTIES));
         Ok(plan)
+    }
+
+    /// The base's run, with the change's name for the property that it broke.
+    fn translated(&self, mut run: Run) -> Run {
+        let reversed = Lenient(Change { base: self.0.head, head: self.0.base });
+        run.failure.iter_mut().for_each(|it| _ = reversed.adapt(&mut it.property, PROPERTIES));
+        run
     }
 
     /// A change that adds as many names as it removes is taken to have renamed them.
@@ -148,11 +156,11 @@ impl Oracle for Lenient<'_> {
     }
 
     fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
-        self.0.base.run(&self.adapted(plan)?)
+        Ok(self.translated(self.0.base.run(&self.adapted(plan)?)?))
     }
 
     fn check(&self, plan: &Plan) -> Result<Run, TriageError> {
-        self.0.base.check(&self.adapted(plan)?)
+        Ok(self.translated(self.0.base.check(&self.adapted(plan)?)?))
     }
 
     fn jobs(&self) -> usize {

@@ -7,7 +7,7 @@ use crate::triage::known_bug::has_symptom;
 use crate::triage::oracle::Checking;
 use crate::triage::parallel::run_all;
 use crate::triage::shrink::shrink_roughly;
-use crate::triage::{FailureType, Oracle, ShrunkFailure, TriageError, analyse};
+use crate::triage::{FailureType, Oracle, ShrunkFailure, TriageError, Variations, analyse};
 use reprise_plan::{Catalog, Failure, FailureKind, Plan};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -16,8 +16,12 @@ use std::fmt;
 const ROUND: usize = 32;
 /// The most failures that are varied in a search for a new bug among an old one's.
 const SUSPECTS_MAX: usize = 32;
-/// The most that are shrunk because the base refuses their plans.
-const REFUSED_MAX: usize = 8;
+/// The most that are judged one by one, because the base refuses their plans or they do not repeat.
+const SINGLES_MAX: usize = 8;
+/// The most cases of nondeterminism that are run on the base. Each takes many runs to diagnose.
+const MISMATCHES_MAX: usize = 64;
+/// How often the base's runs are let past the violations that have ended them.
+const OBSTACLES_MAX: usize = 3;
 /// The events of each stage in that search, which take about ten core-seconds.
 const STAGE_EVENTS: u64 = 15_000_000;
 /// A change has left the schedule alone if the base repeats so many failures for each that it passes.
@@ -69,12 +73,31 @@ impl Change<'_> {
         let mut attribution = Attribution::without_variations(BugOrigin::Undecided);
         // A shrunk plan is the surest to show no other bug, but may be too fragile to vary.
         for plan in [&known.plan].into_iter().chain(known.variations.sturdy_plan()) {
-            match Duel::start(&change, plan, &known.failure) {
+            match change.duel(plan.clone(), &known.failure) {
                 Err(TriageError::Run(RunError::Invalid(_))) => {}
-                duel => attribution = duel?.finish()?,
+                result => attribution = result?,
             }
             if attribution.origin != BugOrigin::Undecided {
                 break;
+            }
+        }
+        Ok(attribution)
+    }
+
+    /// A change that fixes one bug lets runs go on to the next, so the base's runs must too.
+    fn duel(&self, mut plan: Plan, failure: &Failure) -> Result<Attribution, TriageError> {
+        let mut duel = Duel::start(self, &plan, failure)?;
+        let attribution = duel.finish()?;
+        for _ in 0..OBSTACLES_MAX {
+            let obstacles = duel.obstacles();
+            if attribution.origin == BugOrigin::Inherited || obstacles.is_empty() {
+                break;
+            }
+            plan.report.ignore.extend(obstacles);
+            duel = Duel::start(self, &plan, failure)?;
+            let past = duel.finish()?;
+            if past.origin == BugOrigin::Inherited {
+                return Ok(past);
             }
         }
         Ok(attribution)
@@ -87,6 +110,9 @@ impl Change<'_> {
         failure_type: &FailureType,
         plans: &[Plan],
     ) -> Result<Option<(usize, ShrunkFailure, Attribution)>, TriageError> {
+        if failure_type.kind == FailureKind::Nondeterminism {
+            return self.find_new_leak(failure_type, &plans[..plans.len().min(MISMATCHES_MAX)]);
+        }
         let base = Lenient(*self);
         let change = Change { base: &base, ..*self };
         let Screened { suspects, refused, repeated } = change.screen(failure_type, plans)?;
@@ -94,11 +120,32 @@ impl Change<'_> {
             return Ok(Some(found));
         }
         // What the base refuses may be no part of the failure.
-        for index in refused.into_iter().take(REFUSED_MAX) {
+        for index in refused.into_iter().take(SINGLES_MAX) {
             let shrunk = analyse(self.head, &plans[index])?;
             let attribution = self.attribute(&shrunk)?;
             if attribution.origin != BugOrigin::Inherited {
                 return Ok(Some((index, shrunk, attribution)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Nondeterminism shows only if a plan runs twice, and cannot be shrunk.
+    fn find_new_leak(
+        &self,
+        failure_type: &FailureType,
+        plans: &[Plan],
+    ) -> Result<Option<(usize, ShrunkFailure, Attribution)>, TriageError> {
+        let base = Lenient(*self);
+        let checking = Change { base: &Checking(&base), head: &Checking(self.head) };
+        let suspects = checking.screen(failure_type, plans)?.suspects;
+        for (index, failure) in suspects.into_iter().take(SINGLES_MAX) {
+            let (plan, variations) = (plans[index].clone(), Variations::default());
+            let faults_before = plan.faults.len();
+            let whole = ShrunkFailure { plan, failure, variations, faults_before, minimal: false };
+            let attribution = self.attribute(&whole)?;
+            if attribution.origin == BugOrigin::Introduced {
+                return Ok(Some((index, whole, attribution)));
             }
         }
         Ok(None)
