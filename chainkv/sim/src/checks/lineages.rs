@@ -13,7 +13,12 @@ use reprise::plan::Violation;
 use std::collections::BTreeMap;
 
 #[derive(Default)]
-pub struct Lineages(pub BTreeMap<LineageId, Fork>);
+pub struct Lineages {
+    pub forks: BTreeMap<LineageId, Fork>,
+    /// Each lineage that a `recover --keep` has kept, with each that it has given up for that. The choice
+    /// stands even if the command is cut short.
+    pub choices: Vec<(LineageId, LineageId)>,
+}
 
 /// How a lineage began.
 pub struct Fork {
@@ -33,9 +38,9 @@ pub struct Fork {
 impl Lineages {
     /// The lineage and its ancestors, each with how it began.
     fn ancestry(&self, lineage: LineageId) -> impl Iterator<Item = (&LineageId, &Fork)> {
-        let first = self.0.get_key_value(&lineage);
-        std::iter::successors(first, |(_, fork)| self.0.get_key_value(&fork.parent))
-            .take(self.0.len())
+        let first = self.forks.get_key_value(&lineage);
+        std::iter::successors(first, |(_, fork)| self.forks.get_key_value(&fork.parent))
+            .take(self.forks.len())
     }
 
     /// The recoveries that lead to `lineage`, and not to `other`.
@@ -102,7 +107,12 @@ impl Lineages {
         last: OpId,
     ) -> Result<(), Violation> {
         let (command, called) = (record.history.input(lost.op), record.details(lost.op).called.at);
+        let descends = |child, from| self.ancestry(child).any(|(&id, _)| id == from);
+        let was_chosen = |&(kept, given_up): &_| {
+            descends(lineage, kept) && descends(given_up, lost.lineage) && !self.sees(kept, lost)
+        };
         if command.is_read()
+            || self.choices.iter().any(was_chosen)
             || record.details(last).called.at <= lost.at
             || self.forks_apart(lineage, lost.lineage).any(|it| it.may_lose && called <= it.at)
             || self.may_both_serve(lineage, lost.lineage)

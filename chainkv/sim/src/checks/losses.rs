@@ -73,7 +73,8 @@ impl Losses {
     }
 
     pub fn report(&self, into: &mut BTreeMap<String, u64>) {
-        let recoveries = self.lineages.0.values().filter(|it| it.parent != LineageId::default());
+        let recoveries =
+            self.lineages.forks.values().filter(|it| it.parent != LineageId::default());
         into.insert("recoveries".into(), recoveries.clone().count() as u64);
         into.insert("risky_recoveries".into(), recoveries.filter(|it| it.may_lose).count() as u64);
     }
@@ -104,12 +105,12 @@ impl Losses {
             may_lose: self.is_in_doubt(),
             has_rival: self.is_in_doubt() && has_replaced_machine(world),
         };
-        self.lineages.0.insert(lineage.id, fork);
+        self.lineages.forks.insert(lineage.id, fork);
     }
 
     /// `chain` is of `lineage`. Only its first is checked.
     pub fn check_recovery(&self, lineage: LineageId, chain: &Chain) -> Result<(), Violation> {
-        let fork = self.lineages.0.get(&lineage).filter(|it| it.epoch == chain.epoch);
+        let fork = self.lineages.forks.get(&lineage).filter(|it| it.epoch == chain.epoch);
         let Some(Fork { parent, kept, .. }) = fork else { return Ok(()) };
         let took_part = |node: &&Status| {
             let boot = u64::from_str_radix(node.field("boot_id"), 16);

@@ -3,7 +3,7 @@
 use super::{Agreement, Checks, Watched, losses};
 use crate::runbook::tools::ToolEvent;
 use chainkv_admin::Status;
-use chainkv_core::{CheckEvent, Message, NODES};
+use chainkv_core::{CheckEvent, LineageId, Message, NODES};
 use reprise::plan::Violation;
 use reprise::{Damage, DamageKind, Inspector, NodeId, Observation, Span};
 
@@ -16,6 +16,7 @@ impl Checks {
         &mut self,
         world: &dyn Inspector,
         shown: &[Status],
+        keep: Option<NodeId>,
         is_step: bool,
     ) -> bool {
         if !self.chains.losses.would_confirm(world, shown) {
@@ -32,6 +33,18 @@ impl Checks {
             && !losses::has_replaced_machine(world);
         if (is_step && !is_safe) || !shown.iter().any(is_intact) {
             self.accept_loss(world.now());
+            let id = |node: &Status| {
+                LineageId(u64::from_str_radix(node.field("lineage"), 16).unwrap_or(0))
+            };
+            if let Some(kept) =
+                shown.iter().find(|it| keep == Some(NodeId(it.number("node") as u8)))
+            {
+                self.chains
+                    .losses
+                    .lineages
+                    .choices
+                    .extend(shown.iter().map(|it| (id(kept), id(it))));
+            }
         }
         true
     }

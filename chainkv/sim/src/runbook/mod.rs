@@ -109,9 +109,9 @@ impl Runbook {
         if self.errand.take_if(|id| !clients.is_on_errand(*id)).is_some() {
             self.shell.replace(clients, None);
         }
-        let result = self.shell.run(clients, |world, shown| {
+        let result = self.shell.run(clients, |world, shown, keep| {
             self.has_ordered |= self.errand.is_some();
-            checks.confirm_recovery(world, shown, self.errand.is_some())
+            checks.confirm_recovery(world, shown, keep, self.errand.is_some())
         });
         if let Some((has_succeeded, id)) = result.zip(self.errand) {
             clients.end_errand(id, has_succeeded);

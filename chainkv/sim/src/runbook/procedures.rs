@@ -24,6 +24,7 @@ async fn recover(
 ) -> Result<(), Failure> {
     let option = keep.map_or(String::new(), |node| format!(" --keep {}", node.0));
     terminal.print(&format!("$ chainkv recover{option} {}", addresses.join(" ")));
+    terminal.0.borrow_mut().keep = keep;
     let before = terminal.0.borrow().orders;
     let result = recover::run(terminal, addresses, keep.map(|node| node.0.into()), WAIT).await;
     if let Err(Failure::NothingDone(_)) = result {

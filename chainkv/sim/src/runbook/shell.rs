@@ -24,6 +24,8 @@ pub struct Screen {
     now: Span,
     /// How long the operator takes to read what is shown, and to confirm.
     pub typing: Span,
+    /// The `--keep` of the latest `recover`.
+    pub keep: Option<NodeId>,
     calls: Vec<Call>,
     alarm: Option<Span>,
     lines: Vec<String>,
@@ -154,7 +156,7 @@ impl Shell {
     pub fn run(
         &mut self,
         clients: &mut dyn Clients,
-        mut confirm: impl FnMut(&dyn Clients, &[Status]) -> bool,
+        mut confirm: impl FnMut(&dyn Clients, &[Status], Option<NodeId>) -> bool,
     ) -> Option<bool> {
         self.terminal.0.borrow_mut().now = clients.now();
         self.serve_calls(clients);
@@ -169,7 +171,7 @@ impl Shell {
                 self.procedure = None;
                 return Some(has_succeeded);
             }
-            screen.answer = Some(confirm(clients, &screen.question.take()?));
+            screen.answer = Some(confirm(clients, &screen.question.take()?, screen.keep));
         }
     }
 
