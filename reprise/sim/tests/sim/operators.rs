@@ -150,6 +150,7 @@ impl<const FLAW: u8> System for Operated<FLAW> {
     fn runbook() -> &'static [Step] {
         use Stage::*;
         const PLAIN: Step = Step { name: "", stages: &[], goes_back_to: None, must_finish: false };
+        const WAIT: Stage = Wait(Span::millis(100));
         const RESTORE: &[Stage] =
             &[Stop(Whom::All), EmptyDisk(Whom::All), OnNode("restore"), Wait(Span::millis(100))];
         &[
@@ -161,6 +162,8 @@ impl<const FLAW: u8> System for Operated<FLAW> {
                 must_finish: true,
             },
             Step { name: "compact", stages: &[OnNode("compact")], ..PLAIN },
+            Step { name: "repeat", stages: &[Repeatable("compact"), Ask("ask")], ..PLAIN },
+            Step { name: "force", stages: &[AcceptLoss, OnNode("forget"), WAIT, Ask("ask")], ..PLAIN },
             Step { name: "ask", stages: &[Ask("ask")], ..PLAIN },
             Step { name: "empty", stages: &[EmptyDisk(Whom::Target)], ..PLAIN },
         ]
@@ -178,6 +181,7 @@ impl<const FLAW: u8> System for Operated<FLAW> {
         |errand, host| {
             let result = match (errand.name, &errand.saved) {
                 ("restore", Some((saved, _))) => restore::<FLAW>(&**saved, &*host.disk()),
+                ("forget", None) => write(&*host.disk(), "log", &Log::new()),
                 ("compact", None) => compact::<FLAW>(&*host.disk()),
                 _ => {
                     host.connect(errand.node);
@@ -214,7 +218,11 @@ impl<const FLAW: u8> System for Operated<FLAW> {
 /// Steps, each with its time and how long it may take.
 fn play(steps: &[(&str, &str, &str)]) -> Outcome {
     let fault = |&(at, lasts, step)| json!({ "at": at, "lasts": lasts, "target": "all", "do": { "operator": step } });
-    let mut plan: Plan = crate::lab::plan(steps.iter().map(fault).collect());
+    play_faults(steps.iter().map(fault).collect())
+}
+
+fn play_faults(faults: serde_json::Value) -> Outcome {
+    let mut plan: Plan = crate::lab::plan(faults);
     plan.workload.mix = registers::OPERATIONS.iter().map(|&name| (name.into(), 1)).collect();
     (plan.workload.rate, plan.calm_for) = (50, ms(6_000));
     let outcome = run::<Operated<SOUND>>(&plan, &mut ()).unwrap();
@@ -238,6 +246,21 @@ fn a_restore_needs_a_backup_and_is_begun_again_until_it_is_done() {
 #[test]
 fn a_step_that_declares_no_loss_empties_no_disk_beyond_the_fault_budget() {
     assert_eq!(play(&[("2s", "1s", "empty")]).stats["boots"], 2);
+}
+
+#[test]
+fn a_step_that_has_accepted_a_loss_may_lose_everything_and_is_never_given_up() {
+    assert!(play(&[("2s", "50ms", "force at last")]).stats["asked at last"] > 2_300_000);
+}
+
+#[test]
+fn a_kill_can_wait_for_a_tool_and_a_repeatable_one_then_runs_again() {
+    let point = json!({ "before": "* of a tool", "skip": 1 });
+    let outcome = play_faults(json!([
+        { "at": "1s", "lasts": "500ms", "target": "all", "do": "crash", "crash_point": point },
+        { "at": "2s", "lasts": "1s", "target": "all", "do": { "operator": "repeat done" } },
+    ]));
+    assert!(outcome.stats["crashes"] == 1 && outcome.stats["asked done"] > 2_500_000);
 }
 
 #[test]
