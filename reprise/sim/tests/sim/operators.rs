@@ -163,7 +163,11 @@ impl<const FLAW: u8> System for Operated<FLAW> {
             },
             Step { name: "compact", stages: &[OnNode("compact")], ..PLAIN },
             Step { name: "repeat", stages: &[Repeatable("compact"), Ask("ask")], ..PLAIN },
-            Step { name: "force", stages: &[AcceptLoss, OnNode("forget"), WAIT, Ask("ask")], ..PLAIN },
+            Step {
+                name: "force",
+                stages: &[AcceptLoss, OnNode("forget"), WAIT, Ask("ask")],
+                ..PLAIN
+            },
             Step { name: "ask", stages: &[Ask("ask")], ..PLAIN },
             Step { name: "empty", stages: &[EmptyDisk(Whom::Target)], ..PLAIN },
         ]

@@ -11,6 +11,8 @@ pub struct Bug {
     /// The properties that it may break.
     pub breaks: Vec<String>,
     pub area: String,
+    /// What the bug was called, if the system really had it.
+    pub real: Option<String>,
 }
 
 impl Bug {
@@ -36,6 +38,7 @@ impl Bug {
             name: stem(&patch),
             breaks: field("Breaks")?.split(',').map(|property| property.trim().into()).collect(),
             area: field("Area")?.into(),
+            real: field("Real").ok().map(String::from),
             patch,
         })
     }

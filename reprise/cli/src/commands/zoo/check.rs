@@ -1,8 +1,8 @@
 //! `reprise zoo --check`: every patch must apply, and every bug's plan must fail only with its
 //! patch.
 
-use super::Args;
 use super::bug::{self, Bug};
+use super::{Args, ROUND};
 use crate::show::{self, Table, note};
 use crate::{Answer, Context, Exit};
 use anyhow::{Result, bail};
@@ -13,7 +13,6 @@ use serde_json::json;
 
 /// A bug's plan has to keep working after edits, which shift the schedule as other luck does. So it
 /// is tried under a round of lucks at a time, until one round catches the bug.
-const ROUND: u64 = 16;
 const LUCKS_MAX: u64 = 32 * ROUND;
 
 /// The patches in these folders of the zoo have no plan, so they are only checked to apply.

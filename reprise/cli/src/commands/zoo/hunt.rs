@@ -1,13 +1,14 @@
 //! Hunts each bug up to its first shrunk finding, and tables the cost.
 
-use super::{Args, Bug};
+use super::{Args, Bug, ROUND};
 use crate::jobs::interrupted;
 use crate::show::{self, Table, grouped, note};
 use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result};
 use console::style;
 use reprise_campaign::{Goal, Mode, Report, Resources, SeedRange, StoredFinding};
-use reprise_driver::runner::{Input, Runner};
+use reprise_driver::runner::Runner;
+use reprise_driver::triage::try_lucks;
 use serde_json::{Value, json};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -23,7 +24,7 @@ struct Row<'a> {
     /// Core-seconds up to the first failure, and after it.
     searching: f64,
     shrinking: f64,
-    /// The finding, and whether its plan passes on the clean build.
+    /// The finding, and whether its plan passes on the clean build, whatever the luck.
     catch: Option<(StoredFinding, bool)>,
 }
 
@@ -32,12 +33,12 @@ pub fn run(cx: &Context, args: &Args, bugs: &[&Bug]) -> Result<Answer> {
     let apart = cx.apart("zoo")?;
     let state = apart.state()?;
     let interrupted = interrupted()?;
-    let mut clean = Runner::new(&args.build(cx, None)?);
+    let clean = args.jobs.oracle(&args.build(cx, None)?)?;
     let seeds = SeedRange::new(args.from.0, args.from.0.saturating_add(args.seeds))?;
     let (profile, mode) = (args.profile.read()?, args.search.mode(false));
     let budget = args.budget.or((mode != Mode::Blind).then_some(GUIDED_BUDGET));
-    let isolated = args.search.isolated;
-    let goal = Goal { first: true, profile, mode, isolated, budget, ..Goal::new(seeds) };
+    let (isolated, shrink) = (args.search.isolated, !args.no_shrink);
+    let goal = Goal { first: true, shrink, profile, mode, isolated, budget, ..Goal::new(seeds) };
     // No bug's hunt may learn from another's, so the corpus is only read, and is empty by default.
     let corpus = args.search.corpus.clone().unwrap_or_else(|| state.directory().join("corpus"));
     let resources = Resources { jobs: args.jobs.count(), corpus: &corpus, saves_corpus: false };
@@ -58,7 +59,8 @@ pub fn run(cx: &Context, args: &Args, bugs: &[&Bug]) -> Result<Answer> {
         let Report { totals, findings, .. } = Report::read(&state, id)?;
         let mut catch = None;
         if let Some(stored) = findings.into_iter().next() {
-            let passes = clean.check(&Input::Plan(&stored.finding.plan))?.failure.is_none();
+            let passes =
+                try_lucks(&clean, &stored.finding.plan, 0..ROUND)?.iter().all(Option::is_none);
             catch = Some((stored, passes));
         }
         let searching = totals.cpu.saturating_sub(totals.shrink_cpu).as_secs_f64();
@@ -87,7 +89,7 @@ impl Row<'_> {
         self.catch.as_ref().map(|(stored, _)| stored.finding.plan.faults.len())
     }
 
-    fn cells(&self) -> [String; 8] {
+    fn cells(&self) -> [String; 9] {
         let (faults, shrinking, result) = match &self.catch {
             None => (String::new(), String::new(), style("not found".to_string()).yellow()),
             Some((StoredFinding { finding, .. }, passes_clean)) => (
@@ -105,6 +107,7 @@ impl Row<'_> {
         let searching = format!("{:.1}", self.searching);
         [
             name,
+            self.bug.real.clone().unwrap_or_default(),
             area,
             grouped(self.seeds),
             grouped(self.guided_runs),
@@ -119,6 +122,7 @@ impl Row<'_> {
         let stored = self.catch.as_ref().map(|(stored, _)| stored);
         json!({
             "name": self.bug.name,
+            "real": self.bug.real,
             "area": self.bug.area,
             "found": self.is_found(),
             "seeds": self.seeds,
@@ -141,6 +145,7 @@ impl Row<'_> {
 fn answer(apart: &Context, rows: &[Row<'_>]) -> Answer {
     let mut table = Table::new([
         "bug",
+        "real",
         "area",
         ">seeds",
         ">short runs",
@@ -159,7 +164,7 @@ fn answer(apart: &Context, rows: &[Row<'_>]) -> Answer {
         let faults = median(found.iter().filter_map(|row| Some(row.faults_after()? as f64)));
         let shrinking = median(found.iter().map(|row| row.shrinking));
         text += &format!(
-            "  {mean:.1} core-seconds to a shrunk finding, as a geometric mean\n  \
+            "  {mean:.1} core-seconds to a finding, as a geometric mean\n  \
              median shrink: {shrinking:.1} core-seconds; median faults left: {faults}\n"
         );
         json["geometric_mean_cpu_seconds"] = mean.into();

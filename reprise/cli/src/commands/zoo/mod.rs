@@ -16,14 +16,30 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 /// The options that only a hunt for the bugs uses.
-const FOR_HUNTS: [&str; 9] =
-    ["seeds", "from", "budget", "guided", "blind", "corpus", "isolated", "profile", "properties"];
+const FOR_HUNTS: [&str; 10] = [
+    "seeds",
+    "from",
+    "budget",
+    "no_shrink",
+    "guided",
+    "blind",
+    "corpus",
+    "isolated",
+    "profile",
+    "properties",
+];
+
+/// A plan shows a planted bug only if it passes without the patch, under this many lucks.
+const ROUND: u64 = 16;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// Only this bug; may be repeated
     #[arg(long, value_name = "NAME")]
     only: Vec<String>,
+    /// Only the bugs that the system really had, whose patches have a line `Real: NAME`
+    #[arg(long, conflicts_with = "rotate")]
+    real: bool,
     /// Only this many bugs, taken in rotation
     #[arg(long, value_name = "N", conflicts_with = "only")]
     rotate: Option<usize>,
@@ -39,6 +55,9 @@ pub struct Args {
     /// Give up on a bug after this much CPU time [default: 3600, or never with --blind]
     #[arg(long, value_name = "CORE_SECONDS", value_parser = super::hunt::seconds)]
     budget: Option<Duration>,
+    /// Shrink nothing
+    #[arg(long)]
+    no_shrink: bool,
     #[command(flatten)]
     search: SearchChoice,
     #[command(flatten)]
@@ -53,7 +72,7 @@ pub struct Args {
     /// Check only that every patch applies, without compiling
     // Saves a compilation for each patch. Off because it proves no bug. Use it after moving code.
     // The gain was not measured. No journal entry covers it.
-    #[arg(long, conflicts_with_all = FOR_HUNTS, conflicts_with_all = ["check", "rotate", "only"])]
+    #[arg(long, conflicts_with_all = FOR_HUNTS, conflicts_with_all = ["check", "rotate", "only", "real"])]
     apply_only: bool,
     /// Where the patches are
     #[arg(long, value_name = "DIR", default_value = "zoo")]
@@ -83,7 +102,10 @@ impl Args {
         }
         let Some(count) = self.rotate else {
             let wanted = |bug: &&Bug| self.only.is_empty() || self.only.contains(&bug.name);
-            return Ok(bugs.iter().filter(wanted).collect());
+            let chosen = bugs.iter().filter(wanted).filter(|bug| !self.real || bug.real.is_some());
+            let chosen = Vec::from_iter(chosen);
+            ensure!(!chosen.is_empty(), "--real: no chosen patch has a line `Real: NAME`");
+            return Ok(chosen);
         };
         let today = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs() / (24 * 60 * 60);
         let (round, count) = (self.round.unwrap_or(today as usize), count.min(bugs.len()));
