@@ -217,6 +217,18 @@ fn a_patch_of_a_file_that_a_macro_reads_from_the_real_tree_is_refused_every_time
 }
 
 #[test]
+fn a_target_folder_that_is_a_link_does_not_make_each_patched_build_start_from_scratch() {
+    let tree = Tree::empty();
+    project(&tree, "program", "library");
+    tree.restore("elsewhere/empty", "");
+    std::os::unix::fs::symlink(tree.path("elsewhere"), tree.path("program/target")).unwrap();
+    let patch = tree.patch("src/main.rs", MAIN, PLANTED);
+    assert_eq!(tree.run("program", &[patch]).unwrap(), "planted one");
+    let slot = tree.path("elsewhere/reprise/patched-0");
+    assert!(slot.exists() && !slot.join("unchecked").exists());
+}
+
+#[test]
 fn other_builds_that_read_the_real_tree_are_not_taken_for_this_one() {
     let tree = Tree::empty();
     project(&tree, "program", "library");

@@ -61,7 +61,9 @@ impl<'a> PatchCheck<'a> {
         for Use { path, is_listing, program } in uses {
             for path in resolutions(&path) {
                 // Resolving a path in the slot passes through the folders around it.
-                let is_own = path.starts_with(&own) || (own.starts_with(&path) && !is_listing);
+                // One of those may be a link, as to a target folder on another disk.
+                let is_around = [&own, &slot.directory].iter().any(|it| it.starts_with(&path));
+                let is_own = path.starts_with(&own) || (is_around && !is_listing);
                 if let Ok(path) = path.strip_prefix(&self.copy.original)
                     && !is_own
                     && !path.starts_with(".git")

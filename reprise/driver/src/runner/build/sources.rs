@@ -14,7 +14,7 @@ const TAG: &[u8; 8] = b"rpr-src1";
 pub const PACKAGE: &str = "[package]";
 
 /// The tester's own crates. Their frames and sources say nothing about the system under test.
-const OWN_CRATES: [&str; 5] = ["host", "linux", "plan", "programs", "sim"];
+const OWN_CRATES: [&str; 6] = ["history", "host", "linux", "plan", "programs", "sim"];
 
 /// Whether a file, named as in a build's debug information, is part of the tester.
 pub fn is_of_tester(file: &str) -> bool {
