@@ -1,8 +1,10 @@
 //! Keeps the tables small, by joining seed ranges, adding up tallies and deleting expired rows.
 
 use crate::api::FarmId;
-use crate::database::sql::{Later, Packed, Sql, Value, values};
+use crate::database::sql::{Json, Later, Packed, Sql, Value, values};
+use crate::database::state::Progress;
 use crate::database::{Database, Error, quota, read};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 const EVERY: i64 = 5_000;
@@ -30,21 +32,26 @@ impl Database {
             sql.change("DELETE FROM workers WHERE seen < $1", values![now - KEEP_WORKERS]);
             sql.change("DELETE FROM throughput WHERE start < $1", values![now - KEEP_THROUGHPUT]);
             quota::collect_expired(sql, now, &self.settings)?;
-            Ok(Some((tx.campaigns.keys().copied().collect::<Vec<_>>(), tx.farm.serial)))
+            Ok(Some(sql.later::<(FarmId, Json<Progress>)>(read::OPEN_CAMPAIGNS, values![])))
         })?;
-        let Some((open, serial)) = open else { return Ok(()) };
-        for campaigns in open.chunks(CAMPAIGNS_PER_TRANSACTION) {
+        let Some(open) = open else { return Ok(()) };
+        let serials = open.rows()?.into_iter().map(|(id, Json(it))| (id, it.last_serial(id)));
+        let serials = BTreeMap::from_iter(serials);
+        let compact = |campaigns: &[FarmId]| {
             // Adding up is slow, and needs no transaction. The one above has committed, so no
             // failover can take back the tallies that are older than it.
-            let sum = |&id| self.pool.read(|sql| Sum::of(sql, id, serial, TALLIES_MIN));
+            let sum = |&id| self.pool.read(|sql| Sum::of(sql, id, serials[&id], TALLIES_MIN));
             let sums: Vec<_> = campaigns.iter().map(sum).collect::<Result<_, _>>()?;
             let ask = |sql: &mut Sql| -> Vec<_> {
                 campaigns.iter().zip(sums).map(|(&id, sum)| Compaction::ask(sql, id, sum)).collect()
             };
-            self.transaction_with_queries(ask, |tx, all| {
+            self.transaction_with_queries(Some(campaigns), ask, |tx, all| {
                 all.into_iter().try_for_each(|it| it.clear(tx.sql))
-            })?;
-        }
+            })
+        };
+        let in_turn =
+            |lane: &[FarmId]| lane.chunks(CAMPAIGNS_PER_TRANSACTION).try_for_each(compact);
+        self.in_lanes(serials.keys().copied(), in_turn)?;
         self.pool.vacuum()
     }
 }

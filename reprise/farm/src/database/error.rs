@@ -1,6 +1,6 @@
 //! Errors of the farm's database.
 
-/// After any of these but [`Error::Unavailable`], nothing has changed.
+/// After any of these but [`Error::Unavailable`], the transaction has changed nothing.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     /// The database is down, full or out of reach. A change may or may not have been made, and is

@@ -1,10 +1,11 @@
 //! A farm's work queue and results, on PostgreSQL or SQLite. Every decision about leases, shares
 //! and jobs is made here, in the same code for both.
 //!
-//! Write transactions run one at a time. Each locks the `farm` row, reads the open campaigns and
-//! jobs, decides in memory, and writes back what changed, so there are no races to reason about.
-//! They stay few because one [`Database::exchange`] serves any number of workers. Readers never
-//! wait for the lock.
+//! A write transaction locks some campaigns, or the farm itself, reads them, decides in memory and
+//! writes back what changed. Results are recorded under their own campaign's lock. What a free core
+//! does next is chosen under no lock, from a snapshot, and checked under that of the chosen campaign.
+//! Transactions stay few because one [`Database::exchange`] serves any number of workers. Readers
+//! never wait for a lock.
 //!
 //! Nothing here knows of HTTP, or runs a build. Every call blocks, for a bounded time.
 
@@ -12,9 +13,11 @@ mod builds;
 mod compaction;
 mod corpora;
 mod error;
+mod exchange;
 mod grouper;
 mod quota;
 mod read;
+mod schedule;
 mod sql;
 mod state;
 mod tokens;
@@ -104,6 +107,13 @@ pub struct Settings {
     pub build_quota: u64,
     /// The time between canaries, if there are to be any.
     pub canary_every: Option<Duration>,
+}
+
+impl Settings {
+    /// If only its time of renewal has changed, a lease or worker is written no more often than this.
+    fn renewal(&self) -> i64 {
+        state::millis(self.lease_life) / 5
+    }
 }
 
 impl Default for Settings {

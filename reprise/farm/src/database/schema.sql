@@ -1,11 +1,17 @@
 -- One schema for PostgreSQL and SQLite. Times are milliseconds since 1970 by the database's clock.
 -- A seed is stored as the signed number with the same bits. `state` columns hold JSON.
 
--- One row. Every writer updates it first, which makes writers run one at a time.
+-- One row. It is the lock for all that belongs to no campaign.
 CREATE TABLE farm (
     layout       BIGINT NOT NULL,
     transactions BIGINT NOT NULL,
     state        TEXT NOT NULL
+);
+
+-- What transactions have added to the farm's shares and counters. The next to lock the farm moves
+-- it there.
+CREATE TABLE ledger (
+    entry TEXT NOT NULL
 );
 
 CREATE TABLE tokens (
@@ -51,7 +57,8 @@ CREATE TABLE campaigns (
 CREATE INDEX campaigns_by_branch ON campaigns (system, branch, id);
 CREATE INDEX campaigns_by_build ON campaigns (build);
 
--- What does. It is open until it is finished and has no jobs left. `open` is 1 until then, and
+-- What does. This row is the lock for all of a campaign's rows, its leases and jobs too.
+-- It is open until it is finished and has no jobs left. `open` is 1 until then, and
 -- afterwards minus the time at which it closed, so that one index also finds the latest to close.
 CREATE TABLE progress (
     campaign BIGINT PRIMARY KEY,

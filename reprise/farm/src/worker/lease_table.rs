@@ -48,7 +48,8 @@ impl LeaseTable {
         let mut leases = waited.expect("no thread panics over the lease table").0;
         let waiting = leases.values_mut().filter(|lease| is_waiting(lease));
         let lease = waiting.min_by_key(|lease| {
-            Some(&lease.assignment.build_id) != usual && lease.heard.elapsed() < PASSED_OVER_MAX
+            let is_usual = Some(&lease.assignment.build_id) == usual;
+            (!is_usual && lease.heard.elapsed() < PASSED_OVER_MAX, lease.heard)
         })?;
         lease.stage = Stage::Starting;
         Some(lease.assignment.clone())

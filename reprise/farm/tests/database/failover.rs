@@ -1,10 +1,10 @@
 //! A database that is full, down or without its standby acknowledges nothing that it could lose.
 
 use crate::farm::*;
+use reprise_farm::api::FarmId;
 use reprise_farm::database::{Database, Error, Settings};
 use reprise_farm::fixtures::{FakeWorker, Postgres, TestDatabase, fake};
-use std::io::{self, Cursor, Read, Seek, SeekFrom};
-use std::sync::Barrier;
+use std::io::Cursor;
 use std::time::Duration;
 
 const WAITING: &str = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
@@ -76,47 +76,41 @@ fn an_outage_longer_than_a_lease_costs_no_lease() {
     assert_eq!(failures(&db), 1);
 }
 
-/// A build that stops at a barrier, twice, when it is read again to be stored.
-struct Freezing<'a> {
-    packed: Cursor<Vec<u8>>,
-    rewinds: u32,
-    barrier: Option<&'a Barrier>,
-}
-
-impl Read for Freezing<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if let Some(barrier) = self.barrier.take_if(|_| self.rewinds == 2) {
-            barrier.wait();
-            barrier.wait();
-        }
-        self.packed.read(buffer)
-    }
-}
-
-impl Seek for Freezing<'_> {
-    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
-        self.rewinds += u32::from(to == SeekFrom::Start(0));
-        self.packed.seek(to)
-    }
-}
-
 #[test]
 fn a_coordinator_that_freezes_in_its_transaction_loses_it() {
     let postgres = Postgres::start();
     let [frozen, other] = [(); 2].map(|()| Database::open(&postgres.url()).unwrap());
     let worker = with_one_result_in_hand(&other);
-    let ((id, packed), barrier) = (fake::build("new"), Barrier::new(2));
-    let build = Freezing { packed: Cursor::new(packed), rewinds: 0, barrier: Some(&barrier) };
+    for campaign in [Some(FarmId(1)), None] {
+        let (attempt, mut got_through) = (|| is_acknowledged(&other, &worker), false);
+        let lost = frozen.while_locked(campaign, || {
+            let attempts = || (0..10).any(|_| attempt() && other.sweep().is_ok());
+            got_through = std::thread::scope(|scope| scope.spawn(attempts).join().unwrap());
+        });
+        assert!(got_through && matches!(lost, Err(Error::Unavailable(_))), "{lost:?}");
+    }
+    assert_eq!(failures(&other), 1);
+}
 
-    std::thread::scope(|scope| {
-        let storing = scope.spawn(|| frozen.store_build("ann", &id, build));
-        barrier.wait();
-        let got_through = (0..10).any(|_| is_acknowledged(&other, &worker));
-        barrier.wait();
-        assert!(got_through);
-        assert!(matches!(storing.join().unwrap(), Err(Error::Unavailable(_))));
-    });
-    assert_eq!(other.build_size(&id).unwrap(), None);
+#[test]
+fn results_and_leases_wait_for_no_lock_but_their_own_campaign_s() {
+    let postgres = Postgres::start();
+    let [busy, other] = [(); 2].map(|()| Database::open(&postgres.url()).unwrap());
+    let mut worker = with_one_result_in_hand(&other);
+    let anns = other.submit("ann", &fake::submission("old", "0..1000")).unwrap().id;
+    for campaign in [None, Some(FarmId(1))] {
+        // It would lose its lock if the exchange waited for that.
+        busy.while_locked(campaign, || {
+            worker.apply(other.exchange(&[&worker.exchange()]).unwrap().remove(0));
+        })
+        .unwrap();
+        while worker.leases[0].0.campaign != anns {
+            worker.work(1);
+            worker.apply(other.exchange(&[&worker.exchange()]).unwrap().remove(0));
+        }
+        worker.work(u64::MAX);
+    }
+    assert_eq!(other.status(FarmId(1)).unwrap().seeds_failed, 1);
 }
 
 reprise_farm::fixtures::on_both_databases!(a_report_that_cannot_all_be_written_leaves_no_trace);

@@ -2,8 +2,7 @@
 
 use reprise_farm::api::{NewToken, Role};
 use reprise_farm::database::{Database, Error, Trust};
-use reprise_farm::fixtures::{Postgres, fake};
-use std::io::{self, Cursor, Read, Seek, SeekFrom};
+use reprise_farm::fixtures::Postgres;
 use std::time::{Duration, Instant};
 
 fn write(db: &Database) -> Result<(), Error> {
@@ -107,35 +106,15 @@ fn a_roles_timeout_does_not_cut_a_write_short() {
     write(&Database::open(&server.url()).unwrap()).unwrap();
 }
 
-/// A build that takes longer to read again, within its transaction, than a writer may be silent.
-struct Laborious {
-    packed: Cursor<Vec<u8>>,
-    rewinds: u32,
-}
-
-impl Read for Laborious {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let start = Instant::now();
-        while (self.rewinds, self.packed.position()) == (2, 0)
-            && start.elapsed() < Duration::from_secs(5)
-        {
-            std::hint::spin_loop();
-        }
-        self.packed.read(buffer)
-    }
-}
-
-impl Seek for Laborious {
-    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
-        self.rewinds += u32::from(to == SeekFrom::Start(0));
-        self.packed.seek(to)
-    }
-}
-
 #[test]
 fn a_coordinator_that_computes_in_its_transaction_keeps_it() {
     let server = Postgres::start();
-    let (db, (id, packed)) = (Database::open(&server.url()).unwrap(), fake::build("new"));
-    db.store_build("ann", &id, Laborious { packed: Cursor::new(packed), rewinds: 0 }).unwrap();
-    assert!(db.build_size(&id).unwrap().is_some());
+    // That is longer than a writer may be silent.
+    let compute = || {
+        let start = Instant::now();
+        while start.elapsed() < Duration::from_secs(5) {
+            std::hint::spin_loop();
+        }
+    };
+    Database::open(&server.url()).unwrap().while_locked(None, compute).unwrap();
 }

@@ -1,6 +1,6 @@
 //! Groups failures into findings, chooses what to shrink, and finishes campaigns.
 //!
-//! Grouping is done in memory, outside the write lock, so a campaign with a million failures does
+//! Grouping is done in memory, outside any lock, so a campaign with a million failures does
 //! not hold up workers' reports. One coordinator at a time claims a campaign. What it holds is only
 //! a copy of the database, so another can take over by reading that again.
 
@@ -10,7 +10,6 @@ mod publish;
 pub(crate) use publish::from_gaps;
 
 use crate::api::FarmId;
-use crate::database::sql::{Json, values};
 use crate::database::state::{Claim, JobKind, Progress};
 use crate::database::transaction::Transaction;
 use crate::database::{Database, Error, read};
@@ -70,7 +69,7 @@ impl Grouper {
 
     /// Does what there is to do. Call it a few times a second.
     pub fn step(&mut self) -> Result<(), Error> {
-        let mut snapshots = if self.has_work()? { self.claim()? } else { Vec::new() };
+        let mut snapshots = self.claim()?;
         let ends = snapshots.iter().filter_map(|it| Some((it.id, it.progress.claim?.until)));
         self.claims = ends.collect();
         let mut groupers = std::mem::take(&mut self.groupers);
@@ -97,7 +96,9 @@ impl Grouper {
                     let attempts = self.failed.entry(snapshot.id).or_default();
                     *attempts += 1;
                     if *attempts >= ATTEMPTS_MAX {
-                        self.db.transaction(|tx| publish::give_up(tx, snapshot.id, &error))?;
+                        self.db.transaction_on(&[snapshot.id], |tx| {
+                            publish::give_up(tx, snapshot.id, &error)
+                        })?;
                         self.failed.remove(&snapshot.id);
                     }
                     result = Err(error);
@@ -148,12 +149,14 @@ impl Grouper {
             let conclusion = grouper.conclude(snapshot, rest)?;
             if !conclusion.is_empty() {
                 for page in conclusion.early_pages() {
-                    self.db.transaction(|tx| {
+                    self.db.transaction_on(&[snapshot.id], |tx| {
                         publish::publish_page(tx, self.id, snapshot.id, page);
                         Ok(())
                     })?;
                 }
-                self.db.transaction(|tx| publish::publish(tx, self.id, snapshot, conclusion))?;
+                self.db.transaction_on(&[snapshot.id], |tx| {
+                    publish::publish(tx, self.id, snapshot, conclusion)
+                })?;
             }
         }
         Ok(grouper)
@@ -165,23 +168,25 @@ impl Grouper {
             && progress.claim.is_none_or(|claim| claim.grouper == self.id || claim.until < now)
     }
 
-    /// Looks without taking the write lock, since mostly there is none.
-    fn has_work(&self) -> Result<bool, Error> {
-        self.db.pool.read(|sql| {
-            let (_, now) = read::farm(sql)?;
-            let open = sql.rows("SELECT state FROM progress WHERE open = 1", values![])?;
-            Ok(open.iter().any(|Json(progress)| self.wants(progress, now)))
-        })
-    }
-
+    /// It looks first without a lock, since mostly there is nothing to claim.
     fn claim(&self) -> Result<Vec<Snapshot>, Error> {
-        self.db.transaction(|tx| {
-            let wanted = tx.campaigns.iter().filter(|(_, it)| self.wants(it, tx.now));
-            let wanted: Vec<_> = wanted.map(|(&id, _)| id).collect();
-            let failures: u64 = wanted.iter().map(|id| tx.campaigns[id].seeds_failed).sum();
-            let life = CLAIM_LIFE + (failures.min(2 * HELD_MAX) / FAILURES_A_MILLISECOND) as i64;
-            Ok(wanted.into_iter().map(|id| self.claim_one(tx, id, life)).collect())
-        })
+        let look = |sql: &mut _| Ok((read::farm(sql)?.1, read::open_campaigns(sql)?));
+        let (now, mut wanted) = self.db.pool.read(look)?;
+        wanted.retain(|_, progress| self.wants(progress, now));
+        let failures: u64 = wanted.values().map(|it| it.seeds_failed).sum();
+        let life = CLAIM_LIFE + (failures.min(2 * HELD_MAX) / FAILURES_A_MILLISECOND) as i64;
+        let claim = |campaigns: &[FarmId]| {
+            self.db.transaction_on(campaigns, |tx| {
+                let wanted = tx.campaigns.iter().filter(|(_, it)| self.wants(it, tx.now));
+                let wanted: Vec<_> = wanted.map(|(&id, _)| id).collect();
+                let claim = |id| self.claim_one(tx, id, life);
+                Ok(Vec::from_iter(wanted.into_iter().map(claim)))
+            })
+        };
+        let mut snapshots =
+            Vec::from_iter(self.db.in_lanes(wanted.into_keys(), claim)?.into_iter().flatten());
+        snapshots.sort_by_key(|it| it.id);
+        Ok(snapshots)
     }
 
     fn claim_one(&self, tx: &mut Transaction<'_>, id: FarmId, life: i64) -> Snapshot {

@@ -91,7 +91,7 @@ pub(super) fn publish(
     }
     if is_final {
         drop_unwanted_diagrams(tx, id, &findings);
-        compaction::compact(tx.sql, id, tx.farm.serial)?;
+        compaction::compact(tx.sql, id, tx.campaigns[&id].last_serial(id))?;
         let progress = tx.campaigns.row(id);
         (progress.finished, progress.claim) = (Some(tx.now), None);
         let (checked, failed) = (progress.seeds_checked, progress.seeds_failed);

@@ -22,12 +22,20 @@ const PAGE: u64 = 50_000;
 const NAMES_MAX: usize = 4096;
 const HISTOGRAMS_MAX: usize = 200_000;
 
-/// The farm, and its time.
+/// The farm with all that the ledger adds to it, and its time.
 pub(crate) fn farm(sql: &mut Sql) -> Result<(Farm, i64), Error> {
-    let (Json(farm), clock): (Json<Farm>, _) =
+    let ledger = sql.later("SELECT entry FROM ledger", values![]);
+    let (Json(mut farm), clock): (Json<Farm>, _) =
         sql.one("SELECT state, NOW_MS FROM farm", values![])?;
+    farm.add(&mut Vec::from_iter(ledger.rows()?.into_iter().map(|Json(it)| it)));
     let now = farm.time(clock);
     Ok((farm, now))
+}
+
+pub(crate) const OPEN_CAMPAIGNS: &str = "SELECT campaign, state FROM progress WHERE open = 1";
+
+pub(crate) fn open_campaigns(sql: &mut Sql) -> Result<BTreeMap<FarmId, Progress>, Error> {
+    Ok(sql.rows(OPEN_CAMPAIGNS, values![])?.into_iter().map(|(id, Json(it))| (id, it)).collect())
 }
 
 fn progress(sql: &mut Sql, id: FarmId) -> Result<Progress, Error> {

@@ -72,13 +72,14 @@ struct Dialect {
     count_farm_tables: &'static str,
     /// Frees the space of rows that were replaced, in the tables where that happens all the time.
     vacuum: &'static str,
+    /// Whether write transactions can run side by side.
+    has_row_locks: bool,
 }
 
 pub(crate) struct Pool {
     backend: Box<dyn Backend>,
     idle: Mutex<Vec<Box<dyn Connection>>>,
-    /// The database runs one writer at a time anyway. This lock keeps a process's other threads
-    /// from polling it.
+    /// SQLite runs one writer at a time anyway. This keeps a process's other threads from polling it.
     writing: Mutex<()>,
 }
 
@@ -133,8 +134,12 @@ impl Pool {
     }
 
     pub fn write<T>(&self, work: impl FnOnce(&mut Sql) -> Result<T, Error>) -> Result<T, Error> {
-        let _writing = self.writing.lock().unwrap_or_else(PoisonError::into_inner);
+        let _writing = (!self.has_row_locks()).then(|| self.writing.lock());
         self.transact(self.backend.dialect().begin_writing, work)
+    }
+
+    pub fn has_row_locks(&self) -> bool {
+        self.backend.dialect().has_row_locks
     }
 
     pub fn vacuum(&self) -> Result<(), Error> {

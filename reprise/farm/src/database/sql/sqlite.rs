@@ -46,6 +46,7 @@ impl Backend for Sqlite {
             lock_schema: "SELECT 1",
             count_farm_tables: "SELECT count(*) FROM sqlite_schema WHERE name = 'farm'",
             vacuum: "",
+            has_row_locks: false,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The state of the farm as a whole: its clock, its counters and each user's share.
 
-use crate::api::{Canary, FarmId, LeaseId};
+use crate::api::{Canary, FarmId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -8,11 +8,10 @@ use std::collections::BTreeMap;
 const OUTAGE: i64 = 4_000;
 /// How far behind a user may fall and still catch up. It lets refunds count.
 const CREDIT_MAX: i64 = 2_000;
-const LEASE_RANDOM_BITS: u32 = 24;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Farm {
-    /// The time of the latest transaction.
+    /// When it was last locked.
     pub last_write: i64,
     /// What is added to the database's clock, which another host's may have set back.
     pub offset: i64,
@@ -20,9 +19,6 @@ pub struct Farm {
     pub resumed: i64,
     /// When the tables were last tidied.
     pub tidied: i64,
-    /// The latest number given to a lease, job or tally.
-    #[serde(rename = "last_serial")]
-    pub serial: u64,
     pub campaigns: u32,
     pub worker_counts: WorkerCounts,
     /// Normal time, and background time.
@@ -36,8 +32,25 @@ pub struct Farm {
     pub leases_expired: u64,
 }
 
+/// What one transaction adds to the [`Farm`], without waiting for its lock.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub struct LedgerEntry {
+    pub at: i64,
+    /// For each of the farm's shares, the time that users are charged or refunded.
+    pub charges: [BTreeMap<String, i64>; 2],
+    /// And how far its floor may rise.
+    pub floors: [i64; 2],
+    /// The workers that are new. The next sweep counts exactly.
+    pub joined: WorkerCounts,
+    pub proven: Option<FarmId>,
+    pub seeds_checked: u64,
+    pub seeds_failed: u64,
+    pub cpu: i64,
+    pub leases_expired: u64,
+}
+
 /// The workers that are alive.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct WorkerCounts {
     pub workers: u64,
     pub machines: u64,
@@ -45,7 +58,7 @@ pub struct WorkerCounts {
 }
 
 /// The core time that each user has had. The one who has had least is served next.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Shares {
     /// No user counts as having had less than this, so that an idle user builds up no credit.
     floor: i64,
@@ -68,32 +81,43 @@ impl Farm {
         now
     }
 
-    pub fn next_serial(&mut self) -> u64 {
-        self.serial += 1;
-        self.serial
+    pub fn add(&mut self, entries: &mut [LedgerEntry]) {
+        entries.sort_by_key(|entry| entry.at);
+        for entry in entries {
+            for (tier, shares) in self.shares.iter_mut().enumerate() {
+                shares.floor = shares.floor.max(entry.floors[tier]);
+                entry.charges[tier].iter().for_each(|(user, &time)| shares.charge(user, time));
+            }
+            self.worker_counts.workers += entry.joined.workers;
+            self.worker_counts.cores += entry.joined.cores;
+            self.proven = entry.proven.or(self.proven);
+            self.seeds_checked += entry.seeds_checked;
+            self.seeds_failed += entry.seeds_failed;
+            self.leases_expired += entry.leases_expired;
+        }
+        for Shares { floor, used } in &mut self.shares {
+            used.retain(|_, used| used > floor);
+        }
     }
 
-    /// Later leases have greater numbers. The low bits are random, so that a database which is
-    /// restored from a backup does not give out the numbers of leases that workers still hold.
-    pub fn next_lease(&mut self) -> LeaseId {
-        LeaseId(self.next_serial() << LEASE_RANDOM_BITS | fastrand::u64(..1 << LEASE_RANDOM_BITS))
+    pub fn cores(&self) -> u64 {
+        self.worker_counts.cores.max(1)
     }
 }
 
 impl Shares {
     /// How far above the floor a user is.
     pub fn used(&self, user: &str) -> i64 {
-        self.used.get(user).map_or(0, |used| used - self.floor)
+        self.used.get(user).map_or(0, |used| (used - self.floor).max(0))
     }
 
     /// Charges for some time, or refunds it.
-    pub fn charge(&mut self, user: &str, time: i64) {
+    fn charge(&mut self, user: &str, time: i64) {
         self.used.insert(user.into(), self.floor + (self.used(user) + time).max(0));
     }
 
-    /// Notes the least that any user with work to do has [`Shares::used`].
-    pub fn rise_to(&mut self, least: i64) {
-        self.floor += (least - CREDIT_MAX).max(0);
-        self.used.retain(|_, used| *used > self.floor);
+    /// The floor, given the least that any user with work to do has [`Shares::used`].
+    pub fn floor_under(&self, least: i64) -> i64 {
+        self.floor + (least - CREDIT_MAX).max(0)
     }
 }

@@ -1,9 +1,9 @@
 //! How far a campaign has got, and what it may still hand out.
 
-use super::{FeatureDictionary, Suspect, price, span};
+use super::{FeatureDictionary, Suspect, Work, millis, price, span};
 use crate::api::{Ending, FarmId, LeaseId, Priority, SHRINKING_MAX, Status, Version};
 use rangemap::RangeSet;
-use reprise_campaign::{Goal, GuidedTotals, SeedRange};
+use reprise_campaign::{Goal, GuidedTotals};
 use reprise_driver::runner::BuildId;
 use reprise_plan::Seed;
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,9 @@ pub struct Progress {
     /// As in its status.
     #[serde(default)]
     pub nonce: u32,
+    /// How many jobs and tallies it has had.
+    #[serde(default)]
+    pub serial: u32,
     pub submitted: i64,
     pub started: Option<i64>,
     pub ending: Option<Ending>,
@@ -157,6 +160,7 @@ impl Progress {
             goal: Goal { profile: None, ..goal.clone() },
             corpus: None,
             nonce: fastrand::u32(1..),
+            serial: 0,
             submitted: now,
             started: None,
             ending: None,
@@ -202,6 +206,11 @@ impl Progress {
             worker_errors: BTreeMap::new(),
             trouble: None,
         }
+    }
+
+    /// The number of its latest job or tally. No other campaign's has the same.
+    pub fn last_serial(&self, id: FarmId) -> u64 {
+        u64::from(id.0) << 32 | u64::from(self.serial)
     }
 
     /// Which of the farm's [shares](super::Farm::shares) it draws on.
@@ -335,22 +344,17 @@ impl Progress {
     /// Takes some of an [offer](Progress::offer): enough for `target`, but few while their speed is
     /// in doubt, and few near the end, so that all `cores` finish together. Also gives their likely
     /// price.
-    pub fn issue(
-        &mut self,
-        offer: Range<u64>,
-        target: Duration,
-        cores: u64,
-    ) -> (SeedRange, Duration) {
+    pub fn issue(&mut self, offer: Range<u64>, target: Duration, cores: u64) -> (Work, i64) {
         let each = self.each(self.seeds_held);
         let count = (target.div_duration_f64(each) as u64)
             .min(self.seeds_checked.saturating_mul(2))
             .min(self.available().div_ceil(cores))
             .clamp(1, LEASE_SEEDS_MAX);
-        let Range { start, end } = offer;
-        let seeds = SeedRange::new(start, start + count.min(end - start)).expect("it has some");
-        self.unissued.remove(seeds.numbers());
-        self.seeds_leased += seeds.count();
-        (seeds, price(self.each(self.seeds_cpu), each) * seeds.count() as u32)
+        let (start, count) = (offer.start, count.min(offer.end - offer.start));
+        self.unissued.remove(start..start + count);
+        self.seeds_leased += count;
+        let price = price(self.each(self.seeds_cpu), each) * count as u32;
+        (Work::Seeds { start, until: start + count }, millis(price))
     }
 
     /// How long this many of its seeds are likely to hold a core.

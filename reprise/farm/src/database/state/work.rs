@@ -2,6 +2,7 @@
 
 use super::WorkerCounts;
 use crate::api::{FarmId, Piece, Repetition, SpotCheck};
+use crate::database::sql::{Row, values};
 use rangemap::RangeSet;
 use reprise_driver::runner::BisectStep;
 use reprise_driver::triage::FindingId;
@@ -23,6 +24,7 @@ pub struct Worker {
     pub name: String,
     pub machine: String,
     pub cores: u32,
+    /// Those that the transaction adds to its row.
     pub seeds_checked: u64,
     pub trouble: String,
 }
@@ -169,6 +171,11 @@ impl Mismatch {
 }
 
 impl Worker {
+    pub fn row(&self) -> Row {
+        let Worker { id, seen, name, machine, cores, seeds_checked, trouble } = self;
+        values![*id, *seen, &**name, &**machine, *cores, *seeds_checked, &**trouble]
+    }
+
     pub fn origin(&self) -> Origin {
         Origin { worker: self.id, machine: self.machine.clone() }
     }
@@ -178,6 +185,11 @@ impl Job {
     /// Whether it may hold a core for minutes.
     pub fn is_long(&self) -> bool {
         matches!(self.kind, JobKind::Shrink(_))
+    }
+
+    /// What it is taken to cost, until it has been done.
+    pub fn expected(&self) -> i64 {
+        if self.is_long() { 10_000 } else { 1_000 }
     }
 
     /// Whether its campaign's results may depend on it.

@@ -6,7 +6,7 @@ use crate::database::sql::{Json, Sql, values};
 use crate::database::state::{JobKind, Progress};
 use crate::database::{Database, Error, read};
 
-/// Every transaction reads every open campaign, so no one user may make that slow.
+/// Scheduling reads every open campaign, so no one user may make that slow.
 const UNFINISHED_MAX: usize = 100;
 
 impl Database {
@@ -33,7 +33,7 @@ impl Database {
 
     /// Withdraws all of a campaign's work, unless it has finished.
     pub fn cancel(&self, caller: &TokenInfo, id: FarmId) -> Result<Status, Error> {
-        self.transaction(|tx| {
+        self.transaction_on(&[id], |tx| {
             let status = read::status(tx.sql, id)?;
             if status.owner != caller.name && caller.role != Role::Admin {
                 let owner = status.owner;
@@ -51,12 +51,15 @@ impl Database {
 impl Transaction<'_> {
     pub(super) fn start(&mut self, owner: &str, submission: &Submission) -> Result<FarmId, Error> {
         let Submission { key, build_id, catalog, goal, priority, corpus, .. } = submission;
+        let query = "SELECT state FROM progress JOIN campaigns ON id = campaign
+                     WHERE open = 1 AND owner = $1";
+        let open = self.sql.later::<Json<Progress>>(query, values![owner]);
         let touch = "UPDATE builds SET used = $2 WHERE id = $1 RETURNING bytes";
         if self.sql.maybe::<u64>(touch, values![build_id.as_str(), self.now])?.is_none() {
             return Err(Error::Unknown(format!("build {build_id}")));
         }
-        let own =
-            || self.campaigns.values().filter(|it| it.owner == owner && it.finished.is_none());
+        let open = open.rows()?;
+        let own = || open.iter().map(|Json(it)| it).filter(|it| it.finished.is_none());
         if own().count() >= UNFINISHED_MAX {
             let why = format!("{owner} has {UNFINISHED_MAX} unfinished campaigns; cancel some");
             return Err(Error::Invalid(why));
@@ -83,6 +86,7 @@ impl Transaction<'_> {
     /// Stops a campaign at once. Its results so far are kept, and grouped one last time. So are
     /// those that workers have yet to report.
     pub(in crate::database) fn abandon(&mut self, id: FarmId, ending: Ending) -> Result<(), Error> {
+        self.load_campaign(id)?;
         let query = "SELECT id, state FROM leases WHERE campaign = $1";
         for lease in self.load_leases(query, values![id])? {
             self.expire_lease(lease);

@@ -18,7 +18,7 @@ impl Transaction<'_> {
         avoid: Option<Origin>,
         subject: &impl Serialize,
     ) {
-        let id = self.farm.next_serial();
+        let id = self.next_serial(campaign);
         let (since, allowance) = (self.now, None);
         let job = Job { campaign, kind, since, leased: false, avoid, penalty: 0, allowance };
         let row = values![id, Json(&job), Json(subject), campaign];

@@ -11,7 +11,7 @@ use std::ops::Range;
 /// What a lease, open or closed, lets its worker report.
 #[derive(Clone)]
 pub(super) struct Grant {
-    worker: i64,
+    pub worker: i64,
     pub campaign: FarmId,
     pub seeds: Range<u64>,
     /// Its job, if an answer to that may show a failure.
@@ -42,7 +42,8 @@ impl Transaction<'_> {
     /// The time that it is expected to take is charged at once. Otherwise the user who has had
     /// least would get every core that came free before the first report.
     pub(super) fn open(&mut self, worker: i64, campaign: FarmId, work: Work, time: i64) -> LeaseId {
-        let (id, now) = (self.farm.next_lease(), self.now);
+        // A database that is restored from a backup must not give out those that workers still hold.
+        let (id, now) = (LeaseId(getrandom::u64().expect("the kernel has some") >> 1), self.now);
         self.leases.insert(id, Lease::new(worker, campaign, work, now, time));
         let progress = self.campaigns.row(campaign);
         progress.leases += 1;
@@ -118,35 +119,11 @@ impl Transaction<'_> {
         self.closed_leases.insert(id, grant);
     }
 
-    /// Reads those of these leases that are not open, and have been remembered.
-    pub(super) fn load_closed_leases(
-        &mut self,
-        ids: impl Iterator<Item = LeaseId>,
-    ) -> Result<(), Error> {
-        let ids = ids.filter(|id| !self.leases.contains_key(id)).map(|id| id.0.cast_signed());
-        let ids = Vec::from_iter(ids);
-        if !ids.is_empty() {
-            let query = "SELECT id, worker, campaign, start, until, job FROM closed_leases WHERE id = ANY($1)";
-            for (id, worker, campaign, start, until, Json(job)) in
-                self.sql.rows(query, values![ids])?
-            {
-                self.closed_leases.insert(id, Grant { worker, campaign, seeds: start..until, job });
-            }
-        }
-        Ok(())
-    }
-
-    /// What a lease gave this worker, if it is one of its own. Its campaign is loaded.
-    pub(super) fn grant_of(
-        &mut self,
-        worker: &Worker,
-        id: LeaseId,
-    ) -> Result<Option<Grant>, Error> {
+    /// What a lease gave this worker, if it is one of its own and has been read.
+    pub(super) fn grant_of(&self, worker: &Worker, id: LeaseId) -> Option<Grant> {
         let open = self.leases.get(&id).map(|lease| self.grant_by(lease));
         let grant = open.or_else(|| self.closed_leases.get(&id).cloned());
-        let grant = grant.filter(|grant| grant.worker == worker.id);
-        grant.iter().try_for_each(|grant| self.load_campaign(grant.campaign))?;
-        Ok(grant)
+        grant.filter(|grant| grant.worker == worker.id)
     }
 
     fn grant_by(&self, &Lease { worker, campaign, work, .. }: &Lease) -> Grant {

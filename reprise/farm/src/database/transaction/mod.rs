@@ -1,25 +1,26 @@
-//! A write transaction: take the lock, read the open campaigns, decide in memory, write what
-//! changed.
+//! A write transaction: lock some campaigns or the farm, decide in memory, write what changed.
 //!
-//! Every transaction writes the `farm` row, even one that finds nothing to do, so its commit waits
-//! for the standby. Otherwise a retried request could be acknowledged because of a first attempt
-//! that only the primary has.
+//! Locks are taken in one order: the farm, campaigns by their numbers, builds, workers. What a
+//! campaign adds to the farm's shares and counters goes in a row of the ledger, and so takes no lock.
 //!
-//! Each round trip to the database under the lock holds up the whole farm. So the queries that a
-//! transaction is sure to need are sent with the lock, and those that only its caller needs are
-//! sent with the commit.
+//! Taking a lock is a write, so even a transaction that finds nothing to do waits for the standby.
+//! Otherwise a retried request could be acknowledged because of a first attempt that only the
+//! primary has.
+//!
+//! Each round trip to the database under a lock holds up others. So the queries that a transaction
+//! is sure to need are sent with the lock, and those that only its caller needs with the commit.
 
 mod campaigns;
-mod exchange;
 mod failure_types;
 mod failures;
+mod grants;
 mod jobs;
 mod leases;
 mod mismatch;
 mod named_failures;
 mod rechecks;
+mod reports;
 mod results;
-mod schedule;
 mod suspects;
 mod sweep;
 mod table;
@@ -29,28 +30,34 @@ pub(super) use failures::{Report, Sample, Source};
 pub(super) use named_failures::{Named, Run};
 
 use crate::api::{FarmId, Interval, LeaseId, Priority};
-use crate::database::sql::{Json, Packed, Row, Sql, values};
-use crate::database::state::{Farm, Job, Lease, Progress, Worker, millis, span};
+use crate::database::sql::{Json, Later, Packed, Row, Sql, values};
+use crate::database::state::{Farm, Job, Lease, LedgerEntry, Progress, Worker, millis, span};
 use crate::database::{Database, Error, LAYOUT, Settings};
 use leases::Grant;
 use rangemap::RangeSet;
 use reprise_campaign::Tally;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::panic::resume_unwind;
 use std::time::{Duration, Instant};
 use table::Table;
 
-/// Everyone waits for a transaction that takes this long, so an operator should hear of it.
+/// Others wait for a transaction that takes this long, so an operator should hear of it.
 const SLOW: Duration = Duration::from_secs(1);
+/// Work on many campaigns is split into so many transactions, which run side by side. All
+/// coordinators split alike, so each transaction waits for at most one of any other's.
+const LANES: u32 = 4;
 
 pub(crate) struct Transaction<'a> {
     pub sql: &'a mut Sql,
     pub now: i64,
+    /// It may be changed only if it is locked. Otherwise it is up to a second old.
     pub farm: Farm,
+    pub ledger: LedgerEntry,
     settings: Settings,
-    /// Every open campaign.
+    /// The campaigns that are locked.
     pub campaigns: Table<FarmId, Progress>,
-    /// Every job.
+    /// All of their jobs.
     pub jobs: Table<u64, Job>,
     /// Only the leases and workers that the transaction is about.
     leases: Table<LeaseId, Lease>,
@@ -70,18 +77,34 @@ pub(crate) struct Transaction<'a> {
     checked: Vec<Row>,
     failures: Vec<Row>,
     plans: Vec<Row>,
-    /// How many users had seeds to check when the transaction began.
-    users: u64,
 }
 
-/// The transactions of one [`Database`] and its clones. A farm is full when those of all its
-/// coordinators together hold the lock all the time.
+/// The transactions of one [`Database`] and its clones.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TransactionStats {
     /// How many have committed.
     pub count: u64,
-    /// How long they held the lock.
+    /// How long they held their locks, shared among those that can be held at once. A farm is full
+    /// when those of all its coordinators add up to all the time.
     pub held: Duration,
+}
+
+/// Some campaigns and their jobs, locked once the queries have been sent.
+struct Locked {
+    campaigns: Later<(FarmId, Json<Progress>)>,
+    jobs: Later<(u64, Json<Job>)>,
+}
+
+impl Locked {
+    fn ask(sql: &mut Sql, campaigns: &[FarmId]) -> Locked {
+        let ids = Vec::from_iter(campaigns.iter().map(|id| i64::from(id.0)));
+        let lock = "SELECT campaign, state FROM progress WHERE campaign = ANY($1) ORDER BY campaign
+                    /* not in SQLite */ FOR UPDATE";
+        Locked {
+            campaigns: sql.later(lock, values![ids.clone()]),
+            jobs: sql.later("SELECT id, state FROM jobs WHERE campaign = ANY($1)", values![ids]),
+        }
+    }
 }
 
 impl Database {
@@ -90,51 +113,110 @@ impl Database {
         *self.transaction_stats.lock().expect("nothing panics over it")
     }
 
+    /// A transaction that locks the farm, and no campaign but those that it loads.
     pub(crate) fn transaction<T>(
         &self,
         work: impl FnOnce(&mut Transaction<'_>) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        self.transaction_with_queries(|_| (), |tx, ()| work(tx))
+        self.transaction_with_queries(None, |_| (), |tx, ()| work(tx))
     }
 
-    /// A transaction whose `work` is given the answers to the queries that `ask` queues.
+    /// A transaction that locks only these campaigns.
+    pub(crate) fn transaction_on<T>(
+        &self,
+        campaigns: &[FarmId],
+        work: impl FnOnce(&mut Transaction<'_>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.transaction_with_queries(Some(campaigns), |_| (), |tx, ()| work(tx))
+    }
+
+    /// A transaction on some `campaigns`, or else on the farm. Its `work` is given the answers to the
+    /// queries that `ask` queues. Those are run once the locks are held.
     pub(crate) fn transaction_with_queries<A, T>(
         &self,
+        campaigns: Option<&[FarmId]>,
         ask: impl FnOnce(&mut Sql) -> A,
         work: impl FnOnce(&mut Transaction<'_>, A) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let (start, mut waited, mut worked) = (Instant::now(), Duration::ZERO, Duration::ZERO);
         let result = self.pool.write(|sql| {
-            let lock = "UPDATE farm SET transactions = transactions + 1 WHERE layout = $1
-                        RETURNING state, NOW_MS";
-            let farm = sql.later(lock, values![LAYOUT]);
-            // Each of these is run once the lock is held, and sees all that earlier transactions
-            // did.
-            let open = sql.later("SELECT campaign, state FROM progress WHERE open = 1", values![]);
-            let jobs = sql.later("SELECT id, state FROM jobs", values![]);
+            let locked = campaigns.filter(|it| !it.is_empty()).map(|it| Locked::ask(sql, it));
+            let query = match campaigns {
+                Some(_) => "SELECT state, NOW_MS FROM farm WHERE layout = $1",
+                None => {
+                    "UPDATE farm SET transactions = transactions + 1 WHERE layout = $1
+                     RETURNING state, NOW_MS"
+                }
+            };
+            let farm = sql.later(query, values![LAYOUT]);
+            let take_ledger = || sql.later("DELETE FROM ledger RETURNING entry", values![]);
+            let ledger = campaigns.is_none().then(take_ledger);
             let asked = ask(sql);
             let all_read: i64 = sql.one("SELECT NOW_MS", values![])?;
             let upgraded =
                 || Error::Unavailable("a later version of reprise has upgraded it".into());
-            let (Json(farm), clock) = farm.rows()?.pop().ok_or_else(upgraded)?;
+            let (Json::<Farm>(farm), clock) = farm.rows()?.pop().ok_or_else(upgraded)?;
             waited = start.elapsed().saturating_sub(span(all_read - clock));
+
             let mut tx = Transaction::begin(sql, farm, clock, self.settings);
-            tx.load(open.rows()?, jobs.rows()?);
+            locked.map_or(Ok(()), |locked| tx.load(locked))?;
+            ledger.map_or(Ok(()), |ledger| tx.take_ledger(ledger))?;
+            let unlocked = campaigns.map(|_| tx.farm.clone());
             let result = work(&mut tx, asked)?;
+            match unlocked {
+                Some(farm) => assert!(farm == tx.farm, "the farm was changed without its lock"),
+                None => tx.sql.change("UPDATE farm SET state = $1", values![Json(&tx.farm)]),
+            }
             tx.save()?;
             worked = start.elapsed() - waited;
             Ok(result)
-        });
+        })?;
         let committed = start.elapsed() - waited - worked;
-        let result = result?;
         let mut taken = self.transaction_stats.lock().expect("nothing panics over it");
-        (taken.count, taken.held) = (taken.count + 1, taken.held + worked + committed);
+        taken.count += 1;
+        if campaigns.is_none_or(|it| !it.is_empty()) {
+            taken.held += (worked + committed) / self.lanes();
+        }
         drop(taken);
         if worked + committed > SLOW {
             let [waited_ms, worked_ms, committed_ms] = [waited, worked, committed].map(millis);
             tracing::warn!(waited_ms, worked_ms, committed_ms, "slow transaction");
         }
         Ok(result)
+    }
+
+    /// Does something while it holds a campaign's lock, or else the farm's. It is for tests.
+    #[cfg(feature = "fixtures")]
+    pub fn while_locked(&self, campaign: Option<FarmId>, act: impl FnOnce()) -> Result<(), Error> {
+        let work = |_: &mut Transaction<'_>, ()| {
+            act();
+            Ok(())
+        };
+        self.transaction_with_queries(campaign.as_ref().map(std::slice::from_ref), |_| (), work)
+    }
+
+    fn lanes(&self) -> u32 {
+        if self.pool.has_row_locks() { LANES } else { 1 }
+    }
+
+    /// Splits campaigns into a few sets, and works on those side by side.
+    pub(crate) fn in_lanes<T: Send>(
+        &self,
+        campaigns: impl IntoIterator<Item = FarmId>,
+        work: impl Fn(&[FarmId]) -> Result<T, Error> + Sync,
+    ) -> Result<Vec<T>, Error> {
+        let mut lanes = BTreeMap::<_, Vec<_>>::new();
+        for campaign in BTreeSet::from_iter(campaigns) {
+            lanes.entry(campaign.0 % self.lanes()).or_default().push(campaign);
+        }
+        let Some((_, own)) = lanes.pop_first() else { return Ok(Vec::new()) };
+        std::thread::scope(|scope| {
+            let others = Vec::from_iter(lanes.values().map(|lane| scope.spawn(|| work(lane))));
+            let own = work(&own);
+            let others =
+                others.into_iter().map(|it| it.join().unwrap_or_else(|it| resume_unwind(it)));
+            [own].into_iter().chain(others).collect()
+        })
     }
 }
 
@@ -149,6 +231,7 @@ impl Transaction<'_> {
             sql,
             now: farm.tick(clock),
             farm,
+            ledger: LedgerEntry::default(),
             settings,
             campaigns: Table::new(),
             jobs: Table::new(),
@@ -163,29 +246,53 @@ impl Transaction<'_> {
             second_passes: Vec::new(),
             counted: BTreeMap::new(),
             failure_types: BTreeMap::new(),
-            users: 1,
         }
     }
 
-    pub(super) fn load(
-        &mut self,
-        open: Vec<(FarmId, Json<Progress>)>,
-        jobs: Vec<(u64, Json<Job>)>,
-    ) {
-        self.campaigns.load(open.into_iter().map(|(id, Json(progress))| (id, progress)));
-        self.jobs.load(jobs.into_iter().map(|(id, Json(job))| (id, job)));
-        let searching = self.campaigns.values().filter(|it| it.ending.is_none());
-        self.users = searching.map(|it| &it.owner).collect::<BTreeSet<_>>().len().max(1) as u64;
+    fn load(&mut self, Locked { campaigns, jobs }: Locked) -> Result<(), Error> {
+        self.campaigns.load(campaigns.rows()?.into_iter().map(|(id, Json(it))| (id, it)));
+        self.jobs.load(jobs.rows()?.into_iter().map(|(id, Json(job))| (id, job)));
+        Ok(())
     }
 
-    /// A transaction starts with the open campaigns, and a result may be of any.
+    /// Locks and reads a campaign and its jobs, unless that has been done.
     pub(super) fn load_campaign(&mut self, campaign: FarmId) -> Result<(), Error> {
         if !self.campaigns.contains_key(&campaign) {
-            let query = "SELECT state FROM progress WHERE campaign = $1";
-            let Json(progress) = self.sql.one(query, values![campaign])?;
-            self.campaigns.load([(campaign, progress)]);
+            let locked = Locked::ask(self.sql, &[campaign]);
+            self.sql.flush()?;
+            self.load(locked)?;
+        }
+        let unknown = || Error::Unknown(format!("campaign {campaign}"));
+        self.campaigns.get(&campaign).map(drop).ok_or_else(unknown)
+    }
+
+    fn take_ledger(&mut self, entries: Later<Json<LedgerEntry>>) -> Result<(), Error> {
+        let mut entries = Vec::from_iter(entries.rows()?.into_iter().map(|Json(it)| it));
+        self.farm.add(&mut entries);
+        entries.retain(|it| it.seeds_checked + it.seeds_failed > 0 || it.cpu > 0);
+        let start = |it: &LedgerEntry| it.at - it.at % (Interval::SECONDS * 1000);
+        for interval in entries.chunk_by(|one, other| start(one) == start(other)) {
+            let sum = |of: fn(&LedgerEntry) -> u64| interval.iter().map(of).sum::<u64>();
+            let (checked, failed) = (sum(|it| it.seeds_checked), sum(|it| it.seeds_failed));
+            self.sql.change(
+                "INSERT INTO throughput VALUES ($1, $2, $3, $4) ON CONFLICT (start) DO UPDATE
+                 SET checked = throughput.checked + $2, failed = throughput.failed + $3,
+                     cpu = throughput.cpu + $4",
+                values![start(&interval[0]), checked, failed, sum(|it| it.cpu.cast_unsigned())],
+            );
         }
         Ok(())
+    }
+
+    /// A number for a new job or tally.
+    pub(super) fn next_serial(&mut self, campaign: FarmId) -> u64 {
+        let progress = self.campaigns.row(campaign);
+        progress.serial += 1;
+        progress.last_serial(campaign)
+    }
+
+    pub fn cores(&self) -> u64 {
+        self.farm.cores()
     }
 
     /// Whether a campaign has no work left that could change its results, unless more is shrunk.
@@ -200,7 +307,7 @@ impl Transaction<'_> {
     fn charge(&mut self, campaign: FarmId, time: i64) {
         let progress = self.campaigns.row(campaign);
         progress.used += time;
-        self.farm.shares[progress.tier()].charge(&progress.owner, time);
+        *self.ledger.charges[progress.tier()].entry(progress.owner.clone()).or_default() += time;
     }
 
     pub(super) fn save(mut self) -> Result<(), Error> {
@@ -208,7 +315,7 @@ impl Transaction<'_> {
         self.settle_campaigns();
         self.save_tallies();
         self.save_campaigns();
-        let Transaction { sql, leases, workers, jobs, farm, checked, .. } = self;
+        let Transaction { sql, leases, workers, jobs, ledger, checked, now, .. } = self;
         for (id, job) in jobs.changed() {
             sql.change("UPDATE jobs SET state = $2 WHERE id = $1", values![id, Json(job)]);
         }
@@ -225,17 +332,16 @@ impl Transaction<'_> {
         if !closed.is_empty() {
             sql.change("DELETE FROM leases WHERE id = ANY($1)", values![closed]);
         }
-        let row = |(id, it): (_, &Worker)| {
-            values![id, it.seen, &*it.name, &*it.machine, it.cores, it.seeds_checked, &*it.trouble]
-        };
+        sql.insert("INSERT INTO checked VALUES ROWS", checked);
+        if ledger != LedgerEntry::default() {
+            let entry = Json(LedgerEntry { at: now, ..ledger });
+            sql.change("INSERT INTO ledger VALUES ($1)", values![entry]);
+        }
         sql.insert(
             "INSERT INTO workers VALUES ROWS ON CONFLICT (id) DO UPDATE
-             SET seen = excluded.seen, name = excluded.name, machine = excluded.machine,
-                 cores = excluded.cores, seeds = excluded.seeds, trouble = excluded.trouble",
-            workers.changed().map(row).collect(),
+             SET seeds = workers.seeds + excluded.seeds, trouble = excluded.trouble",
+            workers.changed().map(|(_, worker)| worker.row()).collect(),
         );
-        sql.insert("INSERT INTO checked VALUES ROWS", checked);
-        sql.change("UPDATE farm SET state = $1", values![Json(farm)]);
         Ok(())
     }
 
@@ -257,43 +363,36 @@ impl Transaction<'_> {
             self.campaigns.row(job.campaign).shrinking += 1;
         }
         let with_jobs: BTreeSet<_> = self.jobs.values().map(|job| job.campaign).collect();
+        let had_jobs: BTreeSet<_> = self.jobs.removed().map(|(_, job)| job.campaign).collect();
+        let (mut rows, mut builds) = (Vec::new(), BTreeSet::new());
         for (&id, progress) in self.campaigns.iter() {
             let open = progress.finished.is_none() || with_jobs.contains(&id);
-            if !open && progress.priority != Priority::Canary {
-                let touch = "UPDATE builds SET used = $2 WHERE id = $1";
-                self.sql.change(touch, values![progress.build.as_str(), self.now]);
+            if self.campaigns.has_changed(id) || had_jobs.contains(&id) {
+                rows.push(values![id, if open { 1 } else { -self.now }, Json(progress)]);
+                let is_last_use = !open && progress.priority != Priority::Canary;
+                builds.extend(is_last_use.then(|| progress.build.as_str()));
             }
-            if !open || self.campaigns.has_changed(id) {
-                self.sql.change(
-                    "INSERT INTO progress VALUES ($1, $2, $3)
-                     ON CONFLICT (campaign) DO UPDATE SET open = $2, state = $3",
-                    values![id, if open { 1 } else { -self.now }, Json(progress)],
-                );
-            }
+        }
+        self.sql.insert(
+            "INSERT INTO progress VALUES ROWS
+             ON CONFLICT (campaign) DO UPDATE SET open = excluded.open, state = excluded.state",
+            rows,
+        );
+        for build in builds {
+            self.sql.change("UPDATE builds SET used = $2 WHERE id = $1", values![build, self.now]);
         }
     }
 
     fn save_tallies(&mut self) {
-        let (mut checked, mut failed, mut cpu) = (0, 0, 0);
-        for (&campaign, tally) in &self.tallies {
-            let row = values![campaign, self.farm.next_serial(), Packed(tally)];
-            self.sql.change("INSERT INTO tallies VALUES ($1, $2, $3)", row);
+        let mut rows = Vec::new();
+        for (campaign, tally) in std::mem::take(&mut self.tallies) {
+            rows.push(values![campaign, self.next_serial(campaign), Packed(&tally)]);
             if self.campaigns[&campaign].priority != Priority::Canary {
-                checked += tally.totals.seeds_checked;
-                failed += tally.totals.seeds_failed;
-                cpu += millis(tally.totals.cpu);
+                self.ledger.seeds_checked += tally.totals.seeds_checked;
+                self.ledger.seeds_failed += tally.totals.seeds_failed;
+                self.ledger.cpu += millis(tally.totals.cpu);
             }
         }
-        self.farm.seeds_checked += checked;
-        self.farm.seeds_failed += failed;
-        if !self.tallies.is_empty() {
-            let start = self.now - self.now % (Interval::SECONDS * 1000);
-            self.sql.change(
-                "INSERT INTO throughput VALUES ($1, $2, $3, $4) ON CONFLICT (start) DO UPDATE
-                 SET checked = throughput.checked + $2, failed = throughput.failed + $3,
-                     cpu = throughput.cpu + $4",
-                values![start, checked, failed, cpu],
-            );
-        }
+        self.sql.insert("INSERT INTO tallies VALUES ROWS", rows);
     }
 }

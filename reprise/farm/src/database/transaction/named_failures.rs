@@ -50,7 +50,7 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let mut by_campaign = BTreeMap::<_, Vec<_>>::new();
         for &name in names {
-            let Some(grant) = self.grant_of(worker, name.lease)? else { continue };
+            let Some(grant) = self.grant_of(worker, name.lease) else { continue };
             let (seed, run) = match grant.job {
                 Some(JobKind::Compare(pass, _)) => (pass.seed, Run::Seed),
                 Some(JobKind::Recheck(..)) => (name.seed, Run::Recheck),

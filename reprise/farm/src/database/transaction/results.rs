@@ -26,7 +26,7 @@ const CORES_A_COMPARISON: u64 = 16;
 impl Transaction<'_> {
     /// Records a piece, unless its worker was never given that work. Says whether it did.
     pub(super) fn take_piece(&mut self, worker: &mut Worker, piece: &Piece) -> Result<bool, Error> {
-        let Some(grant) = self.grant_of(worker, piece.lease)?.filter(|it| it.covers(piece)) else {
+        let Some(grant) = self.grant_of(worker, piece.lease).filter(|it| it.covers(piece)) else {
             return Ok(false);
         };
         let (campaign, mut repeated) = (grant.campaign, RangeSet::new());
@@ -79,7 +79,7 @@ impl Transaction<'_> {
             progress.owe(seeds.end);
             progress.settle(self.now);
             if progress.priority != Priority::Canary {
-                self.farm.proven = Some(campaign);
+                self.ledger.proven = Some(campaign);
                 self.sample_pass(campaign, worker, piece, &repeated);
             }
         } else {

@@ -3,10 +3,10 @@
 //! The canary is a campaign that must fail. It shows that a failure still becomes a finding.
 
 use super::Transaction;
-use crate::api::{Canary, Ending, Key, Priority, Submission};
-use crate::database::sql::{Json, Later, values};
-use crate::database::state::{Lease, WorkerCounts, millis};
-use crate::database::{Database, Error};
+use crate::api::{Canary, Ending, FarmId, Key, Priority, Submission};
+use crate::database::sql::{Json, values};
+use crate::database::state::{Lease, Progress, WorkerCounts, millis};
+use crate::database::{Database, Error, read};
 use reprise_campaign::{Goal, SeedRange};
 use std::time::Duration;
 
@@ -20,21 +20,40 @@ impl Database {
     /// Expires the leases of silent workers, ends campaigns whose time is up or whose builds cannot
     /// run, and starts or judges the canary. Every coordinator calls it each second.
     pub fn sweep(&self) -> Result<(), Error> {
-        self.transaction(|tx| {
-            let life = millis(self.settings.lease_life);
-            let worker_counts = tx.count_workers(tx.now - life);
-            // After an outage, workers get a whole lease timeout to come back.
-            if tx.now - tx.farm.resumed >= life {
-                tx.expire(tx.now - life)?;
-            }
-            tx.sql.flush()?;
-            let (workers, machines, cores) = worker_counts.one()?;
+        let life = millis(self.settings.lease_life);
+        let (open, silent, (workers, machines, cores)) = self.pool.read(|sql| {
+            let since = read::farm(sql)?.1 - life;
+            let query = "SELECT DISTINCT campaign FROM leases WHERE renewed < $1";
+            let silent = sql.later::<FarmId>(query, values![since]);
+            let query = "SELECT count(*), count(DISTINCT machine),
+                             CAST(coalesce(sum(cores), 0) AS BIGINT) FROM workers WHERE seen >= $1";
+            let counts = sql.later(query, values![since]);
+            Ok((read::open_campaigns(sql)?, silent.rows()?, counts.one()?))
+        })?;
+        let (now, resumed) = self.transaction(|tx| {
             tx.farm.worker_counts = WorkerCounts { workers, machines, cores };
-            tx.judge_builds(tx.now - life)?;
-            tx.account_for_names()?;
             tx.judge_canary()?;
-            tx.start_canary()
-        })
+            tx.start_canary()?;
+            Ok((tx.now, tx.farm.resumed))
+        })?;
+        let is_due = |(id, mut progress): (FarmId, Progress)| {
+            let was_searching = progress.ending.is_none();
+            progress.settle(now);
+            let has_ended = was_searching && progress.ending.is_some();
+            (has_ended || progress.trouble.is_some() || progress.awaiting_since.is_some())
+                .then_some(id)
+        };
+        let sweep = |campaigns: &[FarmId]| {
+            self.transaction_on(campaigns, |tx| {
+                // After an outage, workers get a whole lease timeout to come back.
+                if now - resumed >= life {
+                    tx.expire(now - life)?;
+                }
+                tx.judge_builds(now - life)?;
+                tx.account_for_names()
+            })
+        };
+        self.in_lanes(open.into_iter().filter_map(is_due).chain(silent), sweep).map(drop)
     }
 
     /// Moves the farm's clock forward, as if it had been running all that time. It is for tests.
@@ -49,22 +68,16 @@ impl Database {
 
 impl Transaction<'_> {
     fn expire(&mut self, before: i64) -> Result<(), Error> {
-        let query = "SELECT id, state FROM leases WHERE renewed < $1";
-        for id in self.load_leases(query, values![before])? {
+        let campaigns = Vec::from_iter(self.campaigns.keys().map(|id| i64::from(id.0)));
+        let query = "SELECT id, state FROM leases WHERE campaign = ANY($1) AND renewed < $2";
+        for id in self.load_leases(query, values![campaigns, before])? {
             if let Some(Lease { campaign, .. }) = self.leases.get(&id) {
                 tracing::warn!(lease = id.0, %campaign, "lease expired");
-                self.farm.leases_expired += 1;
+                self.ledger.leases_expired += 1;
             }
             self.lose_lease(id, "the workers that took it fell silent")?;
         }
         Ok(())
-    }
-
-    fn count_workers(&mut self, since: i64) -> Later<(u64, u64, u64)> {
-        let query =
-            "SELECT count(*), count(DISTINCT machine), CAST(coalesce(sum(cores), 0) AS BIGINT)
-                     FROM workers WHERE seen >= $1";
-        self.sql.later(query, values![since])
     }
 
     /// A build is to blame once all workers have failed at it, or several that can run others.
@@ -94,7 +107,7 @@ impl Transaction<'_> {
 
     fn judge_canary(&mut self) -> Result<(), Error> {
         let Some(campaign) = self.farm.canary_running else { return Ok(()) };
-        let status = crate::database::read::status(self.sql, campaign)?;
+        let status = read::status(self.sql, campaign)?;
         if !status.finished {
             if self.now - status.submitted * 1000 < CANARY_TIMEOUT {
                 return Ok(());

@@ -38,7 +38,7 @@ struct Outline {
     corpus_room: usize,
 }
 
-pub(super) struct TaskSpecQueries {
+pub(in crate::database) struct TaskSpecQueries {
     outlines: BTreeMap<LeaseId, Outline>,
     goals: Later<(FarmId, Json<Goal>)>,
     failure_types: Later<(FarmId, Json<FailureType>)>,
@@ -46,7 +46,7 @@ pub(super) struct TaskSpecQueries {
     plans: Vec<(LeaseId, Later<Json<Plan>>)>,
 }
 
-pub(super) struct TaskSpecs {
+pub(in crate::database) struct TaskSpecs {
     outlines: BTreeMap<LeaseId, Outline>,
     /// Each campaign's whole goal, and its failure types.
     campaigns: BTreeMap<FarmId, (Goal, Vec<FailureType>)>,
@@ -57,7 +57,7 @@ pub(super) struct TaskSpecs {
 }
 
 impl Transaction<'_> {
-    pub(super) fn query_task_specs<'a>(
+    pub(in crate::database) fn query_task_specs<'a>(
         &mut self,
         leases: impl Iterator<Item = &'a LeaseId>,
     ) -> TaskSpecQueries {
@@ -138,18 +138,14 @@ impl TaskSpecQueries {
 }
 
 impl TaskSpecs {
-    /// Those that fit in one reply. The worker is told of the rest when it next asks, as it is after
-    /// a lost reply.
-    pub fn assignments(&self, leases: &[LeaseId]) -> Result<Vec<Assignment>, Error> {
-        let mut bytes = 0;
-        let has_room = |lease: &&LeaseId| {
-            let has_room = bytes < SUBJECT_BYTES_MAX;
-            if let Work::Job(job) = self.outlines[lease].work {
-                bytes += self.subjects.get(&job).map_or(0, String::len);
-            }
-            has_room
-        };
-        leases.iter().take_while(has_room).map(|&lease| self.assignment(lease)).collect()
+    /// A lease's assignment, unless the reply has no room for it. Its worker is then told when it next
+    /// asks, as it is after a lost reply. `bytes` counts what the reply holds.
+    pub fn assign(&self, lease: LeaseId, bytes: &mut usize) -> Result<Option<Assignment>, Error> {
+        let has_room = *bytes < SUBJECT_BYTES_MAX;
+        if let Work::Job(job) = self.outlines[&lease].work {
+            *bytes += self.subjects.get(&job).map_or(0, String::len);
+        }
+        has_room.then(|| self.assignment(lease)).transpose()
     }
 
     fn assignment(&self, lease: LeaseId) -> Result<Assignment, Error> {

@@ -40,10 +40,9 @@ fn transact(
     work: impl FnOnce(&mut Transaction<'_>) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let (Json(farm), clock) = sql.one("SELECT state, NOW_MS FROM farm", values![])?;
-    let open = sql.rows("SELECT campaign, state FROM progress WHERE open = 1", values![])?;
-    let jobs = sql.rows("SELECT id, state FROM jobs", values![])?;
+    let open = sql.rows("SELECT campaign FROM progress WHERE open = 1", values![])?;
     let mut tx = Transaction::begin(sql, farm, clock, Settings::default());
-    tx.load(open, jobs);
+    open.into_iter().try_for_each(|campaign| tx.load_campaign(campaign))?;
     work(&mut tx)?;
     tx.save()
 }

@@ -81,7 +81,7 @@ fn merge_doubled_seeds(tx: &mut Transaction<'_>) -> Result<(), Error> {
         let mut tally = read::tally(tx.sql, campaign)?;
         tally.totals.seeds_failed = tally.totals.seeds_failed.saturating_sub(1);
         tx.sql.change("DELETE FROM tallies WHERE campaign = $1", values![campaign]);
-        let row = values![campaign, tx.farm.next_serial(), Packed(tally)];
+        let row = values![campaign, tx.next_serial(campaign), Packed(tally)];
         tx.sql.change("INSERT INTO tallies VALUES ($1, $2, $3)", row);
         report_again(tx, campaign, failure_type, Some(seed))?;
     }

@@ -1,0 +1,352 @@
+//! What a free core does next.
+//!
+//! Background campaigns get only what normal ones leave. Within each of the two, in this order:
+//!
+//! 1. The first seed of a campaign, so that its owner soon sees a result.
+//! 2. A job, while jobs hold less than a quarter of the cores.
+//! 3. Seeds or a short job, for the user who has had least.
+//! 4. Shrinking, on cores that would idle, with a quarter kept free for newcomers.
+//!
+//! All of it is charged to the owner, so whoever goes first waits longer afterwards.
+//!
+//! Nothing is pre-empted, and any lease may turn out to take minutes. So a user cannot take every
+//! core while another has work, or on the strength of a guess.
+//!
+//! Choices are made from a snapshot, under no lock. What other coordinators choose meanwhile shows in
+//! the next snapshot, and is evened out then.
+
+use crate::api::{FarmId, LeaseId, SHRINKING_MAX};
+use crate::database::sql::{Json, Sql, values};
+use crate::database::state::{Farm, Job, Lease, Progress, Worker, millis};
+use crate::database::{Error, read};
+use reprise_driver::runner::BuildId;
+use std::collections::HashMap;
+use std::ops::Range;
+use std::time::Duration;
+
+/// A lease is as long as the wait for a core may be. It is shorter where there are more users than
+/// cores, so that shares even out as quickly.
+const LEASE_MAX: Duration = Duration::from_secs(4);
+const LEASE_MIN: Duration = Duration::from_millis(500);
+/// A user this far ahead of the others no longer goes first by submitting another campaign, or
+/// because a worker has their build.
+const ADVANCE_MAX: i64 = 120_000;
+
+/// A lease to open, if its campaign still has that work.
+pub(super) struct Order {
+    pub worker: i64,
+    pub campaign: FarmId,
+    pub choice: Choice,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Choice {
+    /// These are for [`Progress::offer`] and [`Progress::issue`], unless the campaign has
+    /// `leases_max` leases by then.
+    Seeds {
+        workers: u64,
+        target: Duration,
+        cores: u64,
+        leases_max: usize,
+    },
+    Job {
+        id: u64,
+        allowance: Option<Duration>,
+    },
+    /// One that is open already, but that its worker has not heard of.
+    Again(LeaseId),
+}
+
+/// A place in one of the scheduler's lists.
+enum Pick {
+    Seeds(usize),
+    Job(usize),
+    /// There is work, but its owners hold as many leases as they may.
+    Wait,
+}
+
+/// A snapshot of all open work, as it will be once the choices so far have been carried out.
+pub(super) struct Scheduler {
+    farm: Farm,
+    now: i64,
+    campaigns: Vec<Campaign>,
+    /// Each with its number, and the place of its campaign.
+    jobs: Vec<(u64, usize, Job)>,
+    users: Vec<User>,
+    /// A number for each of the campaigns' builds.
+    builds: HashMap<BuildId, usize>,
+    /// How many users have seeds to check, in each tier.
+    searching: [u64; 2],
+    /// How far each tier's floor may rise.
+    pub floors: [i64; 2],
+}
+
+struct Campaign {
+    id: FarmId,
+    user: usize,
+    build: usize,
+    available: u64,
+    progress: Progress,
+}
+
+/// A user, in one tier.
+#[derive(Default)]
+struct User {
+    tier: usize,
+    /// As in the snapshot, and with the choices since.
+    had_used: i64,
+    used: i64,
+    leases: u64,
+    /// The leased seeds of campaigns with no result yet.
+    untried: u64,
+    is_searching: bool,
+    /// Whether some of the leases may be far from their ends.
+    has_slow_runs: bool,
+}
+
+impl Scheduler {
+    pub fn read(sql: &mut Sql) -> Result<Scheduler, Error> {
+        let open = sql.later::<(FarmId, Json<Progress>)>(read::OPEN_CAMPAIGNS, values![]);
+        let jobs =
+            sql.later::<(u64, Json<Job>)>("SELECT id, state FROM jobs ORDER BY id", values![]);
+        let ((farm, now), mut open) = (read::farm(sql)?, open.rows()?);
+        open.sort_by_key(|(id, _)| *id);
+        let (mut campaigns, mut users) = (Vec::new(), Vec::new());
+        let (mut places, mut builds) = (HashMap::new(), HashMap::new());
+        for (id, Json(mut progress)) in open {
+            progress.settle(now);
+            let count = builds.len();
+            let build = *builds.entry(progress.build.clone()).or_insert(count);
+            let user = add_to_owner(&mut users, &mut places, &farm, &progress);
+            campaigns.push(Campaign { id, user, build, available: progress.available(), progress });
+        }
+        let with_place = |(id, Json(job)): (u64, Json<Job>)| {
+            Some((id, campaigns.binary_search_by_key(&job.campaign, |it| it.id).ok()?, job))
+        };
+        let jobs = jobs.rows()?.into_iter().filter_map(with_place).collect();
+        let searching = |tier| users.iter().filter(|it| it.is_searching && it.tier == tier).count();
+        let searching = [0, 1].map(|tier| searching(tier) as u64);
+        Ok(Scheduler { farm, now, campaigns, jobs, users, builds, searching, floors: [0; 2] })
+    }
+
+    /// The next lease of a worker that has these builds at hand, if there is anything to do. It is
+    /// added to those that the worker has `held`.
+    pub fn choose(
+        &mut self,
+        worker: &Worker,
+        builds: &[BuildId],
+        held: &mut Vec<Lease>,
+    ) -> Option<Order> {
+        let (place, time, choice) =
+            match (0..2).find_map(|it| self.pick(it, worker, builds, held))? {
+                Pick::Seeds(place) => {
+                    let (target, cores) =
+                        (self.lease_time(), self.farm.cores().div_ceil(self.user_count()));
+                    let campaign = &self.campaigns[place];
+                    let leases_max =
+                        campaign.progress.leases.saturating_add(self.room(campaign, worker));
+                    let offer = self.offer(campaign, worker, held).expect("it was picked");
+                    let Campaign { id, user, available, progress, .. } = &mut self.campaigns[place];
+                    let (work, time) = progress.issue(offer, target, cores);
+                    *available = progress.available();
+                    self.users[*user].untried += u64::from(progress.seeds_checked == 0);
+                    held.push(Lease::new(worker.id, *id, work, self.now, time));
+                    let workers = self.farm.worker_counts.workers;
+                    (place, time, Choice::Seeds { workers, target, cores, leases_max })
+                }
+                Pick::Job(place) => {
+                    let allowance = self.allowance(place);
+                    let (id, campaign, job) = &mut self.jobs[place];
+                    (job.leased, job.allowance) = (true, allowance);
+                    (*campaign, job.expected(), Choice::Job { id: *id, allowance })
+                }
+                Pick::Wait => return None,
+            };
+        let Campaign { id, user, progress, .. } = &mut self.campaigns[place];
+        let user = &mut self.users[*user];
+        (progress.leases, progress.used) = (progress.leases + 1, progress.used + time);
+        (user.leases, user.used) = (user.leases + 1, user.used + time);
+        user.has_slow_runs |= has_slow_runs(progress);
+        Some(Order { worker: worker.id, campaign: *id, choice })
+    }
+
+    fn pick(
+        &mut self,
+        tier: usize,
+        worker: &Worker,
+        builds: &[BuildId],
+        held: &[Lease],
+    ) -> Option<Pick> {
+        let (now, cores) = (self.now, self.farm.cores());
+        let user = |place: usize| &self.users[self.campaigns[place].user];
+        let has_seeds = |it: &Campaign| {
+            it.available > 0
+                && self.users[it.user].tier == tier
+                && self.room_for_untried(it) > 0
+                && !it.progress.skips(worker.id, now)
+                && (it.progress.suspects.is_empty() || self.offer(it, worker, held).is_some())
+        };
+        let places = 0..self.campaigns.len();
+        let mut candidates = Vec::from_iter(places.filter(|&it| has_seeds(&self.campaigns[it])));
+        let has_room = |&place: &usize| {
+            user(place).leases < self.three_quarters()
+                || !self.has_rival(self.campaigns[place].user, worker)
+        };
+
+        let is_fresh =
+            |&it: &usize| self.campaigns[it].progress.is_fresh() && user(it).used < ADVANCE_MAX;
+        let fresh = candidates.iter().copied().filter(is_fresh).filter(has_room);
+        if let Some(place) = fresh.min_by_key(|&it| user(it).used) {
+            return Some(Pick::Seeds(place));
+        }
+
+        let can_do = |(_, (_, place, job)): &(usize, &(u64, usize, Job))| {
+            let suits = || {
+                job.suits(worker, self.farm.worker_counts)
+                    && !self.campaigns[*place].progress.skips(worker.id, now)
+            };
+            !job.leased && user(*place).tier == tier && (job.has_waited(now) || suits())
+        };
+        let jobs = self.jobs.iter().enumerate().filter(can_do);
+        let jobs = Vec::from_iter(jobs.map(|(number, (_, place, job))| (number, *place, job)));
+        // Where seeds are quick, their cores soon come free and make up for the one that a job takes.
+        let unstuck =
+            jobs.iter().filter(|(_, place, _)| !user(*place).has_slow_runs || has_room(place));
+        let first_job =
+            unstuck.min_by_key(|(_, place, job)| (!job.is_long(), user(*place).used, job.since));
+        let first_job = first_job.map(|it| Pick::Job(it.0));
+        let running =
+            self.jobs.iter().filter(|(_, place, job)| job.leased && user(*place).tier <= tier);
+        let running = running.count() as u64;
+        if first_job.is_some() && running < (cores / 4).max(1) {
+            return first_job;
+        }
+
+        let short_jobs = || jobs.iter().filter(|(.., job)| !job.is_long());
+        candidates.extend(short_jobs().map(|it| it.1));
+        let Some(least) = candidates.iter().map(|&it| user(it).had_used).min() else {
+            return first_job.filter(|_| tier == 0 && running < cores * 3 / 4);
+        };
+        let bonuses = self.bonuses(worker, builds);
+        let claim = |&place: &usize| {
+            let Campaign { build, progress, .. } = &self.campaigns[place];
+            (user(place).used - bonuses[*build], progress.used - bonuses[*build])
+        };
+        let Some(place) = candidates.into_iter().filter(has_room).min_by_key(claim) else {
+            return Some(Pick::Wait);
+        };
+        let pick =
+            short_jobs().find(|it| it.1 == place).map_or(Pick::Seeds(place), |it| Pick::Job(it.0));
+        self.floors[tier] = self.floors[tier].max(self.farm.shares[tier].floor_under(least));
+        Some(pick)
+    }
+
+    /// A worker keeps to the builds that it runs, or at least has, while that is nearly fair.
+    /// Otherwise every worker would fetch every build, and start each lease cold.
+    fn bonuses(&self, worker: &Worker, builds: &[BuildId]) -> Vec<i64> {
+        let slack = millis(self.lease_time()) * (self.farm.cores() / self.user_count() / 2) as i64;
+        // A lead that is slight among two users would take minutes to pay back among forty.
+        let (slack, mut bonuses) = (slack.min(ADVANCE_MAX), vec![0; self.builds.len()]);
+        for (place, build) in builds.iter().enumerate().rev() {
+            if let Some(&number) = self.builds.get(build) {
+                bonuses[number] = if place < worker.cores as usize { slack } else { slack / 2 };
+            }
+        }
+        bonuses
+    }
+
+    /// A job of shrinking gets a part of what its campaign has left, since others may follow.
+    fn allowance(&self, place: usize) -> Option<Duration> {
+        let (_, campaign, job) = &self.jobs[place];
+        let progress = &self.campaigns[*campaign].progress;
+        if !job.is_long() || !progress.goal.limits_shrinking {
+            return None;
+        }
+        let all = self.jobs.iter().map(|(.., job)| job);
+        let shrinking = all.filter(|it| it.campaign == job.campaign && it.is_long());
+        let (leased, waiting): (Vec<_>, Vec<_>) = shrinking.partition(|it| it.leased);
+        let promised = leased.iter().filter_map(|it| it.allowance).sum();
+        let cpu = progress.cpu_left_to_shrink().map(|left| left.saturating_sub(promised));
+        let share = cpu.map(|cpu| cpu / waiting.len().max(2) as u32);
+        share.into_iter().chain(progress.time_left(self.now)).chain([SHRINKING_MAX]).min()
+    }
+
+    /// How many more leases of seeds a campaign may have.
+    fn room(&self, campaign: &Campaign, worker: &Worker) -> usize {
+        let left = self.three_quarters().saturating_sub(self.users[campaign.user].leases);
+        let left = if self.has_rival(campaign.user, worker) { left } else { u64::MAX };
+        left.min(self.room_for_untried(campaign)) as usize
+    }
+
+    /// Whether a user must leave a quarter of the cores, since another has seeds for this worker, even
+    /// if it has just given some back. A farm of one core has no room to leave.
+    fn has_rival(&self, user: usize, worker: &Worker) -> bool {
+        let is_rival = |it: &Campaign| {
+            it.available > 0
+                && it.user != user
+                && self.users[it.user].tier == self.users[user].tier
+                && !it.progress.worker_errors.contains_key(&worker.id)
+        };
+        self.farm.cores() >= 2 && self.campaigns.iter().any(is_rival)
+    }
+
+    /// A user's campaigns with no result yet get only one share of the cores between them. A user
+    /// who has the farm alone leaves a quarter for newcomers.
+    fn room_for_untried(&self, campaign: &Campaign) -> u64 {
+        let user = &self.users[campaign.user];
+        match self.searching[user.tier] {
+            _ if campaign.progress.seeds_checked > 0 => u64::MAX,
+            // A background campaign would take what was left.
+            0 | 1 if user.tier == 0 && self.searching[1] > 0 => u64::MAX,
+            0 | 1 => self.three_quarters().saturating_sub(user.untried),
+            users => self.farm.cores().div_ceil(users).saturating_sub(user.untried),
+        }
+    }
+
+    /// Of the cores. It leaves at least one, if there are two.
+    fn three_quarters(&self) -> u64 {
+        (self.farm.cores() * 3 / 4).max(1)
+    }
+
+    fn offer(&self, campaign: &Campaign, worker: &Worker, held: &[Lease]) -> Option<Range<u64>> {
+        let held = held.iter().filter(|it| it.campaign == campaign.id).filter_map(Lease::next_seed);
+        campaign.progress.offer(worker.id, self.farm.worker_counts.workers, held)
+    }
+
+    fn user_count(&self) -> u64 {
+        self.searching.iter().sum::<u64>().max(1)
+    }
+
+    fn lease_time(&self) -> Duration {
+        let cores_each = self.farm.cores() as f64 / self.user_count() as f64;
+        (LEASE_MAX / 2).mul_f64(cores_each).clamp(LEASE_MIN, LEASE_MAX)
+    }
+}
+
+/// Gives the place of a campaign's owner among the `users`.
+fn add_to_owner(
+    users: &mut Vec<User>,
+    places: &mut HashMap<(usize, String), usize>,
+    farm: &Farm,
+    progress: &Progress,
+) -> usize {
+    let tier = progress.tier();
+    let place = *places.entry((tier, progress.owner.clone())).or_insert_with(|| {
+        let used = farm.shares[tier].used(&progress.owner);
+        users.push(User { tier, had_used: used, used, ..User::default() });
+        users.len() - 1
+    });
+    let user = &mut users[place];
+    user.leases += progress.leases as u64;
+    user.is_searching |= progress.ending.is_none();
+    user.has_slow_runs |= has_slow_runs(progress);
+    if progress.ending.is_none() && progress.seeds_checked == 0 {
+        user.untried += progress.seeds_leased;
+    }
+    place
+}
+
+fn has_slow_runs(progress: &Progress) -> bool {
+    let Progress { leases, seeds_checked, overdue, .. } = progress;
+    *leases > 0 && (*seeds_checked == 0 || progress.time_for(1) > LEASE_MAX || !overdue.is_empty())
+}

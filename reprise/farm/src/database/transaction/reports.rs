@@ -1,0 +1,142 @@
+//! Takes what workers say of the locked campaigns' leases, and renews those that they hold.
+
+use super::Transaction;
+use super::leases::Grant;
+use crate::api::{Exchange, FarmId, LeaseId};
+use crate::database::sql::{Json, Sql, values};
+use crate::database::state::{Lease, Work, Worker, millis};
+use crate::database::{Database, Error};
+use reprise_campaign::Mode;
+use std::collections::BTreeSet;
+
+/// Seeds that have been held this long were misjudged, or are stuck behind other work.
+const OVERDUE: i64 = 15_000;
+
+/// What some campaigns have to say to one exchange.
+#[derive(Default)]
+pub(in crate::database) struct Receipt {
+    /// The places of the pieces that are on record.
+    pub recorded: Vec<usize>,
+    /// Its worker's leases that are still open.
+    pub open: Vec<(LeaseId, Lease)>,
+    pub drain: Vec<LeaseId>,
+}
+
+impl Database {
+    /// Records all that `callers` say of these `leases`, which are those of the `campaigns`.
+    pub(in crate::database) fn take_reports(
+        &self,
+        campaigns: &[FarmId],
+        leases: &[LeaseId],
+        callers: &[(&Worker, &Exchange)],
+    ) -> Result<Vec<Receipt>, Error> {
+        let ids = || values![Vec::from_iter(leases.iter().map(|id| id.0.cast_signed()))];
+        let ask = |sql: &mut Sql| {
+            let closed = "SELECT id, worker, campaign, start, until, job FROM closed_leases
+                          WHERE id = ANY($1)";
+            (
+                sql.later("SELECT id, state FROM leases WHERE id = ANY($1)", ids()),
+                sql.later(closed, ids()),
+            )
+        };
+        self.transaction_with_queries(Some(campaigns), ask, |tx, (open, closed)| {
+            tx.leases.load(open.rows()?.into_iter().map(|(id, Json(lease))| (id, lease)));
+            for (id, worker, campaign, start, until, Json(job)) in closed.rows()? {
+                tx.closed_leases.insert(id, Grant { worker, campaign, seeds: start..until, job });
+            }
+            tx.note_mentions(callers);
+            // All results come first, since they may end a campaign.
+            let recorded = callers.iter().map(|(worker, it)| tx.take_pieces(worker, it));
+            let recorded = recorded.collect::<Result<Vec<_>, _>>()?;
+            tx.compare_second_passes()?;
+            let answer = |((worker, exchange), recorded): (&(&Worker, &Exchange), _)| {
+                tx.take_names(worker, &exchange.failures)?;
+                Ok(Receipt { recorded, ..tx.renew(worker, exchange) })
+            };
+            callers.iter().zip(recorded).map(answer).collect()
+        })
+    }
+}
+
+impl Transaction<'_> {
+    /// The workers of the closed leases that these exchanges are about, or their spools, are back.
+    /// They name or send all that they know, so they are no longer awaited.
+    fn note_mentions(&mut self, callers: &[(&Worker, &Exchange)]) {
+        let exchanges = || callers.iter().map(|(_, exchange)| exchange);
+        let sent = exchanges().flat_map(|it| &it.pieces).map(|piece| &piece.lease);
+        let held = exchanges().flat_map(|it| &it.holding).chain(sent);
+        let gone = callers.iter().filter(|(_, it)| it.is_farewell()).map(|(worker, _)| worker.id);
+        let (held, gone) = (BTreeSet::from_iter(held), BTreeSet::from_iter(gone));
+        let heard = self.closed_leases.iter();
+        let heard = heard.filter(|(id, it)| held.contains(id) || gone.contains(&it.worker));
+        self.stop_awaiting(heard.map(|(&id, _)| id).collect());
+        for name in exchanges().flat_map(|it| &it.failures) {
+            self.leases.entry(name.lease).and_modify(|lease| lease.has_failures = true);
+        }
+    }
+
+    fn stop_awaiting(&mut self, leases: Vec<LeaseId>) {
+        if !leases.is_empty() {
+            let update = "UPDATE closed_leases SET awaited = 0 WHERE id = ANY($1) AND awaited > 0";
+            self.sql.change(
+                update,
+                values![Vec::from_iter(leases.iter().map(|id| id.0.cast_signed()))],
+            );
+        }
+    }
+
+    fn leases_of(&self, worker: &Worker) -> impl Iterator<Item = (&LeaseId, &Lease)> {
+        self.leases.iter().filter(|(_, lease)| lease.worker == worker.id)
+    }
+
+    /// Gives the places of those that it has recorded.
+    fn take_pieces(&mut self, worker: &Worker, exchange: &Exchange) -> Result<Vec<usize>, Error> {
+        self.workers.load([(worker.id, worker.clone())]);
+        let (mut worker, mut recorded) = (self.workers[&worker.id].clone(), Vec::new());
+        for (place, piece) in exchange.pieces.iter().enumerate() {
+            recorded.extend(self.take_piece(&mut worker, piece)?.then_some(place));
+        }
+        // It has gone, and its failures have all been sent.
+        if exchange.is_farewell() {
+            let own = Vec::from_iter(self.leases_of(&worker).map(|(&id, _)| id));
+            for &id in &own {
+                self.lose_lease(id, "the workers that took it were killed")?;
+            }
+            self.stop_awaiting(own);
+        }
+        self.workers.insert(worker.id, worker);
+        Ok(recorded)
+    }
+
+    fn renew(&mut self, worker: &Worker, exchange: &Exchange) -> Receipt {
+        let mut drain = Vec::new();
+        for &id in &exchange.holding {
+            let Some(lease) = self.leases.get(&id).filter(|lease| lease.worker == worker.id) else {
+                continue;
+            };
+            let (campaign, since) = (lease.campaign, self.now - lease.renewed);
+            drain.extend(self.should_drain(lease).then_some(id));
+            if self.now - lease.granted > OVERDUE {
+                self.campaigns.row(campaign).overdue.insert(id);
+            }
+            if since >= self.settings.renewal() {
+                // It has reported nothing for a while, so its owner pays by the clock until it does.
+                let running = since.min(millis(self.settings.lease_life));
+                let lease = self.leases.row(id);
+                (lease.renewed, lease.prepaid) = (self.now, lease.prepaid + running);
+                self.charge(campaign, running);
+            }
+        }
+        let open = self.leases_of(worker).map(|(&id, lease)| (id, lease.clone())).collect();
+        Receipt { open, drain, ..Receipt::default() }
+    }
+
+    fn should_drain(&self, lease: &Lease) -> bool {
+        let Work::Seeds { start, until } = lease.work else { return false };
+        let (progress, next) =
+            (&self.campaigns[&lease.campaign], lease.next_seed().unwrap_or(until));
+        // A drain cuts a guided seed short, and it would be begun again for ever.
+        let would_be_in_vain = progress.goal.mode == Mode::Guided && next == start;
+        next >= progress.wanted_until() || (self.now - lease.granted > OVERDUE && !would_be_in_vain)
+    }
+}
