@@ -1,11 +1,14 @@
 //! The runs that a command makes to study a failure: their cores, their budget and their progress.
 
 use crate::commands::seconds;
+use crate::farm::Farm;
 use crate::jobs::Jobs;
 use crate::show::{self, counted, note};
 use anyhow::Result;
 use reprise_driver::runner::Build;
 use reprise_driver::triage::{Allowance, BuildOracle};
+use reprise_farm::api::{Key, LoanTerms};
+use reprise_farm::{Cores, Loan};
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::JoinHandle;
@@ -37,6 +40,7 @@ impl Effort {
 pub struct Triage {
     jobs: Jobs,
     allowance: Arc<Allowance>,
+    loan: Option<Arc<Loan>>,
     display: Option<(Sender<()>, JoinHandle<()>)>,
 }
 
@@ -56,11 +60,34 @@ impl Triage {
                 spinner.set_message(line);
             }
         });
-        Triage { jobs, allowance, display: Some((stop, display)) }
+        Triage { jobs, allowance, loan: None, display: Some((stop, display)) }
+    }
+
+    /// The same, but it also uses the cores that this farm, if any, lends for these builds.
+    pub fn borrowing(
+        mut self,
+        farm: Option<&Farm>,
+        build: &Build,
+        other: Option<&Build>,
+    ) -> Result<Triage> {
+        let Some(farm) = farm else { return Ok(self) };
+        let (build, other_build) =
+            (farm.upload(build)?, other.map(|it| farm.upload(it)).transpose()?);
+        let terms = LoanTerms { key: Key::random(), build, other_build, campaign: None };
+        let cores =
+            Cores { own: self.jobs.count(), wanted: LoanTerms::CORES_MAX, after: Duration::ZERO };
+        self.loan = Some(Loan::open(&farm.client, terms, cores));
+        Ok(self)
     }
 
     pub fn oracle(&self, build: &Build) -> Result<BuildOracle> {
-        Ok(self.jobs.oracle(build)?.within(self.allowance.clone()))
+        let oracle = self.jobs.oracle(build)?.within(self.allowance.clone());
+        Ok(self.loan.iter().fold(oracle, |it, loan| it.borrowing_from(loan.clone())))
+    }
+
+    /// How many of the runs so far a farm has made.
+    pub fn runs_on_farm(&self) -> u64 {
+        self.loan.as_ref().map_or(0, |loan| loan.borrowed().0)
     }
 
     /// The runs so far, and their CPU time.

@@ -3,6 +3,8 @@
 //! - A [`coordinator`] is a stateless server. It keeps everything in the [`database`], and serves
 //!   the `dashboard`.
 //! - A [`worker`] leases work from a coordinator, and runs builds in a [`sandbox`].
+//!
+//! A [`Loan`] lets shrinking, verifying and comparing use its cores.
 
 pub mod api;
 pub mod coordinator;
@@ -10,5 +12,8 @@ mod dashboard;
 pub mod database;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
+mod loan;
 pub mod sandbox;
 pub mod worker;
+
+pub use loan::{Cores, Loan};

@@ -4,7 +4,7 @@ use crate::FaultKind;
 use serde::{Deserialize, Serialize};
 
 /// The names that a build's plans and outcomes may use. Sites are sorted by name.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
     /// The system's name.
     pub system: String,

@@ -78,6 +78,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let mut run = subject.check(&mut runner)?;
     runner.compare_with_recorded(&subject.plan, &run)?;
     let triage = args.effort.begin("Explaining", subject.named.to_string());
+    let triage = triage.borrowing(args.subject.farm.connect()?.as_ref(), &subject.build, None)?;
     let oracle = triage.oracle(&subject.build)?;
     let mut stopped_early =
         matches!(&subject.named, Named::Finding(it) if it.finding.shrunk && !it.finding.minimal);

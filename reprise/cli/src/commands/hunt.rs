@@ -185,7 +185,7 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
     if base.id() == build.id() {
         note("note: the base is the very build that is hunted, so every bug is inherited");
     }
-    summary(gate::run(&state, [&base, &build], (&goal, args.jobs), hunt)?)
+    summary(gate::run(&state, [&base, &build], (&goal, args.jobs, farm.as_ref()), hunt)?)
 }
 
 fn hunt_here(cx: &Context, args: &Args, campaign: &Campaign, build: &Build) -> Result<CampaignId> {

@@ -34,6 +34,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let subject = args.subject.resolve(cx)?;
     let before = subject.plan.faults.len();
     let triage = args.effort.begin("Shrinking", format!("{}, with {before} faults", subject.named));
+    let triage = triage.borrowing(args.subject.farm.connect()?.as_ref(), &subject.build, None)?;
     let oracle = triage.oracle(&subject.build)?;
     let shrunk = match shrink(&oracle, &subject.plan) {
         Ok(shrunk) => shrunk,
@@ -48,6 +49,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         }
         hardened => hardened.transpose()?,
     };
+    let runs_on_farm = triage.runs_on_farm();
     drop(triage);
 
     let mut plan = hardened.as_ref().map_or(&shrunk.plan, |hardened| &hardened.plan).clone();
@@ -89,6 +91,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         "violation": shrunk.failure,
         "minimal": shrunk.minimal,
         "runs": shrunk.runs,
+        "runs_on_farm": runs_on_farm,
         "serial_runs": shrunk.serial.0,
         "serial_seconds": shrunk.serial.1.as_secs_f64(),
         "cpu_seconds": shrunk.cpu.as_secs_f64(),

@@ -83,6 +83,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
             .as_ref()
             .is_some_and(|build| matches!(nondeterminism(build, plan, None), Ok(Some(_))));
     let triage = args.effort.begin("Verifying", named.to_string());
+    let triage = triage.borrowing(args.farm.connect()?.as_ref(), &after, before.as_ref())?;
     let oracle = |build: &Build| -> Result<BuildOracle> {
         let oracle = triage.oracle(build)?;
         Ok(if was_nondeterministic { oracle.running_twice() } else { oracle })
@@ -133,6 +134,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
             seen.counterexample = Some(Counterexample { plan: failing, failure, source });
         }
     }
+    let runs_on_farm = triage.runs_on_farm();
     drop(triage);
 
     let not_rerun = (failures - seen.rerun) as u64;
@@ -146,6 +148,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         state.close_finding(&history, after.id(), &others)?;
     }
     let mut answer = answer(&named, before.as_ref(), &after, &seen, refused);
+    answer.json["runs_on_farm"] = runs_on_farm.into();
     answer.json["failures_not_rerun"] = not_rerun.into();
     let stem = format!("{name}-on-{}", after.id().short());
     if let Some(Counterexample { plan, .. }) = &seen.counterexample {

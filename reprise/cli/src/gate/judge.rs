@@ -1,5 +1,6 @@
 //! Compares the failures of a hunt's rounds with the base, and records what comes of that.
 
+use crate::farm::Farm;
 use crate::ignored::shrunk_example;
 use crate::jobs::{Jobs, interrupted};
 use crate::show::{headline, note};
@@ -23,13 +24,19 @@ pub struct Judge<'a> {
     base: &'a Build,
     head: &'a Build,
     jobs: Jobs,
+    farm: Option<&'a Farm>,
     /// A finding is judged once, though later rounds may list it again.
     judged: BTreeMap<FindingId, Attribution>,
 }
 
 impl<'a> Judge<'a> {
-    pub fn new(state: &'a State, [base, head]: [&'a Build; 2], jobs: Jobs) -> Judge<'a> {
-        Judge { state, base, head, jobs, judged: BTreeMap::new() }
+    pub fn new(
+        state: &'a State,
+        [base, head]: [&'a Build; 2],
+        jobs: Jobs,
+        farm: Option<&'a Farm>,
+    ) -> Judge<'a> {
+        Judge { state, base, head, jobs, farm, judged: BTreeMap::new() }
     }
 
     /// Gives each of a round's findings its origin. Returns those that the next round is to ignore.
@@ -177,6 +184,7 @@ impl<'a> Judge<'a> {
         let (what, allowance) =
             (format!("{what} with the base"), Allowance::new(None, interrupted()?));
         let triage = Triage::begin("Comparing", what.clone(), self.jobs, allowance);
+        let triage = triage.borrowing(self.farm, self.head, Some(self.base))?;
         let (base, head) = (triage.oracle(self.base)?, triage.oracle(self.head)?);
         let result = work(Change { base: &base, head: &head });
         let (mut cost, (_, cpu)) = (Batch::default(), triage.used());

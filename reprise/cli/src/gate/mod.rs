@@ -11,6 +11,7 @@ mod judge;
 
 pub use base::Base;
 
+use crate::farm::Farm;
 use crate::ignored::add_to_goal;
 use crate::jobs::Jobs;
 use anyhow::Result;
@@ -30,7 +31,7 @@ const SEEDS_PER_ROUND: u64 = 1 << 40;
 pub fn run(
     state: &State,
     [base, head]: [&Build; 2],
-    (wanted, jobs): (&Goal, Jobs),
+    (wanted, jobs, farm): (&Goal, Jobs, Option<&Farm>),
     mut hunt: impl FnMut(&Goal) -> Result<CampaignId>,
 ) -> Result<CampaignId> {
     let mut goal = Goal {
@@ -40,7 +41,7 @@ pub fn run(
         limits_shrinking: false,
         ..wanted.clone()
     };
-    let mut judge = Judge::new(state, [base, head], jobs);
+    let mut judge = Judge::new(state, [base, head], jobs, farm);
     let (mut rounds, mut has_failed) = (Vec::new(), false);
     let last = loop {
         let round = hunt(&goal)?;

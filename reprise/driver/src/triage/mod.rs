@@ -43,7 +43,7 @@ pub use finding_id::{FindingId, ParseFindingIdError};
 pub(crate) use harden::with_luck;
 pub use harden::{Hardened, harden, try_lucks};
 pub use known_bug::{KnownBug, Likeness, Witness};
-pub use oracle::{BuildOracle, Oracle, TriageError};
+pub use oracle::{BuildOracle, Lender, Oracle, TriageError};
 pub use parallel::{Batch, RunMode};
 pub use sample::{SAMPLE_MAX, varied_sample};
 pub use shrink::{Shrunk, shrink};

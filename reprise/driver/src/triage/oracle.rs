@@ -1,7 +1,7 @@
 //! An [`Oracle`] runs a plan and says whether it fails, as in delta debugging. Tests use a fake
 //! one.
 
-use crate::runner::{Build, Input, Run, RunError, Runner};
+use crate::runner::{Build, BuildId, Run, RunError, Runner};
 use crate::triage::Allowance;
 use crate::triage::parallel::{Batch, RunMode, on_threads};
 use reprise_plan::{Catalog, Plan};
@@ -26,8 +26,7 @@ pub trait Oracle: Sync {
     }
 
     /// Runs these plans, up to and including the first whose run is `wanted`. Shrinking, `verify` and
-    /// the comparison with a base ask for nearly all their runs so. An oracle with cores elsewhere can
-    /// make one task of a batch.
+    /// the comparison with a base ask for nearly all their runs so.
     fn run_batch(
         &self,
         plans: &[Plan],
@@ -42,7 +41,7 @@ pub trait Oracle: Sync {
         true
     }
 
-    /// How many calls of [`Oracle::run`] may be in progress at once.
+    /// How many calls of [`Oracle::run`] may be in progress at once. It may change.
     fn jobs(&self) -> usize {
         1
     }
@@ -65,14 +64,29 @@ pub enum TriageError {
     Stopped,
 }
 
+/// Cores of other machines, which come and go.
+pub trait Lender: Send + Sync {
+    /// How many are lent just now.
+    fn cores(&self) -> usize;
+
+    /// Makes a run on a lent core, or else calls `here` once one of the borrower's own is free.
+    fn run(
+        &self,
+        build: &BuildId,
+        plan: &Plan,
+        mode: RunMode,
+        here: &mut dyn FnMut() -> Result<Run, RunError>,
+    ) -> Result<Run, RunError>;
+}
+
 /// The oracle of a real build.
-#[derive(Debug)]
 pub struct BuildOracle {
     build: Build,
     catalog: Catalog,
     jobs: usize,
     runs_twice: bool,
     allowance: Arc<Allowance>,
+    lender: Option<Arc<dyn Lender>>,
     idle: Mutex<Vec<Runner>>,
 }
 
@@ -86,6 +100,7 @@ impl BuildOracle {
             jobs: jobs.max(1),
             runs_twice: false,
             allowance: Arc::default(),
+            lender: None,
             idle: Mutex::new(vec![runner]),
         })
     }
@@ -100,16 +115,24 @@ impl BuildOracle {
         BuildOracle { allowance, ..self }
     }
 
-    fn on_a_runner(
-        &self,
-        run: impl FnOnce(&mut Runner) -> Result<Run, RunError>,
-    ) -> Result<Run, TriageError> {
+    /// The same, but it also uses the cores that are lent to it.
+    pub fn borrowing_from(self, lender: Arc<dyn Lender>) -> BuildOracle {
+        BuildOracle { lender: Some(lender), ..self }
+    }
+
+    fn run_as(&self, mode: RunMode, plan: &Plan) -> Result<Run, TriageError> {
         let idle = || self.idle.lock().expect("nothing panics while holding the list");
-        let spare = idle().pop();
-        let mut runner = spare.unwrap_or_else(|| Runner::new(&self.build));
-        let run = self.allowance.spend(|| Ok(run(&mut runner)?));
-        idle().push(runner);
-        run
+        let mut here = || {
+            let spare = idle().pop();
+            let mut runner = spare.unwrap_or_else(|| Runner::new(&self.build));
+            let run = mode.run(&mut runner, plan);
+            idle().push(runner);
+            run
+        };
+        self.allowance.spend(|| match &self.lender {
+            Some(lender) => Ok(lender.run(self.build.id(), plan, mode, &mut here)?),
+            None => Ok(here()?),
+        })
     }
 }
 
@@ -119,20 +142,19 @@ impl Oracle for BuildOracle {
     }
 
     fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
-        let run = if self.runs_twice { Runner::check } else { Runner::run };
-        self.on_a_runner(|runner| run(runner, &Input::Plan(plan)))
+        self.run_as(if self.runs_twice { RunMode::Checked } else { RunMode::Once }, plan)
     }
 
     fn check(&self, plan: &Plan) -> Result<Run, TriageError> {
-        self.on_a_runner(|runner| runner.check(&Input::Plan(plan)))
+        self.run_as(RunMode::Checked, plan)
     }
 
     fn run_with_tight_limits(&self, plan: &Plan) -> Result<Run, TriageError> {
-        self.on_a_runner(|runner| runner.run_with_tight_limits(&Input::Plan(plan)))
+        self.run_as(RunMode::Tight, plan)
     }
 
     fn jobs(&self) -> usize {
-        self.jobs
+        self.jobs + self.lender.as_ref().map_or(0, |lender| lender.cores())
     }
 }
 

@@ -1,13 +1,14 @@
 //! Runs in parallel, with the results that a single job would have got.
 
-use crate::runner::{Run, RunError};
+use crate::runner::{Input, Run, RunError, Runner};
 use crate::triage::{Oracle, TriageError};
 use reprise_plan::Plan;
+use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 /// How each plan of a batch is run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RunMode {
     /// By [`Oracle::run`].
     Once,
@@ -15,6 +16,18 @@ pub enum RunMode {
     Tight,
     /// By [`Oracle::check`].
     Checked,
+}
+
+impl RunMode {
+    /// Runs a plan in this way.
+    pub fn run(self, runner: &mut Runner, plan: &Plan) -> Result<Run, RunError> {
+        let run = match self {
+            RunMode::Once => Runner::run,
+            RunMode::Tight => Runner::run_with_tight_limits,
+            RunMode::Checked => Runner::check,
+        };
+        run(runner, &Input::Plan(plan))
+    }
 }
 
 /// The runs of some plans.
@@ -53,9 +66,10 @@ pub(super) fn on_threads(
 ) -> Result<Batch, TriageError> {
     let next = AtomicUsize::new(0);
     let end = AtomicUsize::new(plans.len());
-    let work = || {
+    let work = |before_each: &mut dyn FnMut()| {
         let mut done = Vec::new();
         loop {
+            before_each();
             let index = next.fetch_add(1, Ordering::SeqCst);
             if index >= end.load(Ordering::SeqCst) {
                 return done;
@@ -79,9 +93,13 @@ pub(super) fn on_threads(
         }
     };
     let mut done = std::thread::scope(|scope| {
-        let others: Vec<_> =
-            (1..oracle.jobs().min(plans.len())).map(|_| scope.spawn(work)).collect();
-        let mut done = work();
+        let mut others = Vec::new();
+        // Cores may be lent while the batch is under way.
+        let mut done = work(&mut || {
+            while others.len() + 1 < oracle.jobs().min(plans.len()) {
+                others.push(scope.spawn(|| work(&mut || ())));
+            }
+        });
         for other in others {
             done.extend(other.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
         }

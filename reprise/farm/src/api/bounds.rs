@@ -165,7 +165,7 @@ impl Piece {
             Some(End::Located(bisect_step)) => within(256 << 10, "a part of a trace", bisect_step),
             Some(End::Drawn(page)) => require(page.len() <= 6 << 20, "a page may take 6 MiB"),
             Some(End::Expanded(plan)) => within(PLAN_BYTES_MAX, "a plan", plan),
-            Some(End::Done) | None => Ok(()),
+            Some(End::Done | End::Yielded) | None => Ok(()),
         }
     }
 

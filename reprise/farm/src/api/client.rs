@@ -2,8 +2,9 @@
 
 use crate::api::transport::{Load, Transport};
 use crate::api::{
-    Audit, BUILD_BYTES_MAX, CorpusPart, EXECUTABLE_BYTES_MAX, Error, Exchange, ExchangeReply,
-    FarmId, Network, NewToken, Overview, Results, Status, Submission, TokenInfo,
+    Address, Audit, BUILD_BYTES_MAX, CorpusPart, EXECUTABLE_BYTES_MAX, Error, Exchange,
+    ExchangeReply, FarmId, Key, LOAN_BEAT, LoanReply, LoanRequest, LoanTerms, Network, NewToken,
+    Overview, Results, Status, Submission, TokenInfo,
 };
 use reprise_campaign::Import;
 use reprise_driver::runner::BuildId;
@@ -13,11 +14,14 @@ use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use ureq::http::Method;
 
 /// A build is compressed once, and fetched a thousand times.
 const COMPRESSION: i32 = 9;
+
+/// Behind one address, each attempt may reach any coordinator.
+const ATTEMPTS_AT_A_LOAN: u32 = 8;
 
 /// A connection to a farm. Each call blocks, and moves on to another coordinator if one fails.
 /// Clones share their connections.
@@ -151,6 +155,36 @@ impl Client {
     /// The whole of the corpus with this name.
     pub fn download_corpus(&self, name: &str) -> Result<CorpusPart, Error> {
         self.get(&format!("/corpora/{name}"), Load::Bulk)
+    }
+
+    /// Opens a loan of cores, at whichever coordinator answers.
+    pub(crate) fn open_loan(&self, terms: &LoanTerms) -> Result<(), Error> {
+        self.post("/loans", terms)
+    }
+
+    /// Speaks to the coordinator that has the loan whose key is this client's token.
+    pub(crate) fn about_loan(&self, request: &LoanRequest) -> Result<LoanReply, Error> {
+        let began = Instant::now();
+        let mut reply = self.post("/loan", request);
+        for _ in 1..ATTEMPTS_AT_A_LOAN {
+            if reply.is_err() && began.elapsed() < 2 * LOAN_BEAT {
+                reply = self.post("/loan", request);
+            }
+        }
+        reply
+    }
+
+    /// A client that tries each coordinator once, and does not lead this one to another.
+    pub(crate) fn apart(&self) -> Client {
+        Client(self.0.apart())
+    }
+
+    pub(crate) fn with_token(&self, token: &Key) -> Client {
+        Client(self.0.with_token(token))
+    }
+
+    pub(crate) fn address(&self) -> Address {
+        Address::clone(&self.0.address)
     }
 
     /// The whole farm at a glance.

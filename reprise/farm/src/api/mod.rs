@@ -19,6 +19,8 @@
 //! | `GET /v1/campaigns/ID/audit` | user | | [`Audit`] |
 //! | `POST /v1/corpora` | user | [`CorpusPart`] | |
 //! | `GET /v1/corpora/NAME` | user | | [`CorpusPart`] |
+//! | `POST /v1/loans` | any | [`LoanTerms`] | |
+//! | `POST /v1/loan` | the loan's key | an order, or a run | the other |
 //! | `GET /v1/overview` | user | | [`Overview`] |
 //! | `POST /v1/exchange` | worker | [`Exchange`] | [`ExchangeReply`] |
 //! | `POST`, `GET /v1/tokens` | admin | [`NewToken`] | [`TokenInfo`] |
@@ -31,6 +33,7 @@ mod bounds;
 mod campaign;
 mod client;
 mod failure_name;
+mod loan;
 mod names;
 mod network;
 mod overview;
@@ -51,12 +54,14 @@ pub use campaign::{
 pub use client::Client;
 pub use failure_name::FailureName;
 pub(crate) use failure_name::{digest, digest_of};
+pub use loan::LoanTerms;
+pub(crate) use loan::{LOAN_BEAT, LoanReply, LoanRequest, Numbered, ORDER_BYTES_MAX, Order};
 pub use names::{FarmId, Key, LeaseId, ParseFarmIdError};
 pub use network::Network;
 pub(crate) use network::UNLESS_ENCRYPTED;
 pub use overview::{Canary, FindingSummary, Interval, Overview, WorkerView};
 pub use token::{NewToken, Role, TokenInfo};
-pub(crate) use transport::cryptography;
+pub(crate) use transport::{Address, cryptography};
 pub use transport::{Error, ErrorBody};
 pub use version::Version;
 pub(crate) use work::SHRINKING_MAX;

@@ -1,5 +1,6 @@
 //! Where tokens, passwords and results may travel in clear text.
 
+use serde::{Deserialize, Serialize};
 use std::net::IpAddr;
 
 /// How the operator lifts the rule against clear text, for the end of an error's message.
@@ -7,7 +8,7 @@ pub(crate) const UNLESS_ENCRYPTED: &str = "if a VPN, a service mesh or a proxy e
     traffic, pass --encrypted-network or set REPRISE_ENCRYPTED_NETWORK=1";
 
 /// What the operator says of the network between a farm's machines.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Network {
     /// Anyone may be listening, so whatever leaves a machine needs TLS.
     #[default]

@@ -1,9 +1,9 @@
 //! Sends a request to one coordinator after another, with timeouts and retries.
 
-use crate::api::{Network, UNLESS_ENCRYPTED, Version};
+use crate::api::{Client, Key, LoanTerms, Network, UNLESS_ENCRYPTED, Version};
 use serde::{Deserialize, Serialize};
 use std::io::Read;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -66,8 +66,25 @@ pub(crate) enum Load {
     Bulk,
 }
 
+/// How to reach a farm, for a process that is not to have a token.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Address {
+    network: Network,
+    urls: String,
+    authority: Option<PathBuf>,
+}
+
+impl Address {
+    /// A client whose token is a loan's key.
+    pub fn connect(&self, key: &Key) -> Result<Client, Error> {
+        Client::over(self.network, &self.urls, &key.0, self.authority.as_deref())
+            .map(|it| it.apart())
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct Transport {
+    pub address: Arc<Address>,
     agent: Agent,
     urls: Arc<[String]>,
     /// The coordinator to try first. It starts at random, which spreads clients over them.
@@ -85,6 +102,7 @@ impl Transport {
         token: &str,
         authority: Option<&Path>,
     ) -> Result<Transport, Error> {
+        let address = Address { network, urls: urls.into(), authority: authority.map(Into::into) };
         let urls: Arc<[String]> =
             urls.split(',').map(|url| base_url(url, network)).collect::<Result<_, _>>()?;
         if !token.bytes().all(|byte| byte.is_ascii_graphic()) {
@@ -97,11 +115,15 @@ impl Transport {
             .http_status_as_error(false)
             .max_redirects(0)
             .proxy(None)
+            // A borrower has a connection for each core.
+            .max_idle_connections(2 * LoanTerms::CORES_MAX as usize)
+            .max_idle_connections_per_host(2 * LoanTerms::CORES_MAX as usize)
             .user_agent(Version::USER_AGENT)
             .tls_config(tls.build())
             .timeout_resolve(Some(CONNECT))
             .timeout_connect(Some(CONNECT));
         Ok(Transport {
+            address: Arc::new(address),
             agent: config.build().into(),
             current: Arc::new(fastrand::usize(..urls.len()).into()),
             urls,
@@ -110,6 +132,16 @@ impl Transport {
             stall: STALL,
             timeout: Duration::from_secs(60),
         })
+    }
+
+    /// One that tries each coordinator once, and whose choice among them is its own.
+    pub fn apart(&self) -> Transport {
+        let current = Arc::new(self.current.load(Relaxed).into());
+        Transport { current, timeout: Duration::ZERO, ..self.clone() }
+    }
+
+    pub fn with_token(&self, token: &Key) -> Transport {
+        Transport { token: format!("Bearer {}", token.0), ..self.clone() }
     }
 
     pub fn has_been_answered(&self) -> bool {

@@ -177,6 +177,28 @@ pub enum Task {
     Diagram(Box<Finding>),
     /// Make this seed's [`Goal::plan`]. The answer is [`End::Expanded`].
     Expand(Seed),
+    /// Run the plans that the borrower of a loan orders.
+    Run {
+        /// The [loan](super::LoanTerms)'s key.
+        loan: Key,
+        /// Its second build.
+        other_build: Option<BuildId>,
+    },
+}
+
+impl Task {
+    /// The build that it needs besides its campaign's.
+    pub fn other_build(&self) -> Option<&BuildId> {
+        match self {
+            Task::Run { other_build, .. } => other_build.as_ref(),
+            _ => None,
+        }
+    }
+
+    /// Whether it has use for more cores than its own.
+    pub fn borrows(&self) -> bool {
+        matches!(self, Task::Shrink(_))
+    }
 }
 
 /// Some results of a lease, which are recorded together or not at all.
@@ -257,6 +279,8 @@ pub enum End {
     Drawn(String),
     /// The answer to [`Task::Expand`].
     Expanded(Box<Plan>),
+    /// A [`Task::Run`] has had its turn, and is still wanted.
+    Yielded,
 }
 
 /// What a second machine saw.

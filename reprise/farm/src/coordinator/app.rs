@@ -6,6 +6,7 @@ use crate::coordinator::batcher::Batcher;
 use crate::coordinator::body::BodyRoom;
 use crate::coordinator::build_cache::BuildCache;
 use crate::coordinator::cached::Cached;
+use crate::coordinator::loans::Loans;
 use crate::coordinator::metrics::Requests;
 use crate::coordinator::own_thread::OwnThread;
 use crate::database::{Corpora, Database, Error, Tokens};
@@ -30,6 +31,7 @@ pub(crate) struct App {
     pub tokens: Cached<Tokens>,
     pub body_room: BodyRoom,
     pub requests: Requests,
+    pub loans: Arc<Loans>,
     /// When a write last succeeded.
     pub swept: Mutex<Instant>,
     /// When the latest sweep that has ended began, and how it ended.
@@ -81,6 +83,7 @@ impl App {
             tokens: Cached::default(),
             body_room: BodyRoom::default(),
             requests: Requests::default(),
+            loans: Arc::default(),
             swept: Mutex::new(Instant::now()),
             last_sweep: watch::Sender::new((Instant::now(), Ok(()))),
             overview: Cached::default(),

@@ -50,7 +50,7 @@ fn check_version(parts: &Parts) -> Result<(), ApiError> {
         .map_err(|why| ApiError(StatusCode::FORBIDDEN, why))
 }
 
-fn bearer(parts: &Parts) -> Result<&str, ApiError> {
+pub(crate) fn bearer(parts: &Parts) -> Result<&str, ApiError> {
     let header = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     header.and_then(|it| it.strip_prefix("Bearer ")).ok_or_else(|| {
         let why = "this needs a token; set REPRISE_TOKEN, or send `Authorization: Bearer TOKEN`";

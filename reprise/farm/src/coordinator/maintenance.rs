@@ -9,12 +9,13 @@ use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
 /// A thread for each task, so that a slow one holds up no other. They end when this is dropped.
-pub(crate) struct Maintenance(#[expect(dead_code, reason = "held to be dropped")] [Sender<()>; 4]);
+pub(crate) struct Maintenance(#[expect(dead_code, reason = "held to be dropped")] Vec<Sender<()>>);
 
 impl Maintenance {
     pub fn start(app: &Arc<App>) -> Maintenance {
         let (db, app) = (app.db.clone(), Arc::clone(app));
         let corpora = Arc::clone(&app.corpora);
+        let (loans, lender) = (Arc::clone(&app.loans), db.clone());
         let mut grouper = Grouper::new(db.clone());
         let sweep = move || {
             let (began, swept) = (Instant::now(), app.db.sweep());
@@ -23,7 +24,8 @@ impl Maintenance {
             *app.swept.lock().expect("nothing panics over it") = Instant::now();
             Ok(())
         };
-        Maintenance([
+        Maintenance(vec![
+            repeat("lend", Duration::from_millis(50), move || loans.step(&lender)),
             repeat("sweep", Duration::from_secs(1), sweep),
             repeat("group", Duration::from_millis(300), move || grouper.step()),
             repeat("corpus", Duration::from_millis(300), move || corpora.step()),

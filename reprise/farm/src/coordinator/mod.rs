@@ -14,6 +14,7 @@ mod build_cache;
 mod cached;
 mod connections;
 mod listener;
+mod loans;
 mod maintenance;
 mod metrics;
 mod own_thread;

@@ -1,9 +1,9 @@
 //! The thread for one core. It takes one lease after another, and gives each to an executor
 //! process.
 
-use crate::api::{Assignment, End, Error};
+use crate::api::{Assignment, Client, End, Error, Key, LoanTerms};
 use crate::worker::builds::{Builds, Executable};
-use crate::worker::executor::{Executor, ExecutorSpec, PieceStream};
+use crate::worker::executor::{Equipment, Executor, ExecutorSpec, PieceStream};
 use crate::worker::lease::Lease;
 use crate::worker::lease_table::LeaseTable;
 use crate::worker::spool::Spool;
@@ -18,6 +18,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
 const IDLE_MAX: Duration = Duration::from_secs(1);
 
 pub struct Core {
+    pub client: Client,
     pub lease_table: Arc<LeaseTable>,
     pub builds: Arc<Builds>,
     pub spool: Arc<Spool>,
@@ -60,14 +61,31 @@ impl Core {
         }
     }
 
-    fn prepare(&self, build_id: &BuildId) -> Result<IdleExecutor, End> {
-        let executable = self.builds.get(build_id).map_err(|error| match error {
+    fn fetch(&self, build_id: &BuildId) -> Result<Arc<Executable>, End> {
+        self.builds.get(build_id).map_err(|error| match error {
             Error::Unreachable(_) => {
                 tracing::warn!(%error, build = build_id.short(), "cannot fetch a build");
                 End::Done
             }
             error => End::Failed(format!("cannot get the build: {error}")),
-        })?;
+        })
+    }
+
+    /// Also gives the other executable, which must be kept until the lease ends. A lease can do without
+    /// its loan.
+    fn equip(&self, it: &Assignment) -> Result<(Equipment, Option<Arc<Executable>>), End> {
+        let (other_build, campaign) = (it.task.other_build().cloned(), Some(it.campaign));
+        let other = other_build.as_ref().map(|id| self.fetch(id)).transpose()?;
+        let terms =
+            LoanTerms { key: Key::random(), build: it.build_id.clone(), other_build, campaign };
+        let is_open = it.task.borrows() && self.client.apart().open_loan(&terms).is_ok();
+        let (loan, other_executable) =
+            (is_open.then_some(terms.key), other.as_ref().map(|it| it.path()));
+        Ok((Equipment { farm: self.client.address(), loan, other_executable }, other))
+    }
+
+    fn prepare(&self, build_id: &BuildId) -> Result<IdleExecutor, End> {
+        let executable = self.fetch(build_id)?;
         let (build_id, run_limit) = (build_id.clone(), self.run_limit);
         let spec = ExecutorSpec { build_id, executable: executable.path(), run_limit };
         let (executor, pieces) = Executor::start(&self.program, &spec)
@@ -86,7 +104,8 @@ impl Core {
         let (IdleExecutor { mut executor, mut pieces, build_id, executable }, id) =
             (idle, assignment.lease);
         let goal = assignment.goal.clone();
-        executor.assign(assignment);
+        let (equipment, _other_executable) = self.equip(&assignment)?;
+        executor.assign(assignment, equipment);
         // If the lease has ended meanwhile the executor is dropped, and its reports end.
         self.lease_table.with(id, |lease| {
             if !lease.has_ended() {

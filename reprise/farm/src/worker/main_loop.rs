@@ -80,8 +80,10 @@ pub fn work(config: Config, stop: &AtomicBool) -> Result<(), Error> {
     for _ in 0..cores {
         let (lease_table, builds, program) =
             (Arc::clone(&lease_table), Arc::clone(&builds), program.clone());
-        let spool = Arc::clone(&spool);
-        thread::spawn(move || Core { lease_table, builds, spool, program, run_limit }.work());
+        let (client, spool) = (client.clone(), Arc::clone(&spool));
+        thread::spawn(move || {
+            Core { client, lease_table, builds, spool, program, run_limit }.work()
+        });
     }
     tracing::info!(name = identity.name, cores, "working");
     let client = client.with_timeout(Duration::ZERO);

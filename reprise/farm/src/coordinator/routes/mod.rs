@@ -1,6 +1,7 @@
 //! Every request that a coordinator answers. `crate::api` describes those under `/v1`.
 
 mod campaign_name;
+mod loans;
 mod pages;
 mod sign_in;
 mod v1;
@@ -43,6 +44,8 @@ pub(crate) fn router(app: Arc<App>) -> Router {
         .route("/v1/corpora", post(v1::upload_corpus))
         .route("/v1/corpora/{name}", get(v1::download_corpus))
         .route("/v1/exchange", post(exchange))
+        .route("/v1/loan", post(loans::relay))
+        .route("/v1/loans", post(loans::open))
         .route("/v1/overview", get(overview))
         .route("/v1/tokens", get(v1::list_tokens).post(v1::create_token))
         .route("/v1/tokens/{id}/revoke", post(v1::revoke_token))

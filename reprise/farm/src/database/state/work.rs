@@ -4,7 +4,7 @@ use super::WorkerCounts;
 use crate::api::{FarmId, Piece, Repetition, SpotCheck};
 use crate::database::sql::{Row, values};
 use rangemap::RangeSet;
-use reprise_driver::runner::BisectStep;
+use reprise_driver::runner::{BisectStep, BuildId};
 use reprise_driver::triage::FindingId;
 use reprise_plan::{Failure, Plan, Seed, TraceHash};
 use serde::{Deserialize, Serialize};
@@ -86,6 +86,8 @@ pub enum JobKind {
     Diagram(Seed),
     /// Get this seed's plan, which is the example of the failure type with this number.
     Expand(Seed, usize),
+    /// Help the borrower of the loan that has this key and this second build.
+    Run(String, Option<BuildId>),
 }
 
 /// A seed that had different traces on two machines.
@@ -194,7 +196,7 @@ impl Job {
 
     /// Whether its campaign's results may depend on it.
     pub fn is_awaited(&self) -> bool {
-        !matches!(self.kind, JobKind::Diagram(_))
+        !matches!(self.kind, JobKind::Diagram(_) | JobKind::Run(..))
     }
 
     pub fn has_waited(&self, now: i64) -> bool {

@@ -73,6 +73,8 @@ impl Transaction<'_> {
                 "INSERT INTO diagrams VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
                 values![campaign, seed, Packed(page)],
             ),
+            (JobKind::Run(..), End::Yielded, _) => return self.requeue(id, 0, "it had its turn"),
+            (JobKind::Run(..), ..) => {}
             _ => {
                 self.jobs.row(id).avoid.get_or_insert(worker.origin());
                 return self.requeue(id, 1, "workers kept handing it back");

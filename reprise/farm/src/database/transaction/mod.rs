@@ -16,6 +16,7 @@ mod failures;
 mod grants;
 mod jobs;
 mod leases;
+mod loans;
 mod mismatch;
 mod named_failures;
 mod rechecks;

@@ -5,7 +5,7 @@
 
 use super::Transaction;
 use crate::api::{
-    Assignment, CORPUS_PART_ENTRIES_MAX, CorpusPart, FarmId, LeaseId, Priority, Task,
+    Assignment, CORPUS_PART_ENTRIES_MAX, CorpusPart, FarmId, Key, LeaseId, Priority, Task,
 };
 use crate::database::Error;
 use crate::database::sql::{Json, Later, values};
@@ -181,6 +181,9 @@ impl TaskSpecs {
                 JobKind::Recheck(..) => Task::Recheck(self.subject(job)?),
                 JobKind::Diagram(_) => Task::Diagram(self.subject(job)?),
                 JobKind::Expand(seed, _) => Task::Expand(seed),
+                JobKind::Run(ref loan, ref other_build) => {
+                    Task::Run { loan: Key(loan.clone()), other_build: other_build.clone() }
+                }
             },
         };
         // A coordinator never parses a profile. One that is nested deeply would overflow its stack.

@@ -1,6 +1,6 @@
 //! The worker's handle on an executor process.
 
-use super::{ARGUMENT, ExecutorSpec, Instruction, PIECE_BYTES_MAX};
+use super::{ARGUMENT, Equipment, ExecutorSpec, Instruction, PIECE_BYTES_MAX};
 use crate::api::{Assignment, End};
 use crate::worker::lease::SizedPiece;
 use rustix::process::Signal;
@@ -34,9 +34,9 @@ impl Executor {
         Ok((executor, PieceStream(pieces)))
     }
 
-    pub fn assign(&mut self, assignment: Assignment) {
+    pub(in crate::worker) fn assign(&mut self, assignment: Assignment, equipment: Equipment) {
         self.is_draining = false;
-        self.tell(&Instruction::Do(Box::new(assignment)));
+        self.tell(&Instruction::Do(Box::new(assignment), equipment));
     }
 
     /// Has it start no further seed of its lease.

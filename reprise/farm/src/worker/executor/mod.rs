@@ -5,6 +5,7 @@
 
 mod abridge;
 mod handle;
+mod lending;
 mod process;
 mod seeds;
 mod tasks;
@@ -12,7 +13,7 @@ mod tasks;
 pub use handle::{Executor, PieceStream};
 pub use process::run_helper_if_asked;
 
-use crate::api::Assignment;
+use crate::api::{Address, Assignment, Key};
 use reprise_driver::runner::BuildId;
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
@@ -32,10 +33,20 @@ pub struct ExecutorSpec {
     pub run_limit: Duration,
 }
 
+/// What a lease may need besides the executor's build.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Equipment {
+    pub farm: Address,
+    /// The key of a loan that has been opened for it.
+    pub loan: Option<Key>,
+    /// The executable of its task's other build, verified.
+    pub other_executable: Option<PathBuf>,
+}
+
 #[derive(Serialize, Deserialize)]
 enum Instruction {
     /// Do this lease. The last one has ended.
-    Do(Box<Assignment>),
+    Do(Box<Assignment>, Equipment),
     /// Start no further seed of it.
     Drain,
 }

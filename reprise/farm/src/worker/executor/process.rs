@@ -1,7 +1,7 @@
 //! An executor's `main`, and its way of reporting.
 
 use super::abridge::abridge_results;
-use super::{ARGUMENT, ExecutorSpec, Instruction, PIECE_BYTES_MAX, tasks};
+use super::{ARGUMENT, Equipment, ExecutorSpec, Instruction, PIECE_BYTES_MAX, tasks};
 use crate::api::{Assignment, End, Piece};
 use crate::sandbox::{Sandbox, Timeouts};
 use reprise_driver::runner::{Build, Runner};
@@ -36,12 +36,16 @@ pub fn run_helper_if_asked() {
     let mut runner =
         serde_json::from_str(&line).map_err(LeaseError::from).and_then(confined_runner);
     let mut search = None;
-    for assignment in listen() {
+    for (assignment, equipment) in listen() {
         let mut report = Report::new(&assignment);
-        let done = runner.and_then(|runner| {
+        let done = runner.and_then(|(runner, sandbox)| {
             let mut runner = runner.with_limits(assignment.limits);
-            let end = tasks::perform(&assignment, &mut runner, &mut search, &mut report)?;
-            report.finish(end).map(|()| runner)
+            let other =
+                assignment.task.other_build().cloned().zip(equipment.other_executable.clone());
+            let other = other.map(|(id, executable)| sandbox.confine(&Build::new(id, executable)));
+            let equipped = (&equipment, other.as_ref());
+            let end = tasks::perform(&assignment, equipped, &mut runner, &mut search, &mut report)?;
+            report.finish(end).map(|()| (runner, sandbox))
         });
         if let Err(error) = &done {
             let end = End::Failed(error.to_string().chars().take(REASON_CHARS_MAX).collect());
@@ -55,22 +59,22 @@ pub fn run_helper_if_asked() {
 }
 
 /// The leases that the worker assigns. An instruction to drain one takes effect at once.
-fn listen() -> mpsc::Receiver<Box<Assignment>> {
+fn listen() -> mpsc::Receiver<(Box<Assignment>, Equipment)> {
     let (sender, assignments) = mpsc::channel();
     std::thread::spawn(move || {
         for instruction in
             io::stdin().lines().map_while(|line| serde_json::from_str(&line.ok()?).ok())
         {
             DRAINING.store(matches!(instruction, Instruction::Drain), Relaxed);
-            if let Instruction::Do(assignment) = instruction {
-                let _ = sender.send(assignment);
+            if let Instruction::Do(assignment, equipment) = instruction {
+                let _ = sender.send((assignment, equipment));
             }
         }
     });
     assignments
 }
 
-fn confined_runner(spec: ExecutorSpec) -> Result<Runner, LeaseError> {
+fn confined_runner(spec: ExecutorSpec) -> Result<(Runner, Sandbox), LeaseError> {
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     // When memory runs out, the kernel should spare the worker. Not every container allows this.
     let _ = std::fs::write("/proc/self/oom_score_adj", "500");
@@ -81,8 +85,8 @@ fn confined_runner(spec: ExecutorSpec) -> Result<Runner, LeaseError> {
     let ExecutorSpec { build_id, executable, run_limit } = spec;
     let timeouts = Timeouts { to_answer: run_limit, ..Timeouts::default() };
     let build = Build::new(build_id, executable);
-    let build = Sandbox::new("/proc/self/exe", timeouts)?.confine(&build);
-    Ok(Runner::new(&build))
+    let sandbox = Sandbox::new("/proc/self/exe", timeouts)?;
+    Ok((Runner::new(&sandbox.confine(&build)), sandbox))
 }
 
 /// Whether the worker wants the lease ended.
@@ -106,6 +110,12 @@ impl Report {
     /// Counts CPU time that belongs to no seed's check.
     pub fn charge(&mut self, cpu: Duration) {
         self.piece.batch.tally.totals.cpu += cpu;
+    }
+
+    /// The same, for shrinking and its like.
+    pub fn charge_shrinking(&mut self, cpu: Duration) {
+        self.charge(cpu);
+        self.piece.batch.tally.totals.shrink_cpu += cpu;
     }
 
     /// Hands over a failure at once, and anything else now and then.

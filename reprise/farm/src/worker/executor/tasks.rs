@@ -1,22 +1,23 @@
 //! Carries out each kind of [`Task`].
 
+use super::Equipment;
 use super::abridge::abridge;
+use super::lending::{self, Limit};
 use super::process::{LeaseError, Report};
 use super::seeds::{self, CampaignSearch};
 use crate::api::{Assignment, End, Repetition, SHRINKING_MAX, SpotCheck, Task};
 use reprise_campaign::{Analysis, Finding, Goal, RecheckTask};
 use reprise_driver::explain::{BuildReplayer, Case, Options, explain};
-use reprise_driver::runner::{Input, Run, RunError, Runner};
-use reprise_driver::triage::{Oracle, TriageError, analyse};
-use reprise_plan::{Catalog, Plan, Seed};
-use std::sync::Mutex;
-use std::time::{Duration, Instant};
+use reprise_driver::runner::{Build, Input, Run, RunError, Runner};
+use reprise_driver::triage::{BuildOracle, TriageError, analyse};
+use reprise_plan::{Plan, Seed};
 
 /// A page with too many events for a farm is drawn again with fewer.
 const PAGE_BYTES_MAX: usize = 5 << 20;
 
 pub fn perform(
     assignment: &Assignment,
+    (equipment, other_build): (&Equipment, Option<&Build>),
     runner: &mut Runner,
     search: &mut Option<CampaignSearch>,
     report: &mut Report,
@@ -26,7 +27,7 @@ pub fn perform(
         Task::Seeds { seeds, known } => {
             seeds::check(runner, assignment, *seeds, known, search, report)?
         }
-        Task::Shrink(seed) => shrink(runner, assignment, *seed, report)?,
+        Task::Shrink(seed) => shrink(runner, assignment, equipment, *seed, report)?,
         Task::Repeat { spot_check, plan } => {
             return repeat(runner, goal, *spot_check, plan.as_deref(), report);
         }
@@ -38,6 +39,11 @@ pub fn perform(
         Task::Recheck(task) => recheck(runner, goal, task, report)?,
         Task::Diagram(finding) => return draw(runner, assignment, finding, report),
         Task::Expand(seed) => return Ok(End::Expanded(Box::new(goal.plan(runner, *seed)?))),
+        Task::Run { loan, .. } => {
+            let mut other = other_build.map(Runner::new);
+            let mut runners = Vec::from_iter([runner].into_iter().chain(&mut other));
+            return lending::help(assignment.lease, (loan, equipment), &mut runners, report);
+        }
     }
     Ok(End::Done)
 }
@@ -45,18 +51,20 @@ pub fn perform(
 fn shrink(
     runner: &mut Runner,
     Assignment { goal, plan, allowance, .. }: &Assignment,
+    equipment: &Equipment,
     seed: Seed,
     report: &mut Report,
 ) -> Result<(), LeaseError> {
     let plan = plan.clone().map_or_else(|| goal.plan(runner, seed), |plan| Ok(*plan))?;
-    let catalog = runner.catalog()?;
-    // It has one core, so a limit on CPU time is nearly one on real time.
-    let deadline = Instant::now() + allowance.map_or(SHRINKING_MAX, |it| it.min(SHRINKING_MAX));
-    let oracle = OneCore { catalog, deadline, state: Mutex::new((runner, report)) };
-    let analysis = match analyse(&oracle, &plan) {
+    let limit = Limit {
+        time: allowance.map_or(SHRINKING_MAX, |it| it.min(SHRINKING_MAX)),
+        cpu: *allowance,
+    };
+    let shrink = |[oracle]: [BuildOracle; 1]| analyse(&oracle, &plan);
+    let analysis = match lending::triage([runner.build()], (equipment, limit), report, shrink)? {
         Ok(mut shrunk) => {
             let replay = runner.check(&Input::Plan(&shrunk.plan))?;
-            charge_shrinking(report, replay.cpu);
+            report.charge_shrinking(replay.cpu);
             report.piece.spot_check = Some(SpotCheck { seed, trace_hash: replay.trace_hash });
             runner.record(&mut shrunk.plan, &replay);
             abridge(&mut shrunk.failure);
@@ -90,48 +98,6 @@ fn recheck(
     }
     report.piece.batch.rechecks.push(recheck);
     Ok(())
-}
-
-fn charge_shrinking(report: &mut Report, cpu: Duration) {
-    report.charge(cpu);
-    report.piece.batch.tally.totals.shrink_cpu += cpu;
-}
-
-/// Makes a shrinker's runs one at a time, and reports their cost as it goes.
-struct OneCore<'a> {
-    catalog: Catalog,
-    deadline: Instant,
-    state: Mutex<(&'a mut Runner, &'a mut Report)>,
-}
-
-impl Oracle for OneCore<'_> {
-    fn catalog(&self) -> &Catalog {
-        &self.catalog
-    }
-
-    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
-        self.charged(|runner| runner.run(&Input::Plan(plan)))
-    }
-
-    fn run_with_tight_limits(&self, plan: &Plan) -> Result<Run, TriageError> {
-        self.charged(|runner| runner.run_with_tight_limits(&Input::Plan(plan)))
-    }
-}
-
-impl OneCore<'_> {
-    fn charged(
-        &self,
-        run: impl FnOnce(&mut Runner) -> Result<Run, RunError>,
-    ) -> Result<Run, TriageError> {
-        let (runner, report) = &mut *self.state.lock().expect("a run does not panic");
-        if Instant::now() >= self.deadline {
-            return Err(TriageError::Stopped);
-        }
-        let run = run(runner)?;
-        charge_shrinking(report, run.cpu);
-        report.send_if_due().map_err(|error| RunError::Process(error.to_string()))?;
-        Ok(run)
-    }
 }
 
 fn repeat(

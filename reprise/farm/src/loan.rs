@@ -1,0 +1,183 @@
+//! The borrower's side of a loan of cores. [`LoanTerms`] says what a loan is.
+
+use crate::api::{Client, LoanReply, LoanRequest, LoanTerms, ORDER_BYTES_MAX, Order};
+use reprise_driver::runner::{BuildId, Run, RunError};
+use reprise_driver::triage::{Lender, RunMode};
+use reprise_plan::Plan;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
+use std::time::{Duration, Instant};
+
+/// How often the farm is asked how many cores it has lent.
+const POLL: Duration = Duration::from_millis(100);
+const POLL_IN_OUTAGE: Duration = Duration::from_secs(1);
+/// The cores are given back when no run has been under way for this long.
+const IDLE_MAX: Duration = Duration::from_secs(2);
+
+/// How many cores a borrower has, and how many it asks for.
+#[derive(Clone, Copy, Debug)]
+pub struct Cores {
+    /// Its own, which are used first.
+    pub own: usize,
+    /// The farm's.
+    pub wanted: u32,
+    /// How long it makes do with its own, since short work would be over before any came.
+    pub after: Duration,
+}
+
+/// Shares out runs among a borrower's own cores and those that a farm lends. No trouble with the farm
+/// is an error: it only leaves fewer cores.
+pub struct Loan {
+    /// With the loan's key for its token.
+    client: Client,
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    own_free: usize,
+    lent: usize,
+    lent_busy: usize,
+    under_way: usize,
+    last_used: Option<Instant>,
+    orders: u64,
+    /// The runs that the farm has made, and their CPU time.
+    borrowed: (u64, Duration),
+}
+
+impl Loan {
+    /// Opens a loan as this client's user. Its builds must have been uploaded. It is opened again
+    /// whenever its coordinator is lost.
+    pub fn open(client: &Client, terms: LoanTerms, cores: Cores) -> Arc<Loan> {
+        let client = client.apart();
+        Loan::start(client.with_token(&terms.key), cores, move || drop(client.open_loan(&terms)))
+    }
+
+    /// Uses a loan that somebody else has opened, and whose key is this client's token.
+    pub(crate) fn take_over(client: Client, cores: Cores) -> Arc<Loan> {
+        Loan::start(client, cores, || ())
+    }
+
+    fn start(client: Client, cores: Cores, open: impl Fn() + Send + 'static) -> Arc<Loan> {
+        let state = Mutex::new(State { own_free: cores.own.max(1), ..State::default() });
+        let loan = Arc::new(Loan { client: client.clone(), state, changed: Condvar::new() });
+        let weak = Arc::downgrade(&loan);
+        std::thread::spawn(move || keep_open(&weak, &client, cores, open));
+        loan
+    }
+
+    /// The runs that the farm has made so far, and their CPU time.
+    pub fn borrowed(&self) -> (u64, Duration) {
+        self.state().borrowed
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics over it")
+    }
+
+    fn change(&self, change: impl FnOnce(&mut State)) {
+        change(&mut self.state());
+        self.changed.notify_all();
+    }
+
+    /// Waits for a core. Gives a number for the order if it is a lent one.
+    fn take_core(&self, may_be_lent: bool) -> Option<u64> {
+        let is_full = |it: &mut State| it.own_free == 0 && !(may_be_lent && it.lent_busy < it.lent);
+        let waited = self.changed.wait_while(self.state(), is_full);
+        let mut state = waited.expect("nothing panics over it");
+        if state.own_free > 0 {
+            state.own_free -= 1;
+            return None;
+        }
+        (state.lent_busy, state.orders) = (state.lent_busy + 1, state.orders + 1);
+        Some(state.orders)
+    }
+
+    fn order(&self, number: u64, order: &Order) -> Option<Run> {
+        let text = serde_json::to_string(order).ok().filter(|it| it.len() <= ORDER_BYTES_MAX)?;
+        let request = LoanRequest::Order((number, text));
+        loop {
+            match self.client.about_loan(&request).ok()? {
+                LoanReply::Later => {}
+                LoanReply::Run(run) => return serde_json::from_str(&run).ok(),
+                _ => return None,
+            }
+        }
+    }
+
+    fn run_on_any_core(
+        &self,
+        order: &Order,
+        here: &mut dyn FnMut() -> Result<Run, RunError>,
+    ) -> Result<Run, RunError> {
+        if let Some(number) = self.take_core(true) {
+            let run = self.order(number, order);
+            self.change(|state| {
+                state.lent_busy -= 1;
+                if let Some(run) = &run {
+                    state.borrowed = (state.borrowed.0 + 1, state.borrowed.1 + run.cpu);
+                }
+            });
+            match run {
+                Some(run) => return Ok(run),
+                None => self.take_core(false),
+            };
+        }
+        let run = here();
+        self.change(|state| state.own_free += 1);
+        run
+    }
+}
+
+impl Lender for Loan {
+    fn cores(&self) -> usize {
+        self.state().lent
+    }
+
+    fn run(
+        &self,
+        build: &BuildId,
+        plan: &Plan,
+        mode: RunMode,
+        here: &mut dyn FnMut() -> Result<Run, RunError>,
+    ) -> Result<Run, RunError> {
+        self.state().under_way += 1;
+        let run =
+            self.run_on_any_core(&Order { build: build.clone(), plan: plan.clone(), mode }, here);
+        let mut state = self.state();
+        (state.under_way, state.last_used) = (state.under_way - 1, Some(Instant::now()));
+        run
+    }
+}
+
+impl Drop for Loan {
+    /// The process may be about to end, and the cores would then wait for the loan to lapse.
+    fn drop(&mut self) {
+        if self.cores() > 0 {
+            let _ = self.client.about_loan(&LoanRequest::Close);
+        }
+    }
+}
+
+/// Tells the farm how many cores are wanted, until the loan is dropped.
+fn keep_open(loan: &Weak<Loan>, client: &Client, cores: Cores, open: impl Fn()) {
+    let began = Instant::now();
+    open();
+    while let Some(loan) = loan.upgrade() {
+        let State { under_way, last_used, .. } = *loan.state();
+        let is_used = under_way > 0 || last_used.unwrap_or(began).elapsed() < IDLE_MAX;
+        let wanted = if is_used && began.elapsed() >= cores.after { cores.wanted } else { 0 };
+        let lent = match client.about_loan(&LoanRequest::Want(wanted)) {
+            Ok(LoanReply::Cores(lent)) => Some(lent.min(cores.wanted)),
+            _ => None,
+        };
+        loan.change(|state| state.lent = lent.unwrap_or(0) as usize);
+        drop(loan);
+        if lent.is_none() {
+            std::thread::sleep(POLL_IN_OUTAGE);
+            open();
+        }
+        std::thread::sleep(POLL);
+    }
+    let _ = client.about_loan(&LoanRequest::Close);
+}
