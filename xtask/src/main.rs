@@ -7,6 +7,7 @@ mod bench_verify;
 mod driver;
 mod executable_bugs;
 mod executables;
+mod farm_triage;
 mod fingerprint;
 mod fuzz;
 mod gate;
@@ -41,6 +42,8 @@ enum Command {
     Grouping(grouping::Args),
     /// Judge harmless edits and planted bugs against a base that has three bugs
     Gate(gate::Args),
+    /// Time a finding and its verification on a busy farm
+    FarmTriage(farm_triage::Args),
     /// Print a checksum of each seed's trace, to compare between machines
     Fingerprint(fingerprint::Args),
     /// Fuzz chainkv's decoders with libFuzzer
@@ -66,6 +69,7 @@ fn main() -> anyhow::Result<()> {
         Command::SearchCost(command) => search_cost::run(&command),
         Command::Grouping(args) => grouping::run(&args),
         Command::Gate(args) => gate::run(&args),
+        Command::FarmTriage(args) => farm_triage::run(&args),
         Command::Fingerprint(args) => fingerprint::run(&args),
         Command::Fuzz(args) => fuzz::run(&args),
         Command::Leaks(args) => leaks::run(&args),

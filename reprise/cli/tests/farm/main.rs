@@ -13,6 +13,7 @@ macro_rules! on_both_databases {
 }
 
 mod blocked;
+mod borrowing;
 mod cluster;
 mod dashboard;
 mod hostile;

@@ -236,3 +236,62 @@ impl State {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::Key;
+    use LoanRequest::{Next, Order};
+    use reprise_driver::runner::BuildId;
+
+    const HELPER: LeaseId = LeaseId(1);
+
+    /// A loan whose one helper has taken order 7.
+    fn with_an_order_taken() -> impl Fn(LoanRequest) -> LoanReply {
+        let (loans, key) = (Loans::default(), Key::random());
+        let user =
+            TokenInfo { id: 1, name: "ann".into(), role: Role::User, created: 0, revoked: false };
+        let terms = LoanTerms {
+            key: key.clone(),
+            build: BuildId::of(&[]),
+            other_build: None,
+            campaign: None,
+        };
+        let of_a_colleague = LoanTerms { campaign: Some(crate::api::FarmId(1)), ..terms.clone() };
+        assert!(loans.open(&user, of_a_colleague).is_err());
+        loans.open(&user, terms).unwrap();
+        let relay = loans.find(&key.0).unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let serve = move |request| runtime.block_on(relay.serve(request));
+        assert_eq!(serve(Next(HELPER, None)), LoanReply::Later);
+        assert_eq!(serve(order()), LoanReply::Later);
+        assert_eq!(serve(Next(HELPER, None)), LoanReply::Order((7, "plan".into())));
+        serve
+    }
+
+    fn order() -> LoanRequest {
+        Order((7, "plan".into()))
+    }
+
+    #[test]
+    fn an_order_gets_only_its_own_run() {
+        for (answer, reply) in [
+            (Some((7, "run".into())), LoanReply::Run("run".into())),
+            // The order was lost on its way, and the helper repeats its last answer.
+            (Some((6, "run".into())), LoanReply::NotRun),
+            (None, LoanReply::NotRun),
+        ] {
+            let serve = with_an_order_taken();
+            serve(LoanRequest::Leave(LeaseId(2), Some((7, "another's".into()))));
+            serve(LoanRequest::Leave(HELPER, answer));
+            assert_eq!(serve(order()), reply);
+        }
+    }
+
+    #[test]
+    fn an_order_comes_back_once_its_helper_is_silent() {
+        let serve = with_an_order_taken();
+        let mut replies = std::iter::repeat_with(|| serve(order())).take(20);
+        assert_eq!(replies.find(|it| *it != LoanReply::Later), Some(LoanReply::NotRun));
+    }
+}

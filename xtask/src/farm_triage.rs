@@ -1,0 +1,103 @@
+//! `cargo xtask farm-triage`: how long a finding and its verification take on a busy farm.
+
+use crate::driver::{self, Driver};
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Instant;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    driver: driver::Choice,
+    /// The patches that plant the bugs
+    #[arg(required = true)]
+    patches: Vec<PathBuf>,
+    /// The farm's cores, all on this machine
+    #[arg(long, default_value_t = 32)]
+    workers: u16,
+    /// How many colleagues keep it busy
+    #[arg(long, default_value_t = 1)]
+    colleagues: usize,
+    /// The state directory, whose earlier builds make compiling incremental
+    #[arg(long, default_value = "target/farm-triage")]
+    state: PathBuf,
+}
+
+/// It is stopped when dropped.
+struct Farm(Child);
+
+impl Drop for Farm {
+    fn drop(&mut self) {
+        // Its coordinator and workers end with it.
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let (driver, folder) = (args.driver.get()?, tempfile::tempdir()?);
+    let state = format!("--state={}", args.state.display());
+    let fixed = format!("--build={}", text(&driver.json(&["build", &state])?["build_id"])?);
+    let (_farm, url) = start(&driver, folder.path(), args.workers)?;
+    let token_of = |name: &str| -> Result<String> {
+        let own = format!("--state={}", folder.path().display());
+        let (made, file) =
+            (driver.json(&["farm", "token", "create", name, &own])?, folder.path().join(name));
+        std::fs::write(&file, text(&made["token"])?)?;
+        Ok(format!("--token-file={}", file.display()))
+    };
+    let user = token_of("user")?;
+    let colleagues = (0..args.colleagues).map(|it| token_of(&format!("colleague-{it}")));
+    let colleagues: Vec<_> = colleagues.collect::<Result<_>>()?;
+    let timed = |words: &[&str]| -> Result<(Value, f64)> {
+        let began = Instant::now();
+        Ok((driver.json(&[words, &[&state]].concat())?, began.elapsed().as_secs_f64()))
+    };
+    for patch in &args.patches {
+        let mut busy = Vec::new();
+        for token in &colleagues {
+            busy.push((
+                timed(&["hunt", &fixed, "--detach", "--seconds=9999", &url, token])?.0,
+                token,
+            ));
+        }
+        let edit = format!("--patch={}", patch.display());
+        let (hunt, found) = timed(&["hunt", &edit, "--first", "--explain", &url, &user])?;
+        let finding = &hunt["findings"][0];
+        ensure!(finding["shrunk"] == true, "{edit} gave no shrunk finding");
+        let verify = ["verify", text(&finding["id"])?, &fixed, "--jobs=1"];
+        let (on_farm, many) = timed(&[&verify[..], &[&url, &user]].concat())?;
+        for (campaign, token) in busy {
+            timed(&["farm", "cancel", text(&campaign["campaign"])?, &url, token])?;
+        }
+        let (here, one) = timed(&verify)?;
+        for field in ["verdict", "before", "after", "runs"] {
+            ensure!(on_farm[field] == here[field], "{edit}: the farm changed `{field}`");
+        }
+        println!(
+            "{}: shrunk and explained in {found:.1} s; verify says {} in {many:.1} s on the farm \
+             and {one:.1} s on one core, which is {:.1} times as long",
+            patch.display(),
+            here["verdict"],
+            one / many,
+        );
+    }
+    Ok(())
+}
+
+/// Gives the option that names it.
+fn start(driver: &Driver, state: &Path, workers: u16) -> Result<(Farm, String)> {
+    let mut command = Command::new(&driver.path);
+    command.args(["farm", "up", "--json", "--listen=127.0.0.1:0", &format!("--workers={workers}")]);
+    let mut farm = Farm(command.arg("--state").arg(state).stdout(Stdio::piped()).spawn()?);
+    let mut line = String::new();
+    BufReader::new(farm.0.stdout.as_mut().expect("it is piped")).read_line(&mut line)?;
+    let url = format!("--farm={}", text(&serde_json::from_str::<Value>(&line)?["url"])?);
+    Ok((farm, url))
+}
+
+fn text(value: &Value) -> Result<&str> {
+    value.as_str().context("an answer lacks a field")
+}
