@@ -60,7 +60,11 @@ impl<'a> Judge<'a> {
                     *finding = self.replayed(finding.clone().shown_by(shrunk))?;
                 }
                 let attribution = change.attribute(&finding.example())?;
-                if attribution.origin == BugOrigin::Inherited && !finding.ignored {
+                // A round that does not stop at its first finding is the last.
+                if attribution.origin == BugOrigin::Inherited
+                    && !finding.ignored
+                    && report.campaign.goal.first
+                {
                     let (id, failure_type) = (finding.id.clone(), finding.failure_type.clone());
                     let bug = KnownBug::learn(change.head, &finding.example())?;
                     inherited.push(IgnoredFinding {

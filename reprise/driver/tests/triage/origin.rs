@@ -222,3 +222,14 @@ fn a_change_that_rewords_a_symptom_and_shifts_luck_is_not_blamed() {
     let origin = origin_after_renaming(["reads", "outdated"], &[Bug::OldLease]);
     assert_eq!(origin, BugOrigin::Inherited, "it is blamed");
 }
+
+#[test]
+fn every_failure_is_run_on_the_base_however_long_they_are() {
+    let (base, head) = (Toy::with(&[Bug::OldLease]), Toy::with(&[Bug::OldLease, Bug::BadSnapshot]));
+    let mut plans = Vec::from_iter(failures(&head, Bug::OldLease, |it| plan(it, [])).take(1_000));
+    plans.extend(failures(&head, Bug::BadSnapshot, wipe_then_crash).next());
+    let failure_type = FailureType::of(&head.failure(&plans[0]).unwrap());
+    let found = |plans| Change { base: &base, head: &head }.find_new_bug(&failure_type, plans);
+    assert_eq!(found(&plans).unwrap().map(|(index, ..)| index), Some(1_000));
+    assert!(found(&plans[..1_000]).unwrap().is_none());
+}

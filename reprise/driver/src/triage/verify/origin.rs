@@ -6,7 +6,7 @@ use crate::runner::{Run, RunError};
 use crate::triage::known_bug::has_symptom;
 use crate::triage::oracle::Checking;
 use crate::triage::parallel::run_all;
-use crate::triage::shrink::shrink_roughly;
+use crate::triage::shrink::{is_runaway, shrink_roughly};
 use crate::triage::{FailureType, Oracle, ShrunkFailure, TriageError, Variations, analyse};
 use reprise_plan::{Catalog, Failure, FailureKind, Plan};
 use serde::{Deserialize, Serialize};
@@ -223,7 +223,9 @@ impl Change<'_> {
                     failure => suspects.extend(failure.map(|it| (index, it))),
                 }
             }
-            if events >= 4 * STAGE_EVENTS || suspects.len() >= SUSPECTS_MAX {
+            // Any other failure costs about as much here as it did to find.
+            let is_too_slow = is_runaway(failure_type) && events >= 4 * STAGE_EVENTS;
+            if is_too_slow || suspects.len() >= SUSPECTS_MAX {
                 break;
             }
         }
