@@ -333,6 +333,10 @@ fn conclusion(seen: &Verification, refused: u64) -> String {
             };
             format!("{}. {}{remark}", show::headline(failure), failure.summary)
         }
+        (None, _) if let Some(property) = &seen.unchecked_property => format!(
+            "Nothing fails, but this build no longer checks `{property}`. Verify the fix apart \
+             from the edit that removes or renames that property."
+        ),
         (None, _) if seen.was_stopped => {
             "Nothing fails so far, but the budget is spent. Give a larger --budget, or none.".into()
         }

@@ -175,18 +175,20 @@ fn a_failure_whose_plan_the_base_refuses_is_not_put_down_to_an_old_bug() {
 }
 
 /// A toy whose failures have other names.
-struct Reworded {
+pub struct Reworded {
     toy: Toy,
     catalog: Catalog,
     names: [&'static str; 2],
 }
 
+/// `names` are those of its property and its symptom.
+pub fn reworded(toy: Toy, names: [&'static str; 2]) -> Reworded {
+    let properties = vec![(names[0].into(), String::new())];
+    Reworded { catalog: Catalog { properties, ..toy.catalog().clone() }, toy, names }
+}
+
 /// Whose bug a failure is, if the change shifts luck and gives the check this property and symptom.
 fn origin_after_renaming(names: [&'static str; 2], bugs_of_base: &[Bug]) -> BugOrigin {
-    let reworded = |toy: Toy, names: [&'static str; 2]| {
-        let properties = vec![(names[0].into(), String::new())];
-        Reworded { catalog: Catalog { properties, ..toy.catalog().clone() }, toy, names }
-    };
     let base = reworded(Toy::with(bugs_of_base), ["reads", "stale"]);
     let head = reworded(edited(1, &[Bug::OldLease]), names);
     let plan = failures(&head.toy, Bug::OldLease, |it| plan(it, [])).next().unwrap();

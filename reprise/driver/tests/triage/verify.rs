@@ -367,3 +367,16 @@ fn a_bug_that_only_a_probe_tells_apart_does_not_hide_a_delayed_one() {
         assert_eq!(seen.verdict, verdict);
     }
 }
+
+#[test]
+fn a_bug_is_not_fixed_by_removing_the_property_that_it_breaks() {
+    let with = |bugs, property| crate::origin::reworded(Toy::with(bugs), [property, "stale"]);
+    let before = with(&[Bug::OldLease], "reads");
+    let mut plans = (0..).map(|seed| plan(seed, []));
+    let failing = plans.find(|it| before.run(it).unwrap().failure.is_some()).unwrap();
+    let plan = shrink(&before, &failing).unwrap().plan;
+    for (property, verdict) in [("reads", Verdict::Fixed), ("writes", Verdict::Inconclusive)] {
+        let seen = verify(Some(&before), &with(&[], property), &plan, None, 500, fresh(Vec::new()));
+        assert_eq!(seen.unwrap().verdict, verdict);
+    }
+}

@@ -229,8 +229,10 @@ impl<'a> Comparison<'a> {
         let is_counted =
             |new: &Observed| new.failure_type().is_some_and(|it| !others.contains_key(&it));
         let is_identified = self.original.is_some();
-        let is_proven =
-            is_identified && before.as_ref().is_some_and(|before| before.failed >= CATCHES_NEEDED);
+        let unchecked_property = self.unchecked_property();
+        let is_proven = is_identified
+            && unchecked_property.is_none()
+            && before.as_ref().is_some_and(|before| before.failed >= CATCHES_NEEDED);
         Verification {
             verdict: match (&against, &doubtful) {
                 (Some(_), _) => Verdict::NotFixed,
@@ -238,6 +240,7 @@ impl<'a> Comparison<'a> {
                 _ => Verdict::Inconclusive,
             },
             is_identified,
+            unchecked_property,
             was_stopped: false,
             before,
             after: self.tally(|trial| &trial.after, is_counted),
@@ -248,6 +251,15 @@ impl<'a> Comparison<'a> {
             others,
             cpu: self.cpu,
         }
+    }
+
+    /// The original's property, if the edit has removed that.
+    fn unchecked_property(&self) -> Option<String> {
+        let original = self.original.as_ref().filter(|it| it.kind == FailureKind::Violation)?;
+        let checks = |oracle: &dyn Oracle| {
+            oracle.catalog().properties.iter().any(|(name, _)| *name == original.property)
+        };
+        (checks(self.before?) && !checks(self.after)).then(|| original.property.clone())
     }
 
     /// Two bugs that break one property are told apart by a feature of the original which many of

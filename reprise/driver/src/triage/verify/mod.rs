@@ -43,6 +43,8 @@ pub struct Verification {
     pub verdict: Verdict,
     /// Whether it is known which bug is in question. If not, none can be shown to be fixed.
     pub is_identified: bool,
+    /// The property that the bug breaks, if the new build no longer checks it.
+    pub unchecked_property: Option<String>,
     /// Whether an oracle was stopped before all the runs had been made.
     pub was_stopped: bool,
     /// The runs of the build that had the failure, if there was one to ask.
