@@ -3,7 +3,9 @@
 use crate::toy::{Bug, Toy, fault, plan, wipe_then_crash};
 use reprise_driver::runner::{Run, RunError};
 use reprise_driver::triage::{BugOrigin, Change, FailureType, Oracle, TriageError, analyse};
-use reprise_plan::{Action, Catalog, Fault, Pick, Plan, PlanError, Setting, Target, Trigger};
+use reprise_plan::{
+    Action, Catalog, Fault, IgnoredSymptom, Pick, Plan, PlanError, Setting, Target, Trigger,
+};
 
 fn edited(edit: u64, bugs: &[Bug]) -> Toy {
     let mut toy = Toy::with(bugs);
@@ -191,7 +193,10 @@ pub fn reworded(toy: Toy, names: [&'static str; 2]) -> Reworded {
 fn origin_after_renaming(names: [&'static str; 2], bugs_of_base: &[Bug]) -> BugOrigin {
     let base = reworded(Toy::with(bugs_of_base), ["reads", "stale"]);
     let head = reworded(edited(1, &[Bug::OldLease]), names);
-    let plan = failures(&head.toy, Bug::OldLease, |it| plan(it, [])).next().unwrap();
+    let mut plan = failures(&head.toy, Bug::OldLease, |it| plan(it, [])).next().unwrap();
+    // A plan from an earlier hunt may ignore the bug by its former name.
+    let former = IgnoredSymptom { property: "reads".into(), symptom: "stale".into() };
+    plan.report.ignore.extend((names[0] != "reads").then_some(former));
     Change { base: &base, head: &head }.attribute(&analyse(&head, &plan).unwrap()).unwrap().origin
 }
 
@@ -203,6 +208,7 @@ impl Oracle for Reworded {
     fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
         let mut run = self.toy.run(plan)?;
         run.trace_hash.0 ^= self.toy.edit;
+        run.failure.take_if(|_| plan.report.ignores(self.names[0], self.names[1]));
         if let Some(failure) = &mut run.failure {
             [failure.property, failure.symptom] = self.names.map(Into::into);
         }

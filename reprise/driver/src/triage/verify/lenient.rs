@@ -57,6 +57,10 @@ impl Lenient<'_> {
             .collect();
         plan.workload.skip_operations.retain_mut(|name| self.adapt(name, OPERATIONS));
         plan.report.properties.retain_mut(|name| self.adapt(name, PROPERTIES));
+        // An earlier hunt's plan may ignore a property that only the base still has.
+        let [of_base, of_head] = [self.0.base, self.0.head].map(|it| PROPERTIES(it.catalog()));
+        let is_removed = |name: &String| of_base.contains(&name) && !of_head.contains(&name);
+        plan.report.ignore.retain(|it| !is_removed(&it.property));
         plan.report.ignore.iter_mut().for_each(|it| _ = self.adapt(&mut it.property, PROPERTIES));
         Ok(plan)
     }
