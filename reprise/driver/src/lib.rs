@@ -8,6 +8,7 @@
 //! - [`explain`] turns a failing run into a report and a page.
 //! - [`test`](mod@test) runs seeds, stories and saved plans as `#[test]`s.
 
+pub mod coverage;
 pub mod explain;
 pub mod file;
 pub mod runner;

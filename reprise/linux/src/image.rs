@@ -3,6 +3,7 @@
 use crate::loader::{Executable, LoadError, dependencies, rewrite};
 use crate::root::{Branch, Roots, Table, Tree};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 /// Rewritten files, by the address of their bytes.
@@ -34,6 +35,21 @@ impl Image {
             code.insert(bytes.as_ptr().addr(), Arc::new(executable));
         }
         Ok(Image { roots, code: Arc::new(code), unexpected: None })
+    }
+
+    /// The executables and libraries that it was made with.
+    pub fn code_files(&self) -> Vec<&'static [u8]> {
+        self.code.values().map(|it| it.original).collect()
+    }
+
+    /// From now on, notes which of these ranges of each such file's code run.
+    pub fn watch_code(&self, ranges: &[Vec<Range<u64>>]) {
+        self.code.values().zip(ranges).for_each(|(file, ranges)| file.watch_code(ranges));
+    }
+
+    /// For each such file, the watched code that has run since the last call.
+    pub fn take_code_that_ran(&self) -> Vec<Vec<Range<u64>>> {
+        self.code.values().map(|file| file.take_code_that_ran()).collect()
     }
 
     /// Has it keep what runs rewrite, for a process that makes only one run.

@@ -9,6 +9,7 @@ use crate::script::{Cue, Scene};
 use crate::{Catalog, GuidedRun, Outcome, Plan, PlanError, SearchStep, Seed, Shares, TraceOptions};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
+use std::ops::Range;
 use std::time::Duration;
 
 pub use reprise_host::Patches;
@@ -88,6 +89,13 @@ pub enum Request<'a> {
     /// Run the plan with these variables reset to their initial values, and then restore them. That
     /// may break what they point to, so the process must not be used afterwards.
     RunWithout(Subject<'a>, Limits, Vec<Variable>),
+    /// Say where the build holds executables and libraries.
+    GuestFiles,
+    /// From now on, note which of these ranges of code run. There is a list for each guest file, or
+    /// else one for the build's own. The reply is [`Reply::Ran`].
+    Watch(Vec<Vec<Range<u64>>>),
+    /// Say which of them have run since the last such reply.
+    Ran,
 }
 
 /// The conditions of an experiment into why two runs differed.
@@ -284,6 +292,10 @@ pub enum Reply<'a> {
     /// For each variable asked about, whether it has changed.
     #[serde(rename = "residue")]
     LeakedStatics(Vec<bool>),
+    /// The addresses of those files in the build.
+    GuestFiles(Vec<Range<u64>>),
+    /// For each file, the watched code that has newly run.
+    Ran(Vec<Vec<Range<u64>>>),
     /// The process is about to exit. The recorder says in which handler.
     Died(CrashReport<'a>),
 }

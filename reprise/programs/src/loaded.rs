@@ -13,6 +13,7 @@ use reprise::history::Property;
 use reprise::registers::LINEARIZABILITY;
 use reprise_host::{Site, SiteKind};
 use reprise_linux::{Image, Roots};
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 /// Nothing listens here, so a client that is sent to a node which it must not use is refused.
@@ -104,6 +105,20 @@ impl Loaded {
     pub fn probe(&self, name: &str) -> Option<&Site> {
         let place = self.probes.binary_search_by(|site| site.name.cmp(name)).ok()?;
         Some(&self.probes[place])
+    }
+}
+
+impl reprise::Guests for Loaded {
+    fn files(&self) -> Vec<&'static [u8]> {
+        self.image.code_files()
+    }
+
+    fn watch(&self, ranges: Vec<Vec<Range<u64>>>) {
+        self.image.watch_code(&ranges);
+    }
+
+    fn take_code_that_ran(&self) -> Vec<Vec<Range<u64>>> {
+        self.image.take_code_that_ran()
     }
 }
 

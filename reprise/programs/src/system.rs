@@ -53,6 +53,10 @@ pub struct Programs {
 impl System for Programs {
     type Node = ProgramNode;
 
+    fn guests() -> Option<&'static dyn reprise::Guests> {
+        Some(loaded())
+    }
+
     fn spec() -> Spec {
         let description = &loaded().description;
         let setting =

@@ -51,7 +51,7 @@ mod validate;
 mod world;
 
 pub use api::*;
-pub use build::{Allocator, main, run_supervised};
+pub use build::{Allocator, Guests, main, run_supervised};
 pub use catalog::catalog;
 pub use expand::expand;
 pub use explore::{Attempt, PreparedRun, Search};

@@ -19,12 +19,13 @@ mod run;
 
 pub use build::{
     Build, BuildCache, BuildError, BuildId, DEFAULT_STATE, Frame, Mode, Provenance, Source,
+    enclosing_function,
 };
+pub(crate) use build::{is_of_tester, with_debug_information};
 pub use reprise_plan::protocol::Limits;
 pub use reprise_plan::{Failure, FailureKind, HandlerInfo};
-pub(crate) use run::SITE;
-pub(crate) use run::StoryProcess;
 pub use run::{
     BisectStep, Input, MACHINE_MISMATCH, MISMATCH, ReplayDiffers, Run, RunError, RunHash, Runner,
     SPIN, SearchProcess, StepEnd, StepResult, Supervisor, Wait, unrepeated_in_search,
 };
+pub(crate) use run::{Code, SITE, StoryProcess};

@@ -19,6 +19,7 @@ mod targets;
 mod turns;
 mod unportable;
 mod unwind;
+mod watched_code;
 
 pub use elf::{Dependencies, dependencies};
 pub(crate) use lines::Lines;
@@ -107,6 +108,7 @@ pub(crate) struct Executable {
     functions: Functions,
     stubs: stubs::StubMap,
     unwinder: unwind::Unwinder,
+    watched: std::sync::OnceLock<Vec<watched_code::Watched>>,
 }
 
 impl Executable {
@@ -206,6 +208,7 @@ impl Executable {
             functions,
             stubs,
             unwinder,
+            watched: Default::default(),
         })
     }
 

@@ -21,7 +21,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// No instruction starts with this byte, so it raises SIGILL.
-const TRAP: u8 = 0x60;
+pub(super) const TRAP: u8 = 0x60;
 pub(super) const JUMP_BYTES: u64 = 5;
 /// How far a relay lies after the start of its patch.
 pub(crate) const RELAY_OFFSET: u64 = JUMP_BYTES + u32::from_le_bytes([TRAP; 4]) as u64;
@@ -111,6 +111,9 @@ pub(crate) enum Landing {
 impl Executable {
     /// Handles an illegal instruction at an address, if a patch covers that.
     pub fn land_in_patch(&self, base: u64, address: u64) -> Option<Landing> {
+        if self.remove_trap(base, address) {
+            return Some(Landing::GoOn(address));
+        }
         let patches = &self.stubs.patches;
         let before = &patches[..patches.partition_point(|it| u64::from(it.start) <= address)];
         let patch = before.last().filter(|it| it.range().contains(&address))?;
@@ -172,7 +175,7 @@ impl Executable {
     }
 
     /// The pages are left writable. Code that the program can change itself is left alone.
-    fn change_code(&self, base: u64, range: Range<u64>, change: impl FnOnce()) {
+    pub(super) fn change_code(&self, base: u64, range: Range<u64>, change: impl FnOnce()) {
         if range.end <= self.writable.start || self.writable.end <= range.start {
             let (start, end) = (range.start / PAGE * PAGE, range.end.next_multiple_of(PAGE));
             pages::protect(base + start..base + end, Access::All);

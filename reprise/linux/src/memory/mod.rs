@@ -183,6 +183,7 @@ impl AddressSpace {
             region.reset(member, data, &executable.data, Access::All, pages::clear)
         });
         executable.choose_patches(base, patches);
+        executable.set_traps(base);
         for pages in &executable.executable_pages {
             self.marks.runnable.set(base + pages.start..base + pages.end, true);
         }

@@ -194,6 +194,12 @@ pub trait System: Sized {
     fn status(node: &Self::Node) -> String {
         Self::describe_node(node)
     }
+
+    /// For the runtime behind `--system`, whose own code is not what is tested.
+    #[doc(hidden)]
+    fn guests() -> Option<&'static dyn crate::Guests> {
+        None
+    }
 }
 
 /// The fixed facts about a system.

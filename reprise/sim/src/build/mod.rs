@@ -9,6 +9,7 @@
 
 mod channel;
 mod counting;
+mod coverage;
 mod crash_report;
 mod logging;
 mod observer;
@@ -25,6 +26,7 @@ mod watchdog;
 use crate::System;
 use std::process::exit;
 
+pub use coverage::Guests;
 pub(crate) use serve::patches;
 pub use serve::run_supervised;
 pub use sys::Allocator;

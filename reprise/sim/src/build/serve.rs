@@ -3,7 +3,7 @@
 use crate::build::observer::Observer;
 use crate::build::recorder::FlightRecorder;
 use crate::build::sys::{self, Statics};
-use crate::build::{Status, channel, crash_report, output, system_calls, watchdog};
+use crate::build::{Status, channel, coverage, crash_report, output, system_calls, watchdog};
 use crate::renamed::Renamed;
 use crate::{Attempt, Profile, Search, System};
 use reprise_host::Patches;
@@ -163,6 +163,9 @@ impl Server {
                 let outcome = supervised(limits, || crate::run::<S>(&plan, &mut observer));
                 self.finished(outcome)
             }
+            Request::GuestFiles => Ok(coverage::guest_files::<S>()),
+            Request::Watch(ranges) => coverage::watch::<S>(ranges),
+            Request::Ran => Ok(coverage::take_code_that_ran::<S>()),
             Request::Cue(_) => Err(PlanError::new(".", "no story is being told")),
             Request::Try(subject, tracing, limits, trial) => {
                 let plan = self.plan::<S>(subject)?;

@@ -23,11 +23,12 @@ pub(super) mod unportable;
 mod workspace;
 
 pub use cache::{BuildCache, DEFAULT_STATE, Provenance};
+pub use enclosing::enclosing_function;
 pub use error::BuildError;
 pub use id::BuildId;
 pub(crate) use sources::is_of_tester;
 pub use symbols::Frame;
-pub(crate) use symbols::{Static, Symbols};
+pub(crate) use symbols::{Static, Symbols, with_debug_information};
 
 use crate::runner::Supervisor;
 use reprise_plan::protocol::EXECUTABLES_MARK;

@@ -105,21 +105,29 @@ impl Symbols {
     }
 }
 
-/// Only the executable is read. Its debugging information can name other files, and a build that is
-/// not trusted must not have those opened.
 fn look_up_all(executable: &Path, addresses: &[u64]) -> Option<Vec<Vec<Frame>>> {
-    let bytes = std::fs::read(executable).ok()?;
-    let file = object::File::parse(&*bytes).ok()?;
+    with_debug_information(&std::fs::read(executable).ok()?, |file, context| {
+        let symbols = file.symbol_map();
+        let frames = |&address: &u64| {
+            look_up(context, address, symbols.get(address).map(|it| it.name())).unwrap_or_default()
+        };
+        addresses.iter().map(frames).collect()
+    })
+}
+
+/// Only these bytes are read. Debugging information can name other files, and a build that is not
+/// trusted must not have those opened.
+pub fn with_debug_information<T>(
+    bytes: &[u8],
+    work: impl FnOnce(&object::File<'_>, &Context<EndianSlice<'_, LittleEndian>>) -> T,
+) -> Option<T> {
+    let file = object::File::parse(bytes).ok()?;
     let section = |id: SectionId| {
         file.section_by_name(id.name()).map_or(Ok([][..].into()), |it| it.uncompressed_data())
     };
     let sections = DwarfSections::load(section).ok()?;
     let dwarf = sections.borrow(|section| EndianSlice::new(section, LittleEndian));
-    let (context, symbols) = (Context::from_dwarf(dwarf).ok()?, file.symbol_map());
-    let frames = |&address: &u64| {
-        look_up(&context, address, symbols.get(address).map(|it| it.name())).unwrap_or_default()
-    };
-    Some(addresses.iter().map(frames).collect())
+    Some(work(&file, &Context::from_dwarf(dwarf).ok()?))
 }
 
 fn read_statics(executable: &Path) -> Option<Vec<Static>> {

@@ -29,6 +29,7 @@ mod supervisor;
 mod trace_filter;
 mod trace_text;
 mod two_machines;
+mod watching;
 
 pub(crate) use crash::SITE;
 pub use crash::SPIN;
@@ -40,6 +41,7 @@ pub use search::{SearchProcess, StepEnd, StepResult, unrepeated_in_search};
 pub(crate) use story::StoryProcess;
 pub use supervisor::{Supervisor, Wait};
 pub use two_machines::{BisectStep, MACHINE_MISMATCH};
+pub(crate) use watching::Code;
 
 use reprise_plan::protocol::Subject;
 use reprise_plan::{Failure, Outcome, Plan, PlanError, Seed, Span, TraceHash};

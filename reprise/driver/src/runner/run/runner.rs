@@ -290,7 +290,7 @@ impl Runner {
     }
 
     /// Asks something that is not a run, so that a crash is an error and not a result.
-    fn query(&mut self, request: &Request<'_>) -> Result<Reply<'static>, RunError> {
+    pub(super) fn query(&mut self, request: &Request<'_>) -> Result<Reply<'static>, RunError> {
         let failure = match self.ask(0, request, &mut |_| Ok(()))? {
             Ok(Reply::Died(crash)) => {
                 crash::explained(&crash, self.recording(0), &self.build.symbols)

@@ -20,6 +20,7 @@ mod process;
 mod processor;
 mod shimmed;
 mod signals;
+mod watched_code;
 mod wrappers;
 
 pub use allocator::{
@@ -38,3 +39,4 @@ pub use process::{
 pub use signals::{
     BLOCKED, MEMORY_EXCEEDED, SPINNING, catch_signals, catch_system_calls, trap_cycle_counter,
 };
+pub use watched_code::{load_address, take_code_that_ran, watch_code};

@@ -2,7 +2,7 @@
 //! crash reports.
 
 use super::counter::{self, Trap};
-use super::loop_search;
+use super::{loop_search, watched_code};
 use crate::build::crash_report::{armed, die, die_spinning};
 use crate::build::{system_calls, watchdog};
 use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP, c_int, c_void, siginfo_t};
@@ -118,6 +118,7 @@ extern "C" fn on_signal(signal: c_int, info: &siginfo_t, context: &mut libc::uco
         MEMORY_EXCEEDED => watchdog::stop_for_resident_size(),
         SIGSYS => on_system_call(&mut context.uc_mcontext.gregs),
         SIGSEGV | SIGBUS => on_fault(info, register(libc::REG_RIP) as *const c_void),
+        SIGILL if watched_code::on_trap(register(libc::REG_RIP) as u64) => {}
         SIGILL => match counter::on_trap(&mut context.uc_mcontext.gregs) {
             Trap::OverLimit if armed() => on_spinning(&mut context.uc_mcontext.gregs),
             Trap::OverLimit | Trap::Handled => {}

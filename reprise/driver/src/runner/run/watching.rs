@@ -1,0 +1,55 @@
+//! Runs in a process that notes which code they reach.
+
+use super::process::{Process, misunderstood};
+use super::{Input, RunError, Runner};
+use reprise_plan::protocol::{Reply, Request, Tracing};
+use std::ops::Range;
+
+/// Ranges of addresses, for each file of a build's code.
+pub(crate) type Code = Vec<Vec<Range<u64>>>;
+
+impl Runner {
+    /// The addresses in the build at which it holds executables and libraries.
+    pub(crate) fn guest_files(&mut self) -> Result<Vec<Range<u64>>, RunError> {
+        match self.query(&Request::GuestFiles)? {
+            Reply::GuestFiles(places) => Ok(places),
+            _ => Err(misunderstood("it did not answer with its files")),
+        }
+    }
+
+    /// Runs inputs in one new process, until they end or the process does. Returns the part of
+    /// `watched` that ran, and how many of the runs that covers.
+    pub(crate) fn watch<'a>(
+        &self,
+        watched: Code,
+        inputs: impl Iterator<Item = Input<'a>>,
+    ) -> Result<(Code, u64), RunError> {
+        let mut process = self.start(0)?;
+        let (mut ran, mut runs) = (what_ran(&mut process, &Request::Watch(watched))?, 0);
+        for input in inputs {
+            let request = Request::Run(input.subject(), Tracing::Off, self.limits);
+            match process.ask(&request, &mut |_| Ok(()))? {
+                Some(Reply::Finished { is_cluttered, .. }) => {
+                    let new = what_ran(&mut process, &Request::Ran)?;
+                    ran.iter_mut().zip(new).for_each(|(ran, new)| ran.extend(new));
+                    runs += 1;
+                    if is_cluttered {
+                        break;
+                    }
+                }
+                // A corpus may hold plans from before a setting or a probe was removed.
+                Some(Reply::Refused(_)) => {}
+                _ => break,
+            }
+        }
+        Ok((ran, runs))
+    }
+}
+
+fn what_ran(process: &mut Process, request: &Request<'_>) -> Result<Code, RunError> {
+    match process.ask(request, &mut |_| Ok(()))? {
+        Some(Reply::Ran(code)) => Ok(code),
+        Some(Reply::Refused(error)) => Err(error.into()),
+        _ => Err(misunderstood("it did not say what has run")),
+    }
+}
