@@ -58,7 +58,7 @@ impl Cluster {
     fn start_in(directory: TempDir) -> Cluster {
         static STARTED: AtomicU8 = AtomicU8::new(1);
         let [low, high, ..] = std::process::id().to_le_bytes();
-        let host = format!("127.{}.{low}.{}", high | 1, STARTED.fetch_add(1, Ordering::Relaxed));
+        let host = format!("127.{high}.{low}.{}", STARTED.fetch_add(1, Ordering::Relaxed));
         let mut cluster = Cluster { host, directory, processes: vec![] };
         cluster.processes = (0..NODES).map(|node| cluster.spawn(node)).collect();
         cluster
