@@ -13,6 +13,7 @@ mod gate;
 mod ignored;
 mod installation;
 mod jobs;
+mod lines;
 mod profile;
 mod recorded_failures;
 mod search_choice;

@@ -6,17 +6,20 @@ use crate::farm::{self, Farm, FarmChoice, Follower, FollowerRole};
 use crate::gate::{self, Base};
 use crate::ignored::{add_to_goal, declared_bugs, ignored_findings};
 use crate::jobs::{Jobs, interrupted};
+use crate::lines::{self, Changes};
 use crate::profile::{self, ProfileChoice};
 use crate::search_choice::SearchChoice;
 use crate::show::{self, Detail, ProgressView, note};
 use crate::{Answer, Context, Exit, subject};
 use anyhow::{Context as _, Result, bail};
+use reprise_campaign::guided::CorpusFile;
 use reprise_campaign::{
-    Campaign, CampaignId, Goal, Mode, Origin, Profile, Report, Resources, SeedRange, State,
+    Campaign, CampaignId, Goal, Mode, Origin, Profile, Report, Resources, SeedRange, State, Verdict,
 };
 use reprise_driver::runner::{Build, Runner};
 use reprise_farm::api::{Client, Key, Priority, Status, Submission};
 use reprise_plan::{Catalog, Seed};
+use std::path::PathBuf;
 use std::time::Duration;
 
 /// With a compilation before it and some shrinking after, this makes about a minute.
@@ -48,6 +51,12 @@ pub struct Args {
     /// Fail only for the bugs that this git revision, or this earlier build, does not have
     #[arg(long, value_name = "REV|BUILD", conflicts_with_all = ["resume", "detach", "background"])]
     base: Option<String>,
+    /// Afterwards, run the corpus and some seeds again, and write the lines that they reach to this
+    /// file, in lcov's format
+    // Shows what a pass did not test. Off because it costs about a fifth of the hunt again. Use it
+    // when writing a workload. See journal/line-coverage.md.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["resume", "detach", "background"])]
+    lcov: Option<PathBuf>,
     /// After the summary, explain the first finding
     // Saves a second command. Off because it lengthens the summary. Use it with --first. The gain
     // was not measured. See journal/telling-a-story.md.
@@ -117,7 +126,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
 
 fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
     let (state, farm) = (cx.state()?, args.farm.connect()?);
-    let summary = |id| show::summary(cx, &state, &Report::read(&state, id)?, &args.detail);
+    let summary = |id| show::summary(cx, &state, (&Report::read(&state, id)?, None), &args.detail);
     match (&args.resume, &farm) {
         (Some(name), None) => {
             let (campaign, build) = resume(cx, &state, name.as_deref())?;
@@ -163,14 +172,43 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
         }
         Ok(campaign)
     };
-    let Some(base) = base else { return summary(hunt(&goal)?) };
-    let base = match base.build(cx, &args.build, &build).context("--base") {
+    let conclude = |id, base: Option<(&Base, &Build)>| {
+        let report = Report::read(&state, id)?;
+        let is_wanted =
+            args.lcov.is_some() || (base.is_some() && report.verdict() == Verdict::Passed);
+        let measure = || {
+            let changes = base.map(|it| Changes::between(it, (&build, &args.build))).transpose()?;
+            let corpus = match (goal.corpus_name(&catalog.system), &farm) {
+                (Some(name), Some(farm)) => farm.client.download_corpus(&name)?.entries,
+                (Some(name), None) => {
+                    CorpusFile::new(&corpus_directory(args, &state), &name).read().1
+                }
+                (None, _) => Vec::new(),
+            };
+            lines::measure(
+                (&build, &report, &corpus),
+                changes.flatten().as_ref(),
+                args.lcov.as_deref(),
+                args.jobs,
+            )
+        };
+        let lines = match is_wanted.then(measure).transpose() {
+            Err(error) if args.lcov.is_none() => {
+                note(format_args!("note: no changed lines are named, because {error:#}"));
+                None
+            }
+            lines => lines.context("--lcov: the hunt is on record, but not its lines")?,
+        };
+        show::summary(cx, &state, (&report, lines.as_ref()), &args.detail)
+    };
+    let Some(named) = base else { return conclude(hunt(&goal)?, None) };
+    let base = match named.build(cx, &args.build, &build).context("--base") {
         Ok(base) => base,
         // The change may be the one that adds the simulation, or that mends the build.
         Err(error) => {
             note(format_args!("note: any finding will fail this hunt, because of {error:#}"));
             let id = hunt(&goal)?;
-            let answer = summary(id)?;
+            let answer = conclude(id, None)?;
             if answer.exit == Exit::Clean {
                 return Ok(answer);
             }
@@ -185,12 +223,17 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
     if base.id() == build.id() {
         note("note: the base is the very build that is hunted, so every bug is inherited");
     }
-    summary(gate::run(&state, [&base, &build], (&goal, args.jobs, farm.as_ref()), hunt)?)
+    let last = gate::run(&state, [&base, &build], (&goal, args.jobs, farm.as_ref()), hunt)?;
+    conclude(last, Some((&named, &base)))
+}
+
+fn corpus_directory(args: &Args, state: &State) -> PathBuf {
+    args.search.corpus.clone().unwrap_or_else(|| state.directory().join("corpus"))
 }
 
 fn hunt_here(cx: &Context, args: &Args, campaign: &Campaign, build: &Build) -> Result<CampaignId> {
     let (mut state, jobs) = (cx.state()?, args.jobs.count());
-    let corpus = args.search.corpus.clone().unwrap_or_else(|| state.directory().join("corpus"));
+    let corpus = corpus_directory(args, &state);
     let resources = Resources { jobs, corpus: &corpus, saves_corpus: true };
 
     let interrupted = interrupted()?;

@@ -17,7 +17,7 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
     let state = cx.state()?;
     let report = Report::read(&state, args.campaign.get(cx, &state)?.id)?;
     // Showing an old report is not finding a failure, so the exit status is 0, and there is no error.
-    let mut answer = show::summary(cx, &state, &report, &args.detail)?;
+    let mut answer = show::summary(cx, &state, (&report, None), &args.detail)?;
     answer.json.as_object_mut().and_then(|fields| fields.remove("error"));
     Ok(Answer { exit: Exit::Clean, ..answer })
 }

@@ -9,6 +9,10 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+/// Of the languages that are compiled with line tables.
+const SOURCE_EXTENSIONS: [&str; 9] =
+    [".c", ".cc", ".cpp", ".cxx", ".go", ".h", ".hpp", ".rs", ".zig"];
+
 pub enum Base {
     Build(Build),
     Commit(String),
@@ -34,9 +38,9 @@ impl Base {
     }
 
     /// The build, which is of the same package or description as `head`.
-    pub fn build(self, cx: &Context, choice: &BuildChoice, head: &Build) -> Result<Build> {
+    pub fn build(&self, cx: &Context, choice: &BuildChoice, head: &Build) -> Result<Build> {
         let commit = match self {
-            Base::Build(build) => return Ok(build),
+            Base::Build(build) => return Ok(build.clone()),
             Base::Commit(commit) => commit,
         };
         let here = directory_of(choice)?;
@@ -55,7 +59,7 @@ impl Base {
                 }
             }
         }
-        check_out(&top, &commit, &copy_of(&top), &folder)?;
+        check_out(&top, commit, &copy_of(&top), &folder)?;
 
         ensure!(copy_of(&here).is_dir(), "commit {commit} has no {}", here.display());
         let build = match (&choice.system, head.package()) {
@@ -71,6 +75,23 @@ impl Base {
             }
         };
         build.with_context(|| format!("cannot build commit {commit}"))
+    }
+
+    /// If it is a commit, the files that the working tree has changed or added since. Each comes with
+    /// its name in the repository, its path, and its text in that commit.
+    pub fn changed_files(&self, choice: &BuildChoice) -> Result<Vec<(String, PathBuf, String)>> {
+        let Base::Commit(commit) = self else { return Ok(Vec::new()) };
+        let here = directory_of(choice)?;
+        let top = PathBuf::from(output(git(&here).args(["rev-parse", "--show-toplevel"]))?);
+        let names =
+            output(git(&top).args(["diff", "--name-only", "--no-renames", "-z", commit, "--"]))?
+                + &output(git(&top).args(["ls-files", "--others", "--exclude-standard", "-z"]))?;
+        let file = |name: &str| {
+            let old = output(git(&top).args(["cat-file", "blob", &format!("{commit}:{name}")]));
+            (name.into(), top.join(name), old.map_or_else(|_| String::new(), |text| text + "\n"))
+        };
+        let is_source = |name: &&str| SOURCE_EXTENSIONS.iter().any(|it| name.ends_with(it));
+        Ok(names.split_terminator('\0').filter(is_source).map(file).collect())
     }
 }
 

@@ -1,13 +1,15 @@
 //! A campaign's report in Markdown, for a pull request.
 
+use super::lines::statements;
 use super::summary::{stale_declarations, undecided};
 use super::{counted, headline};
+use crate::lines::Lines;
 use reprise_campaign::{Finding, Report, Verdict};
 
 /// The most characters that are shown of one of a system's messages.
 const TEXT_MAX: usize = 400;
 
-pub fn markdown(report: &Report) -> String {
+pub fn markdown(report: &Report, lines: Option<&Lines>) -> String {
     let Report { campaign, totals, listed, .. } = report;
     let verdict = match report.verdict() {
         Verdict::Passed => "passed",
@@ -35,6 +37,11 @@ pub fn markdown(report: &Report) -> String {
     text += &table("Findings", &counting);
     if let Some(Finding { id, .. }) = counting.first() {
         text += &format!("\nWith this hunt's state directory, run `reprise explain {id}`.\n");
+    }
+    text.extend(lines.map(|_| "\n### Lines\n\n"));
+    for (statement, places) in lines.into_iter().flat_map(statements) {
+        text += &format!("- {statement}\n");
+        text.extend(places.iter().map(|place| format!("  - {}\n", literal(place))));
     }
     text + &table("Inherited or ignored findings, which do not fail the hunt", &others)
 }

@@ -4,6 +4,7 @@ mod coverage;
 pub mod farm;
 mod finding;
 mod junit;
+mod lines;
 mod markdown;
 mod progress;
 mod summary;

@@ -4,8 +4,10 @@ use super::Table;
 use super::coverage::{coverage_text, never_json, never_text};
 use super::finding::{earlier_text, finding_json, finding_text, recheck_json, unlisted};
 use super::junit::{junit, junit_for_error};
+use super::lines::{lines_json, statements};
 use super::markdown::{markdown, markdown_for_error};
 use super::words::{abridged, counted, grouped, percent, time, width};
+use crate::lines::Lines;
 use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result};
 use console::style;
@@ -65,7 +67,12 @@ pub fn profile_name(goal: &Goal) -> &str {
 }
 
 /// The report, both ways.
-pub fn summary(cx: &Context, state: &State, report: &Report, detail: &Detail) -> Result<Answer> {
+pub fn summary(
+    cx: &Context,
+    state: &State,
+    (report, lines): (&Report, Option<&Lines>),
+    detail: &Detail,
+) -> Result<Answer> {
     let verdict = report.verdict();
     if let Some(path) = &detail.junit {
         let name = campaign_name(state, report.campaign.id);
@@ -74,11 +81,15 @@ pub fn summary(cx: &Context, state: &State, report: &Report, detail: &Detail) ->
         })?;
     }
     if let Some(path) = &detail.markdown {
-        std::fs::write(path, markdown(report)).with_context(|| {
+        std::fs::write(path, markdown(report, lines)).with_context(|| {
             format!("--markdown: the hunt is on record, but {} cannot be written", path.display())
         })?;
     }
     let mut text = overview(state, report);
+    for (index, (statement, places)) in lines.into_iter().flat_map(statements).enumerate() {
+        text += &line(if index == 0 { "lines" } else { "" }, &statement);
+        text.extend(places.iter().map(|place| line("", &format!("  {}", printable(place)))));
+    }
     if detail.full {
         text += &(costs(&report.totals) + &work(report) + &coverage_text(&report.coverage));
     }
@@ -104,7 +115,9 @@ pub fn summary(cx: &Context, state: &State, report: &Report, detail: &Detail) ->
         }
     }
     text += &last_words(cx, state, report, &verdict);
-    Ok(Answer { exit: Exit::for_verdict(&verdict), text, json: to_json(state, report, &verdict) })
+    let mut json = to_json(state, report, &verdict);
+    json["lines"] = lines.map_or(Value::Null, lines_json);
+    Ok(Answer { exit: Exit::for_verdict(&verdict), text, json })
 }
 
 fn silent_leases(report: &Report) -> u64 {

@@ -8,6 +8,7 @@ mod gate;
 mod guided;
 mod hunting;
 mod ignoring;
+mod lines;
 mod rechecks;
 mod replaying;
 mod starting;

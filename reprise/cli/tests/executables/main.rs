@@ -10,6 +10,7 @@ mod diagnosis;
 mod exits;
 mod histories;
 mod known_bugs;
+mod lines;
 mod operators;
 mod phases;
 mod revisions;

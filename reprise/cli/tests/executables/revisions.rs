@@ -2,7 +2,7 @@
 
 use crate::workdir::{Running, Workdir, text};
 use crate::{RUNTIME, workdir_with};
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::process::Command;
 use tempfile::TempDir;
 
@@ -110,4 +110,18 @@ fn a_change_to_a_base_that_does_not_build_passes_only_if_it_has_no_bug() {
     assert_eq!(repository.hunt(0, "HEAD^1")["verdict"], "passed");
     repository.commit(&repository.buggy());
     assert!(text(&repository.hunt(2, "HEAD~2")["error"]).contains("cannot build commit"));
+}
+
+#[test]
+fn a_pass_names_the_changed_lines_that_no_run_reached() {
+    let (repository, (source, first)) = (Repository::new(), crate::lines::changed());
+    repository.commit(&repository.sound.replace("cc ", "cc -g "));
+    repository.workdir.write("store.c", &source);
+    repository.workdir.write("unused.c", "int unused;\n");
+
+    let changed = repository.hunt(0, "HEAD --markdown pr.md")["lines"]["changed"].take();
+    let unreached = Vec::from_iter(changed["unreached"].as_object().unwrap().values());
+    assert_eq!(unreached, [&json!([first + 1, first + 2])]);
+    assert_eq!((&changed["lines"], &changed["without_code"]), (&json!(8), &json!(["unused.c"])));
+    assert!(repository.workdir.read("pr.md").contains("no run reached 2 of 8 changed lines"));
 }

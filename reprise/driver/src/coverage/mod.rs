@@ -7,9 +7,9 @@
 mod line_table;
 
 use crate::runner::{Build, Code, Input, RunError, Runner};
-use line_table::Row;
+use line_table::{Line, Row};
 use object::{Object, ObjectSegment};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fmt::Write;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -39,12 +39,20 @@ impl LineCoverage {
             file.segments().find_map(|it| it.data_range(place.start, length).ok()?)
         };
         let guests = Runner::new(build).guest_files()?;
-        let tables = match guests.is_empty() {
+        let mut tables = match guests.is_empty() {
             true => vec![line_table::read(&bytes)],
             false => {
                 guests.into_iter().map(|it| line_table::read(guest(it).unwrap_or(&[]))).collect()
             }
         };
+        let sources = build.sources();
+        let sources = HashMap::<_, Vec<_>>::from_iter(
+            sources.iter().map(|(name, text)| (name.as_str(), text.lines().collect())),
+        );
+        let text = |(file, line): &Line| sources.get(&**file)?.get(*line as usize - 1).copied();
+        for row in tables.iter_mut().flatten() {
+            row.lines.retain(|line| text(line).is_none_or(does_something));
+        }
         let mut files = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (file, line) in tables.iter().flatten().flat_map(|row| &row.lines) {
             files.entry(file).or_default().insert(*line, false);
@@ -107,8 +115,7 @@ impl LineCoverage {
     }
 
     fn unreached_code(&self, wanted: impl Fn(&str, u32) -> bool) -> Code {
-        let is_open =
-            |(file, line): &line_table::Line| !self.files[&**file][line] && wanted(file, *line);
+        let is_open = |(file, line): &Line| !self.files[&**file][line] && wanted(file, *line);
         let ranges = |table: &Vec<Row>| {
             let rows = table.iter().filter(|row| row.lines.iter().any(is_open));
             rows.map(|row| row.range.clone()).collect()
@@ -128,4 +135,11 @@ impl LineCoverage {
             }
         }
     }
+}
+
+/// Whether a line of Rust is more than a bracket or a function's header. The only code of those may be
+/// for unwinding, which would make them seem unreached.
+fn does_something(line: &str) -> bool {
+    let is_header = line.split_whitespace().any(|word| word == "fn") && line.ends_with(['(', '{']);
+    line.contains(char::is_alphanumeric) && !is_header
 }
