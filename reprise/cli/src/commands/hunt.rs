@@ -53,7 +53,7 @@ pub struct Args {
     base: Option<String>,
     /// Afterwards, run the corpus and some seeds again, and write the lines that they reach to this
     /// file, in lcov's format
-    // Shows what a pass did not test. Off because it costs about a fifth of the hunt again. Use it
+    // Shows what a pass did not test. Off because it costs about a third of a short hunt again. Use it
     // when writing a workload. See journal/line-coverage.md.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["resume", "detach", "background"])]
     lcov: Option<PathBuf>,
