@@ -3,11 +3,10 @@
 Entries are history, and are not updated. In older ones, paths, words and links to `docs/` are those of 355af21.
 
 Why things are as they are. Each entry gives a problem, the options with their numbers, and what
-failed. Its figures are those of the day; [the results](../docs/results.md) have the present ones.
+failed. Its figures are those of the day; [the results](audit/results.md) have the present ones.
 
 ## The simulator
 
-- [Renaming the simulator and the store without changing a run](ordinary-terms-in-the-simulator.md), and fault kinds as an enum
 - [Keeping luck local](luck-locality.md), so that deleting one fault leaves the rest of a run alone
 - [Where a seed puts its faults](fault-episodes.md)
 - [Pausing a handler that cannot be paused](pauses-inside-handlers.md)
@@ -26,6 +25,13 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Shared memory between simulated processes](shared-memory-of-executables.md)
 - [io_uring on the kernel's own threads](io-uring-workers.md)
 - [One x86 decoder](one-x86-decoder.md)
+- [Running servers as installed](running-as-installed.md)
+- [Small savings in runs of executables](cheaper-executables.md)
+- [Quiet periods](quiet-periods.md), [roles](roles-of-executables.md) and [steered choices](steered-workloads.md)
+- [Running Antithesis's tests unchanged](antithesis-tests.md)
+- [Stories that ask and wait](live-stories.md)
+- [An empty loop is a hang](empty-loops.md)
+- [Finding chainkv's bugs through its executable alone](bugs-through-the-executable.md)
 
 ## The cost of a seed
 
@@ -36,17 +42,19 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Cheaper seeds](cheaper-seeds.md), step by step, and the bar that was missed
 - [What bounds the cost of a seed](what-bounds-a-seed.md): a second pass, layer by layer
 - [Letting counts guide the compiler](tuning.md)
+- [Optimising builds by saved counts](compiler-counts.md)
 - [From an edit to a checked seed](rebuilds.md)
 - [A build must follow contents, not dates](stale-builds.md)
 - [The seed that took 300 MiB](offer-storm.md)
 - [What the new faults and the LSM tree cost](costs-of-new-faults-and-engine.md)
 - [Tracing a patched compilation](tracing-patched-builds.md)
+- [Incremental builds, and no more profile-guided optimisation](incremental-builds.md)
+- [Cheaper short runs, and what a reference seed costs now](cheaper-short-runs.md)
 
 ## Hunting
 
 - [Sharing cores between searching and shrinking](hunt-scheduling.md)
 - [What a hunt writes down, and when](campaign-record.md)
-- [Tests that race](tests-that-race.md), and a lock that outlived its process
 - [Finding deep bugs](guided-search.md)
 - [Bugs of many steps](multi-step-bugs.md)
 - [Dividing a cluster](divided-clusters.md)
@@ -56,6 +64,10 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [A campaign's own runs decide its verdict](rechecks-as-work.md)
 - [A new benchmark for the search](search-benchmark.md)
 - [Ignoring a bug, and not its symptom](ignoring-a-bug.md)
+- [Judging a change against its base](gate.md)
+- [Line coverage](line-coverage.md)
+- [Proving old bugs, and what a long hunt on the clean store found](proving-old-bugs.md)
+- [Do more machines find a bug sooner?](waiting-for-the-first-finding.md)
 
 ## From a failure to a fix
 
@@ -68,6 +80,10 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Verifying a fix](verifying-a-fix.md) with variations bred on the old build
 - [Fixed, not fixed or inconclusive](three-verdicts.md)
 - [Shrinking plans that survive no plain removal](shrinking-stubborn-plans.md)
+- [Shrinking on many cores](parallel-triage.md)
+- [Naming the function around a line](naming-functions.md)
+- [Looking inside a failed system of executables](looking-inside-executables.md)
+- [Explanations that follow the data](following-the-data.md)
 
 ## Checks, and whether they can fail
 
@@ -80,13 +96,15 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Final commands, and the user's own checker](final-commands.md)
 - [A client's exit and an uncaught exception are findings](exits-and-exceptions.md)
 - [An assertion that is never hit is no pass](unreached-assertions.md)
-- [Tiers of tests](tiers-of-tests.md)
+- [Checks that state promises, and a deadline that follows progress](checks-that-state-promises.md)
+- [Reviewing the checks that changed](reviewing-the-changed-checks.md), and fourteen harmless edits
 
 ## Other teams' systems
 
 - [What a second system taught](second-system.md)
 - [A first system, from the documents alone](a-newcomers-first-system.md)
 - [Simulations as tests, and other people's log lines](tests-and-logging.md)
+- [Hunting published storage engines](published-engines.md)
 
 ## The farm
 
@@ -97,7 +115,6 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Confining an uploaded build](farm-sandbox.md)
 - [The dashboard](dashboard.md)
 - [Database failover, and disks that cannot be trusted](database-failover.md)
-- [Auditing the farm from outside](farm-audit.md)
 - [Results are facts, and leases only share out work](results-are-facts.md)
 - [What the farm trusted PostgreSQL with, and where it sent clear text](trusting-postgresql.md)
 - [A coordinator that computes is not frozen](a-busy-coordinator.md)
@@ -118,6 +135,9 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [A voter writes its batch again when the disk is full](full-log-is-written-again.md)
 - [Format 1 is converted offline](format-1-is-converted-offline.md)
 - [Replacing certificates and passwords](replacing-credentials.md)
+- [Deadlines at the head](deadlines-at-the-head.md): abandoned requests, a small window, and a busy lane
+- [A proposer that waited, and heartbeats that came too late](stale-reports.md)
+- [A node that loses packets](a-lossy-node.md), and three rules that did not help
 
 ## The store on real machines
 
@@ -132,35 +152,31 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Checking every operation of a load test](checking-the-whole-load.md)
 - [A snapshot that resumes from any peer](resumable-snapshots.md)
 - [Judging a node by comparison with the others](judging-health.md): slow disks and links, overload and cold reads
-- [Checks that state promises, and a deadline that follows progress](checks-that-state-promises.md)
+
+## The code and its tests
+- [Tiers of tests](tiers-of-tests.md)
+- [One acceptance suite, and all of it in CI](one-acceptance-suite.md)
+- [Tests that race](tests-that-race.md), and a lock that outlived its process
+- [Ordinary names in the driver and the farm](names-in-the-driver-and-farm.md)
+- [Renaming the simulator and the store without changing a run](ordinary-terms-in-the-simulator.md), and fault kinds as an enum
+- [Three changes by a new contributor](first-contributions.md), and what was in the way
+- [Fewer crates, and shorter documents](fewer-crates.md)
+
+## Audits
+
+Their reviewers and readers were models, so their judgements are model-labelled.
+
+- [The list of promises, and which held](audit/README.md); the [results](audit/results.md) and [changes](audit/changes.md) up to then
+- [Auditing the finished build](auditing-the-frozen-build.md)
 - [Auditing the store from outside](outside-audit.md)
 - [Auditing every promise](auditing-every-promise.md), the tester's above all
-- [Incremental builds, and no more profile-guided optimisation](incremental-builds.md)
-- [Explanations that follow the data](following-the-data.md)
-- [One acceptance suite, and all of it in CI](one-acceptance-suite.md)
-- [Hunting published storage engines](published-engines.md)
-- [Ordinary names in the driver and the farm](names-in-the-driver-and-farm.md)
-- [Three changes by a new contributor](first-contributions.md), and what was in the way
-- [Proving old bugs, and what a long hunt on the clean store found](proving-old-bugs.md)
-- [Deadlines at the head](deadlines-at-the-head.md): abandoned requests, a small window, and a busy lane
-- [Finding chainkv's bugs through its executable alone](bugs-through-the-executable.md)
-- [An empty loop is a hang](empty-loops.md)
-- [Cheaper short runs, and what a reference seed costs now](cheaper-short-runs.md)
-- [Reviewing the checks that changed](reviewing-the-changed-checks.md), and fourteen harmless edits
-- [Fewer crates, and shorter documents](fewer-crates.md)
 - [Auditing the tester's new features from outside](auditing-the-tester-again.md)
 - [The store's fault check, after its last fix](store-fault-check.md)
-- [A proposer that waited, and heartbeats that came too late](stale-reports.md)
+- [Auditing the farm from outside](farm-audit.md)
 
-## The frozen build
+## Single bugs
 
-- [Auditing the finished build](auditing-the-frozen-build.md)
-- [A node that loses packets](a-lossy-node.md), and three rules that did not help
-- [Do more machines find a bug sooner?](waiting-for-the-first-finding.md)
-
-## The audit's bugs
-
-Each bug that [the audit](../docs/audit/README.md) found, and that has been fixed, has a file `bug-ID-short-name.md`: how it showed, its cause, the fix, its test, its cost,
-and what a review tried against the fix. A bug with several IDs has one file, which names them all. The files `bug-review-*` are bugs that those reviews found,
-and `bug-check-*` bugs in the checks themselves. Some fixes hid older planted bugs; see [how those are guarded again](guards-that-new-rules-had-weakened.md).
+Each bug that [the audit](audit/README.md) found, and that has been fixed, has a file in [`bugs/`](bugs): how it showed, its cause, the fix, its test, its cost,
+and what a review tried against the fix. A bug with several IDs has one file, which names them all. The files `review-*` are bugs that those reviews found,
+and `check-*` bugs in the checks themselves. [One page](bugs/early-bugs.md) lists those from before the audit. Some fixes hid older planted bugs; see [how those are guarded again](guards-that-new-rules-had-weakened.md).
 The findings in other people's software were [run again on the corrected simulator](findings-on-the-corrected-simulator.md).

@@ -30,4 +30,4 @@ In the overloaded run of d56b47c, one reply also came 0.1 s after its limit.
 trip, which is short between stalls. Counting late heartbeats as slowness would put a lossy node under the same rule. The simulator's check of a single
 failure should first be extended to such a node, so that the bug has a plan.
 
-That was done later, [with the other waits bounded too](bug-store-4-lossy-node.md).
+That was done later, [with the other waits bounded too](bugs/store-4-lossy-node.md).

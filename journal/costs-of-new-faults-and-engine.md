@@ -18,7 +18,7 @@ The seeds expand to other plans too, and the shares of the faults, the engine an
 
 ## One failure that is not explained
 One short run failed `liveness`, as "writes fail through every node, and no whole chain forms". Its summary went on: "the current chain is n0>n1>n2>n4, of epoch e18.cd20".
-The command did not print the plan, which was lost with the machine. The symptom is that of [review-493](bug-review-493-one-recovered-disk-is-left.md), whose own plan passes.
+The command did not print the plan, which was lost with the machine. The symptom is that of [review-493](bugs/review-493-one-recovered-disk-is-left.md), whose own plan passes.
 
 A later hunt of 77,876 short runs had one like it, in which a chain of four serves while `status` names the wait `split`.
 [Its plan](../chainkv/sim/regressions/replaced-machine-begins-a-lineage.json) has four faults. The store was right: a machine that a spare had replaced began a second lineage, and two unrelated

@@ -42,7 +42,7 @@ The plan of `cold-read-cut-too-little` had been given a lighter load after it fa
 The guess that one cause lay behind every failure with `window_entries = 1` was wrong. Two plans from guided search now get a quarter more
 writes confirmed, but one still fails under a few lucks in a hundred, and variations of the other fail too. The chain carries two writes a second, and a client that retries
 only after a pause must be lucky at its gateway and then at the head. Rounding deadlines up to the gateway's tick barely helped (17 lucks of 24 failed, and not 20).
-Keeping a lane idle for such a client was not tried. This stays [open](../docs/bugs-found.md#open).
+Keeping a lane idle for such a client was not tried. This stays [open](bugs/early-bugs.md#open).
 
 With the window fixed at one entry, guided search failed 5 of 14,364 runs before `5d08d35`, and 1 of 28,526 after. With `slow-links` as it is, 2 of 43,370 failed after.
 Both plans from those later hunts have one lane and one key to a request, and both did worse on the old store: 46 and 90 lucks of 100 failed, against 19 and 9 now.

@@ -77,7 +77,7 @@ On [`raft`](../examples/raft), every mistake takes a fraction of a second either
 | `rename-not-synced` | 8 | 8 |
 | `reply-before-sync` | 4 | 11 |
 
-The comparison also met a real bug: a snapshot that was sent too slowly for a node ever to rejoin ([more](../docs/bugs-found.md)).
+The comparison also met a real bug: a snapshot that was sent too slowly for a node ever to rejoin ([more](bugs/early-bugs.md)).
 
 ## What the final trials showed
 

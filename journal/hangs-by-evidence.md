@@ -2,7 +2,7 @@
 
 ## The problem
 A C program that computes for nine seconds and then serves was a `program_hang`, and one that computes for two passed. Where the line lay depended on the machine
-([SIM-6](bug-sim-6-spin-depends-on-the-machine.md)). The loop's name came from a search that also went by time ([review-393](bug-review-393-slow-ring-of-tail-calls.md)).
+([SIM-6](bugs/sim-6-spin-depends-on-the-machine.md)). The loop's name came from a search that also went by time ([review-393](bugs/review-393-slow-ring-of-tail-calls.md)).
 A handler that was too slow to reach its count of instructions in a minute was a `spin`.
 
 ## Rules that were considered
@@ -65,8 +65,8 @@ Memory is hashed only while the run is being lengthened for that thread, so othe
 - Rule 3 blames a correct machine of tail calls that has no visible exit in any state that it passes, and runs for over 8.6 billion turns.
 - An endless loop that has a way out and keeps changing something, such as a count of the links in a ring, was a hang after 5 s. It now fails `liveness` or is `unsupported`, after a minute or more of CPU.
   Nothing tells it from a search that will succeed.
-- A handler's endless loop that only waits for memory or the kernel was a `spin` after a minute ([review-210](bug-review-sim-210-slow-endless-loop.md)). It is now `unsupported` after four, and is still named.
+- A handler's endless loop that only waits for memory or the kernel was a `spin` after a minute ([review-210](bugs/review-sim-210-slow-endless-loop.md)). It is now `unsupported` after four, and is still named.
 
 ## Wrong guesses
 - The proof first stopped at every count, since it could not read the [relays](patches-that-are-safe-when-wrong.md).
-- Making every trap free in simulated time ([review-491](bug-review-491-inline-calls-trap.md)) made a three-second wait in `for (;;) {}` take 200 s on a busy machine. A trap in a loop that only waits is charged again.
+- Making every trap free in simulated time ([review-491](bugs/review-491-inline-calls-trap.md)) made a three-second wait in `for (;;) {}` take 200 s on a busy machine. A trap in a loop that only waits is charged again.

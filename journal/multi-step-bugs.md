@@ -92,7 +92,7 @@ stand for its expedition. [It was found in another way](divided-clusters.md).
 ## Two things that measuring turned up
 
 - The first trials of the final search ended on a check that failed without any bug, about once in 1,000
-  core-seconds ([more](../docs/bugs-found.md)). Their rows are kept, at `fea430e`. One run of round 2 failed
+  core-seconds ([more](bugs/early-bugs.md)). Their rows are kept, at `fea430e`. One run of round 2 failed
   without a bug too, before that check existed. Its plan was lost, and its cause is not known.
 - `retry-in-new-session` fell from 210 core-seconds to 8, which was too good. A change to the gateway had turned its
   patch into an easy panic, and `zoo --check` still passed. The patch is mended, and each row now records the

@@ -28,7 +28,7 @@ did fetch a read's pages ahead, but only in the 5 s after a slow lookup, and onl
 | **A job looks the keys up, and hands the values over** | Chosen. It also made the guess at when reads are cold unnecessary. |
 
 A simulated job takes up to seconds, which is right for a checkpoint and wrong for one lookup; that had
-[twice made reads slow](../docs/bugs-found.md#found-by-the-simulator). So the host got `errand`, which is `spawn` in
+[twice made reads slow](bugs/early-bugs.md#found-by-the-simulator). So the host got `errand`, which is `spawn` in
 production and in simulation takes as long as its disk calls. The log's batches did not become errands. A simulated job
 is one event, so its write would never be unsynced for any time, and that is when power cuts find bugs.
 They use `write_and_sync`. Log lines got a thread and a bounded queue.

@@ -2,8 +2,8 @@
 
 ## The problem
 The rewriter must guess which addresses are jumped to, and which bytes are data. A wrong guess crashed a correct program
-([review-223](bug-review-machine-223-computed-label.md), [review-222](bug-review-machine-222-table-inside-a-function.md)). Each rule that was added for one shape of assembly broke compiled code
-([390](bug-review-390-cold-cases-taken-for-tables.md), [391](bug-review-391-loop-before-a-tail-call.md), [392](bug-review-392-catch-blocks-taken-for-tables.md), [476](bug-review-476-loops-trap-at-each-turn.md), [491](bug-review-491-inline-calls-trap.md)).
+([review-223](bugs/review-machine-223-computed-label.md), [review-222](bugs/review-machine-222-table-inside-a-function.md)). Each rule that was added for one shape of assembly broke compiled code
+([390](bugs/review-390-cold-cases-taken-for-tables.md), [391](bugs/review-391-loop-before-a-tail-call.md), [392](bugs/review-392-catch-blocks-taken-for-tables.md), [476](bugs/review-476-loops-trap-at-each-turn.md), [491](bugs/review-491-inline-calls-trap.md)).
 
 ## Options
 | Option | Outcome |
@@ -20,7 +20,7 @@ Every patch is `e9 60 60 60 60`, and `60` is no instruction. It leads to a secon
 A thread that lands on any other byte traps. If an instruction began there, it goes on in the stub. If not, the run is `unsupported`.
 
 So a missed label costs time and never a result, and the rules about functions that may hide labels are deleted. It also became safe to move an instruction only because its bytes hide
-`rdrand` or the like ([executables-18](bug-executables-18-real-processor-shows.md)), and easy to recognise a patch that the program has copied elsewhere.
+`rdrand` or the like ([executables-18](bugs/executables-18-real-processor-shows.md)), and easy to recognise a patch that the program has copied elsewhere.
 
 ## Reads
 A patch in a table never runs. So at each new symptom the driver makes the run twice more in a fresh process (`runner/run/confirmed.rs`). In the first, each patch traps once and is noted.

@@ -9,7 +9,7 @@ The old plans had been shrunk, so each hit its bug by the narrowest of margins, 
 Guided search with a narrowed profile found several of the stale bugs again within minutes, but the three of its plans that
 were tried under other lucks were just as fragile: they failed under 0 or 1 of 6. Plans written by hand from the bug's
 description, with longer faults and a steady load, mostly fail under a third of all lucks or more, and those were kept.
-[The list of bugs](../docs/bugs-found.md#bugs-that-have-no-patch) says why seven have no patch.
+[The list of bugs](bugs/early-bugs.md#bugs-that-have-no-patch) says why seven have no patch.
 
 ## A gateway's queue under overload
 

@@ -35,3 +35,10 @@ failed, and so looked like proof. `strace` showed the mistake, and the test now 
 
 **Left open.** One defect makes many findings: fjall's half batch has three symptoms, and Persy's hunts list 25. The disk
 model can stop part way through an `ftruncate` that grows a file, which gave a finding in redb that we do not believe.
+
+## The versions that were used
+
+The hunts used commit `a40431d`; SQLite and the controls used `91b84e1`. The earlier
+one had a bug, which these hunts exposed: tracing changed the hash of a run that stores to a shared
+mapping. So 185 of LMDB's seeds were listed as mismatches. The first 1,000 seeds of one of those hunts
+were checked again at `863f8dc`, with no mismatch.

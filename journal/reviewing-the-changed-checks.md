@@ -15,7 +15,7 @@ corpus, which is about 40,000 short runs. **Thirteen passed, and one failed once
 With `acknowledge-at-every-tick`, the search found "the chain changes for no reason". The edit is not the cause: the same plan
 fails on the clean store. Heartbeats of two crashed processes arrive six seconds late. Only heartbeats of one process are
 compared by age, so each late one is believed, and the chain changes four times. No answer is wrong. The check is also a little
-too eager, because it allows for each delaying fault alone, and here several delay one message. Neither is fixed; the bug is listed as [open](../docs/bugs-found.md#open).
+too eager, because it allows for each delaying fault alone, and here several delay one message. Neither is fixed; the bug is listed as [open](bugs/early-bugs.md#open).
 
 ## Do they ask too little?
 
@@ -27,10 +27,10 @@ These verdicts come from reading the differences, except where a run is named. T
 | The same, for memory during a rebuild | **Weaker.** No check or assertion bounds the unapplied log or a receiver's snapshot buffer. |
 | `space.rs` lost its control, with the code that the control used. | It could have passed on a short rebuild. It now **requires 20 checkpoints** during the copy. |
 | Heartbeat gap, latency at rest, pinned log | Looser, but each now matches what the documents promise. |
-| The recovery deadline follows progress. | Looser on purpose. A slow copy now passes, so two old fixes are [unguarded](../docs/bugs-found.md#bugs-that-have-no-patch). |
+| The recovery deadline follows progress. | Looser on purpose. A slow copy now passes, so two old fixes are [unguarded](bugs/early-bugs.md#bugs-that-have-no-patch). |
 | `read.short_lookup` excuses an unanswered command. | **Slightly weaker.** A command sent within 5 s of that site's firing may wait for ever. Later commands are checked. |
 | A planned stop turns off two new checks. | It does so for the rest of the run, which is longer than needed. |
-| A waiver for crashes in `slow_disks.rs`; longer timeouts in `slow-links` | Both had weakened a test after it failed. `0eecbd9` fixed the store and undid both. That profile still finds an [open bug](../docs/bugs-found.md#open). |
+| A waiver for crashes in `slow_disks.rs`; longer timeouts in `slow-links` | Both had weakened a test after it failed. `0eecbd9` fixed the store and undid both. That profile still finds an [open bug](bugs/early-bugs.md#open). |
 | The load of `cold-read-cut-too-little` was lightened. | **Weakened after it failed** on the clean store. The store has since been [fixed](deadlines-at-the-head.md), and the plan has its heavy load back. |
 | The new test of the watchdog used `for (;;) {}`, and now counts. | **Changed after it failed.** An empty loop was reported as `liveness` and not `program_hang`. That has since been [fixed](empty-loops.md), and the test restored. |
 | 25 saved plans were deleted or moved, and two rewritten. | None hid a failure: all 27 old plans pass on the store of `0eecbd9`, under their own luck and three others. |

@@ -39,5 +39,5 @@ which crept up to 2.3 s was kept for good, while a quarter of the writes timed o
 **What it does not do.** Five syncs of 450 ms, each behind another, can outlast a client's 4.25 s. The chain then commits and
 serves reads, but some writes end in doubt. With a window of one entry, or a shorter timeout, none may succeed. We do not shorten a chain to make it quicker.
 
-**Left open.** The last check on real machines had one disk go from 0.9 s a sync to 2.65 and 3.3 s. Writes [stopped for 5.33 s](../docs/bugs-found.md#open).
+**Left open.** The last check on real machines had one disk go from 0.9 s a sync to 2.65 and 3.3 s. Writes [stopped for 5.33 s](bugs/early-bugs.md#open).
 That is the price of waiting for a slow member: it also gets that much longer to turn out stuck.

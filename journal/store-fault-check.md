@@ -54,4 +54,4 @@ also passed, which covers the other commands and read modes, and overlapping fau
   rebuild, and just after a restart it equals the bytes copied, so the rebuild briefly looks complete.
 
 **Not checked.** 3 GiB of data, a full disk, memory pressure, an upgrade between versions, the expiry of transfer IDs, and the
-[open bugs](../docs/bugs-found.md) that the simulator has found.
+[open bugs](bugs/early-bugs.md) that the simulator has found.

@@ -2,8 +2,8 @@
 
 ## The problem
 `--patch` compiles a copy of the tree. A build script or a macro can still reach the real one, by an absolute path or through git, and the build then has half a patch
-([review-174](bug-review-174-build-script-reads-the-real-tree.md)). That is a false pass. The guard was inotify on the originals, then Landlock, and up to three compilations.
-It could not say who had opened a file, did not see `stat`, did not bind macros, and refused a harmless `git diff` ([review-266](bug-review-tester-266-harmless-script-refused.md)).
+([review-174](bugs/review-174-build-script-reads-the-real-tree.md)). That is a false pass. The guard was inotify on the originals, then Landlock, and up to three compilations.
+It could not say who had opened a file, did not see `stat`, did not bind macros, and refused a harmless `git diff` ([review-266](bugs/review-tester-266-harmless-script-refused.md)).
 
 ## Options
 Only the last was built.

@@ -34,7 +34,7 @@ Redis clients parse a cursor as a 64-bit number, and a key does not fit in one. 
 The price is that a scan must stay on one node.
 
 A running count of keys would need a lookup for every plain `SET`, which [sorted runs](sorted-runs.md) exist to avoid. So
-`DBSIZE` counted page by page, at about 1.3 million keys a second, until [STORE-14](bug-store-14-dbsize-answers-late.md). The metric is a cheap upper estimate.
+`DBSIZE` counted page by page, at about 1.3 million keys a second, until [STORE-14](bugs/store-14-dbsize-answers-late.md). The metric is a cheap upper estimate.
 
 ## Backups
 

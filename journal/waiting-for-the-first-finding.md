@@ -2,7 +2,7 @@
 
 **Problem.** The farm checks more seeds with more workers, but users wait for a bug. A guided search learns as it goes, so a thousand cores that each
 start from nothing might repeat one another. The plan was to time the first finding at 8, 64, 256 and 1,000 cores. **Only 1, 8 and 64 were run,** because
-the machine time that was left did not cover more. [The results](../docs/results.md#time-to-the-first-finding) have the plot.
+the machine time that was left did not cover more. [The results](audit/results.md#time-to-the-first-finding) have the plot.
 
 **Method.** The bugs are the five [held-out bugs](held-out-bugs.md) that cost most from cold, among those that were found. They run on 355af21's systems under
 71bb675's tester. A trial is the whole command `hunt --first --no-shrink`, with only clients' checks, so it includes uploading the build and ending the campaign. A farm keeps

@@ -44,3 +44,21 @@ it must be counted again if a one-key checkpoint comes to touch more or fewer pa
 stops the cluster instead. And `boot-trusts-page-cache` and `snapshot-rename-unsynced` look like
 bugs that need a power loss at the right moment, but the durability check recovers a copy of the
 synced bytes, and so sees most cases with no power loss at all.
+
+## Later blind bugs
+
+Four bugs were written after the guided search was frozen at `fea430e`, without reading or running it.
+They are what remained of seven candidates. The other three failed more than 1 reference seed in 3,000:
+reading the log from its first gap (59 of 2,549), timing the lease wait from the start of the proposal
+(2 of 2,549), and installing a snapshot during a checkpoint (2 of 4,500). Those counts are by symptom, in
+builds with several candidates.
+
+Four more were written in the same way after the search had been reworked and frozen again:
+`other-boot-means-tail-left`, `outdated-lookup-is-kept`, `truncation-keeps-void-start`, and one
+whose code is gone. Each had to pass the first 300 reference seeds, and to be in another area
+than the rest. Two candidates did not pass: going on copying after joining a chain (1 of 84 seeds), and
+never looking keys up again after a checkpoint (1 of 50, as a lapse of economy).
+
+Snapshot transfer was later rewritten so that it can resume. `loan-outlives-install` can no longer happen. The three
+snapshot bugs whose rate is "not measured" were written for the new design by its author, so they are not held out.
+Nor are the bugs whose rate is "not planted": [the store really had them](bugs/early-bugs.md).

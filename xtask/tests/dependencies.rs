@@ -57,6 +57,7 @@ fn the_drivers_modules_depend_one_way() {
         &[
             ("file", &[]),
             ("runner", &["file"]),
+            ("coverage", &["runner"]),
             ("triage", &["runner"]),
             ("explain", &["runner", "triage"]),
             ("test", &["file", "runner", "triage", "explain"]),
@@ -73,6 +74,7 @@ fn the_farms_modules_depend_one_way() {
             ("database", &["api"]),
             ("dashboard", &["api"]),
             ("coordinator", &["api", "database", "dashboard"]),
+            ("loan", &["api"]),
             ("sandbox", &[]),
             ("worker", &["api", "sandbox"]),
             ("fixtures", &["api"]),

@@ -95,7 +95,7 @@ pub struct NodeFile {
     // local (3b9bb35), and 0.22 to 0.64 ms with rounds and other fixes (3363982). Off because a
     // machine that is frozen with its clocks then serves stale reads for up to a second. Turn it on
     // only for a machine that is never snapshotted or migrated while it runs. See
-    // journal/bug-protocol-2-frozen-tail-reads-stale.md.
+    // journal/bugs/protocol-2-frozen-tail-reads-stale.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub never_frozen: bool,
     pub tls: Option<TlsFiles>,

@@ -23,13 +23,13 @@ pub struct Context {
     /// Exit with 125 instead of 2 or 3, so that `git bisect run` skips what cannot be judged
     // Off because other scripts need to tell 2 from 3. Use it under `git bisect run`, which would
     // blame such a commit. The gain was not measured. See
-    // journal/bug-tester-34-bisect-blames-what-it-cannot-judge.md.
+    // journal/bugs/tester-34-bisect-blames-what-it-cannot-judge.md.
     #[arg(long, global = true)]
     pub bisect: bool,
     /// Run a build that came from a farm outside the sandbox, as gdb and emulators need
     // Off because a colleague's build would run with the user's own rights. Use it only for a build
     // that you trust, to debug it or where seccomp is not allowed. The gain was not measured. See
-    // journal/bug-security-3-unconfined-builds.md.
+    // journal/bugs/security-3-unconfined-builds.md.
     #[arg(long, global = true)]
     unconfined: bool,
 }

@@ -28,7 +28,7 @@ const SETTINGS: [(&str, u64, u64, u64); 18] = [
     ("stalls_block_writes", 0, 0, 1),
     // Finds files that grow without bound. Off because no size suits every system. Set it to what
     // yours promises to fit in. The gain was not measured. See
-    // journal/bug-store-6-outdated-data-fills-the-disk.md.
+    // journal/bugs/store-6-outdated-data-fills-the-disk.md.
     ("disk_bytes", 0, 0, 1 << 40),
     // Runs the code that watches a disk fill up. Off likewise, and on in 50% of seeds. Raise that if
     // the system acts on the answer. See journal/rates-and-resources.md.

@@ -28,7 +28,7 @@ pub struct BackupArguments {
     /// Ask no other node, and save what the stopped node's directory holds, which may lack acknowledged writes
     // Saves a copy when no chain serves. Off because such a copy can lack acknowledged writes: 42
     // of 100, and all 100, in the audit. Use it only for what is left of a dead cluster. The gain
-    // was not measured. See journal/bug-operator-6-incomplete-backup.md.
+    // was not measured. See journal/bugs/operator-6-incomplete-backup.md.
     #[arg(long)]
     salvage: bool,
     /// How long to wait for a chain to answer, and then for each step of catching up
@@ -44,7 +44,7 @@ pub struct RestoreArguments {
     /// Accept a backup that was made with --salvage
     // Makes such a copy usable. Off so that nobody takes it for a complete one. Use it when there
     // is no better backup. The gain was not measured. See
-    // journal/bug-operator-6-incomplete-backup.md.
+    // journal/bugs/operator-6-incomplete-backup.md.
     #[arg(long)]
     salvage: bool,
 }

@@ -1,5 +1,5 @@
 //! Plans on which a check once raised a false alarm, or that showed a bug too rarely for the zoo.
-//! docs/bugs-found.md and the journal describe them.
+//! journal/bugs/early-bugs.md and the journal describe them.
 
 #[test]
 fn no_false_alarm_comes_back() {

@@ -74,7 +74,7 @@ impl Runner {
     pub fn new(build: &Build) -> Runner {
         // An emulator shows whether a run replays on another processor. Off because it is slow, by
         // an amount that was not measured. Set it to check a replay, and not to hunt. See
-        // journal/bug-executables-18-real-processor-shows.md.
+        // journal/bugs/executables-18-real-processor-shows.md.
         let emulator = std::env::var("REPRISE_EMULATOR").unwrap_or_default();
         let (program, limits, processes, checks, counted) = Default::default();
         let (build, has_handlers) = (build.clone(), !build.holds_executables());

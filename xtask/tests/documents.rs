@@ -1,0 +1,62 @@
+//! The manual's links lead somewhere, and it tells of the product and not of its history.
+
+use regex::Regex;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+/// Each page, with its text. The journal is history, and so are the notes on old formats' fixtures.
+fn pages() -> Vec<(PathBuf, String)> {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
+    let listing = Command::new("git")
+        .args(["ls-files", "*.md", ":!journal", ":!*/tests/*", ":!tests", ":!*/template/*"])
+        .current_dir(&root)
+        .output()
+        .unwrap();
+    let names = String::from_utf8(listing.stdout).unwrap();
+    assert!(names.contains("docs/results.md"), "git lists no pages");
+    let read = |name| (root.join(name), std::fs::read_to_string(root.join(name)).unwrap());
+    names.lines().map(read).collect()
+}
+
+/// The anchor that a forge gives a heading.
+fn anchor(heading: &str) -> String {
+    let kept = heading.trim_start_matches('#').trim().chars();
+    let kept = kept.filter(|it| it.is_alphanumeric() || " -_".contains(*it));
+    String::from_iter(kept).to_lowercase().replace(' ', "-")
+}
+
+#[test]
+fn every_link_leads_to_a_file_and_a_heading() {
+    let link = Regex::new(r"\]\(([^)#:\s]*)(?:#([^)]*))?\)").unwrap();
+    let mut broken = Vec::new();
+    for (page, text) in pages() {
+        for found in link.captures_iter(&text) {
+            let target =
+                if found[1].is_empty() { page.clone() } else { page.with_file_name(&found[1]) };
+            let has_heading = |wanted: regex::Match<'_>| {
+                let text = std::fs::read_to_string(&target).unwrap_or_default();
+                text.lines().any(|line| line.starts_with('#') && anchor(line) == wanted.as_str())
+            };
+            if !target.exists() || !found.get(2).is_none_or(has_heading) {
+                broken.push(format!("{}: {}", page.display(), &found[0]));
+            }
+        }
+    }
+    assert!(broken.is_empty(), "{broken:#?}");
+}
+
+#[test]
+fn no_page_cites_a_commit_or_a_bugs_id() {
+    let commit = Regex::new(r"[ `(]([0-9a-f]{7,8})[ `).,']").unwrap();
+    let bug =
+        Regex::new(r"\b(review|audit|tester|executables|operator|protocol|STORE|SIM|FARM)-\d+\b");
+    let (bug, mut cited) = (bug.unwrap(), Vec::new());
+    for (page, text) in pages() {
+        let commits = commit.captures_iter(&text).map(|it| it.extract::<1>().1[0]);
+        let is_hash =
+            |word: &&str| word.contains(char::is_alphabetic) && word.contains(char::is_numeric);
+        let found = commits.filter(is_hash).chain(bug.find_iter(&text).map(|it| it.as_str()));
+        cited.extend(found.map(|it| format!("{}: {it}", page.display())));
+    }
+    assert!(cited.is_empty(), "{cited:#?}");
+}
