@@ -109,3 +109,40 @@ None was counted as a find.
   the run was the same until 3.5 s, and then writes succeeded. The bug is kept as `examples/omnipaxos/zoo/sender-not-told-of-loss.patch`. The other five plans were not kept, and so not tried.
 - **355af21's store could not read its keys back** with slow reads and long values (13 plans, all from the new tester). This looks like `cold-read-outlasts-its-client`, which has been fixed,
   and the plans pass on the present store.
+
+## The folder of these bugs
+
+Thirty bugs that were written without reading the guided search, to measure it by: 14 in chainkv, 7 in the raft example and 9 in the omnipaxos example.
+[The journal](held-out-bugs.md) has the results. This folder is a record. The patches apply to 355af21's systems and not to the present tree,
+and CI does not check them. A search that is tuned on these bugs needs new ones to be measured by.
+
+| File | What it is |
+|---|---|
+| `SYSTEM/NAME.patch`, `NAME.plan.json` | A bug, and a plan in which a client sees it. The plan passes without the patch. |
+| `SYSTEM-clients-only.patch` | Silences the internal checks, for 355af21's tester, which has no `--properties`. |
+| `prepare` | Makes a source tree in which the old or the new tester runs those systems. It needs the repository's history. |
+| `results.tsv` | Each bug's cost in core-seconds, and each trial's: 355af21's `--guided` (`old`), and ad0b8ad's default hunt without a corpus (`cold`) and with one. `>` marks a miss. |
+| `ablation.tsv` | Trials of 120 core-seconds, with parts of the search switched off. `all` is the default hunt. |
+| `waits.jsonl` | How long 71bb675 took to find the five dearest bugs, on 1, 8 and 64 cores. |
+| `omnipaxos-stuck-without-a-patch.plan.json` | A real failure of that omnipaxos example, which the trials met. The present example has been fixed. |
+
+To repeat the trials for chainkv:
+
+```sh
+zoo/held-out/prepare new ../new ad0b8ad
+(cd ../new && cargo build --release -p reprise-cli)
+driver=../new/target/release/reprise
+cargo xtask search-cost build --driver $driver --tree ../new --into ../builds \
+    ../new/bugs/chainkv/*.patch -- --package chainkv-sim --optimised
+
+only="--properties linearizability,liveness"
+$driver hunt --build ../builds/clean $only --budget 3600 --corpus ../corpus
+trials="cargo xtask search-cost run --driver $driver --builds ../builds $only --out ../trials.jsonl"
+$trials --label cold
+$trials --label corpus --corpus ../corpus
+cargo xtask search-cost report ../trials.jsonl
+```
+
+For 355af21, use `prepare old` and that tree's driver, build without `--optimised`, and add `-- --guided` to the trials. The examples' packages are `raft-example` and `omnipaxos-example`.
+Their new builds had `CARGO_PROFILE_REPRISE_LTO=false` and `CARGO_PROFILE_REPRISE_CODEGEN_UNITS=16`, to match the old ones. For the ablation, add `--cap 120 -- --profile FILE`,
+where the profile's `[guided]` table sets `shares`, `signals` or `read_after_write_percent`.
