@@ -11,14 +11,14 @@ use crate::io::{Io, Outbox, Timer};
 use crate::job::JobOutput;
 use crate::protocol::TICK;
 use crate::storage::{self, Catalog};
-use crate::streams::Streams;
+use crate::streams::{Streams, backup_of};
 use crate::{BackupError, BootId, Config, LineageId, Message, NODES, Position, ReadId, ReadMode};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use reprise_host::{Disk, Event, Host, Node, NodeId, Span};
 
 /// Each lender gets two turns. Damaged ones send all their tables but one, which looks like progress.
-const SILENT_LENDERS_MAX: usize = 2 * (NODES - 1);
+const SILENT_LENDERS_MAX: usize = 2 * NODES;
 
 /// A backup in the making. Its host's disk is the backup's folder.
 pub struct Backup {
@@ -53,10 +53,11 @@ impl Backup {
         let (folder, mut outbox) = (host.disk(), Outbox::default());
         storage::begin_backup(&*folder)?;
         outbox.streams = Streams::of_backup();
-        Io { host, me: config.node, outbox: &mut outbox }.set_timer(Timer::Tick, Span::ZERO);
+        let me = backup_of(config.node);
+        Io { host, me, outbox: &mut outbox }.set_timer(Timer::Tick, Span::ZERO);
         Ok(Backup {
             folder,
-            lender: next_lender(config.node, &config),
+            lender: next_lender(config.node),
             silent_lenders: 0,
             config,
             random: (0..3).map(|_| host.random()).collect(),
@@ -69,6 +70,11 @@ impl Backup {
             idle_ticks_max: patience.as_micros() / TICK.as_micros() + 1,
             failure: None,
         })
+    }
+
+    /// Whether a chain has said what the copy must hold.
+    pub fn has_target(&self) -> bool {
+        self.target.is_some()
     }
 
     /// Whether it needs no more events.
@@ -103,7 +109,7 @@ impl Backup {
                 let Some(node) = io.outbox.streams.party(conn) else { return Ok(()) };
                 io.outbox.streams.closed(node);
                 if node == self.lender && self.catalog.is_none() {
-                    self.lender = next_lender(node, &self.config);
+                    self.lender = next_lender(node);
                 }
             }
             Event::JobDone(output) => {
@@ -127,7 +133,7 @@ impl Backup {
 
     fn tick(&mut self, io: &mut Io<'_>) -> Result<(), BackupError> {
         io.set_timer(Timer::Tick, TICK);
-        for node in all_nodes().filter(|&node| node != io.me) {
+        for node in all_nodes() {
             if !io.outbox.streams.is_open(node)
                 && let Some(conn) = io.host.connect(node)
             {
@@ -143,7 +149,7 @@ impl Backup {
         }
         // At most two nodes are out of a chain that serves.
         if self.idle_ticks > 0 && self.idle_ticks.is_multiple_of(self.idle_ticks_max.div_ceil(3)) {
-            self.lender = next_lender(self.lender, &self.config);
+            self.lender = next_lender(self.lender);
             self.silent_lenders += 1;
         }
         let has_given_up = has_given_up || self.silent_lenders == SILENT_LENDERS_MAX;
@@ -168,16 +174,14 @@ impl Backup {
     }
 }
 
-/// A backup acts for its configuration's node, and so cannot connect to that one.
-fn next_lender(after: NodeId, config: &Config) -> NodeId {
-    let mut following = (1..).map(|step| NodeId((after.0 + step) % NODES as u8));
-    following.find(|&node| node != config.node).expect("there are five")
+fn next_lender(after: NodeId) -> NodeId {
+    NodeId((after.0 + 1) % NODES as u8)
 }
 
 impl Node for Backup {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
         if !self.is_over() {
-            let (me, mut outbox) = (self.config.node, core::mem::take(&mut self.outbox));
+            let (me, mut outbox) = (backup_of(self.config.node), core::mem::take(&mut self.outbox));
             self.failure = self.try_handle(&mut Io { host, me, outbox: &mut outbox }, event).err();
             self.outbox = outbox;
         }

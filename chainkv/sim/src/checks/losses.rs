@@ -145,6 +145,7 @@ impl Losses {
                 self.backups.push((world.now(), self.acknowledged));
                 None
             }
+            ToolEvent::BackupUnanswered => None,
             ToolEvent::BackupMade(found) => {
                 let (_, owed) = *self.backups.last().expect("it has begun");
                 lacks("backup lacks an acknowledged write", found, owed)

@@ -1,7 +1,7 @@
 //! How the checks follow what operators do: recoveries that may lose writes, and replaced machines.
 
-use super::{Agreement, Checks, Watched, losses};
-use crate::runbook::tools::ToolEvent;
+use super::{Agreement, Checks, Watched, excuses, losses};
+use crate::runbook::tools::{ANSWER_WAIT_MAX, ToolEvent};
 use chainkv_admin::Status;
 use chainkv_core::{CheckEvent, LineageId, Message, NODES};
 use reprise::plan::Violation;
@@ -64,7 +64,22 @@ impl Checks {
     ) -> Result<(), Violation> {
         // Nodes keep their logs for a backup as they do for a rebuild.
         (0..NODES as u8).for_each(|node| self.log_size.transferring(NodeId(node), world.now()));
+        if matches!(event, ToolEvent::BackupUnanswered) && self.is_all_well(world) {
+            let summary =
+                format!("a backup for {node} gets no answer from {}", self.chains.describe());
+            return Err(Violation::new(losses::PROPERTY.0, "backup fails with no fault", summary));
+        }
         self.chains.losses.tool_emitted(world, node, event)
+    }
+
+    /// Whether one chain of five has served since before a backup began, with no fault but that step.
+    fn is_all_well(&self, world: &dyn Inspector) -> bool {
+        let since = world.now().saturating_sub(ANSWER_WAIT_MAX * 2);
+        let is_steady = self.chains.current().is_some_and(|(_, created)| created.at < since);
+        self.has_time_limits()
+            && self.chains.is_whole()
+            && is_steady
+            && excuses::faults_since(world, since).len() == 1
     }
 
     /// A fault or a step has damaged a node's disk.

@@ -1,14 +1,19 @@
 //! `chainkv backup` and `chainkv restore`, as processes of the simulator.
 
 use chainkv_core::{Backup, BackupError, Config, Position};
-use reprise::{Errand, Event, Finished, Host, Node, Span, Tool};
+use reprise::{Errand, Event, Finished, Host, Instant, Node, Span, Tool};
 
 /// The default of `backup --wait`.
 const PATIENCE: Span = Span::secs(20);
 
+/// A chain with nothing wrong answers a backup far sooner.
+pub const ANSWER_WAIT_MAX: Span = Span::secs(2);
+
 /// What a tool tells the operator.
 pub enum ToolEvent {
     BackupBegun,
+    /// No chain has answered it within [`ANSWER_WAIT_MAX`].
+    BackupUnanswered,
     /// The copy's log ends here.
     BackupMade(Position),
     Restored(Position),
@@ -21,7 +26,10 @@ pub fn start(errand: &Errand<'_>, host: &mut dyn Host, config: &Config) -> Box<d
     let Some((folder, _)) = &errand.saved else {
         host.emit(&ToolEvent::BackupBegun);
         return match Backup::begin(host, config, PATIENCE) {
-            Ok(backup) => Box::new(BackupTool { backup: Some(backup), has_succeeded: false }),
+            Ok(backup) => {
+                let due = Some(host.now() + ANSWER_WAIT_MAX);
+                Box::new(BackupTool { backup: Some(backup), due, has_succeeded: false })
+            }
             Err(error) => Box::new(Finished(exit(host, Err(error)))),
         };
     };
@@ -45,6 +53,8 @@ fn exit(host: &mut dyn Host, result: Result<ToolEvent, BackupError>) -> bool {
 
 struct BackupTool {
     backup: Option<Backup>,
+    /// When it should have its answer, until that time has come.
+    due: Option<Instant>,
     has_succeeded: bool,
 }
 
@@ -52,6 +62,9 @@ impl Node for BackupTool {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
         if let Some(backup) = &mut self.backup {
             backup.handle(host, event);
+            if !backup.has_target() && self.due.take_if(|due| host.now() >= *due).is_some() {
+                host.emit(&ToolEvent::BackupUnanswered);
+            }
         }
         if let Some(backup) = self.backup.take_if(|it| it.is_over()) {
             self.has_succeeded = exit(host, backup.finish().map(ToolEvent::BackupMade));

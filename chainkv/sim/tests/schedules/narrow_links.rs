@@ -269,7 +269,19 @@ fn before_rebuild(value_bytes: usize) -> Lab {
     lab
 }
 
-/// The commands change nothing, but each has a value sent again.
+#[test]
+fn a_rebuild_ends_though_its_lender_never_returns() {
+    for lost in 0..4 {
+        let mut lab = before_rebuild(8_000);
+        // A node that is less far behind would be put in the next chain, whose head it then copies.
+        (0..300).for_each(|_| lab.set(0, "key", "value"));
+        lab.start(&[4]);
+        lab.until(|lab| lab.field(4, "rebuild_bytes").parse().is_ok_and(|bytes: u64| bytes > 1));
+        lab.kill(&[lost]);
+        lab.await_chain(&Vec::from_iter(ALL.into_iter().filter(|&it| it != lost)));
+    }
+}
+
 fn rebuild_while_clients_fail_to_set(value: &str) {
     let mut lab = before_rebuild(8_000);
     let mut clients = Clients::new(&ALL[..4], 16, |key| format!("SET {key:02} {value} NX"));

@@ -374,7 +374,9 @@ impl CatchUp {
         let window = self.snapshot.download.window;
         if let Some(source) = self.source_answered(io, from, bytes) {
             (source.is_slow, source.extra_bytes) = (is_slow, window);
-            self.snapshot.lender_failed_for *= u64::from(is_slow);
+            if !is_slow {
+                self.snapshot.answered(from);
+            }
         }
         self.snapshot.received_bytes += bytes;
         self.wake();

@@ -62,6 +62,13 @@ impl SnapshotReceiver {
         self.source.map(|(node, _)| node).filter(|_| TICK * self.lender_failed_for < patience)
     }
 
+    /// Another node's answer must not send the copy back to the lender that it is leaving.
+    pub(super) fn answered(&mut self, from: NodeId) {
+        if self.source.is_none_or(|(lender, _)| lender == from) {
+            self.lender_failed_for = 0;
+        }
+    }
+
     pub(super) fn tick(&mut self, io: &mut Io<'_>, store: &Store, is_member: bool) {
         let Some(position) = self.position() else { return };
         if is_member || store.reaches(position) {
@@ -131,6 +138,7 @@ impl SnapshotReceiver {
             let is_other = self.source.is_some_and(|(earlier, _)| earlier != lender);
             sometimes!(io.host, is_other, "snapshot.lender_changed");
             self.source = Some((lender, catalog.summary.applied));
+            self.lender_failed_for *= u64::from(!is_other);
             incoming.aim(io.host, store, lender, catalog);
         } else {
             self.incoming = Some(incoming);

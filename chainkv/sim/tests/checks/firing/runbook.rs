@@ -45,6 +45,24 @@ fn each_step_does_its_work_and_only_two_may_lose_writes() {
 }
 
 #[test]
+fn a_chain_must_answer_a_backup_for_any_of_its_nodes() {
+    #[derive(Default)]
+    struct AnswersNoBackup;
+    impl InjectedBug for AnswersNoBackup {
+        fn reply(&mut self, bytes: &mut Vec<u8>) {
+            if matches!(Message::decode(bytes), Some(Message::ReadDone { .. })) {
+                bytes.clear();
+            }
+        }
+    }
+    for node in 0..5 {
+        let plan = plan(json!([fault("8s", "10s", &[node], json!({ "operator": "backup" }))]));
+        assert_eq!(run::<ChainKv>(&plan).violation, None);
+        fires::<AnswersNoBackup>(&plan, "runbook", "backup fails with no fault");
+    }
+}
+
+#[test]
 fn all_disks_but_the_last_intact_one_may_go_back() {
     let rollback = fault("10s", "1s", &[0, 1, 2, 3, 4], json!({ "rollback": { "by": "5s" } }));
     let outcome = run::<ChainKv>(&plan(json!([rollback])));

@@ -191,7 +191,8 @@ impl Link {
             if cluster != setup.cluster {
                 return Err(Rejection::Cluster);
             }
-            if to != setup.node || from == to || from.index() >= setup.peers.count() {
+            if to != setup.node || (from == to && !is_stream) || from.index() >= setup.peers.count()
+            {
                 return Err(Rejection::Address(from, to));
             }
             let mut tls = setup.tls.iter().zip(&self.stream.tls);

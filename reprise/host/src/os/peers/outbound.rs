@@ -93,7 +93,8 @@ impl Outbound {
         if link.is_full { link.waiting.len() } else { 0 }
     }
 
-    /// Begins a connection of its own to a peer, and gives the hello that must be sent first.
+    /// Begins a connection of its own to a peer, and gives the hello that must be sent first. A tool
+    /// may connect to the very node that it speaks for.
     pub fn open_stream(
         &self,
         to: NodeId,
@@ -101,7 +102,6 @@ impl Outbound {
         source: Source,
     ) -> io::Result<(Stream, Vec<u8>)> {
         let link = &self.0[to.index()];
-        assert!(to != link.hello.from, "a node must not connect to itself");
         let stream = link.connect(link.addresses.get(to), registry, source)?;
         // A stream must outlast a partition, so it keeps the kernel's own timeout.
         SockRef::from(&stream.socket).set_tcp_user_timeout(None)?;
