@@ -345,26 +345,6 @@ fn a_backup_can_be_made_for_any_node_of_the_chain() {
     }
 }
 
-/// A known issue: nodes know a backup by its node's number, so each takes the other's connections.
-#[test]
-#[should_panic(expected = "neither was made")]
-fn one_of_two_overlapping_backups_for_one_node_is_made() {
-    let nodes = Nodes::serving("chunk_bytes = 256");
-    nodes.write(1_000);
-    let back_up = |name: &str| {
-        let mut slowly = Command::new("strace");
-        slowly.args(["-fo", "/dev/null", "--inject=pwrite64:delay_enter=5ms"]);
-        slowly.args([env!("CARGO_BIN_EXE_chainkv"), "backup", "--wait", "3"]);
-        feed(slowly.args([nodes.path("2.toml"), nodes.path(name)]), "").status.success()
-    };
-    assert!(back_up("alone"));
-    let is_any_made = std::thread::scope(|scope| {
-        let first = scope.spawn(|| back_up("first"));
-        back_up("second") | first.join().unwrap()
-    });
-    assert!(is_any_made, "neither was made");
-}
-
 #[test]
 fn a_backup_is_opened_only_for_reading() {
     let mut nodes = Nodes::with_one_stopped();

@@ -1,5 +1,6 @@
 """Parts about tables that are copied: backups of a running cluster, rebuilds, and the mending of rot."""
 import collections
+import concurrent.futures
 import os
 import shutil
 import subprocess
@@ -206,3 +207,19 @@ def full_disks(run: Run) -> None:
     made = taking.stop()
     run.finish(clients, replicas=cluster.nodes)
     judge_backups(run, made, 3)
+
+
+def overlapping_backups(run: Run) -> None:
+    """A second backup for the same node begins while the first is still copying."""
+    cluster = run.cluster()
+    add_ballast(cluster, 100_000, 1000)
+    for node in cluster.nodes:
+        node.set_disk(read_us=100_000)
+
+    def back_up(name: str) -> int:
+        return cluster.command('backup', cluster.nodes[2].file, f'{run.work}/{name}', '--wait', 6)[0]
+    if back_up('alone'):
+        raise CannotRun('a single backup fails too')
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        statuses = list(pool.map(back_up, ['first', 'second']))
+    run.expect('S71', 0 in statuses, f'they exited with {statuses}')

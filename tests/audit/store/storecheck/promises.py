@@ -73,6 +73,7 @@ PROMISES = {
     'S68': 'Rot in cold data is found and mended, on up to four nodes at once',
     'S69': 'Those nodes are rebuilt one at a time, and writes go on',
     'S70': 'Once full disks have room again, service resumes by itself',
+    'S71': 'Of two overlapping backups for one node, at least one is made',
 }
 
 PARTS = {part.__name__: part for part in (
@@ -83,4 +84,4 @@ PARTS = {part.__name__: part for part in (
     availability.far_rebuild, availability.busy_rebuild, availability.flooded_rebuild,
     availability.half_full, availability.planned,
     availability.no_chain, interface.commands, interface.counting, interface.backup, interface.operator,
-    copies.backups, copies.stormy_backups, copies.rot, copies.full_disks)}
+    copies.backups, copies.stormy_backups, copies.rot, copies.full_disks, copies.overlapping_backups)}
