@@ -76,15 +76,26 @@ fn the_farms_modules_depend_one_way() {
             ("coordinator", &["api", "database", "dashboard"]),
             ("loan", &["api"]),
             ("sandbox", &[]),
-            ("worker", &["api", "sandbox"]),
+            ("worker", &["api", "loan", "sandbox"]),
             ("fixtures", &["api"]),
         ],
     );
 }
 
+#[test]
+fn the_stores_modules_depend_one_way() {
+    // Each may use only those before it.
+    let order = "constants codec chain lineage processes entry settings engine config command message \
+        check_event window links streams io deadlines storage download protocol gateway replica backup";
+    let order = Vec::from_iter(order.split_whitespace());
+    let layers = order.iter().enumerate().map(|(place, name)| (*name, &order[..place]));
+    assert_layers("chainkv/core/src", &Vec::from_iter(layers));
+}
+
 /// Checks that each folder of `source` is in `layers`, and names only the modules listed with it.
 fn assert_layers(source: &str, layers: &[(&str, &[&str])]) {
     let source = root().join(source);
+    let library = std::fs::read_to_string(source.join("lib.rs")).unwrap();
     for file in rust_files(&source).iter().filter(|file| !file.ends_with("src/lib.rs")) {
         let folder = file.strip_prefix(&source).unwrap().iter().next().unwrap();
         let folder = Path::new(folder).file_stem().unwrap();
@@ -97,9 +108,22 @@ fn assert_layers(source: &str, layers: &[(&str, &[&str])]) {
             // Fixtures are for tests, which end a file.
             let tests = ["#[cfg(test)]", "#[test]"].iter().filter_map(|it| code.find(it)).min();
             let code = &code[..tests.filter(|_| *other == "fixtures").unwrap_or(code.len())];
-            assert!(!names_module(code, other), "{} uses `{other}`", file.display());
+            for name in names_at_root(&library, other) {
+                assert!(!names_module(code, name), "{} uses `{name}`", file.display());
+            }
         }
     }
+}
+
+/// A module's name, and the names that its crate's root takes from it.
+fn names_at_root<'a>(library: &'a str, module: &'a str) -> impl Iterator<Item = &'a str> {
+    let uses =
+        library.split("use ").filter_map(move |it| it.strip_prefix(module)?.strip_prefix("::"));
+    let lists = uses.filter_map(|it| it.split(';').next());
+    lists
+        .flat_map(|it| it.split([' ', '\n', ',', '{', '}']))
+        .filter(|it| !it.is_empty())
+        .chain([module])
 }
 
 /// Whether `code` has `crate::MODULE`, or `MODULE` within a `crate::{...}`.

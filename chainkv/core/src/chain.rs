@@ -1,12 +1,10 @@
 //! Names for processes, epochs, log positions and chains.
 
+use crate::NODES;
 use crate::codec::{Decode, Encode, layout};
 use alloc::vec::Vec;
 use core::fmt;
 use reprise_host::NodeId;
-
-/// The number of replicas.
-pub const NODES: usize = 5;
 
 /// The shortest chain and the smallest quorum, so that every quorum meets every chain.
 pub(crate) const MAJORITY: usize = NODES / 2 + 1;

@@ -4,17 +4,14 @@
 //! Files are asked for in chunks, of which several are on their way at once. A file's name stands for
 //! its bytes, so a chunk is right whoever sent it, and however long ago.
 
+use crate::constants::{CHUNKS_MAX, REPEAT_WAIT_MAX, TICK};
 use crate::engine::{FileId, FileInfo};
 use crate::io::{Io, warning};
 use crate::job::{self, JobOutput};
-use crate::protocol::{REPEAT_WAIT_MAX, TICK};
 use crate::storage::{Catalog, PartialFile};
 use crate::{Message, codec};
 use alloc::vec::Vec;
 use reprise_host::{DiskError, Instant, NodeId, Span, buggify, sometimes};
-
-/// The most chunks that are on their way or being written. Each may take a thread at either end.
-pub(crate) const CHUNKS_MAX: usize = 16;
 
 /// No node has this file, so asking for it is answered with a catalog.
 const NO_FILE: FileInfo = FileInfo { id: FileId { origin: 0, number: 0 }, bytes: 1, checksum: 0 };

@@ -2,7 +2,7 @@
 
 use crate::Settings;
 use crate::codec::layout;
-use crate::command::RESERVED_PREFIX;
+use crate::constants::RESERVED_PREFIX;
 use alloc::boxed::Box;
 use alloc::format;
 use alloc::string::String;

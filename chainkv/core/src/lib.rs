@@ -7,6 +7,7 @@
 //! - `protocol` replicates the log, serves reads, changes the chain and catches nodes up;
 //! - `storage` keeps the log, applies it, checkpoints it and recovers it.
 //!
+//! The other modules hold what those share, and a test keeps all of them free of cycles.
 //! Each chain belongs to an *epoch*, which begins with a START entry in the log.
 //! `docs/chainkv/protocol.md` explains why the protocol is correct.
 
@@ -19,12 +20,14 @@ mod chain;
 mod check_event;
 pub mod codec;
 mod command;
+mod config;
+mod constants;
 mod deadlines;
 mod download;
 pub mod engine;
+mod entry;
 mod gateway;
 mod io;
-mod job;
 mod lineage;
 mod links;
 mod message;
@@ -37,10 +40,12 @@ mod streams;
 mod window;
 
 pub use backup::Backup;
-pub use chain::{BootId, Chain, Epoch, Member, NODES, Position, Route};
+pub use chain::{BootId, Chain, Epoch, Member, Position, Route};
 pub use check_event::CheckEvent;
 pub use command::{Command, Condition, Reply};
-pub use gateway::Secrets;
+pub use config::{Config, Secrets};
+pub use constants::NODES;
+pub use entry::{Entry, RequestId};
 pub use io::Timer;
 pub use lineage::{Ancestor, Lineage, LineageId};
 pub use message::{
@@ -49,9 +54,11 @@ pub use message::{
 pub use processes::Processes;
 pub use protocol::{Role, Wait};
 pub use replica::Replica;
-pub use settings::{Config, SettingError, SettingInfo, Settings};
+pub use settings::{SettingError, SettingInfo, Settings};
 pub use storage::{
-    BackupError, Batch, Contents, DISK_VERSION, Entry, Lane, Provenance, Recovered, RequestId,
-    SegmentFormat, Session, Summary, import, import_checkpoint, is_backup, is_half_restored,
-    mark_damaged, recover, restore, salvage, segment_number, verify_backup,
+    BackupError, Batch, Contents, DISK_VERSION, Lane, Provenance, Recovered, SegmentFormat,
+    Session, Summary, import, import_checkpoint, is_backup, is_half_restored, mark_damaged,
+    recover, restore, salvage, segment_number, verify_backup,
 };
+
+use storage::job;

@@ -1,10 +1,10 @@
 //! What each link to a peer is still delivering. A timer cannot tell a lost message from one that is
 //! waiting behind others, and on a full link each needless repeat makes the next more likely.
 
+use crate::NODES;
 use crate::chain::{NodeSet, all_nodes};
-use crate::engine::FileId;
+use crate::message::Subject;
 use crate::window::Window;
-use crate::{NODES, Position, ReadId, RequestId};
 use alloc::vec::Vec;
 use reprise_host::{Host, NodeId};
 
@@ -17,17 +17,6 @@ const TICKS_TO_ARRIVE_MAX: u8 = 4;
 
 /// A link is full if this many of the last six ticks found a backlog.
 const FULL_TICKS: u32 = 5;
-
-/// What a message and its repeats have in common.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Subject {
-    Write(RequestId),
-    Read(ReadId),
-    /// The log after this position.
-    Log(Position),
-    /// A snapshot's file, from this offset.
-    Snapshot(FileId, u64),
-}
 
 #[derive(Default)]
 pub(crate) struct Links([Link; NODES]);

@@ -4,7 +4,6 @@
 use crate::chain::NodeSet;
 use crate::codec::{Encode, layout};
 use crate::engine::{FileId, FileInfo};
-use crate::links::Subject;
 use crate::{
     BootId, Chain, Entry, Epoch, Lineage, LineageId, Member, NODES, Position, Processes, RequestId,
     Route, codec,
@@ -292,6 +291,17 @@ pub enum Refusal {
 }
 
 layout!(enum Refusal { 0: NotYet, 1: Expired, 2: Skew, 3: ClocksDisagree });
+
+/// What a message and its repeats have in common.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Subject {
+    Write(RequestId),
+    Read(ReadId),
+    /// The log after this position.
+    Log(Position),
+    /// A snapshot's file, from this offset.
+    Snapshot(FileId, u64),
+}
 
 impl Message {
     /// The name of each variant, in order.

@@ -1,27 +1,6 @@
 //! What an operator can tune. No setting affects safety, and nodes need not agree on them.
 
-use crate::Secrets;
-use crate::engine::OpenEngine;
 use alloc::string::String;
-use reprise_host::NodeId;
-
-/// All that a replica is told at boot.
-#[derive(Clone, Debug)]
-pub struct Config {
-    /// Which of the five it is.
-    pub node: NodeId,
-    /// Written to disk, so that a directory of another cluster is refused.
-    pub cluster: u64,
-    /// Sizes and timeouts.
-    pub settings: Settings,
-    /// The operator's word that this machine never stands still with all its clocks. As the tail,
-    /// the node then answers reads by its lease alone. It is no setting, since safety rests on it.
-    pub never_frozen: bool,
-    /// What clients must know.
-    pub secrets: Secrets,
-    /// The embedded engine.
-    pub open_engine: OpenEngine,
-}
 
 /// One setting's name and limits.
 #[derive(Clone, Copy, Debug)]

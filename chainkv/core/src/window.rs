@@ -1,7 +1,7 @@
 //! A limit on the bytes of writes that are under way: as many as got through in the last second. More
 //! would only wait in the network, where they delay everything and can no longer be turned away.
 
-use crate::protocol::TICK;
+use crate::constants::TICK;
 
 pub(crate) const TICKS_A_SECOND: u64 = 1_000_000 / TICK.as_micros();
 

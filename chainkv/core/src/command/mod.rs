@@ -22,11 +22,9 @@ pub(crate) use execute::{
 };
 
 use crate::codec::{self, layout};
+pub(crate) use crate::constants::RESERVED_PREFIX;
 use alloc::vec::Vec;
 use execute::INTEGER_BYTES;
-
-/// Keys that begin with this are the store's own. No UTF-8 text does.
-pub(crate) const RESERVED_PREFIX: &[u8] = b"\xffchainkv:";
 
 /// The most keys in one command, and in a request of several.
 pub(crate) const KEYS_MAX: usize = 512;

@@ -1,21 +1,8 @@
 //! Passwords, and what each one allows.
 
+use crate::Secrets;
 use alloc::sync::Arc;
-use alloc::vec::Vec;
-use core::fmt;
 use subtle::ConstantTimeEq;
-
-/// What clients must know. Without any password, everyone may do everything. Each secret has two
-/// values while one is replacing the other.
-#[derive(Clone, Default)]
-pub struct Secrets {
-    /// Opens the clients' commands, and the metrics.
-    pub password: Vec<Arc<[u8]>>,
-    /// Opens those and the operators' commands, for the user `operator`.
-    pub operator_password: Vec<Arc<[u8]>>,
-    /// Opens the metrics alone.
-    pub metrics_token: Vec<Arc<[u8]>>,
-}
 
 /// What a client offers, in `AUTH` or `HELLO`.
 #[derive(Clone, Copy)]
@@ -82,10 +69,4 @@ impl Secrets {
 /// Compares in constant time, which reveals only the secret's length.
 fn same(secret: &[u8], offered: &[u8]) -> bool {
     secret.ct_eq(offered).into()
-}
-
-impl fmt::Debug for Secrets {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Secrets").finish_non_exhaustive()
-    }
 }

@@ -20,8 +20,6 @@ mod stop;
 mod transaction;
 mod turns;
 
-pub use access::Secrets;
-
 use crate::command::LONG_BYTES;
 use crate::io::{Io, Timer};
 use crate::links::LONG_MESSAGE_BYTES;
@@ -29,7 +27,7 @@ use crate::protocol::Protocol;
 use crate::window::Window;
 use crate::{
     BootId, CheckEvent, Command, Config, Entry, Member, Message, ReadId, Refusal, Reply, RequestId,
-    Route, Settings, codec,
+    Route, Secrets, Settings, codec,
 };
 use abandoned::Abandoned;
 use alloc::collections::{BTreeMap, VecDeque};

@@ -23,7 +23,7 @@ mod timeouts;
 mod waits;
 
 pub use report::Role;
-pub(crate) use timeouts::{REPEAT_WAIT_MAX, TICK};
+pub(crate) use timeouts::TICK;
 pub use waits::Wait;
 
 use crate::chain::all_nodes;

@@ -3,10 +3,8 @@
 //!
 //! Any value here is safe. The times that safety depends on are in `lease.rs`, with their argument.
 
+pub(crate) use crate::constants::{REPEAT_WAIT_MAX, TICK};
 use reprise_host::Span;
-
-/// The time between ticks, at which a node renews its lease, resends, and checks all that follows.
-pub(crate) const TICK: Span = Span::millis(250);
 
 /// Heartbeats go at every other tick. With a `silence_ms` below this they go at every tick, so that
 /// one late heartbeat does not make a node seem dead.
@@ -98,9 +96,6 @@ pub(super) const COPY_RATE_PERIOD: Span = Span::secs(2);
 /// That rate stands while the node applies a chunk, up to this long. One that is stuck must not slow
 /// writes for ever.
 pub(super) const COPY_RATE_HELD_MAX: Span = Span::secs(60);
-
-/// The longest that a node waits before it asks for a chunk again.
-pub(crate) const REPEAT_WAIT_MAX: Span = Span::secs(2);
 
 /// A node that is catching up chooses its source afresh if that has not answered for this long.
 pub(super) const SOURCE_TIMEOUT: Span = Span::secs(3);

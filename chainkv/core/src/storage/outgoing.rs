@@ -6,7 +6,7 @@
 use super::Store;
 use super::summary::{Owner, Summary};
 use crate::codec::layout;
-use crate::download::CHUNKS_MAX;
+use crate::constants::CHUNKS_MAX;
 use crate::engine::{FileId, FileInfo, View};
 use crate::job::{self, JobOutput};
 use crate::streams::PARTIES;

@@ -4,10 +4,10 @@
 use super::Store;
 use super::directory::STATE;
 use super::segments::{LogRange, ReadError};
+use crate::constants::TICK;
 use crate::engine::{StorageError, View};
 use crate::io::warning;
 use crate::job::{self, JobOutput};
-use crate::protocol::TICK;
 use alloc::string::String;
 use reprise_host::{Disk, DiskError, Host, sometimes};
 

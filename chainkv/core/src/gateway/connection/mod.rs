@@ -6,7 +6,7 @@ mod unread;
 
 pub(super) use ending::{Eviction, Step};
 
-use super::access::{Denied, Rights, Secrets};
+use super::access::{Denied, Rights};
 use super::cursors::Cursors;
 use super::lanes::{Batch, Path};
 use super::metrics;
@@ -17,7 +17,7 @@ use super::stop::Stop;
 use super::transaction::{BadTransaction, Transaction};
 use crate::io::Io;
 use crate::protocol::Protocol;
-use crate::{Command, ReadMode, Reply, Settings};
+use crate::{Command, ReadMode, Reply, Secrets, Settings};
 use alloc::vec::Vec;
 use ending::Ending;
 use reprise_host::{ConnId, Instant, Span, buggify, sometimes};

@@ -13,7 +13,7 @@ pub(super) use sender::Sender;
 
 use super::health::Health;
 use super::timeouts::{CAUGHT_UP_FOR, REPEAT_WAIT_MAX, SOURCE_TIMEOUT, TICK};
-use crate::download::CHUNKS_MAX;
+use crate::constants::CHUNKS_MAX;
 use crate::io::{Io, info};
 use crate::links::LONG_MESSAGE_BYTES;
 use crate::storage::Store;

@@ -1,7 +1,7 @@
 //! The other side of catching up: serving the log to whoever asks. Each request
 //! says all that its answer depends on, so a peer can change senders at any time.
 
-use crate::download::CHUNKS_MAX;
+use crate::constants::CHUNKS_MAX;
 use crate::io::Io;
 use crate::job::{self, JobOutput};
 use crate::storage::Store;

@@ -44,7 +44,7 @@ pub struct RequestId {
 layout!(struct RequestId { node, session, lane, sequence });
 
 impl Entry<&[u8]> {
-    pub(super) fn into_owned(self) -> Entry {
+    pub(crate) fn into_owned(self) -> Entry {
         match self {
             Entry::Start(chain) => Entry::Start(chain),
             Entry::Register(gateway) => Entry::Register(gateway),
