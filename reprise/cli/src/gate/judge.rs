@@ -40,7 +40,14 @@ impl<'a> Judge<'a> {
     }
 
     /// Gives each of a round's findings its origin. Returns those that the next round is to ignore.
-    pub fn attribute_findings(&mut self, report: &Report) -> Result<Vec<IgnoredFinding>> {
+    ///
+    /// Once the search `is_spent`, a failure that the base repeats is neither shrunk nor studied. The few
+    /// more that can have its symptom are cheaper to run on the base.
+    pub fn attribute_findings(
+        &mut self,
+        report: &Report,
+        is_spent: bool,
+    ) -> Result<Vec<IgnoredFinding>> {
         let (round, mut inherited) = (report.campaign.id, Vec::new());
         let mut findings = self.findings_of(round)?;
         for (finding, _) in &mut findings {
@@ -54,6 +61,12 @@ impl<'a> Judge<'a> {
                 if declared.is_some_and(|own| of_base.any(|it| it.name == own.name)) {
                     return Ok(Attribution::without_variations(BugOrigin::Inherited));
                 }
+                let by_symptom =
+                    IgnoredFinding::by_symptom(finding.id.clone(), finding.failure_type.clone());
+                if is_spent && change.is_repeated(&finding.plan, &finding.failure)? {
+                    inherited.extend((!finding.ignored).then_some(by_symptom));
+                    return Ok(Attribution::without_variations(BugOrigin::Inherited));
+                }
                 if !finding.shrunk
                     && let Some(shrunk) = shrunk_example(change.head, finding)?
                 {
@@ -65,12 +78,8 @@ impl<'a> Judge<'a> {
                     && !finding.ignored
                     && report.campaign.goal.first
                 {
-                    let (id, failure_type) = (finding.id.clone(), finding.failure_type.clone());
                     let bug = KnownBug::learn(change.head, &finding.example())?;
-                    inherited.push(IgnoredFinding {
-                        bug,
-                        ..IgnoredFinding::by_symptom(id, failure_type)
-                    });
+                    inherited.push(IgnoredFinding { bug, ..by_symptom });
                 }
                 Ok(attribution)
             })?;

@@ -49,7 +49,8 @@ pub fn run(
         if report.status != CampaignStatus::Finished {
             return Ok(round);
         }
-        let inherited = judge.attribute_findings(&report)?;
+        let is_spent = deduct(&mut goal, wanted, &report.totals);
+        let inherited = judge.attribute_findings(&report, is_spent)?;
         let findings = Vec::from_iter(state.findings(round)?.into_iter().map(|it| it.finding));
         has_failed |= findings.iter().any(|it| it.counts() && it.failure.kind.is_bug());
         let has_stopped =
@@ -61,7 +62,7 @@ pub fn run(
         add_to_goal(&mut goal, inherited)?;
         goal.first = !has_failed && rounds.len() < ROUNDS_MAX;
         goal.recheck &= !has_rechecked_all(state, &report)?;
-        deduct(&mut goal, wanted, &report.totals);
+        goal.shrink &= !is_spent;
         if !goal.named_seeds {
             goal.seeds = SeedRange::new(goal.seeds.numbers().start + SEEDS_PER_ROUND, u64::MAX)?;
         }
@@ -81,8 +82,9 @@ fn has_rechecked_all(state: &State, Report { campaign, rechecks, .. }: &Report) 
         && rechecks.iter().all(|it| it.error.is_none()))
 }
 
-/// Takes what a round has spent on searching off the limits.
-fn deduct(goal: &mut Goal, wanted: &Goal, totals: &Totals) {
+/// Takes what a round has spent on searching off the limits, and says whether one is used up.
+fn deduct(goal: &mut Goal, wanted: &Goal, totals: &Totals) -> bool {
+    let mut is_spent = false;
     let cpu = totals.cpu.saturating_sub(totals.shrink_cpu + totals.recheck_cpu);
     let share = cpu.div_duration_f64(totals.cpu.max(Duration::from_micros(1)));
     for (left, whole, used) in [
@@ -90,5 +92,7 @@ fn deduct(goal: &mut Goal, wanted: &Goal, totals: &Totals) {
         (&mut goal.time_limit, wanted.time_limit, totals.elapsed.mul_f64(share)),
     ] {
         *left = left.zip(whole).map(|(it, whole)| it.saturating_sub(used).max(whole / LEAST_SHARE));
+        is_spent |= whole.is_some_and(|whole| *left == Some(whole / LEAST_SHARE));
     }
+    is_spent
 }

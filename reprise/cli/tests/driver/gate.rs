@@ -138,3 +138,16 @@ fn a_symptom_is_listed_once_however_many_ways_to_it_are_inherited() {
     assert_eq!(origins(&passed), ["inherited"]);
     assert_eq!(passed["findings"][0]["seeds"], passed["seeds_failed"]);
 }
+
+#[test]
+fn past_its_budget_the_gate_shrinks_only_what_the_base_does_not_repeat() {
+    let bugs = ["0..10000/1/fresh_reads/stale/Old.", "0..10000/1/liveness/stuck/Nothing moves."];
+    for (count, status, origin) in [(2, 0, "inherited"), (1, 1, "introduced")] {
+        let workdir = Workdir::new();
+        let hunt = gate(&workdir, &bugs).replace("--seeds 0..60", "--blind --budget 0.000001");
+        workdir.plant("base", &bugs[..count]);
+        let hunt = workdir.json(status, &hunt);
+        let stuck = list(&hunt["findings"]).iter().find(|it| it["symptom"] == "stuck").unwrap();
+        assert_eq!((text(&stuck["origin"]), &stuck["shrunk"]), (origin, &(status == 1).into()));
+    }
+}

@@ -60,7 +60,7 @@ pub enum TriageError {
     #[error("the run is not deterministic, so it cannot be shrunk; fix the nondeterminism first")]
     Nondeterministic,
     /// The oracle was told to stop.
-    #[error("interrupted")]
+    #[error("interrupted, or out of budget")]
     Stopped,
 }
 

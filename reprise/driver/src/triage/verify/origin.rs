@@ -84,6 +84,16 @@ impl Change<'_> {
         Ok(attribution)
     }
 
+    /// Whether a plan fails so on both builds, at the very same point.
+    pub fn is_repeated(&self, plan: &Plan, failure: &Failure) -> Result<bool, TriageError> {
+        let plans = [Plan { recorded: None, ..plan.clone() }];
+        let [head, base] = [run_all(self.head, &plans)?, run_all(&Lenient(*self), &plans)?];
+        Ok(match (&head.runs[..], &base.runs[..]) {
+            ([Some(head)], [Some(base)]) => repeats(failure, head, base),
+            _ => false,
+        })
+    }
+
     /// A change that fixes one bug lets runs go on to the next, so the base's runs must too.
     fn duel(&self, mut plan: Plan, failure: &Failure) -> Result<Attribution, TriageError> {
         let mut duel = Duel::start(self, &plan, failure)?;
