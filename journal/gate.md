@@ -33,6 +33,12 @@ Each stops at its first finding, and the next ignores that if it is inherited. A
 A reverse patch onto a copy of the workspace would have reused `--patch`. But it leaves untracked files, submodules and path dependencies outside the workspace as the change has them, so the base could have the new bug.
 The revision is checked out whole, with an index of its own.
 
+We first put that copy in the state directory, which is inside the working tree. Cargo and rustup read settings from every directory above the source, so the base got the change's, and a bug that came with them was inherited.
+The copy also has links to the repository's neighbours, up to `/`, and the workflow uploads the state directory with an action that follows links. So the copy moved to the user's cache.
+Deleting the links after each build would have mended only the second fault, and not after a kill.
+
+A base that does not build used to end the hunt, so the pull request that adds the simulation could not pass. Now the hunt runs without a base: a clean one needs none.
+
 ## Results
 
 `cargo xtask gate` gives chainkv's base three bugs, and hunts each change with `--first`. The machine was crowded, so we ran only a few cases, once each, and with small budgets. Figures are core-seconds.
@@ -57,3 +63,38 @@ Two more were stopped before their verdicts, with 13 and 18 findings, all inheri
 
 `snapshot-skips-deleted-keys` was tried by hand, as a twin of a bug on the base. It passed the gate, with a budget of 40 and 416 core-seconds in all. The search does not seem to have met it:
 each of its 141 recorded failing short runs fails on the base with the same symptom, and 137 with the same trace.
+
+## An independent check
+
+Each of these was seen in a test before it was fixed.
+
+| Wrong verdict | Cause | Fix |
+|---|---|---|
+| A new bug passed. | The base refused a plan that named a new message, role or value, and the failure was left with the old bug. | Adapt every sort of name. Shrink and judge up to eight plans that are still refused. |
+| A new bug passed. | Failures were run on the base for only 60 million events, and short runs came after the seeds. | Run all 1,024, unless they are hangs. Each costs about what it cost to find. |
+| New nondeterminism passed. | Its plans ran once on each build, which cannot show it. | Run up to 64 twice on each. |
+| An assertion that was never reached passed. | Rounds stop at their first finding, which excused them. | Demand it. |
+| Every bug was inherited. | An absolute `program` gave the base the change's own. | Refuse that. |
+| A fix was blamed for an old bug. | The fixed violation ended the base's runs first. | If it ends most of them, compare again with it ignored on both builds. Ignoring it on the base alone would have favoured `inherited`. |
+| A renamed message, setting or property was blamed. | The base's plans or failures had the other name. | Pair the added names with the removed ones. |
+| `verify` said `fixed` once the property was deleted. | Nothing failed. | It is inconclusive. |
+
+On a project from `reprise init` with one bug on its base, two harmless edits passed, and two with new bugs failed, one under the old symptom. A renamed property was blamed even after the first fix for that:
+a plan from an earlier hunt still ignored the old name, and so blinded the base.
+
+### The cost of a pass
+
+These are gates of the harmless `last-free-lane`, with a budget of 8, on a crowded machine. Each has fresh seeds, and they differ more among themselves than the change explains.
+
+| Code | Verdict | In all | Shrinking | Comparing |
+|---|---|--:|--:|--:|
+| Before | stopped in its eighth round | 197 | 81 | 96 |
+| Before | passed | 707 | 157 | 536 |
+| Once the budget is spent, what the base repeats is neither shrunk nor studied | passed | 308 | 27 | 269 |
+| The same | passed | 262 | 23 | 221 |
+
+A round of that kind took 0.04 core-seconds to compare, against 5 to 14. But the gate is no cheaper than the 200 above, and the change does nothing while there is budget left.
+Most of the cost is elsewhere. One test of 704 variations, with 67 and 66 failures, took 274 core-seconds: its limit counts events, and does not see the time that histories take to check.
+One search for a twin took over 105, since even this edit shifts some runs.
+
+We did not lower those limits, since they are what finds a twin. Nor did we ignore by symptom alone from the first round: only a sample of the short runs is kept for the base to run.

@@ -7,6 +7,7 @@ use std::process::Command;
 use tempfile::TempDir;
 
 const BUILD: &str = "cc store.c -o store";
+const NO_SYNCS: &str = "#define _GNU_SOURCE\n#include <unistd.h>\n#define fsync(file) 0\n";
 
 /// A repository whose one commit has a sound store.
 struct Repository {
@@ -86,8 +87,7 @@ fn the_base_is_not_built_with_settings_that_the_change_has_added() {
                    d=$(dirname $d); done";
     let build = format!("{inherit}; {BUILD} -include ${{s:-/dev/null}}");
     repository.commit(&repository.sound.replace(BUILD, &build));
-    let settings = "#define _GNU_SOURCE\n#include <unistd.h>\n#define fsync(file) 0\n";
-    repository.workdir.write("settings.h", settings);
+    repository.workdir.write("settings.h", NO_SYNCS);
     assert_eq!(repository.origin(1, "HEAD"), "introduced");
 }
 
@@ -124,4 +124,16 @@ fn a_pass_names_the_changed_lines_that_no_run_reached() {
     assert_eq!(unreached, [&json!([first + 1, first + 2])]);
     assert_eq!((&changed["lines"], &changed["without_code"]), (&json!(8), &json!(["unused.c"])));
     assert!(repository.workdir.read("pr.md").contains("no run reached 2 of 8 changed lines"));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it is called inherited")]
+fn a_bug_that_an_edit_outside_the_repository_brought_is_introduced() {
+    let (repository, library) = (Repository::new(), Workdir::new());
+    library.write("settings.h", "");
+    let build = format!("{BUILD} -include {}", library.path("settings.h").display());
+    repository.commit(&repository.sound.replace(BUILD, &build));
+    library.write("settings.h", NO_SYNCS);
+    assert_ne!(repository.origin(0, "HEAD"), "inherited", "it is called inherited");
 }
