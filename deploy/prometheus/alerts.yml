@@ -32,6 +32,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Workers keep falling silent while they hold leases.
+      - alert: FarmWebhookFailing
+        expr: min(reprise_farm_announcements_waiting) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: The webhook has not taken the farm's announcements. They are kept until it does.
       - alert: FarmCoordinatorDown
         expr: up{job="reprise-farm"} == 0
         for: 5m

@@ -1,21 +1,59 @@
 //! `reprise findings`
 
-use crate::farm::FarmChoice;
+use crate::farm::{Farm, FarmChoice};
 use crate::show::{self, Table, grouped};
 use crate::{Answer, Context, Exit};
+use console::style;
 use reprise_campaign::Label;
-use reprise_farm::api::Client;
+use reprise_farm::api::Filter;
 use serde_json::json;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     farm: FarmChoice,
+    /// Only the farm's findings on this branch
+    #[arg(long, value_name = "NAME", requires = "farm")]
+    branch: Option<String>,
+    /// Only those that are assigned to this owner
+    #[arg(long, value_name = "NAME", requires = "farm")]
+    owner: Option<String>,
+    /// Only those in this state
+    #[arg(long, value_name = "STATE", requires = "farm", value_parser = Filter::FINDING_STATES)]
+    only: Option<String>,
+}
+
+/// The most of a farm's findings that are listed.
+const LISTED_MAX: usize = 1000;
+
+fn of_farm(cx: &Context, farm: &Farm, args: Args) -> anyhow::Result<Answer> {
+    let [branch, owner, state] =
+        [args.branch, args.owner, args.only].map(Option::unwrap_or_default);
+    let (mut next, mut findings) = (Some(String::new()), Vec::new());
+    let mut filter = Filter { branch, owner, state, ..Filter::default() };
+    while let Some(from) = next.take_if(|_| findings.len() < LISTED_MAX) {
+        filter.from = from;
+        let page = farm.ask(|client| client.findings(&filter))?;
+        findings.extend(page.items);
+        next = page.next;
+    }
+    let mut answer = show::farm::findings(&findings);
+    if next.is_some() {
+        show::note(
+            "note: older findings are not listed; --branch, --owner and --only narrow the list",
+        );
+    }
+    if let Some(first) = findings.first() {
+        let explain = cx.command(format_args!("explain {} --farm {}", first.summary.id, farm.url));
+        answer.text +=
+            &format!("\nAny command takes one by its ID:\n  {}\n", style(explain).cyan());
+    }
+    Ok(answer)
 }
 
 pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
     if let Some(farm) = args.farm.connect()? {
-        return Ok(show::farm::findings(cx, &farm.url, &farm.ask(Client::overview)?.findings));
+        return of_farm(cx, &farm, args);
     }
     let state = cx.state()?;
     let mut table =

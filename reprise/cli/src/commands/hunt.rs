@@ -2,7 +2,7 @@
 
 use crate::build_choice::BuildChoice;
 use crate::campaign_choice::{campaign_name, find_local};
-use crate::farm::{self, Farm, FarmChoice, Follower, FollowerRole};
+use crate::farm::{self, Farm, FarmChoice, Follower, FollowerRole, SourceChoice};
 use crate::gate::{self, Base};
 use crate::ignored::{add_to_goal, declared_bugs, ignored_findings};
 use crate::jobs::{Jobs, interrupted};
@@ -11,13 +11,13 @@ use crate::profile::{self, ProfileChoice};
 use crate::search_choice::SearchChoice;
 use crate::show::{self, Detail, ProgressView, note};
 use crate::{Answer, Context, Exit, subject};
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result, bail, ensure};
 use reprise_campaign::guided::CorpusFile;
 use reprise_campaign::{
     Campaign, CampaignId, Goal, Mode, Origin, Profile, Report, Resources, SeedRange, State, Verdict,
 };
 use reprise_driver::runner::{Build, Runner};
-use reprise_farm::api::{Client, Key, Priority, Status, Submission};
+use reprise_farm::api::{Client, Key, Priority, Source, Status, Submission};
 use reprise_plan::{Catalog, Seed};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -104,6 +104,18 @@ pub struct Args {
     // soak test. The gain was not measured. See journal/farm-record.md.
     #[arg(long, requires = "farm", conflicts_with_all = ["junit", "markdown", "full"])]
     background: bool,
+    /// As --background, but move on to each later build of this branch that the farm is given. The farm
+    /// then bisects the branch's findings, announces them, and closes those that it verifies as fixed
+    // Off because it takes all idle cores for good. Use it once for each branch that a team shares. The
+    // gain was not measured. See journal/following-branches.md.
+    #[arg(
+        long,
+        requires = "farm",
+        conflicts_with_all = ["junit", "markdown", "full", "resume", "base", "explain", "seeds", "first", "no_shrink"]
+    )]
+    follow: bool,
+    #[command(flatten)]
+    source: SourceChoice,
 }
 
 pub fn seconds(text: &str) -> Result<Duration, &'static str> {
@@ -111,7 +123,8 @@ pub fn seconds(text: &str) -> Result<Duration, &'static str> {
     time.filter(|time| !time.is_zero()).ok_or("it must be a number of seconds, more than zero")
 }
 
-pub fn run(cx: &Context, args: Args) -> Result<Answer> {
+pub fn run(cx: &Context, mut args: Args) -> Result<Answer> {
+    args.background |= args.follow;
     args.detail.report_start();
     let mut answer = hunt(cx, &args).inspect_err(|error| args.detail.report_error(error))?;
     let first = answer.json["findings"][0]["id"].as_str();
@@ -150,9 +163,22 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
     cx.list_failures_of_killed_hunts()?;
     let base = args.base.as_ref().map(|name| Base::find(cx, name, &args.build));
     let base = base.transpose().context("--base")?;
+    let read_source = || farm.as_ref().map_or(Ok(None), |_| args.source.read(&args.build));
+    let mut source = read_source()?;
+    ensure!(
+        !args.follow || !Source::branch_of(&source).is_empty(),
+        "--follow needs a build of a branch: commit and push all changes, or give --branch and --commit"
+    );
     let (goal, build, catalog) = prepare(cx, args)?;
+    // The working tree may have changed while it was compiled.
+    let brief = |it: &Source| (it.commit.id.clone(), it.is_modified);
+    let now = read_source()?.as_ref().map(brief);
+    if let Some(source) = &mut source {
+        source.is_modified |= now != Some(brief(source));
+        source.is_standing = args.follow;
+    }
     if let Some(farm) = farm.as_ref().filter(|_| args.detach || args.background) {
-        let (_, status) = submit(cx, farm, args, (&goal, &build, &catalog))?;
+        let (_, status) = submit(cx, farm, args, (&goal, &build, &catalog), source)?;
         return Ok(show::farm::detached(cx, &farm.url, &status));
     }
     let hunt = |goal: &Goal| {
@@ -164,7 +190,7 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
                 &build,
             );
         };
-        let (follower, status) = submit(cx, farm, args, (goal, &build, &catalog))?;
+        let (follower, status) = submit(cx, farm, args, (goal, &build, &catalog), source.clone())?;
         let campaign = follower.follow(&state, status)?;
         if let Some((name, to)) = goal.corpus_name(&catalog.system).zip(args.search.corpus.as_ref())
         {
@@ -258,6 +284,7 @@ fn submit<'a>(
     farm: &'a Farm,
     args: &Args,
     (goal, build, catalog): (&Goal, &Build, &Catalog),
+    source: Option<Source>,
 ) -> Result<(Follower<'a>, Status)> {
     let build_id = farm.upload(build)?;
     let corpus = goal.corpus_name(&catalog.system);
@@ -273,6 +300,7 @@ fn submit<'a>(
         goal: goal.clone(),
         priority: if args.background { Priority::Background } else { Priority::Normal },
         corpus,
+        source,
     };
     submission.shorten_samples();
     submission.check().map_err(anyhow::Error::msg)?;

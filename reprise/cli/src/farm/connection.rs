@@ -136,14 +136,12 @@ impl Farm {
         Ok(state.import(import, &origin)?)
     }
 
-    /// Copies the latest campaign that saw a finding.
+    /// Copies the latest campaign that saw a finding, and the latest that has a shrunk plan for it.
     pub fn copy_finding(&self, cx: &Context, state: &State, id: &FindingId) -> Result<()> {
-        let findings = self.ask(Client::overview)?.findings;
-        let finding = findings.iter().find(|it| it.id == *id).with_context(|| {
-            let copy = cx.command(format_args!("report CAMPAIGN --farm {}", self.url));
-            format!("{id} is not among the farm's recent findings; `{copy}` copies an older one")
-        })?;
-        self.copy(cx, state, &self.ask(|client| client.status(finding.campaign))?, &[]).map(drop)
+        for campaign in self.ask(|client| client.campaigns_of(id))? {
+            self.copy(cx, state, &self.ask(|client| client.status(campaign))?, &[])?;
+        }
+        Ok(())
     }
 
     /// Puts a build in the state directory, unless it is there already or the farm no longer has it.

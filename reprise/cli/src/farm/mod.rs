@@ -4,7 +4,9 @@ mod choice;
 mod connection;
 pub mod corpus;
 mod follower;
+mod source;
 
 pub use choice::{FarmChoice, NetworkChoice};
 pub use connection::{Farm, campaign_status, check_build};
 pub use follower::{Follower, FollowerRole};
+pub use source::SourceChoice;

@@ -4,7 +4,7 @@ use super::{Table, ago, grouped, label, profile_name};
 use crate::farm::campaign_status;
 use crate::{Answer, Context, Exit};
 use console::style;
-use reprise_farm::api::{FindingSummary, Priority, Status};
+use reprise_farm::api::{Priority, Status, TrackedFinding};
 use serde_json::{Value, json};
 
 /// A campaign that has been left to run.
@@ -30,6 +30,7 @@ pub fn campaigns(statuses: &[Status]) -> Answer {
         ">checked",
         ">failed",
         ">findings",
+        "source",
     ]);
     for status in statuses.iter().rev() {
         let is_background = !status.finished && status.priority == Priority::Background;
@@ -42,6 +43,7 @@ pub fn campaigns(statuses: &[Status]) -> Answer {
             grouped(status.seeds_checked),
             grouped(status.seeds_failed),
             status.findings.to_string(),
+            status.source.as_ref().map_or(String::new(), ToString::to_string),
         ]);
     }
     let text = if statuses.is_empty() { "No campaigns.\n".into() } else { table.to_string() };
@@ -62,27 +64,38 @@ pub fn campaign_json(status: &Status) -> Value {
         "cpu_seconds": status.cpu.as_secs_f64(),
         "findings": status.findings,
         "owner": status.owner,
+        "branch": status.source.as_ref().map(|it| &it.branch).filter(|it| !it.is_empty()),
+        "commit": status.source.as_ref().map(|it| &it.commit.id),
+        "modified": status.source.as_ref().map(|it| it.is_modified),
         "priority": status.priority,
         "ending": status.ending.as_ref().map(ToString::to_string),
     })
 }
 
-/// The farm's recent findings.
-pub fn findings(cx: &Context, url: &str, findings: &[FindingSummary]) -> Answer {
-    let mut table = Table::new(["finding", "label", "last seen", ">seeds", "what"]);
+/// Findings, each on one branch.
+pub fn findings(findings: &[TrackedFinding]) -> Answer {
+    let mut table =
+        Table::new(["finding", "label", "branch", "owner", "last seen", ">seeds", "what"]);
+    let mut items = Vec::new();
     for finding in findings {
+        let (summary, mut story) = (finding.labelled(), finding.story());
+        story.insert(0, format!("{}: {} ({})", summary.property, summary.symptom, summary.kind));
         table.row([
-            finding.id.to_string(),
-            label(finding.label),
-            finding.campaign.to_string(),
-            grouped(finding.seeds),
-            format!("{}: {} ({})", finding.property, finding.symptom, finding.kind),
+            summary.id.to_string(),
+            label(summary.label),
+            finding.branch.clone(),
+            finding.owner.clone(),
+            summary.campaign.to_string(),
+            grouped(summary.seeds),
+            story.join("; "),
         ]);
+        let (Value::Object(mut item), Value::Object(more)) = (json!(summary), json!(finding))
+        else {
+            unreachable!("both are structs")
+        };
+        item.extend(more.into_iter().filter(|(name, _)| name != "summary"));
+        items.push(item);
     }
-    let copy = style(cx.command(format_args!("report CAMPAIGN --farm {url}"))).cyan();
-    let text = match findings {
-        [] => "No findings.\n".into(),
-        _ => format!("{table}\nTo explain or replay one, first copy its campaign:\n  {copy}\n"),
-    };
-    Answer { exit: Exit::Clean, text, json: json!({ "findings": findings }) }
+    let text = if findings.is_empty() { "No findings.\n".into() } else { table.to_string() };
+    Answer { exit: Exit::Clean, text, json: json!({ "findings": items }) }
 }

@@ -16,7 +16,7 @@ pub struct Cluster {
     /// The user's.
     pub token: String,
     pub workdir: Workdir,
-    database: String,
+    pub database: String,
     pub server: Option<Postgres>,
 }
 

@@ -15,7 +15,7 @@ on_both_databases! {
 
 const PICTURES: &str = env!("CARGO_TARGET_TMPDIR");
 
-fn sign_in(browser: &mut Browser, token: &str) {
+pub fn sign_in(browser: &mut Browser, token: &str) {
     browser.click("#token");
     browser.type_in(token);
     browser.follow("main button");
@@ -184,6 +184,7 @@ fn hunt_with_a_lying_worker(cluster: &Cluster) -> (String, String) {
         priority: Priority::Normal,
         corpus: None,
         rechecks: Vec::new(),
+        source: None,
     };
     let campaign = user.submit(&submission).unwrap().id;
 

@@ -14,6 +14,7 @@ macro_rules! on_both_databases {
 
 mod blocked;
 mod borrowing;
+mod branches;
 mod cluster;
 mod dashboard;
 mod hostile;

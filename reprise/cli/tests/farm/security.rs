@@ -57,6 +57,7 @@ fn a_hostile_build_gets_its_owner_one_error_and_the_worker_goes_on(cluster: Clus
             priority: Priority::Normal,
             corpus: None,
             rechecks: Vec::new(),
+            source: None,
         };
         client.submit(&submission).unwrap().id
     };
@@ -135,6 +136,7 @@ fn a_colleagues_plan_fails_a_hunt_only_within_that_hunts_profile() {
         priority: Priority::Normal,
         corpus: None,
         rechecks: Vec::new(),
+        source: None,
     };
     cluster.json(
         1,

@@ -1,7 +1,9 @@
 //! Checks the size and consistency of requests. Their contents come from builds, which are not
 //! trusted.
 
-use crate::api::{CorpusPart, End, Exchange, NewToken, Piece, Submission};
+use crate::api::{
+    CorpusPart, DAY, End, Exchange, FindingChange, NewToken, Piece, Source, Submission,
+};
 use reprise_campaign::guided::failure_id;
 use reprise_campaign::{Batch, RecheckTask, Tally};
 use reprise_driver::triage::FailureType;
@@ -116,8 +118,44 @@ impl Submission {
         .and_then(|()| self.check_size_of_rechecks())
         .map_err(|why| format!("{why}; hunt from another --state"))?;
         require(self.priority != crate::api::Priority::Canary, "only the farm submits canaries")?;
+        self.source.iter().try_for_each(Source::check)?;
+        let is_standing = self.source.as_ref().is_some_and(|it| it.is_standing);
+        let is_background = self.priority == crate::api::Priority::Background;
+        require(is_background || !is_standing, "a standing hunt runs in the background")?;
         within(64 << 10, "the goal, with its profile,", &self.goal)?;
         within(1 << 20, "the catalog", &self.catalog)
+    }
+}
+
+impl Source {
+    fn check(&self) -> Result<(), String> {
+        let is_hash = |it: &String| {
+            (7..=64).contains(&it.len()) && it.bytes().all(|it| it.is_ascii_hexdigit())
+        };
+        let are_hashes = self.ancestors.iter().chain([&self.commit.id]).all(is_hash);
+        require(are_hashes, "a commit's ID must be 7 to 64 hexadecimal digits")?;
+        require((0..1 << 50).contains(&self.commit.time), "a commit's time is out of range")?;
+        require(self.ancestors.len() <= Self::ANCESTORS_MAX, "`ancestors` may have at most 1000")?;
+        let is_printable = self.branch.len() <= 255 && !self.branch.contains(char::is_control);
+        require(is_printable, "a branch's name must be printable, and at most 255 bytes")?;
+        require(
+            !self.is_standing || !(self.is_modified || self.branch.is_empty()),
+            "a standing hunt needs a build of a branch, with no uncommitted or unpushed changes",
+        )
+    }
+}
+
+impl FindingChange {
+    /// Says what is wrong with it at this time, if anything.
+    pub fn check(&self, now: i64) -> Result<(), String> {
+        match self {
+            FindingChange::Assign(owner) if !owner.is_empty() => name("owner", owner),
+            FindingChange::Mute(Some(until)) => require(
+                (now + 1..now + 3660 * DAY).contains(until),
+                "a finding can be muted until a day in the next ten years",
+            ),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -165,7 +203,7 @@ impl Piece {
             Some(End::Located(bisect_step)) => within(256 << 10, "a part of a trace", bisect_step),
             Some(End::Drawn(page)) => require(page.len() <= 6 << 20, "a page may take 6 MiB"),
             Some(End::Expanded(plan)) => within(PLAN_BYTES_MAX, "a plan", plan),
-            Some(End::Done | End::Yielded) | None => Ok(()),
+            Some(End::Done | End::Yielded | End::Judged(_)) | None => Ok(()),
         }
     }
 

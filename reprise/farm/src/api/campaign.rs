@@ -1,7 +1,7 @@
 //! The messages about a campaign: its submission, status, results and audit.
 
 use crate::api::names::split_name;
-use crate::api::{FarmId, Key, Version};
+use crate::api::{FarmId, Key, Source, Version};
 use reprise_campaign::{
     Coverage, Example, Finding, Goal, Label, Recheck, RecheckTask, SeedRange, Totals,
 };
@@ -31,6 +31,9 @@ pub struct Submission {
     /// recheck, the farm adds those of the owner's that are not among them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rechecks: Vec<RecheckTask>,
+    /// What its build was made from, if that is known.
+    #[serde(default)]
+    pub source: Option<Source>,
 }
 
 /// A campaign's scheduling priority.
@@ -90,6 +93,8 @@ pub struct Status {
     pub system: String,
     /// The build under test.
     pub build_id: BuildId,
+    /// What that was made from, if that is known.
+    pub source: Option<Source>,
     /// What it sets out to do.
     pub goal: Goal,
     /// Its scheduling priority.

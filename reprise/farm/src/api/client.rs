@@ -3,11 +3,12 @@
 use crate::api::transport::{Load, Transport};
 use crate::api::{
     Address, Audit, BUILD_BYTES_MAX, CorpusPart, EXECUTABLE_BYTES_MAX, Error, Exchange,
-    ExchangeReply, FarmId, Key, LOAN_BEAT, LoanReply, LoanRequest, LoanTerms, Network, NewToken,
-    Overview, Results, Status, Submission, TokenInfo,
+    ExchangeReply, FarmId, Filter, FindingChange, Key, LOAN_BEAT, Listing, LoanReply, LoanRequest,
+    LoanTerms, Network, NewToken, Overview, Results, Status, Submission, TokenInfo, TrackedFinding,
 };
 use reprise_campaign::Import;
 use reprise_driver::runner::BuildId;
+use reprise_driver::triage::FindingId;
 use reprise_plan::{Plan, Seed};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -155,6 +156,31 @@ impl Client {
     /// The whole of the corpus with this name.
     pub fn download_corpus(&self, name: &str) -> Result<CorpusPart, Error> {
         self.get(&format!("/corpora/{name}"), Load::Bulk)
+    }
+
+    /// A page of findings, with one item for each branch that a finding is on.
+    pub fn findings(&self, filter: &Filter) -> Result<Listing<TrackedFinding>, Error> {
+        self.get(&format!("/findings?{}", filter.to_query()), Load::Light)
+    }
+
+    /// The campaigns that a copy of a finding needs, the earliest first.
+    pub fn campaigns_of(&self, id: &FindingId) -> Result<Vec<FarmId>, Error> {
+        self.get(&format!("/findings/{id}/campaigns"), Load::Light)
+    }
+
+    /// Changes a finding on every branch.
+    pub fn change_finding(
+        &self,
+        id: &FindingId,
+        change: &FindingChange,
+    ) -> Result<Vec<TrackedFinding>, Error> {
+        self.post(&format!("/findings/{id}"), change)
+    }
+
+    /// Ends a branch's standing hunt, of every system if none is named.
+    pub fn unfollow(&self, system: &str, branch: &str) -> Result<(), Error> {
+        let filter = Filter { system: system.into(), branch: branch.into(), ..Filter::default() };
+        self.post(&format!("/unfollow?{}", filter.to_query()), &())
     }
 
     /// Opens a loan of cores, at whichever coordinator answers.

@@ -19,6 +19,10 @@
 //! | `GET /v1/campaigns/ID/audit` | user | | [`Audit`] |
 //! | `POST /v1/corpora` | user | [`CorpusPart`] | |
 //! | `GET /v1/corpora/NAME` | user | | [`CorpusPart`] |
+//! | `GET /v1/findings?FILTER` | user | | a [`Listing`] of [`TrackedFinding`]s, by a [`Filter`] |
+//! | `POST /v1/findings/ID` | user | [`FindingChange`] | [`TrackedFinding`]s |
+//! | `GET /v1/findings/ID/campaigns` | user | | the campaigns that a copy of it needs |
+//! | `POST /v1/unfollow?FILTER` | its follower's | | |
 //! | `POST /v1/loans` | any | [`LoanTerms`] | |
 //! | `POST /v1/loan` | the loan's key | an order, or a run | the other |
 //! | `GET /v1/overview` | user | | [`Overview`] |
@@ -30,6 +34,7 @@
 //! elsewhere".
 
 mod bounds;
+mod branch;
 mod campaign;
 mod client;
 mod failure_name;
@@ -38,6 +43,7 @@ mod names;
 mod network;
 mod overview;
 mod token;
+mod tracked;
 mod transport;
 mod version;
 mod work;
@@ -48,6 +54,7 @@ pub(crate) use bounds::{
 };
 pub use bounds::{CORPUS_PART_ENTRIES_MAX, REQUEST_BYTES_MAX};
 pub(crate) use bounds::{DEPTH_MAX, is_shallow};
+pub use branch::{Commit, Comparison, FollowedBranch, Presence, Source};
 pub use campaign::{
     Audit, Confirmation, Ending, FindingView, Priority, Results, Status, Submission,
 };
@@ -61,6 +68,9 @@ pub use network::Network;
 pub(crate) use network::UNLESS_ENCRYPTED;
 pub use overview::{Canary, FindingSummary, Interval, Overview, WorkerView};
 pub use token::{NewToken, Role, TokenInfo};
+pub use tracked::{
+    Cause, DAY, Day, Filter, FindingChange, Fix, Listing, TrackedFinding, date, parse_date,
+};
 pub(crate) use transport::{Address, cryptography};
 pub use transport::{Error, ErrorBody};
 pub use version::Version;

@@ -1,6 +1,6 @@
 //! The summary of a whole farm that the dashboard, the metrics and `farm status` show.
 
-use crate::api::{FarmId, Status};
+use crate::api::{FarmId, FollowedBranch, Status};
 use reprise_campaign::{Finding, Label};
 use reprise_driver::triage::FindingId;
 use reprise_plan::FailureKind;
@@ -16,6 +16,10 @@ pub struct Overview {
     pub campaigns: Vec<Status>,
     /// The latest occurrence of each recent finding, the latest first.
     pub findings: Vec<FindingSummary>,
+    /// The branches that have standing hunts.
+    pub branches: Vec<FollowedBranch>,
+    /// The announcements that the webhook has yet to take.
+    pub announcements_waiting: u64,
     /// The workers heard from in the last hour, by name.
     pub workers: Vec<WorkerView>,
     /// The last hour's work, the earliest first. Intervals with none are left out.
@@ -35,12 +39,11 @@ pub struct Overview {
 }
 
 /// A finding in brief.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FindingSummary {
     /// Its name.
     pub id: FindingId,
-    /// Gone, if that campaign is over and each user who had it has since seen it gone. Otherwise
-    /// as that campaign saw it.
+    /// Gone, if it has been closed. Otherwise as its campaign saw it.
     pub label: Label,
     /// The latest campaign that saw it.
     pub campaign: FarmId,

@@ -8,7 +8,7 @@
 //! asks for more work. It makes one at a time: when [`ExchangeReply::again_in`] has passed, or
 //! sooner if a lease has ended, a seed has failed or a core is about to be idle.
 
-use crate::api::{FailureName, FarmId, Key, LeaseId, Version};
+use crate::api::{Comparison, FailureName, FarmId, Key, LeaseId, Presence, Version};
 use reprise_campaign::guided::Entry;
 use reprise_campaign::{Batch, Finding, Goal, RecheckTask, SeedRange};
 use reprise_driver::runner::{BisectStep, BuildId, Limits};
@@ -184,6 +184,8 @@ pub enum Task {
         /// Its second build.
         other_build: Option<BuildId>,
     },
+    /// Judge whether another build has the bug of this build's finding. The answer is [`End::Judged`].
+    Judge(Box<Comparison>),
 }
 
 impl Task {
@@ -191,13 +193,14 @@ impl Task {
     pub fn other_build(&self) -> Option<&BuildId> {
         match self {
             Task::Run { other_build, .. } => other_build.as_ref(),
+            Task::Judge(comparison) => Some(&comparison.other_build),
             _ => None,
         }
     }
 
     /// Whether it has use for more cores than its own.
     pub fn borrows(&self) -> bool {
-        matches!(self, Task::Shrink(_))
+        matches!(self, Task::Shrink(_) | Task::Judge(_))
     }
 }
 
@@ -281,6 +284,8 @@ pub enum End {
     Expanded(Box<Plan>),
     /// A [`Task::Run`] has had its turn, and is still wanted.
     Yielded,
+    /// The answer to [`Task::Judge`].
+    Judged(Presence),
 }
 
 /// What a second machine saw.

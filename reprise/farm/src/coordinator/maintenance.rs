@@ -2,6 +2,7 @@
 //! twice.
 
 use crate::coordinator::app::App;
+use crate::coordinator::webhook::Webhook;
 use crate::database::{Error, Grouper};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -12,10 +13,12 @@ use std::time::{Duration, Instant};
 pub(crate) struct Maintenance(#[expect(dead_code, reason = "held to be dropped")] Vec<Sender<()>>);
 
 impl Maintenance {
-    pub fn start(app: &Arc<App>) -> Maintenance {
+    pub fn start(app: &Arc<App>, webhook: Option<Webhook>) -> Maintenance {
         let (db, app) = (app.db.clone(), Arc::clone(app));
         let corpora = Arc::clone(&app.corpora);
         let (loans, lender) = (Arc::clone(&app.loans), db.clone());
+        let [follower, announcer] = [(); 2].map(|()| db.clone());
+        let announce = move || webhook.iter().try_for_each(|it| it.deliver(&announcer));
         let mut grouper = Grouper::new(db.clone());
         let sweep = move || {
             let (began, swept) = (Instant::now(), app.db.sweep());
@@ -26,6 +29,8 @@ impl Maintenance {
         };
         Maintenance(vec![
             repeat("lend", Duration::from_millis(50), move || loans.step(&lender)),
+            repeat("follow", Duration::from_secs(1), move || follower.follow_branches()),
+            repeat("announce", Duration::from_secs(1), announce),
             repeat("sweep", Duration::from_secs(1), sweep),
             repeat("group", Duration::from_millis(300), move || grouper.step()),
             repeat("corpus", Duration::from_millis(300), move || corpora.step()),

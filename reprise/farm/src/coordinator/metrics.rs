@@ -97,6 +97,11 @@ fn describe(registry: &mut Registry, farm: &Overview) {
         ("campaigns_open", "Campaigns whose results are not final", open as u64),
         ("findings_new", "Recent findings that only one campaign has seen", new as u64),
         ("jobs_waiting", "Tasks other than seeds that wait for a worker", farm.jobs_waiting),
+        (
+            "announcements_waiting",
+            "Those that the webhook has yet to take",
+            farm.announcements_waiting,
+        ),
         ("build_bytes", "The compressed size of all builds", farm.build_bytes),
     ] {
         registry.register(name, help, ConstGauge::new(value as f64));
@@ -110,6 +115,13 @@ fn describe(registry: &mut Registry, farm: &Overview) {
         );
         registry.register("canary_age_seconds", "Time since it was sent", ConstGauge::new(age));
     }
+
+    let open = Family::<Labels<2>, Gauge>::default();
+    for it in &farm.branches {
+        let labels = [("system", it.system.clone()), ("branch", it.branch.clone())];
+        open.get_or_create(&labels).set(it.findings_open as i64);
+    }
+    registry.register("findings_open", "Open findings on each branch that is followed", open);
 
     let leases = Family::<Labels<1>, Gauge>::default();
     for status in farm.campaigns.iter().filter(|status| !status.finished) {

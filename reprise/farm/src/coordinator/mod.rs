@@ -19,6 +19,7 @@ mod maintenance;
 mod metrics;
 mod own_thread;
 mod routes;
+mod webhook;
 
 pub use crate::database::{Database, Error as DatabaseError, Settings, Tokens, Trust};
 
@@ -49,6 +50,8 @@ pub struct Config {
     pub trust: Trust,
     /// How the farm behaves.
     pub settings: Settings,
+    /// Where the findings of followed branches are announced.
+    pub webhook: Option<String>,
 }
 
 /// A coordinator's identity, in PEM files.
@@ -64,8 +67,8 @@ impl Config {
     /// A coordinator of this database, on loopback's port 7700.
     pub fn new(database: &str) -> Config {
         let listen = (Ipv4Addr::LOCALHOST, 7700).into();
-        let (tls, trust, settings) = Default::default();
-        Config { database: database.into(), listen, tls, trust, settings }
+        let (tls, trust, settings, webhook) = Default::default();
+        Config { database: database.into(), listen, tls, trust, settings, webhook }
     }
 }
 
@@ -83,6 +86,9 @@ pub enum Error {
         "tokens would come to {0} in clear text; run `farm serve` with --tls-certificate and --tls-key or, {UNLESS_ENCRYPTED}"
     )]
     ClearText(SocketAddr),
+    /// The webhook's URL is no good.
+    #[error("cannot use the webhook: {0}")]
+    Webhook(String),
     /// The certificate or the key is no good.
     #[error("cannot use {0} for TLS: {1}")]
     Tls(PathBuf, String),
@@ -105,6 +111,9 @@ impl Coordinator {
         if tls.is_none() && !config.trust.network.may_listen_in_clear(config.listen.ip()) {
             return Err(Error::ClearText(config.listen));
         }
+        let webhook =
+            config.webhook.as_ref().map(|url| webhook::Webhook::new(url, config.trust.network));
+        let webhook = webhook.transpose().map_err(Error::Webhook)?;
         let cannot_listen = |error| Error::Listen(config.listen, error);
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime =
@@ -116,8 +125,11 @@ impl Coordinator {
 
         let db = open(&config.database, config.trust)?.with_settings(config.settings);
         db.sweep()?;
+        if webhook.is_some() {
+            db.expect_webhook()?;
+        }
         let app = App::new(db);
-        let maintenance = Maintenance::start(&app);
+        let maintenance = Maintenance::start(&app, webhook);
         runtime.spawn(listener::serve(socket, tls, routes::router(app)));
         tracing::info!(url, "serving");
         Ok(Coordinator { url, runtime, maintenance })

@@ -30,6 +30,7 @@ pub fn campaign(reader: &str, results: &Results) -> String {
             h1 { (status.name()) (badge(tone, stage)) }
             p.soft {
                 (status.owner) " · " (status.system) ", build " code { (status.build_id.short()) }
+                @if let Some(source) = &status.source { " of " (source) }
                 " · seeds " (status.goal.seeds) " · profile "
                 (status.goal.profile.as_ref().map_or("reference", |profile| &profile.name))
             }

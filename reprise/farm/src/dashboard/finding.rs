@@ -1,13 +1,17 @@
 //! One finding, with its diagram.
 
-use crate::api::{Confirmation, FindingView};
+use crate::api::{Confirmation, FindingView, TrackedFinding};
 use crate::dashboard::frame::Frame;
+use crate::dashboard::history::standing;
 use crate::dashboard::parts::{Tone, badge, campaign_address, card, finding_address, label};
 use maud::{Markup, html};
 use reprise_campaign::numbers::counted;
 
+/// Those that are followed come first.
+const BRANCHES_SHOWN: usize = 3;
+
 /// A finding, for the reader of this name. Its diagram is expected at its address and `/diagram`.
-pub fn finding(reader: &str, view: &FindingView) -> String {
+pub fn finding(reader: &str, view: &FindingView, branches: &[TrackedFinding]) -> String {
     let (finding, failure) = (&view.finding, &view.finding.failure);
     let address = finding_address(view.campaign, &finding.id);
     let breadcrumbs = [
@@ -34,9 +38,18 @@ pub fn finding(reader: &str, view: &FindingView) -> String {
                     @if finding.shrunk && !finding.minimal { " (shrinking stopped early)" }
                     @if finding.ignored { " · ignored" }
                 }
+                @for it in branches.iter().filter(|it| !it.story().is_empty() || !it.owner.is_empty()).take(BRANCHES_SHOWN) {
+                    p.branch {
+                        (standing(it)) " " @if it.branch.is_empty() { "off any branch" } @else { "on " (it.branch) }
+                        span.soft {
+                            @for clause in it.story() { " · " (clause) }
+                            @if !it.owner.is_empty() { " · owned by " (it.owner) }
+                        }
+                    }
+                }
             }
             pre aria-label="To replay it on your machine" {
-                "reprise report " (view.campaign) " --farm URL\nreprise replay " (finding.id)
+                "reprise explain " (finding.id) " --farm URL\nreprise verify " (finding.id) " --farm URL"
             }
         }
         @if view.has_diagram {

@@ -33,7 +33,8 @@ impl Frame<'_> {
                         a.brand href="/" { img src="/icon.svg" alt=""; "reprise farm" }
                         @for (name, address) in self.breadcrumbs { a.crumb href=(address) { (name) } }
                         @if let Some(reader) = self.reader {
-                            form method="post" action="/sign-out" { (reader) button { "Sign out" } }
+                            div.pages { a href="/findings" { "Findings" } a href="/campaigns" { "Campaigns" } a href="/trends" { "Trends" } }
+                        form method="post" action="/sign-out" { (reader) button { "Sign out" } }
                         }
                     } }
                     main { (content) }

@@ -10,6 +10,7 @@ mod campaign;
 mod chart;
 mod finding;
 mod frame;
+mod history;
 mod overview;
 mod parts;
 mod words;
@@ -17,6 +18,7 @@ mod words;
 pub use campaign::campaign;
 pub use finding::finding;
 pub use frame::{problem, sign_in};
+pub use history::{TREND_DAYS, campaign_list, finding_list, trends};
 pub use overview::overview;
 
 /// The style sheet, which pages expect at `/dashboard.css`.

@@ -1,12 +1,12 @@
 //! The front page: the whole farm.
 
-use crate::api::{Overview, Priority};
+use crate::api::{Filter, Overview};
 use crate::dashboard::chart::{chart, rates};
 use crate::dashboard::frame::Frame;
 use crate::dashboard::parts::{
-    Tone, badge, campaign_address, card, empty, findings, meter, stage, tile,
+    self, Tone, badge, campaign_address, card, empty, findings, meter, tile,
 };
-use crate::dashboard::words::{ago, rate, span};
+use crate::dashboard::words::{ago, rate};
 use maud::{Markup, html};
 use reprise_campaign::Label;
 use reprise_campaign::numbers::{abridged, counted, grouped};
@@ -31,6 +31,7 @@ pub fn overview(reader: &str, farm: &Overview) -> String {
         }
         (tiles(farm))
         div.columns { (card("throughput", "Throughput", keys, chart(farm))) (shares(farm)) }
+        (branches(farm))
         (findings(&summaries))
         (campaigns(farm))
         (workers(farm))
@@ -90,37 +91,36 @@ fn shares(farm: &Overview) -> Markup {
     card("shares", "Shares", format!("of {} out now", counted(all as u64, "lease")), content)
 }
 
+fn branches(farm: &Overview) -> Markup {
+    let table = html! { table {
+        tr { th { "Branch" } th { "System" } th { "Followed by" } th { "Latest build" } th { "Standing hunt" } th.number { "Open findings" } }
+        @for it in &farm.branches { tr {
+            @let (system, branch) = (it.system.clone(), it.branch.clone());
+            @let open = Filter { system, branch, state: "open".into(), ..Filter::default() };
+            td.wide { (it.branch) }
+            td.name { (it.system) }
+            td.name { (it.owner) }
+            td { @if let Some(head) = &it.head { code { (head) } } }
+            td { @if let Some(id) = it.campaign { a href=(campaign_address(id)) { (id) } } }
+            td.number { a href={ "/findings?" (open.to_query()) } { (grouped(it.findings_open)) } }
+        } }
+    } };
+    html! { @if !farm.branches.is_empty() { (card("branches", "Branches", "hunted on idle cores", table)) } }
+}
+
 fn campaigns(farm: &Overview) -> Markup {
     let mut campaigns: Vec<_> = farm.campaigns.iter().collect();
     campaigns.sort_by_key(|status| status.finished);
     campaigns.truncate(campaigns.partition_point(|status| !status.finished) + FINISHED_SHOWN);
-    let table = html! {
-        table {
-            tr {
-                th { "Campaign" } th {} th { "User" } th { "Build" } th { "Progress" }
-                @for title in ["Checked", "Failed", "Findings", "CPU", "Submitted"] { th.number { (title) } }
-            }
-            @for status in &campaigns { tr {
-                @let (tone, stage) = stage(status);
-                td { a href=(campaign_address(status.id)) { (status.id) } }
-                td { (badge(tone, stage)) }
-                td.name {
-                    (status.owner)
-                    @if status.priority == Priority::Background { span.soft { " · background" } }
-                }
-                td.name { (status.system) " " code.soft { (status.build_id.short()) } }
-                td.wide { (meter(if status.finished { Tone::Quiet } else { Tone::Busy }, status.done)) }
-                td.number { (grouped(status.seeds_checked)) }
-                td.number.bad[status.seeds_failed > 0] { (grouped(status.seeds_failed)) }
-                td.number { (status.findings) }
-                td.number { (span(status.cpu.as_secs())) }
-                td.number.soft { (ago(farm.now, status.submitted)) }
-            } }
-        }
-    };
+    let table = parts::campaigns(campaigns.iter().copied(), |time| ago(farm.now, time));
     let none = || empty("There are none yet. Submit one with `reprise hunt --farm URL`.");
     let content = if campaigns.is_empty() { none() } else { table };
-    card("campaigns", "Campaigns", "all that are under way, then the latest", content)
+    card(
+        "campaigns",
+        "Campaigns",
+        html! { "all that are under way, then the latest · " a href="/campaigns" { "all" } },
+        content,
+    )
 }
 
 const WORKERS_SHOWN: usize = 40;

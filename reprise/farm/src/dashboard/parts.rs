@@ -1,6 +1,7 @@
 //! Components that several pages use.
 
-use crate::api::{Ending, FarmId, FindingSummary, Status};
+use crate::api::{Ending, FarmId, FindingSummary, Priority, Status};
+use crate::dashboard::words::span;
 use maud::{Markup, Render, html};
 use reprise_campaign::Label;
 use reprise_campaign::numbers::{grouped, percent};
@@ -109,4 +110,35 @@ pub fn findings(summaries: &[FindingSummary]) -> Markup {
     };
     let content = if summaries.is_empty() { empty("There are none so far.") } else { rows };
     card("findings", "Findings", format!("{new} new · {known} known · {gone} gone"), content)
+}
+
+/// `when` words the time of a submission.
+pub fn campaigns<'a>(
+    all: impl IntoIterator<Item = &'a Status>,
+    when: impl Fn(i64) -> String,
+) -> Markup {
+    html! {
+        table {
+            tr {
+                th { "Campaign" } th {} th { "User" } th { "Build" } th { "Progress" }
+                @for title in ["Checked", "Failed", "Findings", "CPU", "Submitted"] { th.number { (title) } }
+            }
+            @for status in all { tr {
+                @let (tone, stage) = stage(status);
+                td { a href=(campaign_address(status.id)) { (status.id) } }
+                td { (badge(tone, stage)) }
+                td.name {
+                    (status.owner)
+                    @if status.priority == Priority::Background { span.soft { " · background" } }
+                }
+                td.name { (status.system) " " code.soft { (status.build_id.short()) } @if let Some(source) = &status.source { small title=(source) { (source) } } }
+                td.wide { (meter(if status.finished { Tone::Quiet } else { Tone::Busy }, status.done)) }
+                td.number { (grouped(status.seeds_checked)) }
+                td.number.bad[status.seeds_failed > 0] { (grouped(status.seeds_failed)) }
+                td.number { (status.findings) }
+                td.number { (span(status.cpu.as_secs())) }
+                td.number.soft { (when(status.submitted)) }
+            } }
+        }
+    }
 }

@@ -21,6 +21,7 @@ mod schedule;
 mod sql;
 mod state;
 mod tokens;
+mod tracking;
 mod transaction;
 mod upgrade;
 
@@ -28,6 +29,7 @@ pub use corpora::Corpora;
 pub use error::Error;
 pub use grouper::Grouper;
 pub use tokens::Tokens;
+pub use tracking::Announcement;
 pub use transaction::TransactionStats;
 
 use sql::{Json, Pool, values};

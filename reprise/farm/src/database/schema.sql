@@ -40,8 +40,8 @@ CREATE TABLE chunks (
 );
 CREATE INDEX chunks_by_hash ON chunks (hash);
 
--- What never changes about a campaign. A canary's system is empty. So are `branch` and `revision`,
--- which are reserved for where its build came from.
+-- What never changes about a campaign. The system of a canary, or of a campaign that is there only for
+-- its jobs, is empty. So is the `branch` of a build that is of none.
 CREATE TABLE campaigns (
     id       BIGINT PRIMARY KEY,
     owner    TEXT NOT NULL,
@@ -202,22 +202,97 @@ CREATE TABLE findings (
     members      BYTEA NOT NULL,
     PRIMARY KEY (campaign, id)
 );
-CREATE INDEX findings_by_id ON findings (system, id, campaign);
+CREATE INDEX findings_by_id ON findings (id, campaign);
 
--- Reserved for what holds of a finding on a branch across campaigns. It has no rows yet.
+-- One row. The writers of the tables from here to `announcements` update it first, and so run one at
+-- a time. `announces` is 1 once a coordinator has had a webhook.
+CREATE TABLE tracker (
+    announced BIGINT NOT NULL,
+    announces BIGINT NOT NULL
+);
+INSERT INTO tracker VALUES (0, 0);
+
+-- What holds of a finding on a branch, across campaigns. `recency` puts the latest campaign's first
+-- finding highest. `closed` and `muted_until` are 0 if it is not. `words` is for searching.
 CREATE TABLE tracked_findings (
-    system         TEXT NOT NULL,
-    branch         TEXT NOT NULL,
-    id             TEXT NOT NULL,
-    first_campaign BIGINT NOT NULL,
-    last_campaign  BIGINT NOT NULL,
-    closed_in      BIGINT NOT NULL,
-    owner          TEXT NOT NULL,
-    muted_until    BIGINT NOT NULL,
-    state          TEXT NOT NULL,
+    id          TEXT NOT NULL,
+    system      TEXT NOT NULL,
+    branch      TEXT NOT NULL,
+    recency     BIGINT NOT NULL,
+    opened      BIGINT NOT NULL,
+    closed      BIGINT NOT NULL,
+    owner       TEXT NOT NULL,
+    muted_until BIGINT NOT NULL,
+    words       TEXT NOT NULL,
+    state       TEXT NOT NULL,
+    PRIMARY KEY (id, system, branch)
+);
+CREATE INDEX tracked_findings_by_recency ON tracked_findings (recency);
+CREATE INDEX tracked_findings_by_branch ON tracked_findings (branch, system, closed);
+CREATE INDEX tracked_findings_by_day ON tracked_findings (opened, closed, branch, system);
+CREATE INDEX tracked_findings_muted ON tracked_findings (muted_until) WHERE muted_until > 0;
+
+-- A short row for each campaign, for filters and trends. `cpu` is in seconds.
+CREATE TABLE history (
+    campaign BIGINT PRIMARY KEY,
+    day      BIGINT NOT NULL,
+    system   TEXT NOT NULL,
+    branch   TEXT NOT NULL,
+    owner    TEXT NOT NULL,
+    outcome  TEXT NOT NULL,
+    cpu      BIGINT NOT NULL
+);
+CREATE INDEX history_by_day ON history (day);
+
+-- What the webhook has yet to be told.
+CREATE TABLE announcements (
+    id       BIGINT PRIMARY KEY,
+    due      BIGINT NOT NULL,
+    attempts BIGINT NOT NULL,
+    body     TEXT NOT NULL
+);
+
+-- The campaigns that have changed since those tables took them in. `id` is random, so that no writer
+-- waits for another. `has_names` is 1 if the campaign's findings had their final names.
+CREATE TABLE untracked (
+    campaign  BIGINT NOT NULL,
+    id        BIGINT PRIMARY KEY,
+    has_names BIGINT NOT NULL
+);
+CREATE INDEX untracked_by_campaign ON untracked (campaign);
+
+-- The first campaign of each commit on each branch.
+CREATE TABLE commits (
+    system   TEXT NOT NULL,
+    branch   TEXT NOT NULL,
+    id       TEXT NOT NULL,
+    time     BIGINT NOT NULL,
+    build    TEXT NOT NULL,
+    campaign BIGINT NOT NULL,
     PRIMARY KEY (system, branch, id)
 );
-CREATE INDEX tracked_findings_by_age ON tracked_findings (last_campaign);
+CREATE INDEX commits_by_time ON commits (system, branch, time, id);
+
+-- The branches that have standing hunts, which copy the `model`.
+CREATE TABLE followed (
+    system TEXT NOT NULL,
+    branch TEXT NOT NULL,
+    model  BIGINT NOT NULL,
+    PRIMARY KEY (system, branch)
+);
+
+-- Whether a commit has a finding's bug. `presence` is `null` until the job of `campaign` has answered.
+CREATE TABLE comparisons (
+    campaign BIGINT PRIMARY KEY,
+    system   TEXT NOT NULL,
+    branch   TEXT NOT NULL,
+    finding  TEXT NOT NULL,
+    revision TEXT NOT NULL,
+    time     BIGINT NOT NULL,
+    is_later BIGINT NOT NULL,
+    presence TEXT NOT NULL
+);
+CREATE INDEX comparisons_by_finding ON comparisons (finding, system, branch);
 
 -- `seen_in` is the owner's last campaign that had the finding, or 0. `still_fails` is 0 if the owner
 -- has closed the finding since, and its plan passed.

@@ -1,11 +1,13 @@
 //! The database's decisions, on both databases, with fake workers for workers and a clock that
 //! jumps.
 
+mod branches;
 mod colleagues;
 mod failover;
 mod farm;
 mod findings;
 mod guided;
+mod history;
 mod late;
 mod late_answers;
 mod leases;

@@ -2,14 +2,17 @@
 
 mod audit;
 mod cancel;
+mod finding;
 mod serve;
 mod service;
 mod status;
 mod token;
+mod unfollow;
 mod up;
 mod work;
 
 use crate::{Answer, Context};
+use reprise_farm::api::FindingChange::{Assign, Mute};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -23,6 +26,14 @@ pub enum Command {
     Status(status::Args),
     /// Stop a campaign, and keep its results
     Cancel(cancel::Args),
+    /// End a branch's standing hunt
+    Unfollow(unfollow::Args),
+    /// Give a finding an owner
+    Assign(finding::AssignArgs),
+    /// Keep a finding from being announced until some day; no verdict changes
+    Mute(finding::MuteArgs),
+    /// Have a finding announced again
+    Unmute(finding::Args),
     /// Check that each of a campaign's seeds is accounted for, exactly once
     Audit(audit::Args),
     /// Make, list and revoke tokens
@@ -37,6 +48,12 @@ impl Command {
             Command::Work(args) => work::run(cx, args),
             Command::Status(args) => status::run(args),
             Command::Cancel(args) => cancel::run(args),
+            Command::Unfollow(args) => unfollow::run(args),
+            Command::Assign(it) => {
+                finding::change(it.finding, Assign(it.owner.unwrap_or_default()))
+            }
+            Command::Mute(it) => finding::change(it.finding, Mute(Some(it.until))),
+            Command::Unmute(args) => finding::change(args, Mute(None)),
             Command::Audit(args) => audit::run(args),
             Command::Token(args) => token::run(cx, args),
         }

@@ -55,6 +55,9 @@ pub struct Args {
         value_parser = clap::value_parser!(u64).range(0..=365 * DAY)
     )]
     canary_every: u64,
+    /// Post the news of each finding on a followed branch to this URL, as JSON
+    #[arg(long, value_name = "URL", env = "REPRISE_WEBHOOK", hide_env_values = true)]
+    webhook: Option<String>,
     #[command(flatten)]
     parent_link: ParentLink,
 }
@@ -119,8 +122,14 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         build_quota: u64::from(args.build_quota) << 20,
         canary_every: (args.canary_every > 0).then(|| Duration::from_secs(args.canary_every)),
     };
-    let coordinator =
-        Coordinator::start(Config { database, listen: args.listen, tls, trust, settings })?;
+    let coordinator = Coordinator::start(Config {
+        database,
+        listen: args.listen,
+        tls,
+        trust,
+        settings,
+        webhook: args.webhook,
+    })?;
     reprise_farm::coordinator::log_panics();
     let url = coordinator.url();
     let ready = Answer {

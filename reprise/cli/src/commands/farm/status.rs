@@ -43,6 +43,16 @@ pub fn run(args: Args) -> anyhow::Result<Answer> {
     ] {
         text += &format!("  {:13}{value}\n", style(name).dim());
     }
+    for it in &overview.branches {
+        let head = it.head.as_ref().map_or(String::new(), |head| format!(" at {head}"));
+        let open = counted(it.findings_open, "open finding");
+        text += &format!(
+            "  {:13}{}{head} of {}, with {open}\n",
+            style("following").dim(),
+            it.branch,
+            it.system
+        );
+    }
     let running = show::farm::campaigns(&overview.campaigns);
     if !overview.campaigns.is_empty() {
         text += &format!("\n{}\n{}", style("Running").bold(), running.text);
@@ -56,6 +66,8 @@ pub fn run(args: Args) -> anyhow::Result<Answer> {
         "seeds_failed": overview.seeds_failed,
         "leases_expired": overview.leases_expired,
         "jobs_waiting": overview.jobs_waiting,
+        "branches": overview.branches,
+        "announcements_waiting": overview.announcements_waiting,
         "canary": overview.canary,
         "campaigns": running.json["campaigns"],
     });

@@ -4,6 +4,7 @@ mod campaign_name;
 mod loans;
 mod pages;
 mod sign_in;
+mod tracked;
 mod v1;
 
 use crate::api::ExchangeReply;
@@ -44,6 +45,10 @@ pub(crate) fn router(app: Arc<App>) -> Router {
         .route("/v1/corpora", post(v1::upload_corpus))
         .route("/v1/corpora/{name}", get(v1::download_corpus))
         .route("/v1/exchange", post(exchange))
+        .route("/v1/findings", get(tracked::findings))
+        .route("/v1/findings/{id}", post(tracked::change_finding))
+        .route("/v1/findings/{id}/campaigns", get(tracked::campaigns_of))
+        .route("/v1/unfollow", post(tracked::unfollow))
         .route("/v1/loan", post(loans::relay))
         .route("/v1/loans", post(loans::open))
         .route("/v1/overview", get(overview))

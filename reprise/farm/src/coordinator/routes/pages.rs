@@ -3,14 +3,14 @@
 use super::Shared;
 use super::campaign_name::OfCampaign;
 use super::sign_in::{Reader, sign_in, sign_out};
-use crate::api::{FarmId, FindingView};
+use crate::api::{FarmId, Filter, FindingView};
 use crate::coordinator::api_error::ApiError;
 use crate::coordinator::app::{App, Queue};
 use crate::dashboard;
 use crate::database::{Database, Error};
 use axum::Router;
 use axum::extract::State;
-use axum::http::{StatusCode, header};
+use axum::http::{StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use std::sync::Arc;
@@ -21,6 +21,9 @@ pub(super) fn router() -> Router<Arc<App>> {
     let file = |kind, text| get(async move || ([(header::CONTENT_TYPE, kind)], text));
     Router::new()
         .route("/", get(overview).post(sign_in))
+        .route("/findings", get(finding_list).post(sign_in))
+        .route("/trends", get(trends).post(sign_in))
+        .route("/campaigns", get(campaign_list).post(sign_in))
         .route("/campaigns/{id}", get(campaign).post(sign_in))
         .route("/campaigns/{id}/findings/{finding}", get(finding).post(sign_in))
         .route("/campaigns/{id}/findings/{finding}/diagram", get(diagram).post(sign_in))
@@ -31,6 +34,42 @@ pub(super) fn router() -> Router<Arc<App>> {
 
 async fn overview(State(app): Shared, Reader(reader): Reader) -> Page {
     Ok(page(StatusCode::OK, dashboard::overview(&reader, &*app.overview().await?)))
+}
+
+async fn finding_list(State(app): Shared, Reader(reader): Reader, uri: Uri) -> Page {
+    filtered(&app, reader, &uri, |db, reader, it| {
+        Ok(dashboard::finding_list(reader, it, &db.findings(it)?))
+    })
+    .await
+}
+
+async fn campaign_list(State(app): Shared, Reader(reader): Reader, uri: Uri) -> Page {
+    filtered(&app, reader, &uri, |db, reader, it| {
+        Ok(dashboard::campaign_list(reader, it, &db.history(it)?))
+    })
+    .await
+}
+
+async fn trends(State(app): Shared, Reader(reader): Reader, uri: Uri) -> Page {
+    let is_asked = |days: &u16| {
+        uri.query().is_some_and(|it| it.split('&').any(|it| it == format!("days={days}")))
+    };
+    let days = dashboard::TREND_DAYS.into_iter().find(is_asked).unwrap_or(dashboard::TREND_DAYS[0]);
+    filtered(&app, reader, &uri, move |db, reader, it| {
+        Ok(dashboard::trends(reader, it, &db.trends(it, days)?))
+    })
+    .await
+}
+
+async fn filtered(
+    app: &App,
+    reader: String,
+    uri: &Uri,
+    draw: impl FnOnce(&Database, &str, &Filter) -> Result<String, Error> + Send + 'static,
+) -> Page {
+    let (filter, user) = (super::tracked::filter(uri), reader.clone());
+    let draw = move |db: &Database| Ok(page(StatusCode::OK, draw(db, &reader, &filter)?));
+    Ok(app.answer(&user, Queue::Findings, draw).await?)
 }
 
 async fn campaign(
@@ -52,7 +91,11 @@ async fn finding(State(app): Shared, Reader(reader): Reader, name: FindingName) 
     let OfCampaign(name) = name?;
     let draw = app.answer_from_findings(&reader, (name.0, Queue::Findings), {
         let reader = reader.clone();
-        move |db| Ok(page(StatusCode::OK, dashboard::finding(&reader, &find(db, name)?)))
+        move |db| {
+            let view = find(db, name)?;
+            let branches = db.branches_of(&view.finding.id)?;
+            Ok(page(StatusCode::OK, dashboard::finding(&reader, &view, &branches)))
+        }
     });
     Ok(draw.await?)
 }

@@ -61,7 +61,11 @@ pub(super) async fn sign_in(
     // The browser knows whether it used TLS, even if a proxy ended that.
     let secure = headers.get(ORIGIN).is_some_and(|origin| origin.as_bytes().starts_with(b"https:"));
     let cookie = cookie(fingerprint).secure(secure).max_age(cookie::time::Duration::days(30));
-    Ok(([(SET_COOKIE, cookie.to_string())], Redirect::to(uri.path())).into_response())
+    Ok((
+        [(SET_COOKIE, cookie.to_string())],
+        Redirect::to(uri.path_and_query().map_or("/", |it| it.as_str())),
+    )
+        .into_response())
 }
 
 pub(super) async fn sign_out() -> impl IntoResponse {

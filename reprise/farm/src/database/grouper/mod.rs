@@ -105,7 +105,7 @@ impl Grouper {
                 }
             }
         }
-        result
+        self.db.track().and(result)
     }
 
     /// Keeps the campaigns that there is room for: first those that are in memory and not done

@@ -5,7 +5,7 @@ use crate::api::{Ending, FarmId, FindingSummary, Priority};
 use crate::database::sql::{Json, Packed, values};
 use crate::database::state::{JobKind, is_unfinished_run};
 use crate::database::transaction::Transaction;
-use crate::database::{Error, compaction};
+use crate::database::{Error, compaction, tracking};
 use reprise_campaign::Finding;
 use reprise_plan::{Plan, Seed};
 
@@ -77,6 +77,7 @@ pub(super) fn publish(
     let Some(findings) = conclusion.findings else { return Ok(()) };
     let last = last_page(findings.len());
     replace_findings(tx, id, (last, &findings[last..]), isize::MAX as usize);
+    tracking::note_change(tx.sql, id, is_final || snapshot.progress.rechecking == 0);
     let progress = tx.campaigns.row(id);
     progress.findings = findings.len();
     progress.findings_shrunk = findings.iter().filter(|(finding, _)| finding.shrunk).count();
@@ -109,6 +110,7 @@ pub(super) fn give_up(tx: &mut Transaction<'_>, id: FarmId, error: &Error) -> Re
         let progress = tx.campaigns.row(id);
         (progress.ending, progress.finished) = (Some(Ending::Broken(why)), Some(tx.now));
         progress.claim = None;
+        tracking::note_change(tx.sql, id, true);
     }
     Ok(())
 }

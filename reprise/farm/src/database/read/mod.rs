@@ -5,7 +5,7 @@ mod overview;
 mod rechecks;
 mod results;
 
-pub(crate) use rechecks::{DueRecheck, due_rechecks};
+pub(crate) use rechecks::{DueRecheck, due_rechecks, finding_on_branch};
 
 use crate::api::{FarmId, Status};
 use crate::database::Error;
@@ -38,7 +38,7 @@ pub(crate) fn open_campaigns(sql: &mut Sql) -> Result<BTreeMap<FarmId, Progress>
     Ok(sql.rows(OPEN_CAMPAIGNS, values![])?.into_iter().map(|(id, Json(it))| (id, it)).collect())
 }
 
-fn progress(sql: &mut Sql, id: FarmId) -> Result<Progress, Error> {
+pub(crate) fn progress(sql: &mut Sql, id: FarmId) -> Result<Progress, Error> {
     let row = sql.maybe("SELECT state FROM progress WHERE campaign = $1", values![id])?;
     row.map(|Json(progress)| progress).ok_or_else(|| unknown(id))
 }

@@ -1,11 +1,10 @@
 //! The whole farm at a glance.
 
 use super::farm;
-use crate::api::{FindingSummary, Interval, Overview, Status, WorkerView};
+use crate::api::{Interval, Overview, Status, WorkerView};
 use crate::database::sql::{Json, Sql, values};
 use crate::database::state::{Progress, millis, span};
-use crate::database::{Database, Error};
-use reprise_campaign::Label;
+use crate::database::{Database, Error, tracking};
 use std::collections::HashMap;
 
 const HOUR: i64 = 3_600_000;
@@ -28,7 +27,9 @@ impl Database {
             Ok(Overview {
                 now: now / 1000,
                 campaigns: campaigns(sql, now)?,
-                findings: findings(sql)?,
+                findings: tracking::latest_findings(sql)?,
+                branches: tracking::followed(sql)?,
+                announcements_waiting: sql.one("SELECT count(*) FROM announcements", values![])?,
                 workers: workers(sql, now - millis(self.settings.lease_life))?,
                 throughput: throughput(sql, now - HOUR)?,
                 canary: farm.canary,
@@ -53,29 +54,6 @@ fn campaigns(sql: &mut Sql, now: i64) -> Result<Vec<Status>, Error> {
     let status =
         |(id, Json(progress), Json(goal)): (_, Json<Progress>, _)| progress.status(id, goal, now);
     Ok(sql.rows(query, values![])?.into_iter().map(status).collect())
-}
-
-/// A finding is gone once every user who has had it has closed it since.
-fn findings(sql: &mut Sql) -> Result<Vec<FindingSummary>, Error> {
-    let query = "SELECT summary, (
-                     SELECT count(*) FROM (
-                         SELECT 1 FROM findings AS had JOIN campaigns AS own ON own.id = had.campaign
-                         WHERE had.system = seen.system AND had.id = seen.id AND 1 = coalesce(
-                             (SELECT still_fails
-                              FROM rechecks JOIN campaigns AS later ON later.id = rechecks.campaign
-                              WHERE rechecks.finding = seen.id AND seen_in >= had.campaign
-                                  AND later.owner = own.owner
-                              ORDER BY rechecks.campaign DESC LIMIT 1), 1)
-                         LIMIT 1) AS unfixed)
-                 FROM (SELECT id, max(campaign) AS campaign FROM findings WHERE system <> ''
-                       GROUP BY system, id) AS latest
-                 JOIN findings AS seen ON seen.campaign = latest.campaign AND seen.id = latest.id
-                 ORDER BY seen.campaign DESC, place LIMIT 200";
-    let labelled = |(Json(summary), is_open): (Json<FindingSummary>, bool)| FindingSummary {
-        label: if is_open { summary.label } else { Label::Gone },
-        ..summary
-    };
-    Ok(sql.rows(query, values![])?.into_iter().map(labelled).collect())
 }
 
 fn workers(sql: &mut Sql, alive_since: i64) -> Result<Vec<WorkerView>, Error> {

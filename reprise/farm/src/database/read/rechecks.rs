@@ -1,13 +1,17 @@
 //! The rechecks with which a campaign begins: those that were submitted with it, and those of its
-//! owner's other findings on this farm, since a state directory in CI starts empty.
+//! owner's other findings on this farm, since a state directory in CI starts empty. A standing hunt also
+//! has those of its branch.
 //!
 //! This may read a long history, so it is done before the write lock is taken.
 
-use crate::api::{FarmId, Submission, is_shallow};
+use crate::api::{FarmId, Source, Submission, is_shallow};
 use crate::database::Error;
-use crate::database::sql::{Json, Sql, values};
-use reprise_campaign::recheck::Occurrence;
-use reprise_campaign::{Goal, Recheck, RecheckTask};
+use crate::database::grouper::from_gaps;
+use crate::database::sql::{Json, Packed, Sql, values};
+use crate::database::tracking::verified_fix;
+use reprise_campaign::recheck::{Occurrence, RecordedFailures};
+use reprise_campaign::{Finding, Goal, Recheck, RecheckTask};
+use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FindingId;
 use reprise_plan::{Catalog, Plan, Seed};
 use std::collections::btree_map::Entry;
@@ -23,6 +27,10 @@ const TOO_MANY: &str = "too many findings are open for one hunt, so this one was
 const OCCURRENCES_MAX: usize = 20;
 /// A deeper task could not be read within a worker's reply. Earlier versions stored such plans.
 const TASK_DEPTH_MAX: usize = 116;
+
+/// The farm verifies a fix with so many recorded failures, half of them the latest campaign's.
+const VERIFIED_FAILURES_MAX: usize = 4096;
+const VERIFIED_BYTES_MAX: usize = 8 << 20;
 
 pub(crate) struct DueRecheck {
     /// The owner's last campaign that had the finding, or 0.
@@ -46,10 +54,16 @@ pub(crate) fn due_rechecks(
     owner: &str,
     submission: &Submission,
 ) -> Result<Vec<DueRecheck>, Error> {
-    let Submission { goal, catalog, build_id, rechecks, .. } = submission;
+    let Submission { goal, catalog, build_id, rechecks, source, .. } = submission;
     let mut submitted = BTreeMap::from_iter(rechecks.iter().map(|it| (it.finding.id.clone(), it)));
     let (mut due, mut added, mut bytes, mut is_cut_short) = (Vec::new(), 0, 0, false);
-    for own in if goal.recheck { own_findings(sql, owner, catalog)? } else { Vec::new() } {
+    let mut findings = if goal.recheck { own_findings(sql, owner, catalog)? } else { Vec::new() };
+    if let Some(Source { branch, is_standing: true, .. }) = source {
+        let mut of_branch = open_findings(sql, (&catalog.system, branch))?;
+        of_branch.retain(|it| findings.iter().all(|own| own.id != it.id));
+        findings.splice(..0, of_branch);
+    }
+    for own in findings {
         let (seen_in, finding) = (own.campaigns[0], own.id.clone());
         let submitted = submitted.remove(&finding);
         let is_added = submitted.is_none();
@@ -75,6 +89,12 @@ pub(crate) fn due_rechecks(
             (_, Err(error)) => return Err(error),
         };
         let mut task = task.ok_or("its record cannot be read, or is nested too deeply");
+        if let (Ok(task @ RecheckTask { gone_on: None, .. }), Some(source)) = (&mut task, source)
+            && task.seen_on.iter().all(|(build, _)| build != build_id)
+            && let Some(fixed_on) = verified_fix(sql, (&catalog.system, &finding), seen_in, source)?
+        {
+            task.close(fixed_on);
+        }
         // More failures may come, which `verify` has not run.
         if let Ok(task @ RecheckTask { gone_on: Some(_), .. }) = &mut task
             && super::progress(sql, seen_in)?.finished.is_none()
@@ -143,6 +163,66 @@ fn own_findings(sql: &mut Sql, owner: &str, catalog: &Catalog) -> Result<Vec<Own
     Ok(findings)
 }
 
+/// Those of a branch, whoever has had them.
+fn open_findings(sql: &mut Sql, branch: (&str, &str)) -> Result<Vec<OwnFinding>, Error> {
+    let query = "SELECT id FROM tracked_findings WHERE system = $1 AND branch = $2 AND closed = 0
+                 ORDER BY recency DESC LIMIT $3";
+    let mut findings = Vec::new();
+    for id in sql.rows(query, values![branch.0, branch.1, Submission::RECHECKS_MAX])? {
+        findings.push(on_branch(sql, branch, FindingId(id))?);
+    }
+    findings.retain(|it| !it.campaigns.is_empty());
+    Ok(findings)
+}
+
+fn on_branch(
+    sql: &mut Sql,
+    (system, branch): (&str, &str),
+    id: FindingId,
+) -> Result<OwnFinding, Error> {
+    let query = "SELECT campaign FROM findings JOIN campaigns ON campaigns.id = campaign
+                 WHERE findings.id = $1 AND campaigns.system = $2 AND branch = $3
+                 ORDER BY campaign DESC LIMIT $4";
+    let campaigns = sql.rows(query, values![&*id.0, system, branch, OCCURRENCES_MAX])?;
+    Ok(OwnFinding { id, campaigns, rechecked_in: None })
+}
+
+/// A finding as the campaign `example` had it, and that campaign's build. Its sample has as many of its
+/// failures on the branch as a task can carry, if they are wanted.
+pub(crate) fn finding_on_branch(
+    sql: &mut Sql,
+    branch: (&str, &str),
+    id: &FindingId,
+    example: FarmId,
+    with_failures: bool,
+) -> Result<Option<(BuildId, RecheckTask)>, Error> {
+    let own = OwnFinding { id: id.clone(), campaigns: vec![example], rechecked_in: None };
+    let Some(mut task) = task(sql, &own)? else { return Ok(None) };
+    let (mut seeds_left, mut bytes_left) = (VERIFIED_FAILURES_MAX, VERIFIED_BYTES_MAX);
+    let campaigns = if with_failures { on_branch(sql, branch, own.id)?.campaigns } else { vec![] };
+    for campaign in campaigns {
+        let query =
+            "SELECT goal, finding, members FROM findings JOIN campaigns ON campaigns.id = campaign
+                     WHERE campaign = $1 AND findings.id = $2";
+        let (Json(Goal { profile, .. }), Json(Finding { sample, .. }), Packed(gaps)) =
+            sql.one(query, values![campaign, &*id.0])?;
+        let rest = from_gaps(gaps).into_iter().filter(|it| !sample.contains(it));
+        let seeds = Vec::from_iter(sample.iter().copied().chain(rest).take(seeds_left.div_ceil(2)));
+        let mut failures = Vec::new();
+        for seeds in seeds.chunks(16) {
+            if bytes_left > 0 {
+                let more = with_plans(sql, campaign, seeds)?;
+                let bytes = serde_json::to_vec(&more).expect("plans are plain data").len();
+                bytes_left = bytes_left.saturating_sub(bytes);
+                failures.extend(more);
+            }
+        }
+        seeds_left -= failures.len();
+        task.sample.push(RecordedFailures { profile, failures });
+    }
+    Ok(is_shallow(&task, TASK_DEPTH_MAX).then(|| (task.seen_on[0].0.clone(), task)))
+}
+
 fn task(sql: &mut Sql, own: &OwnFinding) -> Result<Option<RecheckTask>, Error> {
     let query =
         "SELECT build, goal, finding FROM findings JOIN campaigns ON campaigns.id = campaign
@@ -154,13 +234,19 @@ fn task(sql: &mut Sql, own: &OwnFinding) -> Result<Option<RecheckTask>, Error> {
         let build_id = build.parse().map_err(|_| Error::Inconsistent(format!("build {build}")))?;
         history.push(Occurrence { campaign, build_id, profile, finding });
     }
-    RecheckTask::of(&history, |campaign, seeds| {
-        let query = "SELECT seed, plan FROM plans WHERE seed = ANY($1) AND campaign = $2";
-        let keys = Vec::from_iter(seeds.iter().map(|seed| seed.0.cast_signed()));
-        let rows: Vec<(Seed, Json<Plan>)> = sql.rows(query, values![keys, campaign])?;
-        let mut plans = BTreeMap::from_iter(rows.into_iter().map(|(seed, Json(it))| (seed, it)));
-        Ok(seeds.iter().map(|seed| (*seed, plans.remove(seed))).collect())
-    })
+    RecheckTask::of(&history, |campaign, seeds| with_plans(sql, campaign, seeds))
+}
+
+fn with_plans(
+    sql: &mut Sql,
+    campaign: FarmId,
+    seeds: &[Seed],
+) -> Result<Vec<(Seed, Option<Plan>)>, Error> {
+    let query = "SELECT seed, plan FROM plans WHERE seed = ANY($1) AND campaign = $2";
+    let keys = Vec::from_iter(seeds.iter().map(|seed| seed.0.cast_signed()));
+    let rows: Vec<(Seed, Json<Plan>)> = sql.rows(query, values![keys, campaign])?;
+    let mut plans = BTreeMap::from_iter(rows.into_iter().map(|(seed, Json(it))| (seed, it)));
+    Ok(seeds.iter().map(|seed| (*seed, plans.remove(seed))).collect())
 }
 
 fn last_recheck(sql: &mut Sql, own: &OwnFinding) -> Result<Option<Recheck>, Error> {

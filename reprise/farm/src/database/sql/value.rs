@@ -2,6 +2,7 @@
 
 use crate::api::{FarmId, LeaseId};
 use crate::database::Error;
+use reprise_driver::runner::BuildId;
 use reprise_plan::Seed;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -97,6 +98,12 @@ impl<T: Serialize> From<Packed<T>> for Value {
 impl Column for String {
     fn read(value: Value) -> Option<String> {
         if let Value::Text(text) = value { Some(text) } else { None }
+    }
+}
+
+impl Column for BuildId {
+    fn read(value: Value) -> Option<BuildId> {
+        String::read(value)?.parse().ok()
     }
 }
 

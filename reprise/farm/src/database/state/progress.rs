@@ -1,7 +1,7 @@
 //! How far a campaign has got, and what it may still hand out.
 
 use super::{FeatureDictionary, Suspect, Work, millis, price, span};
-use crate::api::{Ending, FarmId, LeaseId, Priority, SHRINKING_MAX, Status, Version};
+use crate::api::{Ending, FarmId, LeaseId, Priority, SHRINKING_MAX, Source, Status, Version};
 use rangemap::RangeSet;
 use reprise_campaign::{Goal, GuidedTotals};
 use reprise_driver::runner::BuildId;
@@ -33,6 +33,9 @@ pub struct Progress {
     pub owner: String,
     pub system: String,
     pub build: BuildId,
+    /// Without its ancestors.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<Source>,
     pub priority: Priority,
     /// Without its profile, which may be long.
     pub goal: Goal,
@@ -159,6 +162,7 @@ impl Progress {
             priority,
             goal: Goal { profile: None, ..goal.clone() },
             corpus: None,
+            source: None,
             nonce: fastrand::u32(1..),
             serial: 0,
             submitted: now,
@@ -423,6 +427,7 @@ impl Progress {
             owner: self.owner,
             system: self.system,
             build_id: self.build,
+            source: self.source,
             seeds_checked: if goal.checks_seeds() { self.seeds_checked } else { 0 },
             goal,
             priority: self.priority,

@@ -88,6 +88,8 @@ pub enum JobKind {
     Expand(Seed, usize),
     /// Help the borrower of the loan that has this key and this second build.
     Run(String, Option<BuildId>),
+    /// Make the comparison that has this job's campaign.
+    Judge,
 }
 
 /// A seed that had different traces on two machines.
@@ -186,7 +188,7 @@ impl Worker {
 impl Job {
     /// Whether it may hold a core for minutes.
     pub fn is_long(&self) -> bool {
-        matches!(self.kind, JobKind::Shrink(_))
+        matches!(self.kind, JobKind::Shrink(_) | JobKind::Judge)
     }
 
     /// What it is taken to cost, until it has been done.

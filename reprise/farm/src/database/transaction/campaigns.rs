@@ -1,10 +1,10 @@
 //! Starting and stopping campaigns.
 
 use super::Transaction;
-use crate::api::{Ending, FarmId, Priority, Role, Status, Submission, TokenInfo};
+use crate::api::{Ending, FarmId, Priority, Role, Source, Status, Submission, TokenInfo};
 use crate::database::sql::{Json, Sql, values};
 use crate::database::state::{JobKind, Progress};
-use crate::database::{Database, Error, read};
+use crate::database::{Database, Error, read, tracking};
 
 /// Scheduling reads every open campaign, so no one user may make that slow.
 const UNFINISHED_MAX: usize = 100;
@@ -74,11 +74,15 @@ impl Transaction<'_> {
         self.farm.campaigns += 1;
         let id = FarmId(self.farm.campaigns);
         self.campaigns.insert(id, progress);
-        let build = build_id.as_str();
+        let (build, branch) = (build_id.as_str(), Source::branch_of(&submission.source));
+        let revision = submission.source.as_ref().map_or("", |it| &it.commit.id);
         self.sql.change(
-            "INSERT INTO campaigns VALUES ($1, $2, $3, $4, $5, $6, $7, '', '')",
-            values![id, owner, &*key.0, build, system, Json(goal), Json(catalog)],
+            "INSERT INTO campaigns VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)",
+            values![id, owner, &*key.0, build, system, Json(goal), Json(catalog), branch, revision],
         );
+        let source = tracking::note_source(self.sql, id, submission)?;
+        self.campaigns.row(id).source = source;
+        tracking::note_change(self.sql, id, false);
         tracing::info!(campaign = %id, owner, build = %build_id, seeds = %goal.seeds, "submitted");
         Ok(id)
     }

@@ -73,6 +73,10 @@ impl Transaction<'_> {
                 "INSERT INTO diagrams VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
                 values![campaign, seed, Packed(page)],
             ),
+            (JobKind::Judge, End::Judged(presence), _) => self.sql.change(
+                "UPDATE comparisons SET presence = $2 WHERE campaign = $1",
+                values![campaign, Json(presence)],
+            ),
             (JobKind::Run(..), End::Yielded, _) => return self.requeue(id, 0, "it had its turn"),
             (JobKind::Run(..), ..) => {}
             _ => {

@@ -9,14 +9,19 @@ use reprise_campaign::{Goal, SeedRange};
 use reprise_driver::runner::BuildId;
 use reprise_plan::Catalog;
 
+const BY_KEY: &str = "SELECT id FROM campaigns WHERE owner = $1 AND key = $2";
+
 impl Database {
     /// Brings a loan's jobs to this number, though it takes none from a worker.
     pub fn lend(&self, opener: &str, terms: &LoanTerms, cores: u32) -> Result<(), Error> {
         let name = format!("loan/{:x}", digest(terms.key.0.as_bytes()));
         let kind = JobKind::Run(terms.key.0.clone(), terms.other_build.clone());
-        self.transaction(|tx| {
-            let hidden = |tx: &mut Transaction<'_>| tx.hidden_campaign(opener, &name, &terms.build);
-            let campaign = terms.campaign.map_or_else(|| hidden(tx), Ok)?;
+        let hidden = || match self.pool.ask(|sql| sql.maybe(BY_KEY, values![opener, &*name]))? {
+            Some(id) => Ok(id),
+            None => self.transaction(|tx| tx.hidden_campaign(opener, &name, &terms.build)),
+        };
+        let campaign = terms.campaign.map_or_else(hidden, Ok)?;
+        self.transaction_on(&[campaign], |tx| {
             tx.load_campaign(campaign)?;
             let cores = if tx.campaigns[&campaign].is_abandoned() { 0 } else { cores as usize };
             let own =
@@ -40,9 +45,8 @@ impl Transaction<'_> {
         key: &str,
         build: &BuildId,
     ) -> Result<FarmId, Error> {
-        let query = "SELECT id FROM campaigns WHERE owner = $1 AND key = $2";
-        if let Some(id) = self.sql.maybe(query, values![owner, key])? {
-            return Ok(id);
+        if let Some(id) = self.sql.maybe(BY_KEY, values![owner, key])? {
+            return self.load_campaign(id).map(|()| id);
         }
         let goal = Goal::new(SeedRange::new(0, 1).expect("it has a seed"));
         let submission = Submission {
@@ -53,6 +57,7 @@ impl Transaction<'_> {
             priority: Priority::Normal,
             corpus: None,
             rechecks: Vec::new(),
+            source: None,
         };
         let id = self.start(owner, &submission)?;
         let progress = self.campaigns.row(id);

@@ -4,10 +4,10 @@
 
 use super::Transaction;
 use crate::api::FarmId;
-use crate::database::Error;
 use crate::database::read::DueRecheck;
 use crate::database::sql::{Json, values};
 use crate::database::state::JobKind;
+use crate::database::{Error, tracking};
 use reprise_campaign::Recheck;
 
 impl Transaction<'_> {
@@ -50,6 +50,7 @@ impl Transaction<'_> {
         let progress = self.campaigns.row(campaign);
         progress.rechecks += 1;
         progress.reopen(self.now);
+        tracking::note_change(self.sql, campaign, false);
         let still_fails = merged.gone_on.is_none();
         self.sql.change(
             "INSERT INTO rechecks VALUES ($1, $2, $3, $4, $5)

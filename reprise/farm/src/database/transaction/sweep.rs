@@ -145,6 +145,7 @@ impl Transaction<'_> {
             priority: Priority::Canary,
             corpus: None,
             rechecks: Vec::new(),
+            source: None,
         };
         self.farm.canary_running = Some(self.start("(canary)", &submission)?);
         Ok(())

@@ -179,6 +179,7 @@ impl TaskSpecs {
                     bisect_step: mismatch.bisect_step.clone(),
                 },
                 JobKind::Recheck(..) => Task::Recheck(self.subject(job)?),
+                JobKind::Judge => Task::Judge(self.subject(job)?),
                 JobKind::Diagram(_) => Task::Diagram(self.subject(job)?),
                 JobKind::Expand(seed, _) => Task::Expand(seed),
                 JobKind::Run(ref loan, ref other_build) => {

@@ -5,6 +5,7 @@
 
 mod abridge;
 mod handle;
+mod judge;
 mod lending;
 mod process;
 mod seeds;

@@ -39,6 +39,10 @@ pub fn perform(
         Task::Recheck(task) => recheck(runner, goal, task, report)?,
         Task::Diagram(finding) => return draw(runner, assignment, finding, report),
         Task::Expand(seed) => return Ok(End::Expanded(Box::new(goal.plan(runner, *seed)?))),
+        Task::Judge(comparison) => {
+            let builds = [runner.build(), other_build.expect("its task has one")];
+            return super::judge::judge(builds, comparison, equipment, report);
+        }
         Task::Run { loan, .. } => {
             let mut other = other_build.map(Runner::new);
             let mut runners = Vec::from_iter([runner].into_iter().chain(&mut other));
@@ -138,7 +142,7 @@ fn draw(
         outcome: run.outcome.as_ref(),
         usual: &runner.usual_runs(&run),
         origin: &format!("finding {} of {campaign}, on build {}", finding.id, build_id.short()),
-        replay: &format!("reprise report {campaign} --farm URL; reprise replay {}", finding.id),
+        replay: &format!("reprise replay {} --farm URL", finding.id),
     };
     let (mut options, mut replayer) = (Options::default(), BuildReplayer::new(runner));
     loop {

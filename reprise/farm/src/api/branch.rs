@@ -1,0 +1,96 @@
+//! Where builds come from, and the messages about branches.
+
+use crate::api::FarmId;
+use reprise_campaign::RecheckTask;
+use reprise_driver::runner::BuildId;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// A commit. A farm has no repository, so it puts a branch's commits in order by their times.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Commit {
+    /// In milliseconds since 1970, and corrected to be later than its ancestors'.
+    pub time: i64,
+    /// Its hash.
+    pub id: String,
+}
+
+impl fmt::Display for Commit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.id.get(..10).unwrap_or(&self.id))
+    }
+}
+
+/// What a campaign's build was made from, by its submitter's word.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    /// The branch, or nothing.
+    pub branch: String,
+    /// The commit that was checked out.
+    pub commit: Commit,
+    /// Whether it has changes that the branch has not. It then says nothing about the branch.
+    pub is_modified: bool,
+    /// Whether this is the branch's standing hunt, which moves on to each later build of it.
+    pub is_standing: bool,
+    /// The hashes of its latest ancestors, which tell whether it has a fix. They are not kept.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ancestors: Vec<String>,
+}
+
+impl Source {
+    /// The most [`Source::ancestors`].
+    pub const ANCESTORS_MAX: usize = 1000;
+
+    /// The branch that this is a build of, or nothing.
+    pub fn branch_of(source: &Option<Source>) -> &str {
+        source.as_ref().filter(|it| !it.is_modified).map_or("", |it| &it.branch)
+    }
+}
+
+impl fmt::Display for Source {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let at = if self.branch.is_empty() { "" } else { " at " };
+        let modified = if self.is_modified { ", modified" } else { "" };
+        write!(f, "{}{at}{}{modified}", self.branch, self.commit)
+    }
+}
+
+/// A branch that has a standing hunt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FollowedBranch {
+    /// The system under test.
+    pub system: String,
+    /// Its name.
+    pub branch: String,
+    /// Who asked for it to be followed, and pays for that.
+    pub owner: String,
+    /// The latest commit of which the farm has a build.
+    pub head: Option<Commit>,
+    /// The standing hunt of that build, once it has begun.
+    pub campaign: Option<FarmId>,
+    /// How many of its findings are open.
+    pub findings_open: u64,
+}
+
+/// A question about a finding and another build than the one that showed it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Comparison {
+    /// The finding, with its recorded failures.
+    pub finding: RecheckTask,
+    /// The other build.
+    pub other_build: BuildId,
+    /// A later build is judged as by `verify`, and an earlier one as the base of a change is.
+    pub is_later: bool,
+}
+
+/// Whether a build has a finding's bug.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Presence {
+    /// It has.
+    Present,
+    /// It has not.
+    Absent,
+    /// The runs do not tell.
+    Undecided,
+}

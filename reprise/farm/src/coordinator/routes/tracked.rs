@@ -1,0 +1,50 @@
+//! The handlers of users' requests about findings, branches and the farm's history.
+
+use super::{Answer, Shared};
+use crate::api::{Filter, FindingChange};
+use crate::coordinator::app::Queue;
+use crate::coordinator::auth::User;
+use crate::coordinator::body::{Message, Named};
+use axum::Json;
+use axum::extract::State;
+use axum::http::Uri;
+use reprise_driver::triage::FindingId;
+
+pub(super) fn filter(uri: &Uri) -> Filter {
+    Filter::from_query(uri.query().unwrap_or_default())
+}
+
+pub(super) async fn findings(State(app): Shared, User(user): User, uri: Uri) -> Answer {
+    app.answer(&user.name, Queue::Findings, move |db| db.findings(&filter(&uri)).map(Json)).await
+}
+
+pub(super) async fn campaigns_of(
+    State(app): Shared,
+    User(user): User,
+    Named(id): Named<FindingId>,
+) -> Answer {
+    app.answer(&user.name, Queue::Read, move |db| db.campaigns_of(&id).map(Json)).await
+}
+
+pub(super) async fn change_finding(
+    State(app): Shared,
+    User(user): User,
+    Named(id): Named<FindingId>,
+    message: Message,
+) -> Answer {
+    let change: FindingChange = message.parse()?;
+    let (finding, what) = (id.to_string(), format!("{change:?}"));
+    let changed =
+        app.answer(&user.name, Queue::Write, move |db| db.change_finding(&id, &change).map(Json));
+    let changed = changed.await?;
+    tracing::info!(by = user.name, finding, change = what, "finding changed");
+    Ok(changed)
+}
+
+pub(super) async fn unfollow(State(app): Shared, User(user): User, uri: Uri) -> Answer {
+    let Filter { system, branch, .. } = filter(&uri);
+    app.answer(&user.name.clone(), Queue::Write, move |db| {
+        db.unfollow(&user, &system, &branch).map(Json)
+    })
+    .await
+}

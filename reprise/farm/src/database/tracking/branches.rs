@@ -1,0 +1,235 @@
+//! Keeps a standing hunt on the latest build of each branch that is followed.
+//!
+//! Every coordinator does this, with no lock. Each step follows from one snapshot, and is harmless when
+//! it is repeated or late: a hunt's key says what it is for, and one that is outdated stays so.
+
+use super::row::Row;
+use crate::api::{
+    Commit, FarmId, FollowedBranch, Key, Priority, Role, Source, Submission, TokenInfo,
+};
+use crate::database::sql::{Json, Sql, values};
+use crate::database::state::Progress;
+use crate::database::{Database, Error, read};
+use reprise_campaign::{Goal, SeedRange};
+use reprise_driver::runner::BuildId;
+use reprise_plan::Catalog;
+
+/// Begins the key of a standing hunt that the farm has started itself.
+const KEY: &str = "standing/";
+
+/// A branch that is followed.
+pub(super) struct Branch {
+    pub system: String,
+    pub name: String,
+    /// The campaign by which somebody asked for that.
+    model: (FarmId, Progress),
+    pub head: Option<Head>,
+}
+
+/// The latest commit of a branch whose build is here.
+pub(super) struct Head {
+    pub commit: Commit,
+    pub build: BuildId,
+    /// Its first campaign.
+    pub campaign: FarmId,
+    standing: Option<FarmId>,
+}
+
+/// Records where the build of a campaign that is starting came from, and gives that as it is kept.
+pub(in crate::database) fn note_source(
+    sql: &mut Sql,
+    campaign: FarmId,
+    Submission { key, build_id, catalog, source, .. }: &Submission,
+) -> Result<Option<Source>, Error> {
+    let (system, branch) = (&*catalog.system, Source::branch_of(source));
+    let mut source = source.clone().map(|it| Source { ancestors: Vec::new(), ..it });
+    if let Some(Source { commit, is_standing, .. }) = source.as_mut().filter(|_| !branch.is_empty())
+    {
+        // A commit's build is replaced only once it has been deleted.
+        sql.change(
+            "INSERT INTO commits VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT (system, branch, id)
+             DO UPDATE SET build = $5, campaign = $6
+             WHERE NOT EXISTS (SELECT 1 FROM builds WHERE builds.id = commits.build)",
+            values![system, branch, &*commit.id, commit.time, build_id.as_str(), campaign],
+        );
+        // It keeps its place, though a shallow clone may give it another time.
+        let query = "SELECT time FROM commits WHERE system = $1 AND branch = $2 AND id = $3";
+        commit.time = sql.one(query, values![system, branch, &*commit.id])?;
+        if *is_standing && !key.0.starts_with(KEY) {
+            sql.change(
+                "INSERT INTO followed VALUES ($1, $2, $3) ON CONFLICT (system, branch) DO UPDATE SET model = $3",
+                values![system, branch, campaign],
+            );
+        }
+    }
+    Ok(source)
+}
+
+/// Every branch that is followed.
+pub(in crate::database) fn followed(sql: &mut Sql) -> Result<Vec<FollowedBranch>, Error> {
+    let query =
+        "SELECT count(*) FROM tracked_findings WHERE branch = $1 AND system = $2 AND closed = 0";
+    let all = Branch::all(sql)?;
+    let view = |Branch { system, name, model, head }| {
+        Ok(FollowedBranch {
+            findings_open: sql.one(query, values![&*name, &*system])?,
+            system,
+            branch: name,
+            owner: model.1.owner,
+            campaign: head.as_ref().and_then(|it| it.standing),
+            head: head.map(|it| it.commit),
+        })
+    };
+    all.into_iter().map(view).collect()
+}
+
+impl Branch {
+    fn all(sql: &mut Sql) -> Result<Vec<Branch>, Error> {
+        let query =
+            "SELECT system, branch, model, state FROM followed JOIN progress ON campaign = model
+                     ORDER BY system, branch";
+        let mut all = Vec::new();
+        for (system, name, model, Json(progress)) in sql.rows(query, values![])? {
+            let mut branch = Branch { system, name, model: (model, progress), head: None };
+            branch.head = branch.read_head(sql)?;
+            all.push(branch);
+        }
+        Ok(all)
+    }
+
+    fn read_head(&self, sql: &mut Sql) -> Result<Option<Head>, Error> {
+        let query =
+            "SELECT commits.id, time, build, campaign FROM commits JOIN builds ON builds.id = build
+                     WHERE system = $1 AND branch = $2 ORDER BY time DESC, commits.id DESC LIMIT 1";
+        let Some((id, time, build, campaign)) =
+            sql.maybe(query, values![&*self.system, &*self.name])?
+        else {
+            return Ok(None);
+        };
+        let standing = match &self.model.1.source {
+            Some(source) if source.commit.id == id => Some(self.model.0),
+            _ => {
+                let query = "SELECT id FROM campaigns WHERE owner = $1 AND key = $2";
+                sql.maybe(query, values![self.owner(), &*self.key(campaign)])?
+            }
+        };
+        Ok(Some(Head { commit: Commit { time, id }, build, campaign, standing }))
+    }
+
+    pub fn owner(&self) -> &str {
+        &self.model.1.owner
+    }
+
+    fn key(&self, head: FarmId) -> String {
+        format!("{KEY}{}/{head}", self.model.0)
+    }
+
+    /// The model's hunt, of the head's build and with fresh seeds.
+    fn submission(&self, sql: &mut Sql, head: &Head) -> Result<Submission, Error> {
+        let query = "SELECT goal, catalog FROM campaigns WHERE id = $1";
+        let (Json::<Goal>(model), Json::<Catalog>(of_model)) =
+            sql.one(query, values![self.model.0])?;
+        let (Json::<Goal>(latest), Json::<Catalog>(catalog)) =
+            sql.one(query, values![head.campaign])?;
+        let corpus = self.model.1.corpus.clone();
+        let mut goal = Goal {
+            seeds: SeedRange::new(fastrand::u64(..1 << 63), u64::MAX).expect("it has some"),
+            ..model
+        };
+        // Only a client can work out what a build's declared bugs are to have ignored.
+        if goal.declared != latest.declared
+            && latest.base.is_none()
+            && read::progress(sql, head.campaign)?.corpus == corpus
+        {
+            (goal.declared, goal.ignore, goal.profile) =
+                (latest.declared, latest.ignore, latest.profile);
+        }
+        let (branch, commit) = (self.name.clone(), head.commit.clone());
+        Ok(Submission {
+            key: Key(self.key(head.campaign)),
+            build_id: head.build.clone(),
+            catalog: Catalog { faults: of_model.faults, ..catalog },
+            goal,
+            priority: Priority::Background,
+            corpus,
+            rechecks: Vec::new(),
+            source: Some(Source {
+                branch,
+                commit,
+                is_modified: false,
+                is_standing: true,
+                ancestors: Vec::new(),
+            }),
+        })
+    }
+}
+
+impl Database {
+    /// Moves standing hunts on, and bisects and verifies their branches' findings. Call it each second.
+    pub fn follow_branches(&self) -> Result<(), Error> {
+        let (branches, mut standing, is_any_due) = self.pool.read(|sql| {
+            let query = r#"SELECT campaign FROM progress WHERE open = 1
+                           AND state LIKE '%"is_standing":true%' AND state LIKE '%"ending":null%'"#;
+            let standing: Vec<FarmId> = sql.rows(query, values![])?;
+            let now = read::farm(sql)?.1;
+            Ok((
+                Branch::all(sql)?,
+                standing,
+                !Row::read(sql, MUTED_UNTIL, values![now])?.is_empty(),
+            ))
+        })?;
+        standing.retain(|&id| {
+            !branches.iter().any(|it| it.head.iter().any(|it| it.standing == Some(id)))
+        });
+        let farm =
+            TokenInfo { id: 0, name: String::new(), role: Role::Admin, created: 0, revoked: false };
+        standing.into_iter().try_for_each(|outdated| self.cancel(&farm, outdated).map(drop))?;
+        if is_any_due {
+            self.unmute_those_due()?;
+        }
+        // Trouble with one branch must not hold up the others.
+        let results = Vec::from_iter(branches.iter().map(|branch| self.follow(branch)));
+        results.into_iter().collect()
+    }
+
+    fn follow(&self, branch: &Branch) -> Result<(), Error> {
+        let Some(head) = &branch.head else { return Ok(()) };
+        if head.standing.is_none() {
+            self.submit(branch.owner(), &self.pool.read(|sql| branch.submission(sql, head))?)?;
+        }
+        self.compare_findings(branch, head)
+    }
+
+    /// Stops following a branch, of every system if none is named.
+    pub fn unfollow(&self, caller: &TokenInfo, system: &str, branch: &str) -> Result<(), Error> {
+        self.tracking(|tracker| {
+            let mut named = Branch::all(tracker.sql)?;
+            named.retain(|it| it.name == branch && (system.is_empty() || it.system == system));
+            if named.is_empty() {
+                return Err(Error::Unknown(format!("standing hunt of the branch `{branch}`")));
+            }
+            for it in named {
+                if it.owner() != caller.name && caller.role != Role::Admin {
+                    let owner = it.owner();
+                    return Err(Error::Forbidden(format!("only {owner} or an admin may do that")));
+                }
+                let delete = "DELETE FROM followed WHERE system = $1 AND branch = $2";
+                tracker.sql.change(delete, values![&*it.system, branch]);
+            }
+            Ok(())
+        })
+    }
+
+    fn unmute_those_due(&self) -> Result<(), Error> {
+        self.tracking(|tracker| {
+            for mut row in Row::read(tracker.sql, MUTED_UNTIL, values![tracker.now * 1000])? {
+                row.unmute();
+                tracker.save(row)?;
+            }
+            Ok(())
+        })
+    }
+}
+
+const MUTED_UNTIL: &str =
+    "SELECT state FROM tracked_findings WHERE muted_until > 0 AND muted_until <= $1 LIMIT 500";

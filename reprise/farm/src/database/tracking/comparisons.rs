@@ -1,0 +1,230 @@
+//! Has workers find which commit brought each finding of a followed branch, and whether it is fixed.
+
+use super::bisection::{Step, next_step};
+use super::branches::{Branch, Head};
+use super::row::Row;
+use crate::api::{Cause, Commit, Comparison, FarmId, Fix, Presence, digest};
+use crate::database::sql::{Json, Sql, values};
+use crate::database::state::JobKind;
+use crate::database::{Database, Error, read};
+use reprise_driver::runner::BuildId;
+
+/// The most that are under way for one branch. Each may take some core-minutes.
+const UNDER_WAY_MAX: usize = 8;
+/// How far back a bisection looks.
+const COMMITS_MAX: u64 = 256;
+
+/// What is known of one commit. The answer is missing while its job is under way.
+struct Answer {
+    commit: Commit,
+    is_later: bool,
+    presence: Option<Presence>,
+}
+
+/// What is to be done about a finding.
+enum Action {
+    Wait,
+    Compare(Commit, BuildId, bool),
+    Close(Commit),
+    NoteUnproven(Commit),
+    NoteCause(Cause),
+    /// There is nothing to ask, but there may be news.
+    Announce,
+}
+
+impl Database {
+    pub(super) fn compare_findings(&self, branch: &Branch, head: &Head) -> Result<(), Error> {
+        let (now, actions) = self.pool.read(|sql| {
+            let query = "SELECT state FROM tracked_findings
+                         WHERE branch = $1 AND system = $2 AND closed = 0 ORDER BY recency DESC";
+            let rows = Row::read(sql, query, values![&*branch.name, &*branch.system])?;
+            let action = |row| Ok((next_action(sql, head, &row)?, row));
+            let actions = rows.into_iter().map(action).collect::<Result<Vec<_>, Error>>()?;
+            Ok((read::farm(sql)?.1 / 1000, actions))
+        })?;
+        let mut under_way = actions.iter().filter(|it| matches!(it.0, Action::Wait)).count();
+        let mut result = Ok(());
+        for (action, row) in actions {
+            let is_settled =
+                matches!(action, Action::Wait | Action::Compare(..) | Action::Announce);
+            if !is_settled || !row.clone().take_news(now).is_empty() {
+                self.conclude(&row, &action)?;
+            }
+            if let Action::Compare(commit, build, is_later) = action
+                && under_way < UNDER_WAY_MAX
+            {
+                under_way += 1;
+                result = self.compare(branch, &row, (commit, build), is_later).and(result);
+            }
+        }
+        result
+    }
+
+    /// The row may have changed since it was read, so each conclusion is checked against it again.
+    fn conclude(&self, read: &Row, action: &Action) -> Result<(), Error> {
+        self.tracking(|tracker| {
+            let mut others = tracker.rows_of(&read.finding.summary.id)?;
+            others.retain(|it| it.finding.system == read.finding.system);
+            let own = others.extract_if(.., |it| it.finding.branch == read.finding.branch).next();
+            let Some(mut row) = own else { return Ok(()) };
+            match action {
+                Action::Close(commit) if row.may_be_fixed_by(commit) => {
+                    let verified_on = Some((row.finding.branch.clone(), commit.clone()));
+                    row.finding.fix =
+                        Some(Fix { at: tracker.now, verified_on, after: tracker.latest });
+                    row.finding.unproven_on = None;
+                    // Another branch that is followed needs a fix of its own.
+                    others
+                        .retain(|it| it.finding.fix.is_none() && !tracker.is_followed(&it.finding));
+                    for mut other in others {
+                        other.finding.fix.clone_from(&row.finding.fix);
+                        tracker.save(other)?;
+                    }
+                }
+                Action::NoteUnproven(commit) if row.may_be_fixed_by(commit) => {
+                    row.finding.unproven_on = Some(commit.clone());
+                }
+                Action::NoteCause(cause) if first_seen(&row) == first_seen(read) => {
+                    row.finding.cause = Some(cause.clone());
+                }
+                _ => {}
+            }
+            tracker.save(row)
+        })
+    }
+
+    fn compare(
+        &self,
+        branch: &Branch,
+        row: &Row,
+        (commit, other_build): (Commit, BuildId),
+        is_later: bool,
+    ) -> Result<(), Error> {
+        let (Branch { system, name, .. }, id) = (branch, &row.finding.summary.id);
+        let example = row.example.unwrap_or(row.finding.summary.campaign);
+        let task = self
+            .pool
+            .read(|sql| read::finding_on_branch(sql, (system, name), id, example, is_later));
+        let task = match task {
+            Err(Error::Inconsistent(_)) => None,
+            task => task?,
+        };
+        let key = format!(
+            "compare/{:x}",
+            digest(format!("{system}\n{name}\n{id}\n{}\n{is_later}", commit.id).as_bytes())
+        );
+        self.transaction(|tx| {
+            let build = task.as_ref().map_or(&other_build, |(build, _)| build);
+            let campaign = tx.hidden_campaign(branch.owner(), &key, build)?;
+            let is_new: Option<FarmId> = tx.sql.maybe(
+                "INSERT INTO comparisons VALUES ($1, $2, $3, $4, $5, $6, $7, 'null')
+                 ON CONFLICT DO NOTHING RETURNING campaign",
+                values![campaign, &**system, &**name, &*id.0, &*commit.id, commit.time, is_later],
+            )?;
+            if let Some((_, finding)) = task.filter(|_| is_new.is_some()) {
+                tx.add_job(
+                    campaign,
+                    JobKind::Judge,
+                    None,
+                    &Comparison { finding, other_build, is_later },
+                );
+            }
+            Ok(())
+        })
+    }
+}
+
+fn first_seen(row: &Row) -> Option<&Commit> {
+    row.finding.seen_on.as_ref().map(|(first, _)| first)
+}
+
+fn next_action(sql: &mut Sql, head: &Head, row: &Row) -> Result<Action, Error> {
+    let (finding, may_be_fixed) = (&row.finding, row.may_be_fixed_by(&head.commit));
+    // Only a shrunk plan tells one bug from another.
+    let needs_cause = finding.cause.is_none() && row.example.is_some();
+    let Some(first) = first_seen(row).filter(|_| finding.summary.kind.is_bug()) else {
+        return Ok(Action::Announce);
+    };
+    if !may_be_fixed && !needs_cause {
+        return Ok(Action::Announce);
+    }
+    let answers = answers(sql, row)?;
+    let later = answers.iter().filter(|it| it.is_later && row.may_be_fixed_by(&it.commit));
+    let latest = later.filter(|it| it.presence.is_some()).max_by_key(|it| &it.commit);
+    match latest {
+        Some(Answer { commit, presence: Some(Presence::Absent), .. }) => {
+            return Ok(Action::Close(commit.clone()));
+        }
+        Some(Answer { commit, .. }) if finding.unproven_on.as_ref() != Some(commit) => {
+            return Ok(Action::NoteUnproven(commit.clone()));
+        }
+        _ if answers.iter().any(|it| it.presence.is_none()) => return Ok(Action::Wait),
+        _ => {}
+    }
+    if needs_cause {
+        let earlier = earlier_commits(sql, row, first)?;
+        let known =
+            |commit: &Commit| answers.iter().rfind(|it| it.commit.id == commit.id)?.presence;
+        let known =
+            Vec::from_iter(earlier.iter().map(|(commit, _)| (commit.clone(), known(commit))));
+        return Ok(match next_step(first, &known) {
+            Step::Done(cause) => Action::NoteCause(cause),
+            Step::Try(commit) => {
+                let (commit, build) =
+                    earlier.into_iter().find(|it| it.0 == commit).expect("it is one");
+                Action::Compare(commit, build, false)
+            }
+        });
+    }
+    let is_tried = answers.iter().any(|it| it.is_later && it.commit.id == head.commit.id);
+    Ok(match !is_tried && has_passed_a_recheck(sql, row, head)? {
+        true => Action::Compare(head.commit.clone(), head.build.clone(), true),
+        false => Action::Announce,
+    })
+}
+
+/// A job that has gone without an answer was given up.
+fn answers(sql: &mut Sql, Row { finding, .. }: &Row) -> Result<Vec<Answer>, Error> {
+    let query = "SELECT revision, time, is_later, presence,
+                     (SELECT count(*) FROM jobs WHERE jobs.campaign = comparisons.campaign)
+                 FROM comparisons WHERE finding = $1 AND system = $2 AND branch = $3 ORDER BY campaign";
+    let answer =
+        |(id, time, is_later, Json(presence), has_jobs): (_, _, _, Json<Option<_>>, bool)| Answer {
+            commit: Commit { time, id },
+            is_later,
+            presence: presence.or((!has_jobs).then_some(Presence::Undecided)),
+        };
+    let key = values![&*finding.summary.id.0, &*finding.system, &*finding.branch];
+    Ok(sql.rows(query, key)?.into_iter().map(answer).collect())
+}
+
+/// Those whose builds are here, the latest first. A bug that has come back did so after its fix.
+fn earlier_commits(
+    sql: &mut Sql,
+    row: &Row,
+    first: &Commit,
+) -> Result<Vec<(Commit, BuildId)>, Error> {
+    let query = "SELECT commits.id, time, build FROM commits JOIN builds ON builds.id = build
+                 WHERE system = $1 AND branch = $2 AND time <= $3
+                 ORDER BY time DESC, commits.id DESC LIMIT $4";
+    let rows = sql.rows(
+        query,
+        values![&*row.finding.system, &*row.finding.branch, first.time, COMMITS_MAX],
+    )?;
+    let is_candidate = |it: &Commit| it < first && Some(it) >= row.good_on.as_ref();
+    let commits = rows.into_iter().map(|(id, time, build)| (Commit { time, id }, build));
+    Ok(commits.filter(|it| is_candidate(&it.0)).collect())
+}
+
+/// A recheck is cheap, and most commits fix nothing. One that shows the bug has moved the row on already.
+fn has_passed_a_recheck(
+    sql: &mut Sql,
+    Row { finding, .. }: &Row,
+    head: &Head,
+) -> Result<bool, Error> {
+    let query = r#"SELECT count(*) FROM campaigns JOIN rechecks ON campaign = campaigns.id
+                   WHERE system = $1 AND branch = $2 AND id >= $3 AND revision = $4 AND finding = $5
+                   AND recheck LIKE '%"reproduced_as":null%"error":null}'"#;
+    let (system, branch, id) = (&*finding.system, &*finding.branch, &*finding.summary.id.0);
+    sql.one(query, values![system, branch, head.campaign, &*head.commit.id, id])
+}

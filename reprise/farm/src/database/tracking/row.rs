@@ -1,0 +1,194 @@
+//! One finding on one branch, and the rules by which it is opened, closed and announced.
+
+use super::announcements::Event;
+use crate::api::{Cause, Commit, FarmId, FindingSummary, Fix, TrackedFinding};
+use crate::database::Error;
+use crate::database::sql::{Json, Sql, Value, values};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// A finding is announced once it is shrunk, or after so many seconds.
+const WAIT_FOR_SHRINKING: i64 = 300;
+/// More than a campaign has findings.
+const PLACES: i64 = 1 << 16;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Row {
+    pub finding: TrackedFinding,
+    /// Its place among the latest campaign's findings.
+    place: i64,
+    /// The latest campaign that has a shrunk plan for it, and did not ignore it.
+    pub example: Option<FarmId>,
+    /// If it has come back, the commit on which it had been fixed.
+    pub good_on: Option<Commit>,
+    users: BTreeMap<String, Had>,
+    told: Told,
+}
+
+/// What one user has had of a finding.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Had {
+    /// Their latest campaign that saw it.
+    seen_in: FarmId,
+    /// Their latest that has rechecked it since, and whether they had closed it by then.
+    rechecked: Option<(FarmId, bool)>,
+}
+
+/// What the webhook has been told.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Told {
+    is_open: bool,
+    cause: Option<Cause>,
+    owner: String,
+    /// Whether a reminder is due, since it has been muted.
+    is_stale: bool,
+}
+
+/// A campaign that shows a finding.
+pub(super) struct Sighting<'a> {
+    pub campaign: FarmId,
+    pub owner: &'a str,
+    pub system: &'a str,
+    pub branch: &'a str,
+    /// Unless it is of no branch.
+    pub commit: Option<&'a Commit>,
+    pub at: i64,
+}
+
+impl Row {
+    pub fn new(seen: &Sighting<'_>, summary: FindingSummary) -> Row {
+        let (system, branch) = (seen.system.into(), seen.branch.into());
+        let (seen_on, cause, unproven_on, fix, owner, muted_until) = Default::default();
+        let finding = TrackedFinding {
+            summary,
+            system,
+            branch,
+            opened: seen.at,
+            seen_on,
+            cause,
+            unproven_on,
+            fix,
+            owner,
+            muted_until,
+        };
+        let (place, example, good_on, users, told) = Default::default();
+        Row { finding, place, example, good_on, users, told }
+    }
+
+    pub fn read(sql: &mut Sql, query: &'static str, values: Vec<Value>) -> Result<Vec<Row>, Error> {
+        Ok(sql.rows(query, values)?.into_iter().map(|Json(row)| row).collect())
+    }
+
+    pub fn write(&self, sql: &mut Sql) {
+        let TrackedFinding { summary, system, branch, opened, fix, owner, muted_until, .. } =
+            &self.finding;
+        let FindingSummary { id, property, symptom, .. } = summary;
+        let words: String =
+            format!("{id} {property} {symptom}").to_lowercase().chars().take(300).collect();
+        let closed = fix.as_ref().map_or(0, |fix| fix.at * 1000);
+        let muted_until = muted_until.unwrap_or(0) * 1000;
+        sql.change(
+            "INSERT INTO tracked_findings VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)
+             ON CONFLICT (id, system, branch) DO UPDATE SET recency = $4, opened = $5, closed = $6,
+                 owner = $7, muted_until = $8, words = $9, state = $10",
+            values![
+                &*id.0,
+                &**system,
+                &**branch,
+                self.recency(),
+                opened * 1000,
+                closed,
+                &**owner,
+                muted_until,
+                &*words,
+                Json(self)
+            ],
+        );
+    }
+
+    pub fn recency(&self) -> i64 {
+        i64::from(self.finding.summary.campaign.0) * PLACES + (PLACES - 1 - self.place).max(0)
+    }
+
+    /// Takes in that a campaign lists it at this place.
+    pub fn list(&mut self, seen: &Sighting<'_>, summary: FindingSummary, place: i64) {
+        self.see(seen);
+        if summary.shrunk && !summary.ignored {
+            self.example = self.example.max(Some(seen.campaign));
+        }
+        if seen.campaign >= self.finding.summary.campaign {
+            (self.finding.summary, self.place) = (summary, place);
+        }
+        let had = Had { seen_in: seen.campaign, rechecked: None };
+        if self.users.get(seen.owner).is_none_or(|it| it.seen_in <= seen.campaign) {
+            self.users.insert(seen.owner.into(), had);
+        }
+    }
+
+    /// Takes in that a campaign's build has its bug. That opens it again, unless the build is from before
+    /// its fix.
+    pub fn see(&mut self, seen: &Sighting<'_>) {
+        let finding = &mut self.finding;
+        let is_before = |fix: &Commit| seen.commit.is_some_and(|it| it < fix);
+        if let Some(Fix { verified_on, after, .. }) = &finding.fix {
+            match verified_on {
+                Some((branch, fix)) if branch == seen.branch && is_before(fix) => return,
+                Some((branch, _)) if branch != seen.branch && seen.campaign <= *after => return,
+                _ => {}
+            }
+            let on_this_branch = verified_on.clone().filter(|(branch, _)| branch == seen.branch);
+            self.good_on = on_this_branch.map(|(_, commit)| commit);
+            (finding.fix, finding.seen_on, finding.cause) = (None, None, None);
+            finding.opened = seen.at;
+        }
+        let Some(commit) = seen.commit.filter(|_| !self.good_on.as_ref().is_some_and(is_before))
+        else {
+            return;
+        };
+        let (first, last) = finding.seen_on.get_or_insert((commit.clone(), commit.clone()));
+        (*first, *last) = (commit.min(first).clone(), commit.max(last).clone());
+        finding.cause.take_if(|cause| *commit < cause.first_bad);
+        finding.unproven_on.take_if(|unproven| commit >= unproven);
+    }
+
+    /// Takes in a user's recheck, which knew of their failures up to the campaign `knew_of`. Says whether
+    /// every user who has had it has now closed it.
+    pub fn recheck(&mut self, by: &Sighting<'_>, knew_of: FarmId, is_closed: bool) -> bool {
+        if let Some(had) = self.users.get_mut(by.owner).filter(|had| had.seen_in <= knew_of)
+            && had.rechecked.is_none_or(|(latest, _)| latest <= by.campaign)
+        {
+            had.rechecked = Some((by.campaign, is_closed));
+        }
+        self.users.values().all(|had| had.rechecked.is_some_and(|(_, is_closed)| is_closed))
+    }
+
+    /// Whether it is open, and has shown only on commits before this one.
+    pub fn may_be_fixed_by(&self, commit: &Commit) -> bool {
+        let last = self.finding.seen_on.as_ref().map(|(_, last)| last);
+        self.finding.fix.is_none() && last.is_some_and(|last| last < commit)
+    }
+
+    pub fn unmute(&mut self) {
+        self.told.is_stale |= self.finding.muted_until.take().is_some();
+    }
+
+    /// What has not been announced, which then counts as announced.
+    pub fn take_news(&mut self, now: i64) -> Vec<Event> {
+        let (TrackedFinding { summary, opened, cause, fix, owner, muted_until, .. }, told) =
+            (&self.finding, &self.told);
+        let is_ready = !summary.ignored && (summary.shrunk || now - opened >= WAIT_FOR_SHRINKING);
+        if muted_until.is_some() || !(told.is_open || (is_ready && fix.is_none())) {
+            return Vec::new();
+        }
+        let is_open = fix.is_none();
+        let news = [
+            (!told.is_open, Event::Found),
+            (told.is_open && is_open && told.is_stale, Event::Unmuted),
+            (cause.is_some() && told.cause != *cause, Event::Bisected),
+            (told.is_open && is_open && told.owner != *owner, Event::Assigned),
+            (!is_open, Event::Fixed),
+        ];
+        self.told = Told { is_open, cause: cause.clone(), owner: owner.clone(), is_stale: false };
+        news.into_iter().filter_map(|(is_new, event)| is_new.then_some(event)).collect()
+    }
+}

@@ -1,0 +1,114 @@
+//! Takes a campaign into the history, and its findings and rechecks into their rows.
+
+use super::Tracker;
+use super::row::{Row, Sighting};
+use crate::api::{DAY, Ending, FarmId, FindingSummary, Fix, Source};
+use crate::database::sql::{Json, values};
+use crate::database::state::Progress;
+use crate::database::{Error, read};
+use std::collections::BTreeMap;
+
+impl Tracker<'_> {
+    pub(super) fn take_in(&mut self, campaign: FarmId, has_names: bool) -> Result<(), Error> {
+        let progress = read::progress(self.sql, campaign)?;
+        let (Progress { system, owner, source, .. }, branch) =
+            (&progress, Source::branch_of(&progress.source));
+        if system.is_empty() {
+            return Ok(());
+        }
+        let (day, cpu) = (progress.submitted / 1000 / DAY, progress.cpu.as_secs());
+        self.sql.change(
+            "INSERT INTO history VALUES ($1, $2, $3, $4, $5, $6, $7)
+             ON CONFLICT (campaign) DO UPDATE SET outcome = $6, cpu = $7",
+            values![campaign, day, &**system, branch, &**owner, outcome(&progress), cpu],
+        );
+        if progress.findings == 0 && progress.rechecks == 0 {
+            return Ok(());
+        }
+        let commit = source.as_ref().filter(|_| !branch.is_empty()).map(|it| &it.commit);
+        let at = progress.finished.map_or(self.now, |finished| finished / 1000);
+        let seen = Sighting { campaign, owner, system, branch, commit, at };
+        let query = "SELECT state FROM tracked_findings WHERE system = $2 AND id IN (
+                         SELECT id FROM findings WHERE campaign = $1
+                         UNION SELECT finding FROM rechecks WHERE campaign = $1)
+                     AND (branch IN ('', $3) OR owner <> '' OR muted_until > 0)";
+        let key = |row: &Row| (row.finding.summary.id.0.clone(), row.finding.branch.clone());
+        let read = Row::read(self.sql, query, values![campaign, &**system, branch])?;
+        let read = Rows::from_iter(read.into_iter().map(|row| (key(&row), row)));
+        let mut rows = read.clone();
+        self.take_rechecks(&seen, progress.build.as_str(), &mut rows)?;
+        if has_names {
+            self.take_findings(&seen, &mut rows)?;
+        }
+        let mut changed = rows.into_iter().filter(|(key, row)| read.get(key) != Some(row));
+        changed.try_for_each(|(_, row)| self.save(row))
+    }
+
+    fn take_findings(&mut self, seen: &Sighting<'_>, rows: &mut Rows) -> Result<(), Error> {
+        let query = "SELECT summary, place FROM findings WHERE campaign = $1";
+        let listed: Vec<(Json<FindingSummary>, i64)> =
+            self.sql.rows(query, values![seen.campaign])?;
+        for (Json(summary), place) in listed {
+            let (id, mut new) = (summary.id.0.clone(), Row::new(seen, summary.clone()));
+            // Its owner and its muting go with it to another branch.
+            for (_, other) in
+                rows.range((id.clone(), String::new())..).take_while(|it| it.0.0 == id)
+            {
+                new.finding.owner = new.finding.owner.max(other.finding.owner.clone());
+                new.finding.muted_until = new.finding.muted_until.max(other.finding.muted_until);
+            }
+            rows.entry((id, seen.branch.into())).or_insert(new).list(seen, summary, place);
+        }
+        Ok(())
+    }
+
+    fn take_rechecks(
+        &mut self,
+        seen: &Sighting<'_>,
+        build: &str,
+        rows: &mut Rows,
+    ) -> Result<(), Error> {
+        // A recheck may be large, or nested too deeply to be read.
+        let query = r#"SELECT finding, seen_in, still_fails,
+                           CAST(recheck NOT LIKE '%"reproduced_as":null%' AS INTEGER) + CAST(0 AS BIGINT),
+                           CAST(recheck LIKE '%"gone_on":"' || $2 || '"%' AS INTEGER) + CAST(0 AS BIGINT)
+                       FROM rechecks WHERE campaign = $1"#;
+        let rechecks: Vec<(String, FarmId, bool, bool, bool)> =
+            self.sql.rows(query, values![seen.campaign, build])?;
+        for (id, knew_of, is_open, is_reproduced, is_verified_here) in rechecks {
+            for branch in ["", seen.branch] {
+                let Some(row) = rows.get_mut(&(id.clone(), branch.into())) else { continue };
+                if is_reproduced && branch == seen.branch {
+                    row.see(seen);
+                }
+                // A fix that was verified on another build says nothing of a branch. Only the farm closes a
+                // finding on one that it follows.
+                if branch.is_empty() || (is_verified_here && !self.is_followed(&row.finding)) {
+                    let is_closed_by_all = row.recheck(seen, knew_of, !is_open);
+                    let fix = &mut row.finding.fix;
+                    fix.take_if(|it| it.verified_on.is_none() && !is_closed_by_all);
+                    if is_closed_by_all {
+                        fix.get_or_insert(Fix {
+                            at: seen.at,
+                            verified_on: None,
+                            after: self.latest,
+                        });
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// By finding and branch.
+type Rows = BTreeMap<(String, String), Row>;
+
+fn outcome(progress: &Progress) -> &'static str {
+    match progress.ending {
+        _ if progress.finished.is_none() => "running",
+        _ if progress.findings > 0 || progress.seeds_failed > 0 => "failed",
+        Some(Ending::Complete | Ending::Limit) => "passed",
+        _ => "stopped",
+    }
+}

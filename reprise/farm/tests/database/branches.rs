@@ -1,0 +1,323 @@
+//! A branch's standing hunt, and what becomes of its findings.
+
+use crate::farm::*;
+use reprise_campaign::Label;
+use reprise_driver::runner::BuildId;
+use reprise_farm::api::{
+    Cause, Commit, Ending, FarmId, Filter, FindingChange, Presence, Priority, Source, Submission,
+    Task, TrackedFinding,
+};
+use reprise_farm::database::{Database, Error};
+use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
+use serde_json::Value;
+use std::time::Duration;
+
+on_both_databases!(
+    a_standing_hunt_moves_to_the_latest_commit_and_to_no_other_build,
+    a_finding_is_bisected_and_its_verified_fix_closes_it_for_everyone,
+    a_fix_that_is_not_proved_closes_nothing,
+    a_finding_comes_back_only_on_a_commit_after_its_fix,
+    a_muted_finding_is_announced_again_on_its_day_and_still_fails_a_hunt,
+    an_announcement_is_offered_until_it_is_delivered,
+    filters_take_text_as_text,
+);
+
+/// Commits from 3 to 6 have a bug, and so has 9. It does not show on 6, by luck.
+fn presence(build: &BuildId) -> Presence {
+    match number_of(build) {
+        3..=6 | 9 => Presence::Present,
+        7 => Presence::Undecided,
+        _ => Presence::Absent,
+    }
+}
+
+fn number_of(build: &BuildId) -> i64 {
+    (0..10).find(|&number| *build == build_of(number).0).unwrap()
+}
+
+fn build_of(number: i64) -> (BuildId, Vec<u8>) {
+    fake::build(&format!("commit {number}"))
+}
+
+fn commit(number: i64) -> Commit {
+    Commit { time: number, id: format!("{:07x}", 100 - number) }
+}
+
+/// A farm with two coordinators and a worker.
+struct Team {
+    farm: Farm,
+    second: Database,
+    worker: FakeWorker,
+    /// The commits that have been compared, in order.
+    judged: Vec<i64>,
+}
+
+impl Team {
+    fn new(database: TestDatabase) -> Team {
+        let farm = Farm::on(database);
+        for (id, packed) in (0..10).map(build_of) {
+            farm.db.store_build("operator", &id, std::io::Cursor::new(packed)).unwrap();
+        }
+        farm.db.expect_webhook().unwrap();
+        let (second, mut worker) = (farm.db.clone(), FakeWorker::new("worker", never));
+        worker.presence = presence;
+        Team { farm, second, worker, judged: Vec::new() }
+    }
+
+    fn submit(
+        &self,
+        owner: &str,
+        number: i64,
+        edit: impl Fn(&mut Submission, &mut Source),
+    ) -> FarmId {
+        self.farm.submit_with(owner, "1..3", |it| {
+            let (is_modified, is_standing, ancestors) = Default::default();
+            let (branch, commit) = ("main".into(), commit(number));
+            let mut source = Source { branch, commit, is_modified, is_standing, ancestors };
+            (it.build_id, it.goal.recheck) = (build_of(number).0, true);
+            edit(it, &mut source);
+            it.source = Some(source);
+        })
+    }
+
+    /// A short hunt, whose seeds pass on any build.
+    fn push(&mut self, number: i64) -> FarmId {
+        let id = self.submit("ci", number, |_, _| {});
+        self.work();
+        id
+    }
+
+    /// One whose seeds meet the bug.
+    fn hunt(&mut self, owner: &str, number: i64, branch: &str) -> FarmId {
+        let id = self.submit(owner, number, |it, source| {
+            (it.goal.seeds, source.branch) = ("0..10".parse().unwrap(), branch.into());
+        });
+        self.work();
+        id
+    }
+
+    fn follow(&mut self, number: i64) -> FarmId {
+        let id = self.submit("lead", number, |it, source| {
+            (it.priority, source.is_standing) = (Priority::Background, true);
+        });
+        self.work();
+        id
+    }
+
+    fn work(&mut self) {
+        for _ in 0..25 {
+            if let Some((lease, _)) = self.worker.leases.front() {
+                let shows = matches!(number_of(&lease.build_id), 3..=5 | 9);
+                self.worker.symptom =
+                    if shows { |seed| sevenths(seed).filter(|_| seed.0 < 10) } else { never };
+                if let Task::Judge(comparison) = &lease.task {
+                    self.judged.push(number_of(&comparison.other_build));
+                }
+            }
+            self.farm.round(std::slice::from_mut(&mut self.worker));
+            std::thread::scope(|scope| {
+                scope.spawn(|| self.second.follow_branches().unwrap());
+                self.farm.db.follow_branches().unwrap();
+            });
+        }
+    }
+
+    fn on(&self, branch: &str) -> TrackedFinding {
+        let listed = self.farm.db.findings(&Filter { branch: branch.into(), ..Filter::default() });
+        let [finding] = &listed.unwrap().items[..] else { panic!("not one on {branch}") };
+        finding.clone()
+    }
+
+    /// Delivers all announcements, and gives their events.
+    fn news(&self) -> Vec<String> {
+        let all = std::iter::from_fn(|| self.farm.db.take_announcement().unwrap());
+        let events = all.map(|it| {
+            self.farm.db.note_delivered(it.id).unwrap();
+            serde_json::from_str::<Value>(&it.body).unwrap()["event"].as_str().unwrap().into()
+        });
+        events.collect()
+    }
+
+    /// The commits that have standing hunts under way.
+    fn standing(&self) -> Vec<i64> {
+        let running =
+            self.farm.db.campaigns().unwrap().into_iter().filter(|it| it.ending.is_none());
+        running.map(|it| it.source.filter(|it| it.is_standing).unwrap().commit.time).collect()
+    }
+}
+
+/// Commits 0 to 5 have been built, and Ann has found the bug on the last.
+fn with_a_finding(database: TestDatabase) -> Team {
+    let mut team = Team::new(database);
+    team.follow(0);
+    (1..5).for_each(|number| drop(team.submit("ci", number, |_, _| {})));
+    team.hunt("ann", 5, "main");
+    team.work();
+    team
+}
+
+fn a_standing_hunt_moves_to_the_latest_commit_and_to_no_other_build(database: TestDatabase) {
+    let mut team = Team::new(database);
+    let first = team.follow(0);
+    assert_eq!(team.farm.db.overview().unwrap().branches[0].campaign, Some(first));
+    team.push(2);
+    team.push(1);
+    team.submit("ann", 7, |_, source| source.is_modified = true);
+    team.submit("ann", 8, |_, source| source.branch = "feature".into());
+    team.work();
+    assert_eq!(
+        (team.standing(), team.farm.status(first).ending),
+        (vec![2], Some(Ending::Cancelled))
+    );
+    let second = team.farm.db.overview().unwrap().branches[0].campaign.unwrap();
+    let status = team.farm.status(second);
+    assert_eq!((&*status.owner, status.priority), ("lead", Priority::Background));
+    assert!(status.seeds_checked > 0);
+
+    assert!(matches!(team.farm.db.unfollow(&user("ann"), "", "main"), Err(Error::Forbidden(_))));
+    team.farm.db.unfollow(&user("lead"), "", "main").unwrap();
+    team.push(8);
+    assert!(team.standing().is_empty());
+}
+
+fn a_finding_is_bisected_and_its_verified_fix_closes_it_for_everyone(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    let finding = team.on("main");
+    assert_eq!(finding.cause, Some(Cause { last_good: Some(commit(2)), first_bad: commit(3) }));
+    assert_eq!(
+        (team.news(), &team.judged),
+        (vec!["found".into(), "bisected".into()], &vec![4, 2, 3])
+    );
+    team.hunt("bob", 5, "feature");
+    assert_eq!(team.on("feature").summary.id, finding.summary.id);
+
+    team.push(8);
+    for branch in ["main", "feature"] {
+        assert_eq!(team.on(branch).fix.unwrap().verified_on, Some(("main".into(), commit(8))));
+    }
+    assert_eq!(team.news(), ["fixed"]);
+    assert_eq!(team.farm.db.overview().unwrap().findings[0].label, Label::Gone);
+
+    // Bob has verified nothing himself. Only a build that has the fix is spared the recheck.
+    for (ancestors, label) in [(vec![], Label::NotReproduced), (vec![commit(8).id], Label::Gone)] {
+        let id = team.submit("bob", 7, |_, source| {
+            (source.branch, source.ancestors) = ("other".into(), ancestors.clone());
+        });
+        team.work();
+        assert_eq!(team.farm.db.results(id).unwrap().rechecks[0].label(), label);
+    }
+}
+
+fn a_fix_that_is_not_proved_closes_nothing(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    team.news();
+    for number in [6, 7] {
+        team.push(number);
+        let finding = team.on("main");
+        assert_eq!((finding.fix, finding.unproven_on), (None, Some(commit(number))));
+    }
+    // Nor does a job that no worker can do.
+    team.submit("ci", 8, |_, _| {});
+    for _ in 0..60 {
+        if let Some(Task::Judge(_)) = team.worker.task() {
+            team.worker.end(reprise_farm::api::End::Failed("it crashed".into()));
+        }
+        team.farm.round(std::slice::from_mut(&mut team.worker));
+        team.farm.db.follow_branches().unwrap();
+    }
+    let finding = team.on("main");
+    assert_eq!((finding.fix, finding.unproven_on), (None, Some(commit(8))));
+    assert_eq!((team.news(), &team.judged[3..]), (vec![], &[6, 7][..]));
+}
+
+fn a_finding_comes_back_only_on_a_commit_after_its_fix(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    team.push(8);
+    team.hunt("ann", 4, "main");
+    assert!(team.on("main").fix.is_some());
+    team.news();
+    team.hunt("ann", 9, "main");
+    let finding = team.on("main");
+    assert_eq!(finding.fix, None);
+    assert_eq!(finding.cause, Some(Cause { last_good: Some(commit(8)), first_bad: commit(9) }));
+    assert_eq!(team.news(), ["found", "bisected"]);
+}
+
+fn a_muted_finding_is_announced_again_on_its_day_and_still_fails_a_hunt(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    let (id, db) = (team.on("main").summary.id, team.farm.db.clone());
+    team.news();
+    db.change_finding(&id, &FindingChange::Assign("bob".into())).unwrap();
+    assert_eq!(team.news(), ["assigned"]);
+    let now = db.overview().unwrap().now;
+    assert!(db.change_finding(&id, &FindingChange::Mute(Some(now - 1))).is_err());
+    db.change_finding(&id, &FindingChange::Mute(Some(now + 3000))).unwrap();
+    db.change_finding(&id, &FindingChange::Assign("cy".into())).unwrap();
+    let hunt = team.hunt("ann", 5, "feature");
+    assert!(db.export(hunt).unwrap().findings[0].0.counts());
+    let elsewhere = team.on("feature");
+    assert_eq!(
+        (&*elsewhere.owner, elsewhere.muted_until, team.news()),
+        ("cy", Some(now + 3000), vec![])
+    );
+
+    team.farm.pass(Duration::from_secs(3001));
+    db.follow_branches().unwrap();
+    assert_eq!(
+        (team.on("main").muted_until, team.news()),
+        (None, vec!["unmuted".into(), "assigned".into()])
+    );
+}
+
+fn an_announcement_is_offered_until_it_is_delivered(database: TestDatabase) {
+    let team = with_a_finding(database);
+    let take = || {
+        Vec::from_iter(
+            std::iter::from_fn(|| team.second.take_announcement().unwrap()).map(|it| it.id),
+        )
+    };
+    // The coordinator that took them has died.
+    assert_eq!([take(), take()], [vec![1, 2], vec![]]);
+    team.farm.pass(Duration::from_secs(11));
+    assert_eq!(team.farm.db.overview().unwrap().announcements_waiting, 2);
+    assert_eq!(team.news(), ["found", "bisected"]);
+    team.farm.pass(Duration::from_secs(700));
+    assert_eq!(take(), [0; 0]);
+}
+
+fn filters_take_text_as_text(database: TestDatabase) {
+    const BRANCH: &str = "it's 100% & \"more\"";
+    let mut team = Team::new(database);
+    team.hunt("ann", 5, BRANCH);
+    team.push(8);
+    let db = &team.farm.db;
+    let of_branch = Filter { branch: BRANCH.into(), ..Filter::default() }.to_query();
+    for (query, findings, campaigns) in [
+        ("", 1, 2),
+        (&of_branch, 1, 1),
+        ("branch=main", 0, 1),
+        ("branch=%25", 0, 0),
+        ("system=other", 0, 0),
+        ("owner=ann", 0, 1),
+        ("text=STALE+r", 1, 2),
+        ("text=%25", 0, 2),
+        ("text=stale_read", 0, 2),
+        ("text='%00!", 0, 2),
+    ] {
+        let filter = Filter::from_query(query);
+        let counts =
+            (db.findings(&filter).unwrap().items.len(), db.history(&filter).unwrap().items.len());
+        assert_eq!(counts, (findings, campaigns), "{query}");
+    }
+    let [open, closed, failed] =
+        ["open", "closed", "failed"].map(|it| Filter::from_query(&format!("state={it}")));
+    assert_eq!([open, closed].map(|it| db.findings(&it).unwrap().items.len()), [1, 0]);
+    assert_eq!(db.history(&failed).unwrap().items[0].owner, "ann");
+    assert!(matches!(db.findings(&failed), Err(Error::Invalid(_))));
+    let days = db.trends(&Filter::default(), 30).unwrap();
+    let sum = |of: fn(&reprise_farm::api::Day) -> u64| days.iter().map(of).sum::<u64>();
+    assert_eq!(
+        (days.len(), sum(|it| it.campaigns), sum(|it| it.failed), sum(|it| it.opened)),
+        (30, 2, 1, 1)
+    );
+}
