@@ -99,6 +99,7 @@ impl Team {
     fn follow(&mut self, number: i64) -> FarmId {
         let id = self.submit("lead", number, |it, source| {
             (it.priority, source.is_standing) = (Priority::Background, true);
+            it.goal.seeds = "10..1000000000".parse().unwrap();
         });
         self.work();
         id
