@@ -87,9 +87,9 @@ fn percent(share: f64) -> String {
     format!("{:.2}%", share * 100.0)
 }
 
-/// The next round number, and no less than a tenth.
+/// The next round number, and no less than one.
 fn round_up(value: f64) -> f64 {
-    let unit = 10f64.powf(value.max(0.1).log10().floor());
+    let unit = 10f64.powf(value.max(1.0).log10().floor());
     let round = [1.0, 2.0, 3.0, 4.0, 5.0, 8.0].into_iter().find(|round| round * unit >= value);
     round.unwrap_or(10.0) * unit
 }

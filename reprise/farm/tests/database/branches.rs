@@ -151,7 +151,7 @@ impl Team {
 fn with_a_finding(database: TestDatabase) -> Team {
     let mut team = Team::new(database);
     team.follow(0);
-    (1..5).for_each(|number| drop(team.submit("ci", number, |_, _| {})));
+    (1..5).for_each(|number| _ = team.submit("ci", number, |_, _| {}));
     team.hunt("ann", 5, "main");
     team.work();
     team
@@ -256,6 +256,7 @@ fn a_muted_finding_is_announced_again_on_its_day_and_still_fails_a_hunt(database
     db.change_finding(&id, &FindingChange::Assign("cy".into())).unwrap();
     let hunt = team.hunt("ann", 5, "feature");
     assert!(db.export(hunt).unwrap().findings[0].0.counts());
+    assert_eq!(db.overview().unwrap().findings[0].label, Label::Known);
     let elsewhere = team.on("feature");
     assert_eq!(
         (&*elsewhere.owner, elsewhere.muted_until, team.news()),

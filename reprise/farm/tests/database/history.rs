@@ -1,7 +1,7 @@
 //! A long history slows no page, metric or submission.
 
 use crate::farm::*;
-use reprise_farm::api::{Client, Filter, NewToken, Role};
+use reprise_farm::api::{Client, Filter, Listing, NewToken, Role};
 use reprise_farm::coordinator::{Config, Coordinator, Tokens};
 use reprise_farm::fixtures::{TestDatabase, fake, on_both_databases};
 use std::time::{Duration, Instant};
@@ -65,10 +65,10 @@ fn with_history(database: TestDatabase, campaigns: u32) -> Farm {
 
 fn every_finding_and_campaign_is_on_one_page(database: TestDatabase) {
     let db = &with_history(database, 1000).db;
-    let all = |page: &dyn Fn(&Filter) -> (Vec<String>, Option<String>)| {
+    let all = |page: &dyn Fn(&Filter) -> Listing<String>| {
         let (mut next, mut all) = (Some(String::new()), Vec::new());
         while let Some(from) = next {
-            let (items, after) = page(&Filter { from, ..Filter::default() });
+            let Listing { items, next: after } = page(&Filter { from, ..Filter::default() });
             all.extend(items);
             next = after;
         }
@@ -76,14 +76,12 @@ fn every_finding_and_campaign_is_on_one_page(database: TestDatabase) {
     };
     let campaigns = all(&|filter| {
         let page = db.history(filter).unwrap();
-        (page.items.iter().map(|it| it.name()).collect(), page.next)
+        Listing { items: page.items.iter().map(|it| it.name()).collect(), next: page.next }
     });
     let (listed, distinct) = all(&|filter| {
         let page = db.findings(filter).unwrap();
-        (
-            page.items.iter().map(|it| format!("{} {}", it.summary.id, it.branch)).collect(),
-            page.next,
-        )
+        let items = page.items.iter().map(|it| format!("{} {}", it.summary.id, it.branch));
+        Listing { items: items.collect(), next: page.next }
     });
     assert_eq!((campaigns, listed), ((1000, 1000), distinct));
     let opened: u64 = db.trends(&Filter::default(), 400).unwrap().iter().map(|it| it.opened).sum();

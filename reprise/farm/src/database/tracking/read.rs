@@ -113,7 +113,7 @@ fn start(Filter { state, from, .. }: &Filter, states: &[&str]) -> Result<i64, Er
     start.map_err(|_| Error::Invalid("`from` must be a number".into()))
 }
 
-/// Each recent finding once. It is gone only if it is so on every branch.
+/// Each recent finding once. It is gone only if it is so on every branch, and is not new while it is muted.
 pub(in crate::database) fn latest_findings(sql: &mut Sql) -> Result<Vec<FindingSummary>, Error> {
     let query = "SELECT state, (SELECT count(*) FROM (SELECT 1 FROM tracked_findings AS other
                      WHERE other.id = own.id AND other.system = own.system AND closed = 0 LIMIT 1) AS open)
@@ -122,12 +122,14 @@ pub(in crate::database) fn latest_findings(sql: &mut Sql) -> Result<Vec<FindingS
     for (Json(row), is_open) in
         sql.rows::<(Json<Row>, bool)>(query, values![5 * LATEST_FINDINGS])?
     {
-        let summary = row.finding.summary;
+        let TrackedFinding { summary, muted_until, .. } = row.finding;
+        let label = match (is_open, muted_until) {
+            (false, _) => Label::Gone,
+            (true, Some(_)) => Label::Known,
+            (true, None) => summary.label,
+        };
         if latest.len() < LATEST_FINDINGS && latest.iter().all(|it| it.id != summary.id) {
-            latest.push(FindingSummary {
-                label: if is_open { summary.label } else { Label::Gone },
-                ..summary
-            });
+            latest.push(FindingSummary { label, ..summary });
         }
     }
     Ok(latest)
