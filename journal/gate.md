@@ -92,6 +92,7 @@ These are gates of the harmless `last-free-lane`, with a budget of 8, on a crowd
 | Before | passed | 707 | 157 | 536 |
 | Once the budget is spent, what the base repeats is neither shrunk nor studied | passed | 308 | 27 | 269 |
 | The same | passed | 262 | 23 | 221 |
+| The same, for `shorter-lease` | passed | 275 | 29 | 227 |
 
 A round of that kind took 0.04 core-seconds to compare, against 5 to 14. But the gate is no cheaper than the 200 above, and the change does nothing while there is budget left.
 Most of the cost is elsewhere. One test of 704 variations, with 67 and 66 failures, took 274 core-seconds: its limit counts events, and does not see the time that histories take to check.
