@@ -405,9 +405,13 @@ fn what_is_left_of_a_dead_cluster_is_saved_and_restored_only_under_a_flag() {
 fn a_backup_reaches_the_cluster_through_tls() {
     let mut cluster = Secured::serving();
     eventually("all five are members", || cluster.operate(&["status"]).status.success());
+    let back_up = |cluster: &Secured, node: u8, folder: &str| {
+        let files = [&format!("node{node}/node.toml"), folder].map(|name| cluster.path(name));
+        assert_success(&feed(chainkv().arg("backup").args(files), ""));
+    };
+    (0..5).for_each(|node| back_up(&cluster, node, &format!("copy{node}")));
     cluster.nodes.pop();
-    let files = ["node4/node.toml", "copy"].map(|name| cluster.path(name));
-    assert_success(&feed(chainkv().arg("backup").args(files), ""));
+    back_up(&cluster, 4, "copy");
 }
 
 #[test]

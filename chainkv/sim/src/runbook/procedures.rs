@@ -70,19 +70,26 @@ pub async fn end_wait(terminal: Terminal, node: NodeId) -> bool {
 
 /// The last part of a restore to this node.
 pub async fn recover_restored(terminal: Terminal, node: NodeId) -> bool {
-    let mut refusals = 0;
+    let (mut refusals, mut is_in_doubt) = (0, false);
     while refusals < REFUSALS_MAX {
         terminal.wait(LOOK_EVERY).await;
         let survey = Survey::of(&terminal, &everyone()).await;
         if survey.serving > 0 {
             return true;
         }
+        // After `UNKNOWN` the manual says to look at the status, which names no wait while an order stands.
+        let waits = Vec::from_iter(survey.statuses.iter().flatten().filter_map(Status::wait));
+        if is_in_doubt && waits.is_empty() {
+            continue;
+        }
         let own = survey.statuses[node.index()].as_ref();
-        let has_rival = own.is_ok_and(|it| !it.field("other_lineages").is_empty());
+        let has_rival = own.is_ok_and(|it| !it.field("other_lineages").is_empty())
+            || waits.contains(&Wait::Split);
         match recover(&terminal, &everyone(), has_rival.then_some(node)).await {
             Ok(()) => return true,
             Err(Failure::NothingDone(_)) => refusals += 1,
-            Err(Failure::StillSplit(_) | Failure::Unknown(_)) => {}
+            Err(Failure::StillSplit(_)) => {}
+            Err(Failure::Unknown(_)) => is_in_doubt = true,
         }
     }
     false

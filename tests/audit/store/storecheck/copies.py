@@ -222,4 +222,4 @@ def overlapping_backups(run: Run) -> None:
         raise CannotRun('a single backup fails too')
     with concurrent.futures.ThreadPoolExecutor() as pool:
         statuses = list(pool.map(back_up, ['first', 'second']))
-    run.expect('S71', 0 in statuses, f'they exited with {statuses}')
+    run.expect('S71', statuses == [0, 0], f'they exited with {statuses}')

@@ -73,7 +73,7 @@ PROMISES = {
     'S68': 'Rot in cold data is found and mended, on up to four nodes at once',
     'S69': 'Those nodes are rebuilt one at a time, and writes go on',
     'S70': 'Once full disks have room again, service resumes by itself',
-    'S71': 'Of two overlapping backups for one node, at least one is made',
+    'S71': 'Two overlapping backups for one node are both made',
 }
 
 PARTS = {part.__name__: part for part in (
