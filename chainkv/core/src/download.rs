@@ -125,12 +125,15 @@ impl Download {
         Some(length)
     }
 
+    pub(crate) fn has_catalog(&self) -> bool {
+        let is_whole =
+            |text: &Vec<u8>| self.catalog.is_some_and(|it| it.bytes == text.len() as u64);
+        matches!(&self.stage, Stage::Listing(text) if is_whole(text)) && !self.is_writing()
+    }
+
     /// The catalog, once it has come and no file is being written. Answer with [`Download::fetch`].
     pub(crate) fn take_catalog(&mut self) -> Option<Catalog> {
-        let Stage::Listing(text) = &self.stage else { return None };
-        if self.is_writing() || text.len() as u64 != self.catalog?.bytes {
-            return None;
-        }
+        let (Stage::Listing(text), true) = (&self.stage, self.has_catalog()) else { return None };
         let catalog = codec::decode(text)?;
         self.stage = Stage::Comparing;
         Some(catalog)

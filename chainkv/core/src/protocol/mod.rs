@@ -402,6 +402,7 @@ impl Protocol {
                 self.learn_of_start(io, self.store.checkpoint().epoch);
             }
         }
+        self.store.hold_merges(self.catch_up.awaits_store());
         self.advance_pending_reply(io);
         self.pass_on_syncs(io);
         self.apply(io)?;

@@ -29,6 +29,8 @@ pub(super) struct Checkpoints {
     rest: Option<u8>,
     merging: Merging,
     is_back: bool,
+    /// Whether a snapshot is waiting for the jobs to end.
+    is_held: bool,
     /// Counts the jobs that writes may have to wait for, and says when the latest began.
     pub(super) step: (u64, Instant),
 }
@@ -62,6 +64,7 @@ impl Checkpoints {
             rest: None,
             merging: Merging::Idle,
             is_back: false,
+            is_held: false,
             step,
         }
     }
@@ -108,6 +111,10 @@ impl Checkpoints {
         if let Some(ticks @ 1..) = &mut self.rest {
             (*ticks, self.is_back) = (*ticks - 1, true);
         }
+    }
+
+    pub(super) fn hold_merges(&mut self, is_held: bool) {
+        self.is_back |= core::mem::replace(&mut self.is_held, is_held) && !is_held;
     }
 
     pub(super) fn has_one_waiting(&self) -> bool {
@@ -163,6 +170,7 @@ impl Checkpoints {
         let (Some(engine), None | Some(0)) = (&self.engine, self.rest) else { return };
         let is_behind = engine.is_behind();
         if matches!(self.merging, Merging::Idle)
+            && !self.is_held
             && let Some(merge) = engine.next_merge()
         {
             self.merging = Merging::Running;

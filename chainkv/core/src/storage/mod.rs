@@ -452,6 +452,11 @@ impl Store {
         Ok(checkpoints.has_committed(host, result)?.then_some(view))
     }
 
+    /// One merge follows another at once, so a backlog of them would keep a snapshot waiting until the last.
+    pub(crate) fn hold_merges(&mut self, is_held: bool) {
+        self.table.checkpoints.hold_merges(is_held);
+    }
+
     pub(crate) fn tick_checkpoints(&mut self) {
         self.table.checkpoints.tick();
     }

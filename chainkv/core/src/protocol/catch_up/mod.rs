@@ -111,6 +111,10 @@ impl CatchUp {
         self.source.as_ref().is_some_and(|source| source.sends_snapshot)
     }
 
+    pub(super) fn awaits_store(&self) -> bool {
+        self.is_copying_snapshot() && self.snapshot.awaits_store()
+    }
+
     /// Whether this node would need only a moment to join a chain.
     pub(super) fn is_caught_up(&self, store: &Store, health: &Health, now: Instant) -> bool {
         let best = health.peers.heard(now).map(|(_, peer)| peer.last_position).max();

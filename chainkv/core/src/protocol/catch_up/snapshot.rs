@@ -118,6 +118,11 @@ impl SnapshotReceiver {
         emit!(io.host, CheckEvent::SnapshotSaved { lender, bytes: self.saved_bytes });
     }
 
+    /// Whether its next step is one that needs [`Store::can_install`].
+    pub(super) fn awaits_store(&self) -> bool {
+        self.incoming.as_ref().is_some_and(|it| it.is_complete() || self.download.has_catalog())
+    }
+
     /// Takes the next step that needs no answer from the lender. Returns whether the copy is over.
     pub(super) fn advance(&mut self, io: &mut Io<'_>, store: &mut Store, lender: NodeId) -> bool {
         let Some(incoming) = self.incoming.take() else { return false };
