@@ -28,3 +28,20 @@ compilations, more than most hunts use, and would need `llvm-profdata` everywher
 
 In 40 seeds, 11 runs started again, which added 17% to their events. Each was for a kill inside a job's wait, and 7 of those kills had a fixed time and target.
 Putting such a kill off in long runs only was rejected: a fault would then mean something else once its plan had been shrunk.
+
+## Small savings in the store's simulation
+
+Instructions by callgrind, without the counts. The trace hashes stayed the same.
+
+| Change | An idle cluster, 71,000 events | Reference seed 3, 241,000 events |
+|---|--:|--:|
+| Before | 700 million | 2,539 million |
+| Skip a peer's allowance while it is zero | 708 | 2,547 |
+| In its place: ask for witnesses only on a crowded link, and look for full links only if one is reported | 583 | 2,422 |
+
+The first guess was wrong, since an idle cluster's allowance is not zero.
+
+In short runs, two things stood out of a flat profile. The scanning client named and sorted every key for each scan (5.6% of the samples), and now sorts numbers.
+Scrubbing took 7.9%, since two runs in five scrubbed every 0.25 to 5 s. They now do every 1 to 10 s. Reference seeds are as they were.
+
+**The goal of 0.4 of the earlier cost of a checked seed is out of reach this way.** Applying entries is 17% of a seed, lookups 12%, ticks 9%, and clients and checks 15%. No function has over 3%.

@@ -82,6 +82,15 @@ impl Key {
     }
 }
 
+impl Key {
+    /// A number that orders keys as their names do, and is far cheaper to make than a name.
+    pub fn rank_by_name(&self) -> u64 {
+        let digits = self.index().checked_ilog10().unwrap_or(0) + 1;
+        let left_aligned = u64::from(self.index()) * 10_u64.pow(10 - digits);
+        u64::from(SPACES[self.space() as usize].1) << 48 | left_aligned << 4 | u64::from(digits)
+    }
+}
+
 impl fmt::Display for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}{}", SPACES[self.space() as usize].1 as char, self.index())
@@ -119,4 +128,11 @@ impl Deref for Keys {
     fn deref(&self) -> &[Key] {
         &self.keys[..self.count.into()]
     }
+}
+
+#[test]
+fn ranks_order_keys_as_their_names_do() {
+    let mut keys = Vec::from_iter((0..5_000).chain(3_999_990..4_000_010).map(Key));
+    keys.sort_by_key(Key::rank_by_name);
+    assert!(keys.iter().map(Key::to_string).is_sorted_by(|name, next| name < next));
 }

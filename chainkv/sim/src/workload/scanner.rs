@@ -21,10 +21,11 @@ pub struct Scanner {
     pub conn: ConnId,
     node: NodeId,
     unread: Vec<u8>,
-    /// The keys that clients had used when the scan began, and those that must exist, by name.
-    used: Vec<(String, Key)>,
-    lasting: Vec<String>,
-    listed: Vec<String>,
+    /// The keys that clients had used when the scan began, and those that must exist. All
+    /// three lists are in order of name.
+    used: Vec<Key>,
+    lasting: Vec<Key>,
+    listed: Vec<Key>,
     /// The page that is awaited, as an operation, and its key. Without one, `DBSIZE` is awaited.
     page: Option<(OpId, String)>,
     /// The cursor of the next page, while the client takes its time over the last.
@@ -39,12 +40,11 @@ impl Scanner {
         generator: &Generator,
         password: Option<&str>,
     ) -> Option<Scanner> {
-        let keys = generator.touched_groups().into_iter().flat_map(|group| group.to_vec());
-        let mut used: Vec<_> = keys.map(|key| (key.to_string(), key)).collect();
-        used.sort_unstable();
+        let mut used =
+            Vec::from_iter(generator.touched_groups().iter().flat_map(|it| it.iter().copied()));
+        used.sort_by_cached_key(Key::rank_by_name);
         used.first()?;
-        let lasting = used.iter().filter(|(_, key)| generator.lasts(*key));
-        let lasting = lasting.map(|(name, _)| name.clone()).collect();
+        let lasting = used.iter().copied().filter(|&key| generator.lasts(key)).collect();
         let node = NodeId(clients.rng(CLIENT).below(NODES as u64) as u8);
         let conn = clients.connect(CLIENT, node);
         if let Some(password) = password {
@@ -66,8 +66,9 @@ impl Scanner {
     fn ask(&mut self, clients: &mut dyn Clients, record: &mut Record, cursor: i64) {
         let mut rng = clients.rng(CLIENT);
         let count = 1 + rng.below(2 + self.used.len() as u64 / 4);
-        let next = self.used.partition_point(|(name, _)| Some(name) <= self.listed.last());
-        let (name, key) = &self.used[(next + rng.below(count) as usize) % self.used.len()];
+        let last = self.listed.last().map(Key::rank_by_name);
+        let next = self.used.partition_point(|key| Some(key.rank_by_name()) <= last);
+        let key = &self.used[(next + rng.below(count) as usize) % self.used.len()];
         resp::say(clients, self.conn, &format!("SCAN {cursor} COUNT {count}"));
         let details = Details {
             client: CLIENT,
@@ -79,7 +80,7 @@ impl Scanner {
             hint: None,
         };
         let op = record.call(self.conn, Command::Exists(Keys::from_iter([*key])), details);
-        self.page = Some((op, name.clone()));
+        self.page = Some((op, key.to_string()));
     }
 
     pub fn received(
@@ -132,9 +133,11 @@ impl Scanner {
         let reply = Outcome::Returned(Reply::Integer(keys.contains(&name).into()));
         record.end(op, if is_on_page { reply } else { Outcome::Refused }, EventTime::of(clients));
         for key in keys {
-            if self.listed.last() >= Some(&key) || Key::parse(key.as_bytes()).is_none() {
+            let last = self.listed.last().map(Key::rank_by_name);
+            let is_next = |it: &Key| Some(it.rank_by_name()) > last && it.to_string() == key;
+            let Some(key) = Key::parse(key.as_bytes()).filter(is_next) else {
                 return Err(self.broken("SCAN gives a wrong key", format!("listed {key:?}")));
-            }
+            };
             self.listed.push(key);
         }
         if cursor != 0 {
@@ -145,7 +148,9 @@ impl Scanner {
             return Ok(());
         }
         resp::say(clients, self.conn, "DBSIZE");
-        match self.lasting.iter().find(|key| self.listed.binary_search(key).is_err()) {
+        let place =
+            |key: &Key| self.listed.binary_search_by_key(&key.rank_by_name(), Key::rank_by_name);
+        match self.lasting.iter().find(|key| place(key).is_err()) {
             Some(key) => Err(self.broken("SCAN misses a key", format!("left out {key}"))),
             None => Ok(()),
         }

@@ -359,23 +359,25 @@ impl Health {
     }
 
     /// The third shortest of the nodes' delays of one kind, or the longest if fewer are heard.
-    fn usual(&self, now: Instant, kind: fn(Delays) -> u32) -> Span {
+    fn usual(&self, now: Instant, kind: impl Fn(Delays) -> u32) -> Span {
         millis(self.usual_of(now, kind))
     }
 
-    fn usual_of(&self, now: Instant, kind: fn(Delays) -> u32) -> u32 {
+    fn usual_of(&self, now: Instant, kind: impl Fn(Delays) -> u32) -> u32 {
         let mut delays = [None; NODES];
         self.all_delays(now).for_each(|(node, it)| delays[node.index()] = Some(kind(it)));
         delays.sort_unstable();
         delays.into_iter().flatten().take(MAJORITY).last().unwrap_or(0)
     }
 
+    #[inline(always)]
     fn all_delays(&self, now: Instant) -> impl Iterator<Item = (NodeId, Delays)> {
         let others = self.peers.heard(now).map(|(node, status)| (node, status.delays));
         others.chain([(self.me, self.delays(now))])
     }
 
-    /// This node's own delays.
+    /// This node's own delays. Most callers want only one, and inlining spares them the others.
+    #[inline(always)]
     pub(super) fn delays(&self, now: Instant) -> Delays {
         Delays {
             sync_ms: in_millis(self.syncs.latency(now)),

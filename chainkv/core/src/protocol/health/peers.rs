@@ -71,15 +71,18 @@ impl Peers {
 
     /// How much later than otherwise a peer's messages may be, with nothing wrong but the load. A
     /// peer that the others miss too has failed, and is not waited for.
+    #[inline]
     pub(super) fn allowance(&self, peer: NodeId, now: Instant) -> Span {
         let is_crowded =
             self.crowded_at[peer.index()].is_some_and(|at| now.since(at) < self.silence);
+        if is_crowded && self.has_witness(peer, now) { self.allowance } else { Span::ZERO }
+    }
+
+    /// Whether another peer hears this one on time, or else there is none to ask.
+    #[cold]
+    fn has_witness(&self, peer: NodeId, now: Instant) -> bool {
         let witnesses = || self.on_time(now).filter(|&(node, _)| node != peer);
-        let is_up = || {
-            witnesses().next().is_none()
-                || witnesses().any(|(_, it)| it.hears_on_time.contains(peer))
-        };
-        if is_crowded && is_up() { self.allowance } else { Span::ZERO }
+        witnesses().next().is_none() || witnesses().any(|(_, it)| it.hears_on_time.contains(peer))
     }
 
     /// The peers that are heard without any [`Self::allowance`].
@@ -121,6 +124,11 @@ impl Peers {
     /// All the peers for which that holds.
     fn loaded(&self, now: Instant) -> NodeSet {
         let mut ends = NodeSet::default();
+        if self.busy_links.is_empty()
+            && self.latest.iter().flatten().all(|it| it.0.busy_links.is_empty())
+        {
+            return ends;
+        }
         let own = [(self.me, self.busy_links)];
         for (from, to) in self.heard(now).map(|(node, it)| (node, it.busy_links)).chain(own) {
             if !to.is_empty() {
@@ -206,7 +214,9 @@ impl Peers {
     ) -> impl Iterator<Item = (NodeId, &Status)> {
         all_nodes().filter_map(move |node| {
             let (status, at) = self.latest(node)?;
-            (now.since(at) < self.silence + self.allowance(node, now)).then_some((node, status))
+            let age = now.since(at);
+            (age < self.silence || age < self.silence + self.allowance(node, now))
+                .then_some((node, status))
         })
     }
 

@@ -201,7 +201,7 @@ impl Protocol {
 
     fn knows_member(&self, now: Instant, holds: impl Fn(&Status) -> bool) -> bool {
         let is_one = |status: &Status| status.healthy && holds(status);
-        is_one(&self.status(now)) || self.health.peers.heard(now).any(|(_, peer)| is_one(peer))
+        self.health.peers.heard(now).any(|(_, peer)| is_one(peer)) || is_one(&self.status(now))
     }
 
     pub(super) fn tick_reconfiguration(&mut self, io: &mut Io<'_>, now: Instant) {
