@@ -90,7 +90,7 @@ impl Protocol {
             return Ok(());
         }
         let is_ordered = self.kept(now) == Some(other.id);
-        let may_give_up = if self.has_confirmed(other, now) {
+        let may_give_up = if self.has_confirmed(other, now) && self.fits(other) {
             is_ordered
         } else if self.knows_sound_chain(now) || self.health.verdict(now) == Some(Verdict::Healthy)
         {

@@ -15,6 +15,7 @@ use crate::record::FIRST_OWN_CLIENT;
 use chainkv_core::{NODES, Wait};
 use reprise::plan::Violation;
 use reprise::{Clients, ConnId, NodeId, Span};
+use std::collections::BTreeMap;
 
 /// Nodes ask operators for this whenever they ask clients for a password.
 pub const OPERATOR_PASSWORD: &str = "abracadabra";
@@ -51,8 +52,9 @@ pub struct Operator {
     /// The log that there is to catch up with. Later entries are the checks' own, and have no end.
     target_index: Option<u64>,
     /// The furthest that each node has got: the index that it has applied, and how much it has
-    /// received of a snapshot. A copy that keeps starting again gets no further.
-    furthest: [(u64, u64); NODES],
+    /// received of a snapshot. A copy that keeps starting again gets no further, but one of another
+    /// lineage is another copy.
+    furthest: [BTreeMap<String, (u64, u64)>; NODES],
     /// When a node last got further than ever.
     pub(super) progress_at: Option<Span>,
 }
@@ -236,7 +238,8 @@ impl Operator {
     pub fn superseded(&mut self, node: NodeId, now: Span) -> bool {
         let was_told = std::mem::take(&mut self.told_to_yield[node.index()]);
         if was_told {
-            (self.furthest[node.index()], self.progress_at) = ((0, 0), Some(now));
+            self.furthest[node.index()].clear();
+            self.progress_at = Some(now);
         }
         was_told
     }
@@ -257,10 +260,12 @@ impl Operator {
         }
         let node = &self.nodes[at];
         let applied = node.number("applied_index:").zip(self.target_index).map(|(a, b)| a.min(b));
+        let lineage = node.field("lineage:").unwrap_or_default();
         if let Some(reached) = applied.zip(node.number("rebuild_bytes:"))
-            && reached > self.furthest[at]
+            && reached > self.furthest[at].get(lineage).copied().unwrap_or_default()
         {
-            (self.furthest[at], self.progress_at) = (reached, Some(now));
+            self.furthest[at].insert(lineage.into(), reached);
+            self.progress_at = Some(now);
         }
         let is_whole = |node: &Watched| {
             node.field("chain:").is_some_and(|chain| chain.split('>').count() == NODES)
