@@ -18,8 +18,22 @@ pub(crate) struct MonotonicClock {
     base: u64,
     from: u64,
     drift: i64,
-    /// When it stood still.
-    suspensions: Vec<(u64, u64)>,
+    stops: Vec<Stop>,
+}
+
+/// A time for which a clock stood still.
+#[derive(Clone, Copy)]
+struct Stop {
+    from: u64,
+    until: u64,
+    /// Whether the machine knows of it, as it does of a suspension and not of a freeze.
+    is_known: bool,
+}
+
+impl Stop {
+    fn length_by(&self, now: u64) -> u64 {
+        self.until.min(now).saturating_sub(self.from)
+    }
 }
 
 impl MonotonicClock {
@@ -52,22 +66,27 @@ impl MonotonicClock {
         std::mem::replace(&mut self.drift, drift) != drift
     }
 
-    pub fn suspend(&mut self, from: u64, until: u64) {
+    pub fn stop(&mut self, from: u64, until: u64, is_known: bool) {
         let from = from.max(self.from);
         if from < until {
             (self.base, self.from) = (self.read(from), until);
-            self.suspensions.push((from, until));
+            self.stops.push(Stop { from, until, is_known });
         }
     }
 
     /// Cuts any suspension short.
     pub fn resume(&mut self, now: u64) {
         self.from = self.from.min(now);
-        self.suspensions.iter_mut().for_each(|(_, until)| *until = now.min(*until));
+        self.stops.iter_mut().for_each(|stop| stop.until = now.min(stop.until));
     }
 
+    pub fn stopped_for(&self, now: u64) -> u64 {
+        self.stops.iter().map(|stop| stop.length_by(now)).sum()
+    }
+
+    /// The part of that which the machine knows of.
     pub fn suspended_for(&self, now: u64) -> u64 {
-        self.suspensions.iter().map(|&(from, until)| until.min(now).saturating_sub(from)).sum()
+        self.stops.iter().filter(|stop| stop.is_known).map(|stop| stop.length_by(now)).sum()
     }
 }
 

@@ -282,6 +282,7 @@ fn the_order_of_a_directory_varies_between_runs() {
 fn the_clocks_keep_their_promises_under_faults() {
     let says = |case, luck, fault| C.simulate(case, luck, fault).lines;
     assert_eq!(says("boot_time", 1, fault("1s", "3s", json!("suspend"))), ["1"]);
+    assert_eq!(says("boot_time", 1, fault("1s", "3s", json!("freeze"))), ["0"]);
     let set_back = json!({ "clock_offset": { "micros": -100_000 } });
     assert_eq!(says("sleep_until", 1, fault("1s", "5s", set_back)), ["1"]);
     for luck in 0..10 {

@@ -49,38 +49,54 @@ impl Expansion<'_> {
         }
     }
 
-    /// The fault that makes the most of this one, given the plan's others: a disk must have been
-    /// saved to be loaded, and a backup made to be restored. Two machines of one node do most harm on
-    /// two sides of a partition.
-    pub(super) fn companion(&self, fault: &Fault, others: &[Fault]) -> Option<Fault> {
-        let rng = || self.rng("companion", &fault.salt.to_string());
-        match &fault.action {
+    /// The faults that make the most of this one, given the plan's others: a disk must have been
+    /// saved to be loaded, and a backup made to be restored.
+    pub(super) fn companions(&self, fault: &Fault, others: &[Fault]) -> Vec<Fault> {
+        let rng = &mut self.rng("companion", &fault.salt.to_string());
+        let is_done = |action: &_| others.iter().any(|it| it.action == *action && it.at < fault.at);
+        let mut companions = match &fault.action {
             Action::LoadDisk(image) => {
-                let save = Action::SaveDisk(image.clone());
                 let ages = self.rules.faults[&FaultKind::LoadDisk].by;
-                let at = fault.at - rounded(ages.log_uniform(&mut rng())).min(fault.at * 2 / 3);
-                let is_saved = others.iter().any(|it| it.action == save && it.at < fault.at);
-                (!is_saved).then(|| Fault::timed(at, Span::ZERO, Target::All, save))
+                let at = fault.at - rounded(ages.log_uniform(rng)).min(fault.at * 2 / 3);
+                vec![Fault::timed(at, Span::ZERO, Target::All, Action::SaveDisk(image.clone()))]
             }
-            Action::Spare { stale_peers: Some(peers), hangs_for, stale_on_waking, .. }
-                if fault.on.is_none() =>
-            {
-                let side = Target::AnyOf(vec![peers.clone(), Target::Replaced]);
-                let cut = Action::Partition { from: None, one_way: false, clients: false };
-                let lasts = self.rules.faults[&FaultKind::Partition].lasts.clamp(fault.lasts);
-                let after = if *stale_on_waking { *hangs_for } else { Span::micros(1) };
-                (self.rules.allows(FaultKind::Partition) && rng().percent(60))
-                    .then(|| Fault::timed(fault.at + after, lasts, side, cut))
-            }
+            Action::Spare { .. } if fault.on.is_none() => return self.around_spare(fault, rng),
             Action::Operator(step) => {
-                let (_, needed) = self.catalog.runbook.iter().find(|(name, _)| name == step)?;
-                let needed = Action::Operator(needed.clone()?);
-                let at = rounded(fault.at * rng().between(30, 95) / 100);
+                let step = self.catalog.runbook.iter().find(|(name, _)| name == step);
+                let Some((_, Some(needed))) = step else { return Vec::new() };
+                let at = rounded(fault.at * rng.between(30, 95) / 100);
                 let lasts = self.rules.faults[&FaultKind::Operator].lasts.high;
-                let is_done = others.iter().any(|it| it.action == needed && it.at < fault.at);
-                (!is_done).then(|| Fault::timed(at, lasts, self.one_node(&mut rng()), needed))
+                vec![Fault::timed(at, lasts, self.one_node(rng), Action::Operator(needed.clone()))]
             }
-            _ => None,
+            _ => Vec::new(),
+        };
+        companions.retain(|it| !is_done(&it.action));
+        companions
+    }
+
+    /// Two machines of one node do most harm on two sides of a partition. And connections break when
+    /// an address moves; a peer that kept its own would never meet the other machine.
+    fn around_spare(&self, fault: &Fault, rng: &mut Rng) -> Vec<Fault> {
+        let Action::Spare { stale_peers, hangs_for, stale_on_waking, .. } = &fault.action else {
+            unreachable!("it is a spare")
+        };
+        let split_at = fault.at + if *stale_on_waking { *hangs_for } else { Span::micros(1) };
+        let mut faults = Vec::new();
+        if let Some(peers) = stale_peers
+            && self.rules.allows(FaultKind::Partition)
+            && rng.percent(60)
+        {
+            let side = Target::AnyOf(vec![peers.clone(), Target::Replaced]);
+            let cut = Action::Partition { from: None, one_way: false, clients: false };
+            let lasts = self.rules.faults[&FaultKind::Partition].lasts.clamp(fault.lasts);
+            faults.push(Fault::timed(split_at, lasts, side, cut));
         }
+        if self.rules.allows(FaultKind::BreakConnections) && rng.percent(75) {
+            let moves = [fault.at.saturating_sub(Span::micros(1)), split_at];
+            faults.extend(moves.into_iter().take(1 + usize::from(*stale_on_waking)).map(|at| {
+                Fault::timed(at, Span::ZERO, fault.target.clone(), Action::BreakConnections)
+            }));
+        }
+        faults
     }
 }

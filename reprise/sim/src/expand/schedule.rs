@@ -60,7 +60,7 @@ impl Expansion<'_> {
             let salt = 1 + rng.below(9_999) as u32;
             let crash_point = self.call_to_fail(kind, salt);
             let fault = Fault { on, salt, crash_point, ..Fault::timed(at, lasts, target, action) };
-            faults.extend(self.companion(&fault, &faults));
+            faults.extend(self.companions(&fault, &faults));
             faults.push(fault);
         }
         faults

@@ -75,7 +75,7 @@ impl Inspector for World<'_> {
     }
 
     fn suspended_for(&self, node: NodeId) -> Span {
-        Span::micros(self.machines[node.index()].monotonic.suspended_for(self.present()))
+        Span::micros(self.machines[node.index()].monotonic.stopped_for(self.present()))
     }
 
     fn jobs_spawned(&self, node: NodeId) -> u32 {

@@ -92,7 +92,7 @@ impl World<'_> {
             return false;
         }
         machine.time_sync.steady_until = machine.time_sync.steady_until.max(until + STEADY_MARGIN);
-        machine.monotonic.suspend(from, until);
+        machine.monotonic.stop(from, until, true);
         self.retime_timers(node, from);
         self.fire_timers_early(node, until);
         true
@@ -103,7 +103,7 @@ impl World<'_> {
     pub fn freeze_clocks(&mut self, node: NodeId, from: u64, until: u64) {
         let (machine, noticed_at) = (self.machine(node), until + STEADY_MARGIN);
         machine.time_sync.steady_until = machine.time_sync.steady_until.max(noticed_at);
-        machine.monotonic.suspend(from, until);
+        machine.monotonic.stop(from, until, false);
         machine.wall.suspend(from, until);
         self.retime_timers(node, from);
         self.schedule(noticed_at, Due::AdjustClocks(node));

@@ -43,7 +43,7 @@ impl<'a> Mutator<'a> {
         let salt = self.salt();
         let crash_point = self.swarm.call_to_fail(action.kind(), salt);
         let fault = Fault { on, salt, crash_point, ..Fault::timed(at, lasts, target, action) };
-        self.plan.faults.extend(self.swarm.companion(&fault, &self.plan.faults));
+        self.plan.faults.extend(self.swarm.companions(&fault, &self.plan.faults));
         self.plan.faults.push(fault);
     }
 
