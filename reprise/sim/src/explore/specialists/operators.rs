@@ -51,6 +51,9 @@ fn operate(mutator: &mut Mutator<'_>, action: Action, before: Span) -> Span {
     let (first_new, node) = (mutator.plan.faults.len(), mutator.any_node());
     let mut at = outage(mutator, &Moment::plain(before, node));
     let (absent, return_at) = absent(&mutator.plan.faults[first_new..], at);
+    if mutator.rng.percent(50) {
+        hide_from_operator(&mut mutator.plan.faults[first_new..], at);
+    }
     let present = Vec::from_iter(mutator.nodes().filter(|node| !absent.contains(node)));
     let node = *mutator.rng.pick(&present).filter(|_| mutator.rng.percent(80)).unwrap_or(&node);
     let lasts = mutator.reaction_times(100, 400);
@@ -78,6 +81,16 @@ fn absent(faults: &[Fault], at: Span) -> (Vec<NodeId>, Span) {
     match absences.map(|it| (&it.target, it.at + it.lasts)).max_by_key(|&(_, end)| end) {
         Some((Target::Nodes(nodes), end)) if end > at => (nodes.clone(), end),
         _ => (Vec::new(), at),
+    }
+}
+
+/// Has the partitions that last beyond `at` cut clients off too. An operator goes on without a node
+/// only if it does not answer.
+fn hide_from_operator(faults: &mut [Fault], at: Span) {
+    for fault in faults.iter_mut().filter(|it| it.at + it.lasts > at) {
+        if let Action::Partition { clients, .. } = &mut fault.action {
+            *clients = true;
+        }
     }
 }
 
