@@ -46,7 +46,7 @@ and the simulated operator repeated its order at once. It now looks at the statu
 **Two overlapping backups for one node take each other's connections.** One failed in one run, and both in another, with exit status 2. That is not fixed: `check overlapping_backups` shows it.
 
 **A split that the checks do not excuse,** once in 14,500 short runs of the default hunt. A recovery's head is rolled back just before the absent nodes give their data up, and all five then report `split`.
-We did not find out whether the store or the check is wrong. [The plan](split-after-a-recovered-head-rolls-back.plan.json) has five faults.
+[The store was wrong](bugs/sealed-node-never-follows.md).
 
 ## The stories that moved
 

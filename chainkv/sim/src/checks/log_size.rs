@@ -14,6 +14,8 @@ use reprise::{NodeId, Span};
 
 /// A node cannot know at once that a rebuild has ended, and may be paused or cut off meanwhile.
 const PINNED_FOR: Span = Span::secs(180);
+/// A process that has restarted reads its older log in the background, and removes none until then.
+const READING_MAX: Span = Span::secs(60);
 
 pub struct LogSize {
     settings: Settings,
@@ -24,6 +26,8 @@ pub struct LogSize {
     transfers: [Option<Span>; NODES],
     /// When each last lent one.
     loans: [Option<Span>; NODES],
+    /// Whether each has restarted, and has removed no log since.
+    may_be_reading: [bool; NODES],
 }
 
 impl LogSize {
@@ -33,6 +37,7 @@ impl LogSize {
             unchecked: [None; NODES],
             transfers: [None; NODES],
             loans: [None; NODES],
+            may_be_reading: [false; NODES],
         }
     }
 
@@ -46,6 +51,11 @@ impl LogSize {
 
     pub fn down(&mut self, node: NodeId) {
         self.unchecked[node.index()] = None;
+        self.may_be_reading[node.index()] = true;
+    }
+
+    pub fn trimmed(&mut self, node: NodeId) {
+        self.may_be_reading[node.index()] = false;
     }
 
     /// The node's log must just have been followed.
@@ -55,6 +65,11 @@ impl LogSize {
         node: NodeId,
         index: u64,
     ) -> Result<(), Violation> {
+        if self.may_be_reading[node.index()]
+            && !chains.has_run_since(node, world.now().saturating_sub(READING_MAX))
+        {
+            return Ok(());
+        }
         let (newest, unchecked) = (logs.newest_file(node), &mut self.unchecked[node.index()]);
         // One more file may have been on its way at the time.
         let due = unchecked.take_if(|&mut (_, then, _)| newest > then + 1);

@@ -370,6 +370,7 @@ impl Checks {
                 self.log_size.checkpointed(view!(self, world, record), node, index)
             }
             CheckEvent::LogTrimmed => {
+                self.log_size.trimmed(node);
                 self.files.trimmed(view!(self, world, record), node);
                 Ok(())
             }

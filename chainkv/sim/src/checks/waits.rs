@@ -24,6 +24,8 @@ impl Waits {
         let uncounted = disks.iter().filter(|it| it.blank || it.restored).count();
         let lacks_disks = (chains.may_lack_disks() || is_marked) && uncounted > NODES / 2;
         match wait {
+            // A replaced machine that is named in a chain takes the vote from its spare.
+            Wait::ReplacedProcess => chains.has_had_two_processes(),
             _ if disks.len() < NODES => false,
             Wait::BlankDisks => lacks_disks,
             Wait::Split => {
@@ -34,8 +36,6 @@ impl Waits {
                     || (lacks_disks && is_among_copies)
                     || (chains.may_be_split() && is_undecidable(&disks))
             }
-            // A replaced machine that is named in a chain takes the vote from its spare.
-            Wait::ReplacedProcess => chains.has_had_two_processes(),
             // Every node runs and has room, and one disk is intact.
             Wait::AbsentNodes | Wait::FullDisk | Wait::OnlyCopies => false,
         }
