@@ -1,14 +1,12 @@
 //! The runs that a command makes to study a failure: their cores, their budget and their progress.
 
 use crate::commands::seconds;
-use crate::farm::Farm;
 use crate::jobs::Jobs;
 use crate::show::{self, counted, note};
 use anyhow::Result;
 use reprise_driver::runner::Build;
 use reprise_driver::triage::{Allowance, BuildOracle};
-use reprise_farm::api::{Key, LoanTerms};
-use reprise_farm::{Cores, Loan};
+use reprise_farm::Loan;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::JoinHandle;
@@ -63,21 +61,10 @@ impl Triage {
         Triage { jobs, allowance, loan: None, display: Some((stop, display)) }
     }
 
-    /// The same, but it also uses the cores that this farm, if any, lends for these builds.
-    pub fn borrowing(
-        mut self,
-        farm: Option<&Farm>,
-        build: &Build,
-        other: Option<&Build>,
-    ) -> Result<Triage> {
-        let Some(farm) = farm else { return Ok(self) };
-        let (build, other_build) =
-            (farm.upload(build)?, other.map(|it| farm.upload(it)).transpose()?);
-        let terms = LoanTerms { key: Key::random(), build, other_build, campaign: None };
-        let cores =
-            Cores { own: self.jobs.count(), wanted: LoanTerms::CORES_MAX, after: Duration::ZERO };
-        self.loan = Some(Loan::open(&farm.client, terms, cores));
-        Ok(self)
+    /// The same, but it also uses the cores of this loan.
+    pub fn borrowing(mut self, loan: Option<Arc<Loan>>) -> Triage {
+        self.loan = loan;
+        self
     }
 
     pub fn oracle(&self, build: &Build) -> Result<BuildOracle> {

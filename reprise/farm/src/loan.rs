@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 /// How often the farm is asked how many cores it has lent.
 const POLL: Duration = Duration::from_millis(100);
-const POLL_IN_OUTAGE: Duration = Duration::from_secs(1);
+/// The same in an outage, and while none are wanted.
+const SLOW_POLL: Duration = Duration::from_secs(1);
 /// The cores are given back when no run has been under way for this long.
 const IDLE_MAX: Duration = Duration::from_secs(2);
 
@@ -161,12 +162,18 @@ impl Drop for Loan {
 
 /// Tells the farm how many cores are wanted, until the loan is dropped.
 fn keep_open(loan: &Weak<Loan>, client: &Client, cores: Cores, open: impl Fn()) {
-    let began = Instant::now();
+    let (began, mut said) = (Instant::now(), None::<(u32, Instant)>);
     open();
     while let Some(loan) = loan.upgrade() {
         let State { under_way, last_used, .. } = *loan.state();
-        let is_used = under_way > 0 || last_used.unwrap_or(began).elapsed() < IDLE_MAX;
+        let is_used = under_way > 0 || last_used.is_some_and(|it| it.elapsed() < IDLE_MAX);
         let wanted = if is_used && began.elapsed() >= cores.after { cores.wanted } else { 0 };
+        if wanted == 0 && said.is_some_and(|(cores, at)| cores == 0 && at.elapsed() < SLOW_POLL) {
+            drop(loan);
+            std::thread::sleep(POLL / 4);
+            continue;
+        }
+        said = Some((wanted, Instant::now()));
         let lent = match client.about_loan(&LoanRequest::Want(wanted)) {
             Ok(LoanReply::Cores(lent)) => Some(lent.min(cores.wanted)),
             _ => None,
@@ -174,7 +181,7 @@ fn keep_open(loan: &Weak<Loan>, client: &Client, cores: Cores, open: impl Fn()) 
         loan.change(|state| state.lent = lent.unwrap_or(0) as usize);
         drop(loan);
         if lent.is_none() {
-            std::thread::sleep(POLL_IN_OUTAGE);
+            std::thread::sleep(SLOW_POLL);
             open();
         }
         std::thread::sleep(POLL);

@@ -1,6 +1,7 @@
 //! `reprise explain`
 
 use super::shrink::{default_path, write_plan};
+use crate::farm::{Farm, SHRINKING_CORES};
 use crate::jobs::Jobs;
 use crate::show::{counted, quoted, styled, width};
 use crate::subject::{Named, Subject, SubjectChoice};
@@ -78,7 +79,8 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let mut run = subject.check(&mut runner)?;
     runner.compare_with_recorded(&subject.plan, &run)?;
     let triage = args.effort.begin("Explaining", subject.named.to_string());
-    let triage = triage.borrowing(args.subject.farm.connect()?.as_ref(), &subject.build, None)?;
+    let borrow = |farm: Farm| farm.borrow(&subject.build, None, args.effort.jobs, SHRINKING_CORES);
+    let triage = triage.borrowing(args.subject.farm.connect()?.and_then(borrow));
     let oracle = triage.oracle(&subject.build)?;
     let mut stopped_early =
         matches!(&subject.named, Named::Finding(it) if it.finding.shrunk && !it.finding.minimal);

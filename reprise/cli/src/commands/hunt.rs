@@ -2,7 +2,7 @@
 
 use crate::build_choice::BuildChoice;
 use crate::campaign_choice::{campaign_name, find_local};
-use crate::farm::{self, Farm, FarmChoice, Follower, FollowerRole, SourceChoice};
+use crate::farm::{self, ALL_CORES, Farm, FarmChoice, Follower, FollowerRole, SourceChoice};
 use crate::gate::{self, Base};
 use crate::ignored::{add_to_goal, declared_bugs, ignored_findings};
 use crate::jobs::{Jobs, interrupted};
@@ -225,6 +225,11 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
             }
             lines => lines.context("--lcov: the hunt is on record, but not its lines")?,
         };
+        if let (Some(farm), Some(origin), Some(lines)) = (&farm, &report.origin, &lines)
+            && let Err(error) = farm.client.upload_lines(&origin.name, lines)
+        {
+            note(format_args!("note: the dashboard will not show these lines, because {error}"));
+        }
         show::summary(cx, &state, (&report, lines.as_ref()), &args.detail)
     };
     let Some(named) = base else { return conclude(hunt(&goal)?, None) };
@@ -249,7 +254,8 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
     if base.id() == build.id() {
         note("note: the base is the very build that is hunted, so every bug is inherited");
     }
-    let last = gate::run(&state, [&base, &build], (&goal, args.jobs, farm.as_ref()), hunt)?;
+    let loan = farm.as_ref().and_then(|it| it.borrow(&build, Some(&base), args.jobs, ALL_CORES));
+    let last = gate::run(&state, [&base, &build], (&goal, args.jobs, loan), hunt)?;
     conclude(last, Some((&named, &base)))
 }
 

@@ -1,5 +1,6 @@
 //! `reprise shrink`
 
+use crate::farm::{Farm, SHRINKING_CORES};
 use crate::show::{self, counted, quoted};
 use crate::subject::{Subject, SubjectChoice};
 use crate::triage::Effort;
@@ -34,7 +35,8 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let subject = args.subject.resolve(cx)?;
     let before = subject.plan.faults.len();
     let triage = args.effort.begin("Shrinking", format!("{}, with {before} faults", subject.named));
-    let triage = triage.borrowing(args.subject.farm.connect()?.as_ref(), &subject.build, None)?;
+    let borrow = |farm: Farm| farm.borrow(&subject.build, None, args.effort.jobs, SHRINKING_CORES);
+    let triage = triage.borrowing(args.subject.farm.connect()?.and_then(borrow));
     let oracle = triage.oracle(&subject.build)?;
     let shrunk = match shrink(&oracle, &subject.plan) {
         Ok(shrunk) => shrunk,

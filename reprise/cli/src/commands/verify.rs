@@ -2,7 +2,7 @@
 
 use super::shrink::{add_plan, write_plan};
 use crate::build_choice::BuildChoice;
-use crate::farm::FarmChoice;
+use crate::farm::{ALL_CORES, Farm, FarmChoice};
 use crate::recorded_failures::RecordedFailures;
 use crate::show::{self, Table, counted, grouped, note, quoted};
 use crate::subject::{Named, SubjectChoice, build_of_plan, own_build};
@@ -82,8 +82,9 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         || before
             .as_ref()
             .is_some_and(|build| matches!(nondeterminism(build, plan, None), Ok(Some(_))));
-    let triage = args.effort.begin("Verifying", named.to_string());
-    let triage = triage.borrowing(args.farm.connect()?.as_ref(), &after, before.as_ref())?;
+    let borrow = |farm: Farm| farm.borrow(&after, before.as_ref(), args.effort.jobs, ALL_CORES);
+    let loan = args.farm.connect()?.and_then(borrow);
+    let triage = args.effort.begin("Verifying", named.to_string()).borrowing(loan);
     let oracle = |build: &Build| -> Result<BuildOracle> {
         let oracle = triage.oracle(build)?;
         Ok(if was_nondeterministic { oracle.running_twice() } else { oracle })

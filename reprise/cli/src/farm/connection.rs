@@ -1,14 +1,15 @@
 //! Requests to a farm, which are retried while it is unreachable.
 
 use crate::Context;
-use crate::jobs::interrupted;
+use crate::jobs::{Jobs, interrupted};
 use crate::show::{note, spinner};
 use anyhow::{Context as _, Result, ensure};
 use indicatif::HumanDuration;
 use reprise_campaign::{Campaign, CampaignStatus, Origin, State};
 use reprise_driver::runner::{Build, BuildId, Provenance};
 use reprise_driver::triage::FindingId;
-use reprise_farm::api::{Client, Ending, Error, Status};
+use reprise_farm::api::{Client, Ending, Error, Key, LoanTerms, Status};
+use reprise_farm::{Cores, Loan};
 use reprise_plan::Seed;
 use std::cell::OnceCell;
 use std::sync::Arc;
@@ -22,6 +23,10 @@ const TIMEOUT_AT_FIRST: Duration = Duration::from_secs(30);
 const TIMEOUT: Duration = Duration::from_secs(1800);
 const TIMEOUT_AFTER_CTRL_C: Duration = Duration::from_secs(5);
 const RETRY_EVERY: Duration = Duration::from_secs(1);
+
+/// How many cores to borrow. Shrinking has use for few, since each step depends on the last.
+pub const ALL_CORES: u32 = LoanTerms::CORES_MAX;
+pub const SHRINKING_CORES: u32 = 16;
 
 /// A farm that the user has named.
 pub struct Farm {
@@ -85,6 +90,33 @@ impl Farm {
         let executable = std::fs::read(build.path()).context("cannot read the build")?;
         let _spinner = spinner("Uploading", format!("build {}", build.id().short()));
         Ok(self.ask(|client| client.upload(&executable))?)
+    }
+
+    /// Borrows cores for the runs of one build or two. A command can do without, so it does not wait out
+    /// an outage.
+    pub fn borrow(
+        &self,
+        build: &Build,
+        other: Option<&Build>,
+        jobs: Jobs,
+        wanted: u32,
+    ) -> Option<Arc<Loan>> {
+        if let Err(error) = other.into_iter().chain([build]).try_for_each(|it| self.upload_now(it))
+        {
+            note(format_args!("note: none of the farm's cores are used, because {error:#}"));
+            return None;
+        }
+        let (build, other_build) = (build.id().clone(), other.map(|it| it.id().clone()));
+        let terms = LoanTerms { key: Key::random(), build, other_build, campaign: None };
+        Some(Loan::open(
+            &self.client,
+            terms,
+            Cores { own: jobs.count(), wanted, after: Duration::ZERO },
+        ))
+    }
+
+    fn upload_now(&self, build: &Build) -> Result<()> {
+        Ok(self.client.upload(&std::fs::read(build.path())?).map(drop)?)
     }
 
     /// The campaign with this name, or else the farm's latest.

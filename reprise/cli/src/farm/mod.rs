@@ -7,6 +7,6 @@ mod follower;
 mod source;
 
 pub use choice::{FarmChoice, NetworkChoice};
-pub use connection::{Farm, campaign_status, check_build};
+pub use connection::{ALL_CORES, Farm, SHRINKING_CORES, campaign_status, check_build};
 pub use follower::{Follower, FollowerRole};
 pub use source::SourceChoice;

@@ -1,6 +1,5 @@
 //! Compares the failures of a hunt's rounds with the base, and records what comes of that.
 
-use crate::farm::Farm;
 use crate::ignored::shrunk_example;
 use crate::jobs::{Jobs, interrupted};
 use crate::show::{headline, note};
@@ -13,8 +12,10 @@ use reprise_driver::runner::{Build, Input, Runner};
 use reprise_driver::triage::{
     Allowance, Attribution, BugOrigin, Change, FailureType, FindingId, KnownBug,
 };
+use reprise_farm::Loan;
 use reprise_plan::{FailureKind, Plan, Seed};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 /// The most failures with one symptom that are run on the base.
 const FAILURES_MAX: usize = 1_024;
@@ -24,7 +25,7 @@ pub struct Judge<'a> {
     base: &'a Build,
     head: &'a Build,
     jobs: Jobs,
-    farm: Option<&'a Farm>,
+    loan: Option<Arc<Loan>>,
     /// A finding is judged once, though later rounds may list it again.
     judged: BTreeMap<FindingId, Attribution>,
 }
@@ -34,9 +35,9 @@ impl<'a> Judge<'a> {
         state: &'a State,
         [base, head]: [&'a Build; 2],
         jobs: Jobs,
-        farm: Option<&'a Farm>,
+        loan: Option<Arc<Loan>>,
     ) -> Judge<'a> {
-        Judge { state, base, head, jobs, farm, judged: BTreeMap::new() }
+        Judge { state, base, head, jobs, loan, judged: BTreeMap::new() }
     }
 
     /// Gives each of a round's findings its origin. Returns those that the next round is to ignore.
@@ -197,7 +198,7 @@ impl<'a> Judge<'a> {
         let (what, allowance) =
             (format!("{what} with the base"), Allowance::new(None, interrupted()?));
         let triage = Triage::begin("Comparing", what.clone(), self.jobs, allowance);
-        let triage = triage.borrowing(self.farm, self.head, Some(self.base))?;
+        let triage = triage.borrowing(self.loan.clone());
         let (base, head) = (triage.oracle(self.base)?, triage.oracle(self.head)?);
         let result = work(Change { base: &base, head: &head });
         let (mut cost, (_, cpu)) = (Batch::default(), triage.used());

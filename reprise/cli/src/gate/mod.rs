@@ -11,13 +11,14 @@ mod judge;
 
 pub use base::Base;
 
-use crate::farm::Farm;
 use crate::ignored::add_to_goal;
 use crate::jobs::Jobs;
 use anyhow::Result;
 use judge::Judge;
 use reprise_campaign::{CampaignId, CampaignStatus, Goal, Report, SeedRange, State, Totals};
 use reprise_driver::runner::Build;
+use reprise_farm::Loan;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// After so many rounds, one more runs to its limit whatever it finds.
@@ -31,7 +32,7 @@ const SEEDS_PER_ROUND: u64 = 1 << 40;
 pub fn run(
     state: &State,
     [base, head]: [&Build; 2],
-    (wanted, jobs, farm): (&Goal, Jobs, Option<&Farm>),
+    (wanted, jobs, loan): (&Goal, Jobs, Option<Arc<Loan>>),
     mut hunt: impl FnMut(&Goal) -> Result<CampaignId>,
 ) -> Result<CampaignId> {
     let mut goal = Goal {
@@ -41,7 +42,7 @@ pub fn run(
         limits_shrinking: false,
         ..wanted.clone()
     };
-    let mut judge = Judge::new(state, [base, head], jobs, farm);
+    let mut judge = Judge::new(state, [base, head], jobs, loan);
     let (mut rounds, mut has_failed) = (Vec::new(), false);
     let last = loop {
         let round = hunt(&goal)?;

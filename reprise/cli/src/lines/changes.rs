@@ -4,6 +4,7 @@ use crate::build_choice::BuildChoice;
 use crate::gate::Base;
 use reprise_driver::coverage::LineCoverage;
 use reprise_driver::runner::{Build, enclosing_function};
+use reprise_farm::api::Untested;
 use similar::{ChangeTag, TextDiff};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -25,17 +26,6 @@ struct ChangedFile {
 pub struct ChangedLines {
     lines: BTreeMap<String, BTreeSet<u32>>,
     without_code: Vec<String>,
-}
-
-#[derive(serde::Serialize)]
-pub struct Untested {
-    /// How many of the changed lines have code.
-    pub lines: usize,
-    /// Those that no run reached, by file.
-    pub unreached: BTreeMap<String, Vec<u32>>,
-    /// The changed files and functions of which the build has no code. Nothing in the simulation
-    /// calls them, or else the compiler has left no trace of them.
-    pub without_code: Vec<String>,
 }
 
 impl Changes {

@@ -2,7 +2,8 @@
 
 mod changes;
 
-pub use changes::{Changes, Untested};
+pub use changes::Changes;
+pub use reprise_farm::api::Lines;
 
 use crate::jobs::{Jobs, interrupted};
 use crate::show::{counted, spinner};
@@ -12,19 +13,11 @@ use reprise_campaign::{Profile, Report};
 use reprise_driver::coverage::LineCoverage;
 use reprise_driver::runner::{Build, Input};
 use reprise_plan::{Plan, Seed};
+use std::collections::BTreeMap;
 use std::path::Path;
 
 /// The most reference seeds that are run again. They are long, and much alike.
 const SEEDS_MAX: u64 = 32;
-
-pub struct Lines {
-    /// How many runs were made again.
-    pub runs: u64,
-    /// How many lines they reached, and how many there are, if every line was watched.
-    pub totals: Option<(usize, usize)>,
-    /// If there is a base.
-    pub changed: Option<Untested>,
-}
 
 /// Runs a hunt's corpus, its findings and its first seeds again. With `lcov` it watches every line,
 /// and otherwise only the changed ones.
@@ -60,9 +53,12 @@ pub fn measure(
         std::fs::write(path, coverage.lcov())
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
+    let count = |(name, lines): (&String, &BTreeMap<u32, bool>)| {
+        (name.clone(), (lines.values().map(|&it| u32::from(it)).sum(), lines.len() as u32))
+    };
     Ok(Lines {
         runs: coverage.runs,
-        totals: lcov.map(|_| coverage.totals()),
+        files: coverage.files.iter().filter(|_| lcov.is_some()).map(count).collect(),
         changed: changed.map(|it| it.untested(&coverage)),
     })
 }

@@ -8,10 +8,11 @@ use serde_json::{Value, json};
 const NAMED_MAX: usize = 30;
 
 /// Sentences, each with the places that it is about.
-pub fn statements(Lines { runs, totals, changed }: &Lines) -> Vec<(String, Vec<String>)> {
+pub fn statements(lines: &Lines) -> Vec<(String, Vec<String>)> {
+    let (Lines { runs, changed, .. }, totals) = (lines, &lines.totals());
     let mut all = Vec::from_iter(totals.map(|(reached, lines)| {
         let share = percent(reached as f64 / lines as f64);
-        let (reached, lines) = (grouped(reached as u64), counted(lines as u64, "line"));
+        let (reached, lines) = (grouped(reached), counted(lines, "line"));
         (
             format!(
                 "{reached} of {lines} reached ({share}), in {} made again",
@@ -53,7 +54,8 @@ fn ranges(lines: &[u32]) -> String {
     Vec::from_iter(runs).join(", ")
 }
 
-pub fn lines_json(Lines { runs, totals, changed }: &Lines) -> Value {
+pub fn lines_json(lines: &Lines) -> Value {
+    let (Lines { runs, changed, .. }, totals) = (lines, lines.totals());
     let (reached, lines) = totals.unzip();
     json!({ "runs": runs, "reached": reached, "total": lines, "changed": changed })
 }

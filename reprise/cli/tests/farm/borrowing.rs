@@ -80,3 +80,13 @@ fn a_gate_compares_on_the_farm() {
     let base = BuildId::of(&std::fs::read(cluster.workdir.path("base")).unwrap());
     assert!(client(&cluster).download(&base).is_ok());
 }
+
+#[test]
+fn a_farm_that_is_down_costs_a_command_only_its_cores() {
+    let mut cluster = Cluster::on_sqlite();
+    let hunt = cluster.workdir.json(1, "hunt --build BUGGY --seeds 0..100 -j2");
+    cluster.coordinator = None;
+    let reply = cluster.run(&format!("shrink {} -j2", text(&hunt["findings"][0]["id"])));
+    assert!(reply.errors().contains("none of the farm's cores are used"), "{}", reply.errors());
+    assert_eq!(reply.json(1)["runs_on_farm"], 0);
+}

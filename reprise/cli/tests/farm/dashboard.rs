@@ -5,7 +5,9 @@ use crate::workdir::{BUGGY, list, text, wait_until};
 use reprise_browser::Browser;
 use reprise_campaign::Goal;
 use reprise_driver::runner::{BuildCache, Runner};
-use reprise_farm::api::{Client, End, Exchange, Key, Piece, Priority, Submission, Task};
+use reprise_farm::api::{
+    Client, End, Exchange, Key, Lines, Piece, Priority, Submission, Task, Untested,
+};
 use reprise_plan::Seed;
 
 on_both_databases! {
@@ -236,4 +238,30 @@ fn hunt_with_a_lying_worker(cluster: &Cluster) -> (String, String) {
         drawn().is_some()
     });
     (campaign.to_string(), drawn().unwrap().finding.id.0)
+}
+
+#[test]
+fn a_campaign_shows_the_lines_that_it_reached_and_the_changed_ones_that_it_did_not() {
+    let (cluster, mut browser) = (Cluster::on_sqlite(), Browser::start());
+    let _worker = cluster.work("east");
+    let hunt = cluster.json(0, "hunt --build CLEAN --seeds 0..3 -j2 --lcov lines.info");
+    let (name, lcov) = (text(&hunt["campaign"]), cluster.workdir.read("lines.info"));
+    let page = format!("{}/campaigns/{name}", cluster.url);
+    browser.visit(&page);
+    sign_in(&mut browser, &cluster.token);
+    assert_eq!(browser.count("#lines td.wide"), lcov.matches("SF:").count() as u64);
+    let reached = lcov.lines().filter(|it| it.starts_with("DA:") && it.ends_with(",1")).count();
+    assert!(browser.text("#lines header span").starts_with(&format!("{reached} of ")));
+    browser.screenshot(PICTURES, "dashboard-lines");
+
+    let (unreached, without_code) = ([(MARKUP.into(), vec![3, 4, 5, 9])].into(), vec![]);
+    let changed = Some(Untested { lines: 7, unreached, without_code });
+    let lines = Lines { runs: 2, files: Default::default(), changed };
+    let upload = |token| Client::new(&cluster.url, token, None).unwrap().upload_lines(name, &lines);
+    let colleague = cluster.make_token("colleague", "user");
+    assert!(upload(&colleague).is_err() && upload(&cluster.token).is_ok());
+    browser.visit(&page);
+    let shown = browser.text("#changed");
+    assert!([MARKUP, "3–5, 9", "4 of 7"].iter().all(|it| shown.contains(it)), "{shown}");
+    assert_eq!(browser.count("#planted, #lines"), 0);
 }

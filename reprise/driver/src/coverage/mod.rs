@@ -94,12 +94,6 @@ impl LineCoverage {
         })
     }
 
-    /// How many lines have been reached, and how many there are.
-    pub fn totals(&self) -> (usize, usize) {
-        let lines = self.files.values().flat_map(BTreeMap::values);
-        (lines.clone().filter(|&&is_reached| is_reached).count(), lines.count())
-    }
-
     /// As an lcov tracefile, in which each line counts 0 or 1.
     pub fn lcov(&self) -> String {
         let mut text = String::new();

@@ -2,7 +2,7 @@
 //! trusted.
 
 use crate::api::{
-    CorpusPart, DAY, End, Exchange, FindingChange, NewToken, Piece, Source, Submission,
+    CorpusPart, DAY, End, Exchange, FindingChange, Lines, NewToken, Piece, Source, Submission,
 };
 use reprise_campaign::guided::failure_id;
 use reprise_campaign::{Batch, RecheckTask, Tally};
@@ -142,6 +142,13 @@ impl Source {
             !self.is_standing || !(self.is_modified || self.branch.is_empty()),
             "a standing hunt needs a build of a branch, with no uncommitted or unpushed changes",
         )
+    }
+}
+
+impl Lines {
+    /// Says what is wrong with it, if anything.
+    pub fn check(&self) -> Result<(), String> {
+        within(2 << 20, "the line coverage", self)
     }
 }
 

@@ -3,8 +3,9 @@
 use crate::api::transport::{Load, Transport};
 use crate::api::{
     Address, Audit, BUILD_BYTES_MAX, CorpusPart, EXECUTABLE_BYTES_MAX, Error, Exchange,
-    ExchangeReply, FarmId, Filter, FindingChange, Key, LOAN_BEAT, Listing, LoanReply, LoanRequest,
-    LoanTerms, Network, NewToken, Overview, Results, Status, Submission, TokenInfo, TrackedFinding,
+    ExchangeReply, FarmId, Filter, FindingChange, Key, LOAN_BEAT, Lines, Listing, LoanReply,
+    LoanRequest, LoanTerms, Network, NewToken, Overview, Results, Status, Submission, TokenInfo,
+    TrackedFinding,
 };
 use reprise_campaign::Import;
 use reprise_driver::runner::BuildId;
@@ -146,6 +147,11 @@ impl Client {
     /// Whether every seed of a campaign is accounted for, exactly once.
     pub fn audit(&self, campaign: FarmId) -> Result<Audit, Error> {
         self.get(&format!("/campaigns/{campaign}/audit"), Load::Bulk)
+    }
+
+    /// Gives the dashboard a campaign's line coverage.
+    pub fn upload_lines(&self, campaign: &str, lines: &Lines) -> Result<(), Error> {
+        self.post(&format!("/campaigns/{campaign}/lines"), lines)
     }
 
     /// Adds plans to one of the farm's corpora.

@@ -17,6 +17,7 @@
 //! | `GET /v1/campaigns/ID/plans/FROM` | user | | the next plans of failing short runs, by ID |
 //! | `GET /v1/campaigns/ID/failing` | user | | seeds |
 //! | `GET /v1/campaigns/ID/audit` | user | | [`Audit`] |
+//! | `POST /v1/campaigns/ID/lines` | its owner's | [`Lines`] | |
 //! | `POST /v1/corpora` | user | [`CorpusPart`] | |
 //! | `GET /v1/corpora/NAME` | user | | [`CorpusPart`] |
 //! | `GET /v1/findings?FILTER` | user | | a [`Listing`] of [`TrackedFinding`]s, by a [`Filter`] |
@@ -38,6 +39,7 @@ mod branch;
 mod campaign;
 mod client;
 mod failure_name;
+mod lines;
 mod loan;
 mod names;
 mod network;
@@ -61,6 +63,7 @@ pub use campaign::{
 pub use client::Client;
 pub use failure_name::FailureName;
 pub(crate) use failure_name::{digest, digest_of};
+pub use lines::{Lines, Untested};
 pub use loan::LoanTerms;
 pub(crate) use loan::{LOAN_BEAT, LoanReply, LoanRequest, Numbered, ORDER_BYTES_MAX, Order};
 pub use names::{FarmId, Key, LeaseId, ParseFarmIdError};

@@ -1,6 +1,6 @@
 //! One campaign: what it found, and what it never exercised.
 
-use crate::api::{Ending, FindingSummary, FindingView, Results};
+use crate::api::{Ending, FindingSummary, FindingView, Lines, Results};
 use crate::dashboard::frame::Frame;
 use crate::dashboard::parts::{
     Tone, badge, campaign_address, card, empty, finding_address, findings, label, meter, stage,
@@ -12,7 +12,7 @@ use reprise_campaign::numbers::{abridged, counted, grouped, percent};
 use reprise_campaign::{Coverage, HitCount};
 
 /// One campaign's results so far, for the reader of this name.
-pub fn campaign(reader: &str, results: &Results) -> String {
+pub fn campaign(reader: &str, results: &Results, lines: Option<&Lines>) -> String {
     let status = &results.status;
     let (tone, stage) = stage(status);
     let coverage = results.coverage();
@@ -42,6 +42,7 @@ pub fn campaign(reader: &str, results: &Results) -> String {
         (findings(&results.findings.iter().map(in_brief).collect::<Vec<_>>()))
         (also_ignored(results))
         (rechecks(results))
+        @if let Some(lines) = lines { (super::lines::lines(lines)) }
         @if results.totals.seeds_measured > 0 {
             (never_hit(&coverage, results.totals.seeds_measured))
             div.columns.even {

@@ -11,6 +11,7 @@ mod chart;
 mod finding;
 mod frame;
 mod history;
+mod lines;
 mod overview;
 mod parts;
 mod words;

@@ -15,6 +15,7 @@ mod corpora;
 mod error;
 mod exchange;
 mod grouper;
+mod lines;
 mod quota;
 mod read;
 mod schedule;

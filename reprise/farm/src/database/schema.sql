@@ -313,6 +313,11 @@ CREATE TABLE diagrams (
     PRIMARY KEY (campaign, seed)
 );
 
+CREATE TABLE line_coverage (
+    campaign BIGINT PRIMARY KEY,
+    lines    BYTEA NOT NULL
+);
+
 CREATE TABLE throughput (
     start   BIGINT PRIMARY KEY,
     checked BIGINT NOT NULL,

@@ -40,6 +40,7 @@ pub(crate) fn router(app: Arc<App>) -> Router {
         .route("/v1/campaigns/{id}/cancel", post(v1::cancel))
         .route("/v1/campaigns/{id}/export", get(v1::export))
         .route("/v1/campaigns/{id}/failing", get(v1::failing))
+        .route("/v1/campaigns/{id}/lines", post(v1::upload_lines))
         .route("/v1/campaigns/{id}/plans/{from}", get(v1::plans))
         .route("/v1/campaigns/{id}/results", get(v1::results))
         .route("/v1/corpora", post(v1::upload_corpus))

@@ -80,7 +80,12 @@ async fn campaign(
     let OfCampaign(id) = name?;
     let draw = app.answer_from_findings(&reader, (id, Queue::Findings), {
         let reader = reader.clone();
-        move |db| Ok(page(StatusCode::OK, dashboard::campaign(&reader, &db.results(id)?)))
+        move |db| {
+            Ok(page(
+                StatusCode::OK,
+                dashboard::campaign(&reader, &db.results(id)?, db.lines(id)?.as_ref()),
+            ))
+        }
     });
     Ok(draw.await?)
 }

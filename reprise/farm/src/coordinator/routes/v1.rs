@@ -70,6 +70,19 @@ pub(super) async fn cancel(
     app.answer(&user.name.clone(), Queue::Write, move |db| db.cancel(&user, id).map(Json)).await
 }
 
+pub(super) async fn upload_lines(
+    State(app): Shared,
+    User(user): User,
+    OfCampaign(id): OfCampaign<FarmId>,
+    message: Message,
+) -> Answer {
+    let lines = message.parse()?;
+    app.answer(&user.name.clone(), Queue::Write, move |db| {
+        db.store_lines(&user, id, &lines).map(Json)
+    })
+    .await
+}
+
 pub(super) async fn list_campaigns(State(app): Shared, User(user): User) -> Answer {
     app.answer(&user.name, Queue::Read, |db| db.campaigns().map(Json)).await
 }

@@ -12,6 +12,7 @@ DROP TABLE IF EXISTS untracked;
 DROP TABLE IF EXISTS commits;
 DROP TABLE IF EXISTS followed;
 DROP TABLE IF EXISTS comparisons;
+DROP TABLE IF EXISTS line_coverage;
 
 CREATE TABLE tracker (
     announced BIGINT NOT NULL,
@@ -91,3 +92,8 @@ CREATE TABLE comparisons (
     presence TEXT NOT NULL
 );
 CREATE INDEX comparisons_by_finding ON comparisons (finding, system, branch);
+
+CREATE TABLE line_coverage (
+    campaign BIGINT PRIMARY KEY,
+    lines    BYTEA NOT NULL
+);
