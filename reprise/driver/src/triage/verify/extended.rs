@@ -9,6 +9,7 @@
 
 use super::comparison::{Comparison, Observed, Trial};
 use super::population::with_capped_load;
+use super::queue::{Queue, run_ahead};
 use super::{Counterexample, OtherBug, Seeds, Source, Verdict, Verification};
 use crate::runner::Run;
 use crate::triage::difference::shows;
@@ -25,6 +26,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 const ROUND: usize = 32;
+/// So many jobs get through a round with little waiting for its longest run.
+const JOBS_PER_ROUND: usize = 4;
 /// The simulated events that stretched variations may use, and as many again for fresh seeds.
 const EVENTS_MAX: u64 = 20_000_000;
 const STRETCHED_MAX: usize = 512;
@@ -87,8 +90,12 @@ impl<'a> ExtendedSearch<'a> {
             parents.zip(0..).take(STRETCHED_MAX.min(trials.len())).map(|(parent, n)| {
                 with_capped_load(stretch(&parent.plan, after.catalog(), n), &trials[0].plan)
             });
-        let Seeds { recorded, fresh } = seeds;
-        self.seen.stretched = self.try_plans(Source::Stretched, stretched, false)?;
+        self.seen.stretched = self.try_plans(Source::Stretched, Queue::new(stretched), false)?;
+        let (mut recorded, mut fresh) = (Queue::new(seeds.recorded), Queue::new(seeds.fresh));
+        // A few long seeds would leave most jobs idle.
+        if after.jobs() >= JOBS_PER_ROUND && self.seen.verdict != Verdict::NotFixed {
+            self.seen.cpu += run_ahead(*after, &mut [&mut recorded, &mut fresh], ROUND)?;
+        }
         self.seen.rerun = self.try_plans(Source::Seed, recorded, true)?;
         let fresh = self.try_plans(Source::Seed, fresh, false)?;
         self.seen.seeds = self.seen.rerun + fresh;
@@ -100,7 +107,7 @@ impl<'a> ExtendedSearch<'a> {
     fn try_plans(
         &mut self,
         source: Source,
-        mut plans: impl Iterator<Item = Plan>,
+        mut queue: Queue<'_>,
         are_recorded: bool,
     ) -> Result<usize, TriageError> {
         let (mut tried, mut events) = (0, 0);
@@ -110,13 +117,22 @@ impl<'a> ExtendedSearch<'a> {
             Verdict::Inconclusive => events < EVENTS_MAX,
             Verdict::NotFixed => false,
         } {
-            let round: Vec<_> = plans.by_ref().take(ROUND).collect();
-            if round.is_empty() {
+            if queue.is_dry() {
+                // Many jobs take at once the rounds that the allowance is likely to have room for.
+                let (after, each) =
+                    (self.comparison.after, events / (tried as u64).max(1) * ROUND as u64);
+                let likely = match each {
+                    _ if are_recorded => usize::MAX,
+                    0 => 1,
+                    each => (EVENTS_MAX - events).div_ceil(each) as usize,
+                };
+                let rounds = likely.min(after.jobs().div_ceil(JOBS_PER_ROUND));
+                self.seen.cpu += run_ahead(after, &mut [&mut queue], rounds * ROUND)?;
+            }
+            if queue.is_dry() {
                 break;
             }
-            let batch = run_all(&Checking(self.comparison.after), &round)?;
-            self.seen.cpu += batch.cpu;
-            for (plan, run) in round.into_iter().zip(batch.runs) {
+            for (plan, run) in queue.take(ROUND) {
                 let Some(run) = run else { continue };
                 (tried, events) = (tried + 1, events + run.events);
                 let mut single = run.clone();

@@ -16,6 +16,7 @@ mod extended;
 mod lenient;
 pub(super) mod origin;
 mod population;
+mod queue;
 mod unreported;
 
 use crate::triage::{Difference, FailureType, Oracle, TriageError};
