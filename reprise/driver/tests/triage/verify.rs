@@ -380,3 +380,23 @@ fn a_bug_is_not_fixed_by_removing_the_property_that_it_breaks() {
         assert_eq!(seen.unwrap().verdict, verdict);
     }
 }
+
+#[test]
+fn the_verdict_does_not_depend_on_the_number_of_jobs() {
+    let before = Toy::with(&[Bug::Impatient]);
+    let plan = short_plan(vec![fault(5, 1, Action::DiskStall)]);
+    let stall = Fault { lasts: Span::secs(400), ..fault(5, 1, Action::DiskStall) };
+    let long_stall = Plan { calm_at: Span::secs(500), ..short_plan(vec![stall]) };
+    let mut seeds = vec![short_plan(Vec::new()); 150];
+    seeds[70] = long_stall;
+    for (bugs, verdict, count) in
+        [(&[Bug::Impatient][..], Verdict::NotFixed, 96), (&[], Verdict::Fixed, 150)]
+    {
+        for jobs in [1, 64] {
+            let mut after = Toy::with(bugs);
+            (after.timeout, after.jobs) = (Span::secs(300), jobs);
+            let seen = compare_with_seeds(Some(&before), &after, &plan, seeds.clone());
+            assert_eq!((seen.verdict, seen.seeds), (verdict, count), "{jobs}");
+        }
+    }
+}
