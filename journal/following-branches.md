@@ -1,0 +1,60 @@
+# One row for each finding on each branch
+
+## The problem
+
+Nothing knew of commits. The overview worked out each finding's label from every campaign that had seen it, and timed out at 24,000 campaigns. A fixed finding stayed open until each user who had met it verified the fix.
+
+## Who writes the rows
+
+| Option | Outcome |
+|---|---|
+| Upsert them where a campaign's findings are written | Not built. Campaigns have locks of their own, and all that show one known bug would queue on its row, or deadlock over two. |
+| **Note that the campaign has changed, and let a tracker read it** | Chosen. The note is a row with a random key, so it waits for nothing, and it commits with the change. The tracker has its own lock. The migration is one such note for each campaign. |
+
+The rows lag by one step of the grouper. A finding is not tracked until its campaign's rechecks are done, since it may be renamed until then, and the webhook would have announced a name that vanishes.
+
+Trends sum one short row for each campaign. A row for each day would be faster, but a campaign can be reopened, and would have to be taken out of its sums again.
+
+## Putting commits in order
+
+A farm has no repository. The order of submission is wrong as soon as CI repeats an old job, and a commit's depth is unknown in a shallow clone. So it goes by the committer's time, which the client raises above its ancestors', as git's corrected dates do.
+A branch that is reset to an older commit keeps its head until the next new one.
+
+An edited tree, or an unpushed commit, is of no branch. Otherwise every experiment on a local `main` would be announced to the team, and a fix that nobody else has would close a finding.
+
+## Bisecting and closing
+
+| Question | Choice | Why |
+|---|---|---|
+| Does an earlier commit have the bug? | The gate's test, with that commit as the base | A recheck's plan passes on most other builds by luck, and would blame the commit that shifted the schedule. |
+| Which to try? | One back, then twice as far, then halves | Most bugs are found soon. In the test, 100 commits take at most 15 steps, and one if the last is to blame. |
+| Is it fixed? | `verify`, once a later commit has passed the recheck | Only `fixed` closes it. A job that is given up counts as undecided. |
+| Where is the state of all this? | Nowhere but in the answers | Each coordinator works out the next step from a snapshot, and a campaign's key makes starting it twice harmless. |
+| Does muting change a verdict? | No | One user's muting would pass everyone's hunts, by symptom. `--base` already keeps an old bug from failing a pull request. |
+
+An announcement is written in the transaction that makes its news, and deleted once the webhook has answered. So it can come twice. None is written until some coordinator has had a webhook, or the first would get a year's.
+
+## Results
+
+`history::slow` clones a campaign 150,000 times, with a finding in every fourth, and takes the worst of three requests here. The machine had a load of about 45 on 32 cores.
+
+| | SQLite | PostgreSQL |
+|---|--:|--:|
+| The overview | 30 ms | 44 ms |
+| `/metrics` | 14 ms | 37 ms |
+| Findings, with the slowest filter | 45 ms | 29 ms |
+| Campaigns, with a filter that nothing fits | 57 ms | 46 ms |
+| Trends over 365 days | 99 ms | 89 ms |
+| A campaign, or a finding | 5 ms | 7 ms |
+| A submission by the user with 18,750 occurrences of findings | 311 ms | 742 ms |
+| Making that history and tracking it, as an upgrade would | 20 s | 168 s |
+
+The clones share one build and have no rechecks, so the table of builds was not tested at that size.
+
+## What looking at it found
+
+In Chromium, a chart of one finding had grid lines at 0.3 and 0.6, and a muted finding still turned the overview's count of new ones red.
+
+## Line coverage
+
+The client uploads what it has computed. A worker could replay the corpus, but only the client has the base's sources, and every campaign would pay core-minutes for a page that few open. So a detached or standing hunt has none.
