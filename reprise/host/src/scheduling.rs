@@ -25,6 +25,24 @@ pub trait Scheduling {
     /// it only lets another run first, and `None` that it runs on.
     fn preempt(&mut self, another_is_runnable: bool, thread: &dyn Fn() -> String) -> Option<Span>;
 
+    /// The `access_stall` fault that is in force. Of several, it is the one that began last.
+    fn access_stall(&mut self) -> Option<AccessStall>;
+
+    /// The sites that such a fault names.
+    fn named_sites(&self, fault: usize) -> &[String];
+
+    /// Strikes at a site, and says how long the running thread must stop for. `luck` decides that.
+    fn stall_at(
+        &mut self,
+        fault: usize,
+        site: String,
+        luck: u64,
+        thread: &dyn Fn() -> String,
+    ) -> Span;
+
+    /// Tells the guided search that threads communicate through the instruction at a site.
+    fn found_shared_site(&mut self, site: &str);
+
     /// Adds something that the program did to the run's hash.
     fn add_to_hash(&mut self, word: u64);
 
@@ -48,6 +66,19 @@ pub trait Scheduling {
     /// Tells the guided search that the program made a rare system call. `site` is a hash of the
     /// call and of the functions on the stack.
     fn reached_call_site(&mut self, site: u64);
+}
+
+/// A fault that stops threads just before they use memory that they share.
+#[derive(Clone, Copy, Debug)]
+pub struct AccessStall {
+    /// Its place in the plan.
+    pub fault: usize,
+    /// The key of its luck on this machine.
+    pub key: u64,
+    /// The simulator's time, which no clock fault affects.
+    pub now: Span,
+    /// How many instructions it chooses each second.
+    pub per_second: u32,
 }
 
 /// What is being collected from an event, so that a node can skip work whose result is not needed.

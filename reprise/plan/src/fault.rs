@@ -258,6 +258,18 @@ pub enum Action {
         /// The longest stop.
         by: Span,
     },
+    /// Threads of an executable stop just before they use memory that they share, while the others
+    /// run on. Busy instructions are chosen no more often than quiet ones.
+    AccessStall {
+        /// How many instructions are chosen each second. One that does not run then stops nothing.
+        per_second: u32,
+        /// The longest stop.
+        by: Span,
+        /// The instructions to choose from, each as `FUNCTION+0xOFFSET`. By default they are those
+        /// through which threads have communicated while such a fault was in force.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        sites: Vec<String>,
+    },
     /// The target is short of processor time, so that its events queue up.
     CpuSlow {
         /// How long each event takes, and each 16 KiB that it delivers.

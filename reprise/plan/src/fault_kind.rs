@@ -64,6 +64,7 @@ fault_kinds! {
     Terminate = "terminate",
     Preempt = "preempt",
     ThreadStall = "thread_stall",
+    AccessStall = "access_stall",
     CpuSlow = "cpu_slow",
     FewDescriptors = "few_descriptors",
     Partition = "partition",

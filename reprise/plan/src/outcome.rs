@@ -139,4 +139,7 @@ pub struct FaultEffect {
     pub count: u32,
     /// The first and last times that it did.
     pub between: Option<(Span, Span)>,
+    /// The instructions at which an `access_stall` last stopped threads, each once, the latest last.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sites: Vec<String>,
 }

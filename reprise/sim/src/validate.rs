@@ -300,6 +300,9 @@ impl FaultCheck<'_> {
                 within("per_million", *per_million, -MAX_DRIFT, MAX_DRIFT)
             }
             Action::Preempt { per_million } => chance("per_million", *per_million),
+            Action::AccessStall { per_second, by, .. } => {
+                within("per_second", *per_second, 0, 1_000_000).and(span("by", *by))
+            }
             Action::ThreadStall { per_million, by } => {
                 chance("per_million", *per_million).and(span("by", *by))
             }

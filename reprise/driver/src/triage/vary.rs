@@ -138,7 +138,10 @@ pub(crate) fn is_window(action: &Action) -> bool {
     action.pick().is_some()
         || matches!(
             action,
-            Action::Buggify { .. } | Action::Preempt { .. } | Action::ThreadStall { .. }
+            Action::Buggify { .. }
+                | Action::Preempt { .. }
+                | Action::ThreadStall { .. }
+                | Action::AccessStall { .. }
         )
 }
 

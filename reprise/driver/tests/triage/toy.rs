@@ -269,6 +269,7 @@ impl Toy {
             };
             times.retain(|&at| at <= end);
             FaultEffect {
+                sites: Vec::new(),
                 roles: Vec::new(),
                 kind: fault.action.kind().name().into(),
                 struck,

@@ -189,10 +189,16 @@ impl GuestProcess {
         }
     }
 
+    /// Each range at which it shares a file, with the inode and the offset of its first byte.
+    pub fn shared_files(&self) -> impl Iterator<Item = (Range<u64>, u64, u64)> {
+        let shared = self.shared_mappings.iter().filter(|it| !it.is_private);
+        shared.map(|it| (it.range.clone(), it.file.inode, it.file.offset))
+    }
+
     /// The inode and the offset of the byte that is shared at an address.
     pub fn shared_byte(&self, address: u64) -> Option<(u64, u64)> {
-        let mapping = self.shared_mappings.iter().find(|it| it.range.contains(&address))?;
-        (!mapping.is_private).then(|| (mapping.file.inode, mapping.offset_of(address)))
+        let (range, inode, offset) = self.shared_files().find(|it| it.0.contains(&address))?;
+        Some((inode, offset + (address - range.start)))
     }
 
     /// Makes ordinary memory of the pages of private mappings that can be stored to.

@@ -52,7 +52,13 @@ impl Running<'_> {
         loop {
             let (page, is_fetch) = match exit {
                 Exit::Unlinked => {
-                    exit = self.run_copies().unwrap_or_else(|| self.step());
+                    exit = match self.enter_copy(Self::handling_of) {
+                        Some(()) => {
+                            let exit = self.run_guest();
+                            self.leave_copy(exit)
+                        }
+                        None => self.step(),
+                    };
                     continue;
                 }
                 Exit::Fault { signal: libc::SIGSEGV, address, is_fetch, .. }
@@ -96,21 +102,30 @@ impl Running<'_> {
         if self.memory().is_doubtful(page) { Handling::Doubtful } else { Handling::Harmless }
     }
 
-    /// Runs the thread on from a copy, unless its next instruction is doubtful and cannot be copied.
-    fn run_copies(&mut self) -> Option<Exit> {
+    /// The same for a thread that is being watched.
+    pub(super) fn handling_if_watched(&mut self, page: u64) -> Handling {
+        let memory = self.memory();
+        let can_be_copied = memory.is_added_code(page)
+            || memory.may_run(page) && memory.is_rewritten(page)
+            || crate::sys::traps::has_backstop() && self.handling_of(page) != Handling::InPlace;
+        if can_be_copied { Handling::Watched } else { Handling::InPlace }
+    }
+
+    /// Sends the thread to a copy, unless its next instruction needs one and cannot be copied.
+    pub(super) fn enter_copy(&mut self, handling_of: fn(&mut Self, u64) -> Handling) -> Option<()> {
         let (rip, mut bytes) = (self.thread().registers.rip, [0; SOURCE_BYTES_MAX]);
         let (on_page, mut handling) =
-            ((PAGE - rip % PAGE) as usize, self.handling_of(rip / PAGE * PAGE));
+            ((PAGE - rip % PAGE) as usize, handling_of(self, rip / PAGE * PAGE));
         let mut length = on_page.min(SOURCE_BYTES_MAX);
         // An instruction that reaches into the next page is copied alone.
         if on_page < INSTRUCTION_BYTES_MAX
-            && self.memory().may_run(rip / PAGE * PAGE)
+            && (handling == Handling::Watched || self.memory().may_run(rip / PAGE * PAGE))
             && let whole = self.instruction_at(rip).len()
             && whole > on_page
         {
             length = whole;
-            handling = match (handling, self.handling_of(rip + on_page as u64)) {
-                (Handling::Doubtful, Handling::InPlace) => return None,
+            handling = match (handling, handling_of(self, rip + on_page as u64)) {
+                (Handling::Doubtful | Handling::Watched, Handling::InPlace) => return None,
                 (own, Handling::Harmless) => own,
                 (_, next) => next,
             };
@@ -119,24 +134,31 @@ impl Running<'_> {
         self.memory().read_bytes(rip, source).ok()?;
         let Kernel { threads, processes, current, current_process, .. } = &mut *self.kernel;
         let registers = &mut threads[*current].registers;
-        processes[*current_process].memory.enter_copy(registers, source, handling)?;
-        let (exit, stopped_at) = (self.run_guest(), self.thread().registers.rip);
-        if let Some(origin) = self.arena.origin_of(stopped_at) {
-            let (spare, registers) = (self.arena.processor.spare(), &mut self.thread().registers);
-            registers.rip = origin.address;
-            match origin.borrowed {
-                Some(Register::RSI) => registers.rsi = spare,
-                Some(_) => registers.rdi = spare,
-                None => {}
-            }
-            // Some signals give the instruction's own address.
-            if let Exit::Fault { signal, code, address, is_fetch } = exit
-                && address == stopped_at
-            {
-                return Some(Exit::Fault { signal, code, address: origin.address, is_fetch });
-            }
+        processes[*current_process].memory.enter_copy(registers, source, handling)
+    }
+
+    /// Moves the thread from a copy to the code for which that stands, and its exit with it.
+    pub(super) fn leave_copy(&mut self, exit: Exit) -> Exit {
+        let stopped_at = self.thread().registers.rip;
+        let Some(origin) = self.arena.origin_of(stopped_at) else { return exit };
+        let (spare, registers) = (self.arena.processor.spare(), &mut self.thread().registers);
+        registers.rip = origin.address;
+        match origin.borrowed {
+            Some(Register::RSI) => registers.rsi = spare,
+            Some(_) => registers.rdi = spare,
+            None => {}
         }
-        Some(exit)
+        match exit {
+            // Some signals give the instruction's own address.
+            Exit::Fault { signal, code, address, is_fetch } if address == stopped_at => {
+                Exit::Fault { signal, code, address: origin.address, is_fetch }
+            }
+            Exit::Syscall => {
+                (registers.rcx, registers.r11) = (origin.address, origin.address);
+                exit
+            }
+            _ => exit,
+        }
     }
 
     /// Runs one instruction where it is.

@@ -4,6 +4,7 @@
 //! until all of them wait, and no simulated time passes meanwhile. A system call that must wait
 //! returns [`Stop::Wait`], and is made again from the start when its thread is woken.
 
+mod access_stalls;
 mod address_hints;
 mod approximations;
 mod arguments;
@@ -25,6 +26,7 @@ mod processes;
 mod programs;
 mod robust_mutexes;
 mod scheduler;
+mod shared_sites;
 mod short_sleeps;
 mod signal_frames;
 mod signals;
@@ -79,6 +81,8 @@ pub(crate) struct Kernel {
     pub current: ThreadId,
     pub current_process: ProcessId,
     scheduler: scheduler::Scheduler,
+    /// Present while an `access_stall` fault is in force, or a thread that it stopped has yet to run.
+    watching: Option<Box<access_stalls::Watching>>,
     /// Children that have ended, and that their parents have yet to wait for.
     zombies: Vec<processes::Zombie>,
     /// Each process that was started from outside, beside the main one.
@@ -291,6 +295,7 @@ impl Kernel {
             current: 0,
             current_process: MAIN,
             scheduler: scheduler::Scheduler::default(),
+            watching: None,
             zombies: Vec::new(),
             spawned: BTreeMap::new(),
             // Five digits always, so that a program's output keeps its length from run to run.

@@ -1,8 +1,8 @@
 //! Chooses which thread runs, and for how long.
 //!
-//! A thread runs until it waits, with two exceptions. A `preempt` or `thread_stall` fault can stop
-//! it at a *preemption point*: a system call, an atomic exchange or a turn of a spin loop. And
-//! an event takes no simulated time, so a busy thread could keep time from ever passing. It is
+//! A thread runs until it waits, with some exceptions. A `preempt` or `thread_stall` fault can stop
+//! it at a *preemption point*: a system call, an atomic exchange or a turn of a spin loop. An
+//! [`access_stall`](super::access_stalls) can stop it between any two accesses to memory. And an event takes no simulated time, so a busy thread could keep time from ever passing. It is
 //! therefore descheduled for a moment whenever the node has done a time slice of work in one event.
 //! Other loops have no preemption points, but their turns are counted, and a long run of them ends
 //! the slice too. So a long computation takes simulated time in proportion to its turns.
@@ -95,7 +95,7 @@ impl Kernel {
         self.scheduler.slice = self.scheduler.slice.saturating_sub(work);
     }
 
-    fn deschedule(&mut self, nanos: u64) {
+    pub(super) fn deschedule(&mut self, nanos: u64) {
         let wakes_at = self.clock.monotonic + nanos;
         let thread = self.thread();
         thread.wait = Some(Wait::Descheduled);
@@ -125,6 +125,7 @@ impl Running<'_> {
         if !self.scheduler.runnable.is_empty() {
             self.scheduler.until_fault = self.machine().points_until_preemption();
             (self.scheduler.slice, self.scheduler.traced) = (TIME_SLICE, None);
+            self.look_for_access_stall();
         }
         let mut next = self.choose();
         while let Some(thread) = next.filter(|_| !self.is_halted) {
@@ -207,6 +208,9 @@ impl Running<'_> {
                 exit
             } else if self.thread().computation.polling.is_due_for_a_look(now) {
                 self.look_for_a_job().err().unwrap_or(Exit::Countdown)
+            } else if self.watching.is_some() {
+                let Some(exit) = self.run_watched() else { return false };
+                exit
             } else {
                 self.run_guest()
             };
@@ -296,13 +300,7 @@ impl Running<'_> {
     #[cold]
     fn strike(&mut self) -> bool {
         let (kernel, machine) = (&*self.kernel, machine(self.host));
-        let describe = || {
-            let thread = kernel.thread_name(kernel.current);
-            match kernel.callers(kernel.current).first() {
-                Some(place) => format!("thread {thread} at {place}"),
-                None => format!("thread {thread} in {}", kernel.stack(kernel.current).culprit()),
-            }
-        };
+        let describe = || kernel.describe_place();
         let stall = machine.preempt(!kernel.scheduler.runnable.is_empty(), &describe);
         self.kernel.scheduler.until_fault = machine.points_until_preemption();
         if let Some(stall) = stall.filter(|&stall| stall > Span::ZERO) {

@@ -97,6 +97,15 @@ impl Kernel {
         places.take(CALLERS_MAX).collect()
     }
 
+    /// The current thread, and the line of the program's own at which it is.
+    pub(super) fn describe_place(&self) -> String {
+        let thread = self.thread_name(self.current);
+        match self.callers(self.current).first() {
+            Some(place) => format!("thread {thread} at {place}"),
+            None => format!("thread {thread} in {}", self.stack(self.current).culprit()),
+        }
+    }
+
     /// The stack of a thread that is in Rust's panic hook, from where it panicked. That need not be
     /// the thread which prints the message, since a hook may hand it to a logger.
     pub fn panicking_stack(&self) -> Option<Stack> {

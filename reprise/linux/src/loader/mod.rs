@@ -35,7 +35,10 @@ use elf::Elf;
 use functions::Functions;
 use rangemap::RangeMap;
 use rewriting::Rewriting;
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::OnceLock;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Pages move between addresses fastest in aligned blocks of this size.
 const LARGE_PAGE: u64 = 2 << 20;
@@ -106,6 +109,8 @@ pub(crate) struct Executable {
     /// The address of its table of lock owners, if it has one.
     pub owners: Option<u64>,
     functions: Functions,
+    /// The hash of each function's name, with its address. Few runs need it.
+    starts_by_name: OnceLock<BTreeSet<(u64, u64)>>,
     stubs: stubs::StubMap,
     unwinder: unwind::Unwinder,
     watched: std::sync::OnceLock<Vec<watched_code::Watched>>,
@@ -206,6 +211,7 @@ impl Executable {
             original: bytes,
             owners,
             functions,
+            starts_by_name: OnceLock::new(),
             stubs,
             unwinder,
             watched: Default::default(),
@@ -225,6 +231,16 @@ impl Executable {
     /// If a stub is about to run a moved instruction here, where that was. It can run again from there.
     pub fn moved_instruction(&self, address: u64) -> Option<u64> {
         self.stubs.moved_instruction(address)
+    }
+
+    pub fn is_stub(&self, address: u64) -> bool {
+        self.stub_pages.contains(&address)
+    }
+
+    /// If the part of a stub that stands for one instruction starts here, that part, and the
+    /// instruction's original address. A thread cannot be stopped within such a part.
+    pub fn stub_of_one_instruction(&self, address: u64) -> Option<(Range<u64>, u64)> {
+        self.stubs.code_of_instruction(address)
     }
 
     /// Whether this is the end of a count that a loop reaches by a call, on the way to the callee.
@@ -270,6 +286,28 @@ impl Executable {
             Some(function) => format!("{}+{:#x}", self.name, function.range.start),
             None => format!("{}+{address:#x}", self.name),
         }
+    }
+
+    /// An original address as `FUNCTION+0xOFFSET`, which outlasts edits to other functions.
+    pub fn site_name(&self, address: u64) -> String {
+        match self.functions.at(address) {
+            Some(functions::Function { name: Some(name), range, .. }) => {
+                format!("{}+{:#x}", functions::demangle(name), address - range.start)
+            }
+            _ => format!("{}+{address:#x}", self.name),
+        }
+    }
+
+    /// The addresses that have such a name. Several functions may share one.
+    pub fn sites_named(&self, name: &str, offset: u64) -> Vec<u64> {
+        let starts = self.starts_by_name.get_or_init(|| {
+            let hash =
+                |it: &functions::Function| Some(xxh3_64(functions::demangle(it.name?).as_bytes()));
+            self.functions.0.iter().filter_map(|it| Some((hash(it)?, it.range.start))).collect()
+        });
+        let hash = xxh3_64(name.as_bytes());
+        let starts = starts.range((hash, 0)..=(hash, u64::MAX)).map(|it| it.1);
+        starts.chain((name == self.name).then_some(0)).map(|it| it.wrapping_add(offset)).collect()
     }
 
     /// Adds the function at an original address to a hash, by its name if it has one.

@@ -76,6 +76,13 @@ impl StubMap {
         is_start.then(|| self.original_address(address))
     }
 
+    /// If the code for one instruction starts here, that code, and the instruction's original address.
+    pub fn code_of_instruction(&self, address: u64) -> Option<(Range<u64>, u64)> {
+        let after = self.origins.partition_point(|it| u64::from(it.0) <= address);
+        let (&(start, origin), next) = (self.origins[..after].last()?, self.origins.get(after)?);
+        (address == u64::from(start)).then(|| (address..next.0.into(), origin.into()))
+    }
+
     /// Where an instruction is now, if the jump to a stub covers it and starts before it.
     pub fn covered_instruction(&self, address: u64) -> Option<u64> {
         let index = self.covered.binary_search_by_key(&address, |it| it.0.into()).ok()?;

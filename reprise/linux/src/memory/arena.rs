@@ -6,7 +6,7 @@
 //! writable pages of each slot are a [`Region`], and so are those of each such program.
 
 use super::Module;
-use super::copies::{Copies, Handling, Origin};
+use super::copies::{Copies, FindAccess, Handling, Origin};
 use super::fixed_code::FixedCode;
 use super::links::{Links, TABLE_BYTES};
 use super::region::{Member, Region};
@@ -35,7 +35,7 @@ pub const LENT: [Range<u64>; 2] = [GUEST_RANGE.start..16 << 40, 80 << 40..GUEST_
 const FRAME_BYTES: u64 = 16 << 30;
 const CODE_PARKING: u64 = LENT[1].start - SLOT_BYTES;
 const COPIES: u64 = LENT[1].start - (128 << 20);
-const LINKS: u64 = COPIES - SPACES_MAX as u64 * TABLE_BYTES;
+const LINKS: u64 = COPIES - 2 * SPACES_MAX as u64 * TABLE_BYTES;
 /// On all nodes together.
 const SPACES_MAX: usize = 127;
 /// Just above what programs themselves may need, and below what Linux allows.
@@ -94,7 +94,7 @@ struct State {
     shut_for: Vec<Option<SpaceId>>,
     fixed_code: FixedCode,
     copies: Copies,
-    /// By address space.
+    /// By [`links_of`].
     links: Slab<Links>,
 }
 
@@ -122,6 +122,11 @@ pub struct Arena {
     active: Cell<Option<SpaceId>>,
     entered: Cell<Option<SpaceId>>,
     state: RefCell<MutexGuard<'static, Box<State>>>,
+}
+
+/// The numbers of an address space's links: those between plain copies, and between watched ones.
+fn links_of(id: SpaceId) -> [usize; 2] {
+    [2 * id, 2 * id + 1]
 }
 
 fn slot_start(slot: usize) -> u64 {
@@ -262,12 +267,14 @@ impl Arena {
         registers: &mut Registers,
         code: &[u8],
         handling: Handling,
+        find: FindAccess<'_>,
     ) -> Option<()> {
+        let id = links_of(id)[usize::from(handling == Handling::Watched)];
         let State { copies, links, .. } = &mut *self.state();
         if copies.make_room() {
             *links = Slab::default();
         }
-        let entrance = copies.get(registers.rip, code, handling)?;
+        let entrance = copies.get(registers.rip, code, handling, find)?;
         if links.get(id).is_none() {
             links.put(id, Links::new(LINKS + id as u64 * TABLE_BYTES, copies.unlinked()));
         }
@@ -278,7 +285,9 @@ impl Arena {
 
     /// Makes copies ask the simulator again before they jump to some pages.
     pub(super) fn unlink(&self, id: SpaceId, range: &Range<u64>) {
-        self.state().links.get_mut(id).into_iter().for_each(|it| it.remove(range));
+        for id in links_of(id) {
+            self.state().links.get_mut(id).into_iter().for_each(|it| it.remove(range));
+        }
     }
 
     /// What an address stands for, if it is in such a copy.
@@ -384,7 +393,7 @@ impl Arena {
         self.activate(id);
         let State { regions, spaces, shut_for, links, .. } = &mut *self.state();
         let Space { seats, unloaded, .. } = spaces[id].clone();
-        links.remove(id);
+        links_of(id).into_iter().for_each(|it| _ = links.remove(it));
         spaces.remove(id);
         unloaded.iter().for_each(reopen);
         shut_for[seats.slot.region] = None;

@@ -6,27 +6,33 @@
 //! That jump leads straight to the next copy, through the process's [links](super::links). Coming
 //! back to a doubtful page from original code costs a fault, so harmless generated code is copied
 //! too, for as long as the thread keeps coming back.
+//!
+//! A *watched* copy also logs each access to memory, and can stop the thread just before it. Any code
+//! can be watched, even the rewriter's stubs, and its own bytes stay as they are.
 
 use super::links::offset_of_entry;
 use crate::loader::asks_the_processor;
 use crate::sys::pages::{self, Access};
-use crate::sys::switch::{GATE, LINKS, PATIENCE, REASON, Reason, SAVED, SPARE, TARGET};
+use crate::sys::switch::{
+    self, COPY_GATE, COPY_SAVED, COPY_SPARE, GATE, LINKS, LOG, LOG_OFFSET, PATIENCE, SYSCALL_GATE,
+    TARGET,
+};
 use iced_x86::{
-    Code, CpuidFeature, Decoder, DecoderOptions, Encoder, FlowControl, Instruction,
-    InstructionInfoFactory, Mnemonic, OpKind, Register,
+    Code, CpuidFeature, Decoder, DecoderOptions, Encoder, EncodingKind, FlowControl, Instruction,
+    InstructionInfoFactory, MemoryOperand, Mnemonic, OpAccess, OpKind, Register,
 };
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// The most code that one copy stands for.
 pub const SOURCE_BYTES_MAX: usize = 128;
-const COPY_BYTES_MAX: u64 = 32 * SOURCE_BYTES_MAX as u64;
+const COPY_BYTES_MAX: u64 = 128 * SOURCE_BYTES_MAX as u64;
 
 /// So many copies take about as much longer than their originals as one fault does.
 const HARMLESS_COPIES_MAX: u64 = 1024;
 
 /// What is to be done with the code at an address.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Handling {
     /// It must run from a copy.
     Doubtful,
@@ -34,13 +40,34 @@ pub enum Handling {
     Harmless,
     /// It runs where it is.
     InPlace,
+    /// It runs from a watched copy.
+    Watched,
+}
+
+/// Given an instruction that is being copied, the access before which a thread may be stopped there.
+/// That is the instruction which makes it, at its original address.
+pub type FindAccess<'a> = &'a dyn Fn(&Instruction) -> Option<Instruction>;
+
+/// Whether an instruction names memory that another thread is likely to use. The stack seldom is.
+pub fn may_access_shared_memory(it: &Instruction) -> bool {
+    use Mnemonic::{Lea, Nop, Prefetchnta, Prefetcht0, Prefetcht1, Prefetcht2, Prefetchw};
+    let is_control = it.memory_base() == Register::None
+        && (switch::CONTROL..switch::LOG).contains(&it.memory_displacement64());
+    it.op_kinds().any(|it| it == OpKind::Memory)
+        && !matches!(
+            it.mnemonic(),
+            Lea | Nop | Prefetchnta | Prefetcht0 | Prefetcht1 | Prefetcht2 | Prefetchw
+        )
+        && it.memory_base() != Register::RSP
+        && !matches!(it.segment_prefix(), Register::FS | Register::GS)
+        && !is_control
 }
 
 /// The instruction for which a part of a copy stands.
 #[derive(Clone, Copy)]
 pub struct Origin {
     pub address: u64,
-    /// A register whose own value is in [`SPARE`] meanwhile.
+    /// A register whose own value is in [`COPY_SPARE`] meanwhile.
     pub borrowed: Option<Register>,
 }
 
@@ -48,8 +75,8 @@ pub struct Origin {
 pub(super) struct Copies {
     room: Range<u64>,
     end: u64,
-    /// By the address of its source: the bytes of that, its handling, and the copy's entrance.
-    known: BTreeMap<u64, (Vec<u8>, Handling, u64)>,
+    /// By the address and the handling of its source: the bytes of that, and the copy's entrance.
+    known: BTreeMap<(u64, Handling), (Vec<u8>, u64)>,
     /// By the address of the part, in order.
     origins: Vec<(u64, Origin)>,
 }
@@ -79,20 +106,29 @@ impl Copies {
     }
 
     /// The entrance for the first instructions of `source`, unless the very first cannot be copied.
-    pub fn get(&mut self, address: u64, source: &[u8], handling: Handling) -> Option<u64> {
-        let known = self.known.get(&address).filter(|it| it.0 == source && it.1 == handling);
-        if let Some(&(.., entrance)) = known {
+    pub fn get(
+        &mut self,
+        address: u64,
+        source: &[u8],
+        handling: Handling,
+        find: FindAccess<'_>,
+    ) -> Option<u64> {
+        if let Some(&(_, entrance)) =
+            self.known.get(&(address, handling)).filter(|it| it.0 == source)
+        {
             return Some(entrance);
         }
-        let copy = match Block::make(address, source, handling) {
-            None if handling == Handling::Harmless => Block::make(address, &[], Handling::InPlace)?,
+        let copy = match Block::make(address, source, handling, find) {
+            None if handling == Handling::Harmless => {
+                Block::make(address, &[], Handling::InPlace, find)?
+            }
             made => made?,
         };
         let start = self.end;
         pages::write(start, &copy.code);
         self.end += copy.code.len() as u64;
         self.origins.extend(copy.origins.into_iter().map(|(at, it)| (start + at as u64, it)));
-        self.known.insert(address, (source.into(), handling, start));
+        self.known.insert((address, handling), (source.into(), start));
         Some(start)
     }
 
@@ -120,7 +156,7 @@ struct Block {
 }
 
 impl Block {
-    fn make(start: u64, source: &[u8], handling: Handling) -> Option<Block> {
+    fn make(start: u64, source: &[u8], handling: Handling, find: FindAccess<'_>) -> Option<Block> {
         let (mut copy, mut next) = (Block::default(), start);
         copy.add_entrance(start, handling);
         if handling == Handling::InPlace {
@@ -130,7 +166,11 @@ impl Block {
             let (length, parts) = (copy.code.len(), copy.origins.len());
             let bytes = &source[(next - start) as usize..][..instruction.len()];
             copy.stands_for(next, None);
-            match copy.add(&instruction, bytes) {
+            let added = match handling {
+                Handling::Watched => copy.add_watched(&instruction, bytes, find),
+                _ => copy.add(&instruction, bytes),
+            };
+            match added {
                 Some(true) => next = instruction.next_ip(),
                 Some(false) => return Some(copy),
                 None => {
@@ -145,7 +185,7 @@ impl Block {
         (next != start).then_some(copy)
     }
 
-    /// A thread comes here with the address that it wants in [`TARGET`], and its `rcx` in [`SAVED`].
+    /// A thread comes here with the address that it wants in [`TARGET`], and its `rcx` in [`COPY_SAVED`].
     fn add_entrance(&mut self, start: u64, handling: Handling) {
         self.stands_for(start, None);
         self.with_word(&[0x8b, 0x0c, 0x25], TARGET); // mov ecx, [TARGET]
@@ -153,7 +193,7 @@ impl Block {
         self.code.extend([0xe3, 2, 0xeb, 15]); // jrcxz to the high half; jmp to leave
         self.with_word(&[0x8b, 0x0c, 0x25], TARGET + 4); // mov ecx, [TARGET + 4]
         self.with_word(&[0x8d, 0x89], (start >> 32).wrapping_neg()); // lea ecx, [rcx - high half]
-        self.code.extend([0xe3, 23]); // jrcxz past
+        self.code.extend([0xe3, 15]); // jrcxz past
         self.leave();
         match handling {
             Handling::Doubtful => {
@@ -161,6 +201,7 @@ impl Block {
                 self.with_word(&[], HARMLESS_COPIES_MAX);
                 return self.restore_rcx();
             }
+            Handling::Watched => return self.restore_rcx(),
             Handling::Harmless => {
                 self.with_word(&[0x8b, 0x0c, 0x25], PATIENCE); // mov ecx, [PATIENCE]
                 self.code.extend([0x8d, 0x49, 0xff]); // lea ecx, [rcx - 1]
@@ -172,6 +213,77 @@ impl Block {
         self.restore_rcx();
         self.with_word(&[0xff, 0x24, 0x25], TARGET); // jmp [TARGET]
         self.restore_rcx();
+    }
+
+    /// As [`Block::add`], and also copies the ways in which stubs leave the guest.
+    fn add_watched(
+        &mut self,
+        it: &Instruction,
+        bytes: &[u8],
+        find: FindAccess<'_>,
+    ) -> Option<bool> {
+        // A thread that leaves the guest keeps only its SSE registers.
+        (it.encoding() == EncodingKind::Legacy).then_some(())?;
+        let is_absolute = (it.memory_base(), it.memory_index()) == (Register::None, Register::None);
+        let gate = (it.code() == Code::Jmp_rm64 && is_absolute).then(|| it.memory_displacement64());
+        match gate {
+            Some(GATE) => self.code.extend(bytes),
+            // A reading of the clock comes straight back, and must find the copy again.
+            Some(SYSCALL_GATE) => {
+                self.with_word(&[0x48, 0x8d, 0x0d], bytes.len() as u64); // lea rcx, [rip + past]
+                self.code.extend(bytes);
+                self.stands_for(it.next_ip(), None);
+                self.set(Register::R11, it.next_ip());
+                self.jump_to(it.next_ip());
+            }
+            _ => {
+                if let Some(access) = find(it) {
+                    self.log(&access)?;
+                }
+                return self.add(it, bytes);
+            }
+        }
+        Some(false)
+    }
+
+    /// Logs an access, and leaves if that fills the log or if its alarm is set.
+    fn log(&mut self, access: &Instruction) -> Option<()> {
+        use OpAccess::{CondRead, CondWrite, Read, Write};
+        let mut factory = InstructionInfoFactory::new();
+        let operand = access.op_kinds().position(|it| it == OpKind::Memory)?;
+        let flags = match factory.info(access).op_access(operand as u32) {
+            Read | CondRead => switch::Access::READS,
+            Write | CondWrite => switch::Access::WRITES,
+            _ => switch::Access::READS | switch::Access::WRITES,
+        };
+        self.save_rcx();
+        self.with_word(&[0x48, 0x89, 0x04, 0x25], COPY_SPARE); // mov [COPY_SPARE], rax
+        if access.is_ip_rel_memory_operand() {
+            self.set(Register::RAX, access.ip_rel_memory_address());
+        } else {
+            let place = MemoryOperand::with_base_index_scale_displ_size(
+                access.memory_base(),
+                access.memory_index(),
+                access.memory_index_scale(),
+                access.memory_displacement64() as i64,
+                access.memory_displ_size(),
+            );
+            self.encode(&Instruction::with2(Code::Lea_r64_m, Register::RAX, place).ok()?)?;
+        }
+        self.with_word(&[0x8b, 0x0c, 0x25], LOG_OFFSET); // mov ecx, [LOG_OFFSET]
+        self.with_word(&[0x48, 0x89, 0x81], LOG); // mov [rcx + LOG], rax
+        self.set(Register::RAX, access.ip() | flags);
+        self.with_word(&[0x48, 0x89, 0x81], LOG + 8); // mov [rcx + LOG + 8], rax
+        self.with_word(&[0x48, 0x8b, 0x04, 0x25], COPY_SPARE); // mov rax, [COPY_SPARE]
+        self.code.extend([0x8d, 0x49, switch::Access::BYTES.wrapping_neg() as u8]); // lea ecx, [rcx - bytes]
+        self.with_word(&[0x89, 0x0c, 0x25], LOG_OFFSET); // mov [LOG_OFFSET], ecx
+        self.code.extend([0xe3, 10]); // jrcxz to leave
+        self.with_word(&[0x0f, 0xb6, 0x0c, 0x25], switch::alarm_of(access.ip())); // movzx ecx, byte [alarm]
+        self.code.extend([0xe3, 14]); // jrcxz to restore
+        self.with_word(&[0x48, 0x8d, 0x0d], 15); // lea rcx, [rip + past]
+        self.with_word(&[0xff, 0x24, 0x25], COPY_GATE); // jmp [COPY_GATE]
+        self.restore_rcx();
+        Some(())
     }
 
     /// Says whether the next instruction can follow, unless this one cannot be copied.
@@ -197,9 +309,11 @@ impl Block {
                 }
                 return Some(true);
             }
-            _ if instruction.is_jcc_short_or_near() => {
-                let opposite = (instruction.condition_code() as u8 - 1) ^ 1;
-                self.code.extend([0x70 | opposite, 0]);
+            code if instruction.is_jcc_short_or_near() || code == Code::Jrcxz_rel8_64 => {
+                match (instruction.condition_code() as u8).checked_sub(1) {
+                    Some(condition) => self.code.extend([0x70 | (condition ^ 1), 0]),
+                    None => self.code.extend([0xe3, 2, 0xeb, 0]), // jrcxz to the jump; jmp past
+                }
                 let start = self.code.len();
                 self.jump_to(instruction.near_branch_target());
                 self.code[start - 1] = (self.code.len() - start) as u8;
@@ -253,11 +367,11 @@ impl Block {
         encoder.encode(&moved, 0).ok()?;
 
         let operands = (pointer.number() as u8) << 3 | 4;
-        self.with_word(&[0x48, 0x89, operands, 0x25], SPARE); // mov [SPARE], pointer
+        self.with_word(&[0x48, 0x89, operands, 0x25], COPY_SPARE); // mov [COPY_SPARE], pointer
         self.stands_for(instruction.ip(), Some(pointer));
         self.set(pointer, instruction.ip_rel_memory_address());
         self.code.extend(encoder.take_buffer());
-        self.with_word(&[0x48, 0x8b, operands, 0x25], SPARE); // mov pointer, [SPARE]
+        self.with_word(&[0x48, 0x8b, operands, 0x25], COPY_SPARE); // mov pointer, [COPY_SPARE]
         Some(())
     }
 
@@ -276,11 +390,11 @@ impl Block {
     }
 
     fn save_rcx(&mut self) {
-        self.with_word(&[0x48, 0x89, 0x0c, 0x25], SAVED); // mov [SAVED], rcx
+        self.with_word(&[0x48, 0x89, 0x0c, 0x25], COPY_SAVED); // mov [COPY_SAVED], rcx
     }
 
     fn restore_rcx(&mut self) {
-        self.with_word(&[0x48, 0x8b, 0x0c, 0x25], SAVED); // mov rcx, [SAVED]
+        self.with_word(&[0x48, 0x8b, 0x0c, 0x25], COPY_SAVED); // mov rcx, [COPY_SAVED]
     }
 
     fn jump_to(&mut self, target: u64) {
@@ -293,19 +407,17 @@ impl Block {
 
     fn jump_to_rcx(&mut self) {
         self.with_word(&[0x48, 0x89, 0x0c, 0x25], TARGET); // mov [TARGET], rcx
-        self.with_word(&[0x48, 0x89, 0x04, 0x25], SPARE); // mov [SPARE], rax
+        self.with_word(&[0x48, 0x89, 0x04, 0x25], COPY_SPARE); // mov [COPY_SPARE], rax
         self.with_word(&[0x48, 0x8b, 0x04, 0x25], LINKS); // mov rax, [LINKS]
         self.code.extend([0x0f, 0xb7, 0xc9]); // movzx ecx, cx
         self.code.extend([0x48, 0x8b, 0x0c, 0xc8]); // mov rcx, [rax + 8 * rcx]
-        self.with_word(&[0x48, 0x8b, 0x04, 0x25], SPARE); // mov rax, [SPARE]
+        self.with_word(&[0x48, 0x8b, 0x04, 0x25], COPY_SPARE); // mov rax, [COPY_SPARE]
         self.code.extend([0xff, 0xe1]); // jmp rcx
     }
 
-    /// Asks the simulator for the code at [`TARGET`]. It takes 23 bytes.
+    /// Asks the simulator for the code at [`TARGET`]. It takes 15 bytes.
     fn leave(&mut self) {
         self.with_word(&[0x48, 0x8b, 0x0c, 0x25], TARGET); // mov rcx, [TARGET]
-        self.with_word(&[0xc6, 0x04, 0x25], REASON); // mov byte [REASON], reason
-        self.code.push(Reason::Unlinked as u8);
-        self.with_word(&[0xff, 0x24, 0x25], GATE); // jmp [GATE]
+        self.with_word(&[0xff, 0x24, 0x25], COPY_GATE); // jmp [COPY_GATE]
     }
 }

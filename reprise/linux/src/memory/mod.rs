@@ -14,7 +14,7 @@ mod strings;
 mod usage;
 
 pub(crate) use arena::{Arena, handle_fault};
-pub(crate) use copies::{Handling, SOURCE_BYTES_MAX};
+pub(crate) use copies::{Handling, SOURCE_BYTES_MAX, may_access_shared_memory};
 pub(crate) use mappings::Purpose;
 pub use strings::{from_bytes, raw_bytes};
 
@@ -24,6 +24,7 @@ use crate::sys::PAGE;
 use crate::sys::pages::{self, Access};
 use crate::sys::switch::Registers;
 use arena::{ANONYMOUS, CHUNK, SLOT_BYTES, Seats, SpaceId, stagger};
+use iced_x86::{Decoder, Instruction};
 use mappings::Mappings;
 use ranges::Ranges;
 use region::{Member, Region};
@@ -492,7 +493,27 @@ impl AddressSpace {
         code: &[u8],
         handling: Handling,
     ) -> Option<()> {
-        self.arena.enter_copy(self.id, registers, code, handling)
+        let find = |it: &Instruction| match self.module_at(it.ip()) {
+            Some(Module { base, executable }) if executable.is_stub(it.ip() - base) => {
+                let (stub, site) = executable.stub_of_one_instruction(it.ip() - base)?;
+                let mut code = vec![0; (stub.end - stub.start) as usize];
+                pages::read(it.ip(), &mut code);
+                let mut code = Decoder::with_ip(64, &code, it.ip(), 0).into_iter();
+                let mut access = code.find(may_access_shared_memory)?;
+                access.set_ip(base + site);
+                Some(access)
+            }
+            _ => may_access_shared_memory(it).then_some(*it),
+        };
+        self.arena.enter_copy(self.id, registers, code, handling, &find)
+    }
+
+    /// Whether a page holds the rewriter's stubs or relays.
+    pub fn is_added_code(&self, page: u64) -> bool {
+        self.modules.iter().any(|Module { base, executable }| {
+            let at = page.wrapping_sub(*base);
+            executable.is_stub(at) || executable.relay_pages().is_some_and(|it| it.contains(&at))
+        })
     }
 
     /// Records the search of a page, which holds until its bytes or its protection next change.

@@ -1,7 +1,7 @@
 //! Runs a guest's thread as a coroutine, until it needs the simulator.
 //!
-//! Rewritten instructions leave the guest through the *control block*, one page at a fixed address
-//! below 2 GiB. Any instruction can name that page without a register or the stack, so leaving the
+//! Rewritten instructions leave the guest through the *control block*, a few pages at a fixed address
+//! below 2 GiB. Any instruction can name those without a register or the stack, so leaving the
 //! guest disturbs nothing that the program can see.
 
 use super::FIXED_END;
@@ -43,6 +43,41 @@ pub const TURNS: u64 = CONTROL + 216;
 pub const LINKS: u64 = CONTROL + 224;
 pub const TARGET: u64 = CONTROL + 232;
 pub const PATIENCE: u64 = CONTROL + 240;
+/// Copies have a gate and scratch words of their own, since they may stand for a stub that is using
+/// the others. The gate takes the address at which to resume in `rcx`.
+pub const COPY_GATE: u64 = CONTROL + 248;
+pub const COPY_SAVED: u64 = CONTROL + 256;
+pub const COPY_SPARE: u64 = CONTROL + 264;
+/// What that stub had in [`SAVED`] and [`REASON`].
+const KEPT: u64 = CONTROL + 272;
+/// Watched copies write each [`Access`] at this offset in [`LOG`], and then lower it. They leave at zero.
+pub const LOG_OFFSET: u64 = CONTROL + 288;
+pub const LOG: u64 = CONTROL + 0x1000;
+pub const LOG_ENTRIES: u64 = 2048;
+/// They also leave before an instruction whose byte here is set. It goes by [`alarm_of`].
+const ALARMS: u64 = CONTROL + 0x1_0000;
+const ALARM_BYTES: u64 = 1 << 16;
+
+pub fn alarm_of(site: u64) -> u64 {
+    ALARMS + site % ALARM_BYTES
+}
+
+/// A load or a store that a thread was about to make.
+#[derive(Clone, Copy)]
+pub struct Access {
+    pub address: u64,
+    /// The address of the instruction, before any rewriting.
+    pub site: u64,
+    pub reads: bool,
+    pub writes: bool,
+}
+
+impl Access {
+    /// It is logged as its address, and then its site with these flags.
+    pub const BYTES: u64 = 16;
+    pub const READS: u64 = 1 << 62;
+    pub const WRITES: u64 = 1 << 63;
+}
 
 /// With this flag, the processor traps after one instruction.
 pub const TRAP_FLAG: u64 = 0x100;
@@ -84,7 +119,8 @@ pub enum Exit {
     Unportable,
     /// It made as many turns of loops as it was allowed.
     Turns,
-    /// A copy of its code jumped to an address whose own copy it does not know.
+    /// A copy of its code jumped to an address whose own copy it does not know, or a watched copy
+    /// met an alarm or filled the log.
     Unlinked,
     /// The processor refused an instruction.
     Fault {
@@ -247,6 +283,17 @@ global_asm!(
     "mov rsi, qword ptr [{host_fs}]",
     "reprise_set_fs",
     "jmp qword ptr [rsp]",
+    //
+    ".globl reprise_copy_gate",
+    "reprise_copy_gate:",
+    "mov qword ptr [{resume}], rcx",
+    "mov rcx, qword ptr [{saved}]; mov qword ptr [{kept}], rcx",
+    "mov rcx, qword ptr [{reason}]; mov qword ptr [{kept} + 8], rcx",
+    "mov rcx, qword ptr [{copy_saved}]; mov qword ptr [{saved}], rcx",
+    "mov qword ptr [{reason}], {unlinked}; mov rcx, qword ptr [{resume}]; jmp reprise_gate",
+    kept = const KEPT,
+    copy_saved = const COPY_SAVED,
+    unlinked = const Reason::Unlinked as u64,
     has_fsgsbase = const HAS_FSGSBASE,
     arch_set_fs = const ARCH_SET_FS,
     host_stack = const HOST_STACK,
@@ -275,6 +322,7 @@ unsafe extern "sysv64" {
     fn reprise_syscall_gate();
     fn reprise_full_syscall();
     fn reprise_gate();
+    fn reprise_copy_gate();
     pub(super) fn reprise_leave_guest();
 }
 
@@ -306,14 +354,16 @@ impl Processor {
                 libc::PROT_READ | libc::PROT_WRITE,
                 libc::MAP_FIXED_NOREPLACE | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS,
             );
+            let length = (ALARMS + ALARM_BYTES - CONTROL) as usize;
             // SAFETY: the call replaces no existing mapping.
-            let at = unsafe { libc::mmap(CONTROL as _, 4096, access, flags, -1, 0) };
+            let at = unsafe { libc::mmap(CONTROL as _, length, access, flags, -1, 0) };
             assert_eq!(at as u64, CONTROL, "the address of the control block is taken");
             const HWCAP2_FSGSBASE: u64 = 2;
             // SAFETY: the call takes only a number.
             store(HAS_FSGSBASE, unsafe { libc::getauxval(libc::AT_HWCAP2) } & HWCAP2_FSGSBASE);
             store(SYSCALL_GATE, reprise_syscall_gate as *const () as u64);
             store(GATE, reprise_gate as *const () as u64);
+            store(COPY_GATE, reprise_copy_gate as *const () as u64);
         });
         store(HOST_FS, fs_base());
         super::traps::install();
@@ -344,7 +394,7 @@ impl Processor {
             );
         }
         *countdown = load(COUNTDOWN);
-        const EXITS: [Exit; 9] = [
+        const EXITS: [Exit; 8] = [
             Exit::Syscall,
             Exit::Countdown,
             Exit::Cpuid,
@@ -353,10 +403,14 @@ impl Processor {
             Exit::Syscall32,
             Exit::Unportable,
             Exit::Turns,
-            Exit::Unlinked,
         ];
         match load(REASON) as usize {
             reason if reason < EXITS.len() => EXITS[reason],
+            reason if reason == Reason::Unlinked as usize => {
+                store(SAVED, load(KEPT));
+                store(REASON, load(KEPT + 8));
+                Exit::Unlinked
+            }
             reason if reason == Reason::Spinning as usize => Exit::Spinning,
             _ => Exit::Fault {
                 signal: load(FAULT) as i32,
@@ -389,14 +443,39 @@ impl Processor {
     /// Sends a thread to the entrance of a copy, as another copy would.
     pub fn enter_copy(&self, registers: &mut Registers, entrance: u64, links: u64) {
         store(LINKS, links);
-        store(SAVED, registers.rcx);
+        store(COPY_SAVED, registers.rcx);
         store(TARGET, std::mem::replace(&mut registers.rip, entrance));
         store(PATIENCE, load(PATIENCE).max(1));
     }
 
-    /// What the guest last put in [`SPARE`].
+    /// What a copy last put in [`COPY_SPARE`].
     pub fn spare(&self) -> u64 {
-        load(SPARE)
+        load(COPY_SPARE)
+    }
+
+    /// Lets watched copies log so many accesses, at least one, before they leave.
+    pub fn open_log(&self, entries: u64) {
+        assert!((1..=LOG_ENTRIES).contains(&entries));
+        store(LOG_OFFSET, entries * Access::BYTES);
+    }
+
+    /// How many more they may log.
+    pub fn room_in_log(&self) -> u64 {
+        load(LOG_OFFSET) / Access::BYTES
+    }
+
+    /// The access that was logged when there was room for so many.
+    #[inline]
+    pub fn logged(&self, room: u64) -> Access {
+        assert!(room <= LOG_ENTRIES);
+        let [address, word] = [0, 8].map(|at| load(LOG + room * Access::BYTES + at));
+        let (reads, writes) = (word & Access::READS != 0, word & Access::WRITES != 0);
+        Access { address, site: word & !(Access::READS | Access::WRITES), reads, writes }
+    }
+
+    pub fn set_alarm(&self, site: u64, is_set: bool) {
+        // SAFETY: the byte is in the control block, which is never unmapped.
+        unsafe { (alarm_of(site) as *mut u8).write_volatile(is_set.into()) }
     }
 
     /// How often the guest has read the clocks since they were offered.

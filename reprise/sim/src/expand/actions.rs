@@ -56,6 +56,7 @@ impl Expansion<'_> {
                     },
                 )
             }
+            FaultKind::AccessStall => (60, access_stall(rule, rng)),
             FaultKind::Upgrade => (5, Action::Upgrade),
             FaultKind::Downgrade => (5, Action::Downgrade),
             FaultKind::Reconfigure => (10, self.reconfigure(rng)),
@@ -226,6 +227,14 @@ fn image(rng: &mut Rng) -> String {
 
 fn rate(rule: &FaultRule, rng: &mut Rng) -> u64 {
     rule.bytes_per_second.expect("the defaults give every throttle a range").log_uniform(rng)
+}
+
+/// Long stalls are rarer, so that some threads still run: in each second, the stalls that are
+/// chosen add up to between a sixth of a second and four.
+fn access_stall(rule: &FaultRule, rng: &mut Rng) -> Action {
+    let by = super::rounded(rule.by.log_uniform(rng));
+    let per_second = rng.log_uniform(500_000, 12_000_000) / by.as_micros().max(1);
+    Action::AccessStall { per_second: per_second.clamp(1, 5_000) as u32, by, sites: Vec::new() }
 }
 
 pub(super) fn slow_disk(rule: &FaultRule, rng: &mut Rng) -> Action {

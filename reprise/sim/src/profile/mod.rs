@@ -351,6 +351,7 @@ impl FaultRule {
             | Action::ReadSlow { by }
             | Action::CpuSlow { by }
             | Action::Spare { hangs_for: by, .. }
+            | Action::AccessStall { by, .. }
             | Action::ThreadStall { by, .. } => *by = self.by.clamp(*by),
             Action::FewDescriptors { spare } => *spare = self.spare.clamp(*spare),
             Action::DiskNearlyFull { room_percent } => {

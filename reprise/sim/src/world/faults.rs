@@ -75,6 +75,7 @@ impl<'a> FaultState<'a> {
                 roles: Vec::new(),
                 count: 0,
                 between: None,
+                sites: Vec::new(),
             },
         }
     }
@@ -343,7 +344,7 @@ impl World<'_> {
                     Due::Inbound(node, Input::Terminate { life, fault: index as u32 }),
                 );
             }
-            Action::Preempt { .. } | Action::ThreadStall { .. } => {
+            Action::Preempt { .. } | Action::ThreadStall { .. } | Action::AccessStall { .. } => {
                 self.begin_preempting(index, node)
             }
             Action::Buggify { .. } => self.sites.enable(site, node, index),
@@ -415,9 +416,9 @@ impl World<'_> {
                 | Action::ClockBreak { .. } => {
                     self.adjust_clocks(node);
                 }
-                Action::Preempt { .. } | Action::ThreadStall { .. } => {
-                    self.end_preempting(index, node)
-                }
+                Action::Preempt { .. }
+                | Action::ThreadStall { .. }
+                | Action::AccessStall { .. } => self.end_preempting(index, node),
                 Action::FewDescriptors { .. } => self.admit_next(node),
                 Action::Buggify { .. } => self.sites.disable(site, node, index),
                 _ => {}
@@ -464,7 +465,7 @@ fn lasts_a_while(action: &Action) -> bool {
         | ClockBreak | Buggify => true,
         Throttle | ThrottleClients | ThrottleDisk | ReadSlow | CpuSlow | FewDescriptors
         | DiskNearlyFull => true,
-        Spare | Echo | Lull => true,
+        Spare | Echo | Lull | AccessStall => true,
         Reconfigure | SaveDisk | LoadDisk | Operator => false,
         // A kill or a pause schedules its own end, since it may take effect after it has fired.
         Crash | PowerLoss | Pause | Suspend | Freeze | Upgrade | Downgrade | Wipe | Rollback => {

@@ -43,12 +43,14 @@ impl World<'_> {
         let (now, state) = (self.now, &mut self.faults[fault]);
         state.effect.struck?;
         let action = &state.fault.action;
-        if state.active && matches!(action.kind(), Preempt | ThreadStall) {
+        if state.active && matches!(action.kind(), Preempt | ThreadStall | AccessStall) {
             state.until = now;
             self.schedule(now, Due::Lift { fault });
         }
         let aftermath = match action {
-            Action::Reorder { by, .. } | Action::ThreadStall { by, .. } => by.as_micros(),
+            Action::Reorder { by, .. }
+            | Action::ThreadStall { by, .. }
+            | Action::AccessStall { by, .. } => by.as_micros(),
             _ => 0,
         };
         Some(self.faults[fault].until + aftermath).filter(|&end| end >= now)

@@ -6,8 +6,13 @@
 use super::triggers::Boundary;
 use super::{Context, Power, World};
 use crate::luck::{Draws, Purpose};
-use reprise_host::{Instant, Interest, NodeId, Scheduling, Span, WallTime};
+use reprise_host::{AccessStall, Instant, Interest, NodeId, Scheduling, Span, WallTime};
 use reprise_plan::{Action, Chance, Effect, Note};
+
+/// An access stall lasts for at least this part of its longest.
+const SHORTEST_STALL_DIVISOR: u64 = 16;
+/// How many sites a fault's effect lists.
+const SITES_MAX: usize = 256;
 
 /// One machine's share of the state.
 #[derive(Default)]
@@ -95,6 +100,58 @@ impl Scheduling for Context<'_, '_> {
             _ => format!("{} stalled for {stall}", thread()),
         });
         Some(stall)
+    }
+
+    fn access_stall(&mut self) -> Option<AccessStall> {
+        let machine = &self.world.machines[self.node.index()];
+        machine.threads.faults.iter().rev().find_map(|&fault| {
+            let (state, now) = (&self.world.faults[fault], machine.local_time);
+            let Action::AccessStall { per_second, .. } = state.fault.action else { return None };
+            let key =
+                state.rng_for(self.world.key(Purpose::Preemption, self.node.0.into())).next_u64();
+            (now < state.until).then_some(AccessStall {
+                fault,
+                key,
+                now: Span::micros(now),
+                per_second,
+            })
+        })
+    }
+
+    fn named_sites(&self, fault: usize) -> &[String] {
+        match &self.world.faults[fault].fault.action {
+            Action::AccessStall { sites, .. } => sites,
+            _ => &[],
+        }
+    }
+
+    fn stall_at(
+        &mut self,
+        fault: usize,
+        site: String,
+        luck: u64,
+        thread: &dyn Fn() -> String,
+    ) -> Span {
+        let Action::AccessStall { by, .. } = self.world.faults[fault].fault.action else {
+            unreachable!("`access_stall` gave the fault")
+        };
+        let longest = by.as_micros().max(1);
+        let shortest = longest.div_ceil(SHORTEST_STALL_DIVISOR);
+        let stall = Span::micros(crate::Rng::new(luck).log_uniform(shortest, longest));
+        self.world.took_effect(fault, || {
+            format!("{} stalled for {stall}, before the access at {site}", thread())
+        });
+        let sites = &mut self.world.faults[fault].effect.sites;
+        sites.retain(|it| *it != site);
+        sites.push(site);
+        sites.drain(..sites.len().saturating_sub(SITES_MAX));
+        stall
+    }
+
+    fn found_shared_site(&mut self, site: &str) {
+        if self.is_running() {
+            self.world.recorder.watcher.shared(self.node, site);
+        }
     }
 
     fn add_to_hash(&mut self, word: u64) {

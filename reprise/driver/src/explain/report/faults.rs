@@ -174,6 +174,14 @@ fn action(case: &Case<'_>, fault: &Fault, who: &str, lasts: Span) -> String {
             roughly(*by),
             per_million.0
         ),
+        Action::AccessStall { by, sites, .. } => {
+            let place = match &sites[..] {
+                [] => "shared memory".into(),
+                [_, _, _, _, ..] => format!("{} accesses to memory", sites.len()),
+                few => few.join(" and "),
+            };
+            format!("threads of {who} stalled for up to {} at {place} {during}", roughly(*by))
+        }
         Action::Upgrade => format!("upgrade of {who}; {back} on the next version"),
         Action::Downgrade => format!("downgrade of {who}; {back} on the version before"),
         Action::Reconfigure(settings) => {

@@ -116,6 +116,7 @@ fn plainer_actions(struck: &FiredFault<'_>) -> Vec<Fault> {
         Action::Terminate | Action::Operator(_) => vec![Action::Crash],
         Action::PowerLoss | Action::Partition { .. } => vec![Action::Crash],
         Action::SaveDisk(_) | Action::Echo { .. } | Action::Lull { .. } => vec![],
+        Action::AccessStall { .. } => vec![],
         Action::Spare { .. } => vec![Action::Crash, Action::Pause, Action::Wipe],
         Action::Upgrade | Action::Downgrade | Action::Reconfigure(_) => vec![Action::Crash],
         Action::Wipe | Action::Rollback { .. } | Action::LoadDisk(_) => {
@@ -312,6 +313,7 @@ fn strength(action: &Action) -> u64 {
         | Action::ReadSlow { by }
         | Action::CpuSlow { by }
         | Action::Spare { hangs_for: by, .. }
+        | Action::AccessStall { by, .. }
         | Action::ThreadStall { by, .. } => by.as_micros(),
         Action::ClockOffset { micros } | Action::ClockBreak { micros } => micros.unsigned_abs(),
         Action::ClockDrift { per_million } => per_million.unsigned_abs().into(),
@@ -328,6 +330,7 @@ fn set_strength(action: &mut Action, strength: u64) {
         | Action::ReadSlow { by }
         | Action::CpuSlow { by }
         | Action::Spare { hangs_for: by, .. }
+        | Action::AccessStall { by, .. }
         | Action::ThreadStall { by, .. } => *by = Span::micros(strength),
         Action::ClockOffset { micros } | Action::ClockBreak { micros } => {
             *micros = micros.signum() * strength as i64;

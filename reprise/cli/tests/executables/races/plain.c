@@ -1,0 +1,140 @@
+// Races in C. The first argument names one, and a second, `fixed`, selects its correct twin.
+// No race needs weak memory ordering. Each aborts when it has done harm.
+#include <assert.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdatomic.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/random.h>
+#include <unistd.h>
+
+static int is_fixed;
+static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+
+static unsigned draw(unsigned limit) {
+    unsigned bits;
+    getrandom(&bits, sizeof bits, 0);
+    return bits % limit;
+}
+
+static void rest(void) { usleep(draw(20000)); }
+static void lock_if_fixed(void) { if (is_fixed) pthread_mutex_lock(&mutex); }
+static void unlock_if_fixed(void) { if (is_fixed) pthread_mutex_unlock(&mutex); }
+
+// Two counts of the same jobs, of which one is a plain load and a plain store.
+static void lost_update(long id) {
+    static volatile long plain;
+    static atomic_long begun, done;
+    for (;; rest()) {
+        begun++;
+        lock_if_fixed(), plain = plain + 1, unlock_if_fixed();
+        long at_least = ++done;
+        assert(plain >= at_least);
+    }
+}
+
+// Every access is under the mutex, but that is released between the check and the act.
+static void check_then_act(long id) {
+    static long balance;
+    for (;; rest()) {
+        long amount = 1 + draw(100);
+        pthread_mutex_lock(&mutex);
+        if (id == 0 && balance < 50) balance += amount;
+        int has_enough = id != 0 && balance >= amount;
+        if (!is_fixed) pthread_mutex_unlock(&mutex), pthread_mutex_lock(&mutex);
+        if (has_enough) balance -= amount;
+        assert(balance >= 0);
+        pthread_mutex_unlock(&mutex);
+    }
+}
+
+// A lock-free list of free blocks. Without a count beside its head, a block that is taken and given
+// back while a thread is taking it is given out twice.
+static void aba(long id) {
+    enum { BLOCKS = 12 };
+    static atomic_ulong head;
+    static atomic_uint next[BLOCKS + 1], is_taken[BLOCKS + 1];
+    unsigned held[BLOCKS / 3], count = 0;
+    while (count < BLOCKS / 3) held[count] = id * (BLOCKS / 3) + count + 1, is_taken[held[count++]] = 1;
+    for (;; rest()) {
+        for (int steps = 1 + draw(4); steps--;) {
+            unsigned long old = head, block;
+            if (count == BLOCKS / 3 || (count && draw(2))) {
+                unsigned place = draw(count);
+                block = held[place], held[place] = held[--count], is_taken[block] = 0;
+                do next[block] = old;
+                while (!atomic_compare_exchange_weak(&head, &old, ((old >> 32) + is_fixed) << 32 | block));
+                continue;
+            }
+            do block = (uint32_t)old;
+            while (block && !atomic_compare_exchange_weak(&head, &old, ((old >> 32) + is_fixed) << 32 | next[block]));
+            if (block) assert(!atomic_exchange(&is_taken[block], 1)), held[count++] = block;
+        }
+    }
+}
+
+// A reader of a sequence lock forgets to refuse an odd number. It is harmed only if the writer is
+// stopped between its two stores. Here the reader also checks first that no write has begun, so it
+// must be stopped too, just after that check.
+static void two_stops(long id) {
+    static volatile long sequence, first, second;
+    for (;; rest()) {
+        if (id == 0) {
+            sequence = sequence + 1, first = first + 1, second = second + 1, sequence = sequence + 1;
+        } else if (sequence % 2 == 0) {
+            long before = sequence, one = first, other = second;
+            if (sequence == before && !(is_fixed && before % 2)) assert(one == other);
+        }
+    }
+}
+
+// The table is published before it is filled. That happens once in the life of a process.
+static void early_publication(long id) {
+    static long *volatile table;
+    for (rest();; rest()) {
+        if (!table) {
+            pthread_mutex_lock(&mutex);
+            if (!table) {
+                volatile long *new = calloc(1, sizeof *new);
+                if (is_fixed) *new = 7;
+                table = (long *)new, *new = 7;
+            }
+            pthread_mutex_unlock(&mutex);
+        }
+        assert(*(volatile long *)table == 7);
+    }
+}
+
+// Processes take tickets from a counter in memory that they share, and each ticket is to have one owner.
+struct tickets { volatile long next; atomic_long latest[64]; };
+
+static void take_tickets(struct tickets *shared) {
+    if (fork()) fork();
+    for (;; rest()) {
+        long ticket = is_fixed ? __sync_add_and_fetch(&shared->next, 1) : shared->next + 1;
+        if (!is_fixed) shared->next = ticket;
+        assert(atomic_exchange(&shared->latest[ticket % 64], ticket) != ticket);
+    }
+}
+
+static void (*race)(long);
+static void *run(void *id) { race((long)id); return NULL; }
+
+int main(int count, char **arguments) {
+    is_fixed = count > 2;
+    int access = PROT_READ | PROT_WRITE;
+    if (!strcmp(arguments[1], "shared_memory")) take_tickets(mmap(0, 4096, access, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+    if (!strcmp(arguments[1], "shared_file")) {
+        unlink("tickets");
+        int file = open("tickets", O_RDWR | O_CREAT, 0600);
+        if (ftruncate(file, 4096)) return 1;
+        take_tickets(mmap(0, 4096, access, MAP_SHARED, file, 0));
+    }
+#define CASE(name) if (!strcmp(arguments[1], #name)) race = name;
+    CASE(lost_update) CASE(check_then_act) CASE(aba) CASE(two_stops) CASE(early_publication)
+    for (long id = 1; id < 3; id++) pthread_create(&(pthread_t){0}, NULL, run, (void *)id);
+    run(0);
+}

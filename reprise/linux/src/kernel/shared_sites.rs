@@ -1,0 +1,89 @@
+//! Learns through which instructions threads communicate: one stores a word, and another loads it.
+//!
+//! Memory that is only handed back to an allocator is stored to before it is loaded, so it does not
+//! count. Nor do constants.
+
+use super::GuestProcess;
+use crate::sys::switch::Access;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+/// The latest store is remembered for so many words. A word that is forgotten only delays learning.
+const WORD_BITS: u32 = 15;
+const RECENT_SITES: usize = 1 << 12;
+const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+
+#[derive(Clone, Copy, Default)]
+struct Store {
+    /// More bits of the word's hash.
+    tag: u32,
+    thread: u32,
+    site: u64,
+}
+
+pub(super) struct SharedSites {
+    /// In the order in which they were found.
+    pub found: Vec<u64>,
+    known: BTreeSet<u64>,
+    /// Some of those, which are quicker to look up.
+    recent: Vec<u64>,
+    stores: Vec<Store>,
+}
+
+/// Gives a word the same number in each process that shares it, and another in any other process.
+pub(super) struct Numbering {
+    private: u64,
+    /// Each range of addresses, with what is added to them.
+    shared: Vec<(Range<u64>, u64)>,
+}
+
+impl Numbering {
+    pub fn of(process: &GuestProcess) -> Numbering {
+        let files = process.shared_files().map(|(range, inode, offset)| {
+            let shift = ((inode + 1) << 48).wrapping_add(offset).wrapping_sub(range.start);
+            (range, shift)
+        });
+        let anonymous = process.memory.marks.shared.iter().map(|range| (range, 0));
+        let private = !u64::from(process.pid) << 48;
+        Numbering { private, shared: files.chain(anonymous).collect() }
+    }
+
+    #[inline]
+    fn word_at(&self, address: u64) -> u64 {
+        let shared = self.shared.iter().find(|it| it.0.contains(&address));
+        address.wrapping_add(shared.map_or(self.private, |it| it.1)) / 8
+    }
+}
+
+impl SharedSites {
+    pub fn new() -> SharedSites {
+        SharedSites {
+            found: Vec::new(),
+            known: BTreeSet::new(),
+            recent: vec![0; RECENT_SITES],
+            stores: vec![Store::default(); 1 << WORD_BITS],
+        }
+    }
+
+    #[inline]
+    pub fn learn(&mut self, access: Access, thread: u32, numbering: &Numbering) {
+        let hash = numbering.word_at(access.address).wrapping_mul(ODD);
+        let (place, tag) = ((hash >> (64 - WORD_BITS)) as usize, (hash >> 16) as u32 | 1);
+        let latest = self.stores[place];
+        if access.reads && latest.tag == tag && latest.thread != thread {
+            self.add(latest.site);
+            self.add(access.site);
+        }
+        if access.writes {
+            self.stores[place] = Store { tag, thread, site: access.site };
+        }
+    }
+
+    #[inline]
+    pub fn add(&mut self, site: u64) {
+        let recent = &mut self.recent[site as usize % RECENT_SITES];
+        if std::mem::replace(recent, site) != site && self.known.insert(site) {
+            self.found.push(site);
+        }
+    }
+}
