@@ -385,7 +385,8 @@ impl Block {
     }
 
     fn set(&mut self, register: Register, value: u64) {
-        self.code.extend([0x48, 0xb8 | register.number() as u8]);
+        let number = register.number() as u8;
+        self.code.extend([0x48 | number >> 3, 0xb8 | number & 7]);
         self.code.extend(value.to_le_bytes());
     }
 
