@@ -40,8 +40,10 @@ pub trait Scheduling {
         thread: &dyn Fn() -> String,
     ) -> Span;
 
-    /// Tells the guided search that threads communicate through the instruction at a site.
-    fn found_shared_site(&mut self, site: &str);
+    /// Tells the guided search that threads communicate through the instruction at a site. It
+    /// is *contested* if, while a thread was stopped there, another used the same word, and one of the
+    /// two accesses was a store. So no lock kept them apart.
+    fn found_shared_site(&mut self, site: &str, is_contested: bool);
 
     /// Adds something that the program did to the run's hash.
     fn add_to_hash(&mut self, word: u64);

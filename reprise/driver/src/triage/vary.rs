@@ -95,6 +95,20 @@ pub(crate) fn vary(plan: &Plan, catalog: &Catalog, number: u64) -> Plan {
     varied
 }
 
+/// Lets access stalls find their own sites, throughout the run. An edit moves the instructions that
+/// they name, and a plan that then stalls nothing would pass for a fix.
+pub(crate) fn forget_sites(mut plan: Plan) -> Plan {
+    for fault in &mut plan.faults {
+        if let Action::AccessStall { sites, .. } = &mut fault.action
+            && !std::mem::take(sites).is_empty()
+        {
+            (fault.at, fault.on, fault.lasts) =
+                (plan.starts_at, None, plan.calm_at - plan.starts_at);
+        }
+    }
+    plan
+}
+
 fn restore_load(plan: &mut Plan, rng: &mut KeyedRng) {
     let workload = &mut plan.workload;
     workload.skip_clients.clear();

@@ -12,7 +12,7 @@ use super::shared_sites::{Numbering, SharedSites};
 use super::{Kernel, Running, ThreadId, Wait, machine};
 use crate::memory::Handling;
 use crate::sys::PAGE;
-use crate::sys::switch::{Exit, LOG_ENTRIES, alarm_of};
+use crate::sys::switch::{Access, Exit, LOG_ENTRIES, alarm_of};
 use reprise_host::AccessStall;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,9 +31,8 @@ pub(super) struct Watching {
     sites: SharedSites,
     /// If the fault names its sites, the executables in which they have been looked up.
     searched: Option<BTreeSet<(u64, u64)>>,
-    /// How many of the sites have had their chance in this period, and how many the search knows of.
+    /// How many of the sites have had their chance in this period.
     drawn: usize,
-    reported: usize,
     /// The sites that are chosen, each with how often it has been reached in this event.
     chosen: BTreeMap<u64, u64>,
     accesses_left: u64,
@@ -53,7 +52,6 @@ impl Watching {
             sites: SharedSites::new(),
             searched: names_sites.then(BTreeSet::new),
             drawn: 0,
-            reported: 0,
             chosen: BTreeMap::new(),
             accesses_left: ACCESSES_PER_PERIOD,
             stopped: Vec::new(),
@@ -191,58 +189,44 @@ impl Running<'_> {
     #[cold]
     pub(super) fn run_watched(&mut self) -> Option<Exit> {
         let current = self.current;
-        let stopped = &mut self.watching().stopped;
+        let Watching { stopped, accesses_left, .. } = self.watching();
         // It has yet to make the access before which it was stopped.
-        let is_resuming = stopped.extract_if(.., |it| it.0 == current).count() > 0;
-        let is_over = stopped.is_empty() && self.watching().accesses_left == 0;
-        if is_over || !self.may_share_memory() {
+        let mut is_resuming = stopped.extract_if(.., |it| it.0 == current).count() > 0;
+        if stopped.is_empty() && *accesses_left == 0 || !self.may_share_memory() {
             return Some(self.run_guest());
         }
         self.set_alarms();
-        let (mut room, mut late_stall, mut is_resuming) = (LOG_ENTRIES, None, is_resuming);
+        let (mut room, mut late_stall) = (LOG_ENTRIES, None);
         self.arena.processor.open_log(room);
         loop {
-            let rip = self.thread().registers.rip;
-            if self.arena.origin_of(rip).is_none() && !self.enter_watched_copy(rip) {
+            if let Err(exit) = self.run_to_access() {
                 self.read_log(room);
-                return Some(self.run_guest());
-            }
-            let exit = self.run_guest();
-            if exit != Exit::Unlinked {
-                self.read_log(room);
-                return Some(self.leave_copy(exit));
-            }
-            let rip = self.thread().registers.rip;
-            if self.arena.origin_of(rip).is_none() {
-                continue;
+                return Some(exit.unwrap_or_else(|| self.run_guest()));
             }
             let left = self.arena.processor.room_in_log();
-            let site = self.arena.processor.logged(left + 1).site;
+            let access = self.arena.processor.logged(left + 1);
             let stall = match late_stall {
-                _ if is_resuming && left + 1 == room => None,
                 Some(_) => late_stall.filter(|_| left == 0),
-                None => self.visit(site),
+                None if is_resuming && left + 1 == room => None,
+                None => self.visit(access.site),
             };
             if stall.is_none() && left > 0 {
                 continue;
             }
             self.read_log(room);
             (room, is_resuming) = (LOG_ENTRIES, false);
+            let may_be_late = late_stall.is_none() && self.watching().searched.is_none();
             match stall {
-                Some(luck)
-                    if late_stall.is_none()
-                        && luck.is_multiple_of(STALLS_PER_LATE_ONE)
-                        && self.watching().searched.is_none() =>
-                {
+                Some(luck) if may_be_late && luck.is_multiple_of(STALLS_PER_LATE_ONE) => {
                     (room, late_stall) = (1 + (luck >> 32) % LATENESS_MAX, stall);
                 }
                 Some(luck) => {
-                    self.leave_copy(exit);
-                    self.stall_at(site, luck);
+                    self.leave_copy(Exit::Unlinked);
+                    self.stall_before(access, luck);
                     return None;
                 }
                 None if self.watching().accesses_left == 0 => {
-                    self.leave_copy(exit);
+                    self.leave_copy(Exit::Unlinked);
                     return self.run_unwatched();
                 }
                 None => {}
@@ -251,9 +235,28 @@ impl Running<'_> {
         }
     }
 
-    fn enter_watched_copy(&mut self, rip: u64) -> bool {
-        self.handling_if_watched(rip / PAGE * PAGE) == Handling::Watched
-            && self.enter_copy(Self::handling_if_watched).is_some()
+    /// Runs copies until the thread has logged an access that has an alarm or fills the log. Otherwise
+    /// it fails with the thread's exit, or with none if its next instruction cannot be copied.
+    fn run_to_access(&mut self) -> Result<(), Option<Exit>> {
+        let mut is_in_copy = self.is_in_copy();
+        loop {
+            if !is_in_copy {
+                let page = self.thread().registers.rip / PAGE * PAGE;
+                (self.handling_if_watched(page) == Handling::Watched).then_some(()).ok_or(None)?;
+                self.enter_copy(Self::handling_if_watched).ok_or(None)?;
+            }
+            let exit = self.run_guest();
+            is_in_copy = self.is_in_copy();
+            match exit {
+                Exit::Unlinked if is_in_copy => return Ok(()),
+                Exit::Unlinked => {}
+                _ => return Err(Some(self.leave_copy(exit))),
+            }
+        }
+    }
+
+    fn is_in_copy(&self) -> bool {
+        self.arena.origin_of(self.threads[self.current].registers.rip).is_some()
     }
 
     /// An alarm may be one that another machine or an earlier period set.
@@ -280,30 +283,25 @@ impl Running<'_> {
         for place in (left + 1..=room).rev() {
             watching.sites.learn(arena.processor.logged(place), thread.ordinal, &numbering);
         }
-        let new = std::mem::replace(&mut watching.reported, watching.sites.found.len())
-            ..watching.reported;
-        if self.scheduler.interest.features {
-            for place in new {
-                let site = self.watching().sites.found[place];
+        for (site, is_contested) in std::mem::take(&mut watching.sites.news) {
+            if self.scheduler.interest.features {
                 let name = self.site_name(site);
-                self.machine().found_shared_site(&name);
+                self.machine().found_shared_site(&name, is_contested);
             }
         }
     }
 
-    fn stall_at(&mut self, site: u64, luck: u64) {
-        let fault = self.watching().fault.fault;
-        let kernel = &*self.kernel;
-        let describe = || kernel.describe_place();
-        let stall = machine(self.host).stall_at(fault, kernel.site_name(site), luck, &describe);
-        self.hash(site);
-        self.stop_for(stall.as_micros() * 1_000);
-    }
-
-    fn stop_for(&mut self, nanos: u64) {
-        let thread = (self.current, self.thread().ordinal);
-        self.deschedule(nanos);
-        self.watching().stopped.push(thread);
+    fn stall_before(&mut self, access: Access, luck: u64) {
+        let (numbering, id, ordinal) =
+            (Numbering::of(self.process()), self.current, self.thread().ordinal);
+        let watching = self.watching();
+        watching.sites.await_access(access, ordinal, &numbering);
+        watching.stopped.push((id, ordinal));
+        let (fault, kernel) = (watching.fault.fault, &*self.kernel);
+        let (site, describe) = (kernel.site_name(access.site), || kernel.describe_place());
+        let stall = machine(self.host).stall_at(fault, site, luck, &describe);
+        self.hash(access.site);
+        self.deschedule(stall.as_micros() * 1_000);
     }
 
     /// A thread that has used up the period's accesses may be spinning until a stopped one goes on.

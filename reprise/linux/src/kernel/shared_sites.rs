@@ -28,6 +28,10 @@ pub(super) struct SharedSites {
     /// Some of those, which are quicker to look up.
     recent: Vec<u64>,
     stores: Vec<Store>,
+    /// The accesses that stopped threads are about to make, by the number of each word.
+    awaited: Vec<(u64, u32, Access)>,
+    /// What the search has yet to hear of: each new site, and each that another thread has contested.
+    pub news: Vec<(u64, bool)>,
 }
 
 /// Gives a word the same number in each process that shares it, and another in any other process.
@@ -62,12 +66,18 @@ impl SharedSites {
             known: BTreeSet::new(),
             recent: vec![0; RECENT_SITES],
             stores: vec![Store::default(); 1 << WORD_BITS],
+            awaited: Vec::new(),
+            news: Vec::new(),
         }
     }
 
     #[inline]
     pub fn learn(&mut self, access: Access, thread: u32, numbering: &Numbering) {
-        let hash = numbering.word_at(access.address).wrapping_mul(ODD);
+        let word = numbering.word_at(access.address);
+        if self.awaited.iter().any(|it| it.0 == word) {
+            self.meet(word, access, thread);
+        }
+        let hash = word.wrapping_mul(ODD);
         let (place, tag) = ((hash >> (64 - WORD_BITS)) as usize, (hash >> 16) as u32 | 1);
         let latest = self.stores[place];
         if access.reads && latest.tag == tag && latest.thread != thread {
@@ -79,11 +89,28 @@ impl SharedSites {
         }
     }
 
+    /// Notes that a thread has been stopped just before an access.
+    pub fn await_access(&mut self, access: Access, thread: u32, numbering: &Numbering) {
+        self.awaited.retain(|it| it.1 != thread);
+        self.awaited.push((numbering.word_at(access.address), thread, access));
+    }
+
+    #[cold]
+    fn meet(&mut self, word: u64, access: Access, thread: u32) {
+        self.awaited.retain(|&(awaited_word, stopped, awaited)| {
+            let is_contested =
+                awaited_word == word && stopped != thread && (awaited.writes || access.writes);
+            self.news.extend(is_contested.then_some((awaited.site, true)));
+            !is_contested && stopped != thread
+        });
+    }
+
     #[inline]
     pub fn add(&mut self, site: u64) {
         let recent = &mut self.recent[site as usize % RECENT_SITES];
         if std::mem::replace(recent, site) != site && self.known.insert(site) {
             self.found.push(site);
+            self.news.push((site, false));
         }
     }
 }

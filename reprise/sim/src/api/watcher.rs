@@ -79,8 +79,9 @@ pub trait Watcher {
         false
     }
 
-    /// Called when an executable's threads are first seen to communicate through an instruction.
-    fn shared(&mut self, _node: NodeId, _site: &str) {}
+    /// Called when an executable's threads are first seen to communicate through an instruction,
+    /// and when they are seen to [contest](reprise_host::Scheduling::found_shared_site) it.
+    fn shared(&mut self, _node: NodeId, _site: &str, _is_contested: bool) {}
 
     /// Called with each node's state between handlers: after each fault and boot, and periodically.
     fn sampled(&mut self, _nodes: &[Condition], _survival: Survival, _describe: Describe<'_>) {}

@@ -230,10 +230,10 @@ fn rate(rule: &FaultRule, rng: &mut Rng) -> u64 {
 }
 
 /// Long stalls are rarer, so that some threads still run: in each second, the stalls that are
-/// chosen add up to between a sixth of a second and four.
+/// chosen add up to between a sixth of a second and two.
 fn access_stall(rule: &FaultRule, rng: &mut Rng) -> Action {
     let by = super::rounded(rule.by.log_uniform(rng));
-    let per_second = rng.log_uniform(500_000, 12_000_000) / by.as_micros().max(1);
+    let per_second = rng.log_uniform(500_000, 6_000_000) / by.as_micros().max(1);
     Action::AccessStall { per_second: per_second.clamp(1, 5_000) as u32, by, sites: Vec::new() }
 }
 

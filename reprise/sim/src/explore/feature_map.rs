@@ -39,6 +39,7 @@ impl Entry {
 #[derive(Default)]
 pub(super) struct FeatureMap {
     pub cues: Cues,
+    pub sites: super::shared_sites::SharedSites,
     /// How the nodes were at the end of the latest run, which shows the roles that only one has.
     pub settled: Option<Moment>,
     entries: BTreeMap<Signal, Vec<Entry>>,

@@ -10,6 +10,7 @@ mod features;
 mod fingerprint;
 mod hidden_damage;
 mod repair;
+mod shared_sites;
 mod shares;
 mod size;
 mod specialists;

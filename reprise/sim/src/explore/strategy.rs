@@ -197,6 +197,7 @@ impl Strategy {
             self.leads.add(symptom, run, !candidate.follows_lead, &mut self.rng);
         }
         self.features.cues.add(seen.cues);
+        self.features.sites.add(seen.sites);
         self.features.settled = seen.settled;
         let new = self.features.add(&plan, seen.hits, &mut self.rng);
         if let Some(Turn { family, specialist: Some(specialist), .. }) = candidate.turn {

@@ -148,9 +148,9 @@ impl Scheduling for Context<'_, '_> {
         stall
     }
 
-    fn found_shared_site(&mut self, site: &str) {
+    fn found_shared_site(&mut self, site: &str, is_contested: bool) {
         if self.is_running() {
-            self.world.recorder.watcher.shared(self.node, site);
+            self.world.recorder.watcher.shared(self.node, site, is_contested);
         }
     }
 

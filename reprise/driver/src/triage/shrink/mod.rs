@@ -15,6 +15,7 @@ mod random;
 mod runaway;
 mod same_bug;
 mod search;
+mod sites;
 mod time;
 mod walk;
 mod weaken;
@@ -128,6 +129,9 @@ fn make_cheap(search: &mut Search<'_>) -> Result<(), TriageError> {
 fn find_faults(search: &mut Search<'_>) -> Result<(), TriageError> {
     faults::aim_by_role(search)?;
     faults::remove(search)?;
+    if sites::name(search)? {
+        faults::remove(search)?;
+    }
     time::end_early(search)?;
     load::drop_early(search)?;
     time::close_gaps(search)?;
@@ -172,6 +176,7 @@ fn remove_faults_at_random(search: &mut Search<'_>) -> Result<(), TriageError> {
 fn thin(search: &mut Search<'_>) -> Result<(), TriageError> {
     time::end_early(search)?;
     time::end_when_damaged(search)?;
+    sites::name(search)?;
     weaken::narrow_faults(search)?;
     load::thin(search)?;
     choices::thin(search)

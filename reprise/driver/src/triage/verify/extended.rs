@@ -16,7 +16,7 @@ use crate::triage::difference::shows;
 use crate::triage::failed_run::probes;
 use crate::triage::oracle::Checking;
 use crate::triage::parallel::run_all;
-use crate::triage::vary::{KeyedRng, vary};
+use crate::triage::vary::{KeyedRng, forget_sites, vary};
 use crate::triage::{Difference, FailureType, TriageError, analyse, shrink, timeline};
 use reprise_plan::{
     Action, Catalog, Failure, FailureKind, Fault, FaultKind, IgnoredSymptom, NodeId, Plan, Seed,
@@ -460,7 +460,7 @@ fn is_nondeterminism(failure: &Failure) -> bool {
 
 /// A variation whose faults last up to 16 times as long, or in which a node is paused meanwhile.
 fn stretch(plan: &Plan, catalog: &Catalog, number: u64) -> Plan {
-    let mut varied = vary(plan, catalog, NUMBERS_FROM + number);
+    let mut varied = forget_sites(vary(plan, catalog, NUMBERS_FROM + number));
     let rng = &mut KeyedRng::new(varied.luck, number);
     let ways = if plan.forbidden_faults.contains(&FaultKind::Pause) { 1 } else { 3 };
     let (longer, delayed) = [(true, false), (false, true), (true, true)][rng.below(ways) as usize];

@@ -5,7 +5,7 @@
 
 use super::comparison::{Comparison, Trial};
 use crate::triage::timeline;
-use crate::triage::vary::{KeyedRng, vary};
+use crate::triage::vary::{KeyedRng, forget_sites, vary};
 use reprise_plan::{Catalog, Plan, Span, Target, Window};
 use std::ops::Range;
 
@@ -94,7 +94,7 @@ impl Population {
             let rng = &mut KeyedRng::new(self.parents[0].plan.luck, number);
             let parent = self.choose_parent(rng);
             self.parents[parent].children += 1;
-            let varied = vary(&self.parents[parent].plan, catalog, number);
+            let varied = forget_sites(vary(&self.parents[parent].plan, catalog, number));
             let mut varied = with_capped_load(varied, &self.parents[0].plan);
             if self.shows_early && !rng.one_in(8) {
                 let (from, until) = (varied.calm_at + CALM_LOAD, varied.calm_at + varied.calm_for);

@@ -312,6 +312,12 @@ impl Watcher for Extractor<'_> {
         self.is_node(node) && self.counts(Signal::CallSites) && self.mark(site)
     }
 
+    fn shared(&mut self, node: NodeId, site: &str, is_contested: bool) {
+        if self.is_node(node) {
+            self.seen.sites.push((site.into(), is_contested));
+        }
+    }
+
     fn reached(&mut self, node: NodeId, point: DiskPoint) {
         if !self.is_node(node) {
             return;

@@ -20,6 +20,8 @@ use reprise_plan::{NodeId, Span};
 pub(super) struct RunFeatures {
     pub hits: Vec<Hit>,
     pub cues: Vec<super::cues::Cue>,
+    /// The instructions through which threads communicated, and whether each was contested.
+    pub sites: Vec<(String, bool)>,
     /// Each violation that the plan left out: a hash of its symptom, and where it was.
     pub leads: Vec<(u64, Moment)>,
     /// How the nodes were at its end.

@@ -52,6 +52,8 @@ specialists! {
     one_failure: [28, 0],
     client_shapes: [12, 0],
     seeds: [2, 20],
+    // Only executables have threads, and their profile gives it a share.
+    thread_races: [0, 0],
 }
 
 type Propose = fn(&mut Context<'_>) -> Option<Plan>;
