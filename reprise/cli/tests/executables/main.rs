@@ -13,6 +13,7 @@ mod known_bugs;
 mod lines;
 mod operators;
 mod phases;
+mod races;
 mod revisions;
 mod rewriting;
 mod roots;

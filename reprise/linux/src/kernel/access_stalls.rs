@@ -189,10 +189,11 @@ impl Running<'_> {
     #[cold]
     pub(super) fn run_watched(&mut self) -> Option<Exit> {
         let current = self.current;
-        let Watching { stopped, accesses_left, .. } = self.watching();
+        let Watching { stopped, accesses_left, searched, .. } = self.watching();
         // It has yet to make the access before which it was stopped.
         let mut is_resuming = stopped.extract_if(.., |it| it.0 == current).count() > 0;
-        if stopped.is_empty() && *accesses_left == 0 || !self.may_share_memory() {
+        let is_spent = stopped.is_empty() && *accesses_left == 0;
+        if is_spent || searched.is_none() && !self.may_share_memory() {
             return Some(self.run_guest());
         }
         self.set_alarms();

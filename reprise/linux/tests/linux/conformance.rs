@@ -48,6 +48,13 @@ const SUITES: [&str; 40] = [
     "wild_pointers",
 ];
 
+/// Has even a lone thread run from watched copies of its code.
+fn watched() -> serde_json::Value {
+    let stall =
+        json!({ "access_stall": { "per_second": 1, "by": "1ms", "sites": ["nowhere+0x0"] } });
+    json!([{ "at": "0s", "lasts": "8s", "target": "all", "do": stall }])
+}
+
 fn conforms(options: &[&str]) {
     let program = Program::compile("conformance.c", &[options, &["-lm"]].concat());
     let preempt = json!({ "preempt": { "per_million": 200_000 } });
@@ -55,7 +62,7 @@ fn conforms(options: &[&str]) {
     for suite in SUITES {
         let expected = program.run_for_real(suite);
         assert!(expected.len() >= 10, "{suite} checks too little");
-        for (luck, faults) in [(1, json!([])), (2, preempted.clone())] {
+        for (luck, faults) in [(1, json!([])), (2, preempted.clone()), (3, watched())] {
             let run = program.simulate(suite, luck, faults.clone());
             let differences: Vec<_> =
                 expected.iter().zip(&run.lines).filter(|(a, b)| a != b).collect();
@@ -86,7 +93,9 @@ fn compute_as_on_linux(cases: &[&str]) {
         let differs = |case: &&&str| {
             let expected = program.run_for_real(case);
             assert_eq!(expected.len(), 1, "{case}");
-            program.simulate(case, 1, json!([])).lines != expected
+            [json!([]), watched()]
+                .into_iter()
+                .any(|it| program.simulate(case, 1, it).lines != expected)
         };
         let wrong = Vec::from_iter(cases.iter().filter(differs));
         assert!(wrong.is_empty(), "with {options:?}: {wrong:?}");

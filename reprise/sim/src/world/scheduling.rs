@@ -138,9 +138,7 @@ impl Scheduling for Context<'_, '_> {
         let longest = by.as_micros().max(1);
         let shortest = longest.div_ceil(SHORTEST_STALL_DIVISOR);
         let stall = Span::micros(crate::Rng::new(luck).log_uniform(shortest, longest));
-        self.world.took_effect(fault, || {
-            format!("{} stalled for {stall}, before the access at {site}", thread())
-        });
+        self.world.took_effect(fault, || format!("{} stalled for {stall}", thread()));
         let sites = &mut self.world.faults[fault].effect.sites;
         sites.retain(|it| *it != site);
         sites.push(site);

@@ -1,0 +1,156 @@
+//! The default hunt finds races between any two accesses to memory, and passes their correct twins.
+
+use crate::workdir::{Running, Workdir, list, text};
+use crate::{run, start_farm};
+use serde_json::Value;
+use std::process::Command;
+
+/// A work directory in which a file of `races/` has been compiled to `guest`.
+fn compiled(file: &str) -> Workdir {
+    let workdir = Workdir::new();
+    let source = format!("{}/tests/executables/races/{file}", env!("CARGO_MANIFEST_DIR"));
+    workdir.write(file, &std::fs::read_to_string(source).unwrap());
+    compile(&workdir, file);
+    workdir
+}
+
+fn compile(workdir: &Workdir, file: &str) {
+    let line = match file.rsplit_once('.').unwrap() {
+        ("sqlite", _) => "cc -O2 -g -o guest $0 -lsqlite3",
+        (_, "c") => "cc -O2 -g -w -o guest $0",
+        (_, "cpp") => "c++ -O2 -g -std=c++17 -o guest $0",
+        (_, "rs") => "rustc -O -g -C panic=abort -o guest $0",
+        _ => "go build -o guest $0",
+    };
+    let mut shell = Command::new("sh");
+    assert!(
+        shell.args(["-c", line, file]).current_dir(workdir.path("")).status().unwrap().success()
+    );
+}
+
+fn describe(workdir: &Workdir, arguments: &[&str]) {
+    workdir
+        .write("reprise.toml", &format!("[[node]]\nprogram = \"./guest\"\nargs = {arguments:?}\n"));
+}
+
+fn first_finding(workdir: &Workdir, options: &str) -> Value {
+    run(workdir, 1, &format!("hunt --jobs 2 --first --budget 600 {options}"))["findings"][0].clone()
+}
+
+fn are_found_and_their_twins_pass(file: &str, races: &[&str]) {
+    for race in races {
+        let workdir = compiled(file);
+        describe(&workdir, &[race, "fixed"]);
+        run(&workdir, 0, "hunt --jobs 2 --budget 4");
+        describe(&workdir, &[race]);
+        assert_eq!(first_finding(&workdir, "--no-shrink")["kind"], "crash", "{race}");
+    }
+}
+
+#[test]
+fn races_between_plain_loads_and_stores_are_found() {
+    are_found_and_their_twins_pass("plain.c", &["lost_update", "two_stops", "early_publication"]);
+}
+
+#[test]
+fn races_around_locks_and_exchanges_are_found() {
+    are_found_and_their_twins_pass("plain.c", &["check_then_act", "aba"]);
+}
+
+#[test]
+fn races_between_processes_are_found() {
+    are_found_and_their_twins_pass("plain.c", &["shared_memory", "shared_file"]);
+}
+
+#[test]
+fn races_among_other_work_are_found_in_cpp() {
+    are_found_and_their_twins_pass("queue.cpp", &["ring", "settings", "lost_wakeup"]);
+}
+
+#[test]
+fn races_are_found_in_go() {
+    are_found_and_their_twins_pass("races.go", &["watermark", "map"]);
+}
+
+#[test]
+fn a_broken_lock_in_safe_rust_is_found() {
+    are_found_and_their_twins_pass("lock.rs", &["lock"]);
+}
+
+#[test]
+fn a_race_shrinks_to_its_line_and_only_a_true_fix_is_verified() {
+    let workdir = compiled("plain.c");
+    describe(&workdir, &["lost_update"]);
+    let finding = first_finding(&workdir, "");
+    let plan: Value = serde_json::from_str(
+        &std::fs::read_to_string(workdir.path(text(&finding["plan"]))).unwrap(),
+    )
+    .unwrap();
+    let [fault] = list(&plan["faults"]) else { panic!("{plan:#}") };
+    let [site] = list(&fault["do"]["access_stall"]["sites"]) else { panic!("{plan:#}") };
+    assert!(text(site).starts_with("lost_update+0x"), "{site}");
+
+    let (id, source) = (text(&finding["id"]), workdir.read("plain.c"));
+    let line = 1 + source.lines().position(|it| it.contains("plain = plain + 1")).unwrap();
+    let story = workdir.run(&format!("explain {id}")).text(1);
+    let names_it = |it: &str| {
+        it.contains("thread guest (")
+            && it.contains(&format!("plain.c:{line} in lost_update stalled"))
+    };
+    assert!(story.lines().any(names_it), "{story}");
+
+    // This edit only moves the instructions.
+    workdir.write("plain.c", &source.replace("begun++;", "begun++, getpid(), getppid();"));
+    compile(&workdir, "plain.c");
+    assert_eq!(run(&workdir, 1, &format!("verify {id}"))["verdict"], "not_fixed");
+    describe(&workdir, &["lost_update", "fixed"]);
+    assert_eq!(run(&workdir, 0, &format!("verify {id}"))["verdict"], "fixed");
+}
+
+#[test]
+fn stalls_fall_at_the_same_places_in_a_farms_sandbox_and_on_an_emulated_older_processor() {
+    for (file, race) in
+        [("queue.cpp", "ring"), ("races.go", "watermark"), ("plain.c", "shared_memory")]
+    {
+        let workdir = compiled(file);
+        describe(&workdir, &[race]);
+        workdir.write("stalls.toml", "only_faults = [\"access_stall\"]");
+        let seeds = "hunt --seeds 0..12 --profile stalls.toml --no-shrink";
+        let here = run(&workdir, 1, &format!("{seeds} --jobs 2"));
+        let (build, (_up, farm)) = (text(&here["build_id"]), start_farm(&workdir));
+        let mut hunt = workdir
+            .command(&format!("{seeds} --build {build} --farm {} --json", text(&farm["url"])));
+        let there =
+            Running::start(hunt.env("REPRISE_TOKEN", text(&farm["token"]))).finish().json(1);
+        assert_eq!(there["seeds_failed"], here["seeds_failed"], "{race}");
+
+        let seed = text(&here["findings"][0]["example_seed"]);
+        let replay = format!("replay {seed} --profile stalls.toml --build {build} --json --trace");
+        workdir.run(&format!("{replay} native")).json(1);
+        let mut emulated = workdir.command(&format!("{replay} emulated"));
+        emulated.env("PATH", std::env::var_os("PATH").unwrap());
+        Running::start(emulated.env("REPRISE_EMULATOR", "qemu-x86_64 -cpu Westmere"))
+            .finish()
+            .json(1);
+        assert!(workdir.read("native").contains("stalled for"), "{race}");
+        assert!(workdir.read("native") == workdir.read("emulated"), "{race}");
+    }
+}
+
+mod slow {
+    use super::*;
+
+    /// Debian 12 has SQLite 3.40.1.
+    #[test]
+    fn sqlites_lost_commits_are_found() {
+        let workdir = compiled("sqlite.c");
+        describe(&workdir, &["fixed"]);
+        run(&workdir, 0, "hunt --jobs 2 --budget 60");
+        describe(&workdir, &[]);
+        let finding = first_finding(&workdir, "--no-shrink");
+        assert!(
+            ["linearizability", "program_crash"].contains(&text(&finding["property"])),
+            "{finding:#}"
+        );
+    }
+}
