@@ -34,7 +34,7 @@ pub use machine::{
     SocketState, address_of, node_at,
 };
 pub use node::{ConnId, Event, Node, NodeId, TimerId};
-pub use scheduling::{AccessStall, Interest, Scheduling};
+pub use scheduling::{AccessStall, Interest, Scheduling, split_site};
 pub use site::{Site, SiteKind, sites};
 pub use time::{Instant, ParseSpanError, Span, WallTime};
 

@@ -83,6 +83,12 @@ pub struct AccessStall {
     pub per_second: u32,
 }
 
+/// The function or the file that a site names, and its offset there. Generated code has no name.
+pub fn split_site(site: &str) -> Option<(&str, u64)> {
+    let (name, offset) = site.rsplit_once("+0x")?;
+    Some((name, u64::from_str_radix(offset, 16).ok()?))
+}
+
 /// What is being collected from an event, so that a node can skip work whose result is not needed.
 /// It must not change the node's behaviour.
 #[derive(Clone, Copy, Debug, Default)]

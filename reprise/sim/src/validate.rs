@@ -300,7 +300,13 @@ impl FaultCheck<'_> {
                 within("per_million", *per_million, -MAX_DRIFT, MAX_DRIFT)
             }
             Action::Preempt { per_million } => chance("per_million", *per_million),
-            Action::AccessStall { per_second, by, .. } => {
+            Action::AccessStall { per_second, by, sites } => {
+                if let Some(bad) = sites.iter().find(|it| reprise_host::split_site(it).is_none()) {
+                    return Err(PlanError::new(
+                        "sites",
+                        format!("`{bad}` is not like `main+0x1c`"),
+                    ));
+                }
                 within("per_second", *per_second, 0, 1_000_000).and(span("by", *by))
             }
             Action::ThreadStall { per_million, by } => {

@@ -63,6 +63,11 @@ fn races_between_processes_are_found() {
 }
 
 #[test]
+fn a_kill_between_two_stores_to_a_mapped_file_is_found() {
+    are_found_and_their_twins_pass("plain.c", &["torn_record"]);
+}
+
+#[test]
 fn races_among_other_work_are_found_in_cpp() {
     are_found_and_their_twins_pass("queue.cpp", &["ring", "settings", "lost_wakeup"]);
 }

@@ -13,7 +13,7 @@ use super::{Kernel, Running, ThreadId, Wait, machine};
 use crate::memory::Handling;
 use crate::sys::PAGE;
 use crate::sys::switch::{Access, Exit, LOG_ENTRIES, alarm_of};
-use reprise_host::AccessStall;
+use reprise_host::{AccessStall, split_site};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A period lasts for so many microseconds.
@@ -162,14 +162,12 @@ impl Running<'_> {
         };
         let modules = processes[*current_process].memory.modules.iter().rev();
         for module in modules.take_while(|it| searched.insert((it.base, it.executable.entry))) {
-            for name in machine(self.host).named_sites(fault.fault) {
-                let parts = name.rsplit_once("+0x");
-                let found =
-                    match parts.map(|(name, offset)| (name, u64::from_str_radix(offset, 16))) {
-                        Some(("", Ok(address))) => vec![address.wrapping_sub(module.base)],
-                        Some((name, Ok(offset))) => module.executable.sites_named(name, offset),
-                        _ => Vec::new(),
-                    };
+            let named = machine(self.host).named_sites(fault.fault);
+            for (name, offset) in named.iter().filter_map(|it| split_site(it)) {
+                let found = match name {
+                    "" => vec![offset.wrapping_sub(module.base)],
+                    _ => module.executable.sites_named(name, offset),
+                };
                 found.into_iter().for_each(|it| sites.add(module.base.wrapping_add(it)));
             }
         }

@@ -1,7 +1,8 @@
 //! Learns through which instructions threads communicate: one stores a word, and another loads it.
 //!
 //! Memory that is only handed back to an allocator is stored to before it is loaded, so it does not
-//! count. Nor do constants.
+//! count. Nor do constants. Any store to a mapped file does, since a process that is started after a
+//! crash may load it.
 
 use super::GuestProcess;
 use crate::sys::switch::Access;
@@ -37,25 +38,27 @@ pub(super) struct SharedSites {
 /// Gives a word the same number in each process that shares it, and another in any other process.
 pub(super) struct Numbering {
     private: u64,
-    /// Each range of addresses, with what is added to them.
-    shared: Vec<(Range<u64>, u64)>,
+    /// Each range of addresses, with what is added to them, and whether they are a file's.
+    shared: Vec<(Range<u64>, u64, bool)>,
 }
 
 impl Numbering {
     pub fn of(process: &GuestProcess) -> Numbering {
         let files = process.shared_files().map(|(range, inode, offset)| {
             let shift = ((inode + 1) << 48).wrapping_add(offset).wrapping_sub(range.start);
-            (range, shift)
+            (range, shift, true)
         });
-        let anonymous = process.memory.marks.shared.iter().map(|range| (range, 0));
+        let anonymous = process.memory.marks.shared.iter().map(|range| (range, 0, false));
         let private = !u64::from(process.pid) << 48;
         Numbering { private, shared: files.chain(anonymous).collect() }
     }
 
+    /// Also says whether the word is in a file.
     #[inline]
-    fn word_at(&self, address: u64) -> u64 {
+    fn word_at(&self, address: u64) -> (u64, bool) {
         let shared = self.shared.iter().find(|it| it.0.contains(&address));
-        address.wrapping_add(shared.map_or(self.private, |it| it.1)) / 8
+        let (shift, is_in_file) = shared.map_or((self.private, false), |it| (it.1, it.2));
+        (address.wrapping_add(shift) / 8, is_in_file)
     }
 }
 
@@ -73,7 +76,7 @@ impl SharedSites {
 
     #[inline]
     pub fn learn(&mut self, access: Access, thread: u32, numbering: &Numbering) {
-        let word = numbering.word_at(access.address);
+        let (word, is_in_file) = numbering.word_at(access.address);
         if self.awaited.iter().any(|it| it.0 == word) {
             self.meet(word, access, thread);
         }
@@ -86,13 +89,16 @@ impl SharedSites {
         }
         if access.writes {
             self.stores[place] = Store { tag, thread, site: access.site };
+            if is_in_file {
+                self.add(access.site);
+            }
         }
     }
 
     /// Notes that a thread has been stopped just before an access.
     pub fn await_access(&mut self, access: Access, thread: u32, numbering: &Numbering) {
         self.awaited.retain(|it| it.1 != thread);
-        self.awaited.push((numbering.word_at(access.address), thread, access));
+        self.awaited.push((numbering.word_at(access.address).0, thread, access));
     }
 
     #[cold]

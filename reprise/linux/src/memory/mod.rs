@@ -24,7 +24,7 @@ use crate::sys::PAGE;
 use crate::sys::pages::{self, Access};
 use crate::sys::switch::Registers;
 use arena::{ANONYMOUS, CHUNK, SLOT_BYTES, Seats, SpaceId, stagger};
-use iced_x86::{Decoder, Instruction};
+use iced_x86::{Code, Decoder, Instruction};
 use mappings::Mappings;
 use ranges::Ranges;
 use region::{Member, Region};
@@ -500,6 +500,11 @@ impl AddressSpace {
                 pages::read(it.ip(), &mut code);
                 let mut code = Decoder::with_ip(64, &code, it.ip(), 0).into_iter();
                 let mut access = code.find(may_access_shared_memory)?;
+                // An exchange has become a load and a store.
+                if let Some(store) = code.next().filter(may_access_shared_memory) {
+                    access = store;
+                    access.set_code(Code::Xchg_rm64_r64);
+                }
                 access.set_ip(base + site);
                 Some(access)
             }

@@ -69,7 +69,8 @@ impl Shares {
         let accounts = SPECIALISTS.iter().map(|it| {
             let usual = if variant.is_empty() { it.share } else { it.share_in_variants };
             let base = guided.shares.get(it.name).copied().or(older(it.name)).unwrap_or(usual);
-            let spent = Spent::new(rng);
+            // One that only some kinds of system use leaves the luck of the others alone.
+            let spent = if it.share + base == 0 { Spent::default() } else { Spent::new(rng) };
             Account { base, factor_percent: 100, spent, recent_cost: 0, recent_reward: 0 }
         });
         Shares { accounts: accounts.collect(), runs: 0 }

@@ -79,6 +79,11 @@ impl Ticker {
         {
             machine.preempt(true, &|| "the ticker".into());
         }
+        if let Some(machine) = host.machine()
+            && let Some(stall) = machine.access_stall()
+        {
+            machine.stall_at(stall.fault, "tick+0x0".into(), stall.key, &|| "the ticker".into());
+        }
         for peer in (0..NODES).map(NodeId).filter(|&peer| peer != self.node) {
             host.send(peer, self.ticks.to_string().as_bytes());
         }

@@ -120,6 +120,19 @@ static void take_tickets(struct tickets *shared) {
     }
 }
 
+// A lone thread moves money between two accounts in a mapped file, and must survive being killed.
+// The correct twin keeps both in one word. A single sector holds them, so a power loss tears nothing.
+static void torn_record(void) {
+    int file = open("accounts", O_RDWR | O_CREAT, 0600);
+    if (ftruncate(file, 4096)) exit(1);
+    volatile int *accounts = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    for (assert(accounts[0] + accounts[1] == 0);; rest()) {
+        int amount = draw(100), first = accounts[0] - amount, second = accounts[1] + amount;
+        if (is_fixed) *(volatile uint64_t *)accounts = (uint64_t)second << 32 | (uint32_t)first;
+        else accounts[0] = first, accounts[1] = second;
+    }
+}
+
 static void (*race)(long);
 static void *run(void *id) { race((long)id); return NULL; }
 
@@ -133,6 +146,7 @@ int main(int count, char **arguments) {
         if (ftruncate(file, 4096)) return 1;
         take_tickets(mmap(0, 4096, access, MAP_SHARED, file, 0));
     }
+    if (!strcmp(arguments[1], "torn_record")) torn_record();
 #define CASE(name) if (!strcmp(arguments[1], #name)) race = name;
     CASE(lost_update) CASE(check_then_act) CASE(aba) CASE(two_stops) CASE(early_publication)
     for (long id = 1; id < 3; id++) pthread_create(&(pthread_t){0}, NULL, run, (void *)id);
