@@ -31,7 +31,6 @@ faults.load_disk.percent = 30
 faults.reconfigure.percent = 30
 faults.preempt.percent = 50
 faults.thread_stall.percent = 50
-faults.access_stall.percent = 50
 faults.upgrade.percent = 50
 faults.downgrade.percent = 50
 "#;

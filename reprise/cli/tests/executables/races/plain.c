@@ -124,7 +124,7 @@ static void take_tickets(struct tickets *shared) {
 // The correct twin keeps both in one word. A single sector holds them, so a power loss tears nothing.
 static void torn_record(void) {
     int file = open("accounts", O_RDWR | O_CREAT, 0600);
-    if (ftruncate(file, 4096)) exit(1);
+    if (ftruncate(file, 4096) || fsync(file)) exit(1);
     volatile int *accounts = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
     for (assert(accounts[0] + accounts[1] == 0);; rest()) {
         int amount = draw(100), first = accounts[0] - amount, second = accounts[1] + amount;

@@ -1,0 +1,50 @@
+# Stopping a thread between any two accesses to memory
+
+## The problem
+A thread could be stopped only at a system call, an atomic exchange or a turn of a spin loop. So a lock that is a load and then a store passed, and so did SQLite's
+race between a checkpoint and a reset of its log. A stop must be an entry of the plan, fall at the same place on any processor, and cost other runs nothing.
+
+## How to stop there
+Only the last was built. The costs of the others are estimates.
+
+| Option | Why not |
+|---|---|
+| Count retired branches | Emulators and many virtual machines have no counters, and the sandbox forbids them. |
+| A countdown before every access, when packing | Every run pays, and a build grows several times. |
+| Step with the trap flag from a preemption point | Microseconds for each instruction, and blind: it does not know which accesses matter. |
+| Breakpoints at chosen instructions, with page faults to learn them | Nodes share code pages, a hot instruction traps at each visit, and a page is too coarse to show sharing. |
+| **Run from copies that log each access, only while the fault is in force** | Chosen. |
+
+The copies already existed, for generated code that hides `rdrand`. A watched copy adds 13 instructions before each access that is not through `rsp` or `fs`. They log the address and the site,
+and leave if the site's byte in a table of alarms is set. No page of the program changes, generated code is covered, and an emulator needs nothing special.
+The rewriter's stubs are copied too, but stop only where an original instruction began, so an exchange stays whole.
+
+Copies outlive a run and alarms are shared by all nodes, so neither may show. The log is therefore read only when it is full or the thread has a real exit.
+An instruction that cannot be copied (x87, AVX) sends the thread back to its own code until its next exit.
+
+## Where to stop
+- **Sites are shared if a value passed through them:** one thread stored a word and another loaded it. Counting every conflict would add each site that fills memory from `malloc`.
+  That still leaves several hundred in SQLite. One stall in four comes up to 16 accesses later, for a use of an object that only its destroyer will share.
+- **Sites are drawn, not accesses.** A chance for each access spends all stalls in the hottest loop. Every 65 ms a few sites are drawn, by a hash of the fault, the period and the site.
+  The nth visit in an event stops with a chance of 1 in n + 1.
+- **The search names sites.** A fault that learns as it goes misses a race that happens once in a process's life. So `thread_races` keeps the sites of earlier runs, and prefers
+  those that were *contested*: while a thread was stopped there, another used the same word. It adds kills, which give new lives and tear what is in mapped files.
+- **The shrinker names sites too.** A list of exact stalls would not survive the loss of any other fault. A short list of sites strikes more often than the original did, so the failure gets likelier as it shrinks.
+- **`verify` forgets them.** An edit moves instructions, and a plan that stalls nothing would pass for a fix.
+
+## Wrong guesses
+- Short stalls seemed as good as long ones, and cheaper. These are the runs of 12 that showed SQLite's race, each with one unnamed fault for 15 s:
+
+  | Longest stall | 3 ms | 3 ms | 10 ms | 10 ms | 30 ms | 30 ms | 100 ms | 100 ms |
+  |---|--:|--:|--:|--:|--:|--:|--:|--:|
+  | Sites a second | 1,000 | 3,000 | 300 | 1,200 | 100 | 400 | 30 | 100 |
+  | Failed | 0 | 0 | 0 | 0 | 2 | 0 | 1 | 1 |
+
+  Another thread must finish a whole operation during the stall, and must not be stalled itself. The range became 1 to 200 ms, at half the highest rate. Before that change and the specialist, a hunt of 100 core-seconds missed the race.
+- Go crashed at once. The copies set `r11` with a helper that knew only the first eight registers, and so overwrote `rbx`. The C programs had not shown it. The conformance tests now also run watched.
+- A twin with a mapped file failed after a power loss. It had not synced the file's size, and the disk model then gives the file the length of the bytes that a store changed, which can end inside a word.
+  A real file system would keep all of the page or none. The twin now syncs, and the model is unchanged.
+
+## Not done
+A loop in generated code that only computes until another thread ends it is still `unsupported`. Copies could count its turns, but all generated code would then have to run from them in every run.
+While a thread is stalled, the others stay watched, and one that uses up the period's accesses waits for it. So the new stalls do not themselves leave such a loop spinning.
