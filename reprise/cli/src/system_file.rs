@@ -6,6 +6,7 @@
 use crate::{Context, installation};
 use anyhow::{Context as _, Result, bail};
 use reprise_driver::runner::{Build, Mode, Source};
+use reprise_driver::runner::{BuildId, Provenance};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -27,7 +28,8 @@ pub fn make(cx: &Context, file: &Path) -> Result<Build> {
         let problem = String::from_utf8_lossy(&packed.stdout);
         bail!("{}: {}", file.display(), problem.trim_end());
     }
-    Ok(cx.builds().keep(&std::fs::read(&build)?)?)
+    let file = std::fs::File::open(&build)?;
+    Ok(cx.builds().keep_stream(BuildId::of_stream(&file)?, file, Provenance::Local)?)
 }
 
 fn runtime(cx: &Context) -> Result<PathBuf> {

@@ -14,6 +14,7 @@ pub mod database;
 pub mod fixtures;
 mod loan;
 pub mod sandbox;
+mod side_by_side;
 pub mod worker;
 
 pub use loan::{Cores, Loan};

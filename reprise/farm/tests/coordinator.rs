@@ -99,7 +99,9 @@ fn a_hunt_carries_on_through_another_coordinator(database: TestDatabase) {
     assert_eq!((status.ending, status.findings_shrunk), (Some(Ending::Complete), 1));
     assert!(user.failing_seeds(id).unwrap().iter().map(|it| it.0).eq((0..200).step_by(5)));
     assert_eq!(user.audit(id).unwrap().problems, [""; 0]);
-    assert_eq!(fake_workers[0].0.download(&status.build_id).unwrap(), b"build");
+    let mut build = Vec::new();
+    fake_workers[0].0.download(&status.build_id, &mut build).unwrap();
+    assert_eq!(build, b"build");
 }
 
 fn each_request_needs_the_right_token(database: TestDatabase) {
@@ -121,6 +123,8 @@ fn each_request_needs_the_right_token(database: TestDatabase) {
         (format!("GET /v1/builds/{build}"), vec![]),
         (format!("PUT /v1/builds/{build}"), vec![&worker]),
         (format!("GET /v1/builds/{build}/size"), vec![&worker]),
+        (format!("GET /v1/chunks/{}", reprise_farm::api::ChunkHash::of(b"build")), vec![]),
+        ("POST /v1/chunks".into(), vec![&worker]),
         ("GET /v1/campaigns".into(), vec![&worker]),
         ("POST /v1/campaigns".into(), vec![&worker]),
         (format!("POST /v1/campaigns/{id}/cancel"), vec![&worker, &other]),
@@ -180,7 +184,9 @@ fn a_malformed_request_gets_a_clear_error_and_changes_nothing(database: TestData
         (&user, "GET /v1/campaigns/hunt-1", String::new(), "as farm-12 would"),
         (&user, "GET /v1/campaigns/farm-99", String::new(), "farm-99 is unknown"),
         (&user, "GET /v2/campaigns", String::new(), "speaks version 1"),
-        (&user, &upload, "not a build".into(), "not compressed with zstd"),
+        (&user, "POST /v1/chunks", "not a chunk".into(), "not compressed with zstd"),
+        (&user, &upload, r#"["not a hash"]"#.into(), "64 hexadecimal digits"),
+        (&user, &upload, "[]".into(), "its contents are those of"),
         (&fake_workers, exchange, report.replace("\"cores\":1", "\"cores\":0"), "`cores` must be"),
         (
             &fake_workers,

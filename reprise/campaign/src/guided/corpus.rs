@@ -103,6 +103,8 @@ pub struct Corpus {
     runs: u64,
     /// The entries that have not run on this build yet.
     to_replay: Vec<EntryId>,
+    /// It replays only one in so many of those first, and leaves the rest to other corpora like it.
+    pub replays_one_in: u32,
     /// The entries that wait for their second run, the most valuable first.
     to_confirm: BinaryHeap<(u64, EntryId)>,
     /// The entries whose run this build has changed, and the number that were compared.
@@ -124,6 +126,7 @@ impl Corpus {
             of_kind: vec![0; 256],
             runs: 0,
             to_replay: Vec::new(),
+            replays_one_in: 1,
             to_confirm: BinaryHeap::new(),
             diverged: Vec::new(),
             compared: 0,
@@ -141,22 +144,32 @@ impl Corpus {
     }
 
     /// As [`Corpus::merge`], but an entry for a plan that it has already replaces what it knows of
-    /// that plan's run, so that the next build is compared with the latest.
-    pub fn merge_later(&mut self, entries: impl IntoIterator<Item = Entry>) {
-        let mut new = Vec::new();
+    /// that plan's run, so that the next build is compared with the latest. A run on its own build is
+    /// never replaced. Gives the entries that it has taken.
+    pub fn merge_later(&mut self, entries: impl IntoIterator<Item = Entry>) -> Vec<Arc<Entry>> {
+        let mut taken = Vec::new();
         for entry in entries {
-            match self.entries.get_mut(&entry.id()) {
-                Some(kept) if entry.fingerprint.0.len() <= TEXT_BYTES_MAX => {
-                    *kept = Arc::new(Entry {
-                        features: kept.features.clone(),
-                        found_after: kept.found_after,
-                        ..entry
-                    });
-                }
-                _ => new.push(entry),
+            let id = entry.id();
+            let Some(kept) = self.entries.get_mut(&id) else {
+                taken.extend(self.insert(entry));
+                continue;
+            };
+            let is_later = kept.build != self.build && kept.build != entry.build;
+            if is_later && entry.fingerprint.0.len() <= TEXT_BYTES_MAX {
+                let (features, found_after) = (kept.features.clone(), kept.found_after);
+                *kept = Arc::new(Entry { features, found_after, ..entry });
+                taken.push(id);
             }
         }
-        self.merge(new);
+        let taken = Vec::from_iter(taken.into_iter().map(|id| (id, self.entries[&id].clone())));
+        taken.iter().for_each(|&(id, _)| self.schedule(id));
+        // One that keeps changing builds would be queued each time.
+        if self.to_replay.len() > 2 * PLANS_MAX {
+            self.to_replay.sort_unstable();
+            self.to_replay.dedup();
+        }
+        self.evict(SURPLUS_MAX);
+        taken.into_iter().map(|(_, entry)| entry).collect()
     }
 
     /// The entries that are worth keeping, the most valuable first.
@@ -238,7 +251,9 @@ impl Corpus {
     fn schedule(&mut self, id: EntryId) {
         let entry = &self.entries[&id];
         if entry.build != self.build {
-            return self.to_replay.push(id);
+            return self
+                .to_replay
+                .extend((fastrand::u32(..self.replays_one_in.max(1)) == 0).then_some(id));
         }
         self.compared += usize::from(entry.change != Change::NotCompared);
         if let Change::Diverged(_) = entry.change {
@@ -250,7 +265,7 @@ impl Corpus {
     /// worth, so that a kind with countless features cannot crowd out the others. Features that
     /// took longer to find are worth more, or a full corpus would never admit the rare ones that
     /// come last.
-    pub(super) fn value(&self, entry: &Entry) -> u64 {
+    pub fn value(&self, entry: &Entry) -> u64 {
         let each = |&feature: &u64| (1 << 32) / u64::from(self.of_kind[kind(feature)].max(1));
         let features: u64 = entry.features.iter().map(each).sum();
         features.saturating_mul(entry.found_after.isqrt() + 1) / (entry.events.isqrt() + 32)

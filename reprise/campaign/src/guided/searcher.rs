@@ -126,12 +126,22 @@ impl Searcher {
     /// Gives the search some credit before any seed, which it pays back later. An easy bug costs
     /// short runs less than a single reference seed.
     pub fn advance_credit(&mut self) {
-        (self.credit, self.advance) = (ADVANCE_SECONDS, ADVANCE_SECONDS);
+        self.advance_credit_by(Duration::from_secs_f64(ADVANCE_SECONDS));
+    }
+
+    /// The same, with so much CPU time.
+    pub fn advance_credit_by(&mut self, cpu: Duration) {
+        (self.credit, self.advance) = (cpu.as_secs_f64(), cpu.as_secs_f64());
     }
 
     /// Whether it may make another short run before the next seed.
     pub fn has_credit(&self) -> bool {
         self.credit > 0.0
+    }
+
+    /// The CPU time of the short runs that it has yet to make before the next seed, if that is known.
+    pub fn time_left(&self) -> Duration {
+        Duration::from_secs_f64(if self.mode == Mode::Mixed { self.credit.max(0.0) } else { 0.0 })
     }
 
     /// The entries that other machines should hear of, up to `count`: first those whose run this

@@ -12,6 +12,7 @@ use reprise_farm::api::{Client, Ending, Error, Key, LoanTerms, Status};
 use reprise_farm::{Cores, Loan};
 use reprise_plan::Seed;
 use std::cell::OnceCell;
+use std::io::Seek;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -87,9 +88,9 @@ impl Farm {
 
     /// Gives the farm a build, unless it has it.
     pub fn upload(&self, build: &Build) -> Result<BuildId> {
-        let executable = std::fs::read(build.path()).context("cannot read the build")?;
+        let executable = std::fs::File::open(build.path()).context("cannot read the build")?;
         let _spinner = spinner("Uploading", format!("build {}", build.id().short()));
-        Ok(self.ask(|client| client.upload(&executable))?)
+        Ok(self.ask(|client| client.upload_from(&executable))?.0)
     }
 
     /// Borrows cores for the runs of one build or two. A command can do without, so it does not wait out
@@ -180,11 +181,18 @@ impl Farm {
     pub fn fetch(&self, cx: &Context, build: &BuildId) -> Result<()> {
         if cx.builds().find(build.as_str()).is_err() {
             let _spinner = spinner("Fetching", format!("build {}", build.short()));
-            match self.ask(|client| client.download(build)) {
+            std::fs::create_dir_all(cx.directory())?;
+            let file = tempfile::tempfile_in(cx.directory())?;
+            let download = |client: &Client| {
+                (&file).rewind().map_err(|error| Error::Setup(error.to_string()))?;
+                client.download(build, &file)
+            };
+            match self.ask(download) {
                 Err(Error::Refused { status: 404, .. }) => {
                     note(format_args!("note: the farm no longer has build {}", build.short()));
                 }
-                executable => drop(cx.builds().keep_from(&executable?, Provenance::Farm)?),
+                Ok(()) => drop(cx.builds().keep_stream(build.clone(), &file, Provenance::Farm)?),
+                Err(error) => return Err(error.into()),
             }
         }
         Ok(())

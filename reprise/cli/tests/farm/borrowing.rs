@@ -78,7 +78,7 @@ fn a_gate_compares_on_the_farm() {
     }
     // Only the comparison needs the base there.
     let base = BuildId::of(&std::fs::read(cluster.workdir.path("base")).unwrap());
-    assert!(client(&cluster).download(&base).is_ok());
+    assert!(client(&cluster).download(&base, std::io::sink()).is_ok());
 }
 
 #[test]

@@ -194,6 +194,7 @@ fn hunt_with_a_lying_worker(cluster: &Cluster) -> (String, String) {
     let (key, name, machine) = (Key::random(), MARKUP.to_owned(), MARKUP.to_owned());
     let (holding, failures, builds, pieces) = Default::default();
     let mut exchange = Exchange {
+        corpora: Default::default(),
         key,
         name,
         machine,

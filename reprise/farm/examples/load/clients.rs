@@ -172,7 +172,7 @@ impl Clients<'_> {
                 scope.spawn(|| {
                     let client = self.server.client(&self.worker_token);
                     ready.wait();
-                    client.download(&id).unwrap();
+                    client.download(&id, std::io::sink()).unwrap();
                 });
             }
         });

@@ -13,10 +13,6 @@ use std::time::Duration;
 
 /// The largest body of JSON in a request.
 pub const REQUEST_BYTES_MAX: usize = 8 << 20;
-/// The largest build, once compressed.
-pub const BUILD_BYTES_MAX: usize = 64 << 20;
-/// The largest build, before that.
-pub const EXECUTABLE_BYTES_MAX: u64 = 512 << 20;
 /// The most pieces in one exchange.
 pub const PIECES_MAX: usize = 1024;
 /// The most failures that one exchange names.
@@ -186,6 +182,8 @@ impl Exchange {
         require(self.holding.len() <= 8192, "`holding` may have at most 8192 leases")?;
         require(self.failures.len() <= FAILURE_NAMES_MAX, "`failures` may have at most 4096")?;
         require(self.builds.len() <= 256, "`builds` may have at most 256")?;
+        require(self.corpora.len() <= 16, "`corpora` may have at most 16")?;
+        self.corpora.keys().try_for_each(|corpus| name("corpora", corpus))?;
         require(self.pieces.len() <= PIECES_MAX, "`pieces` may have at most 1024")?;
         self.pieces.iter().try_for_each(Piece::check)
     }

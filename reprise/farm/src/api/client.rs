@@ -2,25 +2,19 @@
 
 use crate::api::transport::{Load, Transport};
 use crate::api::{
-    Address, Audit, BUILD_BYTES_MAX, CorpusPart, EXECUTABLE_BYTES_MAX, Error, Exchange,
-    ExchangeReply, FarmId, Filter, FindingChange, Key, LOAN_BEAT, Lines, Listing, LoanReply,
-    LoanRequest, LoanTerms, Network, NewToken, Overview, Results, Status, Submission, TokenInfo,
-    TrackedFinding,
+    Address, Audit, CorpusPart, Error, Exchange, ExchangeReply, FarmId, Filter, FindingChange, Key,
+    LOAN_BEAT, Lines, Listing, LoanReply, LoanRequest, LoanTerms, Network, NewToken, Overview,
+    Results, Status, Submission, TokenInfo, TrackedFinding,
 };
 use reprise_campaign::Import;
-use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FindingId;
 use reprise_plan::{Plan, Seed};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::Read;
 use std::path::Path;
 use std::time::{Duration, Instant};
 use ureq::http::Method;
-
-/// A build is compressed once, and fetched a thousand times.
-const COMPRESSION: i32 = 9;
 
 /// Behind one address, each attempt may reach any coordinator.
 const ATTEMPTS_AT_A_LOAN: u32 = 8;
@@ -28,7 +22,7 @@ const ATTEMPTS_AT_A_LOAN: u32 = 8;
 /// A connection to a farm. Each call blocks, and moves on to another coordinator if one fails.
 /// Clones share their connections.
 #[derive(Clone)]
-pub struct Client(Transport);
+pub struct Client(pub(super) Transport);
 
 impl Client {
     /// A client of the coordinators at these comma-separated URLs. Over TLS it trusts the
@@ -57,31 +51,6 @@ impl Client {
     /// Whether a coordinator has ever answered, if only to say that its database is away.
     pub fn has_been_answered(&self) -> bool {
         self.0.has_been_answered()
-    }
-
-    /// Gives the farm an executable, unless it has it already.
-    pub fn upload(&self, executable: &[u8]) -> Result<BuildId, Error> {
-        let id = BuildId::of(executable);
-        if self.get::<Option<u64>>(&format!("/builds/{id}/size"), Load::Light)?.is_none() {
-            let packed = zstd::bulk::compress(executable, COMPRESSION).expect("memory suffices");
-            if packed.len() > BUILD_BYTES_MAX {
-                return Err(Error::Setup("a farm takes builds of up to 64 MiB, compressed".into()));
-            }
-            self.0.send(Method::PUT, &format!("/builds/{id}"), &packed, Load::Bulk)?;
-        }
-        Ok(id)
-    }
-
-    /// A build's executable, verified against its ID.
-    pub fn download(&self, id: &BuildId) -> Result<Vec<u8>, Error> {
-        let packed = self.0.send(Method::GET, &format!("/builds/{id}"), &[], Load::Bulk)?;
-        let mut executable = Vec::new();
-        let unpacked = zstd::Decoder::with_buffer(&packed[..])
-            .and_then(|it| it.take(EXECUTABLE_BYTES_MAX).read_to_end(&mut executable));
-        if unpacked.is_err() || BuildId::of(&executable) != *id {
-            return Err(Error::Garbled(format!("build {id} arrived damaged")));
-        }
-        Ok(executable)
     }
 
     /// Starts a campaign.
@@ -164,6 +133,15 @@ impl Client {
         self.get(&format!("/corpora/{name}"), Load::Bulk)
     }
 
+    /// The same in zstd, and the time of its last addition.
+    pub fn packed_corpus(&self, name: &str) -> Result<(i64, Vec<u8>), Error> {
+        let answer =
+            self.0.send(Method::GET, &format!("/corpora/{name}/packed"), &[], Load::Bulk)?;
+        let (until, packed) =
+            answer.split_first_chunk().ok_or(Error::Garbled("it is short".into()))?;
+        Ok((i64::from_le_bytes(*until), packed.into()))
+    }
+
     /// A page of findings, with one item for each branch that a finding is on.
     pub fn findings(&self, filter: &Filter) -> Result<Listing<TrackedFinding>, Error> {
         self.get(&format!("/findings?{}", filter.to_query()), Load::Light)
@@ -244,7 +222,7 @@ impl Client {
         self.post(&format!("/tokens/{id}/revoke"), &())
     }
 
-    fn get<T: DeserializeOwned>(&self, path: &str, load: Load) -> Result<T, Error> {
+    pub(super) fn get<T: DeserializeOwned>(&self, path: &str, load: Load) -> Result<T, Error> {
         parse(&self.0.send(Method::GET, path, &[], load)?)
     }
 
@@ -254,6 +232,6 @@ impl Client {
     }
 }
 
-fn parse<T: DeserializeOwned>(answer: &[u8]) -> Result<T, Error> {
+pub(super) fn parse<T: DeserializeOwned>(answer: &[u8]) -> Result<T, Error> {
     serde_json::from_slice(answer).map_err(|error| Error::Garbled(error.to_string()))
 }

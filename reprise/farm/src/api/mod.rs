@@ -6,8 +6,10 @@
 //! | Request | Token | Body | Answer |
 //! |---|---|---|---|
 //! | `GET /v1/builds/ID/size` | user | | bytes stored, or null |
-//! | `PUT /v1/builds/ID` | user | the executable, in zstd | |
-//! | `GET /v1/builds/ID` | any | | the executable, in zstd |
+//! | `PUT /v1/builds/ID` | user | its [`ChunkHash`]es | those that are lacking; with none, it is kept |
+//! | `GET /v1/builds/ID` | any | | its [`ChunkHash`]es |
+//! | `POST /v1/chunks` | user | a few chunks, each in zstd | |
+//! | `GET /v1/chunks/HASH` | any | | the chunk, in zstd |
 //! | `POST /v1/campaigns` | user | [`Submission`] | [`Status`] |
 //! | `GET /v1/campaigns` | user | | [`Status`]es |
 //! | `GET /v1/campaigns/ID` | user | | [`Status`] |
@@ -20,6 +22,7 @@
 //! | `POST /v1/campaigns/ID/lines` | its owner's | [`Lines`] | |
 //! | `POST /v1/corpora` | user | [`CorpusPart`] | |
 //! | `GET /v1/corpora/NAME` | user | | [`CorpusPart`] |
+//! | `GET /v1/corpora/NAME/packed` | worker | | as [`News`]: its time in 8 bytes, and zstd |
 //! | `GET /v1/findings?FILTER` | user | | a [`Listing`] of [`TrackedFinding`]s, by a [`Filter`] |
 //! | `POST /v1/findings/ID` | user | [`FindingChange`] | [`TrackedFinding`]s |
 //! | `GET /v1/findings/ID/campaigns` | user | | the campaigns that a copy of it needs |
@@ -37,6 +40,7 @@
 mod bounds;
 mod branch;
 mod campaign;
+pub(crate) mod chunk;
 mod client;
 mod failure_name;
 mod lines;
@@ -46,20 +50,21 @@ mod network;
 mod overview;
 mod token;
 mod tracked;
+mod transfer;
 mod transport;
 mod version;
 mod work;
 
-pub(crate) use bounds::{
-    BUILD_BYTES_MAX, EXECUTABLE_BYTES_MAX, FAILURE_BYTES_MAX, FAILURE_NAMES_MAX, FEATURES_MAX,
-    PIECES_MAX, PLAN_BYTES_MAX,
-};
 pub use bounds::{CORPUS_PART_ENTRIES_MAX, REQUEST_BYTES_MAX};
 pub(crate) use bounds::{DEPTH_MAX, is_shallow};
+pub(crate) use bounds::{
+    FAILURE_BYTES_MAX, FAILURE_NAMES_MAX, FEATURES_MAX, PIECES_MAX, PLAN_BYTES_MAX,
+};
 pub use branch::{Commit, Comparison, FollowedBranch, Presence, Source};
 pub use campaign::{
     Audit, Confirmation, Ending, FindingView, Priority, Results, Status, Submission,
 };
+pub use chunk::ChunkHash;
 pub use client::Client;
 pub use failure_name::FailureName;
 pub(crate) use failure_name::{digest, digest_of};
@@ -74,10 +79,12 @@ pub use token::{NewToken, Role, TokenInfo};
 pub use tracked::{
     Cause, DAY, Day, Filter, FindingChange, Fix, Listing, TrackedFinding, date, parse_date,
 };
+pub(crate) use transfer::assemble;
 pub(crate) use transport::{Address, cryptography};
 pub use transport::{Error, ErrorBody};
 pub use version::Version;
 pub(crate) use work::SHRINKING_MAX;
 pub use work::{
-    Assignment, CorpusPart, End, Exchange, ExchangeReply, Piece, Repetition, SpotCheck, Task,
+    Assignment, CorpusPart, End, Exchange, ExchangeReply, News, Piece, Repetition, Search,
+    SpotCheck, Task,
 };

@@ -19,6 +19,7 @@ const ANSWER: Duration = Duration::from_secs(6);
 const BULK: Duration = Duration::from_secs(300);
 /// Those are given up much sooner if nothing comes, as when their sender loses power.
 const STALL: Duration = Duration::from_secs(20);
+const EACH_CHUNK: Duration = Duration::from_millis(20);
 const BACKOFF_MIN: Duration = Duration::from_millis(100);
 const BACKOFF_MAX: Duration = Duration::from_secs(4);
 const ANSWER_BYTES_MAX: u64 = 256 << 20;
@@ -64,6 +65,8 @@ impl Error {
 pub(crate) enum Load {
     Light,
     Bulk,
+    /// Its answer comes only once the coordinator has read so many chunks.
+    Chunks(u32),
 }
 
 /// How to reach a farm, for a process that is not to have a token.
@@ -190,11 +193,15 @@ impl Transport {
         let request = request.header("authorization", &self.token).body(body);
         let request = request.map_err(|error| Error::Setup(error.to_string()))?;
         let sending = Duration::from_millis(body.len() as u64 >> 8);
-        let limit = if load == Load::Bulk { BULK } else { ANSWER + sending };
+        let (limit, working) = match load {
+            Load::Light => (ANSWER + sending, Duration::ZERO),
+            Load::Bulk => (BULK, Duration::ZERO),
+            Load::Chunks(count) => (BULK, EACH_CHUNK * count),
+        };
         let request = (self.agent.configure_request(request))
             .timeout_global(Some(limit))
             .timeout_send_body(Some(ANSWER + sending))
-            .timeout_per_read(Some(self.stall + sending));
+            .timeout_per_read(Some(self.stall + sending + working));
         let response = self.agent.run(request.build()).map_err(unreachable)?;
         let status = response.status();
         let mut body = response.into_body().into_with_config().limit(ANSWER_BYTES_MAX).reader();

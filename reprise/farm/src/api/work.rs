@@ -46,6 +46,9 @@ pub struct Exchange {
     pub failures: Vec<FailureName>,
     /// The builds that it need not fetch, the latest used first, and at most 256.
     pub builds: Vec<BuildId>,
+    /// The corpora that it is using, and [until when](News::until) it has their additions.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub corpora: BTreeMap<String, i64>,
     /// Results. Once sent, a piece is resent unchanged until a reply acknowledges it.
     pub pieces: Vec<Piece>,
 }
@@ -53,9 +56,21 @@ pub struct Exchange {
 impl Exchange {
     /// That of a new worker, which has nothing to say.
     pub fn new(name: String, machine: String, cores: u32) -> Exchange {
-        let (key, (want, leaving, holding, failures, builds, pieces)) =
+        let (key, (want, leaving, holding, failures, builds, corpora, pieces)) =
             (Key::random(), Default::default());
-        Exchange { key, name, machine, cores, want, leaving, holding, failures, builds, pieces }
+        Exchange {
+            key,
+            name,
+            machine,
+            cores,
+            want,
+            leaving,
+            holding,
+            failures,
+            builds,
+            corpora,
+            pieces,
+        }
     }
 
     /// The same from the worker with this key, which is dead if it is another.
@@ -89,6 +104,9 @@ pub struct ExchangeReply {
     /// worker's. Keep those pieces.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unrecorded: Vec<LeaseId>,
+    /// What the exchange's corpora lack.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub news: Vec<News>,
     /// When to make the next exchange, at the latest.
     pub again_in: Duration,
 }
@@ -113,13 +131,34 @@ pub struct Assignment {
     /// If the task is to shrink, what it may use of the goal's limits.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub allowance: Option<Duration>,
-    /// Some of the farm's corpus, if the task is seeds and the goal shares a corpus.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub corpus: Option<CorpusPart>,
-    /// How many entries may travel with this lease, each way. The larger the farm, the fewer.
-    pub corpus_room: usize,
+    /// How its short runs are to go, if the task is seeds.
+    pub search: Search,
     /// How long that should take, so that the next lease can be asked for in time.
     pub expected: Duration,
+}
+
+/// One core's part in a guided search.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Search {
+    /// The name of its corpus, if the goal shares one.
+    pub corpus: Option<String>,
+    /// How many entries it may add to that in a second. The larger the farm, the fewer.
+    pub room: usize,
+    /// It replays one in so many of the plans that have not run on this build. Other cores do the rest.
+    pub replays_one_in: u32,
+    /// The short runs that a core makes before its first seed of the campaign.
+    pub head_start: Duration,
+}
+
+/// Additions to a corpus.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct News {
+    /// The corpus's name.
+    pub name: String,
+    /// The farm's time of the last.
+    pub until: i64,
+    /// [`CorpusPart`]s as lines of JSON, in zstd and then base64.
+    pub packed: String,
 }
 
 /// Some entries of a corpus, on their way to or from a farm.
@@ -222,6 +261,9 @@ pub struct Piece {
     /// What the lease's search has to add to the farm's corpus. It may be lost.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub corpus: Option<CorpusPart>,
+    /// How long the short runs that follow it will take, so that its worker asks for more work in time.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    pub short_runs_left: Duration,
     /// How the lease ends, if this is its last piece.
     pub end: Option<End>,
     /// If the lease was cut short, the seed that was under way. With [`End::Failed`], that seed may
@@ -252,8 +294,19 @@ impl Piece {
 
     /// A piece with nothing in it yet.
     pub fn new(lease: LeaseId) -> Piece {
-        let (batch, plans, spot_check, corpus, end, stopped_at) = Default::default();
-        Piece { lease, id: fastrand::u32(..), batch, plans, spot_check, corpus, end, stopped_at }
+        let (batch, plans, spot_check, corpus, short_runs_left, end, stopped_at) =
+            Default::default();
+        Piece {
+            lease,
+            id: fastrand::u32(..),
+            batch,
+            plans,
+            spot_check,
+            corpus,
+            short_runs_left,
+            end,
+            stopped_at,
+        }
     }
 }
 

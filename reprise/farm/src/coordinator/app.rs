@@ -4,8 +4,8 @@ use crate::api::{FarmId, Overview};
 use crate::coordinator::api_error::ApiError;
 use crate::coordinator::batcher::Batcher;
 use crate::coordinator::body::BodyRoom;
-use crate::coordinator::build_cache::BuildCache;
 use crate::coordinator::cached::Cached;
+use crate::coordinator::chunk_cache::ChunkCache;
 use crate::coordinator::loans::Loans;
 use crate::coordinator::metrics::Requests;
 use crate::coordinator::own_thread::OwnThread;
@@ -27,7 +27,7 @@ pub(crate) struct App {
     pub db: Database,
     pub corpora: Arc<Corpora>,
     pub batcher: Batcher,
-    pub build_cache: BuildCache,
+    pub chunk_cache: ChunkCache,
     pub tokens: Cached<Tokens>,
     pub body_room: BodyRoom,
     pub requests: Requests,
@@ -45,11 +45,11 @@ pub(crate) struct App {
 }
 
 /// For each [`Queue`].
-type Places = [Arc<Semaphore>; 5];
-const PLACES: [usize; 5] = [12, 3, 3, 3, 1];
-const PLACES_OF_A_USER: [usize; 5] = [6, 1, 1, 1, 1];
+type Places = [Arc<Semaphore>; 7];
+const PLACES: [usize; 7] = [8, 3, 3, 3, 1, 4, 4];
+const PLACES_OF_A_USER: [usize; 7] = [4, 1, 1, 1, 1, 2, 2];
 
-fn places(counts: [usize; 5]) -> Places {
+fn places(counts: [usize; 7]) -> Places {
     counts.map(|count| Arc::new(Semaphore::new(count)))
 }
 
@@ -64,11 +64,18 @@ pub(crate) enum Queue {
     Bulk,
     /// An answer that takes so much memory to make that there is room for only one.
     Large,
+    /// Chunks, which wait for the store.
+    Upload,
+    Download,
 }
 
 impl Queue {
     fn timeout(self) -> Duration {
-        if matches!(self, Queue::Bulk | Queue::Large) { BULK_TIMEOUT } else { TIMEOUT }
+        if matches!(self, Queue::Read | Queue::Write | Queue::Findings) {
+            TIMEOUT
+        } else {
+            BULK_TIMEOUT
+        }
     }
 }
 
@@ -76,10 +83,10 @@ impl App {
     pub fn new(db: Database) -> Arc<App> {
         let corpora = Arc::new(Corpora::new(db.clone()));
         Arc::new(App {
-            batcher: Batcher::start(db.clone()),
+            batcher: Batcher::start(db.clone(), Arc::clone(&corpora)),
             corpora,
             db,
-            build_cache: BuildCache::default(),
+            chunk_cache: ChunkCache::default(),
             tokens: Cached::default(),
             body_room: BodyRoom::default(),
             requests: Requests::default(),

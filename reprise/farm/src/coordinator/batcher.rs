@@ -4,13 +4,14 @@
 //! answer users nearly idle, and a report's many small allocations are freed by the thread that
 //! made them.
 
-use crate::api::{CorpusPart, Exchange, ExchangeReply};
+use crate::api::{Exchange, ExchangeReply};
 use crate::coordinator::api_error::ApiError;
 use crate::coordinator::app::in_time;
 use crate::coordinator::body::Message;
-use crate::database::{Database, Error};
+use crate::database::{Corpora, Database, Error};
 use axum::http::StatusCode;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
@@ -30,35 +31,33 @@ pub(crate) struct Batcher(Sender<Waiting>);
 
 struct Waiting {
     message: Message,
-    answer: oneshot::Sender<Result<Served, ApiError>>,
+    answer: oneshot::Sender<Result<ExchangeReply, ApiError>>,
 }
-
-/// The reply to a worker, and the corpus entries that its exchange carried.
-pub(crate) type Served = (ExchangeReply, Vec<CorpusPart>);
 
 impl Batcher {
     /// The thread ends when this is dropped.
-    pub fn start(db: Database) -> Batcher {
+    pub fn start(db: Database, corpora: Arc<Corpora>) -> Batcher {
         let (sender, queue) = channel();
-        std::thread::spawn(move || serve_batches(&db, &queue));
+        std::thread::spawn(move || serve_batches(&db, &corpora, &queue));
         Batcher(sender)
     }
 
     /// The answer comes only once the transaction has committed.
-    pub async fn exchange(&self, message: Message) -> Result<Served, ApiError> {
+    pub async fn exchange(&self, message: Message) -> Result<ExchangeReply, ApiError> {
         let (answer, answered) = oneshot::channel();
         self.0.send(Waiting { message, answer }).expect("the thread lives");
         in_time(async { answered.await.expect("everyone is answered") }).await
     }
 }
 
-fn serve_batches(db: &Database, queue: &Receiver<Waiting>) {
+fn serve_batches(db: &Database, corpora: &Corpora, queue: &Receiver<Waiting>) {
     while let Ok(first) = queue.recv() {
         // Whoever has stopped waiting will ask again.
         let all = [first].into_iter().chain(queue.try_iter()).filter(|it| !it.answer.is_closed());
         let all: Vec<_> = all.take(EXCHANGES_MAX).filter_map(read).collect();
         let (start, pause_between) = (Instant::now(), PAUSE_PER_EXCHANGE * all.len() as u32);
-        let pause_between = pause_between.max(serve(db, all) / BATCHES_PER_POLL).min(PAUSE_MAX);
+        let pause_between =
+            pause_between.max(serve(db, corpora, all) / BATCHES_PER_POLL).min(PAUSE_MAX);
         std::thread::sleep(pause_between.saturating_sub(start.elapsed()).max(PAUSE_MIN));
     }
 }
@@ -77,7 +76,7 @@ fn read(waiting: Waiting) -> Option<(Waiting, Exchange)> {
 }
 
 /// Gives the pause that the workers were asked to make.
-fn serve(db: &Database, mut all: Vec<(Waiting, Exchange)>) -> Duration {
+fn serve(db: &Database, corpora: &Corpora, mut all: Vec<(Waiting, Exchange)>) -> Duration {
     let exchanges: Vec<_> = all.iter().map(|(_, exchange)| exchange).collect();
     let reply = catch_unwind(AssertUnwindSafe(|| db.exchange(&exchanges)));
     let broken = |_| Err(Error::Inconsistent("an exchange broke a rule".into()));
@@ -86,7 +85,7 @@ fn serve(db: &Database, mut all: Vec<(Waiting, Exchange)>) -> Duration {
         // One exchange that cannot be recorded must not take the rest with it, time after time.
         Err(Error::Inconsistent(_)) if all.len() > 1 => {
             let half = all.split_off(all.len() / 2);
-            return serve(db, all).max(serve(db, half));
+            return serve(db, corpora, all).max(serve(db, corpora, half));
         }
         // Its worker sets aside the piece that is to blame, and goes on with the others.
         Err(error @ Error::Inconsistent(_)) if all.iter().any(|it| !it.1.pieces.is_empty()) => {
@@ -96,9 +95,16 @@ fn serve(db: &Database, mut all: Vec<(Waiting, Exchange)>) -> Duration {
         Err(error) => all.iter().map(|_| Err(error.clone().into())).collect(),
     };
     let pause = answers.iter().flatten().next().map(|reply| reply.again_in);
-    for ((waiting, exchange), answer) in all.into_iter().zip(answers) {
-        let offered = exchange.pieces.into_iter().filter_map(|piece| piece.corpus).collect();
-        let _ = waiting.answer.send(answer.map(|reply| (reply, offered)));
+    for ((waiting, exchange), mut answer) in all.into_iter().zip(answers) {
+        // The exchange has committed, and a corpus is not worth withholding the answer for.
+        let _ = catch_unwind(AssertUnwindSafe(|| {
+            let Ok(reply) = &mut answer else { return };
+            let news =
+                exchange.corpora.iter().filter_map(|(name, &after)| corpora.news(name, after));
+            reply.news = news.collect();
+            exchange.pieces.into_iter().filter_map(|it| it.corpus).for_each(|it| corpora.take(it));
+        }));
+        let _ = waiting.answer.send(answer);
     }
     pause.unwrap_or_default()
 }

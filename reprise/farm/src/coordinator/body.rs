@@ -20,9 +20,9 @@ const POOL_BYTES: usize = 32 << 20;
 const HEAD_START: Duration = Duration::from_secs(10);
 const EACH_BYTE: Duration = Duration::from_micros(10);
 
-/// A body of JSON, and the room in memory that it takes.
+/// A body, and the room in memory that it takes.
 pub(crate) struct Message {
-    bytes: Vec<u8>,
+    pub bytes: Vec<u8>,
     _room: Vec<OwnedSemaphorePermit>,
 }
 

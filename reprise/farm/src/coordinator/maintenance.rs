@@ -15,9 +15,9 @@ pub(crate) struct Maintenance(#[expect(dead_code, reason = "held to be dropped")
 impl Maintenance {
     pub fn start(app: &Arc<App>, webhook: Option<Webhook>) -> Maintenance {
         let (db, app) = (app.db.clone(), Arc::clone(app));
-        let corpora = Arc::clone(&app.corpora);
+        let (corpora, news) = (Arc::clone(&app.corpora), Arc::clone(&app.corpora));
         let (loans, lender) = (Arc::clone(&app.loans), db.clone());
-        let [follower, announcer] = [(); 2].map(|()| db.clone());
+        let [follower, announcer, keeper] = [(); 3].map(|()| db.clone());
         let announce = move || webhook.iter().try_for_each(|it| it.deliver(&announcer));
         let mut grouper = Grouper::new(db.clone());
         let sweep = move || {
@@ -33,7 +33,9 @@ impl Maintenance {
             repeat("announce", Duration::from_secs(1), announce),
             repeat("sweep", Duration::from_secs(1), sweep),
             repeat("group", Duration::from_millis(300), move || grouper.step()),
+            repeat("news", Duration::from_millis(200), move || news.spread()),
             repeat("corpus", Duration::from_millis(300), move || corpora.step()),
+            repeat("chunks", Duration::from_secs(1), move || keeper.tend_chunks()),
             repeat("tidy", Duration::from_secs(3), move || db.tidy()),
         ])
     }

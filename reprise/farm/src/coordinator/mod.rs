@@ -10,8 +10,8 @@ mod app;
 mod auth;
 mod batcher;
 mod body;
-mod build_cache;
 mod cached;
+mod chunk_cache;
 mod connections;
 mod listener;
 mod loans;
@@ -42,6 +42,9 @@ const THREADS: usize = 2;
 pub struct Config {
     /// A `postgres://` URL, or the path of a SQLite file.
     pub database: String,
+    /// A folder or an `s3://` URL for builds and corpora. Without one they stay where they were last
+    /// kept, which at first is the database.
+    pub store: Option<String>,
     /// Where to listen. With port 0, the kernel chooses.
     pub listen: SocketAddr,
     /// Without this, it serves only on loopback or an encrypted network.
@@ -67,8 +70,8 @@ impl Config {
     /// A coordinator of this database, on loopback's port 7700.
     pub fn new(database: &str) -> Config {
         let listen = (Ipv4Addr::LOCALHOST, 7700).into();
-        let (tls, trust, settings, webhook) = Default::default();
-        Config { database: database.into(), listen, tls, trust, settings, webhook }
+        let (store, tls, trust, settings, webhook) = Default::default();
+        Config { database: database.into(), store, listen, tls, trust, settings, webhook }
     }
 }
 
@@ -124,6 +127,7 @@ impl Coordinator {
         let url = format!("{}://{address}", if tls.is_some() { "https" } else { "http" });
 
         let db = open(&config.database, config.trust)?.with_settings(config.settings);
+        config.store.iter().try_for_each(|store| db.use_store(store))?;
         db.sweep()?;
         if webhook.is_some() {
             db.expect_webhook()?;

@@ -1,81 +1,150 @@
-//! Builds, compressed, in chunks that are small enough to pass through memory.
+//! Builds. One is on record only once each of its chunks is durable, and has been read back.
 
-use crate::api::EXECUTABLE_BYTES_MAX;
+use crate::api::ChunkHash;
+use crate::api::chunk::{BUILD_BYTES_MAX, BUILD_CHUNKS_MAX, CHUNKS_AT_ONCE};
+use crate::database::chunks::{self, Stored};
 use crate::database::sql::values;
+use crate::database::transaction::Transaction;
 use crate::database::{Database, Error, quota};
 use reprise_driver::runner::BuildId;
-use std::io::{Read, Seek, Write};
-
-const CHUNK_BYTES: u64 = 1 << 20;
-/// Keeps a hostile upload from making the decompressor ask for more than 16 MiB.
-const WINDOW_LOG_MAX: u32 = 24;
-
-fn scratch(error: std::io::Error) -> Error {
-    Error::Unavailable(format!("cannot use a temporary file: {error}"))
-}
+use std::io::Read;
+use std::time::{Duration, Instant};
 
 impl Database {
-    /// Keeps a compressed executable, if it is the one that `id` names and its owner has room.
-    pub fn store_build(
+    /// Keeps the build that has these chunks, if its owner has room. Otherwise gives those that it
+    /// lacks, or has only damaged. So a build is mended by being uploaded again.
+    pub fn offer_build(
         &self,
         owner: &str,
         id: &BuildId,
-        mut packed: impl Read + Seek,
-    ) -> Result<(), Error> {
-        packed.rewind().map_err(scratch)?;
-        verify(id, &mut packed).map_err(|why| Error::Invalid(format!("build {id}: {why}")))?;
-        let bytes = packed.stream_position().map_err(scratch)?;
-        packed.rewind().map_err(scratch)?;
-        self.transaction(|tx| {
-            let insert =
-                "INSERT INTO builds VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING RETURNING bytes";
-            let new: Option<u64> =
-                tx.sql.maybe(insert, values![id.as_str(), bytes, tx.now, owner])?;
-            if new.is_some() {
-                quota::make_room(tx.sql, owner, tx.now, &self.settings)?;
+        hashes: &[ChunkHash],
+    ) -> Result<Vec<ChunkHash>, Error> {
+        let too_large = || Error::Invalid("a farm takes builds of up to 4 GiB".into());
+        if hashes.len() > BUILD_CHUNKS_MAX {
+            return Err(too_large());
+        }
+        let known = self.find_chunks(hashes.iter().copied())?;
+        let mut lacking =
+            Vec::from_iter(hashes.iter().copied().filter(|it| !known.contains_key(it)));
+        if !lacking.is_empty() {
+            return Ok(lacking);
+        }
+        let (mut whole, mut parts) = (blake3::Hasher::new(), Vec::new());
+        for hashes in hashes.chunks(CHUNKS_AT_ONCE) {
+            for (&hash, chunk) in hashes.iter().zip(self.read_chunks(hashes)?) {
+                match chunk {
+                    Some(chunk) => {
+                        whole.update(&chunk.contents);
+                        parts.push(chunk.row);
+                    }
+                    None => lacking.push(hash),
+                }
             }
-            for number in 0..new.unwrap_or(0).div_ceil(CHUNK_BYTES) {
-                let mut data = Vec::new();
-                (&mut packed).take(CHUNK_BYTES).read_to_end(&mut data).map_err(scratch)?;
-                let row = values![id.as_str(), number, data];
-                tx.sql.change("INSERT INTO chunks VALUES ($1, $2, $3, '')", row);
-                tx.sql.flush()?;
+            if whole.count() > BUILD_BYTES_MAX {
+                return Err(too_large());
             }
-            Ok(())
+        }
+        match BuildId::of_hash(whole.finalize()) {
+            _ if !lacking.is_empty() => {}
+            actual if actual == *id => self.add_build(owner, id, &parts)?,
+            actual => {
+                return Err(Error::Invalid(format!(
+                    "build {id}: its contents are those of build {actual}"
+                )));
+            }
+        }
+        Ok(lacking)
+    }
+
+    /// The same, for a build that comes as one zstd stream. It is for tests.
+    #[cfg(feature = "fixtures")]
+    pub fn store_build(&self, owner: &str, id: &BuildId, packed: impl Read) -> Result<(), Error> {
+        let hashes = Vec::from_iter(self.cut_and_put(unpacked(packed))?.iter().map(|it| it.hash));
+        self.offer_build(owner, id, &hashes).map(|lacking| assert_eq!(lacking, []))
+    }
+
+    fn add_build(&self, owner: &str, id: &BuildId, parts: &[Stored]) -> Result<(), Error> {
+        let ask = |sql: &mut crate::database::sql::Sql| {
+            let query = "SELECT chunk FROM parts WHERE object = $1 ORDER BY number";
+            let is_known =
+                sql.later("SELECT count(*) FROM builds WHERE id = $1", values![id.as_str()]);
+            (is_known, sql.later::<i64>(query, values![id.as_str()]))
+        };
+        self.transaction_with_queries(None, ask, |tx, (is_known, had)| {
+            tx.sql.change(
+                "INSERT INTO builds VALUES ($1, $2, $3, $4) ON CONFLICT (id) DO UPDATE SET used = $3",
+                values![id.as_str(), parts.iter().map(|it| it.bytes).sum::<u64>(), tx.now, owner],
+            );
+            if !had.rows()?.iter().eq(parts.iter().map(|it| &it.id)) {
+                set_parts(tx, id.as_str(), parts)?;
+            }
+            match is_known.one()? {
+                true => Ok(()),
+                false => quota::make_room(tx.sql, owner, tx.now, &self.settings),
+            }
         })
     }
 
-    /// A build's compressed size, if it is here. Asking counts as a use, so that it is not
-    /// collected between the question and the submission that follows.
+    /// A build's compressed size, if it is here. Asking counts as a use.
     pub fn build_size(&self, id: &BuildId) -> Result<Option<u64>, Error> {
         let touch = "UPDATE builds SET used = $2 WHERE id = $1 RETURNING bytes";
         self.transaction(|tx| tx.sql.maybe(touch, values![id.as_str(), tx.now]))
     }
 
-    /// Writes out a compressed build, and gives its size.
-    pub fn copy_build(&self, id: &BuildId, mut to: impl Write) -> Result<u64, Error> {
-        self.pool.read(|sql| {
-            let size = sql.maybe("SELECT bytes FROM builds WHERE id = $1", values![id.as_str()])?;
-            let size: u64 = size.ok_or_else(|| Error::Unknown(format!("build {id}")))?;
-            for number in 0..size.div_ceil(CHUNK_BYTES) {
-                let query = "SELECT data FROM chunks WHERE build = $1 AND number = $2";
-                let data: Vec<u8> = sql.one(query, values![id.as_str(), number])?;
-                to.write_all(&data).map_err(scratch)?;
+    /// A build's chunks, in order.
+    pub fn chunks_of(&self, id: &BuildId) -> Result<Vec<ChunkHash>, Error> {
+        let mut parts = self.parts(id.as_str())?;
+        if parts.is_empty() {
+            self.cut_old_build(id.as_str())?;
+            parts = self.parts(id.as_str())?;
+        }
+        match parts.is_empty() {
+            true => Err(Error::Unknown(format!("build {id}"))),
+            false => Ok(parts.iter().map(|it| it.hash).collect()),
+        }
+    }
+
+    /// Cuts the builds of layout 9 into chunks, for a second. It begins anywhere, so that one which is
+    /// damaged holds up no other, and coordinators share the work.
+    pub(super) fn cut_old_builds(&self) -> Result<(), Error> {
+        let query = "SELECT build FROM uncut_builds WHERE number = 0 ORDER BY random() LIMIT 16";
+        let (start, builds) =
+            (Instant::now(), self.pool.ask(|sql| sql.rows::<String>(query, values![]))?);
+        let mut in_time = builds.iter().take_while(|_| start.elapsed() < Duration::from_secs(1));
+        in_time.try_for_each(|id| match self.cut_old_build(id) {
+            Err(Error::Invalid(_)) => Ok(()),
+            result => result,
+        })
+    }
+
+    /// Such a build takes 64 MiB at most. Its rows go only once its chunks have been read back.
+    fn cut_old_build(&self, id: &str) -> Result<(), Error> {
+        let query = "SELECT data FROM uncut_builds WHERE build = $1 ORDER BY number";
+        let packed = self.pool.ask(|sql| sql.rows::<Vec<u8>>(query, values![id]))?.concat();
+        if packed.is_empty() {
+            return Ok(());
+        }
+        let parts = self.cut_and_put(unpacked(&packed[..]))?;
+        for parts in parts.chunks(CHUNKS_AT_ONCE) {
+            let hashes = Vec::from_iter(parts.iter().map(|it| it.hash));
+            if self.read_chunks(&hashes)?.iter().any(Option::is_none) {
+                return Err(Error::Unavailable(format!(
+                    "its store has lost a chunk of build {id}"
+                )));
             }
-            Ok(size)
+        }
+        self.transaction(|tx| {
+            let query = "SELECT count(*) FROM uncut_builds WHERE build = $1";
+            if tx.sql.one(query, values![id])? { set_parts(tx, id, &parts) } else { Ok(()) }
         })
     }
 }
 
-fn verify(id: &BuildId, packed: impl Read) -> Result<(), String> {
-    let not_zstd = |error| format!("it is not compressed with zstd: {error}");
-    let mut decoder = zstd::Decoder::new(packed).map_err(not_zstd)?;
-    decoder.window_log_max(WINDOW_LOG_MAX).map_err(not_zstd)?;
-    let mut executable = decoder.take(EXECUTABLE_BYTES_MAX);
-    let actual = BuildId::of_stream(&mut executable).map_err(not_zstd)?;
-    match executable.limit() {
-        0 => Err("it unpacks to 512 MiB or more".into()),
-        _ if actual != *id => Err(format!("its contents are those of build {actual}")),
-        _ => Ok(()),
-    }
+fn set_parts(tx: &mut Transaction<'_>, id: &str, parts: &[Stored]) -> Result<(), Error> {
+    tx.sql.change("DELETE FROM uncut_builds WHERE build = $1", values![id]);
+    chunks::link(tx, id, parts)
+}
+
+fn unpacked(packed: impl Read) -> impl Read {
+    zstd::Decoder::new(packed).expect("memory suffices")
 }

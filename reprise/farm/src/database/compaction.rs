@@ -31,8 +31,8 @@ impl Database {
             let (sql, now) = (&mut *tx.sql, tx.now);
             sql.change("DELETE FROM workers WHERE seen < $1", values![now - KEEP_WORKERS]);
             sql.change("DELETE FROM throughput WHERE start < $1", values![now - KEEP_THROUGHPUT]);
-            quota::collect_expired(sql, now, &self.settings)?;
-            Ok(Some(sql.later::<(FarmId, Json<Progress>)>(read::OPEN_CAMPAIGNS, values![])))
+            quota::collect_expired(tx, &self.settings)?;
+            Ok(Some(tx.sql.later::<(FarmId, Json<Progress>)>(read::OPEN_CAMPAIGNS, values![])))
         })?;
         let Some(open) = open else { return Ok(()) };
         let serials = open.rows()?.into_iter().map(|(id, Json(it))| (id, it.last_serial(id)));

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 /// How often work is chosen for a worker, while other coordinators keep taking it first.
 const ATTEMPTS_MAX: u32 = 3;
+const PAUSE_MIN: Duration = Duration::from_millis(200);
 
 /// One exchange, and what has been done for it so far.
 struct Call<'a> {
@@ -41,7 +42,14 @@ impl Database {
                 self.supply(&mut calls)?;
             }
         }
-        Ok(calls.into_iter().map(|call| call.reply).collect())
+        let reply = |Call { exchange, mut reply, .. }: Call<'_>| {
+            // An idle core costs little to answer, and a new campaign is waiting for it.
+            if exchange.holding.len() + reply.assignments.len() < exchange.want as usize {
+                reply.again_in = (reply.again_in / 4).max(PAUSE_MIN).min(reply.again_in);
+            }
+            reply
+        };
+        Ok(calls.into_iter().map(reply).collect())
     }
 
     fn check_in<'a>(&self, exchanges: &[&'a Exchange]) -> Result<Vec<Call<'a>>, Error> {
@@ -127,7 +135,7 @@ impl Database {
 
     /// A small farm answers at once, and a large one hears from each worker every two seconds.
     fn pause(&self, workers: u64) -> Duration {
-        span((4 * workers as i64).clamp(200, 2_000).min(self.settings.renewal()))
+        span((4 * workers as i64).clamp(millis(PAUSE_MIN), 2_000).min(self.settings.renewal()))
     }
 
     fn record(&self, calls: &mut [Call<'_>]) -> Result<(), Error> {

@@ -10,6 +10,7 @@
 //! Nothing here knows of HTTP, or runs a build. Every call blocks, for a bounded time.
 
 mod builds;
+mod chunks;
 mod compaction;
 mod corpora;
 mod error;
@@ -21,6 +22,7 @@ mod read;
 mod schedule;
 mod sql;
 mod state;
+mod store;
 mod tokens;
 mod tracking;
 mod transaction;
@@ -35,7 +37,7 @@ pub use transaction::TransactionStats;
 
 use sql::{Json, Pool, values};
 use state::Farm;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 /// Raise this with any change to the schema, or to the JSON that is stored in it, and extend
@@ -46,6 +48,8 @@ const LAYOUT: i64 = 10;
 #[derive(Clone)]
 pub struct Database {
     pool: Arc<Pool>,
+    store: Arc<OnceLock<store::Store>>,
+    network: crate::api::Network,
     settings: Settings,
     transaction_stats: Arc<Mutex<TransactionStats>>,
 }
@@ -77,8 +81,14 @@ impl Database {
                  --state"
             )))
         })?;
-        let (settings, transaction_stats) = Default::default();
-        Ok(Database { pool: Arc::new(pool), settings, transaction_stats })
+        let (store, settings, transaction_stats) = Default::default();
+        Ok(Database {
+            pool: Arc::new(pool),
+            store,
+            network: trust.network,
+            settings,
+            transaction_stats,
+        })
     }
 
     /// Replaces the default settings. All of a farm's coordinators should have the same.
@@ -125,7 +135,7 @@ impl Default for Settings {
             // Long enough to give up on one silent coordinator and reach another, twice over.
             lease_life: Duration::from_secs(20),
             keep_builds: Duration::from_secs(7 * 24 * 3600),
-            build_quota: 1 << 30,
+            build_quota: 8 << 30,
             canary_every: Some(Duration::from_secs(600)),
         }
     }

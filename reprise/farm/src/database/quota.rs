@@ -1,8 +1,9 @@
-//! Which builds are deleted, and when an upload is refused. A full database would stop everyone.
+//! Which builds are deleted, and when an upload is refused. A full store would stop everyone.
 
 use crate::database::sql::{Sql, values};
 use crate::database::state::millis;
-use crate::database::{Error, Settings};
+use crate::database::transaction::Transaction;
+use crate::database::{Error, Settings, chunks};
 
 /// A build that was used this lately may be about to be submitted.
 const IN_USE: i64 = 3_600_000;
@@ -25,19 +26,23 @@ macro_rules! unneeded {
     };
 }
 
-/// Deletes a few builds that nobody has used for long, and that nothing needs.
-pub(crate) fn collect_expired(sql: &mut Sql, now: i64, settings: &Settings) -> Result<(), Error> {
-    let query = concat!(
-        unneeded!(
-            "used < $1 AND NOT EXISTS (
-                SELECT 1 FROM campaigns JOIN closed_leases ON campaign = campaigns.id
-                WHERE build = builds.id AND system <> '' AND awaited > $2)"
-        ),
-        " LIMIT 4"
+/// Deletes builds that nobody has used for long, and that nothing needs. Those that findings keep
+/// only grow in number, so each call looks at the next few of all.
+pub(crate) fn collect_expired(tx: &mut Transaction<'_>, settings: &Settings) -> Result<(), Error> {
+    let after = std::mem::take(&mut tx.farm.builds_looked_at);
+    let query = "SELECT id FROM builds WHERE id > $1 ORDER BY id LIMIT 1 OFFSET 127";
+    let last: Option<String> = tx.sql.maybe(query, values![&*after])?;
+    let query = unneeded!(
+        "id > $3 AND id <= $4 AND used < $1 AND NOT EXISTS (
+            SELECT 1 FROM campaigns JOIN closed_leases ON campaign = campaigns.id
+            WHERE build = builds.id AND system <> '' AND awaited > $2)"
     );
-    let expired: Vec<(String, u64)> =
-        sql.rows(query, values![now - millis(settings.keep_builds), now - AWAIT_WORKER])?;
-    expired.iter().for_each(|(build, _)| delete(sql, build));
+    let (unused, silent) = (tx.now - millis(settings.keep_builds), tx.now - AWAIT_WORKER);
+    let bounds = values![unused, silent, &*after, last.as_deref().unwrap_or("g")];
+    for (build, _) in tx.sql.rows::<(String, u64)>(query, bounds)? {
+        delete(tx.sql, &build, tx.now);
+    }
+    tx.farm.builds_looked_at = last.unwrap_or_default();
     Ok(())
 }
 
@@ -73,15 +78,16 @@ pub(crate) fn make_room(
     }
     for (build, bytes) in spare {
         if excess > 0 {
-            delete(sql, &build);
+            delete(sql, &build, now);
             excess = excess.saturating_sub(bytes);
         }
     }
     Ok(())
 }
 
-fn delete(sql: &mut Sql, build: &str) {
+fn delete(sql: &mut Sql, build: &str, now: i64) {
     tracing::info!(build, "build collected");
-    sql.change("DELETE FROM chunks WHERE build = $1", values![build]);
+    chunks::unlink(sql, build, now);
+    sql.change("DELETE FROM uncut_builds WHERE build = $1", values![build]);
     sql.change("DELETE FROM builds WHERE id = $1", values![build]);
 }

@@ -30,15 +30,54 @@ CREATE TABLE builds (
     owner TEXT NOT NULL
 );
 
--- `hash` is reserved for a chunk whose data is kept outside the database, and is empty.
+-- Pieces of builds and corpora. `id` is random, and `digest` is the start of `hash`. `data` is empty
+-- if the chunk is in the store. `expires` is when to delete it unless it is a part by then, 0 if it
+-- is one, or -1 while it is being deleted. `owner` uploaded it, and it has never been a part.
 CREATE TABLE chunks (
+    id      BIGINT PRIMARY KEY,
+    digest  BIGINT NOT NULL,
+    hash    TEXT NOT NULL,
+    bytes   BIGINT NOT NULL,
+    expires BIGINT NOT NULL,
+    owner   TEXT NOT NULL,
+    data    BYTEA NOT NULL
+);
+CREATE INDEX chunks_by_digest ON chunks (digest);
+CREATE INDEX chunks_by_expiry ON chunks (expires) WHERE expires <> 0;
+CREATE INDEX chunks_by_owner ON chunks (owner) WHERE expires > 0;
+CREATE INDEX chunks_with_data ON chunks (id) WHERE length(data) > 0;
+
+-- The chunks of each build, by its ID, and of each corpus, by "corpus NAME".
+CREATE TABLE parts (
+    object TEXT NOT NULL,
+    number BIGINT NOT NULL,
+    chunk  BIGINT NOT NULL,
+    PRIMARY KEY (object, number)
+) /* clustered */;
+CREATE INDEX parts_by_chunk ON parts (chunk);
+
+-- One row, once the farm has a store for its chunks. `folder` is the farm's own within that.
+CREATE TABLE store (
+    id       BIGINT PRIMARY KEY,
+    folder   TEXT NOT NULL,
+    location TEXT NOT NULL
+);
+
+-- The latest additions to corpora, on their way to the other coordinators.
+CREATE TABLE corpus_news (
+    name    TEXT NOT NULL,
+    at      BIGINT NOT NULL,
+    entries BYTEA NOT NULL
+);
+CREATE INDEX corpus_news_by_time ON corpus_news (at);
+
+-- Builds of layout 9, as one zstd stream each, until they have been cut into chunks.
+CREATE TABLE uncut_builds (
     build  TEXT NOT NULL,
     number BIGINT NOT NULL,
     data   BYTEA NOT NULL,
-    hash   TEXT NOT NULL DEFAULT '',
     PRIMARY KEY (build, number)
 );
-CREATE INDEX chunks_by_hash ON chunks (hash);
 
 -- What never changes about a campaign. The system of a canary, or of a campaign that is there only for
 -- its jobs, is empty. So is the `branch` of a build that is of none.
@@ -325,7 +364,7 @@ CREATE TABLE throughput (
     cpu     BIGINT NOT NULL
 );
 
--- Each corpus as a whole, compressed. It can be recomputed, and is written outside of transactions.
+-- `contents` is a corpus of layout 9, until it is next saved as parts.
 CREATE TABLE corpora (
     name     TEXT PRIMARY KEY,
     version  BIGINT NOT NULL,

@@ -1,42 +1,58 @@
-//! Builds: fetched once, kept on disk, and run from memory.
+//! Builds: put together from chunks, of which only those that the disk lacks are fetched.
+//!
+//! Nothing on the disk is synced, since it is verified whenever it is read.
 
-use crate::api::{Client, Error};
+use crate::api::{ChunkHash, Client, Error, assemble};
 use reprise_driver::runner::BuildId;
 use rustix::fs::{MemfdFlags, memfd_create};
 use std::collections::{BTreeMap, VecDeque};
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs::{self, File, Permissions};
+use std::io;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, SystemTime};
 
 const CACHED_BUILDS_MAX: usize = 128;
-const CACHED_BYTES_MAX: u64 = 2 << 30;
-/// So many of the latest builds that the disk would not take are kept in memory.
-const UNCACHED_BUILDS_MAX: usize = 4;
+const CACHED_BYTES_MAX: u64 = 4 << 30;
+/// So many of the latest builds are kept whole, if the disk would not take their chunks or they are
+/// slow to put together.
+const KEPT_BUILDS_MAX: usize = 4;
+/// A build of more, or about 256 MiB, is run from the disk.
+const CHUNKS_IN_MEMORY_MAX: usize = 1024;
 /// How long a core waits for a download before it gives its lease back.
 const FARM_TIMEOUT: Duration = Duration::from_secs(20);
 /// A mirror is only a convenience, so the farm is soon asked instead.
 const MIRROR_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A verified executable in memory. There it cannot be damaged or evicted while it runs, and it
-/// needs neither free space nor a disk that allows programs.
+/// A verified executable, in a file with no name. It cannot be evicted while it runs. In memory it
+/// also needs neither free space nor a disk that allows programs.
 pub struct Executable(File);
 
+/// A file that has no name and is on no disk.
+pub fn file_in_memory() -> io::Result<File> {
+    // Newer kernels want to be told that it may be run, and older ones refuse to be.
+    let memory = memfd_create("reprise", MemfdFlags::CLOEXEC | MemfdFlags::EXEC);
+    Ok(memory.or_else(|_| memfd_create("reprise", MemfdFlags::CLOEXEC))?.into())
+}
+
+/// Where this process's children can find a file that it has open.
+pub fn path_of(file: &File) -> PathBuf {
+    format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd()).into()
+}
+
 impl Executable {
-    fn new(contents: &[u8]) -> io::Result<Executable> {
-        // Newer kernels want to be told that it will be run, and older ones refuse to be.
-        let memory = memfd_create("reprise-build", MemfdFlags::CLOEXEC | MemfdFlags::EXEC)
-            .or_else(|_| memfd_create("reprise-build", MemfdFlags::CLOEXEC))?;
-        let mut file = File::from(memory);
-        file.write_all(contents)?;
-        Ok(Executable(file))
+    /// A file that is open for writing cannot be run.
+    fn new(file: File) -> io::Result<Executable> {
+        file.set_permissions(Permissions::from_mode(0o755))?;
+        File::open(path_of(&file)).map(Executable)
     }
 
-    /// Where this process's children can find it.
     pub fn path(&self) -> PathBuf {
-        format!("/proc/{}/fd/{}", std::process::id(), self.0.as_raw_fd()).into()
+        path_of(&self.0)
     }
 }
 
@@ -46,10 +62,19 @@ type Slot = Arc<Mutex<Weak<Executable>>>;
 pub struct Builds {
     farm: Client,
     mirror: Option<Client>,
-    folder: PathBuf,
+    /// The list of each build's chunks, by its ID.
+    lists: Cache,
+    chunks: Cache,
     in_use: Mutex<BTreeMap<BuildId, Slot>>,
     /// A download may outlast the lease that asked for it, and must not be in vain.
-    uncached: Mutex<VecDeque<Arc<Executable>>>,
+    kept: Mutex<VecDeque<Arc<Executable>>>,
+}
+
+/// What one attempt to put a build together has taken.
+#[derive(Default)]
+struct Fetch {
+    bytes: AtomicUsize,
+    is_uncached: AtomicBool,
 }
 
 impl Builds {
@@ -57,9 +82,10 @@ impl Builds {
         Builds {
             farm: farm.with_timeout(FARM_TIMEOUT),
             mirror: mirror.map(|it| it.with_timeout(MIRROR_TIMEOUT)),
-            folder: work_dir.join("builds"),
+            lists: Cache(work_dir.join("builds")),
+            chunks: Cache(work_dir.join("chunks")),
             in_use: Mutex::default(),
-            uncached: Mutex::default(),
+            kept: Mutex::default(),
         }
     }
 
@@ -70,23 +96,21 @@ impl Builds {
         if let Some(executable) = slot.upgrade() {
             return Ok(executable);
         }
-        let contents = self.read(id).map_or_else(|| self.fetch(id), Ok)?;
-        let executable = Executable::new(&contents)
-            .map_err(|error| Error::Setup(format!("cannot hold the build in memory: {error}")))?;
-        let executable = Arc::new(executable);
+        let from_mirror = self.mirror.as_ref().and_then(|mirror| {
+            let warn = |error: &Error| {
+                tracing::warn!(%error, "--builds-from gave no build; asking the farm instead");
+            };
+            self.load(id, mirror).inspect_err(warn).ok()
+        });
+        let executable = from_mirror.map_or_else(|| self.load(id, &self.farm), Ok)?;
         *slot = Arc::downgrade(&executable);
-        if !self.folder.join(id.as_str()).is_file() {
-            let mut uncached = self.uncached.lock().expect("nothing panics over the list");
-            uncached.push_front(Arc::clone(&executable));
-            uncached.truncate(UNCACHED_BUILDS_MAX);
-        }
         Ok(executable)
     }
 
     /// Those on disk, the most recently used first.
     pub fn cached(&self) -> Vec<BuildId> {
         let id = |(path, _): (PathBuf, _)| path.file_name()?.to_str()?.parse().ok();
-        self.files().into_iter().filter_map(id).take(CACHED_BUILDS_MAX).collect()
+        self.lists.files().into_iter().filter_map(id).take(CACHED_BUILDS_MAX).collect()
     }
 
     fn slot(&self, id: &BuildId) -> Slot {
@@ -97,43 +121,90 @@ impl Builds {
         Arc::clone(in_use.entry(id.clone()).or_default())
     }
 
-    fn read(&self, id: &BuildId) -> Option<Vec<u8>> {
-        let path = self.folder.join(id.as_str());
-        let contents = fs::read(&path).ok().filter(|contents| BuildId::of(contents) == *id)?;
-        let _ = File::open(path).and_then(|file| file.set_modified(SystemTime::now()));
-        Some(contents)
+    fn load(&self, id: &BuildId, from: &Client) -> Result<Arc<Executable>, Error> {
+        let list = self.lists.read(id.as_str());
+        let list = list.and_then(|it| serde_json::from_slice::<Vec<ChunkHash>>(&it).ok());
+        // That list may be damaged.
+        if let Some(Ok(executable)) = list.map(|list| self.put_together(id, &list, from)) {
+            return Ok(executable);
+        }
+        self.put_together(id, &from.chunks_of(id)?, from)
     }
 
-    /// The copy on disk is not synced, since it is verified whenever it is read.
-    fn fetch(&self, id: &BuildId) -> Result<Vec<u8>, Error> {
-        let contents = self.download(id)?;
-        tracing::info!(build = id.short(), bytes = contents.len(), "fetched a build");
-        self.make_room(contents.len() as u64);
-        let path = self.folder.join(id.as_str());
-        if let Err(error) =
-            fs::create_dir_all(&self.folder).and_then(|()| fs::write(&path, &contents))
-        {
-            tracing::warn!(%error, build = id.short(), "cannot cache a build");
-            let _ = fs::remove_file(path);
+    fn put_together(
+        &self,
+        id: &BuildId,
+        list: &[ChunkHash],
+        from: &Client,
+    ) -> Result<Arc<Executable>, Error> {
+        let no_room = |error| Error::Setup(format!("there is no room for it: {error}"));
+        let (is_large, fetch) = (list.len() > CHUNKS_IN_MEMORY_MAX, Fetch::default());
+        let file = is_large.then(|| self.chunks.runnable_file()).flatten();
+        let file = file.map_or_else(file_in_memory, Ok).map_err(no_room)?;
+        assemble(id, list, |hash| self.contents(hash, from, &fetch), &file)?;
+        let executable = Arc::new(Executable::new(file).map_err(no_room)?);
+
+        let text = serde_json::to_vec(list).expect("hashes are plain data");
+        let is_cached = self.lists.write(id.as_str(), &text) && !fetch.is_uncached.into_inner();
+        if let bytes @ 1.. = fetch.bytes.into_inner() {
+            tracing::info!(build = id.short(), bytes, "fetched a build");
+            self.chunks.trim(usize::MAX, CACHED_BYTES_MAX);
         }
+        self.lists.trim(CACHED_BUILDS_MAX, CACHED_BYTES_MAX / 16);
+        if !is_cached {
+            tracing::warn!(build = id.short(), "cannot cache a build");
+        }
+        if is_large || !is_cached {
+            let mut kept = self.kept.lock().expect("nothing panics over the list");
+            kept.push_front(Arc::clone(&executable));
+            kept.truncate(KEPT_BUILDS_MAX);
+        }
+        Ok(executable)
+    }
+
+    fn contents(&self, hash: ChunkHash, from: &Client, fetch: &Fetch) -> Result<Vec<u8>, Error> {
+        let name = hash.to_string();
+        if let Some(contents) = self.chunks.read(&name).and_then(|packed| hash.unpack(&packed)) {
+            return Ok(contents);
+        }
+        let (packed, contents) = from.chunk(hash)?;
+        fetch.bytes.fetch_add(packed.len(), Relaxed);
+        fetch.is_uncached.fetch_or(!self.chunks.write(&name, &packed), Relaxed);
         Ok(contents)
     }
+}
 
-    fn download(&self, id: &BuildId) -> Result<Vec<u8>, Error> {
-        match self.mirror.as_ref().map(|mirror| mirror.download(id)) {
-            Some(Ok(contents)) => return Ok(contents),
-            Some(Err(error)) => {
-                tracing::warn!(%error, "--builds-from gave no build; asking the farm instead")
-            }
-            None => {}
-        }
-        self.farm.download(id)
+/// A folder whose files may be lost or damaged.
+struct Cache(PathBuf);
+
+impl Cache {
+    fn read(&self, name: &str) -> Option<Vec<u8>> {
+        let path = self.0.join(name);
+        File::open(&path).ok()?.set_modified(SystemTime::now()).ok();
+        fs::read(path).ok()
     }
 
-    fn make_room(&self, mut bytes: u64) {
+    /// Says whether it could.
+    fn write(&self, name: &str, contents: &[u8]) -> bool {
+        let path = self.0.join(name);
+        let written = fs::create_dir_all(&self.0).and_then(|()| fs::write(&path, contents));
+        written.inspect_err(|_| drop(fs::remove_file(path))).is_ok()
+    }
+
+    /// A file with no name on its disk, if that allows programs.
+    fn runnable_file(&self) -> Option<File> {
+        fs::create_dir_all(&self.0).ok()?;
+        let flags = rustix::fs::statvfs(&self.0).ok()?.f_flag;
+        let may_run = !flags.contains(rustix::fs::StatVfsMountFlags::NOEXEC);
+        tempfile::tempfile_in(&self.0).ok().filter(|_| may_run)
+    }
+
+    /// Deletes those that were used longest ago.
+    fn trim(&self, files_max: usize, bytes_max: u64) {
+        let mut bytes = 0;
         for (place, (path, size)) in self.files().into_iter().enumerate() {
             bytes += size;
-            if bytes > CACHED_BYTES_MAX || place + 1 >= CACHED_BUILDS_MAX {
+            if bytes > bytes_max || place >= files_max {
                 let _ = fs::remove_file(path);
             }
         }
@@ -141,7 +212,7 @@ impl Builds {
 
     /// With their sizes, the most recently used first.
     fn files(&self) -> Vec<(PathBuf, u64)> {
-        let entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        let entries = fs::read_dir(&self.0).into_iter().flatten().flatten();
         let mut files: Vec<_> =
             entries.filter_map(|entry| Some((entry.path(), entry.metadata().ok()?))).collect();
         files.sort_by_key(|(_, facts)| std::cmp::Reverse(facts.modified().ok()));
@@ -149,43 +220,73 @@ impl Builds {
     }
 }
 
-#[test]
-fn the_cache_drops_what_was_used_longest_ago_and_trusts_nothing_damaged() {
-    let work_dir = tempfile::tempdir().unwrap();
-    let nowhere = Client::new("http://127.0.0.1:9", "", None).unwrap();
-    let builds = Builds::new(nowhere, None, work_dir.path());
-    fs::create_dir(&builds.folder).unwrap();
-    let ids: Vec<_> = (0..CACHED_BUILDS_MAX as u8).map(|byte| BuildId::of(&[byte])).collect();
-    for (byte, id) in (0..).zip(&ids) {
-        let mut file = File::create(builds.folder.join(id.as_str())).unwrap();
-        file.write_all(&[byte]).unwrap();
-        file.set_modified(std::time::UNIX_EPOCH + Duration::from_secs(byte.into())).unwrap();
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::{NewToken, Role};
+    use crate::coordinator::{Config, Coordinator, Database};
+    use crate::fixtures::TestDatabase;
+
+    fn farm(database: &TestDatabase) -> (Coordinator, Client) {
+        let config =
+            Config { listen: ([127, 0, 0, 1], 0).into(), ..Config::new(&database.location()) };
+        let (coordinator, token) =
+            (Coordinator::start(config).unwrap(), NewToken::new("ann", Role::User));
+        Database::open(&database.location()).unwrap().create_token(&token).unwrap();
+        let client = Client::new(coordinator.url(), &token.secret.0, None).unwrap();
+        (coordinator, client)
     }
-    assert_eq!(builds.read(&ids[0]), Some(vec![0]));
-    builds.make_room(1);
-    assert!(builds.cached().contains(&ids[0]) && !builds.cached().contains(&ids[1]));
 
-    fs::write(builds.folder.join(ids[2].as_str()), "rot").unwrap();
-    assert_eq!(builds.read(&ids[2]), None);
-    builds.make_room(CACHED_BYTES_MAX);
-    assert_eq!(builds.cached(), []);
-}
-
-#[test]
-fn a_build_that_the_disk_will_not_take_is_downloaded_once() {
-    use std::io::{BufRead, BufReader};
-    let (id, packed) = crate::fixtures::fake::build("slow to come");
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    std::thread::spawn(move || {
-        for (number, mut stream) in listener.incoming().flatten().enumerate() {
-            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
-            let (status, size) = (if number == 0 { 200 } else { 404 }, packed.len());
-            let head =
-                format!("HTTP/1.1 {status} -\r\nconnection: close\r\ncontent-length: {size}");
-            stream.write_all(&[head.as_bytes(), b"\r\n\r\n", &packed].concat()).unwrap();
+    #[test]
+    fn the_cache_drops_what_was_used_longest_ago() {
+        let folder = tempfile::tempdir().unwrap();
+        let cache = Cache(folder.path().into());
+        for age in 0..4 {
+            cache.write(&age.to_string(), b"ten bytes.");
+            let file = File::open(cache.0.join(age.to_string())).unwrap();
+            file.set_modified(SystemTime::now() - Duration::from_secs(60 + age)).unwrap();
         }
-    });
-    let builds = Builds::new(Client::new(&url, "", None).unwrap(), None, Path::new("/dev/null"));
-    (0..2).for_each(|_| drop(builds.get(&id).unwrap()));
+        cache.read("3").unwrap();
+        let left = || Vec::from_iter(cache.files().into_iter().map(|it| it.0));
+        cache.trim(3, 100);
+        assert_eq!(left(), ["3", "0", "1"].map(|name| cache.0.join(name)));
+        cache.trim(3, 15);
+        assert_eq!(left(), [cache.0.join("3")]);
+    }
+
+    #[test]
+    fn an_edit_costs_only_its_own_chunks_and_nothing_damaged_is_trusted() {
+        let (database, work_dir) = (TestDatabase::sqlite(), tempfile::tempdir().unwrap());
+        let (_coordinator, client) = farm(&database);
+        let (builds, mut random) =
+            (Builds::new(client.clone(), None, work_dir.path()), fastrand::Rng::with_seed(1));
+        let mut executable = Vec::from_iter((0..8 << 20).map(|_| random.u8(..)));
+        let cached = || builds.chunks.files().iter().map(|it| it.1).sum::<u64>();
+        builds.get(&client.upload(&executable).unwrap()).unwrap();
+
+        executable.insert(3 << 20, 7);
+        let (before, (id, sent)) =
+            (cached(), client.upload_from(io::Cursor::new(&executable)).unwrap());
+        let is_whole = || {
+            let got = builds.get(&id).unwrap();
+            fs::read(got.path()).unwrap() == executable
+        };
+        assert!(is_whole() && (1..2 << 20).contains(&sent));
+        assert_eq!(cached() - before, sent);
+
+        builds.chunks.files().iter().take(3).for_each(|(path, _)| fs::write(path, "rot").unwrap());
+        builds.lists.write(id.as_str(), b"[]");
+        assert!(is_whole());
+    }
+
+    #[test]
+    fn a_build_that_the_disk_will_not_take_is_downloaded_once() {
+        let database = TestDatabase::sqlite();
+        let (coordinator, client) = farm(&database);
+        let id = client.upload(b"slow to come").unwrap();
+        let builds = Builds::new(client, None, Path::new("/dev/null"));
+        builds.get(&id).unwrap();
+        coordinator.stop();
+        builds.get(&id).unwrap();
+    }
 }

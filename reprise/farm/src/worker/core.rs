@@ -3,6 +3,7 @@
 
 use crate::api::{Assignment, Client, End, Error, Key, LoanTerms};
 use crate::worker::builds::{Builds, Executable};
+use crate::worker::corpora::Corpora;
 use crate::worker::executor::{Equipment, Executor, ExecutorSpec, PieceStream};
 use crate::worker::lease::Lease;
 use crate::worker::lease_table::LeaseTable;
@@ -21,6 +22,7 @@ pub struct Core {
     pub client: Client,
     pub lease_table: Arc<LeaseTable>,
     pub builds: Arc<Builds>,
+    pub corpora: Arc<Corpora>,
     pub spool: Arc<Spool>,
     pub program: PathBuf,
     pub run_limit: Duration,
@@ -81,7 +83,7 @@ impl Core {
         let is_open = it.task.borrows() && self.client.apart().open_loan(&terms).is_ok();
         let (loan, other_executable) =
             (is_open.then_some(terms.key), other.as_ref().map(|it| it.path()));
-        Ok((Equipment { farm: self.client.address(), loan, other_executable }, other))
+        Ok((Equipment { farm: self.client.address(), loan, other_executable, corpus: None }, other))
     }
 
     fn prepare(&self, build_id: &BuildId) -> Result<IdleExecutor, End> {
@@ -105,6 +107,8 @@ impl Core {
             (idle, assignment.lease);
         let goal = assignment.goal.clone();
         let (equipment, _other_executable) = self.equip(&assignment)?;
+        let corpus = assignment.search.corpus.as_ref().and_then(|name| self.corpora.get(name));
+        let equipment = Equipment { corpus: corpus.as_ref().map(|it| it.path()), ..equipment };
         executor.assign(assignment, equipment);
         // If the lease has ended meanwhile the executor is dropped, and its reports end.
         self.lease_table.with(id, |lease| {

@@ -1,6 +1,6 @@
 //! A worker's state for one lease, from its assignment until its last piece is acknowledged.
 
-use crate::api::{Assignment, End, Piece, Task};
+use crate::api::{Assignment, CORPUS_PART_ENTRIES_MAX, End, Piece, Task};
 use crate::worker::executor::Executor;
 use reprise_plan::Seed;
 use std::collections::VecDeque;
@@ -75,7 +75,7 @@ impl Lease {
     pub fn run(&mut self, executor: Executor) {
         (self.stage, self.heard) = (Stage::Running(executor), Instant::now());
         self.has_run = true;
-        self.estimate();
+        self.estimate(self.assignment.search.head_start);
     }
 
     /// Takes its executor back, alive, if it has one.
@@ -97,7 +97,7 @@ impl Lease {
         (self.heard, self.silence) = (Instant::now(), Duration::ZERO);
         self.seeds_checked += more.piece.batch.tally.totals.seeds_done();
         self.time_spent += more.piece.batch.tally.totals.elapsed;
-        self.estimate();
+        self.estimate(more.piece.short_runs_left);
         if more.piece.end.is_some() {
             (self.stage, self.due) = (Stage::Ended, None);
         }
@@ -182,7 +182,7 @@ impl Lease {
         self.has_ended() && self.open.is_none() && self.sealed.is_empty()
     }
 
-    fn estimate(&mut self) {
+    fn estimate(&mut self, short_runs: Duration) {
         let Task::Seeds { seeds, .. } = &self.assignment.task else { return };
         let left = match self.seeds_checked {
             0 => Some(self.assignment.expected),
@@ -191,7 +191,8 @@ impl Lease {
                 Duration::try_from_secs_f64(self.time_spent.as_secs_f64() * to_go).ok()
             }
         };
-        self.due = left.and_then(|left| Instant::now().checked_add(left));
+        self.due =
+            left.and_then(|left| Instant::now().checked_add(left.saturating_add(short_runs)));
     }
 }
 
@@ -210,7 +211,11 @@ impl SizedPiece {
         let examples = &self.piece.batch.examples;
         self.piece.plans.retain(|seed, _| examples.values().any(|example| example.seed == *seed));
         self.piece.spot_check = self.piece.spot_check.or(more.spot_check);
-        self.piece.corpus = more.corpus.or(self.piece.corpus.take());
+        if let Some(mut corpus) = more.corpus {
+            corpus.entries.extend(self.piece.corpus.take().into_iter().flat_map(|it| it.entries));
+            corpus.entries.truncate(CORPUS_PART_ENTRIES_MAX);
+            self.piece.corpus = Some(corpus);
+        }
         (self.piece.end, self.piece.stopped_at) = (more.end, more.stopped_at);
         self.bytes += bytes;
         self.files.extend(files);

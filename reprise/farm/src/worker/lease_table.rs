@@ -143,8 +143,7 @@ mod tests {
             limits: Default::default(),
             plan: None,
             allowance: None,
-            corpus: None,
-            corpus_room: 0,
+            search: Default::default(),
             expected: Duration::ZERO,
         };
         table.leases().insert(ID, Lease::new(assignment));

@@ -4,6 +4,7 @@ use crate::api::{self as api, Client, Exchange, Key};
 use crate::sandbox::{CannotConfine, Sandbox, Timeouts};
 use crate::worker::builds::Builds;
 use crate::worker::core::Core;
+use crate::worker::corpora::Corpora;
 use crate::worker::courier::Courier;
 use crate::worker::heartbeat;
 use crate::worker::lease_table::LeaseTable;
@@ -77,17 +78,19 @@ pub fn work(config: Config, stop: &AtomicBool) -> Result<(), Error> {
 
     let lease_table = Arc::new(LeaseTable::default());
     let builds = Arc::new(Builds::new(client.clone(), mirror, &work_dir.path));
+    let corpora = Arc::new(Corpora::new(&client));
     for _ in 0..cores {
         let (lease_table, builds, program) =
             (Arc::clone(&lease_table), Arc::clone(&builds), program.clone());
-        let (client, spool) = (client.clone(), Arc::clone(&spool));
+        let (client, spool, corpora) = (client.clone(), Arc::clone(&spool), Arc::clone(&corpora));
         thread::spawn(move || {
-            Core { client, lease_table, builds, spool, program, run_limit }.work()
+            Core { client, lease_table, builds, corpora, spool, program, run_limit }.work()
         });
     }
     tracing::info!(name = identity.name, cores, "working");
     let client = client.with_timeout(Duration::ZERO);
-    let worked = Uploader::new(client, identity, Arc::clone(&lease_table), builds, spool).run(stop);
+    let worked =
+        Uploader::new(client, identity, Arc::clone(&lease_table), builds, corpora, spool).run(stop);
     if std::mem::take(&mut *lease_table.leases()).is_empty() {
         let _ = fs::remove_file(work_dir.path.join(KEY_FILE));
     }

@@ -14,6 +14,7 @@
 
 mod builds;
 mod core;
+mod corpora;
 mod courier;
 mod executor;
 mod heartbeat;

@@ -2,6 +2,7 @@
 
 use crate::api::{Client, End, Error, Exchange, ExchangeReply, PIECES_MAX, Piece};
 use crate::worker::builds::Builds;
+use crate::worker::corpora::Corpora;
 use crate::worker::lease_table::LeaseTable;
 use crate::worker::spool::Spool;
 use std::collections::BTreeSet;
@@ -42,6 +43,7 @@ pub struct Uploader {
     identity: Exchange,
     lease_table: Arc<LeaseTable>,
     builds: Arc<Builds>,
+    corpora: Arc<Corpora>,
     spool: Arc<Spool>,
     /// When the last exchange began, how long it took, and when the next must be.
     sent: Instant,
@@ -67,6 +69,7 @@ impl Uploader {
         identity: Exchange,
         lease_table: Arc<LeaseTable>,
         builds: Arc<Builds>,
+        corpora: Arc<Corpora>,
         spool: Arc<Spool>,
     ) -> Uploader {
         let (sent, next, round_trip) = (Instant::now(), Instant::now(), Duration::ZERO);
@@ -76,6 +79,7 @@ impl Uploader {
             identity,
             lease_table,
             builds,
+            corpora,
             spool,
             sent,
             round_trip,
@@ -161,7 +165,9 @@ impl Uploader {
         let carried = BTreeSet::from_iter(files.iter().flatten());
         let failures = self.spool.names_besides(|file| carried.contains(file));
         let builds = if want > 0 { self.builds.cached() } else { Vec::new() };
-        let sent = Exchange { want, holding, failures, builds, pieces, ..self.identity.clone() };
+        let corpora = self.corpora.followed();
+        let sent =
+            Exchange { want, holding, failures, builds, corpora, pieces, ..self.identity.clone() };
         let (client, identity) = (self.client.clone(), self.identity.clone());
         let spool = Arc::clone(&self.spool);
         self.sent = Instant::now();
@@ -180,8 +186,9 @@ impl Uploader {
 
     fn receive(&mut self, Attempt { sent, answer, files }: Attempt) -> Result<(), Error> {
         match answer {
-            Ok(reply) => {
+            Ok(mut reply) => {
                 self.is_understood = true;
+                reply.news.drain(..).for_each(|news| self.corpora.add(news));
                 if self.backoff.take().is_some() {
                     tracing::info!("the farm is back");
                 }
@@ -225,8 +232,10 @@ impl Uploader {
         }
     }
 
-    /// Downloads new builds while the cores finish what they have.
+    /// Downloads new builds and corpora while the cores finish what they have.
     fn prefetch(&self, reply: &ExchangeReply) {
+        let corpora = reply.assignments.iter().filter_map(|it| it.search.corpus.as_ref());
+        corpora.for_each(|name| drop(self.corpora.get(name)));
         let mut wanted: Vec<_> = reply.assignments.iter().map(|it| it.build_id.clone()).collect();
         if wanted.is_empty() {
             return;

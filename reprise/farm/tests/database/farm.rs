@@ -114,3 +114,8 @@ impl Farm {
         self.db.failing_seeds(id).unwrap().into_iter().map(|seed| seed.0).collect()
     }
 }
+
+pub fn executable_of(db: &Database, id: &reprise_driver::runner::BuildId) -> Vec<u8> {
+    let packed = db.chunks_of(id).unwrap().into_iter().flat_map(|hash| db.chunk(hash).unwrap());
+    zstd::decode_all(&Vec::from_iter(packed)[..]).unwrap()
+}

@@ -2,6 +2,7 @@
 //! corpus outlasts its coordinator.
 
 use crate::farm::*;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use reprise_campaign::guided::{Entry, failure_id};
 use reprise_campaign::{Batch, Mode};
 use reprise_farm::api::{CorpusPart, Exchange, FarmId, Piece, Task};
@@ -18,7 +19,7 @@ on_both_databases!(
     a_failure_counts_only_from_the_worker_that_had_the_lease,
     forty_corpora_that_are_in_use_at_once_are_all_saved,
     corpora_are_kept_by_their_size_and_not_by_their_number,
-    a_corpus_reaches_another_coordinator_and_each_lease_gets_other_plans,
+    a_corpus_reaches_another_coordinator_whole_and_then_by_its_additions,
 );
 
 fn mixed(database: TestDatabase, shrink: bool) -> (Farm, FarmId) {
@@ -130,12 +131,10 @@ fn entry(number: u64) -> Entry {
 
 fn forty_corpora_that_are_in_use_at_once_are_all_saved(database: TestDatabase) {
     let (farm, _) = mixed(database, false);
-    let mut assignment = farm.hear(&fake_workers(1, never)[0]).assignments.remove(0);
     let (corpora, names) =
         (Corpora::new(farm.db.clone()), (0..40).map(|it| format!("system-{it}")));
     for name in names.clone() {
-        assignment.corpus = Some(CorpusPart::new(name));
-        corpora.supply(&mut assignment);
+        corpora.news(&name, 0);
     }
     for name in names.clone() {
         corpora.take(CorpusPart { entries: vec![entry(1)], ..CorpusPart::new(name) });
@@ -146,23 +145,37 @@ fn forty_corpora_that_are_in_use_at_once_are_all_saved(database: TestDatabase) {
     assert!(names.into_iter().all(|name| other.download(&name).unwrap().entries.len() == 1));
 }
 
-fn a_corpus_reaches_another_coordinator_and_each_lease_gets_other_plans(database: TestDatabase) {
-    let (farm, _) = mixed(database, false);
-    farm.add_spare_core();
+fn a_corpus_reaches_another_coordinator_whole_and_then_by_its_additions(database: TestDatabase) {
+    let farm = Farm::on(database);
     let part =
         CorpusPart { entries: (0..40).map(entry).collect(), ..CorpusPart::new("pretend".into()) };
     Corpora::new(farm.db.clone()).upload(part).unwrap();
 
     let other = Corpora::new(farm.db.clone());
     assert_eq!(other.download("pretend").unwrap().entries.len(), 20, "half showed nothing new");
-    let mut plans = std::collections::BTreeSet::new();
-    for worker in fake_workers(2, never) {
-        let mut assignment = farm.hear(&worker).assignments.remove(0);
-        assignment.corpus_room = 10;
-        other.supply(&mut assignment);
-        plans.extend(assignment.corpus.unwrap().entries.iter().map(Entry::id));
+    let plans = |packed: &[u8]| {
+        let lines = zstd::decode_all(packed).unwrap();
+        let parts = serde_json::Deserializer::from_slice(&lines).into_iter::<CorpusPart>();
+        Vec::from_iter(parts.flat_map(|it| it.unwrap().entries).map(|it| it.id()))
+    };
+    let packed = other.pack("pretend").unwrap();
+    assert_eq!(plans(&packed[8..]).len(), 20);
+
+    let third = Corpora::new(farm.db.clone());
+    third.download("pretend").unwrap();
+    let mut until = i64::from_le_bytes(*packed.first_chunk().unwrap());
+    for new in [50, 60] {
+        farm.pass(std::time::Duration::from_secs(1));
+        third.take(CorpusPart {
+            entries: vec![entry(3), entry(new)],
+            ..CorpusPart::new("pretend".into())
+        });
+        [&third, &other].iter().for_each(|it| it.spread().unwrap());
+        let news = other.news("pretend", until).unwrap();
+        assert_eq!(plans(&BASE64_STANDARD.decode(news.packed).unwrap()), [entry(new).id()]);
+        until = news.until;
+        assert!(other.news("pretend", until).is_none());
     }
-    assert_eq!(plans.len(), 20);
 }
 
 fn corpora_are_kept_by_their_size_and_not_by_their_number(database: TestDatabase) {

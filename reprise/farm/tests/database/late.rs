@@ -260,7 +260,7 @@ fn its_build_is_kept_for_a_worker_that_is_away_and_for_a_week_after_a_campaign_e
     let is_kept_after = |farm: &Farm, time, name| {
         farm.pass(time);
         farm.db.tidy().unwrap();
-        farm.db.copy_build(&fake::build(name).0, Vec::new()).is_ok()
+        farm.db.chunks_of(&fake::build(name).0).is_ok()
     };
     let away = farm.submit_with("ann", "0..5", |it| it.build_id = fake::build("new").0);
     let mut sleeper = FakeWorker::new("sleeper", never);

@@ -216,7 +216,7 @@ fn a_profile_is_never_parsed(database: TestDatabase) {
         (it.goal.mode, it.corpus) = (Mode::Mixed, Some("deep".into()));
     });
     let assignment = farm.hear(&FakeWorker::new("worker", never)).assignments.remove(0);
-    assert_eq!(assignment.corpus.unwrap().name, "deep");
+    assert_eq!(assignment.search.corpus.unwrap(), "deep");
 }
 
 /// Neither the submitter's, nor that of an earlier finding.

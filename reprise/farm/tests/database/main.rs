@@ -18,5 +18,6 @@ mod named_failures;
 mod old_rechecks;
 mod server_settings;
 mod shares;
+mod store;
 mod tls;
 mod upgrade;

@@ -46,9 +46,7 @@ fn a_build_is_kept_only_under_its_own_name(database: TestDatabase) {
     assert_eq!(db.build_size(&id).unwrap(), None);
 
     (0..2).for_each(|_| db.store_build("ann", &id, Cursor::new(&packed)).unwrap());
-    let mut copy = Vec::new();
-    db.copy_build(&id, &mut copy).unwrap();
-    assert!(copy == packed);
+    assert!(executable_of(db, &id) == executable);
 }
 
 fn old_builds_are_collected_unless_a_finding_or_a_campaign_needs_them(database: TestDatabase) {
@@ -81,7 +79,7 @@ fn a_user_at_the_quota_loses_spare_builds_or_is_refused_and_nobody_else_is(datab
         let (id, packed) = build(number);
         farm.db.store_build(owner, &id, Cursor::new(packed))
     };
-    let is_kept = |farm: &Farm, number| farm.db.copy_build(&build(number).0, Vec::new()).is_ok();
+    let is_kept = |farm: &Farm, number| farm.db.chunks_of(&build(number).0).is_ok();
 
     upload(&farm, "ann", 0).unwrap();
     let buggy = farm.submit_with("ann", "0..3", |it| it.build_id = build(0).0);

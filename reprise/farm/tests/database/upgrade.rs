@@ -17,6 +17,7 @@ on_both_databases!(
     every_result_is_kept_and_what_the_old_bugs_left_is_mended,
     campaigns_that_were_open_in_layout_8_keep_their_results_and_their_debts,
     campaigns_of_layout_9_keep_their_results_and_go_on,
+    builds_and_corpora_of_layout_9_are_served_at_once_and_move_to_the_store,
     an_upgrade_that_is_cut_short_changes_nothing_and_is_made_again,
     a_database_of_an_unknown_layout_is_refused_unharmed,
     a_running_campaign_lists_every_failure_of_a_crash_whose_symptom_gains_a_site,
@@ -84,6 +85,23 @@ fn campaigns_of_layout_9_keep_their_results_and_go_on(database: TestDatabase) {
         let status = farm.finish(FarmId(id), &mut workers);
         assert_eq!((status.seeds_failed, status.findings), (failed, 1), "farm-{id}");
     }
+}
+
+fn builds_and_corpora_of_layout_9_are_served_at_once_and_move_to_the_store(database: TestDatabase) {
+    restore(&database, layout_9);
+    let (db, store) = (Database::open(&database.location()).unwrap(), tempfile::tempdir().unwrap());
+    let is_whole = |it: &[u8]| executable_of(&db, &reprise_driver::runner::BuildId::of(it)) == it;
+    let plans = || {
+        reprise_farm::database::Corpora::new(db.clone()).download("pretend").unwrap().entries.len()
+    };
+    assert!(is_whole(b"old") && plans() == 20);
+
+    db.use_store(store.path().to_str().unwrap()).unwrap();
+    (0..5).for_each(|_| db.tend_chunks().unwrap());
+    let left = "SELECT '' || ((SELECT count(*) FROM uncut_builds) + sum(length(data))) FROM chunks";
+    assert_eq!(database.text(left), "0");
+    assert!([&b"old"[..], b"edited", b"new", &b"large".repeat(100_000)].into_iter().all(is_whole));
+    assert_eq!(plans(), 20);
 }
 
 #[test]

@@ -23,6 +23,10 @@ pub struct Args {
     listen: SocketAddr,
     #[command(flatten)]
     database: DatabaseChoice,
+    /// Where to keep builds and corpora: a folder that all coordinators share, or s3://BUCKET/PATH
+    /// [default: where they were last kept, or else in the database]
+    #[arg(long, value_name = "FOLDER|URL", env = "REPRISE_STORE")]
+    store: Option<String>,
     /// Serve over TLS, with this chain of certificates in PEM
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
@@ -88,6 +92,8 @@ impl DatabaseChoice {
 
 /// The name of the default database, in [`farm_folder`].
 pub const DATABASE_FILE: &str = "record.sqlite";
+/// And that of its store.
+pub const STORE_FOLDER: &str = "store";
 
 /// The state directory's folder for a farm's own files, which is made if need be.
 pub fn farm_folder(cx: &Context) -> Result<PathBuf> {
@@ -109,9 +115,10 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let stop = interrupted()?;
     args.parent_link.exit_with_parent()?;
     let trust = args.database.trust(args.network);
-    let database = match args.database.database {
-        Some(database) => database,
-        None => farm_folder(cx)?.join(DATABASE_FILE).display().to_string(),
+    let own = |name| farm_folder(cx).map(|folder| folder.join(name).display().to_string());
+    let (database, store) = match args.database.database {
+        Some(database) => (database, args.store),
+        None => (own(DATABASE_FILE)?, Some(args.store.map_or_else(|| own(STORE_FOLDER), Ok)?)),
     };
     let tls =
         args.tls_certificate.zip(args.tls_key).map(|(certificate, key)| Tls { certificate, key });
@@ -124,6 +131,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     };
     let coordinator = Coordinator::start(Config {
         database,
+        store,
         listen: args.listen,
         tls,
         trust,

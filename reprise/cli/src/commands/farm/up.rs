@@ -1,6 +1,6 @@
 //! `reprise farm up`
 
-use super::serve::{DATABASE_FILE, DEFAULT_ADDRESS, address, farm_folder};
+use super::serve::{DATABASE_FILE, DEFAULT_ADDRESS, STORE_FOLDER, address, farm_folder};
 use super::service::{self, Service};
 use crate::farm::NetworkChoice;
 use crate::jobs::interrupted;
@@ -173,6 +173,7 @@ fn serve(folder: &Path, listen: SocketAddr, network: Network) -> Command {
     command
         .args(["--json", "--listen", &listen.to_string(), "--database"])
         .arg(folder.join(DATABASE_FILE));
+    command.arg("--store").arg(folder.join(STORE_FOLDER));
     command
 }
 

@@ -2,8 +2,8 @@
 
 use super::error::At;
 use super::{Build, BuildError, BuildId, Source, compile};
-use std::fs::{self, Permissions};
-use std::io::{ErrorKind, Write};
+use std::fs::{self, File, Permissions};
+use std::io::{self, Cursor, ErrorKind, Read, Seek};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
@@ -55,14 +55,15 @@ impl BuildCache {
     /// Keeps a copy of an executable that the user has named. That does not vouch for one which
     /// this cache, or the cache that it lies in, got from a farm.
     pub fn import(&self, executable: &Path) -> Result<Build, BuildError> {
-        let contents = fs::read(executable).at(executable)?;
-        let (id, real) = (BuildId::of(&contents), executable.canonicalize().at(executable)?);
+        let file = File::open(executable).at(executable)?;
+        let (id, real) =
+            (BuildId::of_stream(&file).at(executable)?, executable.canonicalize().at(executable)?);
         let there = BuildCache { directory: real.with_file_name("") };
         // A damaged build no longer has the ID that it is named by.
         let named = real.file_name().and_then(|name| name.to_str()?.parse().ok());
         match self.provenance(&id).or(named.and_then(|id| there.provenance(&id))) {
-            None if self.directory.join(id.as_str()).exists() => self.store(id, &contents),
-            known => self.keep_from(&contents, known.unwrap_or(Provenance::Local)),
+            None if self.directory.join(id.as_str()).exists() => self.store(id, file),
+            known => self.keep_stream(id, file, known.unwrap_or(Provenance::Local)),
         }
     }
 
@@ -85,7 +86,7 @@ impl BuildCache {
 
     fn verify(&self, id: BuildId) -> Result<Build, BuildError> {
         let path = self.directory.join(id.as_str());
-        if BuildId::of(&fs::read(&path).at(&path)?) != id {
+        if File::open(&path).and_then(BuildId::of_stream).at(&path)? != id {
             return Err(BuildError::Damaged { id, path });
         }
         // An archive may have dropped its permissions.
@@ -120,7 +121,16 @@ impl BuildCache {
 
     /// The same, for an executable that may not be the user's own.
     pub fn keep_from(&self, executable: &[u8], from: Provenance) -> Result<Build, BuildError> {
-        let id = BuildId::of(executable);
+        self.keep_stream(BuildId::of(executable), Cursor::new(executable), from)
+    }
+
+    /// The same, for the executable with this ID, which is not in memory.
+    pub fn keep_stream(
+        &self,
+        id: BuildId,
+        executable: impl Read + Seek,
+        from: Provenance,
+    ) -> Result<Build, BuildError> {
         // First, so that no crash leaves a farm's build unmarked. What the user has made stays theirs.
         if ![Some(from), Some(Provenance::Local)].contains(&self.provenance(&id)) {
             let (record, text) = (
@@ -132,10 +142,10 @@ impl BuildCache {
         self.store(id, executable)
     }
 
-    fn store(&self, id: BuildId, executable: &[u8]) -> Result<Build, BuildError> {
+    fn store(&self, id: BuildId, mut executable: impl Read + Seek) -> Result<Build, BuildError> {
         self.verify(id.clone()).or_else(|_| {
             let path = self.directory.join(id.as_str());
-            let write = || {
+            let mut write = || {
                 fs::create_dir_all(&self.directory)?;
                 // Keeps builds out of commits, and out of the copies that get patched.
                 let rules = self.directory.join(".gitignore");
@@ -143,14 +153,16 @@ impl BuildCache {
                     fs::write(rules, "*\n")?;
                 }
                 let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
-                file.write_all(executable)?;
+                executable.rewind()?;
+                io::copy(&mut executable, file.as_file_mut())?;
                 file.as_file().set_permissions(Permissions::from_mode(0o755))?;
                 file.as_file().sync_all()?;
                 file.into_temp_path().persist(&path)?;
-                fs::File::open(&self.directory)?.sync_all()
+                File::open(&self.directory)?.sync_all()
             };
             write().at(&path)?;
-            Ok(self.build(id, path))
+            // Its source may have changed since it was named.
+            self.verify(id)
         })
     }
 }

@@ -16,13 +16,17 @@ pub struct BuildId(String);
 impl BuildId {
     /// The ID of an executable with these contents.
     pub fn of(executable: &[u8]) -> BuildId {
-        BuildId(blake3::hash(executable).to_hex()[..DIGITS].into())
+        BuildId::of_hash(blake3::hash(executable))
     }
 
     /// The same, for an executable that is not all in memory.
     pub fn of_stream(executable: impl std::io::Read) -> std::io::Result<BuildId> {
-        let hash = blake3::Hasher::new().update_reader(executable)?.finalize();
-        Ok(BuildId(hash.to_hex()[..DIGITS].into()))
+        Ok(BuildId::of_hash(blake3::Hasher::new().update_reader(executable)?.finalize()))
+    }
+
+    /// The same, for an executable with this hash.
+    pub fn of_hash(hash: blake3::Hash) -> BuildId {
+        BuildId(hash.to_hex()[..DIGITS].into())
     }
 
     /// All the digits.

@@ -20,7 +20,6 @@ use axum::middleware::{from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -32,7 +31,7 @@ pub(crate) fn router(app: Arc<App>) -> Router {
         .route("/healthz", get(alive))
         .route("/readyz", get(ready))
         .route("/metrics", get(metrics::scrape))
-        .route("/v1/builds/{id}", get(v1::download_build).put(v1::upload_build))
+        .route("/v1/builds/{id}", get(v1::chunks_of).put(v1::offer_build))
         .route("/v1/builds/{id}/size", get(v1::build_size))
         .route("/v1/campaigns", get(v1::list_campaigns).post(v1::submit))
         .route("/v1/campaigns/{id}", get(v1::status))
@@ -43,8 +42,11 @@ pub(crate) fn router(app: Arc<App>) -> Router {
         .route("/v1/campaigns/{id}/lines", post(v1::upload_lines))
         .route("/v1/campaigns/{id}/plans/{from}", get(v1::plans))
         .route("/v1/campaigns/{id}/results", get(v1::results))
+        .route("/v1/chunks", post(v1::upload_chunks))
+        .route("/v1/chunks/{hash}", get(v1::download_chunk))
         .route("/v1/corpora", post(v1::upload_corpus))
         .route("/v1/corpora/{name}", get(v1::download_corpus))
+        .route("/v1/corpora/{name}/packed", get(v1::packed_corpus))
         .route("/v1/exchange", post(exchange))
         .route("/v1/findings", get(tracked::findings))
         .route("/v1/findings/{id}", post(tracked::change_finding))
@@ -75,13 +77,7 @@ async fn exchange(
     Worker(_): Worker,
     message: Message,
 ) -> Result<Json<ExchangeReply>, ApiError> {
-    let (mut reply, offered) = app.batcher.exchange(message).await?;
-    // The exchange has committed, and a corpus is not worth withholding the answer for.
-    let _ = catch_unwind(AssertUnwindSafe(|| {
-        reply.assignments.iter_mut().for_each(|assignment| app.corpora.supply(assignment));
-        offered.into_iter().for_each(|part| app.corpora.take(part));
-    }));
-    Ok(Json(reply))
+    app.batcher.exchange(message).await.map(Json)
 }
 
 async fn overview(State(app): Shared, _: User) -> Answer {

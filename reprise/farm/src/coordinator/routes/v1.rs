@@ -1,24 +1,20 @@
 //! The handlers of users' requests under `/v1`: builds, campaigns, corpora and tokens.
-//!
-//! Builds are streamed through temporary files, so none is ever whole in memory.
 
 use super::campaign_name::OfCampaign;
 use super::{Answer, Shared};
-use crate::api::{BUILD_BYTES_MAX, CorpusPart, FarmId, NewToken, Submission};
+use crate::api::{ChunkHash, CorpusPart, FarmId, NewToken, Submission};
 use crate::coordinator::api_error::ApiError;
 use crate::coordinator::app::Queue;
-use crate::coordinator::auth::{Admin, Anyone, User};
-use crate::coordinator::body::{Message, Named, receive};
-use crate::coordinator::build_cache::scratch_trouble;
+use crate::coordinator::auth::{Admin, Anyone, User, Worker};
+use crate::coordinator::body::{Message, Named};
 use crate::database::Database;
 use axum::Json;
-use axum::body::{Body, Bytes};
+use axum::body::Body;
 use axum::extract::State;
-use axum::http::header::CONTENT_LENGTH;
 use axum::response::IntoResponse;
 use reprise_driver::runner::BuildId;
 use reprise_plan::Seed;
-use std::io::Write;
+use std::convert::Infallible;
 use std::sync::Arc;
 
 pub(super) async fn build_size(
@@ -29,29 +25,50 @@ pub(super) async fn build_size(
     app.answer(&user.name, Queue::Write, move |db| db.build_size(&id).map(Json)).await
 }
 
-pub(super) async fn upload_build(
+pub(super) async fn offer_build(
     State(app): Shared,
     User(user): User,
     Named(id): Named<BuildId>,
-    body: Body,
+    message: Message,
 ) -> Answer {
-    let mut file = tempfile::tempfile().map_err(scratch_trouble)?;
-    let keep = |chunk: Bytes| Ok(file.write_all(&chunk).map_err(scratch_trouble)?);
-    receive(body, BUILD_BYTES_MAX, keep).await?;
-    let (build, owner) = (id.to_string(), user.name.clone());
-    let store = move |db: &Database| db.store_build(&owner, &id, file).map(Json);
-    let stored = app.answer(&user.name, Queue::Bulk, store).await?;
-    tracing::info!(build, by = user.name, "build uploaded");
-    Ok(stored)
+    let hashes: Vec<ChunkHash> = message.parse()?;
+    drop(message);
+    app.answer(&user.name.clone(), Queue::Upload, move |db| {
+        let lacking = db.offer_build(&user.name, &id, &hashes)?;
+        if lacking.is_empty() {
+            tracing::info!(build = %id, by = user.name, "build uploaded");
+        }
+        Ok(Json(lacking))
+    })
+    .await
 }
 
-pub(super) async fn download_build(
+pub(super) async fn chunks_of(
     State(app): Shared,
     Anyone(_token): Anyone,
     Named(id): Named<BuildId>,
-) -> Result<impl IntoResponse, ApiError> {
-    let copy = app.build(id).await?;
-    Ok(([(CONTENT_LENGTH, copy.bytes)], copy.into_body()))
+) -> Answer {
+    app.ask(Queue::Download, move |db| Ok(Json(db.chunks_of(&id)?).into_response())).await
+}
+
+pub(super) async fn upload_chunks(
+    State(app): Shared,
+    User(user): User,
+    message: Message,
+) -> Answer {
+    app.answer(&user.name.clone(), Queue::Upload, move |db| {
+        let message = message;
+        db.take_chunks(&user.name, &message.bytes).map(Json)
+    })
+    .await
+}
+
+pub(super) async fn download_chunk(
+    State(app): Shared,
+    Anyone(_token): Anyone,
+    Named(hash): Named<ChunkHash>,
+) -> Answer {
+    Ok(app.chunk(hash).await?.into_response())
 }
 
 pub(super) async fn submit(State(app): Shared, User(user): User, message: Message) -> Answer {
@@ -156,6 +173,21 @@ pub(super) async fn download_corpus(
     let (part, corpora) = (CorpusPart::new(name), Arc::clone(&app.corpora));
     part.check().map_err(ApiError::malformed)?;
     app.answer(&user.name, Queue::Bulk, move |_| corpora.download(&part.name).map(Json)).await
+}
+
+/// All workers share one copy of the answer, so it is streamed, and does not count as unread.
+pub(super) async fn packed_corpus(
+    State(app): Shared,
+    _: Worker,
+    Named(name): Named<String>,
+) -> Answer {
+    let (part, corpora) = (CorpusPart::new(name), Arc::clone(&app.corpora));
+    part.check().map_err(ApiError::malformed)?;
+    let packed = match corpora.packed(&part.name) {
+        Some(packed) => packed,
+        None => app.ask(Queue::Large, move |_| corpora.pack(&part.name)).await?,
+    };
+    Ok(Body::from_stream(futures_util::stream::iter([Ok::<_, Infallible>(packed)])).into_response())
 }
 
 pub(super) async fn create_token(

@@ -19,7 +19,7 @@ impl Database {
     /// Checks that each of a campaign's seeds is in exactly one place: checked, leased or unissued,
     /// and that each failure is in one finding.
     pub fn audit(&self, id: FarmId) -> Result<Audit, Error> {
-        let (progress, (checked, leased), failing, totals, guided, listing) =
+        let (progress, (checked, leased), failing, totals, guided, mut listing) =
             self.pool.read(|sql| {
                 let guided = sql.rows("SELECT seed FROM plans WHERE campaign = $1", values![id])?;
                 let (guided, totals) =
@@ -62,6 +62,9 @@ impl Database {
                 .push(format!("it is complete, but {} seeds have no result", leased + unissued));
         }
         if progress.finished.is_some() {
+            if !listing.members.is_empty() && !progress.system.is_empty() {
+                listing.lacks_build |= !self.has_parts(progress.build.as_str())?;
+            }
             problems.extend(listing.problems(&failing));
             problems.extend(skipped(&progress, &checked, listing.lost_until));
         }

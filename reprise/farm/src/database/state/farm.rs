@@ -19,6 +19,9 @@ pub struct Farm {
     pub resumed: i64,
     /// When the tables were last tidied.
     pub tidied: i64,
+    /// The ID of the last build that tidying looked at.
+    #[serde(default)]
+    pub builds_looked_at: String,
     pub campaigns: u32,
     pub worker_counts: WorkerCounts,
     /// Normal time, and background time.

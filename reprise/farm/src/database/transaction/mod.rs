@@ -34,12 +34,12 @@ use crate::api::{FarmId, Interval, LeaseId, Priority};
 use crate::database::sql::{Json, Later, Packed, Row, Sql, values};
 use crate::database::state::{Farm, Job, Lease, LedgerEntry, Progress, Worker, millis, span};
 use crate::database::{Database, Error, LAYOUT, Settings};
+use crate::side_by_side::side_by_side;
 use leases::Grant;
 use rangemap::RangeSet;
 use reprise_campaign::Tally;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::panic::resume_unwind;
 use std::time::{Duration, Instant};
 use table::Table;
 
@@ -210,14 +210,7 @@ impl Database {
         for campaign in BTreeSet::from_iter(campaigns) {
             lanes.entry(campaign.0 % self.lanes()).or_default().push(campaign);
         }
-        let Some((_, own)) = lanes.pop_first() else { return Ok(Vec::new()) };
-        std::thread::scope(|scope| {
-            let others = Vec::from_iter(lanes.values().map(|lane| scope.spawn(|| work(lane))));
-            let own = work(&own);
-            let others =
-                others.into_iter().map(|it| it.join().unwrap_or_else(|it| resume_unwind(it)));
-            [own].into_iter().chain(others).collect()
-        })
+        side_by_side(lanes.values(), |lane| work(lane))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::Transaction;
 use super::leases::Grant;
-use crate::api::{Exchange, FarmId, LeaseId};
+use crate::api::{Ending, Exchange, FarmId, LeaseId};
 use crate::database::sql::{Json, Sql, values};
 use crate::database::state::{Lease, Work, Worker, millis};
 use crate::database::{Database, Error};
@@ -137,6 +137,9 @@ impl Transaction<'_> {
             (&self.campaigns[&lease.campaign], lease.next_seed().unwrap_or(until));
         // A drain cuts a guided seed short, and it would be begun again for ever.
         let would_be_in_vain = progress.goal.mode == Mode::Guided && next == start;
-        next >= progress.wanted_until() || (self.now - lease.granted > OVERDUE && !would_be_in_vain)
+        // A limit may leave seeds that are owed, but no short runs.
+        (lease.left.is_empty() && progress.ending == Some(Ending::Limit))
+            || next >= progress.wanted_until()
+            || (self.now - lease.granted > OVERDUE && !would_be_in_vain)
     }
 }

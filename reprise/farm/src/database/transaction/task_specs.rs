@@ -4,13 +4,11 @@
 //! together after the lock is released.
 
 use super::Transaction;
-use crate::api::{
-    Assignment, CORPUS_PART_ENTRIES_MAX, CorpusPart, FarmId, Key, LeaseId, Priority, Task,
-};
+use crate::api::{Assignment, FarmId, Key, LeaseId, Priority, Search, Task};
 use crate::database::Error;
 use crate::database::sql::{Json, Later, values};
-use crate::database::state::{JobKind, Work, span};
-use reprise_campaign::{Goal, SeedRange};
+use crate::database::state::{JobKind, Progress, Work, span};
+use reprise_campaign::{Goal, Mode, SeedRange};
 use reprise_driver::runner::{BuildId, Limits};
 use reprise_driver::triage::FailureType;
 use reprise_plan::Plan;
@@ -18,9 +16,13 @@ use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// All open leases together carry about this many corpus entries, however large the farm is.
-const CORPUS_ENTRIES_UNDER_WAY: u64 = 6_400;
-const CORPUS_ROOM_MIN: usize = 4;
+/// All cores together may add about this many entries to corpora in a second.
+const CORPUS_ENTRIES_A_SECOND: u64 = 3_200;
+const CORPUS_ROOM_MAX: u64 = 64;
+/// An easy bug costs short runs less than this, and far less than a seed.
+const HEAD_START_MIN: Duration = Duration::from_secs(1);
+/// About the short runs that follow each seed of a large system.
+const HEAD_START_MAX: Duration = Duration::from_secs(12);
 /// A reply takes no more jobs once it has this much of their plans and findings.
 const SUBJECT_BYTES_MAX: usize = 16 << 20;
 
@@ -34,8 +36,7 @@ struct Outline {
     kind: Option<JobKind>,
     allowance: Option<Duration>,
     system: String,
-    corpus: Option<String>,
-    corpus_room: usize,
+    search: Search,
 }
 
 pub(in crate::database) struct TaskSpecQueries {
@@ -102,20 +103,29 @@ impl Transaction<'_> {
         };
         let (kind, allowance) = (job.map(|it| it.kind.clone()), job.and_then(|it| it.allowance));
         let (campaign, build_id, work) = (lease.campaign, progress.build.clone(), lease.work);
-        let corpus_room = (CORPUS_ENTRIES_UNDER_WAY / self.cores()) as usize;
-        let corpus_room = corpus_room.clamp(CORPUS_ROOM_MIN, CORPUS_PART_ENTRIES_MAX);
-        let (system, corpus) = (progress.system.clone(), progress.corpus.clone());
-        Outline {
-            campaign,
-            build_id,
-            limits,
-            expected,
-            work,
-            kind,
-            allowance,
-            system,
-            corpus,
-            corpus_room,
+        let (system, search) = (progress.system.clone(), self.search(progress, work));
+        Outline { campaign, build_id, limits, expected, work, kind, allowance, system, search }
+    }
+
+    /// A hunt for the first failure starts on all cores at once. Their first seeds are spread out, so
+    /// that short runs have their usual share from the start.
+    fn search(&self, progress: &Progress, work: Work) -> Search {
+        let (goal, Work::Seeds { start, .. }) = (&progress.goal, work) else {
+            return Search::default();
+        };
+        let limits =
+            goal.budget.map(|it| it / self.cores() as u32).into_iter().chain(goal.time_limit);
+        let latest = limits.map(|it| it / 4).fold(HEAD_START_MAX, Duration::min);
+        let head_start = match start - goal.seeds.numbers().start {
+            _ if !goal.first || goal.mode != Mode::Mixed => Duration::ZERO,
+            0..4 => HEAD_START_MIN,
+            _ => latest.mul_f64(fastrand::f64()),
+        };
+        Search {
+            corpus: progress.corpus.clone(),
+            room: (CORPUS_ENTRIES_A_SECOND / self.cores()).clamp(1, CORPUS_ROOM_MAX) as usize,
+            replays_one_in: progress.leases as u32,
+            head_start,
         }
     }
 }
@@ -158,8 +168,7 @@ impl TaskSpecs {
             ref kind,
             allowance,
             ref system,
-            ref corpus,
-            corpus_room,
+            ref search,
         } = self.outlines[&lease];
         let (goal, known) = &self.campaigns[&campaign];
         let task = match work {
@@ -188,8 +197,10 @@ impl TaskSpecs {
             },
         };
         // A coordinator never parses a profile. One that is nested deeply would overflow its stack.
-        let corpus = if goal.profile.is_none() { goal.corpus_name(system) } else { corpus.clone() };
-        let corpus = corpus.filter(|_| matches!(task, Task::Seeds { .. })).map(CorpusPart::new);
+        let mut search = search.clone();
+        if goal.profile.is_none() && matches!(task, Task::Seeds { .. }) {
+            search.corpus = goal.corpus_name(system);
+        }
         let (build_id, goal) = (build_id.clone(), goal.clone());
         let plan = match (self.plans.get(&lease), work, &task) {
             (Some(plan), ..) => Some(Box::new(plan.clone())),
@@ -206,8 +217,7 @@ impl TaskSpecs {
             task,
             plan,
             allowance,
-            corpus,
-            corpus_room,
+            search,
             expected,
         })
     }

@@ -4,6 +4,7 @@
 //! pieces of results to its standard output, each a line of JSON.
 
 mod abridge;
+mod corpus;
 mod handle;
 mod judge;
 mod lending;
@@ -42,6 +43,8 @@ pub(super) struct Equipment {
     pub loan: Option<Key>,
     /// The executable of its task's other build, verified.
     pub other_executable: Option<PathBuf>,
+    /// The worker's copy of its corpus, which grows.
+    pub corpus: Option<PathBuf>,
 }
 
 #[derive(Serialize, Deserialize)]

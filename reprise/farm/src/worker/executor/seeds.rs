@@ -1,12 +1,14 @@
 //! Checking a range of seeds, and making the short runs that go with them.
 
+use super::corpus::CorpusLink;
 use super::process::{LeaseError, Report, is_draining};
-use crate::api::{Assignment, CorpusPart, FarmId, SpotCheck};
+use crate::api::{Assignment, FarmId, SpotCheck};
 use reprise_campaign::guided::{Searcher, Shared};
 use reprise_campaign::{Goal, Mode, SeedRange};
 use reprise_driver::runner::{RunError, Runner};
 use reprise_driver::triage::FailureType;
 use reprise_plan::{Catalog, Seed};
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -17,61 +19,82 @@ const CHECKED_PER_FAILURE_TYPE: u64 = 16;
 pub struct CampaignSearch {
     campaign: FarmId,
     searcher: Searcher,
+    corpus: CorpusLink,
+    /// Whether it has yet to use its head start.
+    is_new: bool,
 }
 
 pub fn check(
     runner: &mut Runner,
-    Assignment { campaign, build_id, goal, corpus, corpus_room, .. }: &Assignment,
+    (assignment, corpus): (&Assignment, Option<&Path>),
     seeds: SeedRange,
     known: &[FailureType],
     search: &mut Option<CampaignSearch>,
     report: &mut Report,
 ) -> Result<(), LeaseError> {
-    let catalog = runner.catalog()?;
+    let (Assignment { campaign, build_id, goal, search: terms, .. }, catalog) =
+        (assignment, runner.catalog()?);
     search.take_if(|search| search.campaign != *campaign);
-    let CampaignSearch { searcher, .. } = search.get_or_insert_with(|| {
+    let search = search.get_or_insert_with(|| {
         let shared = Arc::new(Mutex::new(Shared::new(build_id, CHECKED_PER_FAILURE_TYPE)));
-        let searcher = Searcher::new(shared, catalog.clone(), goal, Seed(seeds.numbers().start));
-        CampaignSearch { campaign: *campaign, searcher }
+        let mut searcher =
+            Searcher::new(shared, catalog.clone(), goal, Seed(seeds.numbers().start));
+        searcher.advance_credit_by(terms.head_start);
+        CampaignSearch { campaign: *campaign, searcher, corpus: CorpusLink::new(), is_new: true }
     });
-    if let Some(CorpusPart { shares, entries, .. }) = corpus {
-        let own = &mut searcher.shared().corpus;
-        own.merge(entries.iter().cloned());
-        if own.shares.is_empty() {
-            own.shares = shares.clone();
-        }
-    }
+    search.searcher.shared().corpus.replays_one_in = terms.replays_one_in;
+    search.corpus.open(corpus);
     for seed in seeds.numbers().map(Seed).take_while(|_| !is_draining()) {
         report.suspect = Some(seed);
         let blame = |error: LeaseError| format!("seed {seed}: {error}");
+        if std::mem::take(&mut search.is_new) {
+            search.make_short_runs(runner, assignment, seed, report).map_err(blame)?;
+            if is_draining() {
+                break;
+            }
+        }
         let cpu = match goal.mode {
             Mode::Guided => Duration::ZERO,
             _ => check_reference(runner, goal, &catalog, seed, known, report).map_err(blame)?,
         };
-        searcher.add_credit(cpu);
+        search.searcher.add_credit(cpu);
+        search.make_short_runs(runner, assignment, seed, report).map_err(blame)?;
+        // A guided seed gets its result last, so that the result stands for its short runs too.
+        if goal.mode == Mode::Guided && goal.checks_seeds() && !search.searcher.has_credit() {
+            check_reference(runner, goal, &catalog, seed, known, report).map_err(blame)?;
+        }
+    }
+    report.suspect = None;
+    search.corpus.offer(&mut search.searcher, terms, &mut report.piece, true);
+    Ok(())
+}
+
+impl CampaignSearch {
+    /// For as long as the search has credit.
+    fn make_short_runs(
+        &mut self,
+        runner: &mut Runner,
+        Assignment { goal, search: terms, .. }: &Assignment,
+        seed: Seed,
+        report: &mut Report,
+    ) -> Result<(), LeaseError> {
+        let CampaignSearch { searcher, corpus, .. } = self;
         while searcher.has_credit() && !is_draining() {
-            let mut results = searcher.step(runner).map_err(|error| {
+            corpus.read_on(searcher);
+            let mut results = searcher.step(runner).inspect_err(|error| {
                 // Only a limit is held against the seed that a short run follows.
                 report.suspect.take_if(|_| !matches!(error, RunError::Ended(_)));
-                blame(error.into())
             })?;
             if !goal.checks_seeds() && !searcher.has_credit() {
                 results.add_guided_seed(seed);
             }
             report.piece.batch.append(results);
+            report.piece.short_runs_left = searcher.time_left();
+            corpus.offer(searcher, terms, &mut report.piece, false);
             report.send_if_due()?;
         }
-        // A guided seed gets its result last, so that the result stands for its short runs too.
-        if goal.mode == Mode::Guided && goal.checks_seeds() && !searcher.has_credit() {
-            check_reference(runner, goal, &catalog, seed, known, report).map_err(blame)?;
-        }
+        Ok(())
     }
-    report.suspect = None;
-    report.piece.corpus = corpus.as_ref().map(|CorpusPart { name, .. }| {
-        let (name, shares) = (name.clone(), searcher.shared().corpus.shares.clone());
-        CorpusPart { name, shares, entries: searcher.take_unshared(*corpus_room) }
-    });
-    Ok(())
 }
 
 /// Returns the seed's CPU time.
@@ -98,6 +121,8 @@ fn check_reference(
     }
     let cpu = run.cpu;
     report.piece.batch.append(goal.results_of(runner, catalog, seed, run)?);
+    // It is not known yet how many short runs follow, but they take longer than it did.
+    report.piece.short_runs_left = if goal.mode == Mode::Mixed { 2 * cpu } else { Duration::ZERO };
     report.send_if_due()?;
     Ok(cpu)
 }

@@ -24,9 +24,14 @@ pub fn perform(
 ) -> Result<End, LeaseError> {
     let goal = &assignment.goal;
     match &assignment.task {
-        Task::Seeds { seeds, known } => {
-            seeds::check(runner, assignment, *seeds, known, search, report)?
-        }
+        Task::Seeds { seeds, known } => seeds::check(
+            runner,
+            (assignment, equipment.corpus.as_deref()),
+            *seeds,
+            known,
+            search,
+            report,
+        )?,
         Task::Shrink(seed) => shrink(runner, assignment, equipment, *seed, report)?,
         Task::Repeat { spot_check, plan } => {
             return repeat(runner, goal, *spot_check, plan.as_deref(), report);

@@ -54,8 +54,7 @@ fn the_uploader_syncs_a_failure_before_sending_it() {
         limits: Default::default(),
         plan: None,
         allowance: None,
-        corpus: None,
-        corpus_room: 0,
+        search: Default::default(),
         expected: Duration::ZERO,
     });
     lease.add(fail(&spool));
@@ -63,7 +62,9 @@ fn the_uploader_syncs_a_failure_before_sending_it() {
     table.leases().insert(LEASE, lease);
     assert_syncs_first(spool, move |client, identity, spool| {
         let builds = Arc::new(Builds::new(client.clone(), None, &path));
-        let _ = Uploader::new(client, identity, table, builds, spool).run(&AtomicBool::new(true));
+        let corpora = Arc::new(crate::worker::corpora::Corpora::new(&client));
+        let _ = Uploader::new(client, identity, table, builds, corpora, spool)
+            .run(&AtomicBool::new(true));
     });
 }
 

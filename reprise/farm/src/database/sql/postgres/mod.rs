@@ -111,7 +111,8 @@ impl Backend for Postgres {
             count_farm_tables: "SELECT count(*) FROM pg_tables
                                 WHERE tablename = 'farm' AND schemaname = ANY(current_schemas(false))",
             vacuum: "VACUUM (SKIP_LOCKED, TRUNCATE false)
-                     farm, ledger, progress, workers, leases, jobs, checked, tallies, findings, tracker, untracked, tracked_findings",
+                     farm, ledger, progress, workers, leases, jobs, checked, tallies, findings,
+                     corpus_news, tracker, untracked, tracked_findings",
             has_row_locks: true,
         }
     }

@@ -1,0 +1,179 @@
+//! The folder or S3-compatible bucket in which a farm keeps its chunks.
+//!
+//! The database says where that is, and names a folder in it which holds a mark. Nothing is written
+//! where the mark is missing, so a folder that is not shared or not mounted can lose no build.
+
+use crate::api::{Network, UNLESS_ENCRYPTED, cryptography};
+use crate::database::sql::values;
+use crate::database::{Database, Error};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+use tokio::runtime::{Builder, Runtime};
+
+const MARK: &str = "mark";
+/// Clients try again, and elsewhere too.
+const TIMEOUT: Duration = Duration::from_secs(15);
+
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    Builder::new_multi_thread().worker_threads(1).enable_all().build().expect("a thread can start")
+});
+
+pub(super) struct Store {
+    objects: Arc<dyn ObjectStore>,
+    /// Of the farm's own folder, for messages.
+    path: String,
+}
+
+impl Database {
+    /// Keeps chunks in this folder, or under this `s3://` URL, from now on. If the farm has had a
+    /// store, this must be that one or a copy of it.
+    pub fn use_store(&self, location: &str) -> Result<(), Error> {
+        let location = &match location.contains("://") {
+            true => location.trim_end_matches('/').into(),
+            false => {
+                std::path::absolute(location).map_err(unusable(location))?.display().to_string()
+            }
+        };
+        if self.recorded_store()?.is_none() {
+            if !location.contains("://") {
+                std::fs::create_dir_all(location).map_err(unusable(location))?;
+            }
+            let folder = format!("farm-{:016x}", fastrand::u64(..));
+            Store::open(location, &folder, self.network)?.put(MARK, Vec::new())?;
+            self.transaction(|tx| {
+                let insert = "INSERT INTO store VALUES (1, $1, $2) ON CONFLICT DO NOTHING";
+                tx.sql.change(insert, values![&*folder, &**location]);
+                Ok(())
+            })?;
+        }
+        let (folder, known) = self.recorded_store()?.expect("it has been recorded");
+        if known != *location {
+            if !Store::open(location, &folder, self.network)?.has(MARK)? {
+                return Err(Error::Setup(format!(
+                    "its builds are in {known}, and {location} is another store; copy the folder \
+                     {folder} there first"
+                )));
+            }
+            self.transaction(|tx| {
+                tx.sql.change("UPDATE store SET location = $1", values![&**location]);
+                Ok(())
+            })?;
+        }
+        // Results are recorded without it, so only bad settings keep a coordinator from starting.
+        match Store::open(location, &folder, self.network) {
+            Ok(store) => drop(self.store.set(store)),
+            Err(Error::Unavailable(why)) => tracing::warn!(why, "starting without the store"),
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// The farm's store, if it has one. Another coordinator may have given it one just now.
+    pub(super) fn store(&self) -> Result<Option<&Store>, Error> {
+        if self.store.get().is_none()
+            && let Some((folder, location)) = self.recorded_store()?
+        {
+            let _ = self.store.set(Store::open(&location, &folder, self.network)?);
+        }
+        Ok(self.store.get())
+    }
+
+    fn recorded_store(&self) -> Result<Option<(String, String)>, Error> {
+        self.pool.ask(|sql| sql.maybe("SELECT folder, location FROM store", values![]))
+    }
+}
+
+fn unusable<E: std::fmt::Display>(location: &str) -> impl Fn(E) -> Error {
+    move |error| Error::Setup(format!("its store {location} is no good: {error}"))
+}
+
+impl Store {
+    fn open(location: &str, folder: &str, network: Network) -> Result<Store, Error> {
+        let objects: Arc<dyn ObjectStore> = match location.split_once("://") {
+            Some(("s3", path)) => {
+                let (bucket, path) = path.split_once('/').unwrap_or((path, ""));
+                let bucket = s3(network).map_err(unusable(location))?.with_bucket_name(bucket);
+                let bucket = bucket.build().map_err(unusable(location))?;
+                Arc::new(PrefixStore::new(bucket, format!("{path}/{folder}")))
+            }
+            Some(_) => return Err(unusable(location)("name a folder, or s3://BUCKET/PATH")),
+            None => {
+                let away = |error| Error::Unavailable(format!("its store {location}: {error}"));
+                let disk = LocalFileSystem::new_with_prefix(location).map_err(away)?;
+                Arc::new(PrefixStore::new(disk.with_fsync(true), folder))
+            }
+        };
+        Ok(Store { objects, path: format!("{location}/{folder}") })
+    }
+
+    /// Whether it is the farm's store, and not an empty place where that should be.
+    pub fn check(&self) -> Result<(), Error> {
+        let path = &self.path;
+        self.has(MARK)?.then_some(()).ok_or_else(|| {
+            Error::Unavailable(format!(
+                "its store lacks {path}/{MARK}; mount or restore the store or, if it is lost for \
+                 good, make an empty file of that name"
+            ))
+        })
+    }
+
+    pub fn put(&self, name: &str, contents: Vec<u8>) -> Result<(), Error> {
+        let refused = || Error::Unavailable(format!("its store {} does not exist", self.path));
+        self.call(self.objects.put(&Path::from(name), contents.into()))?
+            .map(drop)
+            .ok_or_else(refused)
+    }
+
+    pub fn get(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
+        self.call(async { Ok(self.objects.get(&Path::from(name)).await?.bytes().await?.into()) })
+    }
+
+    pub fn has(&self, name: &str) -> Result<bool, Error> {
+        Ok(self.call(self.objects.head(&Path::from(name)))?.is_some())
+    }
+
+    pub fn delete(&self, name: &str) -> Result<(), Error> {
+        self.call(self.objects.delete(&Path::from(name))).map(drop)
+    }
+
+    /// `None` if there is no such object.
+    fn call<T>(
+        &self,
+        call: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<Option<T>, Error> {
+        let why = match RUNTIME.block_on(async { tokio::time::timeout(TIMEOUT, call).await }) {
+            Ok(Ok(answer)) => return Ok(Some(answer)),
+            Ok(Err(object_store::Error::NotFound { .. })) => return Ok(None),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => format!("no answer in {TIMEOUT:?}"),
+        };
+        Err(Error::Unavailable(format!("its store {}: {why}", self.path)))
+    }
+}
+
+/// The client that the `AWS_*` variables describe. Without keys, the library would ask the machine's
+/// metadata address for some.
+fn s3(network: Network) -> Result<AmazonS3Builder, String> {
+    let builder = AmazonS3Builder::from_env();
+    let setting = |key| builder.get_config_value(&key);
+    if setting(Key::AccessKeyId).zip(setting(Key::SecretAccessKey)).is_none() {
+        return Err("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY".into());
+    }
+    let endpoint = setting(Key::S3Endpoint).or(setting(Key::Endpoint));
+    let endpoint: ureq::http::Uri = endpoint.and_then(|it| it.parse().ok()).unwrap_or_default();
+    let in_clear = endpoint.host().filter(|_| endpoint.scheme_str() == Some("http"));
+    if let Some(host) = in_clear.filter(|host| !network.may_send_in_clear(host)) {
+        return Err(format!(
+            "builds would go to {host} in clear text; use https:// or, {UNLESS_ENCRYPTED}"
+        ));
+    }
+    // It fails only if there is one already.
+    let _ = Arc::unwrap_or_clone(cryptography()).install_default();
+    let retry = RetryConfig { max_retries: 2, retry_timeout: TIMEOUT, ..RetryConfig::default() };
+    Ok(builder.with_allow_http(in_clear.is_some()).with_retry(retry))
+}

@@ -1,0 +1,155 @@
+//! A build that is on record is whole, whatever happens to the store meanwhile, or else that shows.
+
+use crate::farm::*;
+use reprise_driver::runner::BuildId;
+use reprise_farm::api::ChunkHash;
+use reprise_farm::database::{Database, Error, Settings};
+use reprise_farm::fixtures::{TestDatabase, on_both_databases};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use tempfile::TempDir;
+
+on_both_databases!(
+    chunks_go_with_the_last_build_that_has_them_and_never_from_one_that_a_finding_needs,
+    a_lost_or_damaged_chunk_shows_in_the_audit_and_an_upload_mends_it,
+    nothing_is_written_or_called_lost_while_the_store_is_away,
+    every_coordinator_uses_the_farm_s_store_or_a_copy_and_no_other,
+    a_chunk_that_is_deleted_during_an_upload_is_asked_for_again,
+);
+
+const HOUR: Duration = Duration::from_secs(3601);
+
+fn with_store(database: TestDatabase) -> (Farm, TempDir) {
+    let store = TempDir::new().unwrap();
+    Database::open(&database.location())
+        .unwrap()
+        .use_store(store.path().to_str().unwrap())
+        .unwrap();
+    (Farm::on(database), store)
+}
+
+fn send(db: &Database, chunk: &str) -> Result<(), Error> {
+    db.take_chunks("ann", &zstd::bulk::compress(chunk.as_bytes(), 1).unwrap())
+}
+
+fn offer(db: &Database, chunks: &[&str]) -> Result<Vec<ChunkHash>, Error> {
+    let hashes = Vec::from_iter(chunks.iter().map(|it| ChunkHash::of(it.as_bytes())));
+    db.offer_build("ann", &BuildId::of(chunks.concat().as_bytes()), &hashes)
+}
+
+fn upload(db: &Database, chunks: &[&str]) -> BuildId {
+    let lacking = offer(db, chunks).unwrap();
+    for chunk in chunks.iter().filter(|it| lacking.contains(&ChunkHash::of(it.as_bytes()))) {
+        send(db, chunk).unwrap();
+    }
+    assert_eq!(offer(db, chunks).unwrap(), []);
+    BuildId::of(chunks.concat().as_bytes())
+}
+
+fn file_of(folder: &Path, chunk: &str) -> Option<PathBuf> {
+    let hash = ChunkHash::of(chunk.as_bytes()).to_string();
+    fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()).find_map(|path| {
+        match path.is_dir() {
+            true => file_of(&path, chunk),
+            false => path.to_str().unwrap().contains(&hash).then_some(path),
+        }
+    })
+}
+
+fn tidy_after(farm: &Farm, time: Duration) {
+    farm.pass(time);
+    farm.db.tidy().unwrap();
+    farm.db.tend_chunks().unwrap();
+}
+
+fn chunks_go_with_the_last_build_that_has_them_and_never_from_one_that_a_finding_needs(
+    database: TestDatabase,
+) {
+    let (mut farm, store) = with_store(database);
+    let buggy = upload(&farm.db, &["common", "bug"]);
+    upload(&farm.db, &["common", "fix"]);
+    send(&farm.db, "never finished").unwrap();
+    let id = farm.submit_with("ann", "0..3", |it| it.build_id = buggy.clone());
+    farm.finish(id, &mut fake_workers(2, sevenths));
+    let kept =
+        || ["common", "bug", "fix", "never finished"].map(|it| file_of(store.path(), it).is_some());
+
+    tidy_after(&farm, HOUR);
+    assert_eq!(kept(), [true, true, true, false]);
+    [Settings::default().keep_builds, HOUR].into_iter().for_each(|time| tidy_after(&farm, time));
+    assert_eq!(kept(), [true, true, false, false]);
+    assert_eq!(executable_of(&farm.db, &buggy), b"commonbug");
+}
+
+fn a_lost_or_damaged_chunk_shows_in_the_audit_and_an_upload_mends_it(database: TestDatabase) {
+    let (mut farm, store) = with_store(database);
+    let buggy = upload(&farm.db, &["lost", "rotten", "whole"]);
+    let id = farm.submit_with("ann", "0..3", |it| it.build_id = buggy.clone());
+    farm.finish(id, &mut fake_workers(2, sevenths));
+    fs::remove_file(file_of(store.path(), "lost").unwrap()).unwrap();
+    fs::write(file_of(store.path(), "rotten").unwrap(), zstd::bulk::compress(b"rot", 1).unwrap())
+        .unwrap();
+
+    let gone = [b"lost", &b"rotten"[..]].map(ChunkHash::of);
+    assert!(gone.iter().all(|&it| matches!(farm.db.chunk(it), Err(Error::Unknown(_)))));
+    assert_eq!(farm.db.audit(id).unwrap().problems, ["the build that its findings need is gone"]);
+    assert_eq!(offer(&farm.db, &["rotten", "whole", "lost"]).unwrap(), [gone[1], gone[0]]);
+    upload(&farm.db, &["rotten", "whole", "lost"]);
+    assert_eq!(executable_of(&farm.db, &buggy), b"lostrottenwhole");
+    assert_eq!(farm.db.audit(id).unwrap().problems, [""; 0]);
+}
+
+fn nothing_is_written_or_called_lost_while_the_store_is_away(database: TestDatabase) {
+    let ((mut farm, store), elsewhere) = (with_store(database), TempDir::new().unwrap());
+    let id = farm.submit("ann", "0..30");
+    // As when a mount point is empty.
+    fs::rename(store.path(), elsewhere.path()).unwrap();
+    fs::create_dir(store.path()).unwrap();
+    assert!(matches!(send(&farm.db, "new chunk"), Err(Error::Unavailable(_))));
+    assert!(matches!(farm.db.chunk(ChunkHash::of(b"old")), Err(Error::Unavailable(_))));
+    assert_eq!(fs::read_dir(store.path()).unwrap().count(), 0);
+    Database::open(&farm.database.location())
+        .unwrap()
+        .use_store(store.path().to_str().unwrap())
+        .unwrap();
+    let mut workers = fake_workers(2, sevenths);
+    (0..30).for_each(|_| farm.round(&mut workers));
+    assert_eq!(farm.failing(id), [0, 7, 14, 21, 28]);
+
+    fs::rename(elsewhere.path(), store.path()).unwrap();
+    farm.finish(id, &mut workers);
+    upload(&farm.db, &["new chunk"]);
+}
+
+fn every_coordinator_uses_the_farm_s_store_or_a_copy_and_no_other(database: TestDatabase) {
+    let (farm, [store, other]) = (Farm::on(database), [(); 2].map(|()| TempDir::new().unwrap()));
+    let open = |folder: &TempDir| {
+        let db = Database::open(&farm.database.location())?;
+        db.use_store(folder.path().to_str().unwrap()).map(|()| db)
+    };
+    let early = upload(&farm.db, &["early"]);
+    open(&store).unwrap().tend_chunks().unwrap();
+    upload(&farm.db, &["late"]);
+    assert!(["early", "late"].iter().all(|it| file_of(store.path(), it).is_some()));
+    assert_eq!(executable_of(&farm.db, &early), b"early");
+
+    assert!(matches!(open(&other), Err(Error::Setup(why)) if why.contains("another store")));
+    fs::rename(store.path(), other.path()).unwrap();
+    assert_eq!(executable_of(&open(&other).unwrap(), &early), b"early");
+}
+
+fn a_chunk_that_is_deleted_during_an_upload_is_asked_for_again(database: TestDatabase) {
+    let (farm, store) = with_store(database);
+    send(&farm.db, "slow").unwrap();
+    let first = file_of(store.path(), "slow").unwrap();
+    assert_eq!(offer(&farm.db, &["slow", "rest"]).unwrap().len(), 1);
+    tidy_after(&farm, HOUR);
+    send(&farm.db, "rest").unwrap();
+    assert_eq!(offer(&farm.db, &["slow", "rest"]).unwrap(), [ChunkHash::of(b"slow")]);
+
+    let id = upload(&farm.db, &["slow", "rest"]);
+    // A coordinator that was frozen deletes it once more.
+    let _ = fs::remove_file(first);
+    assert_eq!(executable_of(&farm.db, &id), b"slowrest");
+}
