@@ -20,6 +20,7 @@ mod dashboard;
 mod hostile;
 mod hunting;
 mod ignoring;
+mod load;
 mod mirrors;
 mod one_machine;
 mod outages;

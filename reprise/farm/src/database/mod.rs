@@ -91,6 +91,12 @@ impl Database {
         })
     }
 
+    /// Makes one round trip. It is for tests.
+    #[cfg(feature = "fixtures")]
+    pub fn ping(&self) -> Result<(), Error> {
+        self.pool.ask(|sql| sql.one::<i64>("SELECT 1", values![])).map(drop)
+    }
+
     /// Replaces the default settings. All of a farm's coordinators should have the same.
     pub fn with_settings(self, settings: Settings) -> Database {
         Database { settings, ..self }
