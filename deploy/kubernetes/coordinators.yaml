@@ -1,6 +1,7 @@
 # Needs two secrets: reprise-database, with the keys `url` and `ca.crt` (the database's authority), and
 # reprise-tls, of type kubernetes.io/tls, with a certificate for the name reprise-farm and for whatever
-# name users reach the farm by.
+# name users reach the farm by. A third, reprise-store, has REPRISE_STORE and the AWS_* variables.
+# Without it, builds stay in the database.
 apiVersion: apps/v1
 kind: Deployment
 metadata:
@@ -28,6 +29,8 @@ spec:
         - name: coordinator
           image: reprise
           args: [farm, serve, "--listen=0.0.0.0:7700", --tls-certificate=/tls/tls.crt, --tls-key=/tls/tls.key]
+          envFrom:
+            - secretRef: {name: reprise-store, optional: true}
           env:
             - name: REPRISE_DATABASE
               valueFrom:
@@ -53,7 +56,6 @@ spec:
           volumeMounts:
             - {name: tls, mountPath: /tls, readOnly: true}
             - {name: database, mountPath: /database, readOnly: true}
-            # Every upload and download of a build passes through a temporary file.
             - {name: tmp, mountPath: /tmp}
       volumes:
         - name: tmp

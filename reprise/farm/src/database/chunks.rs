@@ -201,7 +201,10 @@ impl Database {
                 store.put(&Stored::read((id, hash, bytes, none))?.name(), data).map(|()| id)
             })?;
             let empty = "UPDATE chunks SET data = $2 WHERE id = ANY($1)";
-            self.transaction(|tx| Ok(tx.sql.change(empty, values![moved, Vec::<u8>::new()])))?;
+            self.transaction(|tx| {
+                tx.sql.change(empty, values![moved, Vec::<u8>::new()]);
+                Ok(())
+            })?;
         }
 
         let condemned = self.transaction(condemn)?;

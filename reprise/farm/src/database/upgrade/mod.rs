@@ -14,7 +14,7 @@ use crate::database::{Error, Settings};
 
 /// Upgrades a database, unless its layout is unknown. Says whether it did.
 pub(super) fn from_layout(sql: &mut Sql, layout: i64) -> Result<bool, Error> {
-    if !matches!(layout, 8 | 9) && !(layout == 7 && to_8::change_tables(sql)?) {
+    if !(matches!(layout, 8 | 9) || (layout == 7 && to_8::change_tables(sql)?)) {
         return Ok(false);
     }
     tracing::info!(layout, "upgrading the database");
