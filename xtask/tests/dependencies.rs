@@ -70,14 +70,15 @@ fn the_farms_modules_depend_one_way() {
     assert_layers(
         "reprise/farm/src",
         &[
-            ("api", &[]),
-            ("database", &["api"]),
+            ("side_by_side", &[]),
+            ("api", &["side_by_side"]),
+            ("database", &["api", "side_by_side"]),
             ("dashboard", &["api"]),
-            ("coordinator", &["api", "database", "dashboard"]),
+            ("coordinator", &["api", "side_by_side", "database", "dashboard"]),
             ("loan", &["api"]),
             ("sandbox", &[]),
             ("worker", &["api", "loan", "sandbox"]),
-            ("fixtures", &["api"]),
+            ("fixtures", &["api", "database", "coordinator"]),
         ],
     );
 }

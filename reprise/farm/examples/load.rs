@@ -36,8 +36,17 @@ struct Args {
 }
 
 fn main() -> ExitCode {
-    let Args { program, coordinators, workers, users, faults_with, seed, .. } = Args::parse();
-    let Args { seconds, seed_milliseconds, round_trip_microseconds, .. } = Args::parse();
+    let Args {
+        program,
+        coordinators,
+        workers,
+        users,
+        faults_with,
+        seed,
+        seconds,
+        seed_milliseconds,
+        round_trip_microseconds,
+    } = Args::parse();
     let (time, seed_time) =
         (Duration::from_secs(seconds), Duration::from_millis(seed_milliseconds));
     let (stand_ins, round_trip) = (workers, Duration::from_micros(round_trip_microseconds));
@@ -53,7 +62,6 @@ fn main() -> ExitCode {
         seed,
     };
     let outcome = load.run();
-    print!("{}", outcome.figures);
     outcome.problems.iter().take(20).for_each(|problem| println!("PROBLEM: {problem}"));
     println!("{} problems", outcome.problems.len());
     if outcome.problems.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -9,8 +9,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 use ureq::Agent;
+use ureq::config::Config;
 use ureq::http::{Method, Request, Uri};
 use ureq::tls::{PemItem, RootCerts, TlsConfig};
+use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver};
+use ureq::unversioned::transport::{DefaultConnector, NextTimeout};
 
 /// An unresponsive coordinator must be given up well before the worker's leases expire.
 const CONNECT: Duration = Duration::from_secs(3);
@@ -22,6 +25,7 @@ const STALL: Duration = Duration::from_secs(20);
 const EACH_CHUNK: Duration = Duration::from_millis(20);
 const BACKOFF_MIN: Duration = Duration::from_millis(100);
 const BACKOFF_MAX: Duration = Duration::from_secs(4);
+const BUFFER_BYTES: usize = 64 << 10;
 const ANSWER_BYTES_MAX: u64 = 256 << 20;
 
 /// The body of an error response.
@@ -118,6 +122,8 @@ impl Transport {
             .http_status_as_error(false)
             .max_redirects(0)
             .proxy(None)
+            .input_buffer_size(BUFFER_BYTES)
+            .output_buffer_size(BUFFER_BYTES)
             // A borrower has a connection for each core.
             .max_idle_connections(2 * LoanTerms::CORES_MAX as usize)
             .max_idle_connections_per_host(2 * LoanTerms::CORES_MAX as usize)
@@ -127,7 +133,7 @@ impl Transport {
             .timeout_connect(Some(CONNECT));
         Ok(Transport {
             address: Arc::new(address),
-            agent: config.build().into(),
+            agent: Agent::with_parts(config.build(), DefaultConnector::new(), Resolving),
             current: Arc::new(fastrand::usize(..urls.len()).into()),
             urls,
             answered: Arc::default(),
@@ -218,6 +224,26 @@ impl Transport {
             return Err(Error::Unreachable(message));
         }
         Err(Error::Refused { status: status.as_u16(), message })
+    }
+}
+
+/// The library would start a thread for each request, even to look up an address that is one already.
+#[derive(Debug)]
+struct Resolving;
+
+impl Resolver for Resolving {
+    fn resolve(
+        &self,
+        uri: &Uri,
+        config: &Config,
+        timeout: NextTimeout,
+    ) -> Result<ResolvedSocketAddrs, ureq::Error> {
+        let Some(address) = uri.authority().and_then(|it| it.as_str().parse().ok()) else {
+            return DefaultResolver::default().resolve(uri, config, timeout);
+        };
+        let mut addresses = self.empty();
+        addresses.push(address);
+        Ok(addresses)
     }
 }
 

@@ -1,15 +1,16 @@
 //! Batches workers' exchanges, so that one transaction serves all who are waiting (group commit).
 //!
-//! Exchanges are also parsed on the batcher's thread. Under heavy load that leaves the threads that
-//! answer users nearly idle, and a report's many small allocations are freed by the thread that
-//! made them.
+//! Exchanges are also parsed here. Under heavy load that leaves the threads that answer users nearly
+//! idle.
 
 use crate::api::{Exchange, ExchangeReply};
 use crate::coordinator::api_error::ApiError;
 use crate::coordinator::app::in_time;
 use crate::coordinator::body::Message;
 use crate::database::{Corpora, Database, Error};
+use crate::side_by_side::side_by_side;
 use axum::http::StatusCode;
+use std::convert::Infallible;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -25,7 +26,10 @@ const PAUSE_PER_EXCHANGE: Duration = Duration::from_millis(4);
 /// workers. It makes about this many transactions in each of the workers' polling intervals, which
 /// grow with the farm.
 const BATCHES_PER_POLL: u32 = 5;
-const EXCHANGES_MAX: usize = 1024;
+const EXCHANGES_MAX: usize = 4096;
+/// A large batch is parsed on several threads.
+const READERS_MAX: usize = 4;
+const EXCHANGES_A_READER: usize = 64;
 
 pub(crate) struct Batcher(Sender<Waiting>);
 
@@ -54,12 +58,23 @@ fn serve_batches(db: &Database, corpora: &Corpora, queue: &Receiver<Waiting>) {
     while let Ok(first) = queue.recv() {
         // Whoever has stopped waiting will ask again.
         let all = [first].into_iter().chain(queue.try_iter()).filter(|it| !it.answer.is_closed());
-        let all: Vec<_> = all.take(EXCHANGES_MAX).filter_map(read).collect();
+        let all = read_all(all.take(EXCHANGES_MAX).collect());
         let (start, pause_between) = (Instant::now(), PAUSE_PER_EXCHANGE * all.len() as u32);
         let pause_between =
             pause_between.max(serve(db, corpora, all) / BATCHES_PER_POLL).min(PAUSE_MAX);
         std::thread::sleep(pause_between.saturating_sub(start.elapsed()).max(PAUSE_MIN));
     }
+}
+
+fn read_all(mut all: Vec<Waiting>) -> Vec<(Waiting, Exchange)> {
+    let each = all.len().div_ceil(READERS_MAX).max(EXCHANGES_A_READER);
+    let shares = std::iter::from_fn(|| {
+        (!all.is_empty()).then(|| Vec::from_iter(all.drain(..each.min(all.len()))))
+    });
+    let read =
+        |share: Vec<_>| Ok::<_, Infallible>(Vec::from_iter(share.into_iter().filter_map(read)));
+    let Ok(shares) = side_by_side(shares, read);
+    shares.into_iter().flatten().collect()
 }
 
 /// Answers at once if it is malformed.

@@ -36,7 +36,7 @@ const BYTES_MAX: usize = 320 << 20;
 const IDLE_MAX: Duration = Duration::from_secs(120);
 const MERGE_EVERY: Duration = Duration::from_secs(20);
 /// Each round of news is sent to every worker, and has about so many entries for all of them together.
-const NEWS_ENTRIES_SENT: u64 = 12_000;
+const NEWS_ENTRIES_SENT: u64 = 3_000;
 const NEWS_ENTRIES_MAX: u64 = 128;
 /// How long news is kept, and how much of the latest a worker is sent at once.
 const KEEP_NEWS: i64 = 60_000;
@@ -158,8 +158,8 @@ impl Corpora {
             self.heard.store(at, Relaxed);
         }
 
-        let room =
-            (NEWS_ENTRIES_SENT / farm.worker_counts.workers.max(1)).clamp(2, NEWS_ENTRIES_MAX);
+        let workers = farm.worker_counts.workers.max(1);
+        let room = ((NEWS_ENTRIES_SENT + fastrand::u64(..workers)) / workers).min(NEWS_ENTRIES_MAX);
         let best = |(name, copy): (&String, &mut Copy)| copy.best_added(name, room as usize);
         let parts = Vec::from_iter(self.copies().iter_mut().filter_map(best));
         let rows = Vec::from_iter(parts.iter().map(|it| (&it.name, pack(it))));

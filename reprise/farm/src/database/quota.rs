@@ -58,10 +58,11 @@ pub(crate) fn make_room(
 ) -> Result<(), Error> {
     let since = now - millis(settings.keep_builds);
     let query = "SELECT bytes FROM builds WHERE owner = $1 AND used >= $2";
-    let held: u64 = sql.rows::<u64>(query, values![owner, since])?.iter().sum();
+    let held = sql.later::<u64>(query, values![owner, since]);
     let overdue: Vec<(String, u64)> =
         sql.rows(unneeded!("owner = $1 AND used < $2"), values![owner, since])?;
-    let held = held + overdue.iter().map(|(_, bytes)| bytes).sum::<u64>();
+    let held =
+        held.rows()?.iter().sum::<u64>() + overdue.iter().map(|(_, bytes)| bytes).sum::<u64>();
     let mut excess = held.saturating_sub(settings.build_quota);
     if excess == 0 {
         return Ok(());

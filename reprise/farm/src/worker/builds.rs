@@ -223,19 +223,7 @@ impl Cache {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::api::{NewToken, Role};
-    use crate::coordinator::{Config, Coordinator, Database};
-    use crate::fixtures::TestDatabase;
-
-    fn farm(database: &TestDatabase) -> (Coordinator, Client) {
-        let config =
-            Config { listen: ([127, 0, 0, 1], 0).into(), ..Config::new(&database.location()) };
-        let (coordinator, token) =
-            (Coordinator::start(config).unwrap(), NewToken::new("ann", Role::User));
-        Database::open(&database.location()).unwrap().create_token(&token).unwrap();
-        let client = Client::new(coordinator.url(), &token.secret.0, None).unwrap();
-        (coordinator, client)
-    }
+    use crate::fixtures::{TestDatabase, serve};
 
     #[test]
     fn the_cache_drops_what_was_used_longest_ago() {
@@ -257,7 +245,7 @@ mod tests {
     #[test]
     fn an_edit_costs_only_its_own_chunks_and_nothing_damaged_is_trusted() {
         let (database, work_dir) = (TestDatabase::sqlite(), tempfile::tempdir().unwrap());
-        let (_coordinator, client) = farm(&database);
+        let (_coordinator, client) = serve(&database);
         let (builds, mut random) =
             (Builds::new(client.clone(), None, work_dir.path()), fastrand::Rng::with_seed(1));
         let mut executable = Vec::from_iter((0..8 << 20).map(|_| random.u8(..)));
@@ -282,7 +270,7 @@ mod tests {
     #[test]
     fn a_build_that_the_disk_will_not_take_is_downloaded_once() {
         let database = TestDatabase::sqlite();
-        let (coordinator, client) = farm(&database);
+        let (coordinator, client) = serve(&database);
         let id = client.upload(b"slow to come").unwrap();
         let builds = Builds::new(client, None, Path::new("/dev/null"));
         builds.get(&id).unwrap();

@@ -17,6 +17,7 @@ on_both_databases!(
     long_runs_are_not_preempted_and_a_newcomer_gets_the_first_core_that_is_free,
     a_core_that_two_users_may_not_have_yet_does_not_go_to_the_background,
     a_newcomer_gets_the_next_core_but_no_credit_for_time_away,
+    a_user_who_had_the_farm_alone_is_not_shut_out_for_long_once_others_come,
     workers_keep_to_the_build_that_they_run_and_leases_stay_long_in_a_busy_farm,
     a_background_background_campaign_gets_only_idle_time,
     shrinking_goes_first_but_takes_a_quarter_of_the_cores_at_most,
@@ -234,6 +235,20 @@ fn a_newcomer_gets_the_next_core_but_no_credit_for_time_away(database: TestDatab
     (0..15).for_each(|_| farm.round(&mut workers));
     let ratio = (farm.status(early).cpu - had).div_duration_f64(farm.status(late).cpu);
     assert!((0.8..1.25).contains(&ratio), "{ratio}");
+}
+
+fn a_user_who_had_the_farm_alone_is_not_shut_out_for_long_once_others_come(database: TestDatabase) {
+    let (mut farm, mut workers) = (Farm::on(database), fake_workers(64, never));
+    let early = farm.submit("ann", ENDLESS);
+    farm.talk_to_all(&mut workers);
+    (0..15).for_each(|user| _ = farm.submit(&format!("user-{user}"), ENDLESS));
+    for worker in &mut workers {
+        worker.seed_time = Duration::from_secs(60);
+        worker.work(u64::MAX);
+        worker.seed_time = Duration::from_secs(1);
+    }
+    (0..30).for_each(|_| farm.round(&mut workers));
+    assert!(farm.status(early).leases > 0);
 }
 
 fn workers_keep_to_the_build_that_they_run_and_leases_stay_long_in_a_busy_farm(

@@ -14,8 +14,12 @@ use crate::database::{Error, Trust};
 use std::cell::Cell;
 use std::marker::PhantomData;
 use std::rc::Rc;
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Condvar, Mutex, PoisonError};
+use std::time::Duration;
 
+/// Three coordinators fit in the hundred that PostgreSQL allows by default.
+const CONNECTIONS_MAX: usize = 30;
+const PATIENCE: Duration = Duration::from_secs(5);
 const COMMIT: &str = "COMMIT";
 const ROLLBACK: &str = "ROLLBACK";
 
@@ -79,6 +83,9 @@ struct Dialect {
 pub(crate) struct Pool {
     backend: Box<dyn Backend>,
     idle: Mutex<Vec<Box<dyn Connection>>>,
+    /// How many connections are in use.
+    busy: Mutex<usize>,
+    freed: Condvar,
     /// SQLite runs one writer at a time anyway. This keeps a process's other threads from polling it.
     writing: Mutex<()>,
 }
@@ -100,7 +107,8 @@ impl Pool {
             Some(_) => return Err(Error::Setup("name a postgres:// URL or a file's path".into())),
             None => Box::new(sqlite::Sqlite::new(location)?),
         };
-        Ok(Pool { backend, idle: Mutex::default(), writing: Mutex::default() })
+        let (idle, busy, freed, writing) = Default::default();
+        Ok(Pool { backend, idle, busy, freed, writing })
     }
 
     /// Makes the tables unless they are there, and tells `then` whether it did.
@@ -164,6 +172,7 @@ impl Pool {
     }
 
     fn connected<T>(&self, work: impl FnOnce(&mut Sql) -> Result<T, Error>) -> Result<T, Error> {
+        let _place = self.take_place()?;
         let idle = || self.idle.lock().unwrap_or_else(PoisonError::into_inner);
         let connection = idle().pop();
         let connection = connection.map_or_else(|| self.backend.connect(), Ok)?;
@@ -175,6 +184,27 @@ impl Pool {
             Err(_) => idle().clear(),
         }
         result
+    }
+
+    fn take_place(&self) -> Result<Place<'_>, Error> {
+        let busy = self.busy.lock().expect("nothing panics over it");
+        let waited = self.freed.wait_timeout_while(busy, PATIENCE, |it| *it >= CONNECTIONS_MAX);
+        let (mut busy, waited) = waited.expect("nothing panics over it");
+        if waited.timed_out() {
+            return Err(Error::Unavailable("all connections to it are in use".into()));
+        }
+        *busy += 1;
+        Ok(Place(self))
+    }
+}
+
+/// The right to use a connection.
+struct Place<'a>(&'a Pool);
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        *self.0.busy.lock().expect("nothing panics over it") -= 1;
+        self.0.freed.notify_one();
     }
 }
 

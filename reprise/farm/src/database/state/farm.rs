@@ -8,6 +8,10 @@ use std::collections::BTreeMap;
 const OUTAGE: i64 = 4_000;
 /// How far behind a user may fall and still catch up. It lets refunds count.
 const CREDIT_MAX: i64 = 2_000;
+/// How far ahead a user can get, for each core of a share, or for the longest run. One who had a large
+/// farm alone would otherwise get nothing for many minutes once others had come.
+const LEAD_OF_A_CORE: i64 = 10_000;
+const LEAD_MIN: i64 = 300_000;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Farm {
@@ -100,6 +104,9 @@ impl Farm {
         }
         for Shares { floor, used } in &mut self.shares {
             used.retain(|_, used| used > floor);
+            let cores_each = self.worker_counts.cores / used.len().max(1) as u64;
+            let most = *floor + LEAD_MIN.max(LEAD_OF_A_CORE * cores_each as i64);
+            used.values_mut().for_each(|used| *used = most.min(*used));
         }
     }
 

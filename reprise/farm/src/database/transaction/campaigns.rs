@@ -15,14 +15,18 @@ impl Database {
         submission.check().map_err(Error::Invalid)?;
         let started = |sql: &mut Sql| {
             let query = "SELECT id FROM campaigns WHERE owner = $1 AND key = $2";
-            sql.maybe::<FarmId>(query, values![owner, &*submission.key.0])
+            sql.later::<FarmId>(query, values![owner, &*submission.key.0])
         };
-        let rechecks = self.pool.read(|sql| match started(sql)? {
-            None => read::due_rechecks(sql, owner, submission),
-            Some(_) => Ok(Vec::new()),
+        let rechecks = self.pool.read(|sql| {
+            let started = started(sql);
+            sql.flush()?;
+            match started.rows()?.is_empty() {
+                true => read::due_rechecks(sql, owner, submission),
+                false => Ok(Vec::new()),
+            }
         })?;
-        self.transaction(|tx| {
-            if let Some(id) = started(tx.sql)? {
+        self.transaction_with_queries(None, started, |tx, started| {
+            if let Some(id) = started.rows()?.pop() {
                 return read::status(tx.sql, id);
             }
             let id = tx.start(owner, submission)?;
