@@ -4,7 +4,7 @@ use crate::Context;
 use crate::jobs::Jobs;
 use crate::show::{self, note};
 use crate::subject::own_build;
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, bail};
 use reprise_campaign::{Declaration, Finding, Goal, IgnoredFinding, SeedRange, StoredFinding};
 use reprise_driver::runner::{Build, RunError, Runner};
 use reprise_driver::triage::{
@@ -51,42 +51,67 @@ pub fn ignored_findings(
     Ok(present)
 }
 
-/// What has become of each bug that the build declares, and those of them that it still has.
-pub fn declared_bugs(build: &Build, jobs: Jobs) -> Result<(Vec<Declaration>, Vec<IgnoredFinding>)> {
-    let (oracle, mut declarations, mut present) = (jobs.oracle(build)?, Vec::new(), Vec::new());
-    let all = &oracle.catalog().known_bugs;
-    for declared @ DeclaredBug { name, reason, property, symptom, plan } in all {
+/// Tells a goal what has become of each bug that the build declares, and has it ignore those that remain.
+pub fn add_declared_bugs(goal: &mut Goal, build: &Build, jobs: Jobs) -> Result<()> {
+    let (oracle, mut present) = (jobs.oracle(build)?, Vec::new());
+    for declared @ DeclaredBug { name, reason, probes, .. } in &oracle.catalog().known_bugs {
         let _spinner = show::spinner("Rechecking", "the declared bugs".into());
-        let id = FindingId::of_declared(declared);
-        let mut plan = Plan::from_json(plan)
-            .with_context(|| format!("the plan of the declared bug `{name}`"))?;
-        // Another of them may come first in the run.
-        plan.report.ignore.extend(all.iter().map(|it| IgnoredSymptom {
-            property: it.property.clone(),
-            symptom: it.symptom.clone(),
-        }));
-        plan.report.stop_ignoring(property, symptom);
-        let is_its = |it: &Failure| it.property == *property && it.symptom == *symptom;
-        let not_reproduced = match reproduce(&oracle, &Plan { recorded: None, ..plan }, is_its) {
-            Ok(Some(known)) => {
+        let is_probe = |name: &&String| oracle.catalog().probes.iter().any(|it| it.name == **name);
+        if let Some(probe) = probes.iter().find(|it| !is_probe(it)) {
+            bail!("the declared bug `{name}` names the probe `{probe}`, which the system lacks");
+        }
+        let shown = show_declared(&oracle, declared)?;
+        for symptom in declared.symptoms() {
+            let id = FindingId::of_declared(declared, symptom);
+            if let Ok((plan, failure)) = &shown {
+                let failure_type =
+                    FailureType { symptom: symptom.clone(), ..FailureType::of(failure) };
+                let failure = Some(failure).filter(|it| it.symptom == *symptom);
+                let bug = KnownBug::declared(plan, failure, probes);
                 present.push(IgnoredFinding {
-                    bug: KnownBug::learn(&oracle, &known)?,
-                    ..IgnoredFinding::by_symptom(id.clone(), FailureType::of(&known.failure))
+                    bug,
+                    ..IgnoredFinding::by_symptom(id.clone(), failure_type)
                 });
-                None
+            } else if *symptom != declared.symptom {
+                break;
             }
-            Ok(None) => {
-                Some(format!("neither its plan nor a variation shows {property} ({symptom})"))
-            }
-            Err(TriageError::Run(RunError::Invalid(error))) => {
-                Some(format!("this build refuses its plan ({error})"))
-            }
-            Err(error) => Err(error)?,
-        };
-        let (name, reason) = (name.clone(), reason.clone());
-        declarations.push(Declaration { id, name, reason, not_reproduced });
+            let (name, reason, not_reproduced) =
+                (name.clone(), reason.clone(), shown.as_ref().err().cloned());
+            goal.declared.push(Declaration { id, name, reason, not_reproduced });
+        }
     }
-    Ok((declarations, present))
+    add_to_goal(goal, present)
+}
+
+/// A declared bug's plan and its failure, or why this build does not show that.
+fn show_declared(
+    oracle: &dyn Oracle,
+    declared: &DeclaredBug,
+) -> Result<Result<(Plan, Failure), String>> {
+    let DeclaredBug { name, property, symptom, plan, .. } = declared;
+    let plan =
+        Plan::from_json(plan).with_context(|| format!("the plan of the declared bug `{name}`"))?;
+    let mut plan = Plan { recorded: None, ..plan };
+    // Another of them may come first in the run.
+    for other in &oracle.catalog().known_bugs {
+        let ignored = |symptom: &String| IgnoredSymptom {
+            property: other.property.clone(),
+            symptom: symptom.clone(),
+        };
+        plan.report.ignore.extend(other.symptoms().map(ignored));
+    }
+    declared.symptoms().for_each(|symptom| plan.report.stop_ignoring(property, symptom));
+    let is_its = |it: &Failure| {
+        it.property == *property && declared.symptoms().any(|own| *own == it.symptom)
+    };
+    Ok(match reproduce(oracle, &plan, is_its) {
+        Ok(Some(failure)) => Ok((plan, failure)),
+        Ok(None) => Err(format!("neither its plan nor a variation shows {property} ({symptom})")),
+        Err(TriageError::Run(RunError::Invalid(error))) => {
+            Err(format!("this build refuses its plan ({error})"))
+        }
+        Err(error) => Err(error)?,
+    })
 }
 
 /// Has a goal ignore these findings too.

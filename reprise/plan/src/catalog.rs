@@ -65,11 +65,10 @@ impl Catalog {
 }
 
 /// A bug that a system is known to have, and that every hunt lists apart.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DeclaredBug {
-    /// Its name. A bug that has several symptoms, or that several kinds of fault lead to, is
-    /// declared once for each under the same name.
+    /// Its name. A bug that several kinds of fault lead to is declared once for each under the same name.
     pub name: String,
     /// Why it is not fixed.
     pub reason: String,
@@ -77,8 +76,21 @@ pub struct DeclaredBug {
     pub property: String,
     /// As in [`Failure::symptom`](crate::Failure). Any other failure of the plan is another bug.
     pub symptom: String,
+    /// Other symptoms of that property which it sometimes has instead.
+    #[serde(default)]
+    pub other_symptoms: Vec<String>,
+    /// The probes that mark where it is. A failure that misses most of them is another bug's.
+    #[serde(default)]
+    pub probes: Vec<String>,
     /// The JSON text of a shrunk plan that shows it.
     pub plan: String,
+}
+
+impl DeclaredBug {
+    /// All its symptoms.
+    pub fn symptoms(&self) -> impl Iterator<Item = &String> {
+        [&self.symptom].into_iter().chain(&self.other_symptoms)
+    }
 }
 
 /// The fields of a profile that turn kinds of fault on and off.

@@ -4,7 +4,7 @@ use crate::build_choice::BuildChoice;
 use crate::campaign_choice::{campaign_name, find_local};
 use crate::farm::{self, ALL_CORES, Farm, FarmChoice, Follower, FollowerRole, SourceChoice};
 use crate::gate::{self, Base};
-use crate::ignored::{add_to_goal, declared_bugs, ignored_findings};
+use crate::ignored::{add_declared_bugs, add_to_goal, ignored_findings};
 use crate::jobs::{Jobs, interrupted};
 use crate::lines::{self, Changes};
 use crate::profile::{self, ProfileChoice};
@@ -328,8 +328,6 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
     let optimised = args.build.optimised || is_long(args);
     let build = BuildChoice { optimised, ..args.build.clone() }.get(cx)?;
 
-    let (declared, mut ignore) = declared_bugs(&build, args.jobs)?;
-    ignore.extend(ignored_findings(cx, &to_ignore, &build, args.jobs)?);
     let mut goal = Goal {
         seeds: args.seeds.map_or_else(fresh_seeds, Ok)?,
         named_seeds: args.seeds.is_some(),
@@ -337,7 +335,7 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
         profile,
         ignore: Vec::new(),
         base: None,
-        declared,
+        declared: Vec::new(),
         mode: args.search.mode(args.seeds.is_some()),
         isolated: args.search.isolated,
         budget: args.budget,
@@ -347,7 +345,8 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
         shrink: !args.no_shrink,
         recheck: true,
     };
-    add_to_goal(&mut goal, ignore)?;
+    add_declared_bugs(&mut goal, &build, args.jobs)?;
+    add_to_goal(&mut goal, ignored_findings(cx, &to_ignore, &build, args.jobs)?)?;
     if goal.mode == Mode::Blind && args.search.corpus.is_some() {
         note("note: --corpus is ignored, since --seeds makes no short runs without --guided");
     }

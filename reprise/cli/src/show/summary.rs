@@ -17,6 +17,7 @@ use reprise_campaign::{
 };
 use reprise_driver::explain::printable;
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -135,7 +136,7 @@ fn line(name: &str, value: &str) -> String {
 }
 
 /// What ran, and what it never reached.
-fn overview(state: &State, Report { campaign, totals, coverage, .. }: &Report) -> String {
+fn overview(state: &State, Report { campaign, totals, coverage, findings, .. }: &Report) -> String {
     let mut text = format!(
         "{}  {}, build {}, profile {}\n",
         style(campaign_name(state, campaign.id)).bold(),
@@ -160,12 +161,26 @@ fn overview(state: &State, Report { campaign, totals, coverage, .. }: &Report) -
         let warning = format!("the guided search crashed {times} while making a plan. The first:");
         text += &(line("warning", &style(warning).yellow().to_string()) + &line("", first));
     }
-    for IgnoredFinding { id, failure_type, bug, .. } in &campaign.goal.ignore {
+    let is_declared = |it: &&IgnoredFinding| campaign.goal.declaration(&it.id).is_some();
+    for IgnoredFinding { id, failure_type, bug, .. } in
+        campaign.goal.ignore.iter().filter(|it| !is_declared(it))
+    {
         text += &line("ignoring", &format!("{id}, {failure_type}"));
-        if let Some(Declaration { name, reason, .. }) = campaign.goal.declaration(id) {
-            text += &line("", &printable(&format!("declared as {name}: {reason}")));
-        }
         text += &line("", &printable(&format!("known by {bug}")));
+    }
+    let (mut names, mut met) = (BTreeSet::new(), BTreeSet::new());
+    for declared in campaign.goal.declared.iter().filter(|it| it.not_reproduced.is_none()) {
+        names.insert(&declared.name);
+        if findings.iter().any(|it| it.finding.id == declared.id) {
+            met.insert(format!(
+                "{} is declared as {}: {}",
+                declared.id, declared.name, declared.reason
+            ));
+        }
+    }
+    if !names.is_empty() {
+        text += &line("known bugs", &format!("{} declared, and listed apart", names.len()));
+        met.iter().for_each(|it| text += &line("", &printable(it)));
     }
     for warning in stale_declarations(&campaign.goal) {
         text += &line("warning", &style(printable(&warning)).yellow().to_string());

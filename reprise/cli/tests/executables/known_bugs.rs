@@ -43,3 +43,14 @@ fn a_declared_plan_that_fails_in_another_way_excuses_nothing() {
     edit(&workdir, "symptom = \"", "symptom = \"not ");
     assert_eq!(run(&workdir, 1, HUNT)["findings"][0]["ignored"], false);
 }
+
+#[test]
+fn a_declaration_may_have_other_symptoms_and_must_name_probes_that_exist() {
+    let workdir = declaring_its_bug();
+    edit(&workdir, "symptom = ", "symptom = 'another'\nother_symptoms = [");
+    workdir.write("reprise.toml", &format!("{}]\n", workdir.read("reprise.toml").trim_end()));
+    assert_eq!(run(&workdir, 0, HUNT)["findings"][0]["declared_as"], "rename");
+
+    workdir.write("reprise.toml", &(workdir.read("reprise.toml") + "probes = ['nowhere']\n"));
+    assert!(run(&workdir, 2, HUNT)["error"].to_string().contains("the probe `nowhere`"));
+}

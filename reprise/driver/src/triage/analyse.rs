@@ -61,9 +61,9 @@ pub fn reproduce(
     oracle: &dyn Oracle,
     plan: &Plan,
     is_sought: impl Fn(&Failure) -> bool + Sync,
-) -> Result<Option<ShrunkFailure>, TriageError> {
+) -> Result<Option<Failure>, TriageError> {
     let sought = |run: &Run| run.failure.clone().filter(&is_sought);
-    let mut found = sought(&oracle.run(plan)?).map(|failure| (plan.clone(), failure));
+    let mut found = sought(&oracle.run(plan)?);
     let mut events = 0;
     for round in 0..ROUNDS_MAX {
         if found.is_some() || events >= EVENTS_MAX {
@@ -73,16 +73,9 @@ pub fn reproduce(
         let plans = Vec::from_iter(numbers.map(|number| vary(plan, oracle.catalog(), number)));
         let runs = run_until(oracle, &plans, RunMode::Once, |_, run| sought(run).is_some())?.runs;
         events += runs.iter().flatten().map(|run| run.events).sum::<u64>();
-        found = plans.into_iter().zip(runs).find_map(|(plan, run)| Some((plan, sought(&run?)?)));
+        found = runs.iter().flatten().find_map(sought);
     }
-    let Some((plan, failure)) = found else { return Ok(None) };
-    let failure_type = FailureType::of(&failure);
-    let variations = match is_runaway(&failure_type) {
-        true => Variations::default(),
-        false => Variations::find(oracle, &[&plan], &failure_type)?,
-    };
-    let faults_before = plan.faults.len();
-    Ok(Some(ShrunkFailure { plan, failure, variations, faults_before, minimal: false }))
+    Ok(found)
 }
 
 /// The plan, changed to report its failure if that is one which it ignores.

@@ -24,8 +24,8 @@ impl FindingId {
         })
     }
 
-    /// The name of a declared bug's finding, which lasts as long as its plan is the same.
-    pub fn of_declared(DeclaredBug { name, symptom, plan, .. }: &DeclaredBug) -> FindingId {
+    /// The name of a declared bug's finding with this symptom, which lasts as long as its plan is the same.
+    pub fn of_declared(DeclaredBug { name, plan, .. }: &DeclaredBug, symptom: &str) -> FindingId {
         FindingId(format!("F-{:06x}", xxh3_64(format!("{name} {symptom} {plan}").as_bytes()) >> 40))
     }
 }

@@ -16,7 +16,7 @@ use crate::triage::parallel::run_all;
 use crate::triage::shrink::is_runaway;
 use crate::triage::vary::reroll;
 use crate::triage::{FailureType, Oracle, ShrunkFailure, TriageError, Wording};
-use reprise_plan::{Action, Catalog, FailureKind, Fault, FaultKind, Plan};
+use reprise_plan::{Action, Catalog, Failure, FailureKind, Fault, FaultKind, Plan};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fmt;
@@ -69,6 +69,15 @@ pub struct Witness {
 }
 
 impl KnownBug {
+    /// What a declaration says of a bug, which takes no run to learn: it needs the faults of its shrunk
+    /// plan, and reaches these probes. Its wording is known only for the `failure` that the plan has.
+    pub fn declared(plan: &Plan, failure: Option<&Failure>, probes: &[String]) -> KnownBug {
+        let (faults, special_faults) = families(plan);
+        let (wordings, probes) =
+            (failure.map(Wording::of).into_iter().collect(), probes.iter().cloned().collect());
+        KnownBug { wordings, faults, special_faults, probes }
+    }
+
     /// Runs a finding's plan and variations, to learn what its bug looks like on the oracle's build.
     pub fn learn(oracle: &dyn Oracle, known: &ShrunkFailure) -> Result<KnownBug, TriageError> {
         let (failure_type, catalog) = (FailureType::of(&known.failure), oracle.catalog());
@@ -113,8 +122,7 @@ impl KnownBug {
             bug.wordings.clear();
         }
 
-        let families = known.plan.faults.iter().map(|it| FaultFamily::of(it.action.kind()));
-        (bug.faults, bug.special_faults) = families.partition(|it| it.is_plain());
+        (bug.faults, bug.special_faults) = families(&known.plan);
         let cut_off = Action::Partition { from: None, one_way: false, clients: false };
         for action in [Action::Crash, Action::Pause, cut_off] {
             let family = FaultFamily::of(action.kind());
@@ -221,6 +229,11 @@ impl KnownBug {
         let missed = self.missed_probes(catalog, run)?;
         Some(format!("it does not reach {}", listed(&missed, " or ")))
     }
+}
+
+/// Those of a plan's faults: the plain ones, and the others.
+fn families(plan: &Plan) -> (BTreeSet<FaultFamily>, BTreeSet<FaultFamily>) {
+    plan.faults.iter().map(|it| FaultFamily::of(it.action.kind())).partition(|it| it.is_plain())
 }
 
 /// Whether `action` leads to the same bug as the plain faults of some failing plans do, as it will

@@ -174,6 +174,23 @@ fn no_fault_that_the_profile_forbids_is_put_in() {
     assert_eq!(seen.verdict, Verdict::Fixed);
 }
 
+#[test]
+fn a_declared_bug_is_known_by_its_plans_faults_and_by_the_probes_that_it_names() {
+    let oracle = failing(|plan| (!plan.faults.is_empty()).then(stale));
+    let paused = short(1, &[Action::Pause]);
+    let hits = oracle.run(&paused).unwrap().outcome.unwrap().probe_hits;
+    let missed = &oracle.catalog().probes[hits.iter().position(|&it| it == 0).unwrap()].name;
+    let is_taken_for_it = |plan: &Plan, probes: &[String]| {
+        let bug = KnownBug::declared(&paused, Some(&stale()), probes);
+        let case = (plan, &FailureType::of(&stale()));
+        let likeness = KnownBug::examine(&[&bug], case, oracle.catalog(), |plan| oracle.run(plan));
+        matches!(likeness.unwrap(), Likeness::Same(_))
+    };
+    assert!(is_taken_for_it(&paused, &[]));
+    assert!(!is_taken_for_it(&short(1, &[Action::Crash]), &[]));
+    assert!(!is_taken_for_it(&paused, std::slice::from_ref(missed)));
+}
+
 /// Learns the bug that a pause leads to, and says whether a crash's failure is taken for it.
 fn is_a_crash_taken_for_a_pause(oracle: &dyn Oracle) -> bool {
     let failing = |action: Action| {

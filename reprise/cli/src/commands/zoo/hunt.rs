@@ -1,6 +1,7 @@
 //! Hunts each bug up to its first shrunk finding, and tables the cost.
 
 use super::{Args, Bug, ROUND};
+use crate::ignored::add_declared_bugs;
 use crate::jobs::interrupted;
 use crate::show::{self, Table, grouped, note};
 use crate::{Answer, Context, Exit};
@@ -50,6 +51,8 @@ pub fn run(cx: &Context, args: &Args, bugs: &[&Bug]) -> Result<Answer> {
             break;
         }
         let build = build.with_context(|| bug.name.clone())?;
+        let mut goal = goal.clone();
+        add_declared_bugs(&mut goal, &build, args.jobs)?;
         let id = state.create_campaign(build.id(), &Runner::new(&build).catalog()?, &goal)?.id;
         reprise_campaign::hunt(&state, id, &build, resources, &interrupted, |progress| {
             spinner.set_message(format!("{}: {} seeds", bug.name, grouped(progress.seeds_checked)));
@@ -58,7 +61,7 @@ pub fn run(cx: &Context, args: &Args, bugs: &[&Bug]) -> Result<Answer> {
 
         let Report { totals, findings, .. } = Report::read(&state, id)?;
         let mut catch = None;
-        if let Some(stored) = findings.into_iter().next() {
+        if let Some(stored) = findings.into_iter().find(|it| !it.finding.ignored) {
             let passes =
                 try_lucks(&clean, &stored.finding.plan, 0..ROUND)?.iter().all(Option::is_none);
             catch = Some((stored, passes));
