@@ -10,6 +10,7 @@
 mod checks;
 mod describe;
 mod fault_budget;
+mod known_bugs;
 pub mod model;
 mod record;
 mod runbook;

@@ -6,10 +6,10 @@ use crate::record::Record;
 use crate::runbook::{self, Runbook, tools};
 use crate::stats::Stats;
 use crate::workload::{ClientOptions, OPERATIONS, OPERATOR_PASSWORD, SWEEP, Workload};
-use crate::{describe, fault_budget};
+use crate::{describe, fault_budget, known_bugs};
 use chainkv_core::{CheckEvent, Config, Message, NODES, Replica, Role, Secrets, Settings, Timer};
 use reprise::linearizability::History;
-use reprise::plan::{PlanError, Setting, Violation};
+use reprise::plan::{DeclaredBug, PlanError, Setting, Violation};
 use reprise::{
     ClientEvent, Clients, Damage, DamageKind, Errand, Host, Inspector, Machines, NodeId,
     Observation, Rng, Setup, Span, Spec, Step, Survival, System, TimerId, Tool,
@@ -91,6 +91,8 @@ impl System for ChainKv {
         ("hot-keys", include_str!("../profiles/hot-keys.toml")),
         ("large-data", include_str!("../profiles/large-data.toml")),
         ("long-rebuilds", include_str!("../profiles/long-rebuilds.toml")),
+        ("overloaded-disks", include_str!("../profiles/overloaded-disks.toml")),
+        ("overloaded-links", include_str!("../profiles/overloaded-links.toml")),
         ("slow-links", include_str!("../profiles/slow-links.toml")),
         ("steady-load", include_str!("../profiles/steady-load.toml")),
     ];
@@ -127,6 +129,10 @@ impl System for ChainKv {
                 .collect(),
             reference_profile: include_str!("../reference.toml"),
         }
+    }
+
+    fn known_bugs() -> Vec<DeclaredBug> {
+        known_bugs::all()
     }
 
     fn machines() -> Machines {

@@ -205,7 +205,7 @@ impl Protocol {
         self.health.peers.busy_links = io.outbox.links.busy();
         self.tick_health(io, now);
         self.probe_links(io, None, now);
-        self.tick_pace(now);
+        self.tick_pace(io, now);
         self.tick_replication(io);
         self.tick_reads(io);
         self.store.free_space.tick(io.host);
@@ -318,6 +318,7 @@ impl Protocol {
             JobOutput::DiskProbed => {
                 let now = io.host.now();
                 self.health.reads.stop(now);
+                sometimes!(io.host, self.health.excuses_read(now), "health.excuses_a_slow_read");
                 self.time_a_read(io, now);
             }
             JobOutput::Checkpointed(result, engine) => {

@@ -38,6 +38,10 @@ impl Pace {
             && self.credit.is_none_or(|credit| credit > 0)
     }
 
+    pub(super) fn is_slowing(&self) -> bool {
+        self.credit.is_some()
+    }
+
     pub(super) fn logged(&mut self, index: u64, bytes: u64) {
         self.uncommitted.push_back((index, bytes));
         self.uncommitted_bytes += bytes;

@@ -293,7 +293,7 @@ impl Protocol {
     }
 
     /// Writes make way for the nodes that are catching up, unless those could not join anyway.
-    pub(super) fn tick_pace(&mut self, now: Instant) {
+    pub(super) fn tick_pace(&mut self, io: &mut Io<'_>, now: Instant) {
         let Some(head) = self.membership.as_mut().filter(|it| it.upstream.is_none()) else {
             return;
         };
@@ -304,6 +304,7 @@ impl Protocol {
             is_sound: it.copy_rate >= self.settings.chunk_bytes
                 && !peers.has_backlog_for(node, now),
         }));
+        sometimes!(io.host, head.pace.is_slowing(), "pace.slows_writes");
     }
 
     pub(super) fn tick_replication(&mut self, io: &mut Io<'_>) {

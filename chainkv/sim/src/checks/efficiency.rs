@@ -6,11 +6,12 @@
 //! under load, and networks and disks so slow that the store's timeouts are bound to go off.
 
 use super::Chains;
+use super::excuses::faults_since;
 use crate::record::Record;
 use chainkv_core::NODES;
 use reprise::linearizability::OpId;
 use reprise::plan::Violation;
-use reprise::{Inspector, Setup, Span};
+use reprise::{Inspector, NodeId, Setup, Span};
 
 pub const PROPERTY: (&str, &str) = (
     "efficiency",
@@ -25,6 +26,9 @@ const WRITES_MIN: u32 = 16;
 const PASS_MAX: Span = Span::millis(100);
 /// Leaves a store room to batch, but is less than the shortest `retry_ms`.
 const SLACK: Span = Span::millis(50);
+
+/// A long sync or job may hold a pipeline up now and then.
+const STALLS_MAX: u32 = 8;
 
 pub struct Efficiency {
     /// The typical time for a write to go from a client, through every disk, and back.
@@ -97,4 +101,16 @@ impl Efficiency {
         );
         Err(record.cite(&[op], Violation::new(PROPERTY.0, "every write is slow", summary)))
     }
+}
+
+/// The replies to pipelines have [stalled](super::Pace::is_stall) so often, though their clients read
+/// at once.
+pub fn check_stalls(world: &dyn Inspector, node: NodeId, stalls: u32) -> Result<(), Violation> {
+    if stalls <= STALLS_MAX || !faults_since(world, Span::ZERO).is_empty() {
+        return Ok(());
+    }
+    let summary =
+        format!("with no faults, replies to pipelines paused {stalls} times, last on {node}");
+    let broken = Violation::new(PROPERTY.0, "a pipeline waits for timers", summary);
+    Err(Violation { nodes: vec![node], ..broken })
 }

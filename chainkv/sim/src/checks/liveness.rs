@@ -15,9 +15,9 @@ use super::{Chains, Pace};
 use crate::record::Record;
 use crate::workload::{Goal, Workload};
 use chainkv_core::{NODES, ReadMode};
-use reprise::Span;
 use reprise::linearizability::OpId;
 use reprise::plan::Violation;
+use reprise::{NodeId, Span};
 use std::mem::discriminant;
 
 pub const PROPERTY: (&str, &str) =
@@ -26,10 +26,11 @@ pub const PROPERTY: (&str, &str) =
 /// Allows for slow clocks, late timers, a slow disk and the network's tail.
 const ANSWER_SLACK: Span = Span::secs(5);
 
-/// `op` has waited this long for its turn's answer, on a connection that no fault has touched.
+/// A command has waited this long for its turn's answer, on a connection that no fault has touched. It
+/// is `op`, unless the history has no place for it.
 pub fn check_answered(
     record: &Record,
-    op: OpId,
+    (node, op): (NodeId, Option<OpId>),
     waited: Span,
     pace: &Pace,
 ) -> Result<(), Violation> {
@@ -38,11 +39,15 @@ pub fn check_answered(
     if waited <= timeout + ANSWER_SLACK.max(pace.network_worst * 4 + Span::secs(2)) {
         return Ok(());
     }
-    let (command, node) = (record.history.input(op), record.details(op).node);
-    let symptom = if command.is_read() { "read never answered" } else { "write never answered" };
+    let (symptom, command) = match op.map(|op| record.history.input(op)) {
+        Some(read) if read.is_read() => ("read never answered", read.to_string()),
+        Some(write) => ("write never answered", write.to_string()),
+        None => ("command never answered", "a command that names no key".into()),
+    };
     let summary =
         format!("{node} has not answered {command} in {waited}; its timeout is {timeout}");
-    Err(record.cite(&[op], Violation::new(PROPERTY.0, symptom, summary)))
+    let broken = Violation { nodes: vec![node], ..Violation::new(PROPERTY.0, symptom, summary) };
+    Err(record.cite(op.as_slice(), broken))
 }
 
 pub fn check_recovered(

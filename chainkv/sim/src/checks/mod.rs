@@ -41,6 +41,7 @@ mod waits;
 
 pub use chains::Chains;
 pub use durable_log::logged_command;
+pub use efficiency::check_stalls;
 pub use endings::{Ending, Endings, Unanswered};
 pub use excuses::{has_low_latency, may_silence};
 pub use pace::Pace;

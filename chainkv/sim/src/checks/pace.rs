@@ -25,6 +25,7 @@ pub struct Pace {
     pub network_worst: Span,
     sync: Span,
     read: Span,
+    job: Span,
 }
 
 impl Pace {
@@ -37,6 +38,7 @@ impl Pace {
             network_worst: micros("network_tail_us").max(network * 2),
             sync: micros("sync_latency_us"),
             read: micros("read_latency_us"),
+            job: micros("job_latency_us"),
         }
     }
 
@@ -49,6 +51,12 @@ impl Pace {
     pub fn fits_read(&self, keys: usize, value_bytes: usize) -> bool {
         let reads = keys as u64 * (READS_PER_KEY + value_bytes as u64 / BYTES_PER_READ);
         self.network * HOPS + self.read * reads <= self.timeout
+    }
+
+    /// Whether a pause between two replies is far longer than a command's messages, reads and jobs take.
+    pub fn is_stall(&self, pause: Span) -> bool {
+        let work = self.network * HOPS + self.sync + self.job + self.read * 512;
+        pause > (work * 10 + self.network_worst).max(Span::millis(100))
     }
 
     /// Whether round trips are short enough to grant a lease.

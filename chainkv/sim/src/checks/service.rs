@@ -13,6 +13,9 @@ use reprise::{Operation, Service, ServiceLimits, Span, Tolerance};
 
 /// One megabit. Nothing is promised of a network that is thinner all over.
 const BYTES_PER_SECOND_MIN: u64 = 125_000;
+/// Nor of one whose disks or links are all slower than this.
+const SYNC_MAX: Span = Span::millis(200);
+const HOP_MAX: Span = Span::millis(50);
 const NOT_YET: Span = Span::micros(u64::MAX / 2);
 
 pub struct ServiceRecord {
@@ -107,6 +110,12 @@ pub fn tolerance(action: &Action) -> Tolerance {
             queue_bytes: None,
             ..
         }) => Tolerance::Shortage,
+        Action::DiskSlow { by } if *by <= SYNC_MAX => Tolerance::Shortage,
+        Action::Reorder {
+            pick: Pick { per_million: Chance::CERTAIN, kind: None, longer_than: None, .. },
+            by,
+            at_least,
+        } if by == at_least && *by <= HOP_MAX => Tolerance::Shortage,
         Action::ReadSlow { by } if *by <= Span::millis(4 * Settings::default().slow_ms) => {
             Tolerance::Excuse
         }

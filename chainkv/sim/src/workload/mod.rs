@@ -27,7 +27,7 @@ use hasty_operator::HastyOperator;
 use operator::Operator;
 use reprise::linearizability::OpId;
 use reprise::plan::{PlanError, Violation};
-use reprise::{Arrival, ClientEvent, Clients, Setup, Span};
+use reprise::{Arrival, ClientEvent, Clients, NodeId, Setup, Span};
 use scanner::Scanner;
 use shaped::ShapedClients;
 use status_client::StatusClient;
@@ -79,6 +79,7 @@ pub struct Workload {
     /// The same for an operator who forces only while most of the chain's processes are gone.
     recover_every: Span,
     calm_at: Span,
+    pace: Pace,
     /// By how much the store's timeout exceeds the time that the simulator allows after progress.
     overtime: Span,
     /// Arrivals that wait for first boot.
@@ -118,6 +119,7 @@ impl Workload {
             recover_every: Span::millis(setup.settings["recover_every_ms"]),
             scan_every: Span::millis(setup.settings["scan_every_ms"]),
             calm_at: setup.calm_at,
+            pace,
             overtime: pace.timeout.saturating_sub(setup.ends_at.saturating_sub(setup.calm_at) / 2),
             held: Vec::new(),
             answered: Vec::new(),
@@ -211,18 +213,28 @@ impl Workload {
                 }
             }
             ClientEvent::Closed(conn) if self.operator.owns(conn) => self.operator.closed(conn),
+            ClientEvent::Closed(conn)
+                if let Some(scanner) = self.scanner.as_mut().filter(|it| it.conn == conn) =>
+            {
+                scanner.closed()
+            }
             ClientEvent::Closed(conn) => self.connections.closed(clients, record, chains, conn),
             ClientEvent::Timer(SENDING) => self.connections.poll_sending(clients, record),
             ClientEvent::Timer(SWEEP) => {
                 clients.set_timer(SWEEP, SWEEP_EVERY);
-                self.scanner.iter_mut().for_each(|scanner| scanner.resume(clients, record));
+                if let Some(scanner) = &mut self.scanner {
+                    let answered = scanner.resume(clients, record, (chains, &self.pace));
+                    clients.reported(answered)?;
+                }
                 self.connections.sweep(clients, record, chains)?;
             }
             ClientEvent::Timer(SCAN) => {
-                self.scanner.take().into_iter().for_each(|scanner| clients.close(scanner.conn));
                 if clients.now() < self.calm_at {
                     clients.set_timer(SCAN, self.scan_every);
-                    self.scanner = Scanner::begin(clients, record, &self.generator, self.password);
+                }
+                if !self.scanner.as_ref().is_some_and(|it| it.is_owed(clients, chains, &self.pace))
+                {
+                    self.scan_anew(clients, record, None);
                 }
             }
             ClientEvent::Timer(RESTART) => {
@@ -272,11 +284,22 @@ impl Workload {
         Ok(())
     }
 
+    fn scan_anew(&mut self, clients: &mut dyn Clients, record: &mut Record, node: Option<NodeId>) {
+        self.scanner.take().into_iter().for_each(|scanner| clients.close(scanner.conn));
+        if clients.now() < self.calm_at {
+            self.scanner = Scanner::begin(clients, record, &self.generator, self.password, node);
+        }
+    }
+
     fn issue(&mut self, clients: &mut dyn Clients, record: &mut Record, mut arrival: Arrival) {
         if let Some(directed) = arrival.directed {
             let parts = (&mut self.connections, &mut self.generator);
             return self.directed.issue(clients, record, parts, directed, &mut arrival.rng);
         } else if let Some(shape) = arrival.shape {
+            // Clients that crowd one node must do no harm to a bystander there.
+            if shape.node.is_some() && self.scanner.is_none() {
+                self.scan_anew(clients, record, shape.node);
+            }
             let parts = (&mut self.connections, &mut self.generator);
             return self.shaped.issue(clients, record, parts, arrival, shape);
         }

@@ -6,16 +6,16 @@
 
 use super::generator::Generator;
 use super::resp::{self, Frame, Frames, NoFrame};
-use crate::checks::replies;
+use crate::checks::{Chains, Pace, liveness, may_silence, replies};
 use crate::model::{Command, Key, Keys, Reply, parse_integer};
 use crate::record::{Details, EventTime, FIRST_OWN_CLIENT, Record};
 use chainkv_core::{NODES, ReadMode};
 use reprise::linearizability::{OpId, Outcome};
 use reprise::plan::Violation;
-use reprise::{Clients, ConnId, NodeId};
+use reprise::{Clients, ConnId, Inspector, NodeId, Span};
 
 const CLIENT: u32 = FIRST_OWN_CLIENT + 50;
-const PAGES_PER_PAUSE: u64 = 8;
+const PAGES_PER_PAUSE: u64 = 4;
 
 pub struct Scanner {
     pub conn: ConnId,
@@ -30,37 +30,89 @@ pub struct Scanner {
     page: Option<(OpId, String)>,
     /// The cursor of the next page, while the client takes its time over the last.
     paused_at: Option<i64>,
+    /// When it sent the command that is unanswered.
+    asked_at: Option<Span>,
+    has_asked_size: bool,
+    /// In seconds. It is longer for a bystander, so that others get much done meanwhile.
+    usual_pause: u64,
 }
 
 impl Scanner {
-    /// Begins a scan through a random node, if there is anything to list.
+    /// Begins a scan through this node or a random one, if there is anything to list.
     pub fn begin(
         clients: &mut dyn Clients,
         record: &mut Record,
         generator: &Generator,
         password: Option<&str>,
+        node: Option<NodeId>,
     ) -> Option<Scanner> {
         let mut used =
             Vec::from_iter(generator.touched_groups().iter().flat_map(|it| it.iter().copied()));
         used.sort_by_cached_key(Key::rank_by_name);
         used.first()?;
         let lasting = used.iter().copied().filter(|&key| generator.lasts(key)).collect();
-        let node = NodeId(clients.rng(CLIENT).below(NODES as u64) as u8);
+        let usual_pause = if node.is_some() { 5 } else { 1 };
+        let node = node.unwrap_or(NodeId(clients.rng(CLIENT).below(NODES as u64) as u8));
         let conn = clients.connect(CLIENT, node);
         if let Some(password) = password {
             resp::say(clients, conn, &format!("AUTH {password}"));
             record.count_command(conn, None);
         }
-        let (unread, listed) = Default::default();
-        let mut scanner =
-            Scanner { conn, node, unread, used, lasting, listed, page: None, paused_at: None };
+        let (unread, listed, page, paused_at, asked_at, has_asked_size) = Default::default();
+        let mut scanner = Scanner {
+            conn,
+            node,
+            unread,
+            used,
+            lasting,
+            listed,
+            page,
+            paused_at,
+            asked_at,
+            has_asked_size,
+            usual_pause,
+        };
         scanner.ask(clients, record, 0);
         Some(scanner)
     }
 
+    /// Whether its node owes it an answer, which no fault can have held up.
+    pub fn is_owed(&self, world: &dyn Inspector, chains: &Chains, pace: &Pace) -> bool {
+        self.asked_at.is_some_and(|at| {
+            let since = at.saturating_sub(pace.network_worst * 2);
+            chains.has_run_since(self.node, since) && !may_silence(world, self.node, since)
+        })
+    }
+
+    pub fn closed(&mut self) {
+        (self.asked_at, self.paused_at) = (None, None);
+    }
+
     /// To be called every second or so.
-    pub fn resume(&mut self, clients: &mut dyn Clients, record: &mut Record) {
-        self.paused_at.take().into_iter().for_each(|cursor| self.ask(clients, record, cursor));
+    pub fn resume(
+        &mut self,
+        clients: &mut dyn Clients,
+        record: &mut Record,
+        (chains, pace): (&Chains, &Pace),
+    ) -> Result<(), Violation> {
+        if let Some(cursor) =
+            self.paused_at.take_if(|_| clients.rng(CLIENT).below(self.usual_pause) == 0)
+        {
+            self.ask(clients, record, cursor);
+        }
+        let waited = clients.now() - self.asked_at.unwrap_or(clients.now());
+        let oldest = (self.node, self.page.as_ref().map(|&(op, _)| op));
+        let Err(late) = liveness::check_answered(record, oldest, waited, pace) else {
+            return Ok(());
+        };
+        let is_owed = self.is_owed(clients, chains, pace);
+        self.asked_at = None;
+        if is_owed { Err(late) } else { Ok(()) }
+    }
+
+    fn ask_size(&mut self, clients: &mut dyn Clients) {
+        resp::say(clients, self.conn, "DBSIZE");
+        (self.page, self.asked_at, self.has_asked_size) = (None, Some(clients.now()), true);
     }
 
     fn ask(&mut self, clients: &mut dyn Clients, record: &mut Record, cursor: i64) {
@@ -80,7 +132,7 @@ impl Scanner {
             hint: None,
         };
         let op = record.call(self.conn, Command::Exists(Keys::from_iter([*key])), details);
-        self.page = Some((op, key.to_string()));
+        (self.page, self.asked_at) = (Some((op, key.to_string())), Some(clients.now()));
     }
 
     pub fn received(
@@ -99,13 +151,19 @@ impl Scanner {
         let (mut frames, node) = (Frames(&unread), self.node);
         loop {
             match frames.take() {
-                // After an error, such as a timeout, the scan is given up.
                 Ok(Frame::Status(b"OK")) => {}
-                Ok(Frame::Error(text)) if text.starts_with(b"UNAVAILABLE") => {}
+                // After an error, such as a timeout, the scan is given up.
+                Ok(Frame::Error(text)) if text.starts_with(b"UNAVAILABLE") => {
+                    self.asked_at = None;
+                    if !self.has_asked_size {
+                        self.ask_size(clients);
+                    }
+                }
                 Ok(Frame::Array(parts)) if let Some((cursor, keys)) = parse_page(parts) => {
                     self.page_arrived(clients, record, cursor, keys)?
                 }
                 Ok(Frame::Integer(size)) if self.page.is_none() => {
+                    self.asked_at = None;
                     let most = generator.touched_groups().iter().flat_map(|it| &it[..]).count();
                     if !(self.lasting.len()..=most + NODES).contains(&(size as usize)) {
                         return Err(self.broken("wrong DBSIZE", format!("counted {size} keys")));
@@ -127,6 +185,7 @@ impl Scanner {
         keys: Vec<String>,
     ) -> Result<(), Violation> {
         let Some((op, name)) = self.page.take() else { return Ok(()) };
+        self.asked_at = None;
         let is_first = record.commands(self.conn).iter().flatten().next() == Some(&op);
         let is_on_page = (is_first || keys.first().is_some_and(|first| *first <= name))
             && (cursor == 0 || keys.last() >= Some(&name));
@@ -147,7 +206,7 @@ impl Scanner {
             }
             return Ok(());
         }
-        resp::say(clients, self.conn, "DBSIZE");
+        self.ask_size(clients);
         let place =
             |key: &Key| self.listed.binary_search_by_key(&key.rank_by_name(), Key::rank_by_name);
         match self.lasting.iter().find(|key| place(key).is_err()) {

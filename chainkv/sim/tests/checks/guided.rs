@@ -41,6 +41,9 @@ fn a_search_draws_on_every_shipped_profile_unless_the_user_limits_the_runs() {
     };
     let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/profiles")).unwrap();
     let names = files.map(|it| it.unwrap().file_name().to_str().unwrap().replace(".toml", ""));
-    assert_eq!(variants("name = 'mine'"), names.chain(["operators".into()]).collect());
+    assert_eq!(
+        variants("name = 'mine'"),
+        names.chain(["operators", "service"].map(String::from)).collect()
+    );
     assert_eq!(variants("faults.freeze.percent = 0"), BTreeSet::new());
 }

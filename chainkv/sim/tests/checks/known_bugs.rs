@@ -1,23 +1,28 @@
-//! The store's open bugs. When one is fixed, move its plan to `regressions`, and stop ignoring it.
+//! The store's open bugs, as it declares them.
 
 use crate::run;
 use chainkv_sim::ChainKv;
 use reprise::plan::{Plan, Seed};
-use reprise::{Profile, expand};
-use std::collections::BTreeSet;
+use reprise::{Profile, System, catalog, expand};
 
 #[test]
-fn the_profile_ignores_just_the_symptoms_that_the_known_bugs_still_show() {
-    let ignored = expand::<ChainKv>(&Profile::reference::<ChainKv>(), Seed(0)).report.ignore;
-    let mut unshown: BTreeSet<String> = ignored.into_iter().map(|it| it.symptom).collect();
-    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/known-bugs")).unwrap() {
-        let plan =
-            Plan::from_json(&std::fs::read_to_string(file.unwrap().path()).unwrap()).unwrap();
-        let [known] = &plan.report.ignore[..] else { panic!("no one symptom: {}", plan.note) };
-        let shows =
-            |luck| run::<ChainKv>(&Plan { luck: Seed(luck), ..plan.clone() }).ignored.is_some();
-        assert!((0..32).any(shows), "this no longer shows: {}", plan.note);
-        assert!(unshown.remove(&known.symptom), "the profile does not ignore {}", known.symptom);
+fn each_declared_bug_still_shows_and_reaches_its_probes() {
+    let probes = catalog::<ChainKv>().probes;
+    for bug in ChainKv::known_bugs() {
+        let plan = Plan::from_json(&bug.plan).unwrap();
+        let mut runs =
+            (0..32).map(|luck| run::<ChainKv>(&Plan { luck: Seed(luck), ..plan.clone() }));
+        let shown = runs
+            .find(|it| it.violation.iter().any(|it| bug.symptoms().any(|own| *own == it.symptom)));
+        let shown = shown.unwrap_or_else(|| panic!("{} no longer shows", bug.name));
+        for probe in &bug.probes {
+            let place = probes.iter().position(|it| it.name == *probe).unwrap();
+            assert!(shown.probe_hits[place] > 0, "{} does not reach {probe}", bug.name);
+        }
     }
-    assert_eq!(unshown, BTreeSet::new());
+}
+
+#[test]
+fn the_reference_profile_ignores_no_symptom() {
+    assert_eq!(expand::<ChainKv>(&Profile::reference::<ChainKv>(), Seed(0)).report.ignore, []);
 }

@@ -21,7 +21,7 @@ fn ends_process(fault: &Fault) -> bool {
 }
 
 /// Whether it limits something that an idle system hardly uses.
-pub(crate) fn needs_load(action: &Action) -> bool {
+pub(super) fn needs_load(action: &Action) -> bool {
     use FaultKind::*;
     matches!(
         action.kind(),

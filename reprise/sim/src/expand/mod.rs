@@ -11,7 +11,6 @@ mod mutate;
 mod schedule;
 
 pub(crate) use actions::later_call;
-pub(crate) use load::needs_load;
 pub(crate) use mutate::{Moment, Mutator, READ_BACK_KEYS_MAX, is_event, reaction_time};
 
 use crate::digest::hash_bytes;

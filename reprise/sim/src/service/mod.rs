@@ -5,8 +5,9 @@
 //! differ only from the first fault on, under several lucks. It fails only if it is far worse than
 //! each. Twins are made from the plan alone, so the verdict still depends on nothing else.
 //!
-//! `phases` finds when the limits hold, and `lapses` measures. See `journal/service-during-faults.md`.
+//! `phases` finds when the limits hold, `lapses` measures, and `causes` words the symptom. See `journal/service-during-faults.md`.
 
+mod causes;
 mod lapses;
 mod phases;
 
@@ -14,11 +15,11 @@ pub(crate) use phases::Struck;
 
 use crate::luck::mix;
 use crate::{AVAILABILITY, Operation, Service};
+use causes::Cause;
 use lapses::{Demand, Lapse};
 use phases::Phase;
-use reprise_plan::{
-    Action, Fault, FaultKind, LuckChange, Plan, Seed, Span, Target, Violation, Window,
-};
+use reprise_plan::{Action, Fault, LuckChange, Plan, Seed, Span, Target, Violation, Window};
+use std::collections::BTreeSet;
 
 /// The first has the run's own luck.
 const TWINS: u64 = 3;
@@ -97,7 +98,7 @@ impl Case<'_> {
             lapse = self.measure(self.service, usual);
         }
         let is_far_worse = lapse.length > self.allowed(twins_worst);
-        is_far_worse.then(|| self.violation(lapse, twins_worst, usual))
+        is_far_worse.then(|| self.violation(self.cause(run_twin, usual), lapse, twins_worst, usual))
     }
 
     /// The longest lapse that passes, given the twins' longest.
@@ -182,40 +183,42 @@ impl Case<'_> {
         twin
     }
 
-    /// The subtlest of the faults, which is the likeliest to have gone unnoticed. A symptom that named
-    /// them all would split one bug into a finding for each fault that happened to come with it.
-    fn cause(&self) -> String {
-        use FaultKind::*;
-        let has = |kinds: &[FaultKind]| {
-            let mut faults = self.phase.episode.faults.iter();
-            faults.any(|&it| kinds.contains(&self.plan.faults[it].action.kind()))
+    /// The subtlest of the faults that the lapse needs, which is the likeliest to have gone unnoticed. A
+    /// symptom that named them all would split one bug into a finding for each fault that came with it.
+    fn cause(&self, run_twin: RunTwin<'_>, usual: Span) -> String {
+        let faults = &self.phase.episode.faults;
+        let cause_of =
+            |fault: usize| Cause::of(&self.plan.faults[fault].action, &self.phase.episode);
+        let causes = BTreeSet::from_iter(faults.iter().map(|&it| cause_of(it)));
+        let mut is_needed = |cause: &&Cause| {
+            let mut plan = self.plan.clone();
+            let is_left_out = |it: &usize| faults.contains(it) && cause_of(*it) <= **cause;
+            let kept = (0..).zip(&self.plan.faults).filter(|(it, _)| !is_left_out(it));
+            plan.faults = kept.map(|(_, fault)| fault.clone()).collect();
+            causes.last() == Some(cause)
+                || run_twin(&plan, self.during().until).is_none_or(|mut twin| {
+                    twin.operations.sort_by_key(|it| it.sent_at);
+                    self.measure(&twin, usual).length <= self.limit()
+                })
         };
-        let causes: [(&[FaultKind], _); 6] = [
-            (&[Throttle], "a narrow link"),
-            (&[CpuSlow], "a slow processor"),
-            (&[Loss, Corrupt, Clog], "a lossy link"),
-            (&[Reorder, Swizzle], "a slow link"),
-            (&[ThrottleDisk, ReadSlow, DiskSlow], "a slow disk"),
-            (&[DiskStall, JobStall], "a stalled disk"),
-        ];
-        match (self.phase.shortage, causes.into_iter().find(|(kinds, _)| has(kinds))) {
-            (Some(shortage), _) => format!("a failure, with {shortage} everywhere"),
-            (None, cause) => cause.map_or("a failure", |(_, words)| words).into(),
+        let cause = *causes.iter().find(|it| is_needed(it)).expect("an episode has faults");
+        match self.phase.shortage.filter(|_| cause > Cause::ErraticNode) {
+            Some(shortage) => format!("a failure, with {shortage} everywhere"),
+            None => cause.words().into(),
         }
     }
 
-    fn violation(&self, lapse: Lapse, twins_worst: Span, usual: Span) -> Violation {
+    fn violation(&self, cause: String, lapse: Lapse, twins_worst: Span, usual: Span) -> Violation {
         let episode = &self.phase.episode;
         let (Lapse { from, until, length }, limit) = (lapse, self.limit());
         // The kind of operation is no part of the symptom, since one bug mostly harms them all.
         let (symptom, what) = match self.rule {
             Rule::Stop(kind) => {
-                ("service stops for too long after", format!("no {kind} succeeded for {length}"))
+                ("service stops for too long after", format!("{kind} stopped for {length}"))
             }
-            Rule::Slowdown(kind) => (
-                "service stays slow after",
-                format!("{kind} failed, or took far longer than the usual {usual}, for {length}"),
-            ),
+            Rule::Slowdown(kind) => {
+                ("service stays slow after", format!("{kind} were slow for {length}"))
+            }
             Rule::Rejoining => {
                 ("load keeps a node out after", format!("some node stayed out for {length}"))
             }
@@ -232,6 +235,9 @@ impl Case<'_> {
         };
         let mut evidence =
             vec![format!("{twin}, that lasted at most {twins_worst} under {TWINS} lucks")];
+        if let Rule::Slowdown(_) = self.rule {
+            evidence.push(format!("most failed, or took far longer than the usual {usual}"));
+        }
 
         let asked = self.demand(self.service, Window { from, until }).operations;
         let mut shown = vec![0, asked.len() / 2, asked.len().saturating_sub(1)];
@@ -239,12 +245,13 @@ impl Case<'_> {
         let shown = || shown.iter().filter_map(|&nth| asked.get(nth));
         evidence.extend(shown().map(describe));
         let symptom = match self.rule {
-            // A system that acts late has another bug than one that does not act, whatever the fault.
-            Rule::Slowdown(_) if length < limit * 3 / 2 => {
-                "service stays slow a little too long".into()
+            // A system that acts late has another bug than one that does not act.
+            Rule::Stop(_) | Rule::Slowdown(_) if length < limit * 4 / 3 => {
+                "service is back late after"
             }
-            _ => format!("{symptom} {}", self.cause()),
+            _ => symptom,
         };
+        let symptom = format!("{symptom} {cause}");
         Violation {
             evidence,
             nodes,

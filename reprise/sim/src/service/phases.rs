@@ -2,7 +2,8 @@
 //!
 //! An *episode* is a series of faults that began when the system was well, with no time between them
 //! to get well again. It counts while all its faults can be put down to a few nodes, whatever their
-//! kinds and times. Each new fault begins a *phase*, and the limits apply to each phase.
+//! kinds and times. Each new fault begins a *phase*, unless it only repeats the last after a moment.
+//! The limits apply to each phase.
 
 use crate::world::NodeSet;
 use crate::{Service, Tolerance};
@@ -34,6 +35,8 @@ pub(super) struct Episode {
     pub during: Window,
     /// Their places in the plan.
     pub faults: Vec<usize>,
+    /// The nodes at which the links end that they affect.
+    pub receivers: NodeSet,
     /// Each set of few enough nodes without which no fault would be left.
     culprits: Vec<NodeSet>,
 }
@@ -55,6 +58,7 @@ impl Episode {
     fn add(&mut self, fault: &Struck, sides: &[NodeSet], nodes_max: u32) {
         self.during.until = self.during.until.max(fault.during.until);
         self.faults.push(fault.index);
+        self.receivers = self.receivers.iter().chain(fault.far_side.iter()).collect();
         for earlier in std::mem::take(&mut self.culprits) {
             for side in sides {
                 let both: NodeSet = earlier.iter().chain(side.iter()).collect();
@@ -94,22 +98,42 @@ pub(super) fn phases(plan: &Plan, struck: &[Struck], service: &Service) -> Vec<P
             (Tolerance::Failure | Tolerance::Shortage, false) => {
                 failures.push((Struck { during, ..*fault }, sides))
             }
-            (Tolerance::Shortage, true) => others.push((during, Some(action.kind()))),
+            (Tolerance::Shortage, true) => {
+                // One that follows another of its kind at once only makes that longer.
+                let lacks = Some(action.kind());
+                match others.iter_mut().find(|it| it.1 == lacks && it.0.until >= during.from) {
+                    Some((earlier, _)) => earlier.until = earlier.until.max(during.until),
+                    None => others.push((during, lacks)),
+                }
+            }
             (Tolerance::Failure | Tolerance::Excuse, _) => others.push((during, None)),
         }
     }
     failures.sort_by_key(|(fault, ..)| fault.during.from);
 
-    let (mut phases, mut latest) = (Vec::new(), None::<Episode>);
+    // A fault that comes back within a moment has left the system no time to take its node back.
+    let goes_on = |nth: usize| {
+        let Some([(last, _), (next, _)]) = failures.get(nth.max(1) - 1..=nth) else { return false };
+        let what = |it: &Struck| (it.nodes, it.far_side, &plan.faults[it.index].action);
+        what(last) == what(next) && next.during.from < last.during.until + service.limits.slow_by
+    };
+
+    let (mut phases, mut latest, mut from) = (Vec::new(), None::<Episode>, Span::ZERO);
     for (nth, (fault, sides)) in failures.iter().enumerate() {
-        let from = fault.during.from;
-        latest.take_if(|episode| episode.during.until + recovery <= from);
+        latest.take_if(|episode| episode.during.until + recovery <= fault.during.from);
         let episode = latest.get_or_insert_with(|| Episode {
             during: fault.during,
             faults: Vec::new(),
+            receivers: NodeSet::default(),
             culprits: vec![NodeSet::default()],
         });
         episode.add(fault, sides, nodes_max);
+        if !goes_on(nth) {
+            from = fault.during.from;
+        }
+        if goes_on(nth + 1) {
+            continue;
+        }
 
         let began = episode.during.from;
         let next = failures.get(nth + 1).map_or(plan.calm_at, |(it, ..)| it.during.from);

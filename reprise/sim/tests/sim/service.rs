@@ -149,7 +149,7 @@ fn a_store_must_do_without_a_node_that_is_dead_or_slow() {
         run(&plan).violation.map(|it| it.symptom)
     };
     assert_eq!((impatient(2, &death()), impatient(1, &slow)), (None, None));
-    assert_eq!(impatient(2, &slow).unwrap(), "service stays slow after a slow link");
+    assert_eq!(impatient(2, &slow).unwrap(), "service stays slow after a node's erratic links");
     assert_eq!(symptom(&[fault("1s", "200ms", 2, json!("crash"))]), None);
 }
 
@@ -157,7 +157,26 @@ fn a_store_must_do_without_a_node_that_is_dead_or_slow() {
 fn faults_of_any_kinds_and_times_are_one_failure_if_one_node_explains_them() {
     let inbound = json!({ "loss": { "per_million": 1_000_000, "to": { "nodes": [2] } } });
     let faults = [fault("900ms", "50ms", 2, json!("pause")), fault("1001ms", "3s", 0, inbound)];
-    assert_eq!(symptom(&faults).unwrap(), "service stops for too long after a lossy link");
+    assert_eq!(
+        symptom(&faults).unwrap(),
+        "service stops for too long after blocked messages on one link"
+    );
+}
+
+#[test]
+fn a_symptom_names_no_fault_that_the_lapse_does_without() {
+    let idle = fault("990ms", "3s", 2, json!({ "cpu_slow": { "by": "50us" } }));
+    assert_eq!(symptom(&[idle, death()]).unwrap(), "service stops for too long after a failure");
+}
+
+#[test]
+fn a_node_that_runs_for_only_a_moment_at_a_time_is_one_failure() {
+    let pauses = |lasts| {
+        let starts = (0..10).map(|nth| format!("{}ms", 1_000 + nth * 300));
+        Vec::from_iter(starts.map(|at| fault(&at, lasts, 2, json!("pause"))))
+    };
+    assert_eq!(symptom(&pauses("296ms")).unwrap(), "service stays slow after repeated pauses");
+    assert_eq!(symptom(&pauses("200ms")), None);
 }
 
 #[test]

@@ -354,6 +354,12 @@ impl Health {
             + self.usual(now, |it| it.read_ms) * TIMES_USUAL * queue
     }
 
+    /// Whether the latest read was slow, and only the usual time or this node's own lookups excuse it.
+    pub(super) fn excuses_read(&self, now: Instant) -> bool {
+        let alone = Span::millis(self.settings.slow_ms) * TIMES_USUAL;
+        (alone..=self.read_max(now)).contains(&self.reads.latency(now))
+    }
+
     fn sync_max(&self, now: Instant) -> Span {
         Span::millis(self.settings.slow_ms) + self.usual(now, |it| it.sync_ms) * TIMES_USUAL
     }

@@ -4,7 +4,9 @@ mod pipelines;
 
 use super::ClientOptions;
 use super::resp::{self, Frame, Frames, NoFrame};
-use crate::checks::{Chains, Ending, Endings, Pace, Unanswered, liveness, may_silence, replies};
+use crate::checks::{
+    Chains, Ending, Endings, Pace, Unanswered, check_stalls, liveness, may_silence, replies,
+};
 use crate::model::Command;
 use crate::record::{Details, EventTime, Record, queues_id};
 use chainkv_core::{NODES, ReadMode};
@@ -97,6 +99,9 @@ pub struct Connections {
     sending: Vec<ConnId>,
     /// The clients that have ever done so.
     late_readers: BTreeSet<u32>,
+    /// When a pipeline last had a reply, and how often none had one for longer than delays explain.
+    pipeline_heard_at: Span,
+    stalls: u32,
     buffer: Vec<u8>,
     single_use_id: i64,
     calm_at: Span,
@@ -115,6 +120,8 @@ impl Connections {
             open,
             sending,
             late_readers,
+            pipeline_heard_at: Span::ZERO,
+            stalls: 0,
             buffer,
             single_use_id,
             calm_at,
@@ -318,6 +325,15 @@ impl Connections {
         let (mut failed, mut is_turned_away) = (false, false);
         // A clock that runs fast shortens the timeout a little.
         let is_early = |sent_at: Span| now.at < sent_at + self.pace.timeout * 9 / 10;
+        if let Some(pipeline) = &connection.pipeline {
+            // While other pipelines are answered, it may only be waiting for its turn.
+            let since = std::mem::replace(&mut self.pipeline_heard_at, now.at);
+            let pause = now.at.saturating_sub(since.max(connection.waiting_since));
+            if pipeline.reads_at_once && self.pace.is_stall(pause) {
+                self.stalls += 1;
+                self.grievances.extend(check_stalls(clients, node, self.stalls).err());
+            }
+        }
         connection.hear(now.at);
         loop {
             let unread = frames.0;
@@ -348,9 +364,14 @@ impl Connections {
                         record.history.give_up(op);
                         connection.has_had_unknown = true;
                     }
-                    is_turned_away |= is_refusal
-                        && !connection.has_had_unknown
-                        && is_early(record.details(op).called.at);
+                    // A read fails together with a write behind it, whose own reply tells why.
+                    let is_write = |&op: &OpId| !record.history.input(op).is_read();
+                    let mut later = record.commands(conn)[connection.answered..].iter().flatten();
+                    is_turned_away = is_turned_away
+                        || (is_refusal
+                            && !connection.has_had_unknown
+                            && is_early(record.details(op).called.at)
+                            && (is_write(&op) || !later.any(is_write)));
                     record.end(op, outcome, now);
                 }
                 Some(None) if matches!(frame, Frame::Status(b"OK" | b"QUEUED")) => {}
@@ -458,7 +479,10 @@ impl Connections {
             }
             let Some(connection) = &self.open[conn.0 as usize] else { continue };
             let unanswered = &record.commands(conn)[connection.answered..];
-            let Some(&oldest) = unanswered.iter().flatten().next() else { continue };
+            if unanswered.is_empty() {
+                continue;
+            }
+            let oldest = (connection.node, unanswered.iter().flatten().next().copied());
             let waited = now.saturating_sub(connection.waiting_since);
             let timeout = TIMEOUTS[connection.lane.client as usize % TIMEOUTS.len()];
             let is_owed = || {

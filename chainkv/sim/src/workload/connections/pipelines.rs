@@ -13,6 +13,7 @@ const PATIENCE: Span = Span::secs(5);
 pub(super) struct Pipeline {
     /// Whether it stood still until its client gave in, and read.
     pub was_deadlocked: bool,
+    pub reads_at_once: bool,
     pub sending: Option<Sending>,
 }
 
@@ -43,7 +44,8 @@ impl Connections {
             self.late_readers.insert(client);
             Sending { reads_after, progress: (0, 0), progress_at: clients.now() }
         });
-        self.connection(conn).pipeline = Some(Pipeline { was_deadlocked: false, sending });
+        self.connection(conn).pipeline =
+            Some(Pipeline { was_deadlocked: false, reads_at_once: sending.is_none(), sending });
     }
 
     /// Whether this client reads nothing while it sends.
@@ -58,7 +60,7 @@ impl Connections {
             PATIENCE.max(self.pace.timeout + Span::secs(1)) + self.pace.network_worst * 2;
         self.sending.retain(|&conn| {
             let Some(connection) = &mut self.open[conn.0 as usize] else { return false };
-            let Some(Pipeline { was_deadlocked, sending: Some(sending) }) =
+            let Some(Pipeline { was_deadlocked, sending: Some(sending), .. }) =
                 &mut connection.pipeline
             else {
                 return false;

@@ -213,6 +213,22 @@ impl<'a> Mutator<'a> {
         }
     }
 
+    /// Draws an action's delay or rate again, from the milder half of its range.
+    pub fn soften(&mut self, action: &mut Action) {
+        let (rule, rng) = (&self.swarm.rules.faults[&action.kind()], &mut self.rng);
+        let middle = |low: u64, high: u64| low.max(1).saturating_mul(high).isqrt().clamp(low, high);
+        if let Some((rate, range)) = action.rate_mut().zip(rule.bytes_per_second) {
+            *rate = Range { low: middle(range.low, range.high), ..range }.log_uniform(rng);
+        } else if let Action::Reorder { by, .. }
+        | Action::DiskSlow { by }
+        | Action::ReadSlow { by }
+        | Action::CpuSlow { by } = action
+        {
+            let high = Span::micros(middle(rule.by.low.as_micros(), rule.by.high.as_micros()));
+            *by = rounded(Range { low: rule.by.low.max(high / 8), high }.log_uniform(rng));
+        }
+    }
+
     /// Usually makes a rollback go back to the time of an earlier fault, so that the node forgets
     /// what followed it.
     pub fn aim_rollback(&mut self, action: &mut Action, at: Span) {

@@ -124,12 +124,12 @@ impl<'a> Mutator<'a> {
         }
     }
 
-    /// Puts most delays and half of the other settings back to their defaults, where the profile
-    /// allows that, since systems promise most under those. Nothing is read back.
-    pub fn make_well(&mut self) {
+    /// Puts most delays back to their defaults, where the profile allows that, since systems promise
+    /// most under those. Of the other settings, this share is kept. Nothing is read back.
+    pub fn make_well(&mut self, kept_percent: u32) {
         let Plan { settings, fixed_settings, workload, .. } = &mut self.plan;
         settings.retain(|name, _| {
-            let percent = if crate::settings::is_delay(name) { 15 } else { 50 };
+            let percent = if crate::settings::is_delay(name) { 15 } else { kept_percent };
             fixed_settings.contains(name) || self.rng.percent(percent)
         });
         workload.read_after_write = None;

@@ -4,6 +4,7 @@
 //! length and number each occur, and never all at once, which would make a run very slow.
 
 use super::Mutator;
+use crate::profile::Range;
 use reprise_plan::{Burst, NodeId, Shape, Span};
 
 /// Clients that send only once all do so within this time.
@@ -35,7 +36,7 @@ impl Mutator<'_> {
         shape: Shape,
         bytes_per_second: Option<u64>,
     ) {
-        let seconds = lasts.as_micros().div_ceil(1_000_000).max(1);
+        let seconds = seconds(lasts);
         let operations = self.operations(shape, bytes_per_second.map(|rate| rate * seconds));
         let (rules, per_second) = (&self.swarm.rules.shapes, operations / seconds as u32);
         if per_second == 0 {
@@ -52,17 +53,89 @@ impl Mutator<'_> {
         self.plan.workload.bursts.push(burst);
     }
 
+    /// As many writers as there may be, each with one command at a time, so that little is batched.
+    pub fn add_steady_writes(
+        &mut self,
+        (at, lasts): (Span, Span),
+        shape: Shape,
+        bytes_per_second: Option<u64>,
+    ) {
+        let (rules, seconds) = (&self.swarm.rules.shapes, seconds(lasts));
+        let bytes = bytes_per_second
+            .map_or(rules.bytes.log_uniform(&mut self.rng).into(), |it| it * seconds);
+        let most = self.operations(shape, Some(bytes));
+        let operations = most.min(
+            Range { low: rules.operations.high / 4, ..rules.operations }.log_uniform(&mut self.rng),
+        );
+        let shape = Shape { clients: rules.clients.high, writes_percent: 100, ..shape };
+        let rate = operations.div_ceil(seconds as u32);
+        self.plan.workload.bursts.push(Burst { at, lasts, rate, shape: Some(shape) });
+    }
+
+    /// Writes at no more than the background's rate.
+    pub fn add_trickle(&mut self, (at, lasts): (Span, Span), shape: Shape) {
+        let rules = &self.swarm.rules.shapes;
+        let (clients, value_bytes) =
+            (rules.clients.high, rules.value_bytes.clamp(shape.value_bytes));
+        let shape = Some(Shape { clients, value_bytes, writes_percent: 100, ..shape });
+        let rate = self.plan.workload.rate.max(1);
+        self.plan.workload.bursts.push(Burst { at, lasts, rate, shape });
+    }
+
+    /// Fills the store with many keys, and then reads those, mostly through caches that are as small as
+    /// may be.
+    pub fn add_cold_reads(&mut self, (at, lasts): (Span, Span)) {
+        let (rules, rng) = (self.swarm.rules, &mut self.rng);
+        let keys = rules.shapes.keys.uniform(rng).max(1);
+        let value_bytes = rules.shapes.value_bytes.clamp(rules.shapes.bytes.low * 2 / keys);
+        let shape = Shape { clients: 1, depth: 1, keys, value_bytes, ..Shape::default() };
+        for (name, rule) in rules.settings.iter().filter(|(name, _)| name.contains("cache")) {
+            if rule.percent != Some(0) && rng.percent(80) {
+                self.plan.settings.insert(name.clone(), rule.guided.unwrap_or(rule.range).low);
+            }
+        }
+        let rate = self.plan.workload.rate.max(1) * rng.between(2, 6) as u32;
+        self.add_filling(shape);
+        let shape = Some(Shape { clients: rules.shapes.clients.high, writes_percent: 0, ..shape });
+        self.plan.workload.bursts.push(Burst { at, lasts, rate, shape });
+    }
+
+    /// A setting has a range of its own for short runs because those write so little. If this one writes
+    /// much, such sizes would only make it slow, so they are drawn again as for a seed.
+    pub fn fit_sizes_to_data(&mut self) {
+        let written = |burst: &Burst| {
+            let shape = burst.shape?;
+            let operations = u64::from(burst.rate) * burst.lasts.as_micros() / 1_000_000
+                * u64::from(shape.depth);
+            Some(operations * u64::from(shape.value_bytes) * u64::from(shape.writes_percent) / 100)
+        };
+        let bytes: u64 = self.plan.workload.bursts.iter().filter_map(written).sum();
+        let (rules, rng) = (self.swarm.rules, &mut self.rng);
+        if bytes <= 2 * u64::from(rules.shapes.bytes.low) {
+            return;
+        }
+        for (name, value) in &mut self.plan.settings {
+            if let Some(rule) = rules.settings.get(name).filter(|rule| rule.guided.is_some()) {
+                *value = rule.range.uniform(rng);
+            }
+        }
+    }
+
     /// Clients that each send one deep pipeline, and may be in no hurry to read the replies.
     pub fn add_pipelines(&mut self, at: Span, shape: Shape, node: NodeId) {
+        let others_percent = *self.rng.pick(&[0, 0, 0, 10, 100]).expect("there are some");
         let (rules, operations) = (&self.swarm.rules.shapes, self.operations(shape, None));
         let rng = &mut self.rng;
+        // Commands with no values are cheap.
+        let operations =
+            if others_percent == 100 { rules.operations.uniform(rng).max(1) } else { operations };
         let clients = if rng.percent(50) { 1 } else { rules.clients.log_uniform(rng) };
         let clients = clients.min(operations);
         let shape = Shape {
             clients,
             depth: (operations / clients).min(rules.depth.high),
             writes_percent: *rng.pick(&[0, 5, 50, 50, 100]).expect("there are some"),
-            others_percent: *rng.pick(&[0, 0, 0, 10, 100]).expect("there are some"),
+            others_percent,
             node: Some(node),
             reads_after: match rng.below(4) {
                 0 | 1 => None,
@@ -72,6 +145,19 @@ impl Mutator<'_> {
             ..shape
         };
         self.add_at_once(at, shape);
+    }
+
+    /// One pipeline with as many bytes each way as may be, so that it outruns every buffer. Its client
+    /// reads from the start, or only once it has sent all.
+    pub fn add_flood(&mut self, at: Span, shape: Shape, node: NodeId, reads_at_once: bool) {
+        let rules = &self.swarm.rules.shapes;
+        let bytes = rules.bytes.high / self.rng.between(1, 2) as u32;
+        let depth = self.operations(shape, Some(bytes.into())).min(rules.depth.high);
+        let reads_after = (!reads_at_once).then_some(rules.reads_after.low);
+        self.add_at_once(
+            at,
+            Shape { depth, writes_percent: 50, node: Some(node), reads_after, ..shape },
+        );
     }
 
     /// Clients that connect, and send nothing.
@@ -90,8 +176,12 @@ impl Mutator<'_> {
         let (rules, rng) = (&self.swarm.rules.shapes, &mut self.rng);
         let (operations, bytes) = match bytes {
             Some(bytes) => (rules.operations.high, bytes.min(rules.bytes.high.into()) as u32),
-            None => (rules.operations.log_uniform(rng), rules.bytes.log_uniform(rng)),
+            None => (rules.operations.often_high(25, rng), rules.bytes.often_high(25, rng)),
         };
         operations.min(bytes / shape.value_bytes.max(1)).max(1)
     }
+}
+
+fn seconds(span: Span) -> u64 {
+    span.as_micros().div_ceil(1_000_000).max(1)
 }

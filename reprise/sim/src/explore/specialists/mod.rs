@@ -49,7 +49,9 @@ specialists! {
     long_faults: [8, 20],
     cycles: [40, 30],
     reflexes: [12, 0],
-    one_failure: [28, 0],
+    one_failure: [12, 0],
+    under_pressure: [8, 0],
+    comebacks: [8, 0],
     client_shapes: [12, 0],
     seeds: [2, 20],
     // Only executables have threads, and their profile gives it a share.

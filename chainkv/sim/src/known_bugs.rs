@@ -1,0 +1,50 @@
+//! The store's open bugs, which hunts list apart. `journal/declaring-the-stores-bugs.md` says why they
+//! stay. When one is fixed, move its plan to `regressions`, and delete its entry.
+
+use reprise::plan::{DeclaredBug, Plan};
+
+const SLOW: &str = "service stays slow after";
+const STOPS: &str = "service stops for too long after";
+const LATE: &str = "service is back late after";
+const STAYS_OUT: &str = "load keeps a node out after a failure, with";
+
+/// Declares the bug that a plan in `known-bugs` shows, with each of these lapses after its cause.
+macro_rules! bug {
+    ($name:literal, $property:literal, $($cause:literal: [$($lapse:expr),+]),+ $(; $probe:literal)?) => {{
+        let mut symptoms = vec![$($(format!("{} {}", $lapse, $cause)),+),+];
+        let plan = include_str!(concat!("../known-bugs/", $name, ".json"));
+        DeclaredBug {
+            name: $name.into(),
+            reason: Plan::from_json(plan).expect("a test runs it").note,
+            property: $property.into(),
+            symptom: symptoms.remove(0),
+            other_symptoms: symptoms,
+            probes: vec![$($probe.into())?],
+            plan: plan.into(),
+        }
+    }};
+}
+
+pub fn all() -> Vec<DeclaredBug> {
+    vec![
+        bug!("narrow-node-stays", "availability", "a narrow link": [SLOW, STOPS, LATE]),
+        bug!("failure-on-a-thin-network", "availability",
+            "a failure, with throttle everywhere": [STOPS, SLOW, LATE]),
+        bug!("erratic-link-stays", "availability",
+            "a node's erratic links": [SLOW, LATE], "one erratic link": [SLOW, STOPS, LATE]),
+        bug!("node-that-gets-no-long-messages", "availability",
+            "blocked messages to a node": [SLOW, STOPS, LATE], "blocked messages on one link": [SLOW, LATE]),
+        bug!("slow-link-is-dropped-late", "availability", "a slow link": [LATE]),
+        bug!("throttled-disk-sets-the-pace", "availability", "a throttled disk": [SLOW, LATE]),
+        bug!("busy-tail-excuses-its-slow-reads", "availability",
+            "slow reads": [SLOW, STOPS, LATE]; "health.excuses_a_slow_read"),
+        bug!("slow-processor-sets-the-pace", "availability", "a slow processor": [SLOW, LATE]),
+        bug!("node-catches-up-slowly", "availability",
+            "throttle everywhere": [STAYS_OUT], "disk_slow everywhere": [STAYS_OUT],
+            "reorder everywhere": [STAYS_OUT]; "pace.slows_writes"),
+        bug!("slow-processors-change-the-chain", "efficiency",
+            "only cpu_slow everywhere": ["the chain changes with"]),
+        bug!("slow-reads-change-the-chain", "efficiency",
+            "no fault": ["the chain changes with"]; "health.times_a_read"),
+    ]
+}
