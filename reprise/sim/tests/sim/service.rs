@@ -159,7 +159,7 @@ fn faults_of_any_kinds_and_times_are_one_failure_if_one_node_explains_them() {
     let faults = [fault("900ms", "50ms", 2, json!("pause")), fault("1001ms", "3s", 0, inbound)];
     assert_eq!(
         symptom(&faults).unwrap(),
-        "service stops for too long after blocked messages on one link"
+        "service stops for too long after blocked messages to a node"
     );
 }
 
@@ -171,12 +171,15 @@ fn a_symptom_names_no_fault_that_the_lapse_does_without() {
 
 #[test]
 fn a_node_that_runs_for_only_a_moment_at_a_time_is_one_failure() {
-    let pauses = |lasts| {
-        let starts = (0..10).map(|nth| format!("{}ms", 1_000 + nth * 300));
-        Vec::from_iter(starts.map(|at| fault(&at, lasts, 2, json!("pause"))))
+    let paused_for = |awaited, lasts| {
+        let starts = (0..15).map(|nth| format!("{}ms", 1_000 + nth * 200));
+        let pauses = Vec::from_iter(starts.map(|at| fault(&at, lasts, 2, json!("pause"))));
+        let mut plan = loaded(awaited, &pauses);
+        plan.settings.insert("patience_ms".into(), 250);
+        run(&plan).violation.map(|it| it.symptom)
     };
-    assert_eq!(symptom(&pauses("296ms")).unwrap(), "service stays slow after repeated pauses");
-    assert_eq!(symptom(&pauses("200ms")), None);
+    assert_eq!(paused_for(2, "196ms").unwrap(), "service stays slow after repeated pauses");
+    assert_eq!((paused_for(1, "196ms"), paused_for(2, "100ms")), (None, None));
 }
 
 #[test]
