@@ -136,7 +136,7 @@ fn killing_or_pausing_a_builds_process_costs_time_and_changes_no_result() {
                 sleep(250);
                 descendants(process.pid).into_iter().take(1).for_each(|it| send(it, Signal::KILL));
             }
-            let untimed = |answer| with(&answer, &json!({"cpu_seconds": 0}));
+            let untimed = |answer| with(&answer, &json!({"cpu_seconds": 0, "serial_seconds": 0}));
             assert_eq!(untimed(process.answer(status)), untimed(wanted));
         }
     });
