@@ -11,6 +11,8 @@ use reprise_plan::Catalog;
 
 /// A campaign passes only if at least one run in so many came to its final checks.
 const RUNS_PER_WHOLE_RUN_MAX: u64 = 10;
+/// A fault may fail any one attempt at a step of the runbook. See journal/steps-that-never-succeed.md.
+const FAILED_STEP_RUNS_MIN: u64 = 5;
 
 /// What a campaign concludes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -99,6 +101,10 @@ impl Report {
                 "had no run in which {names} was reached and true; hunt for longer, change the \
                  workload, or exempt it with `may_not_reach`"
             ),
+            CampaignStatus::Finished if let Some(name) = self.step_that_only_fails() => format!(
+                "had no run in which the step `{name}` succeeded, although it failed in several; \
+                 correct it, or exempt it with `may_not_reach`"
+            ),
             CampaignStatus::Finished => {
                 let is_ignored = |id: &FindingId| goal.ignore.iter().any(|it| it.id == *id);
                 let mut wanted = self.rechecks.iter().filter(|it| !is_ignored(&it.id));
@@ -130,6 +136,19 @@ impl Report {
         }
         let names: Vec<String> = missed.iter().map(|(name, _)| format!("`{name}`")).collect();
         (!names.is_empty()).then(|| format!("the assertion {}", names.join(" or ")))
+    }
+
+    /// Names a step of the runbook that keeps failing, so that what follows it has not been tested.
+    fn step_that_only_fails(&self) -> Option<&str> {
+        if self.findings.iter().any(|it| it.finding.counts()) {
+            return None;
+        }
+        let stats = &self.totals.stats;
+        stats.iter().find_map(|(statistic, runs)| {
+            let name = statistic.strip_prefix(Catalog::FAILED_STEP)?;
+            let has_succeeded = stats.contains_key(&format!("{}{name}", Catalog::FINISHED_STEP));
+            (runs.total >= FAILED_STEP_RUNS_MIN && !has_succeeded).then_some(name)
+        })
     }
 
     /// No run gets past a crash, a hang or a failed assertion, even if that is ignored. This names

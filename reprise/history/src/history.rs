@@ -34,11 +34,11 @@ pub struct Moment {
 pub struct Call {
     /// What it asks for.
     pub verb: Verb,
-    /// Whether it has not ended, its process still runs, and its ID has not been used again.
+    /// Whether it has not ended, and its client has neither restarted nor used its ID again.
     pub is_open: bool,
     pub(crate) client: Word,
-    /// How often the client had been restarted.
-    pub(crate) life: u32,
+    /// How often the client had been restarted, and which of its processes made the call.
+    pub(crate) life: (u32, u32),
     pub(crate) session: u32,
     pub(crate) began: Moment,
     pub(crate) ended: Option<Moment>,
@@ -76,8 +76,10 @@ impl Call {
 #[derive(Default)]
 struct Client {
     life: u32,
-    /// The latest call of its present process under each ID.
+    /// Its latest call under each ID, since it was restarted.
     latest: FxHashMap<Word, CallId>,
+    /// The same for each of its processes.
+    latest_of: FxHashMap<(u32, Word), CallId>,
 }
 
 /// The calls that clients have made, with their results.
@@ -109,6 +111,17 @@ impl History {
 
     /// Takes a line such as `7 add fruit fig` or `7 ok`, and gives the call that it begins or ends.
     pub fn record(&mut self, client: &str, at: Span, line: &str) -> Result<CallId, Malformed> {
+        self.record_of_process(client, 0, at, line)
+    }
+
+    /// The same for a client with several processes, each with its own IDs, sessions and readers.
+    pub fn record_of_process(
+        &mut self,
+        client: &str,
+        process: u32,
+        at: Span,
+        line: &str,
+    ) -> Result<CallId, Malformed> {
         let texts = Vec::from_iter(line.split_whitespace());
         let [id, verb, ref rest @ ..] = texts[..] else {
             return Err("a line needs an ID and a verb".into());
@@ -117,10 +130,13 @@ impl History {
         let words = Vec::from_iter(rest.iter().map(|text| self.number(text)));
         let range = self.words.len()..self.words.len() + words.len();
         let moment = Moment { at, line: self.lines };
-        let latest = self.clients.entry(client).or_default().latest.get(&id).copied();
+        let owner = self.clients.entry(client).or_default();
+        let latest = owner.latest.get(&id).copied();
+        let own = owner.latest_of.get(&(process, id)).copied();
 
         let number = if let "ok" | "fail" = verb {
-            let open = latest.filter(|&it| self.calls[it].is_open);
+            // A script may leave it to another process, such as `sed`, to print the result.
+            let open = own.into_iter().chain(latest).find(|&it| self.calls[it].ended.is_none());
             let number = open.ok_or("no call with that ID is open; end each call only once")?;
             if verb == "ok" {
                 self.check_output(number, rest)?;
@@ -128,17 +144,23 @@ impl History {
             }
             let at = at.max(self.calls[number].began.at);
             self.calls[number].ended = Some(Moment { at, ..moment });
+            self.calls[number].is_open = false;
             number
         } else {
             let (verb, number) = (self.admit(verb, rest, &words)?, self.calls.len());
             let owner = self.clients.entry(client).or_default();
             owner.latest.insert(id, number);
+            owner.latest_of.insert((process, id), number);
+            // An ID that is used again gives up on the earlier call, whose outcome stays unknown.
+            if let Some(latest) = latest {
+                self.calls[latest].is_open = false;
+            }
             self.calls.push(Call {
                 verb,
                 is_open: true,
                 client,
-                life: owner.life,
-                session: latest.map_or(number as u32, |it| self.calls[it].session),
+                life: (owner.life, process),
+                session: own.map_or(number as u32, |it| self.calls[it].session),
                 began: moment,
                 ended: None,
                 arguments: range,
@@ -146,10 +168,6 @@ impl History {
             });
             number
         };
-        // An ID that is used again gives up on the earlier call, whose outcome stays unknown.
-        if let Some(latest) = latest {
-            self.calls[latest].is_open = false;
-        }
         self.words.extend(words);
         self.lines += 1;
         Ok(number)
@@ -160,6 +178,7 @@ impl History {
         let client = self.number(client);
         let client = self.clients.entry(client).or_default();
         client.life += 1;
+        client.latest_of.clear();
         client.latest.drain().for_each(|(_, call)| self.calls[call].is_open = false);
     }
 

@@ -36,7 +36,7 @@ struct Log {
     /// In order of sending.
     items: IndexMap<WriteId, Item, FxBuildHasher>,
     /// By client, life and name.
-    readers: BTreeMap<(Word, u32, Word), Reader>,
+    readers: BTreeMap<(Word, (u32, u32), Word), Reader>,
 }
 
 pub fn check(run: &Run, promised: &[Delivery]) -> Checked {

@@ -122,6 +122,11 @@ impl Promises {
         stated.into_iter().filter_map(|(is_stated, it)| is_stated.then_some(it)).collect()
     }
 
+    /// Whether a line may have this word after its ID.
+    pub fn knows_verb(&self, word: &str) -> bool {
+        !crate::grammar::is_free_verb(word) || self.own_verbs.iter().any(|it| it == word)
+    }
+
     /// Refuses promises that cannot be checked, or that would have no effect.
     pub fn validate(&self) -> Result<(), Malformed> {
         let guarantees = self.registers.iter().chain(&self.sets).flatten();

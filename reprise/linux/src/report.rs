@@ -15,6 +15,8 @@ pub enum Report {
         text: String,
         /// False if the process ended before it printed the line break.
         is_whole: bool,
+        /// The ID of the process that ended the line, if it is whole.
+        process: Option<u32>,
     },
     /// It has read bytes that another machine sent. This is reported at most ten times a second.
     Received,

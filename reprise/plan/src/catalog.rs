@@ -51,10 +51,16 @@ impl Catalog {
     pub const LATE_PROBE: &str = "assertion: ";
     /// An exception that a program logged, and that is no finding, is counted in the same way.
     pub const LOGGED_EXCEPTION: &str = "logged exception: ";
+    /// So is a run in which a stage of the runbook's step with that name failed.
+    pub const FAILED_STEP: &str = "step failed: ";
+    /// And one in which that step succeeded.
+    pub const FINISHED_STEP: &str = "step succeeded: ";
 
-    /// Whether a statistic is one of those two kinds, which count in short runs too.
+    /// Whether a statistic is one of those kinds, which count in short runs too.
     pub fn is_coverage(stat: &str) -> bool {
-        [Catalog::LATE_PROBE, Catalog::LOGGED_EXCEPTION].iter().any(|it| stat.starts_with(it))
+        [Self::LATE_PROBE, Self::LOGGED_EXCEPTION, Self::FAILED_STEP, Self::FINISHED_STEP]
+            .iter()
+            .any(|it| stat.starts_with(it))
     }
 
     /// Whether both may describe one system. Two packages can give theirs the same name.

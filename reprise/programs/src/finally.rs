@@ -2,7 +2,7 @@
 //! history in a file, and its exit status is a verdict. See journal/final-commands.md.
 
 use crate::loaded::loaded;
-use reprise::history::History;
+use reprise::history::{Call, History, Verb};
 use reprise::{FileTree, NodeId, PathError, Span, Violation};
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -66,6 +66,17 @@ pub fn next_command(finished: &BTreeSet<NodeId>) -> Option<NodeId> {
 pub fn more_time(waited: Span) -> Option<Span> {
     let left = loaded().description.finish_within.saturating_sub(waited);
     (left > Span::ZERO).then(|| waited.max(POLL_EVERY).min(left))
+}
+
+/// A user's checker would pass a history that has nothing for it.
+pub fn check_had_calls(history: &History) -> Result<(), Violation> {
+    let is_own = |call: &Call| matches!(call.verb, Verb::Own(_)) && call.succeeded();
+    if history.promises().own_verbs.is_empty() || history.calls().iter().any(is_own) {
+        return Ok(());
+    }
+    let summary = "No call with one of `own_verbs` succeeded, so the final commands have nothing to \
+                   check. Have a program print and flush such calls, or remove that line.";
+    Err(Violation::new(Violation::UNSUPPORTED, "own_verbs not checked", summary))
 }
 
 pub fn unfinished(command: NodeId) -> Violation {

@@ -42,6 +42,8 @@ pub struct Pending {
     pub final_phase: Option<FinalPhase>,
     /// Whether the operator's latest tool has exited with success.
     pub tool_has_succeeded: bool,
+    /// Whether the checks have yet to hear of that tool.
+    pub is_tool_new: bool,
     pub roles: Roles,
     pub composer: Composer,
     /// The words of the user's own command.
@@ -104,6 +106,7 @@ impl ProgramNode {
             return Box::new(Finished(false));
         }
         pending.borrow_mut().tool_has_succeeded = false;
+        pending.borrow_mut().is_tool_new = true;
         let (node, on) = (errand.node, errand.machine);
         let command = command(&loaded().commands[errand.name][node.index()], on, host, settings);
         let process = Some(Rc::new(Process::boot(&loaded().image, on, &command, host).into()));

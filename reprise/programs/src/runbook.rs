@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 
 /// What a step leaves here on the operator's machine, the step that goes back to it finds here.
 const SAVED: &str = "/backup";
+/// The client under whose name the tools' calls are in the history.
+pub const OPERATOR: &str = "operator";
 
 /// Each tool's command for each target, by the tool's name.
 pub type Commands = BTreeMap<&'static str, Vec<Machine>>;

@@ -3,7 +3,8 @@
 use crate::checks::computations::Computations;
 use crate::checks::exits::{Exits, is_client};
 use crate::checks::liveness::{Finish, LIVENESS, Liveness};
-use crate::checks::{assertions, disk_model, threads};
+use crate::checks::stray_lines::StrayLines;
+use crate::checks::{assertions, disk_model, flushing, steps, threads};
 use crate::composer::{self, Composer, Phase};
 use crate::finally::{self, FinalPhase};
 use crate::loaded::loaded;
@@ -11,6 +12,7 @@ use crate::node::{Pending, ProgramNode, STATUS, VISIT};
 use crate::pack::trial;
 use crate::readiness::{Condition, Readiness, WAIT_FOR_SERVICE};
 use crate::redis;
+use crate::runbook::OPERATOR;
 use reprise::history::Recorder;
 use reprise::registers::RegisterClients;
 use reprise::{
@@ -35,6 +37,8 @@ pub struct Programs {
     computations: Computations,
     /// It outlives the processes that print it, so a storage engine can be its own client.
     history: Recorder,
+    /// Only the trial run looks for these.
+    stray_lines: Option<StrayLines>,
     liveness: Liveness,
     /// Set if the run has passed the check of liveness, which then need not be made again.
     is_live: bool,
@@ -46,8 +50,10 @@ pub struct Programs {
     log_lines: u64,
     /// What the user's own command has printed.
     visit_output: Vec<String>,
-    /// The hits of required assertions that the trial run did not declare, as statistics.
-    late_probes: BTreeMap<String, u64>,
+    /// Whether what is being observed comes from the operator's tool, which goes by its target's name.
+    is_from_tool: bool,
+    /// Statistics of steps, and of required assertions that the trial run did not declare.
+    coverage: BTreeMap<String, u64>,
 }
 
 impl System for Programs {
@@ -117,15 +123,17 @@ impl System for Programs {
             computations: Computations::default(),
             exits: Exits::new(setup, description.machines.len()),
             history: Recorder::new(setup, description.promises.clone())?,
+            stray_lines: trial::note(|_| StrayLines::default()),
             liveness: Liveness::new(setup),
             is_live: false,
             is_held_back: setup.workload.choices.only.is_some(),
             readiness,
             visit_output: Vec::new(),
+            is_from_tool: false,
             redis,
             settings: setup.settings.clone(),
             log_lines: 0,
-            late_probes: BTreeMap::new(),
+            coverage: BTreeMap::new(),
         })
     }
 
@@ -161,7 +169,13 @@ impl System for Programs {
             self.pending.borrow_mut().tool_has_succeeded = *code == 0;
             return Ok(());
         }
-        self.observe(world, seen)
+        if std::mem::take(&mut self.pending.borrow_mut().is_tool_new) {
+            self.history.restart(OPERATOR);
+        }
+        self.is_from_tool = true;
+        let checked = self.observe(world, seen);
+        self.is_from_tool = false;
+        checked
     }
 
     fn drive(
@@ -200,7 +214,11 @@ impl System for Programs {
 
     fn lengthen_calm(&mut self, world: &dyn Inspector) -> Option<Span> {
         let is_ending = self.pending.borrow().final_phase.is_some();
-        let for_clients = if is_ending { None } else { self.time_for_clients(world) };
+        let for_clients = if is_ending {
+            None
+        } else {
+            self.time_for_operator(world).or_else(|| self.time_for_clients(world))
+        };
         for_clients
             .or_else(|| self.time_for_test_commands(world))
             .or_else(|| self.time_for_final_commands(world))
@@ -229,6 +247,11 @@ impl System for Programs {
     }
 
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        self.coverage.extend(steps::statistics(world));
+        if let Some(stray_lines) = &self.stray_lines {
+            stray_lines.check()?;
+            flushing::check(&self.history, self.liveness.received.keys().copied())?;
+        }
         let checked = bug_first(self.check_so_far(world), || {
             world.reported(self.check_liveness(world)).map_err(|stuck| self.with_cause(stuck))?;
             let unfinished = finally::next_command(&self.pending.borrow().finished);
@@ -280,7 +303,7 @@ impl System for Programs {
             redis.stats(stats);
         }
         self.history.stats(stats);
-        stats.extend(self.late_probes.clone());
+        stats.extend(self.coverage.clone());
         stats.extend(self.exits.logged.clone());
         let started = self.pending.borrow().composer.started;
         stats.extend((started > 0).then(|| ("test_commands".into(), started)));
@@ -335,6 +358,11 @@ fn describe_bytes(bytes: &[u8]) -> String {
 }
 
 impl Programs {
+    fn time_for_operator(&mut self, world: &dyn Inspector) -> Option<Span> {
+        (steps::need_time(world, self.liveness.recovered_by) && self.check_histories(world).is_ok())
+            .then(|| self.liveness.lengthen(world.now(), loaded().description.recover_within))?
+    }
+
     /// How much more calm the clients need, to recover or to make their final reads.
     fn time_for_clients(&mut self, world: &dyn Inspector) -> Option<Span> {
         let description = &loaded().description;
@@ -486,10 +514,12 @@ impl Programs {
                 {
                     Ok(())
                 }
-                Some(Report::Line { stream: Stream::Sdk, text, is_whole }) => {
+                Some(Report::Line { stream: Stream::Sdk, text, is_whole, .. }) => {
                     self.read_assertion(world, node, text, *is_whole)
                 }
-                Some(Report::Line { text, .. }) => self.read_line(world, node, text),
+                Some(Report::Line { text, process, .. }) => {
+                    self.read_line(world, node, process.unwrap_or_default(), text)
+                }
                 Some(Report::Exited { code: 0, .. })
                     if is_client(node) && composer::has_commands(node) =>
                 {
@@ -539,7 +569,7 @@ impl Programs {
             self.pending.borrow_mut().probes.entry(node).or_default().extend(hit);
         } else if assertion.is_probe() && !loaded().description.may_not_reach.contains(name) {
             let statistic = format!("{}{name}", Catalog::LATE_PROBE);
-            *self.late_probes.entry(statistic).or_default() += u64::from(assertion.is_met());
+            *self.coverage.entry(statistic).or_default() += u64::from(assertion.is_met());
         }
         Ok(())
     }
@@ -548,6 +578,7 @@ impl Programs {
         &mut self,
         world: &dyn Inspector,
         node: NodeId,
+        process: u32,
         text: &str,
     ) -> Result<(), Violation> {
         self.readiness.read_line(node, text);
@@ -559,11 +590,14 @@ impl Programs {
                     trial.first_calls.entry(node.0).or_insert(world.since_boot());
                 }
             });
-            if self.history.record(world, node, node, entry)?.succeeded() {
+            self.stray_lines.iter_mut().for_each(|it| it.read_entry(entry));
+            let client = if self.is_from_tool { OPERATOR.into() } else { node.to_string() };
+            if self.history.record_of_process(world, &client, process, node, entry)?.succeeded() {
                 self.note_success(world);
             }
         } else {
             self.log_lines += 1;
+            self.stray_lines.iter_mut().for_each(|it| it.read_log(node, text));
             if !is_client(node) {
                 self.pending.borrow_mut().roles.read_log(node, text);
             }
@@ -573,7 +607,11 @@ impl Programs {
     }
 
     fn note_success(&mut self, world: &dyn Inspector) {
-        trial::note(|trial| *trial.first_success.get_or_insert(world.since_boot()));
+        // Faults must not wait for a call that comes only after the calm.
+        let Pending { final_phase, composer, .. } = &*self.pending.borrow();
+        if final_phase.is_none() && !matches!(composer.phase, Phase::Ending { .. }) {
+            trial::note(|trial| *trial.first_success.get_or_insert(world.since_boot()));
+        }
         self.readiness.meet(Condition::Served);
     }
 
@@ -592,10 +630,16 @@ impl Programs {
     }
 
     fn check_all_was_tested(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
-        if self.is_held_back { Ok(()) } else { self.history.check_all_was_tested(world) }
+        if self.is_held_back {
+            return Ok(());
+        } else if world.reports(finally::FINAL_CHECK.0) {
+            finally::check_had_calls(self.history.history())?;
+        }
+        self.history.check_all_was_tested(world)
     }
 
     fn check_liveness(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        steps::check_finished(world)?;
         if self.is_live || self.is_held_back {
             return Ok(());
         }

@@ -9,6 +9,7 @@ mod compose;
 mod diagnosis;
 mod exits;
 mod histories;
+mod history_lines;
 mod known_bugs;
 mod lines;
 mod operators;
@@ -63,7 +64,8 @@ fn compile_source(workdir: &Workdir, source: &str, options: &[&str]) {
 #[track_caller]
 fn run(workdir: &Workdir, status: i32, words: &str) -> Value {
     let mut command = workdir.command(&format!("{words} --system reprise.toml --json"));
-    Running::start(command.env("REPRISE_RUNTIME", &*RUNTIME)).finish().json(status)
+    command.env("REPRISE_RUNTIME", &*RUNTIME).env("PATH", "/usr/bin");
+    Running::start(&mut command).finish().json(status)
 }
 
 #[track_caller]

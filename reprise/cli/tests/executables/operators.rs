@@ -1,8 +1,8 @@
 //! `[[operator]]`, and a shortage of descriptors.
 
 use crate::workdir::Workdir;
-use crate::{compile_source, run};
-use serde_json::Value;
+use crate::{compile_source, run, steering};
+use serde_json::{Value, json};
 
 const RUNBOOK: &str = r#"
 [[operator]]
@@ -66,4 +66,46 @@ fn a_program_that_takes_emfile_for_a_missing_file_is_found() {
         hunt(&workdir("any_error_is_no_file", "", scarce), 1)["property"],
         "linearizability"
     );
+}
+
+#[test]
+fn a_hunt_in_which_a_step_only_ever_fails_is_incomplete() {
+    let failing = RUNBOOK.replace(r#""./store", args = ["backup", "{address}"]"#, r#""false""#);
+    let (workdir, hunt) = (workdir("stale_backup", &failing, ""), "hunt --seeds 0..40 --jobs 2");
+    let report = run(&workdir, 2, hunt).to_string();
+    assert!(report.contains("the step `backup`"), "{report}");
+    let exempting = format!("may_not_reach = ['backup']\n{}", workdir.read("reprise.toml"));
+    workdir.write("reprise.toml", &exempting);
+    run(&workdir, 0, hunt);
+}
+
+/// Replays one step, just before the calm, on a server that no client watches.
+fn replay_step(stage: &str, tables: &str, status: i32) -> Value {
+    let step = "[[operator]]\nname = 'mend'\nmust_finish = true\nstages = [{ kill = 'target' }, ";
+    let server = steering::machine("node", "server", "-1");
+    let workdir = steering::system(
+        &format!("recover_within = '60s'\n{server}{step}{stage}]\n{tables}"),
+        "duration = '2s'",
+    );
+    let mut plan = run(&workdir, 0, "plan 1");
+    plan["faults"] = json!([
+        { "at": "1s", "lasts": "500ms", "target": { "nodes": [0] }, "do": { "operator": "mend" } }
+    ]);
+    workdir.write("plan.json", &plan.to_string());
+    run(&workdir, status, "replay plan.json")
+}
+
+#[test]
+fn a_step_that_must_finish_may_be_slow_but_not_endless() {
+    replay_step("{ wait = '20s' }", "", 0);
+    for tool in ["'false'", "'sleep', args = ['999']"] {
+        let replayed = replay_step(&format!("{{ on_node = {{ program = {tool} }} }}"), "", 1);
+        assert_eq!(replayed["violation"]["symptom"], "step mend never finishes");
+    }
+}
+
+#[test]
+fn final_commands_wait_for_the_operator() {
+    let connect = "[[finally]]\nprogram = 'bash'\nargs = ['-c', 'exec 3<>/dev/tcp/10.0.0.1/5000']";
+    replay_step("{ wait = '12s' }", connect, 0);
 }

@@ -33,13 +33,14 @@ impl Running<'_> {
         let line = &mut self.kernel.io.lines[stream as usize];
         let text = String::from_utf8_lossy(line).into_owned();
         line.clear();
+        let process = is_whole.then(|| self.process().pid);
         if matches!(stream, Stream::Sdk | Stream::Captured | Stream::Visitor) {
-            return self.host.emit(&Report::Line { stream, text, is_whole });
+            return self.host.emit(&Report::Line { stream, text, is_whole, process });
         }
         self.machine().printed(&text, crate::readable_line);
         let is_panic = crate::is_rust_panic(&text);
         let is_traceback = is_whole && text.ends_with("Traceback (most recent call last):");
-        self.host.emit(&Report::Line { stream, text, is_whole });
+        self.host.emit(&Report::Line { stream, text, is_whole, process });
         if is_panic && let Some(stack) = self.kernel.panicking_stack() {
             self.host.emit(&Report::Panicked { stack });
         }

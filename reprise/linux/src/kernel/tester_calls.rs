@@ -27,7 +27,8 @@ impl Running<'_> {
                 self.memory().append(first, second as usize, &mut bytes)?;
                 self.hash(xxhash_rust::xxh3::xxh3_64(&bytes));
                 let text = String::from_utf8_lossy(&bytes).into_owned();
-                self.host.emit(&Report::Line { stream: Stream::Sdk, text, is_whole: true });
+                let (stream, process) = (Stream::Sdk, Some(self.process().pid));
+                self.host.emit(&Report::Line { stream, text, is_whole: true, process });
             }
             STOP_FAULTS => return self.stop_faults(first),
             _ => return fail(ENOSYS),

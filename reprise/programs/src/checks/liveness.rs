@@ -9,6 +9,7 @@
 use crate::finally;
 use crate::loaded::loaded;
 use crate::pack::trial;
+use crate::runbook::OPERATOR;
 use reprise::history::Recorder;
 use reprise::{NodeId, Setup, Span, Violation};
 use std::collections::{BTreeMap, BTreeSet};
@@ -53,7 +54,7 @@ pub struct Liveness {
     first_deadline: Span,
     first_end: Span,
     /// The middle of the calm. Every machine must have a call succeed after this.
-    recovered_by: Span,
+    pub recovered_by: Span,
     /// The start of the calm's last quarter. A machine that was failing then must succeed again.
     last_quarter: Span,
     ends_at: Span,
@@ -116,7 +117,7 @@ impl Liveness {
             succeeded: call.succeeded(),
             is_open: call.is_open,
         });
-        let calls = &Vec::from_iter(attempts);
+        let calls = &Vec::from_iter(attempts.filter(|it| history.client(it.number) != OPERATOR));
         trial::note(|trial| {
             let running = clients().filter(|client| !self.finished.contains_key(client));
             trial.running_until = running.map(|client| (client.0, self.length)).collect();

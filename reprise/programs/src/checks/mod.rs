@@ -5,9 +5,12 @@ pub mod computations;
 pub mod disk_model;
 mod exceptions;
 pub mod exits;
+pub mod flushing;
 pub mod liveness;
 mod logged;
 pub mod service;
+pub mod steps;
+pub mod stray_lines;
 pub mod threads;
 
 use reprise::{Inspector, NodeId, Violation};

@@ -72,6 +72,9 @@ pub trait Inspector {
     /// The losses that operators' steps have been allowed so far, in order of time.
     fn allowed_losses(&self) -> &[crate::AllowedLoss];
 
+    /// The steps of the runbook that have begun, in order. Only the last can be under way.
+    fn begun_steps(&self) -> &[crate::BegunStep];
+
     /// What the system claims to survive after that damage.
     fn survival(&self) -> Survival;
 

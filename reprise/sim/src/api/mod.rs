@@ -15,7 +15,7 @@ pub use inspector::{Damage, DamageKind, DiskWork, FiredFault, Inspector, Observa
 pub use keys::KeyDistribution;
 pub use machines::{InitialEntry, Machines, fill_in_settings};
 pub use os_calls::{EntropyUsed, OsCalls, OsShim};
-pub use runbook::{AllowedLoss, Errand, Finished, Stage, Step, Tool, Whom};
+pub use runbook::{AllowedLoss, BegunStep, Errand, Finished, Stage, Step, Tool, Whom};
 pub use service::{AVAILABILITY, Operation, Service, ServiceLimits, Tolerance};
 pub use system::{Setup, Spec, Survival, System};
 pub use watcher::{Condition, Describe, DiskPoint, Handler, LogSource, StackSource, Watcher};

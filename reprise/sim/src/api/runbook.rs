@@ -119,3 +119,20 @@ pub struct AllowedLoss {
     /// When it ended, if it has. All that is acknowledged later must last.
     pub until: Option<Span>,
 }
+
+/// A step that the operator has begun, and what has become of it.
+#[derive(Clone, Copy, Debug)]
+pub struct BegunStep {
+    /// The step's name.
+    pub name: &'static str,
+    /// Its target.
+    pub node: NodeId,
+    /// Whether one of its stages has failed, in any attempt.
+    pub has_failed: bool,
+    /// Whether it has been begun again, since it must finish.
+    pub is_repeated: bool,
+    /// Whether it has come to the end of its last stage.
+    pub has_succeeded: bool,
+    /// When it succeeded or was given up.
+    pub ended: Option<Span>,
+}

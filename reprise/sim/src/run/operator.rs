@@ -6,7 +6,7 @@
 use super::Simulation;
 use crate::disk::{AwaitedCall, Drive, FileSystem, Mount};
 use crate::world::{Context, Due, Input, Power, Task, World};
-use crate::{AllowedLoss, DamageKind, Errand, Stage, Step, Survival, Whom};
+use crate::{AllowedLoss, BegunStep, DamageKind, Errand, Stage, Step, Survival, Whom};
 use reprise_host::{NodeId, Span};
 use reprise_plan::{Action, Actor, Effect, EventKind};
 use std::collections::{BTreeMap, VecDeque};
@@ -31,6 +31,7 @@ pub(crate) struct Operator {
     /// The kills that wait for a tool to start on a node.
     pub awaited_calls: Vec<(NodeId, AwaitedCall)>,
     pub losses: Vec<AllowedLoss>,
+    pub begun: Vec<BegunStep>,
 }
 
 /// A step that is under way.
@@ -68,7 +69,12 @@ impl Operator {
             was_tool_killed: false,
             awaited_calls: Vec::new(),
             losses,
+            begun: Vec::new(),
         }
+    }
+
+    fn latest(&mut self) -> &mut BegunStep {
+        self.begun.last_mut().expect("a step is under way")
     }
 }
 
@@ -180,6 +186,14 @@ impl Simulation<'_, '_> {
             stage_began: None,
             failed_at: None,
         };
+        self.world.operator.begun.push(BegunStep {
+            name: step.name,
+            node,
+            has_failed: false,
+            is_repeated: false,
+            has_succeeded: false,
+            ended: None,
+        });
         self.tell(&work, "begins");
         Some(work)
     }
@@ -200,6 +214,7 @@ impl Simulation<'_, '_> {
                     self.tell(&work, if result.is_some() { "fails" } else { "is interrupted" });
                     (work.failed_at, work.deadline) = (Some(now), None);
                     self.world.operator.errands += 1;
+                    self.world.operator.latest().has_failed |= result.is_some();
                 }
             }
         }
@@ -215,6 +230,7 @@ impl Simulation<'_, '_> {
             self.end_step(&work, false);
             return None;
         }
+        self.world.operator.latest().is_repeated = true;
         if now >= failed_at + RETRY_AFTER {
             self.tell(&work, "begins again");
             self.world.give_new_disk(self.world.operator.machine);
@@ -231,6 +247,8 @@ impl Simulation<'_, '_> {
         world.nodes().for_each(|node| world.let_start(node));
         let now = world.plan_time(world.now);
         world.operator.losses.iter_mut().for_each(|loss| _ = loss.until.get_or_insert(now));
+        let latest = world.operator.latest();
+        (latest.ended, latest.has_succeeded) = (Some(now), has_succeeded);
         if has_succeeded {
             let files = world.machine(world.operator.machine).mount.drive().files.clone();
             world.operator.saved.insert(work.step.name, (work.began, work.node, files));

@@ -114,6 +114,10 @@ impl Inspector for World<'_> {
         &self.damage
     }
 
+    fn begun_steps(&self) -> &[crate::BegunStep] {
+        &self.operator.begun
+    }
+
     fn allowed_losses(&self) -> &[crate::AllowedLoss] {
         &self.operator.losses
     }

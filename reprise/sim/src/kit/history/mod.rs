@@ -75,8 +75,20 @@ impl Recorder {
         node: NodeId,
         line: &str,
     ) -> Result<&Call, Violation> {
-        let id =
-            self.history.record(&client.to_string(), world.now(), line).map_err(|problem| {
+        self.record_of_process(world, &client.to_string(), 0, node, line)
+    }
+
+    /// The same for a client with several processes, each with its own IDs, sessions and readers.
+    pub fn record_of_process(
+        &mut self,
+        world: &dyn Inspector,
+        client: &str,
+        process: u32,
+        node: NodeId,
+        line: &str,
+    ) -> Result<&Call, Violation> {
+        let id = self.history.record_of_process(client, process, world.now(), line).map_err(
+            |problem| {
                 let summary = format!("{client} printed `history: {line}`, but {problem}.");
                 Violation {
                     nodes: vec![node],
@@ -84,7 +96,8 @@ impl Recorder {
                     at: Some(world.now()),
                     ..Violation::new(Violation::UNSUPPORTED, "malformed history", summary)
                 }
-            })?;
+            },
+        )?;
         let (call, place) = (&self.history.calls()[id], (node, world.event_number()));
         self.places.resize(self.history.calls().len(), place);
         self.places[id] = place;

@@ -1,0 +1,92 @@
+//! Whose call a line is, and lines that miss the history.
+
+use crate::workdir::{Workdir, text};
+use crate::{run, steering};
+use serde_json::json;
+
+/// A node that runs a shell script again and again.
+fn system(script: &str, tables: &str) -> Workdir {
+    let (workdir, args) = (Workdir::new(), json!(["-c", format!("while :; do {script}; done")]));
+    let profile = "[profile]\nduration = '3s'\ncalm = '4s'";
+    let file = format!("[[node]]\nprogram = 'sh'\nargs = {args}\n{profile}\n{tables}");
+    workdir.write("reprise.toml", &file);
+    workdir
+}
+
+#[test]
+fn each_process_of_a_machine_has_its_own_ids_and_readers() {
+    let overlapping = |value| {
+        format!(
+            "(echo history: 1 write k v; sleep 0.2; echo history: 1 ok) & sleep 0.1; \
+             echo history: 1 read k; sleep 0.2; /bin/echo history: 1 ok {value}; wait"
+        )
+    };
+    run(&system(&overlapping("v"), ""), 0, "replay 1");
+    let stale = run(&system(&overlapping("nil"), ""), 1, "replay 1");
+    assert_eq!(stale["violation"]["property"], "linearizability");
+
+    let poll = "echo history: 1 poll l r; echo history: 1 ok $n";
+    for (polls, status) in [(format!("({poll}); ({poll})"), 0), (format!("({poll}; {poll})"), 1)] {
+        let script = format!(
+            "n=$((n+1)); echo history: 1 publish l $n; echo history: 1 ok; {polls}; sleep 0.2"
+        );
+        let tables = "only_faults = ['pause']\n[promises]\nlogs = ['at_most_once']";
+        run(&system(&script, tables), status, "replay 1");
+    }
+}
+
+#[test]
+fn an_operators_tool_has_its_own_ids_and_need_not_keep_calling() {
+    let tables = |value| {
+        format!(
+            "only_faults = ['operator']\nfaults.operator = {{ every = '1s', lasts = '1s' }}\n\
+             [[operator]]\nname = 'look'\nstages = [{{ beside = {{ program = 'sh', args = ['-c', \
+             'echo history: 1 read k; echo history: 1 ok {value}'] }} }}]"
+        )
+    };
+    for script in ["echo history: 1 read k; sleep 0.2; echo history: 1 ok nil", "sleep 1"] {
+        for (value, status) in [("nil", 0), ("phantom", 1)] {
+            run(&system(script, &tables(value)), status, "hunt --seeds 0..4 --jobs 1 --no-shrink");
+        }
+    }
+}
+
+#[test]
+fn a_line_that_no_check_would_see_is_refused_unless_it_is_a_copy() {
+    let reading = |result| system(&format!("echo history: 1 read k; {result}; sleep 0.2"), "");
+    for start in ["INFO:root:history: ", "history:", ".history: ", " history: "] {
+        let error = run(&reading(format!("echo '{start}1 ok 7'")), 2, "build")["error"].clone();
+        assert!(text(&error).contains(&format!("n0 printed `{start}1 ok 7`")), "{error}");
+    }
+    for more in ["set -x", "echo INFO history: 1 ok nil", "echo undo history: 12 pages"] {
+        run(&reading(format!("echo history: 1 ok nil; {more}")), 0, "replay 1");
+    }
+}
+
+#[test]
+fn a_users_checker_that_gets_no_call_is_no_pass() {
+    let tables = "[promises]\nown_verbs = ['lock']\n[[finally]]\nprogram = 'true'";
+    let error = run(&system("sleep 9", tables), 2, "build")["error"].clone();
+    assert!(text(&error).contains("No call with one of `own_verbs` succeeded"), "{error}");
+}
+
+#[test]
+fn a_client_that_does_not_flush_is_refused() {
+    let script = "sleep 99 | while :; do echo history: 1 read k; exec 3<>/dev/tcp/10.0.0.1/5000; \
+                  echo >&3; read <&3; echo history: 1 ok nil; read -t 0.01; done | sed";
+    let build = |options, status| {
+        let args = json!(["-c", format!("{script} {options} | cat")]);
+        let client = format!("[[client]]\nprogram = 'bash'\nargs = {args}");
+        let machines = steering::machine("node", "server", "-1") + &client;
+        run(&steering::system(&machines, "duration = '1s'"), status, "build")["error"].clone()
+    };
+    build("-u ''", 0);
+    assert!(text(&build("''", 2)).contains("n1 prints its history in batches"));
+}
+
+#[test]
+fn a_final_command_may_be_the_only_one_to_print_a_history() {
+    let tables = "[[finally]]\nprogram = 'sh'\n\
+                  args = ['-c', 'echo history: 1 read k; echo history: 1 ok nil']";
+    run(&system("sleep 9", tables), 0, "hunt --seeds 0..4 --jobs 1 --no-shrink");
+}

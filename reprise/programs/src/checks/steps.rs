@@ -1,0 +1,43 @@
+//! Whether the steps of the runbook get done. See journal/steps-that-never-succeed.md.
+
+use super::liveness::LIVENESS;
+use crate::finally;
+use crate::loaded::loaded;
+use reprise::{BegunStep, Inspector, Span, Violation};
+use reprise_plan::Catalog;
+
+/// Whether the run must go on for the last step. Final commands are owed a system that has been left
+/// alone since `settled_by`, since they may try only once.
+pub fn need_time(world: &dyn Inspector, settled_by: Span) -> bool {
+    let has_last_commands =
+        finally::commands().next().is_some() || !loaded().description.test_commands.is_empty();
+    let is_late = |step: &BegunStep| step.ended.is_none_or(|at| at > settled_by);
+    check_finished(world).is_err()
+        || has_last_commands && world.begun_steps().last().is_some_and(is_late)
+}
+
+/// A step that must finish may hold a node down for ever while the others serve.
+pub fn check_finished(world: &dyn Inspector) -> Result<(), Violation> {
+    let Some(&BegunStep { name, node, is_repeated: true, ended: None, .. }) =
+        world.begun_steps().last()
+    else {
+        return Ok(());
+    };
+    let summary = format!(
+        "The step `{name}` for {node} must finish, but has not by {}. If it needs longer, raise \
+         `recover_within`.",
+        world.now()
+    );
+    let violation = Violation::new(LIVENESS.0, &format!("step {name} never finishes"), summary);
+    Err(Violation { nodes: vec![node], ..violation })
+}
+
+/// Any one failure may be due to a fault, so it is the hunt that judges these.
+pub fn statistics(world: &dyn Inspector) -> impl Iterator<Item = (String, u64)> {
+    let is_exempt = |name| loaded().description.may_not_reach.iter().any(|it| it == name);
+    world.begun_steps().iter().filter_map(move |step| {
+        let failed = (step.has_failed && !is_exempt(step.name)).then_some(Catalog::FAILED_STEP);
+        let kind = step.has_succeeded.then_some(Catalog::FINISHED_STEP).or(failed)?;
+        Some((format!("{kind}{}", step.name), 1))
+    })
+}
