@@ -18,6 +18,11 @@ pub enum Report {
         /// The ID of the process that ended the line, if it is whole.
         process: Option<u32>,
     },
+    /// It has looked in vain for a path that leads through a name which its root leaves out.
+    LeftOut {
+        /// The absolute path.
+        path: String,
+    },
     /// It has read bytes that another machine sent. This is reported at most ten times a second.
     Received,
     /// It has asked the tester for a choice.

@@ -32,6 +32,8 @@ pub struct Description {
     pub recover_within: Span,
     /// How long the final commands may take in all.
     pub finish_within: Span,
+    /// How long a node may take to end after SIGTERM.
+    pub kill_after: Span,
     pub promises: reprise::history::Promises,
     /// The messages of SDK assertions that a hunt need not hit.
     pub may_not_reach: Vec<String>,
@@ -115,6 +117,10 @@ pub struct Machine {
     pub may_fail: bool,
     /// Faults wait until it has printed this.
     pub ready: Option<String>,
+    /// Faults wait until this command, if it has any words, has succeeded on it.
+    pub ready_check: Vec<String>,
+    /// Its program starts once these machines are ready.
+    pub after: Vec<NodeId>,
     /// Faults wait until it has exited with success.
     pub sets_up: bool,
     /// Whether its program starts only after the calm.

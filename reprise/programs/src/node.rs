@@ -22,6 +22,10 @@ pub const STATUS: u32 = u32::MAX;
 const STATUS_TIMERS: u8 = 8;
 /// The tag of the user's own command.
 pub const VISIT: u32 = u32::MAX - 1;
+/// The tag of the machine's `ready_check`.
+pub const READY_CHECK: u32 = u32::MAX - 2;
+const READY_CHECK_TIMER: TimerId = TimerId(2);
+const READY_CHECK_EVERY: Span = Span::millis(250);
 const COMPOSER_TIMER: TimerId = TimerId(1);
 /// The composer takes choices as if it were this thread.
 const COMPOSER_THREAD: u32 = u32::MAX;
@@ -44,6 +48,10 @@ pub struct Pending {
     pub tool_has_succeeded: bool,
     /// Whether the checks have yet to hear of that tool.
     pub is_tool_new: bool,
+    /// The machines that have yet to get ready.
+    pub unready: BTreeSet<NodeId>,
+    /// Those whose `ready_check` is running, or has succeeded.
+    pub checking: BTreeSet<NodeId>,
     pub roles: Roles,
     pub composer: Composer,
     /// The words of the user's own command.
@@ -58,6 +66,8 @@ pub struct ProgramNode {
     process: Option<Rc<RefCell<Process>>>,
     /// A final command that waits for its turn.
     waiting: Option<Command>,
+    /// Whether it waits for other machines to get ready.
+    is_held_back: bool,
     settings: BTreeMap<String, u64>,
     pending: Rc<RefCell<Pending>>,
 }
@@ -69,13 +79,23 @@ impl ProgramNode {
         settings: &BTreeMap<String, u64>,
         pending: Rc<RefCell<Pending>>,
     ) -> ProgramNode {
-        let mut booted =
-            ProgramNode { node, process: None, waiting: None, settings: settings.clone(), pending };
+        let mut booted = ProgramNode {
+            node,
+            process: None,
+            waiting: None,
+            is_held_back: false,
+            settings: settings.clone(),
+            pending,
+        };
         booted.hit_probes(host);
         if booted.pending.borrow().finished.contains(&node) || booted.must_stop() {
             return booted;
         }
         let machine = &loaded().description.machines[node.index()];
+        if machine.after.iter().any(|it| booted.pending.borrow().unready.contains(it)) {
+            host.set_timer(TimerId(0), finally::POLL_EVERY);
+            return ProgramNode { is_held_back: true, ..booted };
+        }
         let command = command(machine, node, host, settings);
         if machine.is_final {
             host.set_timer(TimerId(0), booted.pending.borrow().planned_length);
@@ -87,6 +107,10 @@ impl ProgramNode {
         }
         if composer::has_commands(node) {
             host.set_timer(COMPOSER_TIMER, Span::ZERO);
+        }
+        if !machine.ready_check.is_empty() && booted.pending.borrow().unready.contains(&node) {
+            booted.pending.borrow_mut().checking.remove(&node);
+            host.set_timer(READY_CHECK_TIMER, READY_CHECK_EVERY);
         }
         booted.start(host, &command);
         booted
@@ -110,7 +134,14 @@ impl ProgramNode {
         let (node, on) = (errand.node, errand.machine);
         let command = command(&loaded().commands[errand.name][node.index()], on, host, settings);
         let process = Some(Rc::new(Process::boot(&loaded().image, on, &command, host).into()));
-        Box::new(ProgramNode { node, process, waiting: None, settings: settings.clone(), pending })
+        Box::new(ProgramNode {
+            node,
+            process,
+            waiting: None,
+            is_held_back: false,
+            settings: settings.clone(),
+            pending,
+        })
     }
 
     pub fn describe(&self) -> String {
@@ -132,6 +163,19 @@ impl ProgramNode {
         let words = Vec::from_iter(status.iter().map(|it| fill_placeholders(it, node, &[])));
         let spawn = Spawn { tag: STATUS, output: Some(Stream::Captured) };
         self.run_beside(host, &words[0], &words[1..], spawn);
+    }
+
+    fn run_ready_check(&mut self, host: &mut dyn Host) {
+        if !self.pending.borrow().unready.contains(&self.node) {
+            return;
+        }
+        host.set_timer(READY_CHECK_TIMER, READY_CHECK_EVERY);
+        if self.pending.borrow_mut().checking.insert(self.node) {
+            let words = &loaded().description.machines[self.node.index()].ready_check;
+            // Its errors are expected, so they stay out of the log that the checks read.
+            let spawn = Spawn { tag: READY_CHECK, output: Some(Stream::Captured) };
+            self.run_beside(host, &words[0], &words[1..], spawn);
+        }
     }
 
     fn run_test_commands(&mut self, host: &mut dyn Host) {
@@ -244,6 +288,10 @@ impl Node for ProgramNode {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
         match self.waiting.take() {
             Some(command) => self.start_in_turn(host, command),
+            None if self.is_held_back => {
+                *self = ProgramNode::boot(self.node, host, &self.settings, self.pending.clone())
+            }
+            None if matches!(event, Event::Timer(READY_CHECK_TIMER)) => self.run_ready_check(host),
             None if matches!(event, Event::Timer(COMPOSER_TIMER)) => self.run_test_commands(host),
             None if matches!(event, Event::Timer(Visit::TIMER)) => self.run_visit(host),
             None if let Event::Timer(timer @ TimerId(STATUS_TIMERS..)) = event => {

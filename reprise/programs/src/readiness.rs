@@ -19,6 +19,8 @@ const READ_EVERY: Span = Span::millis(100);
 pub enum Condition {
     /// The machine has printed its `ready` text.
     Printed(NodeId),
+    /// The machine's `ready_check` has succeeded.
+    Checked(NodeId),
     /// The client has exited with success.
     Finished(NodeId),
     /// Some process has called an SDK's `setup_complete`.
@@ -30,11 +32,21 @@ pub enum Condition {
     FirstCommand,
 }
 
+impl Condition {
+    fn machine(self) -> Option<NodeId> {
+        match self {
+            Condition::Printed(it) | Condition::Checked(it) | Condition::Finished(it) => Some(it),
+            _ => None,
+        }
+    }
+}
+
 /// The conditions that the description states, or that its programs do through an SDK.
 pub fn stated_conditions(description: &crate::description::Description) -> BTreeSet<Condition> {
     let mut conditions = BTreeSet::new();
     for (machine, id) in description.machines.iter().zip((0..).map(NodeId)) {
         conditions.extend(machine.ready.is_some().then_some(Condition::Printed(id)));
+        conditions.extend((!machine.ready_check.is_empty()).then_some(Condition::Checked(id)));
         conditions.extend(machine.sets_up.then_some(Condition::Finished(id)));
     }
     let has_sdk_call = description.setup_complete.unwrap_or(description.trial.completed_setup);
@@ -64,6 +76,11 @@ impl Readiness {
         self.awaited.iter().all(|it| matches!(it, Condition::Served | Condition::FirstCommand))
     }
 
+    /// The machines that have yet to get ready.
+    pub fn awaited_machines(&self) -> BTreeSet<NodeId> {
+        self.awaited.iter().filter_map(|it| it.machine()).collect()
+    }
+
     pub fn meet(&mut self, condition: Condition) {
         self.awaited.remove(&condition);
     }
@@ -90,7 +107,9 @@ impl Readiness {
         clients: &mut dyn Clients,
         event: &ClientEvent<'_>,
     ) -> Result<(), Violation> {
-        let Some(&first) = self.awaited.first() else { return Ok(()) };
+        if self.is_ready() {
+            return Ok(());
+        }
         let description = &loaded().description;
         match event {
             ClientEvent::Start => {
@@ -100,10 +119,18 @@ impl Readiness {
                 clients.set_timer(DEADLINE, description.warm_up + description.ready_within);
             }
             ClientEvent::Timer(WARM_UP_ENDS) => self.meet(Condition::WarmedUp),
-            ClientEvent::Timer(DEADLINE) => return Err(never_ready(first, clients)),
+            ClientEvent::Timer(DEADLINE) => return Err(never_ready(self.culprit(), clients)),
             _ => {}
         }
         Ok(())
+    }
+
+    /// A machine that waits for another is not the cause of the wait.
+    fn culprit(&self) -> Condition {
+        let (machines, unready) = (&loaded().description.machines, self.awaited_machines());
+        let waits = |it: NodeId| machines[it.index()].after.iter().any(|it| unready.contains(it));
+        let all = self.awaited.iter().copied();
+        all.min_by_key(|it| it.machine().is_none_or(waits)).expect("the system is not ready")
     }
 }
 
@@ -119,6 +146,7 @@ fn never_ready(condition: Condition, world: &dyn Inspector) -> Violation {
         Condition::Printed(node) => {
             (Some(node), format!("{node} has not printed `{}`", ready_text(node).unwrap_or("")))
         }
+        Condition::Checked(node) => (Some(node), format!("the check of {node} has not succeeded")),
         Condition::Finished(node) => (Some(node), format!("{node} has not exited with status 0")),
         Condition::SetupComplete => (None, "no program has called `setup_complete`".into()),
         Condition::Served => (None, "no call has succeeded".into()),

@@ -2,13 +2,14 @@
 
 use crate::checks::computations::Computations;
 use crate::checks::exits::{Exits, is_client};
+use crate::checks::left_out::LeftOut;
 use crate::checks::liveness::{Finish, LIVENESS, Liveness};
 use crate::checks::stray_lines::StrayLines;
 use crate::checks::{assertions, disk_model, flushing, steps, threads};
 use crate::composer::{self, Composer, Phase};
 use crate::finally::{self, FinalPhase};
 use crate::loaded::loaded;
-use crate::node::{Pending, ProgramNode, STATUS, VISIT};
+use crate::node::{Pending, ProgramNode, READY_CHECK, STATUS, VISIT};
 use crate::pack::trial;
 use crate::readiness::{Condition, Readiness, WAIT_FOR_SERVICE};
 use crate::redis;
@@ -48,6 +49,7 @@ pub struct Programs {
     redis: Option<RegisterClients>,
     settings: BTreeMap<String, u64>,
     log_lines: u64,
+    left_out: LeftOut,
     /// What the user's own command has printed.
     visit_output: Vec<String>,
     /// Whether what is being observed comes from the operator's tool, which goes by its target's name.
@@ -98,6 +100,7 @@ impl System for Programs {
             initial_files: &loaded.initial_files,
             upgrades: upgrades.max().unwrap_or_default() as u8,
             finish_upgrades: description.finish_upgrades,
+            kill_after: Some(description.kill_after),
             node_settings: &loaded.node_settings,
             has_machine_clock: true,
             probes: &loaded.probes,
@@ -117,8 +120,14 @@ impl System for Programs {
         let visit = setup.workload.visit.as_ref().map(|it| it.command.clone()).unwrap_or_default();
         Ok(Programs {
             pending: Rc::new(
-                Pending { planned_length: setup.ends_at, composer, visit, ..Pending::default() }
-                    .into(),
+                Pending {
+                    planned_length: setup.ends_at,
+                    unready: readiness.awaited_machines(),
+                    composer,
+                    visit,
+                    ..Pending::default()
+                }
+                .into(),
             ),
             computations: Computations::default(),
             exits: Exits::new(setup, description.machines.len()),
@@ -128,6 +137,7 @@ impl System for Programs {
             is_live: false,
             is_held_back: setup.workload.choices.only.is_some(),
             readiness,
+            left_out: LeftOut::default(),
             visit_output: Vec::new(),
             is_from_tool: false,
             redis,
@@ -199,13 +209,14 @@ impl System for Programs {
             }
         }
         let checked = self.readiness.drive(clients, &event);
-        self.release_test_commands();
+        self.release_those_who_wait();
         if matches!(event, ClientEvent::Calm) && self.is_judged_by_test_commands() {
             self.pending.borrow_mut().composer.phase = Phase::Resting;
             self.is_live = true;
         }
         let Err(never_ready) = checked else { return Ok(()) };
         bug_first(self.check_so_far(clients), || Err(self.with_cause(never_ready)))
+            .map_err(|violation| self.left_out.excuse(clients, violation))
     }
 
     fn is_ready(&self) -> bool {
@@ -227,14 +238,14 @@ impl System for Programs {
 
     fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
         let checked = self.check(world, seen);
-        self.release_test_commands();
+        self.release_those_who_wait();
         let Err(violation) = checked else { return Ok(()) };
         if violation.symptom == Visit::ENDED {
             return Err(violation);
         }
         // What has gone wrong already is a bug, even if the run cannot be finished.
         bug_first(Err(violation), || self.check_so_far(world))
-            .map_err(|violation| self.with_disk_model(world, violation))
+            .map_err(|violation| self.with_caveats(world, violation))
     }
 
     /// A crash or a failed assertion is a bug on whichever machine it happens.
@@ -266,7 +277,7 @@ impl System for Programs {
             Some((node, report)) => self.exits.check(world, node, &report),
             None => Ok(()),
         });
-        checked.map_err(|violation| self.with_disk_model(world, violation))
+        checked.map_err(|violation| self.with_caveats(world, violation))
     }
 
     fn service(&self) -> Option<reprise::Service> {
@@ -380,8 +391,13 @@ impl Programs {
             .then(|| self.liveness.lengthen(world.now(), description.recover_within))?
     }
 
-    fn release_test_commands(&mut self) {
-        let phase = &mut self.pending.borrow_mut().composer.phase;
+    /// Lets machines and test commands start, if what they wait for has happened.
+    fn release_those_who_wait(&mut self) {
+        let Pending { unready, composer: Composer { phase, .. }, .. } =
+            &mut *self.pending.borrow_mut();
+        if !unready.is_empty() {
+            *unready = self.readiness.awaited_machines();
+        }
         if *phase == Phase::AwaitingSetUp && self.readiness.allows_test_commands() {
             *phase = Phase::Driving;
         }
@@ -491,6 +507,13 @@ impl Programs {
                     self.pending.borrow_mut().roles.end_status(node, code == 0);
                     Ok(())
                 }
+                Some(&Report::CommandEnded { tag: READY_CHECK, code }) => {
+                    match code {
+                        0 => self.readiness.meet(Condition::Checked(node)),
+                        _ => _ = self.pending.borrow_mut().checking.remove(&node),
+                    }
+                    Ok(())
+                }
                 Some(Report::Line { stream: Stream::Visitor, text, .. }) => {
                     self.visit_output.push(text.clone());
                     Ok(())
@@ -502,6 +525,17 @@ impl Programs {
                 }
                 Some(&Report::CommandEnded { tag, code }) => {
                     self.end_test_command(world, tag as usize, code)
+                }
+                Some(Report::LeftOut { path }) => {
+                    // What has gone wrong so far is not for want of that file.
+                    if self.left_out.is_empty() {
+                        self.check_so_far(world)
+                            .err()
+                            .filter(|it| it.kind().is_bug())
+                            .map_or(Ok(()), Err)?;
+                    }
+                    self.left_out.note(node, path);
+                    Ok(())
                 }
                 Some(Report::Chose) => {
                     trial::note(|trial| trial.chose = true);
@@ -665,8 +699,8 @@ impl Programs {
             .collect()
     }
 
-    fn with_disk_model(&self, world: &dyn Inspector, mut violation: Violation) -> Violation {
+    fn with_caveats(&self, world: &dyn Inspector, mut violation: Violation) -> Violation {
         violation.evidence.extend(disk_model::assumptions(world, &self.settings));
-        violation
+        self.left_out.excuse(world, violation)
     }
 }

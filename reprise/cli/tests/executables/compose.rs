@@ -57,9 +57,10 @@ fn run(workdir: &Workdir, compose: &str, status: i32, words: &str) -> Value {
 fn the_services_of_a_compose_file_are_hunted_and_what_is_left_out_is_named() {
     let workdir = project();
     run(&workdir, COMPOSE, 0, "hunt --seeds 0..20 --jobs 2");
+    let limited = COMPOSE.replace("ports: [\"80:80\"]", "mem_limit: 1g");
     let notes =
-        String::from_utf8(command(&workdir, COMPOSE, "build").output().unwrap().stderr).unwrap();
-    assert!(notes.contains("services.store.depends_on is not honoured"), "{notes}");
+        String::from_utf8(command(&workdir, &limited, "build").output().unwrap().stderr).unwrap();
+    assert!(notes.contains("services.store.mem_limit is not honoured"), "{notes}");
 
     let broken = COMPOSE.replace("- COLOUR", "- BUG=unsynced_rename\n      - COLOUR");
     let hunt = run(&workdir, &broken, 1, "hunt --seeds 0..200 --jobs 2 --first");
@@ -96,6 +97,46 @@ fn a_compose_file_that_cannot_be_honoured_is_refused_with_the_place_and_the_reme
         .replace("ports", "devices")
         .replace("  profile", "  ignore: [services.store.devices]\n  profile");
     run(&workdir, &ignoring, 0, "build");
+}
+
+#[test]
+fn a_service_starts_only_once_those_that_it_depends_on_are_healthy_or_done() {
+    let workdir = project();
+    let server = format!("#include <sys/stat.h>\n{}", include_str!("steering.c"));
+    crate::compile_source(&workdir, &server, &["-w", "-o", "base/guest"]);
+    shell(
+        &workdir,
+        "cp --parents -L /bin/bash /bin/sleep $(ldd /bin/bash | grep -o '/[^ ]*') base
+        tar -cf base.tar -C base .",
+    );
+    let once = "exec 3<>/dev/tcp/10.0.0.1/5000 && echo history: 1 read k && echo history: 1 ok nil";
+    make_images(&workdir, &["base.tar"], json!({ "Cmd": ["bash", "-c", once] }));
+    let compose = r#"
+x-reprise: { profile: { duration: 2s, calm: 4s, only_faults: [pause] } }
+services:
+  db:
+    image: store
+    command: sh -c 'sleep 3; echo >/up; exec /guest server -1'
+    healthcheck: { test: ["CMD-SHELL", "test -e /up"] }
+  migrate:
+    image: store
+    command: sleep 4
+  early:
+    image: store
+    depends_on: { db: { condition: service_healthy } }
+    x-reprise: { kind: client }
+  late:
+    image: store
+    depends_on: { migrate: { condition: service_completed_successfully } }
+    x-reprise: { kind: client }
+"#;
+    run(&workdir, compose, 0, "replay 1");
+    for place in ["services.late.depends_on", "services.db.healthcheck"] {
+        let ignoring = compose.replace("{ profile", &format!("{{ ignore: [{place}], profile"));
+        assert_eq!(run(&workdir, &ignoring, 1, "replay 1")["violation"]["property"], "client_exit");
+    }
+    let error = run(&workdir, &compose.replace("-e /up", "-e /no"), 2, "build")["error"].clone();
+    assert!(text(&error).contains("the check of n0 has not succeeded"), "{error}");
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod exits;
 mod histories;
 mod history_lines;
 mod known_bugs;
+mod known_issues;
 mod lines;
 mod operators;
 mod phases;
@@ -21,6 +22,7 @@ mod roots;
 mod saved_data;
 mod service;
 mod steering;
+mod supervision;
 mod test_commands;
 mod verdicts;
 

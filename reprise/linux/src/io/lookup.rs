@@ -60,6 +60,12 @@ impl Kernel {
                 ".." => return Err(ENOTDIR),
                 _ => self.place_in(&at, name),
             };
+            if next.is_directory().is_none()
+                && at.beneath.is_some_and(|(id, _)| self.image.roots.leaves_out(id, name))
+            {
+                let whole = names.clone().fold(next.path.clone(), |path, it| path + "/" + it);
+                self.io.left_out.set(Some(whole));
+            }
             let follows = last == Last::Follow || names.peek().is_some();
             let Some(target) = follows.then(|| self.link_at(&next)).flatten() else {
                 at = next;

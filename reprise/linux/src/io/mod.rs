@@ -137,6 +137,8 @@ pub(crate) struct Io {
     syncs: Slab<syncs::PendingSync>,
     /// By inode.
     sync_failures: BTreeMap<u64, Rc<syncs::FailureCounts>>,
+    /// The latest path that led through a name which the root leaves out, until that is reported.
+    pub left_out: std::cell::Cell<Option<String>>,
     /// Reused for the bytes of each transfer.
     scratch: Vec<u8>,
 }
@@ -154,6 +156,7 @@ impl Io {
             tree,
             volatile,
             arrivals: Vec::new(),
+            left_out: None.into(),
             may_have_objects_in_flight: false,
             objects: Slab::default(),
             connections: BTreeMap::new(),

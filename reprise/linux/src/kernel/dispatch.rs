@@ -102,7 +102,10 @@ impl Running<'_> {
             Err(Stop::Error(EFAULT)) if !self.memory().marks.dropped.is_empty() => {
                 return self.cannot_run(OVER_CAPACITY);
             }
-            Err(Stop::Error(Errno(error))) => -i64::from(error) as u64,
+            Err(Stop::Error(Errno(error))) => {
+                self.report_left_out();
+                -i64::from(error) as u64
+            }
             Err(Stop::Wait(wait)) => {
                 if let (Wait::Object(object), None) = (wait, &self.thread().work) {
                     self.hold(object, arguments);
@@ -123,8 +126,11 @@ impl Running<'_> {
                 return false;
             }
             Err(Stop::Refused(Errno(error))) => {
-                let (call, stack) = (name().into(), self.stack(self.current));
-                self.refused = Some(Refusal { call, stack, at: self.clock.monotonic });
+                // A missing file explains a failure better than the name of the call does.
+                if !self.report_left_out() {
+                    let (call, stack) = (name().into(), self.stack(self.current));
+                    self.refused = Some(Refusal { call, stack, at: self.clock.monotonic });
+                }
                 -i64::from(error) as u64
             }
         };
@@ -139,6 +145,13 @@ impl Running<'_> {
         if let Some(mask) = thread.signals.saved_mask.take() {
             thread.signals.mask = mask;
         }
+        true
+    }
+
+    /// Says whether the call that has failed looked for something that the root leaves out.
+    fn report_left_out(&mut self) -> bool {
+        let Some(path) = self.io.left_out.take() else { return false };
+        self.host.emit(&crate::Report::LeftOut { path });
         true
     }
 

@@ -51,4 +51,14 @@ pub trait Roots: Send + Sync {
 
     /// All that is in a directory.
     fn children(&self, directory: EntryId) -> Vec<(String, EntryId)>;
+
+    /// Whether the directory from which this one was gathered had that name too.
+    fn leaves_out(&self, _directory: EntryId, _name: &str) -> bool {
+        false
+    }
+}
+
+/// What stands for a name that a directory leaves out. A build does not disclose the name itself.
+fn name_hash(name: &str) -> [u8; 8] {
+    xxhash_rust::xxh3::xxh3_64(name.as_bytes()).to_le_bytes()
 }

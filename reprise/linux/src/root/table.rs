@@ -74,6 +74,10 @@ impl Roots for Table {
         found.ok().map(|place| (ids.start + place) as EntryId)
     }
 
+    fn leaves_out(&self, directory: EntryId, name: &str) -> bool {
+        self.contents(directory).as_chunks().0.binary_search(&super::name_hash(name)).is_ok()
+    }
+
     fn children(&self, directory: EntryId) -> Vec<(String, EntryId)> {
         let name = |id: usize| String::from_utf8_lossy(self.name(&self.records[id])).into();
         range(self.records[directory as usize][1]).map(|id| (name(id), id as EntryId)).collect()

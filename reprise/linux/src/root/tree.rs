@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 pub struct Branch {
     /// Its type, permissions and time.
     pub entry: Entry,
-    /// A file's bytes, or a link's target.
+    /// A file's bytes, a link's target, or the sorted hashes of the names that a directory leaves out.
     pub contents: &'static [u8],
     /// A directory's entries, by name.
     pub children: BTreeMap<String, Branch>,
@@ -32,6 +32,14 @@ impl Branch {
         let mut file = Branch::new(libc::S_IFREG | 0o555, contents);
         file.entry.is_read_only = true;
         file
+    }
+
+    /// Notes that a directory leaves out those of these names that it lacks.
+    pub fn leave_out(&mut self, names: impl Iterator<Item = String>) {
+        let lacking = names.filter(|name| !self.children.contains_key(name));
+        let mut hashes = Vec::from_iter(lacking.map(|name| super::name_hash(&name)));
+        hashes.sort();
+        self.contents = hashes.concat().leak();
     }
 
     /// A symbolic link.

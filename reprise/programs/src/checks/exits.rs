@@ -427,6 +427,7 @@ impl Exits {
             Report::Line { .. }
             | Report::Received
             | Report::Chose
+            | Report::LeftOut { .. }
             | Report::CommandEnded { .. }
             | Report::Panicked { .. }
             | Report::Uncaught

@@ -6,6 +6,7 @@ pub mod disk_model;
 mod exceptions;
 pub mod exits;
 pub mod flushing;
+pub mod left_out;
 pub mod liveness;
 mod logged;
 pub mod service;

@@ -3,17 +3,20 @@
 use super::liveness::LIVENESS;
 use crate::finally;
 use crate::loaded::loaded;
-use reprise::{BegunStep, Inspector, Span, Violation};
-use reprise_plan::Catalog;
+use reprise::{BegunStep, FiredFault, Inspector, Span, Violation};
+use reprise_plan::{Action, Catalog};
 
-/// Whether the run must go on for the last step. Final commands are owed a system that has been left
-/// alone since `settled_by`, since they may try only once.
+/// Whether the run must go on for the last step, or for a node that is stopping. Final commands are
+/// owed a system that has been left alone since `settled_by`, since they may try only once.
 pub fn need_time(world: &dyn Inspector, settled_by: Span) -> bool {
     let has_last_commands =
         finally::commands().next().is_some() || !loaded().description.test_commands.is_empty();
     let is_late = |step: &BegunStep| step.ended.is_none_or(|at| at > settled_by);
+    let stops_late = |it: &FiredFault<'_>| *it.action == Action::Terminate && it.until > settled_by;
     check_finished(world).is_err()
-        || has_last_commands && world.begun_steps().last().is_some_and(is_late)
+        || has_last_commands
+            && (world.begun_steps().last().is_some_and(is_late)
+                || world.fired_faults().iter().any(stops_late))
 }
 
 /// A step that must finish may hold a node down for ever while the others serve.

@@ -68,6 +68,11 @@ pub fn describe(mut file: SystemFile, base: &Path) -> Result<(Description, Conte
         let machine = machine(group, id, versions, &mut contents);
         machines.push(machine.map_err(|error| PackError::Machine(id, Box::new(error)))?);
     }
+    let each = file.groups().flat_map(|group| std::iter::repeat_n(group, group.count.into()));
+    for (group, id) in each.zip((0..).map(NodeId)) {
+        let after = awaited_machines(&group.after, &machines);
+        machines[id.index()].after = after.map_err(|error| PackError::Machine(id, error.into()))?;
+    }
     let mut for_each_node = |command: &Group| {
         (0..nodes as u8).map(|id| machine(command, NodeId(id), versions, &mut contents)).collect()
     };
@@ -93,6 +98,8 @@ pub fn describe(mut file: SystemFile, base: &Path) -> Result<(Description, Conte
     for tool in &file.tools {
         contents.roots.common.add_program(tool)?;
     }
+    let also_used = file.also_uses.iter().map(|path| absolute("/", path));
+    contents.roots.common.add_used(&also_used.collect::<Result<_, _>>()?);
     contents.roots.common.add_unwinder()?;
     for (path, text) in
         [("/etc/hosts", hosts_file(&machines)?), ("/etc/resolv.conf", String::new())]
@@ -145,6 +152,7 @@ pub fn describe(mut file: SystemFile, base: &Path) -> Result<(Description, Conte
         ready_within: file.ready_within,
         recover_within: file.recover_within,
         finish_within: file.finish_within,
+        kill_after: file.kill_after,
         promises: file.promises,
         finish_upgrades: file.finish_upgrades,
         trial: Trial::default(),
@@ -200,12 +208,23 @@ fn check_phases(file: &SystemFile) -> Result<(), PackError> {
         "only a [[client]] can have `sets_up`, since a node that exits is started again"
     } else if file.groups().flat_map(|it| &it.ready).any(is_never_printed) {
         "`ready` must be some text within one line that the program prints"
-    } else if file.finally.iter().any(|it| it.sets_up || it.may_fail || it.ready.is_some()) {
-        "a [[finally]] command runs last and must succeed; remove `sets_up`, `ready` and `may_fail`"
-    } else if file.warm_up.max(file.ready_within).max(file.recover_within).max(file.finish_within)
-        > LONGEST
+    } else if file
+        .finally
+        .iter()
+        .any(|it| it.sets_up || it.may_fail || it.ready.is_some() || !it.ready_check.is_empty())
     {
-        "`warm_up`, `ready_within`, `recover_within` and `finish_within` can be a day at most"
+        "a [[finally]] command runs last and must succeed; remove `sets_up`, `ready`, `ready_check` and `may_fail`"
+    } else if [
+        file.warm_up,
+        file.ready_within,
+        file.recover_within,
+        file.finish_within,
+        file.kill_after,
+    ]
+    .iter()
+    .any(|&it| it > LONGEST)
+    {
+        "`warm_up`, `ready_within`, `recover_within`, `finish_within` and `kill_after` can be a day at most"
     } else {
         return Ok(());
     };
@@ -257,6 +276,26 @@ fn settings(file: &SystemFile) -> Result<Vec<Setting>, PackError> {
 }
 
 /// Name lookup needs no name server, since every machine is in the hosts file.
+/// The machines that have any of these names.
+fn awaited_machines(names: &[String], machines: &[Machine]) -> Result<Vec<NodeId>, PackError> {
+    let mut awaited = Vec::new();
+    for name in names {
+        let has_name = |(it, id): &(&Machine, NodeId)| {
+            it.hostname == *name || it.aliases.contains(name) || id.to_string() == *name
+        };
+        let named = Vec::from_iter(machines.iter().zip((0..).map(NodeId)).filter(has_name));
+        let can_tell =
+            |it: &Machine| it.sets_up || it.ready.is_some() || !it.ready_check.is_empty();
+        if named.is_empty() || !named.iter().all(|(it, _)| can_tell(it)) {
+            return Err(PackError::Invalid(format!(
+                "it starts after `{name}`, which must be a machine that has `ready`, `ready_check` or `sets_up`"
+            )));
+        }
+        awaited.extend(named.iter().map(|(_, id)| id));
+    }
+    Ok(awaited)
+}
+
 fn hosts_file(machines: &[Machine]) -> Result<String, PackError> {
     let mut text = String::from("127.0.0.1 localhost\n");
     for (machine, id) in machines.iter().zip((0..).map(NodeId)) {

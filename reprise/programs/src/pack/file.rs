@@ -29,6 +29,9 @@ pub struct SystemFile {
     /// Further programs to put in the build, for `replay --exec-at`.
     #[serde(default)]
     pub tools: Vec<String>,
+    /// Installed files that the programs look for only after a fault.
+    #[serde(default)]
+    pub also_uses: Vec<String>,
     pub redis: Option<RedisClients>,
     pub service: Option<crate::checks::service::Promise>,
     /// Directories in which to look for libraries before the system's own.
@@ -56,6 +59,8 @@ pub struct SystemFile {
     pub recover_within: Span,
     #[serde(default = "two_minutes")]
     pub finish_within: Span,
+    #[serde(default = "half_a_minute")]
+    pub kill_after: Span,
     #[serde(default)]
     pub settings: BTreeMap<String, VariedSetting>,
     /// The messages of SDK assertions that a hunt need not hit.
@@ -147,6 +152,12 @@ pub struct Group {
     pub may_fail: bool,
     /// Text that it prints once it is ready.
     pub ready: Option<String>,
+    /// A command that succeeds on it once it is ready.
+    #[serde(default)]
+    pub ready_check: Vec<String>,
+    /// The names of machines that must be ready before its program first starts.
+    #[serde(default)]
+    pub after: Vec<String>,
     /// Whether it is a command that must succeed before any fault.
     #[serde(default)]
     pub sets_up: bool,
@@ -164,6 +175,10 @@ impl Group {
             && self.upgrades.is_empty()
             && !(self.may_fail || self.sets_up || self.ready.is_some())
     }
+}
+
+fn half_a_minute() -> Span {
+    Span::secs(30)
 }
 
 fn two_minutes() -> Span {

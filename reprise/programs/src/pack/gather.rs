@@ -24,6 +24,8 @@ const LOCAL_LIBRARIES: &str = "/usr/local/lib";
 const UNMOVABLE: [&str; 2] = ["conda-meta", "pyvenv.cfg"];
 /// How much may come along of the subfolders in which the trial run used nothing, for each folder.
 const UNUSED_BYTES_MAX: u64 = 12 << 20;
+/// The largest file that comes along only because its folder was listed.
+const LISTED_BYTES_MAX: u64 = 256 << 10;
 
 pub struct Gatherer {
     /// The description's directory, from which relative paths start.
@@ -335,6 +337,32 @@ impl Gatherer {
         // Settings that no program reads may hold passwords.
         folders.retain(|it| !is_common(it) && within(it, "/etc").is_none());
         folders.iter().for_each(|folder| self.add_rest_of(folder, &folders));
+    }
+
+    /// An interpreter lists a folder to learn which modules there are, and never looks for another.
+    /// So such a folder gets its small files, and its subfolders, if only empty.
+    pub fn add_listed(&mut self, folders: &BTreeSet<String>) {
+        for folder in folders.iter().filter(|it| !is_common(it) && within(it, "/etc").is_none()) {
+            for name in self.installed.list(folder).into_keys() {
+                let place = format!("{folder}/{name}");
+                let found = self.installed.path_of(&place).metadata();
+                if found.is_ok_and(|it| it.is_dir() || it.len() <= LISTED_BYTES_MAX) {
+                    drop(self.reach(&place));
+                }
+            }
+        }
+    }
+
+    /// Lets a run tell a file that the build lacks from one that this machine lacks too.
+    pub fn note_what_is_left_out(&mut self) {
+        let mut unvisited = vec![(String::new(), &mut self.tree.0)];
+        while let Some((place, branch)) = unvisited.pop() {
+            if branch.entry.is_directory() && !branch.entry.is_read_only {
+                branch.leave_out(self.installed.all_in(&place).into_keys());
+                let children = branch.children.iter_mut();
+                unvisited.extend(children.map(|(name, it)| (format!("{place}/{name}"), it)));
+            }
+        }
     }
 
     /// Adds a folder's files, and the smallest of its unused subfolders. If there is no room for

@@ -118,7 +118,13 @@ impl Installed {
         if !is_software(directory) && self.path_in_a_home(directory).is_none() {
             return BTreeMap::new();
         }
-        let children = fs::read_dir(self.path_of(directory)).into_iter().flatten().flatten();
+        self.all_in(directory)
+    }
+
+    /// Also has what a program would find there only by its name.
+    pub fn all_in(&self, directory: &str) -> BTreeMap<String, Entry> {
+        let children =
+            fs::read_dir(self.path_of(&format!("{directory}/"))).into_iter().flatten().flatten();
         let with_entry =
             |name: String| self.entry(&format!("{directory}/{name}")).map(|it| (name, it));
         children.filter_map(|it| with_entry(from_bytes(it.file_name().as_bytes()))).collect()

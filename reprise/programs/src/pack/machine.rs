@@ -87,6 +87,13 @@ pub fn machine(
     for library in &group.libraries {
         roots.common.add_library(library, Path::new(program))?;
     }
+    let mut ready_check = Vec::from_iter(group.ready_check.iter().map(fill));
+    if let Some(name) = ready_check.first_mut() {
+        *name = match root {
+            COMMON => roots.common.add_program(name)?,
+            _ => find_in_root(roots, root, name, &directory, &environment["PATH"])?,
+        };
+    }
     if root == COMMON && program.ends_with("sh") {
         arguments.iter().for_each(|text| roots.common.add_commands(text));
     }
@@ -123,6 +130,8 @@ pub fn machine(
         text_files,
         may_fail: group.may_fail,
         ready: group.ready.as_ref().map(fill),
+        ready_check,
+        after: Vec::new(),
         sets_up: group.sets_up,
         is_final: false,
     })

@@ -136,6 +136,8 @@ pub fn pack(file: &Path, output: &Path, cache: &Path) -> Result<(), PackError> {
     describe::wait_for_a_slow_start(&mut description);
     describe::steer_choices(&mut description);
     contents.roots.common.add_used(&findings.sought.places);
+    contents.roots.common.add_listed(&findings.sought.listed);
+    contents.roots.common.note_what_is_left_out();
     write_build(
         output,
         &bundle(&description, &mut contents, &findings.loaded, rewritings)?,

@@ -49,7 +49,7 @@ pub fn words_in(group: &Group) -> impl Iterator<Item = &str> {
 
 /// Each text in which placeholders are filled in, with its key and whether settings are too.
 fn texts(group: &Group) -> impl Iterator<Item = (&'static str, bool, &String)> {
-    let keys: [(_, _, Vec<_>); 15] = [
+    let keys: [(_, _, Vec<_>); 16] = [
         ("program", false, group.program.iter().collect()),
         ("root", false, group.root.iter().collect()),
         ("image", false, group.image.iter().collect()),
@@ -63,6 +63,7 @@ fn texts(group: &Group) -> impl Iterator<Item = (&'static str, bool, &String)> {
         ("files", false, group.files.keys().chain(group.files.values()).collect()),
         ("text_files", false, group.text_files.keys().collect()),
         ("text_files", true, group.text_files.values().collect()),
+        ("ready_check", false, group.ready_check.iter().collect()),
         ("args", true, group.args.iter().collect()),
         ("env", true, group.env.values().collect()),
     ];

@@ -18,7 +18,7 @@ const FIRST_FOUND: EntryId = 1 << 29;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Sought {
     pub places: BTreeSet<String>,
-    listed: BTreeSet<String>,
+    pub listed: BTreeSet<String>,
 }
 
 impl Sought {

@@ -1,6 +1,6 @@
 //! How the machines are set up, for a system whose nodes use sockets and nested directories.
 
-use reprise_host::Site;
+use reprise_host::{Site, Span};
 use std::collections::BTreeMap;
 
 /// A system's answer to [`System::machines`](crate::System::machines). The default suits ordinary
@@ -20,6 +20,9 @@ pub struct Machines {
     /// When faults stop, restart every node on the latest version that any has, as an operator
     /// would. Otherwise the system must recover with its versions mixed.
     pub finish_upgrades: bool,
+    /// How long a process may outlast the SIGTERM of a `terminate` fault, which is in force until it
+    /// has ended. With `None`, no SIGKILL follows, and the fault is over at once.
+    pub kill_after: Option<Span>,
     /// The settings in which the system claims that nodes may differ, for `reconfigure` faults. A
     /// node must read them through [`Machine::setting`](reprise_host::Machine::setting) as it boots.
     pub node_settings: &'static [&'static str],

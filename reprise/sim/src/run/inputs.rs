@@ -196,13 +196,16 @@ impl Simulation<'_, '_> {
                 self.begin(actor, EventKind::Synced, "write_failed", !token, cause);
                 self.handle(node, || Event::Synced { token, result: Err(error) });
             }
-            Input::Terminate { fault, .. } => {
+            Input::Terminate { life, fault } => {
                 self.begin_fault(actor, fault as usize, cause);
                 self.world.took_effect(fault as usize, || format!("{node} was sent SIGTERM"));
                 let mut host = Context::enter(&mut self.world, self.checks, node, Task::Handler);
                 self.processes.running(node).terminate(&mut host);
                 host.leave();
                 self.trace_state(node);
+                if let Some(patience) = self.world.hooks.machines.kill_after {
+                    self.await_stop(node, life, fault, self.world.now + patience.as_micros());
+                }
             }
             Input::Job { job, .. } => self.start_job(node, job, queued),
             Input::JobDone { job, .. } => {

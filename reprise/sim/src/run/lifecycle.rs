@@ -84,6 +84,25 @@ impl Simulation<'_, '_> {
         }
     }
 
+    /// Does what a supervisor does after its SIGTERM. See journal/sigterm-then-sigkill.md.
+    pub(super) fn await_stop(&mut self, node: NodeId, life: u32, fault: u32, deadline: u64) {
+        const LOOKS_EVERY: u64 = 100_000;
+        let (now, machine) = (self.world.now, self.world.machine(node));
+        if machine.life != life || machine.power != Power::Running {
+            return;
+        }
+        let state = &mut self.world.faults[fault as usize];
+        if state.fault.action == Action::Terminate {
+            state.until = now + LOOKS_EVERY;
+        }
+        if now < deadline {
+            self.world.schedule(now + LOOKS_EVERY, Due::Stopping { node, life, fault, deadline });
+        } else {
+            self.world.mark_dying(node, || "killed, since it outlasted SIGTERM".into());
+            self.world.schedule(now, Due::Kill { node, fault: None });
+        }
+    }
+
     fn exit(&mut self, node: NodeId, cause: u64) {
         self.begin(Actor::Node(node), EventKind::Fault, "exit", 0, Some(cause));
         let is_tool = self.world.machine(node).tool_for.is_some();

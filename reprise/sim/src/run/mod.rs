@@ -298,6 +298,9 @@ impl Simulation<'_, '_> {
             Due::Kill { node, fault } => self.kill(node, fault, queued.cause),
             Due::Replace { fault, node } => self.replace(node, fault, queued.cause),
             Due::Operate => self.operate(),
+            Due::Stopping { node, life, fault, deadline } => {
+                self.await_stop(node, life, fault, deadline)
+            }
             Due::Story => self.follow_story(),
             Due::Foreseen(node) => self.world.confirm_foreseen_kill(node),
             Due::Damage { fault, node } if !calm => self.damage(fault, node, queued.cause),

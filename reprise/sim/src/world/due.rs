@@ -40,6 +40,13 @@ pub(crate) enum Due {
         fault: usize,
         node: NodeId,
     },
+    /// The supervisor looks whether a process has ended since the SIGTERM of this fault.
+    Stopping {
+        node: NodeId,
+        life: u32,
+        fault: u32,
+        deadline: u64,
+    },
     /// A foreseen kill of this node should have come by now.
     Foreseen(NodeId),
     Damage {
@@ -155,6 +162,7 @@ impl Due {
             Due::ClientTimer(_) => (13, 0),
             Due::Operate => (13, 1),
             Due::Foreseen(_) => (13, 2),
+            Due::Stopping { .. } => (13, 3),
             Due::Story => (13, 0xffff),
             Due::End => (14, 0),
         };

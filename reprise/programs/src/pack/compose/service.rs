@@ -138,26 +138,51 @@ impl Service<'_, '_> {
                 self.project
                     .note(place, "those directories are on the disk, and outlive a restart");
             }
-            "depends_on" => self
-                .project
-                .note(place, "all services start together, and one that fails is started again"),
-            "healthcheck" => self.project.note(
-                place,
-                "give x-reprise.ready some text that the service prints once it is ready",
-            ),
+            "depends_on" | "healthcheck" if self.project.ignored.iter().any(|it| it == place) => {}
+            "depends_on" => self.take_dependencies(value, place),
+            "healthcheck" if self.is_awaited("service_healthy") => {
+                self.set("ready_check", health_check(value)?)
+            }
+            "healthcheck" => self.project.note(place, "no service waits for it"),
             "restart" if value == "always" || value == "unless-stopped" => {}
             "restart" => self
                 .project
-                .note(place, "a node is always started again, and a client until it succeeds"),
-            "stop_signal" | "stop_grace_period" => {
-                self.project.note(place, "faults stop a node with SIGTERM, or at once")
-            }
+                .note(place, "a node is always started again, and a client only with `may_fail`"),
+            "stop_signal" | "stop_grace_period" => self
+                .project
+                .note(place, "faults stop a node at once, or with SIGTERM and `kill_after`"),
             "links" if texts(value)?.iter().all(|it| !it.contains(':')) => {}
             _ if LIMITS.contains(&key) => self.project.note(place, "all machines are alike"),
             _ if WITHOUT_EFFECT.contains(&key) || key.starts_with("x-") => {}
             _ => self.project.refuse(place, "the simulator has nothing like it"),
         }
         Ok(())
+    }
+
+    /// Docker promises nothing about a service that has only been started, so none waits for that.
+    fn take_dependencies(&mut self, given: &Value, place: &str) {
+        let mut after = Vec::new();
+        for (name, dependency) in given.as_object().into_iter().flatten() {
+            let other = &self.project.top["services"][name];
+            let is_ignored = self.project.ignored.contains(&format!("services.{name}.healthcheck"));
+            let can_tell = !is_ignored
+                && health_check(&other["healthcheck"]).is_ok_and(|it| !it.is_empty())
+                || ["ready", "ready_check"].iter().any(|key| !other[EXTENSION][key].is_null());
+            match dependency["condition"].as_str() {
+                _ if dependency["required"] == false => {
+                    self.project.note(place, "nothing waits for a service that is not required")
+                }
+                Some("service_healthy") if !can_tell => self.project.note(
+                    place,
+                    &format!("give {name} a healthcheck in this file, or x-reprise.ready"),
+                ),
+                Some("service_healthy" | "service_completed_successfully") => {
+                    after.push(name.clone())
+                }
+                _ => {}
+            }
+        }
+        self.set("after", after);
     }
 
     fn take_environment(&mut self, given: &Value) -> Result<(), String> {
@@ -275,12 +300,11 @@ impl Service<'_, '_> {
         Ok(())
     }
 
-    /// Whether another service waits for this one to finish.
-    fn is_set_up_command(&self) -> bool {
+    /// Whether another service depends on this one, with that condition.
+    fn is_awaited(&self, condition: &str) -> bool {
         let mut services =
             self.project.top["services"].as_object().into_iter().flat_map(Fields::values);
-        services
-            .any(|it| it["depends_on"][self.name]["condition"] == "service_completed_successfully")
+        services.any(|it| it["depends_on"][self.name]["condition"] == condition)
     }
 
     fn finish(mut self, extension: &Value) -> Result<(Kind, Group), String> {
@@ -294,7 +318,7 @@ impl Service<'_, '_> {
             self.table.entry("hostname").or_insert(self.name.into());
         }
         let mut kind = Kind::Node;
-        if self.is_set_up_command() {
+        if self.is_awaited("service_completed_successfully") {
             kind = Kind::Client;
             self.set("sets_up", true);
             self.set("may_fail", true);
@@ -319,6 +343,21 @@ fn words(given: &Value) -> Result<Vec<String>, String> {
     match given {
         Value::String(line) => shlex::split(line).ok_or("a quote is never closed; close it".into()),
         list => texts(list),
+    }
+}
+
+/// The words of its command, or none if it is turned off.
+fn health_check(given: &Value) -> Result<Vec<String>, String> {
+    let in_shell = |line: &str| ["/bin/sh", "-c", line].map(String::from).to_vec();
+    match &given["test"] {
+        test if test.is_null() || given["disable"] == true => Ok(Vec::new()),
+        Value::String(line) => Ok(in_shell(line)),
+        list => match texts(list)?.split_first() {
+            Some((form, words)) if form == "CMD" => Ok(words.to_vec()),
+            Some((form, words)) if form == "CMD-SHELL" => Ok(in_shell(&words.join(" "))),
+            Some((form, _)) if form == "NONE" => Ok(Vec::new()),
+            _ => Err("start its `test` with CMD, CMD-SHELL or NONE".into()),
+        },
     }
 }
 

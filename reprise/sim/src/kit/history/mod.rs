@@ -163,9 +163,10 @@ impl Recorder {
 
     fn faults(&self, world: &dyn Inspector) -> Faults {
         let fired = world.fired_faults();
-        // An operator's step may keep nodes down well into the calm.
-        let steps = fired.iter().filter(|it| it.action.kind() == FaultKind::Operator);
-        let calm_at = steps.map(|it| it.until).fold(self.calm_at, Span::max);
+        // An operator's step or a slow stop may keep nodes down well into the calm.
+        let is_slow = |kind| matches!(kind, FaultKind::Operator | FaultKind::Terminate);
+        let slow = fired.iter().filter(|it| is_slow(it.action.kind()));
+        let calm_at = slow.map(|it| it.until).fold(self.calm_at, Span::max);
         let struck = fired.iter().map(|fired| Fault {
             kind: fired.action.kind().name().into(),
             from: fired.from,

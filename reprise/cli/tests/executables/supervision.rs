@@ -1,0 +1,65 @@
+//! What a node meets only after a fault: SIGTERM's sequel, and files that the build has left out.
+
+use crate::run;
+use crate::workdir::{Workdir, text};
+use serde_json::{Value, json};
+
+const SERVE: &str = "echo history: 1 read k; echo history: 1 ok nil; sleep 0.5";
+
+/// Replays one fault, just before the calm, on a node that runs a shell script.
+fn replay(fault: &str, keys: &str, script: &str, tables: &str, status: i32) -> Value {
+    let (workdir, args) = (Workdir::new(), json!(["-c", script]));
+    let profile = "[profile]\nduration = '2s'\ncalm = '4s'";
+    let node = format!("[[node]]\nprogram = 'sh'\nargs = {args}");
+    workdir.write("reprise.toml", &format!("{keys}\n{node}\n{tables}\n{profile}"));
+    let mut plan = run(&workdir, 0, "plan 1");
+    plan["faults"] = json!([{ "at": "1500ms", "target": "all", "do": fault }]);
+    workdir.write("plan.json", &plan.to_string());
+    run(&workdir, status, "replay plan.json")["violation"].clone()
+}
+
+#[test]
+fn a_node_that_outlasts_sigterm_is_killed_and_started_again() {
+    let draining = format!("trap 'sleep 999' TERM; while :; do {SERVE}; done");
+    replay("terminate", "", &draining, "", 0);
+    assert_eq!(replay("terminate", "kill_after = '999s'", &draining, "", 1)["symptom"], "no calls");
+}
+
+#[test]
+fn a_slow_stop_is_not_cut_short_and_final_commands_wait_for_it() {
+    let script = "test -e running && echo history: 1 read k && echo history: 1 ok unsaved; \
+                  : >running; trap 'sleep 20; rm running; exit' TERM; while :; do sleep 0.1; done";
+    let last = "[[finally]]\nprogram = 'true'";
+    replay("terminate", "", script, last, 0);
+    let cut_short = replay("terminate", "kill_after = '10s'", script, last, 1);
+    assert_eq!(cut_short["property"], "linearizability");
+}
+
+#[test]
+fn a_program_is_not_blamed_for_an_installed_file_that_the_build_lacks() {
+    let recover = |keys, recovery, status| {
+        let script = format!(
+            "if test -e used; then {recovery} || exit; fi; : >used; while :; do {SERVE}; done"
+        );
+        replay("crash", keys, &script, "", status)
+    };
+    let lacking = recover("", "env sha1sum used", 2);
+    assert!(text(&lacking["summary"]).contains("also_uses = [\"/usr/bin/sha1sum\""), "{lacking}");
+    let listed = "also_uses = ['/usr/bin/sha1sum']";
+    recover(listed, "env sha1sum used", 0);
+    assert_eq!(recover(listed, "env sha1sum lost", 1)["property"], "failed_start");
+    assert_eq!(recover("", "cat /usr/bin/not-installed", 1)["property"], "failed_start");
+
+    let wrong_read = "echo history: 1 read k; echo history: 1 ok 7; env sha1sum used";
+    assert_eq!(recover("", wrong_read, 1)["property"], "linearizability");
+}
+
+#[test]
+fn nor_for_a_module_that_it_imports_only_after_a_fault() {
+    let script = format!(
+        "/usr/bin/python3 -c 'import os; os.path.exists(\"used\") and __import__(\"cryptography.fernet\")' \
+         || exit; : >used; while :; do {SERVE}; done"
+    );
+    let lacking = replay("crash", "", &script, "", 2);
+    assert!(text(&lacking["symptom"]).ends_with("is not in the build"), "{lacking}");
+}
