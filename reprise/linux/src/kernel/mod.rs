@@ -102,6 +102,8 @@ pub(crate) struct Kernel {
     digest: u64,
     /// The debug information that has been read, by the address of its file's bytes.
     debug_info: RefCell<BTreeMap<*const u8, Option<Lines>>>,
+    /// Those that walks of stacks have met, by address and file. Each sync walks one.
+    places: RefCell<BTreeMap<(u64, *const u8), crate::loader::Place>>,
     arena: Rc<Arena>,
 }
 
@@ -308,6 +310,7 @@ impl Kernel {
             missed_hint: None,
             digest: 0,
             debug_info: RefCell::default(),
+            places: RefCell::default(),
             arena: Arena::acquire(),
         }
     }

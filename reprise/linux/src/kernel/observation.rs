@@ -105,11 +105,9 @@ impl Running<'_> {
         if is_rare_call && interest.features {
             // Names, unlike addresses, mean the same in the next build.
             let site = self
-                .frames(current)
+                .unwind(current)
                 .take(SITE_FRAMES)
-                .fold(call as u64, |hash, (module, address)| {
-                    module.executable.function_hash(address, hash)
-                });
+                .fold(call as u64, |hash, (_, place, _)| place.function_hash(hash));
             self.machine().reached_call_site(site);
         }
         let is_visible = matches!(

@@ -2,7 +2,7 @@
 
 use super::{Kernel, ThreadId, Wait};
 use crate::Stack;
-use crate::loader::{Frame, Lines};
+use crate::loader::{Frame, Lines, Place};
 use crate::memory::Module;
 use syscalls::x86_64::Sysno;
 
@@ -23,12 +23,12 @@ const LIBRARY_NAMES: &str = "_ std:: core:: alloc:: rust_ rustix:: mio:: tokio::
 impl Kernel {
     /// Each frame of a thread's stack, innermost first, as an address in an executable.
     pub fn frames(&self, id: ThreadId) -> impl Iterator<Item = (&Module, u64)> {
-        self.unwind(id).take(FRAMES_MAX).map(|(module, address, _)| (module, address))
+        self.unwind(id).take(FRAMES_MAX).map(|(module, place, _)| (module, place.address))
     }
 
     /// The functions on a thread's whole stack, innermost first.
     pub fn functions(&self, id: ThreadId) -> impl Iterator<Item = String> {
-        self.unwind(id).map(|(module, address, _)| module.executable.function_name(address))
+        self.unwind(id).map(|(module, place, _)| module.executable.function_name(place.address))
     }
 
     /// The first thread of the running process.
@@ -37,7 +37,10 @@ impl Kernel {
     }
 
     /// Each frame, with the registers of its caller.
-    fn unwind(&self, id: ThreadId) -> impl Iterator<Item = (&Module, u64, Option<Frame>)> {
+    pub(super) fn unwind(
+        &self,
+        id: ThreadId,
+    ) -> impl Iterator<Item = (&Module, Place, Option<Frame>)> {
         let (registers, memory) =
             (&self.threads[id].registers, &self.processes[self.threads[id].process].memory);
         // A return address is that of the instruction after the call, which may be in another
@@ -47,9 +50,12 @@ impl Kernel {
         std::iter::from_fn(move || {
             let frame = next.take()?;
             let module = memory.module_at(frame.rip.wrapping_sub(1))?;
-            let address = module.executable.original_address(frame.rip - 1 - module.base);
-            next = module.executable.caller(address, frame, &|at| memory.read(at).ok());
-            Some((module, address, next))
+            let (executable, address) = (&module.executable, frame.rip - 1 - module.base);
+            let mut places = self.places.borrow_mut();
+            let known = places.entry((address, executable.original.as_ptr()));
+            let place = *known.or_insert_with(|| executable.place_at(address));
+            next = place.rule.and_then(|it| it.caller(frame, |at| memory.read(at).ok()));
+            Some((module, place, next))
         })
         .take(WHOLE_STACK_FRAMES_MAX)
     }

@@ -310,23 +310,36 @@ impl Executable {
         starts.chain((name == self.name).then_some(0)).map(|it| it.wrapping_add(offset)).collect()
     }
 
-    /// Adds the function at an original address to a hash, by its name if it has one.
-    pub fn function_hash(&self, address: u64, hash: u64) -> u64 {
+    /// Looks up all that a walk of a stack needs to know of an address, which may be in a stub.
+    pub fn place_at(&self, address: u64) -> Place {
+        let address = self.original_address(address);
         let function = self.functions.at(address);
-        let start = function.map_or(address, |function| function.range.start).to_le_bytes();
         let name = function.and_then(|function| function.name);
-        // A Rust symbol ends with a hash of its own, which changes from build to build.
-        let name = name.map(|name| name.rsplit_once("17h").map_or(name, |(path, _)| path));
-        xxhash_rust::xxh3::xxh3_64_with_seed(name.map_or(&start, str::as_bytes), hash)
+        Place {
+            address,
+            rule: self.unwinder.rule_at(address),
+            start: function.map_or(address, |function| function.range.start),
+            // A Rust symbol ends with a hash of its own, which changes from build to build.
+            name: name.map(|name| name.rsplit_once("17h").map_or(name, |(path, _)| path)),
+        }
     }
+}
 
-    /// The caller of a frame whose code is at this original address.
-    pub fn caller(
-        &self,
-        address: u64,
-        frame: Frame,
-        read: &dyn Fn(u64) -> Option<u64>,
-    ) -> Option<Frame> {
-        self.unwinder.caller(address, frame, read)
+/// A place in an executable's code.
+#[derive(Clone, Copy)]
+pub(crate) struct Place {
+    /// As it was before any move to a stub.
+    pub address: u64,
+    pub rule: Option<unwind::Rule>,
+    /// Those of its function.
+    start: u64,
+    name: Option<&'static str>,
+}
+
+impl Place {
+    /// Adds its function to a hash, by its name if it has one.
+    pub fn function_hash(&self, hash: u64) -> u64 {
+        let start = self.start.to_le_bytes();
+        xxhash_rust::xxh3::xxh3_64_with_seed(self.name.map_or(&start, str::as_bytes), hash)
     }
 }

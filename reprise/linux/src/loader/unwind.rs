@@ -44,43 +44,66 @@ impl Unwinder {
         entries
     }
 
-    pub fn caller(
-        &self,
-        address: u64,
-        frame: Frame,
-        read: &dyn Fn(u64) -> Option<u64>,
-    ) -> Option<Frame> {
+    pub fn rule_at(&self, address: u64) -> Option<Rule> {
         let before = &self.entries[..self.entries.partition_point(|it| it.0.start <= address)];
         let Some((_, offset)) = before.last().filter(|it| it.0.contains(&address)) else {
-            let (rip, rbp) = (read(frame.rbp.checked_add(8)?)?, read(frame.rbp)?);
-            return Some(Frame { rip, rsp: frame.rbp + 16, rbp });
+            return Some(Rule::FramePointer);
         };
         let entry = self
             .tables
             .fde_from_offset(&self.bases, EhFrameOffset(*offset), EhFrame::cie_from_offset)
             .ok()?;
         if entry.is_signal_trampoline() {
-            // The stack holds the `ucontext_t` of the code that the signal interrupted.
-            let saved = |register: i32| read(frame.rsp + 40 + 8 * register as u64);
-            let (rip, rsp) = (saved(libc::REG_RIP)?, saved(libc::REG_RSP)?);
-            return Some(Frame { rip: rip + 1, rsp, rbp: saved(libc::REG_RBP)? });
+            return Some(Rule::Signal);
         }
         let mut context = UnwindContext::new();
         let row =
             entry.unwind_info_for_address(&self.tables, &self.bases, &mut context, address).ok()?;
-        let rsp = match *row.cfa() {
-            CfaRule::RegisterAndOffset { register: X86_64::RSP, offset } => {
-                frame.rsp.wrapping_add_signed(offset)
-            }
-            CfaRule::RegisterAndOffset { register: X86_64::RBP, offset } => {
-                frame.rbp.wrapping_add_signed(offset)
-            }
+        let (is_from_rbp, top) = match *row.cfa() {
+            CfaRule::RegisterAndOffset { register: X86_64::RSP, offset } => (false, offset),
+            CfaRule::RegisterAndOffset { register: X86_64::RBP, offset } => (true, offset),
             _ => return None,
         };
         let saved = |register| match row.register(register) {
-            RegisterRule::Offset(offset) => read(rsp.wrapping_add_signed(offset)),
+            RegisterRule::Offset(offset) => Some(offset),
             _ => None,
         };
-        Some(Frame { rip: saved(X86_64::RA)?, rsp, rbp: saved(X86_64::RBP).unwrap_or(frame.rbp) })
+        Some(Rule::Table { is_from_rbp, top, rip: saved(X86_64::RA)?, rbp: saved(X86_64::RBP) })
+    }
+}
+
+/// How to find the caller of a frame.
+#[derive(Clone, Copy)]
+pub(crate) enum Rule {
+    FramePointer,
+    /// The stack holds the `ucontext_t` of the code that a signal interrupted.
+    Signal,
+    /// The frame's top is an offset from a register, and the saved registers are offsets from that.
+    Table {
+        is_from_rbp: bool,
+        top: i64,
+        rip: i64,
+        rbp: Option<i64>,
+    },
+}
+
+impl Rule {
+    pub fn caller(self, frame: Frame, read: impl Fn(u64) -> Option<u64>) -> Option<Frame> {
+        match self {
+            Rule::FramePointer => {
+                let (rip, rbp) = (read(frame.rbp.checked_add(8)?)?, read(frame.rbp)?);
+                Some(Frame { rip, rsp: frame.rbp + 16, rbp })
+            }
+            Rule::Signal => {
+                let saved = |register: i32| read(frame.rsp + 40 + 8 * register as u64);
+                let (rip, rsp) = (saved(libc::REG_RIP)?, saved(libc::REG_RSP)?);
+                Some(Frame { rip: rip + 1, rsp, rbp: saved(libc::REG_RBP)? })
+            }
+            Rule::Table { is_from_rbp, top, rip, rbp } => {
+                let rsp = if is_from_rbp { frame.rbp } else { frame.rsp }.wrapping_add_signed(top);
+                let saved = |offset| read(rsp.wrapping_add_signed(offset));
+                Some(Frame { rip: saved(rip)?, rsp, rbp: rbp.and_then(saved).unwrap_or(frame.rbp) })
+            }
+        }
     }
 }
