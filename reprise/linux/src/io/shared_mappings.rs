@@ -165,8 +165,8 @@ impl SharedMapping {
     /// too writes them to the disk together.
     fn changes(&self, memory: &AddressSpace) -> Vec<Range<u64>> {
         let in_page = |address: u64, known: &Page| {
-            let page: Page = memory.read(address).expect("the page is mapped");
-            (page != *known).then(|| {
+            (!memory.holds(address, known)).then(|| {
+                let page: Page = memory.read(address).expect("the page is mapped");
                 let differs = |index: &usize| page[*index] != known[*index];
                 let first = (0..page.len()).find(differs).unwrap_or(0) as u64;
                 address + first..address + (0..page.len()).rfind(differs).unwrap_or(0) as u64 + 1

@@ -2,6 +2,7 @@
 
 use super::{ANONYMOUS, AddressSpace, strings};
 use crate::errno::{EFAULT, ENAMETOOLONG, Result};
+use crate::sys::PAGE;
 use crate::sys::pages::Access;
 use bytemuck::Pod;
 
@@ -56,6 +57,11 @@ impl AddressSpace {
     #[inline]
     pub fn write<T: Pod>(&self, address: u64, value: T) -> Result<()> {
         self.write_bytes(address, bytemuck::bytes_of(&value))
+    }
+
+    /// Whether a page that can be read has these bytes.
+    pub fn holds(&self, page: u64, bytes: &[u8; PAGE as usize]) -> bool {
+        self.in_region(page, |region, member| region.holds(member, page, bytes))
     }
 
     /// Writes a value unless the address is null.

@@ -21,19 +21,24 @@ impl AddressSpace {
         self.filled_among(self.used())
     }
 
-    fn filled_among(&self, ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
-        let mut filled = Vec::new();
+    fn readable_among(&self, ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
+        let mut readable = Vec::new();
         for range in ranges {
             let mut end = range.end;
             let unreadable = self.protected_pages(range.clone()).filter(|it| it.1 == Access::None);
             for pages in unreadable.map(|it| it.0).chain(Some(range.start..range.start)) {
-                let readable = pages.end..end;
-                filled.extend(
-                    self.in_region(range.start, |it, member| it.not_zero(member, readable)),
-                );
+                readable.extend(Some(pages.end..end).filter(|it| !it.is_empty()));
                 end = pages.start;
             }
         }
+        readable
+    }
+
+    fn filled_among(&self, ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
+        let not_zero = |range: Range<u64>| {
+            self.in_region(range.start, |it, member| it.not_zero(member, range.clone()))
+        };
+        let mut filled = Vec::from_iter(self.readable_among(ranges).into_iter().flat_map(not_zero));
         filled.sort_by_key(|it| it.start);
         filled
     }
@@ -62,8 +67,10 @@ impl AddressSpace {
     pub fn count_bytes(&mut self) -> u64 {
         let at_most =
             |it: Range<u64>| self.in_region(it.start, |region, _| region.bytes_held_at_most(it));
-        let may_be_large = bytes_in(self.used()) >= SMALL_BYTES
-            && self.used().into_iter().map(at_most).sum::<u64>() >= SMALL_BYTES;
+        // A database may map gigabytes beyond the end of its file.
+        let readable = self.readable_among(self.used());
+        let may_be_large = bytes_in(readable.clone()) >= SMALL_BYTES
+            && readable.into_iter().map(at_most).sum::<u64>() >= SMALL_BYTES;
         let filled = may_be_large.then(|| self.filled());
         let filled = filled.filter(|it| bytes_in(it.clone()) >= SMALL_BYTES).unwrap_or_default();
         let is_file = |it| matches!(it, Purpose::File | Purpose::SharedFile);

@@ -111,17 +111,20 @@ pub fn relocate(from: Range<u64>, to: u64) {
 
 /// The first of `mincore`'s answers that differs from this one. Most runs are very long.
 fn first_unlike(resident: &[u8], in_memory: bool) -> Option<usize> {
-    const STEP: usize = 64;
-    let alike = resident.as_chunks().0.iter().take_while(|it| **it == [u8::from(in_memory); STEP]);
+    const STEP: usize = 512;
+    let all_alike: &[u8; STEP] = if in_memory { &[1; STEP] } else { &[0; STEP] };
+    let alike = resident.as_chunks().0.iter().take_while(|it| *it == all_alike);
     (STEP * alike.count()..resident.len()).find(|&at| (resident[at] & 1 == 1) != in_memory)
 }
 
 /// Splits whole pages into runs that are in memory (`true`) and runs that are not.
 fn runs(range: Range<u64>, mut each: impl FnMut(Range<u64>, bool)) {
-    let mut resident = [0u8; 4096];
+    const BYTES_PER_CALL: u64 = 256 << 20;
+    let bytes = range.end.saturating_sub(range.start).min(BYTES_PER_CALL);
+    let mut resident = vec![0u8; (bytes / PAGE) as usize];
     let (mut run_start, mut in_memory) = (range.start, false);
-    for first in range.clone().step_by(resident.len() * PAGE as usize) {
-        let (start, length) = checked(&(first..range.end.min(first + 4096 * PAGE)));
+    for first in range.clone().step_by(BYTES_PER_CALL as usize) {
+        let (start, length) = checked(&(first..range.end.min(first + BYTES_PER_CALL)));
         let resident = &mut resident[..length / PAGE as usize];
         // SAFETY: the call writes one byte for each page.
         assert_eq!(unsafe { libc::mincore(start, length, resident.as_mut_ptr()) }, 0);
@@ -196,12 +199,15 @@ pub fn resident_bytes(range: Range<u64>) -> u64 {
     bytes
 }
 
+/// Whether these bytes are at an address.
+pub fn holds(at: u64, bytes: &[u8]) -> bool {
+    let (start, length) = checked(&(at..at + bytes.len() as u64));
+    // SAFETY: the range is the guests'.
+    unsafe { libc::memcmp(start, bytes.as_ptr().cast(), length) == 0 }
+}
+
 pub fn is_zero(page: u64) -> bool {
-    let mut bytes = [0; 256];
-    (page..page + PAGE).step_by(bytes.len()).all(|at| {
-        read(at, &mut bytes);
-        bytes == [0; 256]
-    })
+    holds(page, &[0; PAGE as usize])
 }
 
 /// The runs of readable anonymous pages that are not all zeros.

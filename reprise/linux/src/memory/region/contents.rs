@@ -64,6 +64,14 @@ impl Region {
         }
     }
 
+    /// Whether a page that the member may read has these bytes.
+    pub fn holds(&self, member: Member, page: u64, bytes: &[u8; PAGE as usize]) -> bool {
+        match self.place_of_version(member, page) {
+            Some(place) => pages::holds(place, bytes),
+            None => self.with_access(page..page + PAGE, Access::Read, || pages::holds(page, bytes)),
+        }
+    }
+
     /// `is_protected` says whether the member itself may be unable to store to some of the bytes.
     #[inline]
     pub fn write(&mut self, member: Member, address: u64, bytes: &[u8], is_protected: bool) {
@@ -158,11 +166,7 @@ impl Region {
             wanted[..length].copy_from_slice(&rest[..length]);
             wanted
         };
-        let differs = |&page: &u64| {
-            let mut present = [0; PAGE as usize];
-            pages::read(page, &mut present);
-            present != wanted(page)
-        };
+        let differs = |&page: &u64| !pages::holds(page, &wanted(page));
         self.close(range.clone());
         self.real.set(range.clone(), Access::Read);
         let differing = given.clone().step_by(PAGE as usize).filter(differs);

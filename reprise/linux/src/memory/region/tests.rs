@@ -89,6 +89,9 @@ fn every_member_sees_its_own_pages_with_its_own_rights() {
                 7..=9 if it.access != Access::None => {
                     region.read(member, page, &mut seen);
                     assert_eq!(seen, [it.byte.get()]);
+                    let mut whole = [0; PAGE as usize];
+                    whole[0] = byte;
+                    assert_eq!(region.holds(member, page, &whole), seen == [byte]);
                     assert_eq!(region.not_zero(member, page..page + PAGE).is_empty(), seen == [0]);
                 }
                 choice => {
