@@ -109,9 +109,7 @@ impl Running<'_> {
             self.note_mapping(length);
         }
         if has(MAP_ANONYMOUS) {
-            if access != Access::All {
-                self.process_mut().memory.protect(start..start + length, access);
-            }
+            self.process_mut().memory.protect(start..start + length, access);
         } else if !self.map_ring(descriptor, offset, start..start + length)?
             && let Err(error) =
                 self.map_file(start..start + length, descriptor, offset, has(MAP_SHARED), access)

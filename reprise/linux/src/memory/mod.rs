@@ -271,7 +271,7 @@ impl AddressSpace {
         Ok(start)
     }
 
-    /// Replaces whatever is there with zeros.
+    /// Replaces whatever is there with zeros. Reserved pages and stacks have no access at first.
     pub fn map_at(&mut self, range: Range<u64>, purpose: Purpose) -> Result<()> {
         if !self.mappings.may_hold(&range) {
             return Err(ENOMEM);
@@ -281,7 +281,8 @@ impl AddressSpace {
         }
         self.stop_sharing(&range);
         // Free pages have no access, and each change of that walks all their page tables.
-        let access = if purpose == Purpose::Reserved { Access::None } else { Access::All };
+        let is_shut = matches!(purpose, Purpose::Reserved | Purpose::Stack);
+        let access = if is_shut { Access::None } else { Access::All };
         self.mappings.remove(range.clone()).into_iter().for_each(|it| self.clear(it, access));
         self.protect(range.clone(), access);
         self.marks.forget(&range);

@@ -35,7 +35,6 @@ pub type Member = usize;
 /// With more split pages than this in a range, its common pages are shut too, until they are used.
 /// Otherwise the kernel would need a mapping for each gap.
 const SCATTERED_PAGES_MAX: usize = 64;
-const PAGES_OPENED_SINGLY_MAX: usize = 1024;
 
 /// How a member has a page.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -173,16 +172,18 @@ impl Region {
     /// Gives the only member that is left the real pages.
     fn hand_over_to(&mut self, member: Member) {
         self.save_open_pages();
-        // Each page that is opened alone may take two mappings.
-        let opened = match self.split.len() {
-            ..=PAGES_OPENED_SINGLY_MAX => {
-                Vec::from_iter(self.split.keys().map(|&it| it..it + PAGE))
-            }
-            _ => self.real.ranges(),
-        };
-        self.real.set_all(opened.into_iter().map(|it| (it, Access::All)).collect());
+        let split = std::mem::take(&mut self.split);
+        (self.open, self.occupant) = (BTreeSet::new(), None);
+        self.real.ranges().into_iter().for_each(|range| self.settle(range));
+        // Nearly all of its versions are now in pages that it may store to. The rest are opened a
+        // mapping at a time, since each page that is opened alone may take two more.
+        let shut = self.real.parts(0..u64::MAX).filter(|(range, access)| {
+            !access.allows_stores() && split.range(range.clone()).next().is_some()
+        });
+        let shut = Vec::from_iter(shut);
+        self.real.set_all(shut.iter().map(|it| (it.0.clone(), Access::All)).collect());
         let mut zeros = rangemap::RangeSet::new();
-        for (page, it) in std::mem::take(&mut self.split) {
+        for (page, it) in split {
             match it.version(member) {
                 Frame::ZEROS => zeros.insert(page..page + PAGE),
                 frame => pages::copy(self.frames.address(frame), page),
@@ -190,8 +191,7 @@ impl Region {
             self.frames.release(it.version(member));
         }
         zeros.into_iter().for_each(pages::clear);
-        (self.open, self.occupant) = (BTreeSet::new(), None);
-        self.real.ranges().into_iter().for_each(|range| self.settle(range));
+        self.real.set_all(shut);
     }
 
     pub fn protect(&mut self, member: Member, range: Range<u64>, access: Access) {
