@@ -1,0 +1,15 @@
+# Generated code that cannot run where it is
+
+**Problem.** A page of generated code whose bytes hold the opcode of `cpuid`, `rdrand` or an approximation never runs freely, since a jump may land anywhere.
+It runs from copies, which end at the first jump. Each jump left the guest, and each return to such a page faulted. That was two thirds of a run of Node.
+
+| Option | Verdict |
+|---|---|
+| Let the page run if a linear decoding finds no such instruction | A jump into the middle of one would show the real processor |
+| Patch the page | A compiler reads and changes its own code |
+| **Link the copies through a table, and copy harmless code too while the thread keeps coming back** | Chosen. See `memory/copies.rs` and `links.rs` |
+
+It was not timed by itself. In a replay of ZooKeeper, faults and their signals fell from 18% of the samples to 7%.
+
+What is left: a return from the program's own compiled code to such a page still faults, since the return address must be the true one. A long run of Node has about 15,000 such faults,
+which are 9 to 12% of its time. Copies are 20% of the time that ZooKeeper spends in its own code.
