@@ -54,7 +54,7 @@ impl Contents {
             fill(part.start, &mut bytes);
             (part.start, bytes)
         };
-        let bytes = (may_share && !(pages::sw(0) && pages.start % (2 << 20) == 0 && pages.end % (2 << 20) == 0)).then(share).flatten();
+        let bytes = may_share.then(share).flatten();
         let bytes = bytes.unwrap_or_else(|| Bytes::Copied(given.iter().map(copy).collect()));
         Contents { pages, bytes }
     }
@@ -65,7 +65,6 @@ impl Contents {
             Bytes::Shared(file) => pages::map(range, Access::Read, Some(file)),
             Bytes::Copied(parts) => {
                 pages::map(range.clone(), Access::All, None);
-                if pages::sw(0) { pages::huge(range.clone()); }
                 parts.iter().for_each(|(address, bytes)| pages::write(base + address, bytes));
                 pages::protect(range, Access::Read);
             }

@@ -316,7 +316,6 @@ impl Arena {
         let added = state.slots[slot].anonymous_end.max(slot_start(slot) + ANONYMOUS)..end;
         if !added.is_empty() {
             map_without_access(added.clone());
-            if pages::sw(1) && added.end > slot_start(slot) + ANONYMOUS + CHUNK { pages::huge(added.start.max(slot_start(slot) + ANONYMOUS + CHUNK)..added.end); }
             state.regions[slot].real.note(added, Access::None);
             state.slots[slot].anonymous_end = end;
         }
@@ -330,7 +329,6 @@ impl Arena {
         for &at in chunks {
             if is_free && regions[slot].real.at(at).is_none() {
                 map_without_access(at..at + CHUNK);
-                if pages::sw(1) { pages::huge(at..at + CHUNK); }
                 regions[slot].real.note(at..at + CHUNK, Access::None);
             }
         }

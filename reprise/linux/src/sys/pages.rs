@@ -79,13 +79,6 @@ pub fn map(range: Range<u64>, access: Access, file: Option<&File>) {
     unsafe { libc::madvise(start, length, libc::MADV_NOHUGEPAGE) };
 }
 
-static SW: [u8; 12] = *b"HUGESWITCH00";
-pub fn sw(n: usize) -> bool { unsafe { (&raw const SW).cast::<u8>().add(10 + n).read_volatile() == b'1' } }
-pub fn huge(range: Range<u64>) {
-    let (start, length) = checked(&range);
-    unsafe { libc::madvise(start, length, libc::MADV_HUGEPAGE) };
-}
-
 pub fn unmap(range: Range<u64>) {
     let (start, length) = checked(&range);
     // SAFETY: the range is the guests'.
