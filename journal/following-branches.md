@@ -30,6 +30,7 @@ An edited tree, or an unpushed commit, is of no branch. Otherwise every experime
 | Which to try? | One back, then twice as far, then halves | Most bugs are found soon. In the test, 100 commits take at most 15 steps, and one if the last is to blame. |
 | Is it fixed? | `verify`, once a later commit has passed the recheck | Only `fixed` closes it. A job that is given up counts as undecided. |
 | Where is the state of all this? | Nowhere but in the answers | Each coordinator works out the next step from a snapshot, and a campaign's key makes starting it twice harmless. |
+| Which findings does CI recheck? | Of other pull requests, only the latest 64 | CI hunts as one user, and nobody verifies the fix of a bug that was never merged. At 1,000 of those, no hunt of CI's could have passed again. |
 | Does muting change a verdict? | No | One user's muting would pass everyone's hunts, by symptom. `--base` already keeps an old bug from failing a pull request. |
 
 An announcement is written in the transaction that makes its news, and deleted once the webhook has answered. So it can come twice. None is written until some coordinator has had a webhook, or the first would get a year's.

@@ -16,6 +16,7 @@ on_both_databases!(
     a_standing_hunt_moves_to_the_latest_commit_and_to_no_other_build,
     a_finding_is_bisected_and_its_verified_fix_closes_it_for_everyone,
     a_fix_that_is_not_proved_closes_nothing,
+    another_package_with_the_same_system_fixes_nothing,
     a_finding_comes_back_only_on_a_commit_after_its_fix,
     a_muted_finding_is_announced_again_on_its_day_and_still_fails_a_hunt,
     an_announcement_is_offered_until_it_is_delivered,
@@ -75,6 +76,7 @@ impl Team {
             let (branch, commit) = ("main".into(), commit(number));
             let mut source = Source { branch, commit, is_modified, is_standing, ancestors };
             (it.build_id, it.goal.recheck) = (build_of(number).0, true);
+            it.catalog.package = Some("store".into());
             edit(it, &mut source);
             it.source = Some(source);
         })
@@ -229,6 +231,14 @@ fn a_fix_that_is_not_proved_closes_nothing(database: TestDatabase) {
     let finding = team.on("main");
     assert_eq!((finding.fix, finding.unproven_on), (None, Some(commit(8))));
     assert_eq!((team.news(), &team.judged[3..]), (vec![], &[6, 7][..]));
+}
+
+fn another_package_with_the_same_system_fixes_nothing(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    team.submit("ci", 8, |it, _| it.catalog.package = Some("cache".into()));
+    team.submit("ann", 8, |it, _| it.build_id = build_of(6).0);
+    team.work();
+    assert_eq!((team.on("main").fix, team.judged.len()), (None, 3));
 }
 
 fn a_finding_comes_back_only_on_a_commit_after_its_fix(database: TestDatabase) {

@@ -3,11 +3,12 @@
 use crate::farm::*;
 use reprise_campaign::{Recheck, RecheckTask};
 use reprise_driver::triage::FindingId;
-use reprise_farm::api::{FarmId, Submission, Task};
+use reprise_farm::api::{Commit, FarmId, Source, Submission, Task};
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 
 on_both_databases!(
     every_hunt_rechecks_every_open_finding,
+    only_so_many_findings_are_rechecked_of_a_branch_that_a_build_does_not_come_from,
     a_hunt_that_has_no_room_for_an_open_finding_says_so_although_that_was_rechecked_before,
 );
 
@@ -37,6 +38,31 @@ fn every_hunt_rechecks_every_open_finding(database: TestDatabase) {
         farm.db.export(id).unwrap().rechecks.iter().filter(|it| it.error.is_none()).count()
     });
     assert_eq!(made, [OPEN; 2]);
+}
+
+fn only_so_many_findings_are_rechecked_of_a_branch_that_a_build_does_not_come_from(
+    database: TestDatabase,
+) {
+    let source = |branch: &str, id: &str, ancestors: &[&str]| {
+        let (branch, commit) = (branch.into(), Commit { time: 0, id: id.into() });
+        let ancestors = ancestors.iter().map(|&it| it.into()).collect();
+        Some(Source { branch, commit, is_modified: false, is_standing: false, ancestors })
+    };
+    let mut farm = Farm::on(database);
+    let id = farm.submit_with("ann", &format!("0..{OPEN}"), |it| {
+        (it.goal.shrink, it.source) = (false, source("topic", "aaaaaaa", &[]));
+    });
+    farm.finish(id, &mut fake_workers(16, |seed| Some(format!("symptom {seed}"))));
+    for (source, count) in [
+        (source("main", "bbbbbbb", &[]), 64),
+        (source("main", "ccccccc", &["aaaaaaa"]), OPEN),
+        (source("topic", "ddddddd", &[]), OPEN),
+        (None, OPEN),
+    ] {
+        let id = hunt(&farm, "edited", |it| it.source = source.clone());
+        farm.finish(id, &mut fake_workers(16, never));
+        assert_eq!(farm.db.export(id).unwrap().rechecks.len(), count, "{source:?}");
+    }
 }
 
 fn a_hunt_that_has_no_room_for_an_open_finding_says_so_although_that_was_rechecked_before(

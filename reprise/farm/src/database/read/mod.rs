@@ -5,7 +5,7 @@ mod overview;
 mod rechecks;
 mod results;
 
-pub(crate) use rechecks::{DueRecheck, due_rechecks, finding_on_branch};
+pub(crate) use rechecks::{DueRecheck, catalog, due_rechecks, finding_on_branch};
 
 use crate::api::{FarmId, Status};
 use crate::database::Error;

@@ -14,6 +14,7 @@ use reprise_campaign::{Finding, Goal, Recheck, RecheckTask};
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FindingId;
 use reprise_plan::{Catalog, Plan, Seed};
+use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -47,6 +48,15 @@ struct OwnFinding {
     campaigns: Vec<FarmId>,
     /// The latest that has rechecked it since, if any has.
     rechecked_in: Option<FarmId>,
+    /// Whether it has shown only on branches that this build does not come from. CI hunts every pull
+    /// request as one user, and nobody verifies the fix of a bug that was never merged.
+    is_elsewhere: bool,
+}
+
+impl OwnFinding {
+    fn new(id: FindingId, campaigns: Vec<FarmId>) -> OwnFinding {
+        OwnFinding { id, campaigns, rechecked_in: None, is_elsewhere: false }
+    }
 }
 
 pub(crate) fn due_rechecks(
@@ -57,17 +67,22 @@ pub(crate) fn due_rechecks(
     let Submission { goal, catalog, build_id, rechecks, source, .. } = submission;
     let mut submitted = BTreeMap::from_iter(rechecks.iter().map(|it| (it.finding.id.clone(), it)));
     let (mut due, mut added, mut bytes, mut is_cut_short) = (Vec::new(), 0, 0, false);
-    let mut findings = if goal.recheck { own_findings(sql, owner, catalog)? } else { Vec::new() };
+    let mut findings =
+        if goal.recheck { own_findings(sql, owner, submission)? } else { Vec::new() };
     if let Some(Source { branch, is_standing: true, .. }) = source {
         let mut of_branch = open_findings(sql, (&catalog.system, branch))?;
         of_branch.retain(|it| findings.iter().all(|own| own.id != it.id));
-        findings.splice(..0, of_branch);
+        for own in of_branch {
+            if self::catalog(sql, own.campaigns[0])?.is_of_same_system(catalog) {
+                findings.insert(0, own);
+            }
+        }
     }
     for own in findings {
         let (seen_in, finding) = (own.campaigns[0], own.id.clone());
         let submitted = submitted.remove(&finding);
         let is_added = submitted.is_none();
-        if is_added && is_cut_short {
+        if is_added && (is_cut_short || (own.is_elsewhere && added >= ALWAYS_ADDED)) {
             continue;
         }
         let task = match (submitted, task(sql, &own)) {
@@ -127,29 +142,46 @@ pub(crate) fn due_rechecks(
 }
 
 /// Those of this system: the open before the closed, and then the longest without a recheck first.
-fn own_findings(sql: &mut Sql, owner: &str, catalog: &Catalog) -> Result<Vec<OwnFinding>, Error> {
+/// Those of other branches come last.
+fn own_findings(
+    sql: &mut Sql,
+    owner: &str,
+    Submission { catalog, source, .. }: &Submission,
+) -> Result<Vec<OwnFinding>, Error> {
     let query = "SELECT findings.id, campaign, coalesce((
                      SELECT max(made.campaign) FROM rechecks AS made
                      JOIN campaigns AS later ON later.id = made.campaign
                      WHERE made.finding = findings.id AND seen_in = findings.campaign
-                         AND later.owner = $2 AND recheck LIKE '%\"error\":null}'), 0)
+                         AND later.owner = $2 AND recheck LIKE '%\"error\":null}'), 0),
+                     CASE WHEN branch IN ('', $3) OR branch IN (SELECT branch FROM followed)
+                         THEN '' ELSE revision END
                  FROM findings JOIN campaigns ON campaigns.id = campaign
                  WHERE findings.system = $1 AND owner = $2 ORDER BY campaign DESC";
-    let rows: Vec<(String, FarmId, FarmId)> = sql.rows(query, values![&*catalog.system, owner])?;
+    let branch = source.as_ref().map_or("", |it| &it.branch);
+    let rows: Vec<(String, FarmId, FarmId, String)> =
+        sql.rows(query, values![&*catalog.system, owner, branch])?;
+    let history =
+        source.as_ref().map(|it| BTreeSet::from_iter(it.ancestors.iter().chain([&it.commit.id])));
+    let is_here = |commit: &String| {
+        commit.is_empty() || history.as_ref().is_none_or(|it| it.contains(commit))
+    };
+    let here = BTreeSet::from_iter(rows.iter().filter(|it| is_here(&it.3)).map(|it| it.0.clone()));
     let (mut findings, mut is_same_system) = (BTreeMap::<_, OwnFinding>::new(), BTreeMap::new());
-    for (name, campaign, rechecked_in) in rows {
+    for (name, campaign, rechecked_in, _) in rows {
         if findings.get(&name).is_some_and(|it| it.campaigns.len() == OCCURRENCES_MAX) {
             continue;
         }
         // A catalog may be large, and many findings share it.
         if let Entry::Vacant(vacant) = is_same_system.entry(campaign) {
-            let query = "SELECT catalog FROM campaigns WHERE id = $1";
-            let Json::<Catalog>(other) = sql.one(query, values![campaign])?;
-            vacant.insert(other.is_of_same_system(catalog));
+            vacant.insert(self::catalog(sql, campaign)?.is_of_same_system(catalog));
         }
         if is_same_system[&campaign] {
             let rechecked_in = Some(rechecked_in).filter(|it| it.0 > 0);
-            let new = OwnFinding { id: FindingId(name.clone()), campaigns: vec![], rechecked_in };
+            let new = OwnFinding {
+                rechecked_in,
+                is_elsewhere: !here.contains(&name),
+                ..OwnFinding::new(FindingId(name.clone()), vec![])
+            };
             findings.entry(name).or_insert(new).campaigns.push(campaign);
         }
     }
@@ -159,8 +191,15 @@ fn own_findings(sql: &mut Sql, owner: &str, catalog: &Catalog) -> Result<Vec<Own
     let latest = findings.iter().filter_map(|it| Some(i64::from(it.rechecked_in?.0)));
     let closed: Vec<(FarmId, String)> = sql.rows(query, values![Vec::from_iter(latest)])?;
     let closed = BTreeSet::from_iter(closed.iter().map(|(campaign, id)| (Some(*campaign), id)));
-    findings.sort_by_key(|it| (closed.contains(&(it.rechecked_in, &it.id.0)), it.rechecked_in));
+    findings.sort_by_key(|it| {
+        let age = it.is_elsewhere.then_some(Reverse(it.campaigns[0]));
+        (age, closed.contains(&(it.rechecked_in, &it.id.0)), it.rechecked_in)
+    });
     Ok(findings)
+}
+
+pub(crate) fn catalog(sql: &mut Sql, campaign: FarmId) -> Result<Catalog, Error> {
+    sql.one("SELECT catalog FROM campaigns WHERE id = $1", values![campaign]).map(|Json(it)| it)
 }
 
 /// Those of a branch, whoever has had them.
@@ -184,7 +223,7 @@ fn on_branch(
                  WHERE findings.id = $1 AND campaigns.system = $2 AND branch = $3
                  ORDER BY campaign DESC LIMIT $4";
     let campaigns = sql.rows(query, values![&*id.0, system, branch, OCCURRENCES_MAX])?;
-    Ok(OwnFinding { id, campaigns, rechecked_in: None })
+    Ok(OwnFinding::new(id, campaigns))
 }
 
 /// A finding as the campaign `example` had it, and that campaign's build. Its sample has as many of its
@@ -196,7 +235,7 @@ pub(crate) fn finding_on_branch(
     example: FarmId,
     with_failures: bool,
 ) -> Result<Option<(BuildId, RecheckTask)>, Error> {
-    let own = OwnFinding { id: id.clone(), campaigns: vec![example], rechecked_in: None };
+    let own = OwnFinding::new(id.clone(), vec![example]);
     let Some(mut task) = task(sql, &own)? else { return Ok(None) };
     let (mut seeds_left, mut bytes_left) = (VERIFIED_FAILURES_MAX, VERIFIED_BYTES_MAX);
     let campaigns = if with_failures { on_branch(sql, branch, own.id)?.campaigns } else { vec![] };

@@ -102,9 +102,16 @@ impl Database {
     ) -> Result<(), Error> {
         let (Branch { system, name, .. }, id) = (branch, &row.finding.summary.id);
         let example = row.example.unwrap_or(row.finding.summary.campaign);
-        let task = self
-            .pool
-            .read(|sql| read::finding_on_branch(sql, (system, name), id, example, is_later));
+        let task = self.pool.read(|sql| {
+            let query =
+                "SELECT campaign FROM commits WHERE system = $1 AND branch = $2 AND id = $3";
+            let other = sql.one(query, values![&**system, &**name, &*commit.id])?;
+            // Another package may give its system the same name, and would pass every plan.
+            match read::catalog(sql, example)?.is_of_same_system(&read::catalog(sql, other)?) {
+                true => read::finding_on_branch(sql, (system, name), id, example, is_later),
+                false => Ok(None),
+            }
+        });
         let task = match task {
             Err(Error::Inconsistent(_)) => None,
             task => task?,

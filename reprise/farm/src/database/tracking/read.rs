@@ -4,12 +4,13 @@ use super::row::Row;
 use crate::api::{
     Commit, DAY, Day, FarmId, Filter, FindingSummary, Fix, Listing, Source, Status, TrackedFinding,
 };
-use crate::database::sql::{Json, Sql, values};
+use crate::database::sql::{Json, Later, Sql, values};
 use crate::database::state::Progress;
 use crate::database::{Database, Error, read};
 use reprise_campaign::Label;
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FindingId;
+use std::collections::BTreeSet;
 
 const PAGE: usize = 100;
 const LATEST_FINDINGS: usize = 200;
@@ -115,24 +116,26 @@ fn start(Filter { state, from, .. }: &Filter, states: &[&str]) -> Result<i64, Er
 
 /// Each recent finding once. It is gone only if it is so on every branch, and is not new while it is muted.
 pub(in crate::database) fn latest_findings(sql: &mut Sql) -> Result<Vec<FindingSummary>, Error> {
-    let query = "SELECT state, (SELECT count(*) FROM (SELECT 1 FROM tracked_findings AS other
-                     WHERE other.id = own.id AND other.system = own.system AND closed = 0 LIMIT 1) AS open)
-                 FROM tracked_findings AS own ORDER BY recency DESC LIMIT $1";
-    let mut latest = Vec::<FindingSummary>::new();
-    for (Json(row), is_open) in
-        sql.rows::<(Json<Row>, bool)>(query, values![5 * LATEST_FINDINGS])?
-    {
-        let TrackedFinding { summary, muted_until, .. } = row.finding;
-        let label = match (is_open, muted_until) {
-            (false, _) => Label::Gone,
-            (true, Some(_)) => Label::Known,
-            (true, None) => summary.label,
+    let query = "SELECT state FROM tracked_findings ORDER BY recency DESC LIMIT $1";
+    let (mut rows, mut seen) =
+        (Row::read(sql, query, values![5 * LATEST_FINDINGS])?, BTreeSet::new());
+    rows.retain(|it| seen.len() < LATEST_FINDINGS && seen.insert(it.finding.summary.id.clone()));
+    let open =
+        "SELECT closed FROM tracked_findings WHERE id = $1 AND system = $2 AND closed = 0 LIMIT 1";
+    let ask = |Row { finding, .. }| {
+        (sql.later::<i64>(open, values![&*finding.summary.id.0, &*finding.system]), finding)
+    };
+    let asked = Vec::from_iter(rows.into_iter().map(ask));
+    sql.flush()?;
+    let labelled = |(open, TrackedFinding { summary, muted_until, .. }): (Later<i64>, _)| {
+        let label = match (open.rows()?.is_empty(), muted_until) {
+            (true, _) => Label::Gone,
+            (false, Some(_)) => Label::Known,
+            (false, None) => summary.label,
         };
-        if latest.len() < LATEST_FINDINGS && latest.iter().all(|it| it.id != summary.id) {
-            latest.push(FindingSummary { label, ..summary });
-        }
-    }
-    Ok(latest)
+        Ok(FindingSummary { label, ..summary })
+    };
+    asked.into_iter().map(labelled).collect()
 }
 
 /// The build on which the farm has verified a finding's fix, if it did so after the campaign `seen_in`,
@@ -146,7 +149,9 @@ pub(in crate::database) fn verified_fix(
     let query = "SELECT state FROM tracked_findings JOIN followed USING (system, branch)
                  WHERE id = $1 AND system = $2 AND closed > 0";
     let has = |branch: &str, fix: &Commit| {
-        source.ancestors.contains(&fix.id) || (source.branch == branch && source.commit >= *fix)
+        source.ancestors.contains(&fix.id)
+            || source.commit.id == fix.id
+            || (source.branch == branch && source.commit >= *fix)
     };
     for row in Row::read(sql, query, values![&*id.0, system])? {
         if let Some(Fix { verified_on: Some((branch, fix)), after, .. }) = row.finding.fix
