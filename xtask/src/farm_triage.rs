@@ -6,6 +6,7 @@ use serde_json::Value;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 #[derive(clap::Args)]
@@ -26,6 +27,39 @@ pub struct Args {
     state: PathBuf,
 }
 
+/// In seconds.
+struct Timing {
+    wall: f64,
+    /// The CPU time that a busy thread got meanwhile. It is less if the machine has too few cores, and then
+    /// leaves out most of any waiting too.
+    of_a_core: f64,
+}
+
+impl Timing {
+    fn of(work: impl FnOnce() -> Result<Value>) -> Result<(Value, Timing)> {
+        let (began, is_done) = (Instant::now(), AtomicBool::new(false));
+        let spin = || -> Result<f64> {
+            while !is_done.load(Relaxed) {
+                std::hint::spin_loop();
+            }
+            let times = std::fs::read_to_string("/proc/thread-self/schedstat")?;
+            Ok(times.split(' ').next().unwrap_or_default().parse::<f64>()? / 1e9)
+        };
+        std::thread::scope(|scope| {
+            let (spinning, answer) = (scope.spawn(spin), work());
+            is_done.store(true, Relaxed);
+            let of_a_core = spinning.join().expect("it does not panic")?;
+            Ok((answer?, Timing { wall: began.elapsed().as_secs_f64(), of_a_core }))
+        })
+    }
+}
+
+impl std::fmt::Display for Timing {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:.1} s ({:.1} s of one core's time)", self.wall, self.of_a_core)
+    }
+}
+
 /// It is stopped when dropped.
 struct Farm(Child);
 
@@ -40,6 +74,8 @@ pub fn run(args: &Args) -> Result<()> {
     let (driver, folder) = (args.driver.get()?, tempfile::tempdir()?);
     let state = format!("--state={}", args.state.display());
     let fixed = format!("--build={}", text(&driver.json(&["build", &state])?["build_id"])?);
+    // A developer's second edit compiles incrementally, and so does a second patch.
+    driver.json(&["build", &state, "--patch=zoo/boot-trusts-page-cache.patch"])?;
     let (_farm, url) = start(&driver, folder.path(), args.workers)?;
     let token_of = |name: &str| -> Result<String> {
         let own = format!("--state={}", folder.path().display());
@@ -51,17 +87,12 @@ pub fn run(args: &Args) -> Result<()> {
     let user = token_of("user")?;
     let colleagues = (0..args.colleagues).map(|it| token_of(&format!("colleague-{it}")));
     let colleagues: Vec<_> = colleagues.collect::<Result<_>>()?;
-    let timed = |words: &[&str]| -> Result<(Value, f64)> {
-        let began = Instant::now();
-        Ok((driver.json(&[words, &[&state]].concat())?, began.elapsed().as_secs_f64()))
-    };
+    let run = |words: &[&str]| driver.json(&[words, &[&state]].concat());
+    let timed = |words: &[&str]| Timing::of(|| run(words));
     for patch in &args.patches {
         let mut busy = Vec::new();
         for token in &colleagues {
-            busy.push((
-                timed(&["hunt", &fixed, "--detach", "--seconds=9999", &url, token])?.0,
-                token,
-            ));
+            busy.push((run(&["hunt", &fixed, "--detach", "--seconds=9999", &url, token])?, token));
         }
         let edit = format!("--patch={}", patch.display());
         let (hunt, found) = timed(&["hunt", &edit, "--first", "--explain", &url, &user])?;
@@ -70,19 +101,17 @@ pub fn run(args: &Args) -> Result<()> {
         let verify = ["verify", text(&finding["id"])?, &fixed, "--jobs=1"];
         let (on_farm, many) = timed(&[&verify[..], &[&url, &user]].concat())?;
         for (campaign, token) in busy {
-            timed(&["farm", "cancel", text(&campaign["campaign"])?, &url, token])?;
+            run(&["farm", "cancel", text(&campaign["campaign"])?, &url, token])?;
         }
         let (here, one) = timed(&verify)?;
         for field in ["verdict", "before", "after", "runs"] {
             ensure!(on_farm[field] == here[field], "{edit}: the farm changed `{field}`");
         }
-        println!(
-            "{}: shrunk and explained in {found:.1} s; verify says {} in {many:.1} s on the farm \
-             and {one:.1} s on one core, which is {:.1} times as long",
-            patch.display(),
-            here["verdict"],
-            one / many,
-        );
+        println!("{}", patch.display());
+        println!("  compiled, found, shrunk and explained in {found}");
+        println!("  verified as {} on the farm in {many}", here["verdict"]);
+        println!("  and on one core in {one}");
+        println!("  speed-up: {:.1} ({:.1})", one.wall / many.wall, one.of_a_core / many.of_a_core);
     }
     Ok(())
 }
