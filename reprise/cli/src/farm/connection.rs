@@ -117,7 +117,7 @@ impl Farm {
     }
 
     fn upload_now(&self, build: &Build) -> Result<()> {
-        Ok(self.client.upload(&std::fs::read(build.path())?).map(drop)?)
+        Ok(self.client.upload_from(std::fs::File::open(build.path())?).map(drop)?)
     }
 
     /// The campaign with this name, or else the farm's latest.

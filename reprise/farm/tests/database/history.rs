@@ -50,6 +50,7 @@ fn with_history(database: TestDatabase, campaigns: u32) -> Farm {
                SELECT n, {name}, place, system,
                    replace(replace(summary, '{id}', {name}), '"farm-1"', '"farm-' || n || '"'),
                    failure_type, seed, replace(finding, '{id}', {name}), members FROM numbers, findings WHERE n % 4 = 0;
+           {numbers} INSERT INTO builds SELECT 'b' || n, 1000, {time}, {owner} FROM numbers WHERE n % 4 = 0;
            INSERT INTO untracked SELECT id, id, 1 FROM campaigns;
            UPDATE farm SET state = replace(state, '"campaigns":1,', '"campaigns":{campaigns},')"#
     ));
