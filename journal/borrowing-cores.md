@@ -30,3 +30,28 @@ The loan's key is the token for its requests. So an executor, which must have no
 `Shrink`, and `Judge` for bisection and fixes, are jobs that borrow. The executor's own one-core oracle is gone.
 
 ## Results
+
+The goals were a shrunk, explained finding within 30 s of the command, and `verify` ten times faster than on one core, both on a busy farm of 32 cores. **Neither is shown.** We had no quiet machine:
+32 workers, half of them for a colleague's endless hunt, ran on 32 cores that had a load of 120 to 210. `cargo xtask farm-triage zoo/start-on-majority.patch` measures both. Each figure is from one run, with that bug.
+
+| | First version | With rounds merged |
+|---|--:|--:|
+| The command, to an explained finding | 100 s, of which 70 compiling | not measured |
+| Of that, from submission to a finished campaign | 18 s, for 7 core-seconds | |
+| `verify --jobs 1 --farm` | 130 s | 161 s, from the plan file |
+| The same with no farm, and no workers running | 198 s | not run |
+| CPU time of its runs | 152 s | 215 s |
+| What one busy thread got while the farm made them | not measured | 27 s, so 8.0 times faster |
+
+The wall times say little, since a worker got about a sixth of a core. So we logged each run's CPU time on the first version, and worked out how long its batches would take on idle cores, with no delay for leases or messages.
+
+| Cores | Rounds of 32, one at a time | With rounds merged |
+|--:|--:|--:|
+| 17, which is half of the farm and the user's own | 15.4 s, or 9.8 times faster | 12.1 s, or 12.4 times |
+| 33 | 13.6 s, or 11.1 times | 7.9 s, or 19 times |
+
+We had guessed that the rounds of variations would be the limit. They were 0.9 s of the 15.4. Nearly all was four rounds of whole seeds, each waiting for a run of 3 s. `verify` now checks the first recorded and fresh seeds in one batch,
+and then as many rounds as its allowance is likely to reach. It takes them in the old order, so its verdict is the same.
+
+A second run of the whole command was given up. Its state directory still had the finding, so the hunt only rechecked it, and after four minutes `verify` was down to a few runs at a time. A loan asks for all its cores even then.
+Idle helpers leave after 1.5 s and are leased again, within their borrower's share. Asking for fewer would save that, and cost a new wait for cores at each wide batch; it was not tried.

@@ -22,9 +22,6 @@ pub struct Args {
     /// How many colleagues keep it busy
     #[arg(long, default_value_t = 1)]
     colleagues: usize,
-    /// The state directory, whose earlier builds make compiling incremental
-    #[arg(long, default_value = "target/farm-triage")]
-    state: PathBuf,
 }
 
 /// In seconds.
@@ -72,7 +69,7 @@ impl Drop for Farm {
 
 pub fn run(args: &Args) -> Result<()> {
     let (driver, folder) = (args.driver.get()?, tempfile::tempdir()?);
-    let state = format!("--state={}", args.state.display());
+    let state = format!("--state={}", folder.path().join("user-state").display());
     let fixed = format!("--build={}", text(&driver.json(&["build", &state])?["build_id"])?);
     // A developer's second edit compiles incrementally, and so does a second patch.
     driver.json(&["build", &state, "--patch=zoo/boot-trusts-page-cache.patch"])?;
