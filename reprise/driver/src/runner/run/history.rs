@@ -11,6 +11,7 @@ use super::runner::SECOND;
 use super::{Input, Run, RunError, Runner};
 use reprise_plan::protocol::Tracing;
 use reprise_plan::{Failure, FailureKind, Plan, Seed};
+use std::time::Duration;
 
 /// For so many of a runner's first seeds, one run is its process's first and the other is not.
 const EARLY_SEEDS: usize = 8;
@@ -27,9 +28,9 @@ impl Check<'_> {
         } else if self.runner.needs_process(slot) {
             // It usually changes the same variables, and so spares the seed a third run.
             let other_run = Input::seed(Seed(!seed.0), profile);
-            match self.runner.attempt(slot, &other_run, Tracing::Off, &mut |_| Ok(())) {
+            match self.runner.make_history(slot, &other_run) {
                 Err(RunError::Invalid(_)) => {}
-                attempt => self.spend(attempt?.run.cpu),
+                cpu => self.spend(cpu?),
             }
         }
         Ok(())
@@ -41,6 +42,17 @@ impl Check<'_> {
 const HISTORIES: u64 = 24;
 
 impl Runner {
+    /// Makes a run for what it leaves in its process, and gives its CPU time. Its verdict is not
+    /// used, so a failure of executables is not confirmed, which would take two more runs.
+    fn make_history(&mut self, slot: usize, input: &Input<'_>) -> Result<Duration, RunError> {
+        let sink = &mut |_: &[u8]| Ok(());
+        let attempt = match self.has_handlers {
+            true => self.attempt(slot, input, Tracing::Off, sink),
+            false => self.attempt_within(self.limits, slot, input, Tracing::Off, sink),
+        };
+        Ok(attempt?.run.cpu)
+    }
+
     /// Checks the plan of a `former` failure, if it is known to have had one. If that was a
     /// mismatch and the plan passes, it is checked again after each of some other runs.
     pub fn check_again(&mut self, plan: &Plan, former: Option<&Failure>) -> Result<Run, RunError> {
@@ -57,11 +69,10 @@ impl Runner {
             // New processes, since a cache keeps only what came first.
             self.processes = Default::default();
             let history = self.history(plan, number)?;
-            let cpu =
-                match self.attempt(SECOND, &Input::Plan(&history), Tracing::Off, &mut |_| Ok(())) {
-                    Err(RunError::Invalid(_)) => continue,
-                    attempt => run.cpu + attempt?.run.cpu,
-                };
+            let cpu = match self.make_history(SECOND, &Input::Plan(&history)) {
+                Err(RunError::Invalid(_)) => continue,
+                cpu => run.cpu + cpu?,
+            };
             run = self.check(&Input::Plan(plan))?;
             run.cpu += cpu;
         }
