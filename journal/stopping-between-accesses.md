@@ -32,6 +32,39 @@ An instruction that cannot be copied (x87, AVX) sends the thread back to its own
 - **The shrinker names sites too.** A list of exact stalls would not survive the loss of any other fault. A short list of sites strikes more often than the original did, so the failure gets likelier as it shrinks.
 - **`verify` forgets them.** An edit moves instructions, and a plan that stalls nothing would pass for a fix.
 
+## Results
+Core-seconds for the default hunt with `--first --no-shrink` on one core, at 8e2e5c68, on a machine loaded three to five times over. The programs are in `reprise/cli/tests/executables/races`.
+"Without" is one hunt of 20 core-seconds with the fault and the specialist off. The programs marked * were not run until the design was finished. Their author also wrote the search.
+
+| Race | Hunts | Median | Range | Without |
+|---|--:|--:|--:|--:|
+| A lock in safe Rust | 5 | 0.4 | 0.3 to 0.8 | missed |
+| C: a lost update | 5 | 0.2 | 0.2 to 0.3 | missed |
+| C: check, unlock, act | 5 | 0.2 | 0.2 to 0.4 | 0.4 |
+| C: ABA in a lock-free list | 5 | 0.5 | 0.3 to 1.1 | 0.5 |
+| C: two threads must stop | 5 | 0.3 | 0.2 to 0.7 | missed |
+| C: published too early, once in a life | 5 | 3.7 | 0.9 to 14 | missed |
+| C: processes with anonymous memory | 5 | 0.2 | 0.2 to 0.3 | missed |
+| C: processes with a mapped file * | 5 | 0.4 | 0.3 to 0.6 | missed |
+| C: a kill between two stores to a file | 5 | 0.7 | 0.5 to 1.0 | missed |
+| C++: a ring's slot is given back early | 5 | 0.6 | 0.3 to 1.4 | missed |
+| C++: a `shared_ptr` is copied while replaced * | 5 | 0.5 | 0.4 to 0.9 | 0.7 |
+| C++: a lost wake-up * | 5 | 3.0 | 1.2 to 33 | missed |
+| Go: a load and then a store | 5 | 0.2 | 0.2 to 0.3 | 0.1 |
+| Go: a map read with no lock * | 5 | 0.5 | 0.4 to 0.5 | 5.9 |
+| Java: a lost update * | 3 | 17 | 4.2 to 30 | not run |
+| SQLite 3.50.4 | 10 | 57 | 18 to 150, and one miss at 200 | not run |
+
+One rule came after the marked programs in C, C++ and Go had first run: that a store to a mapped file is shared. It was made for the kill between two stores.
+
+Every correct twin passed, SQLite 3.53.4 for 120 core-seconds of `thread_races` and random plans. With only this fault, 40 seeds each of Redis, PostgreSQL and etcd and 20 of ZooKeeper passed, with no mismatch.
+
+**The specialist by itself.** Without it, the race that happens once in a life took 17 core-seconds in one hunt, and was missed in two of 30. For SQLite it gains little: with no other specialist,
+five hunts took 24, 26, 45 and 52 core-seconds, and one missed at 50. The preference for contested sites and the late stalls were not measured by themselves. The table below suggests longer stalls as the next thing to try.
+
+**Cost.** A run of SQLite that is watched for half its length took 0.79 s against 0.44 s. Six seeds of etcd took 26 core-seconds with only this fault, and 15 with none. No one function dominates:
+reading the log is 6 to 11%. So the fault is in 30% of seeds. A run without it makes one more call for each event, which was not timed.
+
 ## Wrong guesses
 - Short stalls seemed as good as long ones, and cheaper. These are the runs of 12 that showed SQLite's race, each with one unnamed fault for 15 s:
 
