@@ -149,7 +149,7 @@ impl Executable {
         }
     }
 
-    /// Takes a file, and what [`rewrite`] made of it. Sharing its pages takes
+    /// Takes a file, and what [`rewrite()`] made of it. Sharing its pages takes
     /// real system calls, which are forbidden during a run.
     pub fn load(
         name: &str,
