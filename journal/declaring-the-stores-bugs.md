@@ -27,6 +27,8 @@ A failure that lacks the probe is reported, and hunts found both bugs in that wa
 
 A symptom used to name the subtlest fault that was present. A harmless `cpu_slow` beside a wrong MTU then gave a known bug an undeclared symptom. One more twin for each cause now shows which is needed.
 
+Two false alarms followed. A late stop and a late slowdown had one symptom but other words, so one was set apart from the other. And a partition that cut four nodes off from their clients was put down to the fifth.
+
 ## What it cannot do
 
 A new bug is still put down to a declared one if it has its symptom, its kinds of fault and its probes. review-74 and review-300 are such. Only `hunt --base` tells those apart.

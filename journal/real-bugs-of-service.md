@@ -23,7 +23,6 @@ This covers the store's real bugs that need no operator, second machine or chose
 | review-30 | `node-that-sends-no-entries-is-kept` |
 | review-31 | `many-lanes-outlast-the-load` |
 | review-74 | `load-hides-a-slow-link` |
-| review-300 | `slow-applier-stays-out` |
 | review-312 | `long-pipeline-deadlocks` |
 | review-370 | `slow-reader-is-refused`. The kernel's steps were in the real host, and the patch puts them in the gateway. |
 | review-471 | `fast-reader-waits-for-ticks` |
@@ -32,6 +31,7 @@ This covers the store's real bugs that need no operator, second machine or chose
 | Bug | Why it has none |
 |---|---|
 | review-301, review-440 | Their code is gone. A snapshot now copies tables, and sends no key again. |
+| review-300 | A patch was written. The plans that show it best fail the clean store too, by its open `node-catches-up-slowly`. Short hunts did not find it. |
 | short-step | A patch was tried. Writes wait 2.9 s instead of 1.9, which breaks no promise. |
 | review-361, review-442 | They need a client whose pipeline is still on its way while it reads, and simulated clients send at any speed. A patch for the first failed none of three plans. |
 | review-190 | Simulated clients do not share their node's bandwidth. |

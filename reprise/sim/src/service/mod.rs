@@ -213,6 +213,10 @@ impl Case<'_> {
         let (Lapse { from, until, length }, limit) = (lapse, self.limit());
         // The kind of operation is no part of the symptom, since one bug mostly harms them all.
         let (symptom, what) = match self.rule {
+            // A system that acts late has another bug than one that does not act.
+            Rule::Stop(kind) | Rule::Slowdown(kind) if length < limit * 4 / 3 => {
+                ("service is back late after", format!("{kind} stopped or were slow for {length}"))
+            }
             Rule::Stop(kind) => {
                 ("service stops for too long after", format!("{kind} stopped for {length}"))
             }
@@ -244,13 +248,6 @@ impl Case<'_> {
         shown.dedup();
         let shown = || shown.iter().filter_map(|&nth| asked.get(nth));
         evidence.extend(shown().map(describe));
-        let symptom = match self.rule {
-            // A system that acts late has another bug than one that does not act.
-            Rule::Stop(_) | Rule::Slowdown(_) if length < limit * 4 / 3 => {
-                "service is back late after"
-            }
-            _ => symptom,
-        };
         let symptom = format!("{symptom} {cause}");
         Violation {
             evidence,

@@ -92,6 +92,10 @@ pub(super) fn phases(plan: &Plan, struck: &[Struck], service: &Service) -> Vec<P
         let action = &plan.faults[fault.index].action;
         let Some(during) = fault.disturbs(action) else { continue };
         let mut sides = vec![fault.nodes, fault.far_side];
+        if let Action::Partition { clients: true, .. } = action {
+            // Doing without the far side would not give the target its clients back.
+            sides.pop();
+        }
         sides.retain(|side| (1..=nodes_max).contains(&side.len()));
         match ((service.tolerance)(action), sides.is_empty()) {
             (Tolerance::Harmless, _) => {}

@@ -164,6 +164,14 @@ fn faults_of_any_kinds_and_times_are_one_failure_if_one_node_explains_them() {
 }
 
 #[test]
+fn nodes_that_lose_their_clients_are_faulty_themselves() {
+    let cut = json!({ "partition": { "from": { "nodes": [2] }, "clients": true } });
+    assert_eq!(symptom(&[fault("1s", "3s", 0, cut.clone())]), None);
+    let two = json!({ "at": "1s", "lasts": "3s", "target": { "nodes": [0, 1] }, "do": cut });
+    assert_eq!(symptom(&[two]), None);
+}
+
+#[test]
 fn a_symptom_names_no_fault_that_the_lapse_does_without() {
     let idle = fault("990ms", "3s", 2, json!({ "cpu_slow": { "by": "50us" } }));
     assert_eq!(symptom(&[idle, death()]).unwrap(), "service stops for too long after a failure");
