@@ -11,18 +11,32 @@ use std::path::PathBuf;
 
 /// The others take minutes of CPU each.
 const CHEAP: [&str; 6] = ["chainkv", "compose", "etcd", "grpc", "redis", "rocksdb"];
-const EXAMPLES: [&str; 8] =
-    ["chainkv", "compose", "etcd", "grpc", "postgresql", "redis", "rocksdb", "zookeeper"];
-/// An example, its setting that makes writes durable, and the one that does not.
-const UNSYNCED: [[&str; 3]; 3] = [
-    ["compose", "--appendfsync always", "--appendfsync no"],
-    ["postgresql", "--fsync=on", "--fsync=off"],
-    ["zookeeper", "forceSync=yes", "forceSync=no"],
+const EXAMPLES: [&str; 12] = [
+    "beanstalkd",
+    "chainkv",
+    "compose",
+    "etcd",
+    "etcd/watches",
+    "grpc",
+    "mariadb",
+    "postgresql",
+    "postgresql/failover",
+    "redis",
+    "rocksdb",
+    "zookeeper",
+];
+/// An example, its setting that makes writes durable, the one that does not, and what that breaks.
+const UNSYNCED: [[&str; 4]; 5] = [
+    ["beanstalkd", "\"-f0\"", "\"-F\"", "queues"],
+    ["compose", "--appendfsync always", "--appendfsync no", "linearizability"],
+    ["mariadb", "mariadbd", "mariadbd --innodb-flush-log-at-trx-commit=0", "transactions"],
+    ["postgresql", "--fsync=on", "--fsync=off", "linearizability"],
+    ["zookeeper", "forceSync=yes", "forceSync=no", "linearizability"],
 ];
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The examples to check [default: all but postgresql and zookeeper]
+    /// The examples to check [default: the cheap ones]
     #[arg(value_parser = EXAMPLES)]
     examples: Vec<String>,
     /// How many seeds of each to check
@@ -52,8 +66,9 @@ pub fn run(args: &Args) -> Result<()> {
 fn check(driver: &Driver, args: &Args, name: &str) -> Result<()> {
     let state = args.state.join(name).display().to_string();
     let ask = |words: &[&str]| driver.json(&[words, &["--state", &state]].concat());
-    let file = if name == "compose" { "compose.yaml" } else { "reprise.toml" };
-    let description = format!("examples/{name}/{file}");
+    let (folder, stem) = name.split_once('/').unwrap_or((name, "reprise"));
+    let file = if name == "compose" { "compose.yaml".into() } else { format!("{stem}.toml") };
+    let description = format!("examples/{folder}/{file}");
     let build = ask(&["build", "--system", &description])?;
     let build = build["build_id"].as_str().context("the build has no ID")?;
 
@@ -67,14 +82,14 @@ fn check(driver: &Driver, args: &Args, name: &str) -> Result<()> {
 
     let writes = &ask(&["replay", "0", "--build", build])?["stats"]["writes_acked"];
     ensure!(writes.as_u64() > Some(0), "no write succeeded in seed 0");
-    if let Some([_, safe, risky]) = UNSYNCED.into_iter().find(|it| it[0] == name) {
+    if let Some([_, safe, risky, property]) = UNSYNCED.into_iter().find(|it| it[0] == name) {
         // Beside the original, since its paths are relative.
-        let changed = format!("examples/{name}/unsynced.{file}");
+        let changed = format!("examples/{folder}/unsynced.{file}");
         std::fs::write(&changed, std::fs::read_to_string(description)?.replace(safe, risky))?;
         // Not with `--first`, since a damaged file may show before a lost write does.
         let hunt = ask(&["hunt", "--system", &changed, "--seeds=0..24", "--jobs=4", "--no-shrink"]);
         std::fs::remove_file(changed)?;
-        let is_loss = |it: &Value| it["property"] == "linearizability";
+        let is_loss = |it: &Value| it["property"] == property;
         ensure!(
             hunt?["findings"].as_array().is_some_and(|it| it.iter().any(is_loss)),
             "{risky} was not found"
