@@ -16,6 +16,9 @@ For the first:
 | Make each step a required assertion | Not built. Every short hunt would be incomplete, and a `--first` hunt that hit only a step would be excused its real assertions. |
 | **A hunt is incomplete if a step failed in five runs and succeeded in none** | Chosen. A fault may fail any one attempt. Five is a guess, and was not tuned. |
 
+The check for a client that does not flush first asked for three batches. Python's buffer of 8 KiB filled only once in the trial run of our own PostgreSQL example, which did not flush,
+and a second client then gave a false `dirty read` in 4 seeds of 4. Now one batch is enough.
+
 An interruption is no failure, since a step may rightly wait for an outage that never comes. So a tool that always hangs still passes, unless its step must finish.
 
 For the other two, the calm is lengthened as it is for slow clients. Only a run with final or test commands, or with a step that has had to begin again, pays for that.

@@ -82,6 +82,8 @@ fn a_client_that_does_not_flush_is_refused() {
     };
     build("-u ''", 0);
     assert!(text(&build("''", 2)).contains("n1 prints its history in batches"));
+    let one_batch = "-u '' | { dd bs=16K count=1 iflag=fullblock status=none; sleep 99; }";
+    assert!(text(&build(one_batch, 2)).contains("n1 prints its history in batches"));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //! break its promises. The trial run refuses such a client.
 
 use super::exits::is_client;
+use crate::finally;
 use reprise::history::Recorder;
 use reprise::{NodeId, Violation};
 use std::collections::BTreeMap;
@@ -18,9 +19,11 @@ pub fn check(recorder: &Recorder, remote: impl Iterator<Item = NodeId>) -> Resul
             let took_no_time = call.ended_at() == Some(call.began_at());
             *batches.entry(call.began_at()).or_default() += usize::from(took_no_time);
         }
-        // The last may be what an exit has flushed.
-        batches.pop_last();
-        if batches.len() > 1 && batches.values().all(|&it| it >= BATCH_MIN) {
+        // The last may be what an exit has flushed. A final command's times do not matter.
+        if batches.len() > 1 || finally::is_command(client) {
+            batches.pop_last();
+        }
+        if !batches.is_empty() && batches.values().all(|&it| it >= BATCH_MIN) {
             let summary = format!(
                 "{client} prints its history in batches, so its calls have the wrong times. Flush \
                  each line at once, as with Python's `flush=True`."
