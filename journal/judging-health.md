@@ -54,7 +54,7 @@ Throughput was under 80% for 2 s, and the node rejoined 5 s after the limit was 
 ## Wrong guesses
 
 - A floor of eight keys a lookup seemed harmless. With 64 KiB values it was too many, and guided search found that
-  within minutes (`zoo/cold-read-cut-too-little`).
+  within minutes (`cold-read-cut-too-little`, once in the zoo).
 - The old code forgot a sync's time after 10 s, and probing seemed to make that needless. But when most disks had
   stalled, none stood out, none was probed, and every wait stayed long (`zoo/long-sync-is-never-forgotten`).
 - Probation first counted slow and quick time alike, so a disk that was slow for 3 s in every 8 kept rejoining. The

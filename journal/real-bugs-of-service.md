@@ -39,6 +39,8 @@ This covers the store's real bugs that need no operator, second machine or chose
 | review-82 | It needs 65,536 keys, and no check asks that a count succeeds under load. |
 | operator-18 | Every simulated client logs in. |
 
+`cold-read-cut-too-little` has left the zoo. Its mistake was that eight long values take many reads. Each now takes one, and its plan passed under 512 lucks.
+
 ## Why they were missed, and what changed
 
 The patches were all compiled into one build, and switched on by a byte of the executable, so that a trial cost one compilation.

@@ -85,7 +85,10 @@ pub fn untouched(world: &dyn Inspector, since: Span) -> Option<Nodes> {
             action if kills(action) => &[fired.nodes],
             _ => return None,
         };
-        taken.iter().copied().flatten().for_each(|node| untouched[node.index()] = false);
+        for node in taken.iter().copied().flatten() {
+            // A machine that a spare has replaced has a number beyond the nodes'.
+            *untouched.get_mut(node.index())? = false;
+        }
     }
     Some(untouched)
 }
