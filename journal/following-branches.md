@@ -50,7 +50,7 @@ An announcement is written in the transaction that makes its news, and deleted o
 | A submission by the user with 18,750 occurrences of findings | 311 ms | 742 ms |
 | Making that history and tracking it, as an upgrade would | 20 s | 168 s |
 
-The clones share one build and have no rechecks, so the table of builds was not tested at that size.
+The clones have no rechecks, and no finding is closed. A later run with 37,500 builds, on SQLite alone, gave 20 ms for the overview and 94 ms for the slowest page.
 
 ## What looking at it found
 
