@@ -674,6 +674,9 @@ impl Programs {
 
     fn check_liveness(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
         steps::check_finished(world)?;
+        if crate::runbook::may_need_another_recovery(world) {
+            return Ok(());
+        }
         if self.is_live || self.is_held_back {
             return Ok(());
         }
