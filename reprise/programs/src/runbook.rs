@@ -1,7 +1,8 @@
 //! The `[[operator]]` tables as the simulator's steps.
 
 use crate::description::{Machine, OperatorStage, OperatorStep};
-use reprise::{FileTree, InitialEntry, Inspector, PathError, Span, Stage, Step};
+use reprise::plan::FaultKind;
+use reprise::{AllowedLoss, FileTree, InitialEntry, Inspector, PathError, Span, Stage, Step};
 use std::collections::BTreeMap;
 
 /// What a step leaves here on the operator's machine, the step that goes back to it finds here.
@@ -46,16 +47,22 @@ pub fn load(steps: &[OperatorStep<Vec<Machine>>]) -> (Vec<Step>, Commands) {
     (steps.iter().map(&mut load_step).collect(), commands)
 }
 
-/// Whether a fault has damaged a disk after a forced recovery. The nodes that such a recovery leaves out
-/// may have to give their data up, so more disks may then be lost than `damaged_disks` says.
+/// Whether a fault has damaged a disk after a recovery that may have left nodes out: a forced one, or a
+/// restore that other faults met. Those nodes may have no data, so more disks may then be lost than
+/// `damaged_disks` says.
 pub fn may_need_another_recovery(world: &dyn Inspector) -> bool {
-    let losses = world.allowed_losses();
-    let is_by_step =
-        |at: Span| losses.iter().any(|it| it.from <= at && it.until.is_none_or(|end| at <= end));
-    let forced = losses.iter().find(|it| it.since == Span::ZERO);
-    forced.is_some_and(|forced| {
-        world.damage().iter().any(|it| it.at > forced.from && !is_by_step(it.at))
-    })
+    let (losses, faults) = (world.allowed_losses(), world.fired_faults());
+    let overlaps = |loss: &AllowedLoss, from: Span, until: Span| {
+        loss.from <= until && loss.until.is_none_or(|end| from <= end)
+    };
+    let was_disturbed = |loss: &AllowedLoss| {
+        let mut others = faults.iter().filter(|it| it.action.kind() != FaultKind::Operator);
+        others.any(|it| overlaps(loss, it.from, it.until))
+    };
+    let partial = losses.iter().find(|it| it.since == Span::ZERO || was_disturbed(it));
+    let is_by_step = |at: Span| losses.iter().any(|loss| overlaps(loss, at, at));
+    partial
+        .is_some_and(|loss| world.damage().iter().any(|it| it.at > loss.from && !is_by_step(it.at)))
 }
 
 /// The directories that the operator's machine has when a step begins.

@@ -1,7 +1,7 @@
 //! Tracks which chain is current and which replicas are intact, for several checks.
 //!
-//! The current chain is that of the highest-epoch START ever created, committed or not. Once an operator
-//! has accepted a loss, epochs of different lineages have no order, and the later quorum counts. A member is
+//! The current chain is that of the highest-epoch START ever created, committed or not. But
+//! epochs of different lineages have no order, and the later quorum counts. A member is
 //! *intact* if no fault has damaged its disk. That is decided from the injected faults and never
 //! from the disk's contents, or a node that skipped a sync would simply count as damaged.
 
@@ -98,8 +98,7 @@ impl Chains {
     }
 
     fn follows(&self, epoch: Epoch, other: Epoch) -> bool {
-        if self.losses.any_accepted()
-            && let Some((one, other)) = self.picked.get(&epoch).zip(self.picked.get(&other))
+        if let Some((one, other)) = self.picked.get(&epoch).zip(self.picked.get(&other))
             && one.0 != other.0
         {
             return one.1 > other.1;
