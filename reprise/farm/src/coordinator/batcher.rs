@@ -109,7 +109,7 @@ fn serve(db: &Database, corpora: &Corpora, mut all: Vec<(Waiting, Exchange)>) ->
         }
         Err(error) => all.iter().map(|_| Err(error.clone().into())).collect(),
     };
-    let pause = answers.iter().flatten().next().map(|reply| reply.again_in);
+    let pause = answers.iter().flatten().map(|reply| reply.again_in).max();
     for ((waiting, exchange), mut answer) in all.into_iter().zip(answers) {
         // The exchange has committed, and a corpus is not worth withholding the answer for.
         let _ = catch_unwind(AssertUnwindSafe(|| {

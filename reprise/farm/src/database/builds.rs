@@ -3,7 +3,7 @@
 use crate::api::ChunkHash;
 use crate::api::chunk::{BUILD_BYTES_MAX, BUILD_CHUNKS_MAX, CHUNKS_AT_ONCE};
 use crate::database::chunks::{self, Stored};
-use crate::database::sql::values;
+use crate::database::sql::{Sql, values};
 use crate::database::transaction::Transaction;
 use crate::database::{Database, Error, quota};
 use reprise_driver::runner::BuildId;
@@ -64,13 +64,17 @@ impl Database {
     }
 
     fn add_build(&self, owner: &str, id: &BuildId, parts: &[Stored]) -> Result<(), Error> {
-        let ask = |sql: &mut crate::database::sql::Sql| {
+        let ask = |sql: &mut Sql| {
+            // One user's builds are added one at a time, or together they could pass the quota.
+            let lock =
+                "SELECT id FROM tokens WHERE name = $1 ORDER BY id /* not in SQLite */ FOR UPDATE";
+            sql.change(lock, values![owner]);
             let query = "SELECT chunk FROM parts WHERE object = $1 ORDER BY number";
             let is_known =
                 sql.later("SELECT count(*) FROM builds WHERE id = $1", values![id.as_str()]);
             (is_known, sql.later::<i64>(query, values![id.as_str()]))
         };
-        self.transaction_with_queries(None, ask, |tx, (is_known, had)| {
+        self.transaction_with_queries(Some(&[]), ask, |tx, (is_known, had)| {
             tx.sql.change(
                 "INSERT INTO builds VALUES ($1, $2, $3, $4) ON CONFLICT (id) DO UPDATE SET used = $3",
                 values![id.as_str(), parts.iter().map(|it| it.bytes).sum::<u64>(), tx.now, owner],

@@ -207,7 +207,7 @@ impl Database {
             })?;
         }
 
-        let condemned = self.transaction(condemn)?;
+        let condemned = self.transaction_on(&[], condemn)?;
         let condemned: Vec<_> =
             condemned.into_iter().map(Stored::read).collect::<Result<_, _>>()?;
         for rows in condemned.chunks(4 * CHUNKS_AT_ONCE) {
@@ -224,20 +224,24 @@ impl Database {
     }
 }
 
-/// Gives the rows of some chunks that no link can save any more.
+/// Gives the rows of some chunks that no link can save any more. The condition is there twice, so that
+/// it is checked again for a row that a link has just changed.
 fn condemn(tx: &mut Transaction<'_>) -> Result<Vec<StoredRow>, Error> {
     tx.sql.change(
         "UPDATE chunks
          SET expires = CASE WHEN EXISTS (SELECT 1 FROM parts WHERE chunk = chunks.id) THEN 0 ELSE -1 END
-         WHERE id IN (SELECT id FROM chunks WHERE expires <> 0 AND expires > 0 AND expires < $1 LIMIT 256)",
+         WHERE id IN (SELECT id FROM chunks WHERE expires <> 0 AND expires > 0 AND expires < $1 LIMIT 256)
+             AND expires > 0 AND expires < $1",
         values![tx.now],
     );
-    let query =
-        "SELECT id, hash, bytes, 0 FROM chunks WHERE expires <> 0 AND expires < 0 LIMIT 256";
+    // This is a write, so no failover can bring back a row whose chunk is about to be deleted.
+    let query = "SELECT id, hash, bytes, 0 FROM chunks WHERE expires <> 0 AND expires < 0 LIMIT 256
+                 /* not in SQLite */ FOR UPDATE";
     tx.sql.rows(query, values![])
 }
 
-/// Makes these chunks an object's parts, in place of any that it had. The farm must be locked.
+/// Makes these chunks an object's parts, in place of any that it had. One that loses its last other
+/// object meanwhile is kept for longer than this transaction can take.
 pub(super) fn link(tx: &mut Transaction<'_>, object: &str, parts: &[Stored]) -> Result<(), Error> {
     unlink(tx.sql, object, tx.now);
     let ids = Vec::from_iter(BTreeSet::from_iter(parts.iter().map(|it| it.id)));
@@ -252,7 +256,7 @@ pub(super) fn link(tx: &mut Transaction<'_>, object: &str, parts: &[Stored]) -> 
     Ok(())
 }
 
-/// Deletes an object, and in time those of its chunks that no other has. The farm must be locked.
+/// Deletes an object, and in time those of its chunks that no other has.
 pub(super) fn unlink(sql: &mut Sql, object: &str, now: i64) {
     sql.change(
         "UPDATE chunks SET expires = $2 WHERE id IN (SELECT chunk FROM parts WHERE object = $1)",

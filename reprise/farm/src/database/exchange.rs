@@ -26,6 +26,8 @@ struct Call<'a> {
     open: BTreeMap<LeaseId, Lease>,
     /// How many more leases to look for.
     want: u32,
+    /// Whether its worker has one of a campaign's first few leases, whose results somebody waits for.
+    is_awaited: bool,
     /// The size of the reply's plans and findings.
     bytes: usize,
     reply: ExchangeReply,
@@ -42,9 +44,11 @@ impl Database {
                 self.supply(&mut calls)?;
             }
         }
-        let reply = |Call { exchange, mut reply, .. }: Call<'_>| {
-            // An idle core costs little to answer, and a new campaign is waiting for it.
-            if exchange.holding.len() + reply.assignments.len() < exchange.want as usize {
+        let reply = |Call { exchange, mut reply, is_awaited, .. }: Call<'_>| {
+            // An idle core costs little to answer, and a new campaign may be waiting for it.
+            if is_awaited
+                || exchange.holding.len() + reply.assignments.len() < exchange.want as usize
+            {
                 reply.again_in = (reply.again_in / 4).max(PAUSE_MIN).min(reply.again_in);
             }
             reply
@@ -120,6 +124,7 @@ impl Database {
                     concerns: concerns.map(|&(lease, campaign, _)| (lease, campaign)).collect(),
                     open: BTreeMap::new(),
                     want: exchange.want,
+                    is_awaited: false,
                     bytes: 0,
                     reply: ExchangeReply { again_in, ..ExchangeReply::default() },
                 });
@@ -133,9 +138,10 @@ impl Database {
         })
     }
 
-    /// A small farm answers at once, and a large one hears from each worker every two seconds.
+    /// A small farm answers at once, and the largest hear from each worker every four seconds.
     fn pause(&self, workers: u64) -> Duration {
-        span((4 * workers as i64).clamp(millis(PAUSE_MIN), 2_000).min(self.settings.renewal()))
+        let pause = (4 * workers).min(2_000).max(workers) as i64;
+        span(pause.clamp(millis(PAUSE_MIN), 4_000).min(self.settings.renewal()))
     }
 
     fn record(&self, calls: &mut [Call<'_>]) -> Result<(), Error> {
@@ -155,6 +161,7 @@ impl Database {
         let mut recorded = BTreeSet::new();
         for (place, receipt) in receipts.into_iter().flatten() {
             recorded.extend(receipt.recorded.into_iter().map(|piece| (place, piece)));
+            calls[place].is_awaited |= receipt.is_awaited;
             calls[place].open.extend(receipt.open);
             calls[place].reply.drain.extend(receipt.drain);
         }
@@ -201,7 +208,8 @@ impl Database {
             leases.extend(numbers.iter().zip(ids).map(|(&number, &id)| (number, (id, specs))));
         }
         for (number, (lease, specs)) in leases {
-            let Call { reply, bytes, want, .. } = &mut calls[orders[number].0];
+            let Call { reply, bytes, want, is_awaited, .. } = &mut calls[orders[number].0];
+            *is_awaited |= matches!(orders[number].1.choice, Choice::Seeds { is_first: true, .. });
             match lease {
                 Some(lease) => reply.assignments.extend(specs.assign(lease, bytes)?),
                 None => *want += 1,

@@ -40,7 +40,7 @@ pub(crate) fn collect_expired(tx: &mut Transaction<'_>, settings: &Settings) -> 
     let (unused, silent) = (tx.now - millis(settings.keep_builds), tx.now - AWAIT_WORKER);
     let bounds = values![unused, silent, &*after, last.as_deref().unwrap_or("g")];
     for (build, _) in tx.sql.rows::<(String, u64)>(query, bounds)? {
-        delete(tx.sql, &build, tx.now);
+        delete(tx.sql, &build, unused, tx.now)?;
     }
     tx.farm.builds_looked_at = last.unwrap_or_default();
     Ok(())
@@ -68,7 +68,8 @@ pub(crate) fn make_room(
         return Ok(());
     }
     let query = unneeded!("owner = $1 AND used < $2");
-    let spare: Vec<(String, u64)> = sql.rows(query, values![owner, since.max(now - IN_USE)])?;
+    let unused = since.max(now - IN_USE);
+    let spare: Vec<(String, u64)> = sql.rows(query, values![owner, unused])?;
     if spare.iter().map(|(_, bytes)| bytes).sum::<u64>() < excess {
         return Err(Error::Invalid(format!(
             "this would put {owner}'s builds over the quota of {} MiB, and too few can be deleted: \
@@ -79,16 +80,20 @@ pub(crate) fn make_room(
     }
     for (build, bytes) in spare {
         if excess > 0 {
-            delete(sql, &build, now);
+            delete(sql, &build, unused, now)?;
             excess = excess.saturating_sub(bytes);
         }
     }
     Ok(())
 }
 
-fn delete(sql: &mut Sql, build: &str, now: i64) {
-    tracing::info!(build, "build collected");
-    chunks::unlink(sql, build, now);
-    sql.change("DELETE FROM uncut_builds WHERE build = $1", values![build]);
-    sql.change("DELETE FROM builds WHERE id = $1", values![build]);
+/// Unless it has been used just now.
+fn delete(sql: &mut Sql, build: &str, unused_since: i64, now: i64) -> Result<(), Error> {
+    let delete = "DELETE FROM builds WHERE id = $1 AND used < $2 RETURNING bytes";
+    if sql.maybe::<u64>(delete, values![build, unused_since])?.is_some() {
+        tracing::info!(build, "build collected");
+        chunks::unlink(sql, build, now);
+        sql.change("DELETE FROM uncut_builds WHERE build = $1", values![build]);
+    }
+    Ok(())
 }

@@ -17,7 +17,7 @@
 
 use crate::api::{FarmId, LeaseId, SHRINKING_MAX};
 use crate::database::sql::{Json, Sql, values};
-use crate::database::state::{Farm, Job, Lease, Progress, Worker, millis};
+use crate::database::state::{Farm, Job, Lease, Progress, Shares, Worker, millis};
 use crate::database::{Error, read};
 use reprise_driver::runner::BuildId;
 use std::collections::HashMap;
@@ -28,6 +28,8 @@ use std::time::Duration;
 /// cores, so that shares even out as quickly.
 const LEASE_MAX: Duration = Duration::from_secs(4);
 const LEASE_MIN: Duration = Duration::from_millis(500);
+/// With more, cores come free all the time, so leases are up to twice as long.
+const LARGE_FARM_CORES: f64 = 2_000.0;
 /// A user this far ahead of the others no longer goes first by submitting another campaign, or
 /// because a worker has their build.
 const ADVANCE_MAX: i64 = 120_000;
@@ -48,6 +50,8 @@ pub(super) enum Choice {
         target: Duration,
         cores: u64,
         leases_max: usize,
+        /// Whether it may give its campaign its first result.
+        is_first: bool,
     },
     Job {
         id: u64,
@@ -152,7 +156,8 @@ impl Scheduler {
                     self.users[*user].untried += u64::from(progress.seeds_checked == 0);
                     held.push(Lease::new(worker.id, *id, work, self.now, time));
                     let workers = self.farm.worker_counts.workers;
-                    (place, time, Choice::Seeds { workers, target, cores, leases_max })
+                    let is_first = progress.awaits_first_result(work);
+                    (place, time, Choice::Seeds { workers, target, cores, leases_max, is_first })
                 }
                 Pick::Job(place) => {
                     let allowance = self.allowance(place);
@@ -193,8 +198,9 @@ impl Scheduler {
                 || !self.has_rival(self.campaigns[place].user, worker)
         };
 
+        let advance = Shares::credit(self.cores_each()) + ADVANCE_MAX;
         let is_fresh =
-            |&it: &usize| self.campaigns[it].progress.is_fresh() && user(it).used < ADVANCE_MAX;
+            |&it: &usize| self.campaigns[it].progress.is_fresh() && user(it).used < advance;
         let fresh = candidates.iter().copied().filter(is_fresh).filter(has_room);
         if let Some(place) = fresh.min_by_key(|&it| user(it).used) {
             return Some(Pick::Seeds(place));
@@ -237,14 +243,15 @@ impl Scheduler {
         };
         let pick =
             short_jobs().find(|it| it.1 == place).map_or(Pick::Seeds(place), |it| Pick::Job(it.0));
-        self.floors[tier] = self.floors[tier].max(self.farm.shares[tier].floor_under(least));
+        self.floors[tier] =
+            self.floors[tier].max(self.farm.shares[tier].floor_under(least, self.cores_each()));
         Some(pick)
     }
 
     /// A worker keeps to the builds that it runs, or at least has, while that is nearly fair.
     /// Otherwise every worker would fetch every build, and start each lease cold.
     fn bonuses(&self, worker: &Worker, builds: &[BuildId]) -> Vec<i64> {
-        let slack = millis(self.lease_time()) * (self.farm.cores() / self.user_count() / 2) as i64;
+        let slack = millis(self.lease_time().min(LEASE_MAX)) * (self.cores_each() / 2) as i64;
         // A lead that is slight among two users would take minutes to pay back among forty.
         let (slack, mut bonuses) = (slack.min(ADVANCE_MAX), vec![0; self.builds.len()]);
         for (place, build) in builds.iter().enumerate().rev() {
@@ -317,9 +324,14 @@ impl Scheduler {
         self.searching.iter().sum::<u64>().max(1)
     }
 
+    fn cores_each(&self) -> u64 {
+        self.farm.cores() / self.user_count()
+    }
+
     fn lease_time(&self) -> Duration {
         let cores_each = self.farm.cores() as f64 / self.user_count() as f64;
-        (LEASE_MAX / 2).mul_f64(cores_each).clamp(LEASE_MIN, LEASE_MAX)
+        let stretch = (self.farm.cores() as f64 / LARGE_FARM_CORES).clamp(1.0, 2.0);
+        (LEASE_MAX / 2).mul_f64(cores_each).clamp(LEASE_MIN, LEASE_MAX.mul_f64(stretch))
     }
 }
 

@@ -8,8 +8,7 @@ CREATE TABLE farm (
     state        TEXT NOT NULL
 );
 
--- What transactions have added to the farm's shares and counters. The next to lock the farm moves
--- it there.
+-- What transactions have added to the farm's shares and counters. Each sweep moves it there.
 CREATE TABLE ledger (
     entry TEXT NOT NULL
 );

@@ -6,8 +6,9 @@ use std::collections::BTreeMap;
 
 /// Coordinators write each second, so a gap this long was an outage.
 const OUTAGE: i64 = 4_000;
-/// How far behind a user may fall and still catch up. It lets refunds count.
-const CREDIT_MAX: i64 = 2_000;
+/// How far behind a user may fall and still catch up, for each core of a share. It lets refunds count.
+const CREDIT_OF_A_CORE: i64 = 2_000;
+const CREDITED_CORES_MAX: u64 = 32;
 /// How far ahead a user can get, for each core of a share, or for the longest run. One who had a large
 /// farm alone would otherwise get nothing for many minutes once others had come.
 const LEAD_OF_A_CORE: i64 = 10_000;
@@ -105,7 +106,9 @@ impl Farm {
         for Shares { floor, used } in &mut self.shares {
             used.retain(|_, used| used > floor);
             let cores_each = self.worker_counts.cores / used.len().max(1) as u64;
-            let most = *floor + LEAD_MIN.max(LEAD_OF_A_CORE * cores_each as i64);
+            let most = *floor
+                + Shares::credit(cores_each)
+                + LEAD_MIN.max(LEAD_OF_A_CORE * cores_each as i64);
             used.values_mut().for_each(|used| *used = most.min(*used));
         }
     }
@@ -126,8 +129,13 @@ impl Shares {
         self.used.insert(user.into(), self.floor + (self.used(user) + time).max(0));
     }
 
+    /// How far above the floor the user is who has had least, where each has so many cores.
+    pub fn credit(cores_each: u64) -> i64 {
+        CREDIT_OF_A_CORE * cores_each.clamp(1, CREDITED_CORES_MAX) as i64
+    }
+
     /// The floor, given the least that any user with work to do has [`Shares::used`].
-    pub fn floor_under(&self, least: i64) -> i64 {
-        self.floor + (least - CREDIT_MAX).max(0)
+    pub fn floor_under(&self, least: i64, cores_each: u64) -> i64 {
+        self.floor + (least - Shares::credit(cores_each)).max(0)
     }
 }

@@ -7,7 +7,7 @@ mod suspect;
 mod work;
 
 pub(crate) use dictionary::FeatureDictionary;
-pub(crate) use farm::{Farm, LedgerEntry, WorkerCounts};
+pub(crate) use farm::{Farm, LedgerEntry, Shares, WorkerCounts};
 pub(crate) use progress::{Claim, Progress};
 pub(crate) use suspect::{
     FAILURE_PENALTY, PENALTY_MAX, Suspect, is_unfinished_run, unfinished_run,

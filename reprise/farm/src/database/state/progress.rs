@@ -232,6 +232,12 @@ impl Progress {
         self.seeds_checked + self.seeds_leased == 0
     }
 
+    /// Whether it has no result yet, and this work is among its first few seeds.
+    pub fn awaits_first_result(&self, work: Work) -> bool {
+        let first = self.goal.seeds.numbers().start;
+        self.seeds_checked == 0 && matches!(work, Work::Seeds { start, .. } if start - first < 8)
+    }
+
     pub fn skips(&self, worker: i64, now: i64) -> bool {
         self.worker_errors.get(&worker).is_some_and(|&at| now - at < SKIP_AFTER_ERROR)
             || self.declined.get(&worker).is_some_and(|&at| now - at < SKIP_AFTER_DECLINING)

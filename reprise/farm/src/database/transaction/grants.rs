@@ -38,7 +38,7 @@ impl Transaction<'_> {
         let progress = self.campaigns.get_mut(&campaign)?;
         match choice {
             Choice::Again(lease) => self.leases.contains_key(&lease).then_some(lease),
-            Choice::Seeds { target, cores, workers, leases_max } => {
+            Choice::Seeds { target, cores, workers, leases_max, .. } => {
                 progress.settle(self.now);
                 if progress.available() == 0 || progress.leases >= leases_max {
                     return None;

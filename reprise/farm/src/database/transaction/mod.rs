@@ -1,6 +1,6 @@
 //! A write transaction: lock some campaigns or the farm, decide in memory, write what changed.
 //!
-//! Locks are taken in one order: the farm, campaigns by their numbers, builds, workers. What a
+//! Locks are taken in one order: the farm, campaigns by their numbers, builds, chunks, workers. What a
 //! campaign adds to the farm's shares and counters goes in a row of the ledger, and so takes no lock.
 //!
 //! Taking a lock is a write, so even a transaction that finds nothing to do waits for the standby.
@@ -47,12 +47,12 @@ use table::Table;
 const SLOW: Duration = Duration::from_secs(1);
 /// Work on many campaigns is split into so many transactions, which run side by side. All
 /// coordinators split alike, so each transaction waits for at most one of any other's.
-const LANES: u32 = 4;
+const LANES: u32 = 8;
 
 pub(crate) struct Transaction<'a> {
     pub sql: &'a mut Sql,
     pub now: i64,
-    /// It may be changed only if it is locked. Otherwise it is up to a second old.
+    /// It lacks what is still in the ledger, and may be changed only if it is locked.
     pub farm: Farm,
     pub ledger: LedgerEntry,
     settings: Settings,
@@ -150,8 +150,6 @@ impl Database {
                 }
             };
             let farm = sql.later(query, values![LAYOUT]);
-            let take_ledger = || sql.later("DELETE FROM ledger RETURNING entry", values![]);
-            let ledger = campaigns.is_none().then(take_ledger);
             let asked = ask(sql);
             let all_read: i64 = sql.one("SELECT NOW_MS", values![])?;
             let upgraded =
@@ -161,7 +159,6 @@ impl Database {
 
             let mut tx = Transaction::begin(sql, farm, clock, self.settings);
             locked.map_or(Ok(()), |locked| tx.load(locked))?;
-            ledger.map_or(Ok(()), |ledger| tx.take_ledger(ledger))?;
             let unlocked = campaigns.map(|_| tx.farm.clone());
             let result = work(&mut tx, asked)?;
             match unlocked {

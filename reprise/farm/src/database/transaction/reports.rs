@@ -20,6 +20,8 @@ pub(in crate::database) struct Receipt {
     /// Its worker's leases that are still open.
     pub open: Vec<(LeaseId, Lease)>,
     pub drain: Vec<LeaseId>,
+    /// Whether one of those may give its campaign its first result.
+    pub is_awaited: bool,
 }
 
 impl Database {
@@ -128,7 +130,9 @@ impl Transaction<'_> {
             }
         }
         let open = self.leases_of(worker).map(|(&id, lease)| (id, lease.clone())).collect();
-        Receipt { open, drain, ..Receipt::default() }
+        let is_awaited = (self.leases_of(worker))
+            .any(|(_, it)| self.campaigns[&it.campaign].awaits_first_result(it.work));
+        Receipt { open, drain, is_awaited, ..Receipt::default() }
     }
 
     fn should_drain(&self, lease: &Lease) -> bool {

@@ -4,7 +4,7 @@
 
 use super::Transaction;
 use crate::api::{Canary, Ending, FarmId, Key, Priority, Submission};
-use crate::database::sql::{Json, values};
+use crate::database::sql::{Json, Sql, values};
 use crate::database::state::{Lease, Progress, WorkerCounts, millis};
 use crate::database::{Database, Error, read};
 use reprise_campaign::{Goal, SeedRange};
@@ -30,7 +30,9 @@ impl Database {
             let counts = sql.later(query, values![since]);
             Ok((read::open_campaigns(sql)?, silent.rows()?, counts.one()?))
         })?;
-        let (now, resumed) = self.transaction(|tx| {
+        let ledger = |sql: &mut Sql| sql.later("DELETE FROM ledger RETURNING entry", values![]);
+        let (now, resumed) = self.transaction_with_queries(None, ledger, |tx, ledger| {
+            tx.take_ledger(ledger)?;
             tx.farm.worker_counts = WorkerCounts { workers, machines, cores };
             tx.judge_canary()?;
             tx.start_canary()?;
