@@ -168,7 +168,10 @@ impl Transport {
         let (start, mut backoff) = (Instant::now(), BACKOFF_MIN);
         loop {
             let (first, mut troubles) = (self.current.load(Relaxed), Vec::new());
-            for index in (first..self.urls.len()).chain(0..first) {
+            // A dead coordinator's clients should not all go to the same other.
+            let mut order = Vec::from_iter((first..self.urls.len()).chain(0..first));
+            fastrand::shuffle(&mut order[1..]);
+            for index in order {
                 let url = &self.urls[index];
                 match self.attempt(&method, &format!("{url}/v1{path}"), body, load) {
                     Err(Error::Unreachable(why)) => troubles.push(format!("{url}: {why}")),

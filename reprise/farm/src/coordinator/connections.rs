@@ -74,6 +74,10 @@ impl Connections {
         })
     }
 
+    pub fn is_full(&self) -> bool {
+        self.table().holders.len() >= self.capacity
+    }
+
     fn table(&self) -> MutexGuard<'_, Table> {
         self.table.lock().unwrap_or_else(PoisonError::into_inner)
     }

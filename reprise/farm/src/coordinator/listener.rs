@@ -66,8 +66,11 @@ pub(crate) async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, route
                 serve_connection(stream, router).await;
             }
         }));
-        // Lets a connection that was given up close its descriptor.
-        tokio::task::yield_now().await;
+        // Lets a connection that was given up close its descriptor. Yielding each time would keep a dead
+        // coordinator's workers waiting for seconds.
+        if connections.is_full() {
+            tokio::task::yield_now().await;
+        }
     }
 }
 

@@ -6,6 +6,7 @@ use crate::database::state::Progress;
 use crate::database::{Database, Error, quota, read};
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Mutex;
 
 const EVERY: i64 = 5_000;
 /// The sum is larger than this many of its parts, and is not worth rewriting for fewer.
@@ -49,8 +50,12 @@ impl Database {
                 all.into_iter().try_for_each(|it| it.clear(tx.sql))
             })
         };
-        let in_turn =
-            |lane: &[FarmId]| lane.chunks(CAMPAIGNS_PER_TRANSACTION).try_for_each(compact);
+        // One lane at a time leaves the connections to workers.
+        let turn = Mutex::new(());
+        let in_turn = |lane: &[FarmId]| {
+            let _turn = turn.lock();
+            lane.chunks(CAMPAIGNS_PER_TRANSACTION).try_for_each(compact)
+        };
         self.in_lanes(serials.keys().copied(), in_turn)?;
         self.pool.vacuum()
     }

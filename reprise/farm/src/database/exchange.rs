@@ -10,10 +10,12 @@ use crate::database::sql::{Sql, values};
 use crate::database::state::{Lease, Worker, millis, span};
 use crate::database::{Database, Error};
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// How often work is chosen for a worker, while other coordinators keep taking it first.
 const ATTEMPTS_MAX: u32 = 3;
+const LARGE_BATCH: usize = 64;
+const SLOW: Duration = Duration::from_millis(500);
 const PAUSE_MIN: Duration = Duration::from_millis(200);
 
 /// One exchange, and what has been done for it so far.
@@ -37,14 +39,25 @@ impl Database {
     /// Records what workers report, and returns the reply to each. Each exchange must have
     /// passed [`Exchange::check`]. After an error, some of their results may be on record.
     pub fn exchange(&self, exchanges: &[&Exchange]) -> Result<Vec<ExchangeReply>, Error> {
+        let start = Instant::now();
         let mut calls = self.check_in(exchanges)?;
+        let checked_in_ms = millis(start.elapsed());
         self.record(&mut calls)?;
-        for _ in 0..ATTEMPTS_MAX {
+        let recorded_ms = millis(start.elapsed());
+        // In a large batch nearly always somebody is refused, and the others should not wait for that.
+        for _ in 0..if calls.len() < LARGE_BATCH { ATTEMPTS_MAX } else { 1 } {
             if calls.iter().any(|call| call.want > 0) {
                 self.supply(&mut calls)?;
             }
         }
-        let reply = |Call { exchange, mut reply, is_awaited, .. }: Call<'_>| {
+        if start.elapsed() > SLOW {
+            let (exchanges, supplied_ms) = (calls.len(), millis(start.elapsed()));
+            tracing::warn!(exchanges, checked_in_ms, recorded_ms, supplied_ms, "slow batch");
+        }
+        let reply = |Call { exchange, mut reply, is_awaited, want, .. }: Call<'_>| {
+            if want > 0 {
+                reply.again_in = reply.again_in.min(PAUSE_MIN);
+            }
             // An idle core costs little to answer, and a new campaign may be waiting for it.
             if is_awaited
                 || exchange.holding.len() + reply.assignments.len() < exchange.want as usize

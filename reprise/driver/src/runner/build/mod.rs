@@ -177,7 +177,7 @@ impl Build {
     }
 
     fn appended(&self) -> BTreeMap<String, String> {
-        std::fs::read(&self.path).ok().and_then(|it| sources::read(&it)).unwrap_or_default()
+        sources::read_file(&self.path).unwrap_or_default()
     }
 
     /// The calls at these addresses, without those of the standard library and of the tester.

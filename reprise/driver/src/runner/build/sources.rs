@@ -55,6 +55,20 @@ pub fn append(
     executable.extend([&json[..], &(json.len() as u64).to_le_bytes(), TAG].concat());
 }
 
+/// The same as [`read`], from a file of any size.
+pub fn read_file(executable: &std::path::Path) -> Option<BTreeMap<String, String>> {
+    use std::os::unix::fs::FileExt;
+    let file = std::fs::File::open(executable).ok()?;
+    let size = file.metadata().ok()?.len();
+    let last = |bytes: u64| {
+        let (start, mut end) = (size.checked_sub(bytes)?, vec![0; bytes as usize]);
+        file.read_exact_at(&mut end, start).ok().map(|()| end)
+    };
+    let trailer = 8 + TAG.len() as u64;
+    let length = u64::from_le_bytes(last(trailer)?.strip_suffix(TAG)?.try_into().ok()?);
+    read(&last(length.checked_add(trailer)?)?)
+}
+
 /// The files that [`append`] added, if it did.
 pub fn read(executable: &[u8]) -> Option<BTreeMap<String, String>> {
     let (rest, length) = executable.strip_suffix(TAG)?.split_last_chunk()?;

@@ -77,7 +77,7 @@ impl Symbols {
     }
 
     fn source(&self, file: &str) -> Option<&String> {
-        let read = || sources::read(&std::fs::read(&self.executable).ok()?);
+        let read = || sources::read_file(&self.executable);
         self.sources.get_or_init(|| read().unwrap_or_default()).get(file)
     }
 
