@@ -1,10 +1,12 @@
-//! Chunks in this coordinator's memory. When a thousand workers want a new build, the store is asked
-//! for each chunk once.
+//! Chunks, and builds' lists of them, in this coordinator's memory. When a thousand workers want a new
+//! build, each is read once.
 
 use crate::api::ChunkHash;
 use crate::coordinator::api_error::ApiError;
 use crate::coordinator::app::{App, Queue};
+use crate::database::Database;
 use axum::body::Bytes;
+use reprise_driver::runner::BuildId;
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use tokio::sync::OnceCell;
@@ -17,39 +19,52 @@ pub(crate) struct ChunkCache(Mutex<Slots>);
 
 #[derive(Default)]
 struct Slots {
-    all: HashMap<ChunkHash, Arc<OnceCell<Bytes>>>,
+    all: HashMap<Name, Arc<OnceCell<Bytes>>>,
     /// Those that have been asked for, and their sizes, the earliest first.
-    order: VecDeque<(ChunkHash, usize)>,
+    order: VecDeque<(Name, usize)>,
     bytes: usize,
 }
 
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) enum Name {
+    Chunk(ChunkHash),
+    /// A build's list, in JSON.
+    List(BuildId),
+}
+
 impl App {
-    pub async fn chunk(&self, hash: ChunkHash) -> Result<Bytes, ApiError> {
+    pub async fn cached(&self, name: Name) -> Result<Bytes, ApiError> {
         let slots = || self.chunk_cache.0.lock().expect("nothing panics over it");
-        let slot = slots().slot(hash);
+        let (slot, wanted) = (slots().slot(&name), name.clone());
+        let read = move |db: &Database| match wanted {
+            Name::Chunk(hash) => db.chunk(hash),
+            Name::List(id) => {
+                Ok(serde_json::to_vec(&db.chunks_of(&id)?).expect("it is plain data"))
+            }
+        };
         let fetch = async || {
-            let chunk = self.ask(Queue::Download, move |db| db.chunk(hash)).await?;
-            slots().count(hash, chunk.len());
-            Ok(chunk.into())
+            let bytes = self.ask(Queue::Download, read).await?;
+            slots().count(name, bytes.len());
+            Ok(bytes.into())
         };
         slot.get_or_try_init(fetch).await.cloned()
     }
 }
 
 impl Slots {
-    fn slot(&mut self, hash: ChunkHash) -> Arc<OnceCell<Bytes>> {
+    fn slot(&mut self, name: &Name) -> Arc<OnceCell<Bytes>> {
         // One that stays empty takes room too.
-        if !self.all.contains_key(&hash) {
-            self.count(hash, 256);
+        if !self.all.contains_key(name) {
+            self.count(name.clone(), 256);
         }
-        Arc::clone(self.all.entry(hash).or_default())
+        Arc::clone(self.all.entry(name.clone()).or_default())
     }
 
-    fn count(&mut self, hash: ChunkHash, bytes: usize) {
-        self.order.push_back((hash, bytes));
+    fn count(&mut self, name: Name, bytes: usize) {
+        self.order.push_back((name, bytes));
         self.bytes += bytes;
-        while let Some((hash, bytes)) = self.order.pop_front_if(|_| self.bytes > BYTES_MAX) {
-            self.all.remove(&hash);
+        while let Some((name, bytes)) = self.order.pop_front_if(|_| self.bytes > BYTES_MAX) {
+            self.all.remove(&name);
             self.bytes -= bytes;
         }
     }

@@ -7,10 +7,12 @@ use crate::coordinator::api_error::ApiError;
 use crate::coordinator::app::Queue;
 use crate::coordinator::auth::{Admin, Anyone, User, Worker};
 use crate::coordinator::body::{Message, Named};
+use crate::coordinator::chunk_cache::Name;
 use crate::database::Database;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use reprise_driver::runner::BuildId;
 use reprise_plan::Seed;
@@ -48,7 +50,7 @@ pub(super) async fn chunks_of(
     Anyone(_token): Anyone,
     Named(id): Named<BuildId>,
 ) -> Answer {
-    app.ask(Queue::Download, move |db| Ok(Json(db.chunks_of(&id)?).into_response())).await
+    Ok(([(CONTENT_TYPE, "application/json")], app.cached(Name::List(id)).await?).into_response())
 }
 
 pub(super) async fn upload_chunks(
@@ -68,7 +70,7 @@ pub(super) async fn download_chunk(
     Anyone(_token): Anyone,
     Named(hash): Named<ChunkHash>,
 ) -> Answer {
-    Ok(app.chunk(hash).await?.into_response())
+    Ok(app.cached(Name::Chunk(hash)).await?.into_response())
 }
 
 pub(super) async fn submit(State(app): Shared, User(user): User, message: Message) -> Answer {
