@@ -77,6 +77,8 @@ impl Database {
             store.iter().try_for_each(|it| it.put(&row.name(), std::mem::take(&mut data)))?;
             Ok::<_, Error>((row, data))
         })?;
+        // It may have been unmounted meanwhile.
+        store.iter().try_for_each(|store| store.check())?;
         let rows = written.iter().map(|(row, _)| *row).collect();
         written.sort_by_key(|(row, _)| row.id);
         self.transaction_on(&[], |tx| {
@@ -131,10 +133,6 @@ impl Database {
             }
             Ok::<_, Error>(None)
         })?;
-        store
-            .iter()
-            .filter(|_| chunks.iter().any(Option::is_none))
-            .try_for_each(|it| it.check())?;
         Ok(chunks)
     }
 
@@ -152,7 +150,7 @@ impl Database {
         rows.retain(|row| row.is_in_store);
         for rows in rows.chunks(4 * CHUNKS_AT_ONCE) {
             if side_by_side(rows, |row| store.has(&row.name()))?.contains(&false) {
-                return store.check().map(|()| false);
+                return Ok(false);
             }
         }
         Ok(true)
@@ -200,6 +198,7 @@ impl Database {
             let moved = side_by_side(rows, |(id, hash, bytes, none, data)| {
                 store.put(&Stored::read((id, hash, bytes, none))?.name(), data).map(|()| id)
             })?;
+            store.check()?;
             let empty = "UPDATE chunks SET data = $2 WHERE id = ANY($1)";
             self.transaction(|tx| {
                 tx.sql.change(empty, values![moved, Vec::<u8>::new()]);

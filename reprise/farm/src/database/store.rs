@@ -53,7 +53,7 @@ impl Database {
         }
         let (folder, known) = self.recorded_store()?.expect("it has been recorded");
         if known != *location {
-            if !Store::open(location, &folder, self.network)?.has(MARK)? {
+            if !Store::open(location, &folder, self.network)?.has_mark()? {
                 return Err(Error::Setup(format!(
                     "its builds are in {known}, and {location} is another store; copy the folder \
                      {folder} there first"
@@ -114,7 +114,7 @@ impl Store {
     /// Whether it is the farm's store, and not an empty place where that should be.
     pub fn check(&self) -> Result<(), Error> {
         let path = &self.path;
-        self.has(MARK)?.then_some(()).ok_or_else(|| {
+        self.has_mark()?.then_some(()).ok_or_else(|| {
             Error::Unavailable(format!(
                 "its store lacks {path}/{MARK}; mount or restore the store or, if it is lost for \
                  good, make an empty file of that name"
@@ -130,11 +130,27 @@ impl Store {
     }
 
     pub fn get(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
-        self.call(async { Ok(self.objects.get(&Path::from(name)).await?.bytes().await?.into()) })
+        let get = async || Ok(self.objects.get(&Path::from(name)).await?.bytes().await?.into());
+        self.look(|| self.call(get()))
     }
 
     pub fn has(&self, name: &str) -> Result<bool, Error> {
-        Ok(self.call(self.objects.head(&Path::from(name)))?.is_some())
+        Ok(self.look(|| self.call(self.objects.head(&Path::from(name))))?.is_some())
+    }
+
+    fn has_mark(&self) -> Result<bool, Error> {
+        Ok(self.call(self.objects.head(&Path::from(MARK)))?.is_some())
+    }
+
+    /// An object is missing only if the mark is there both before and after looking for it. The store
+    /// may have come back, or gone away, just then.
+    fn look<T>(&self, find: impl Fn() -> Result<Option<T>, Error>) -> Result<Option<T>, Error> {
+        if let Some(found) = find()? {
+            return Ok(Some(found));
+        }
+        self.check()?;
+        let found = find()?;
+        self.check().map(|()| found)
     }
 
     pub fn delete(&self, name: &str) -> Result<(), Error> {
