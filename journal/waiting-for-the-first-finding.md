@@ -38,3 +38,18 @@ cargo xtask search-cost waits trials.jsonl zoo/held-out/waits.jsonl --label shar
 ```
 
 Two million seeds need about 260 core-hours at the speed measured here, and the guided search 100. The trials at 256 and 1,000 cores need roughly 25 and 60, mostly for starting the machines and for fixed delays.
+
+## What the start of a campaign wasted
+
+These came from reading the worker. **The time to a first finding has not been measured since,** for want of a quiet machine.
+
+| Waste | Change |
+|---|---|
+| Every core began with a reference seed, the first of its process and so the dearest | A mixed `--first` hunt begins with short runs: a second on four cores, and a random time of up to 12 s on the rest |
+| A mixed lease counted as due once its seed had a result. The next was fetched, waited 6 s and was given back, and the campaign then skipped that worker for 4 s | A piece says how long its short runs will take |
+| Plans travelled only when a lease ended, and few of them | [News](builds-as-chunks.md#corpora), every half second |
+| An idle worker asked as seldom as a busy one | Up to four times as often |
+| After a budget was spent, a lease whose seeds had results finished all its short runs | It is drained |
+
+`hunt --budget 20` of chainkv on four workers, alternately, spent 34, 32 and 24 core-seconds before, and 21, 21 and 23 after.
+What is left: a campaign with no result may have only three quarters of an idle farm, for its first two or three seconds.
