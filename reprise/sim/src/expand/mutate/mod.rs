@@ -28,6 +28,7 @@ const NODES_MAX: usize = 16;
 /// the rest.
 const QUORUM_SHIFTS_IN_FRESH_PERCENT: u32 = 15;
 const QUORUM_SHIFTS_IN_BRANCH_PERCENT: u32 = 5;
+const WARM_UP_MIN_PERCENT: u64 = 40;
 const FRESH_FAULTS_MAX: u32 = 40;
 /// The last fault holds for at least this share of the reaction time before the calm ends it.
 const LAST_FAULT_MIN_PERCENT: u32 = 40;
@@ -91,12 +92,17 @@ impl<'a> Mutator<'a> {
     /// Fills a new plan with patterns of faults.
     pub fn fresh(mut self) -> Plan {
         // The cluster's first boot happens only once, so some plans aim at it.
-        let (low, high) = if self.rng.percent(4) { (0, 40) } else { (40, 120) };
-        let moment = Moment::plain(self.reaction_times(low, high), self.any_node());
+        let at = if self.rng.percent(4) { self.reaction_times(0, 40) } else { self.warm_up() };
+        let moment = Moment::plain(at, self.any_node());
         let count = self.rng.log_uniform(4, FRESH_FAULTS_MAX.into());
         self.add_patterns(&moment, count, QUORUM_SHIFTS_IN_FRESH_PERCENT);
         self.add_backdrop();
         self.close(moment.at)
+    }
+
+    /// When a new plan's first fault comes.
+    pub fn warm_up(&mut self) -> Span {
+        self.reaction_times(WARM_UP_MIN_PERCENT, WARM_UP_MIN_PERCENT * 3)
     }
 
     /// Sets the start of the calm to a little after the last fault has begun, and not before

@@ -13,6 +13,8 @@ const INHERITED_PERCENT: u32 = 35;
 const LIMITS_PERCENT: u32 = 60;
 const REFLEXES_PERCENT: u32 = 70;
 const LEASE_PERCENT: u32 = 25;
+const FILTERS_PERCENT: u32 = 40;
+const KINDS_MAX: u64 = 8;
 const BURSTS_PERCENT: u32 = 25;
 const STEADY_LOAD_PERCENT: u32 = 10;
 const AGED_PERCENT: u32 = 7;
@@ -37,7 +39,7 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     mutator.plan.faults.retain(|fault| !is_event(fault));
     mutator.keep_until(Span::ZERO);
     mutator.read_after_write_from(Span::ZERO);
-    let (mut at, node) = (mutator.reaction_times(40, 100), mutator.any_node());
+    let (mut at, node) = (mutator.warm_up(), mutator.any_node());
     if mutator.rng.percent(AGED_PERCENT) {
         at = age(&mut mutator, at);
     }
@@ -51,6 +53,13 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     }
     if mutator.rng.percent(LEASE_PERCENT) {
         context.cue().and_then(|on| mutator.strand_lease(&start, on));
+    }
+    while mutator.rng.percent(FILTERS_PERCENT) {
+        let count = mutator.rng.log_uniform(1, KINDS_MAX) as usize;
+        let kinds = context.features.cues.kinds(count, context.rng);
+        let after = if mutator.rng.percent(50) { Span::ZERO } else { mutator.share_of(period, 0, 80) };
+        let lasts = mutator.reaction_times(30, 150);
+        mutator.filter(&Moment { at: at + after, ..start }, lasts, &kinds);
     }
     let round = mutator.plan.faults.clone();
     let (turns, has_bursts) = (mutator.rng.percent(60), mutator.rng.percent(BURSTS_PERCENT));

@@ -18,7 +18,7 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let mut mutator = if is_new { context.new_plan() } else { context.mutate(&entry) };
     let (mut at, roles) = (entry.moment.at, &context.catalog.roles);
     if is_new {
-        at = mutator.reaction_times(40, 120);
+        at = mutator.warm_up();
     } else {
         mutator.keep_until(at);
         mutator.hand_over(at, at, at);
