@@ -48,12 +48,15 @@ pub(crate) struct Moment {
     pub conditions: [Condition; NODES_MAX],
     /// The latest node to answer a read without asking another, as the holder of a lease does.
     pub local_reader: Option<NodeId>,
+    /// The kind of the latest message. In a settled system that is most often its heartbeat.
+    pub latest_message: Option<&'static str>,
 }
 
 impl Moment {
     /// A moment at which nothing in particular is known to happen.
     pub fn plain(at: Span, node: NodeId) -> Moment {
-        Moment { at, node, probe: None, conditions: Default::default(), local_reader: None }
+        let conditions = Default::default();
+        Moment { at, node, probe: None, conditions, local_reader: None, latest_message: None }
     }
 }
 

@@ -6,7 +6,8 @@ use reprise_plan::FaultKind::*;
 use reprise_plan::{Action, CrashPoint, Fault, NodeId, Pick, Span, Target};
 
 const MUTE_PERCENT: u32 = 12;
-const MESH_PERCENT: u32 = 12;
+const MESH_PERCENT: u32 = 20;
+const SUSPICION_PERCENT: u32 = 20;
 
 impl Mutator<'_> {
     /// Adds a move at the moment, and returns how long it lasts.
@@ -18,6 +19,12 @@ impl Mutator<'_> {
             return self.mute(at, long, target);
         } else if self.rng.percent(MESH_PERCENT) {
             return self.cut_some_links(at, long * 2);
+        } else if self.rng.percent(SUSPICION_PERCENT) {
+            let (node, others) = (target, self.rng.percent(40).then(|| self.target(moment)));
+            return match self.rng.percent(60) {
+                true => self.lose_heartbeats(moment, long, node, others),
+                false => self.lose_heartbeats(moment, long, others.unwrap_or(Target::All), Some(node)),
+            };
         }
         match self.rng.below(20) {
             0..=5 => {
@@ -76,6 +83,21 @@ impl Mutator<'_> {
         self.add(at, mute_for, target.clone(), mute);
         self.add_load(at + mute_for / 2, 6);
         self.add(at + mute_for, lasts, target, away);
+        Some(lasts)
+    }
+
+    /// The receivers give up a node that still does everything else.
+    pub(super) fn lose_heartbeats(
+        &mut self,
+        moment: &Moment,
+        lasts: Span,
+        from: Target,
+        to: Option<Target>,
+    ) -> Option<Span> {
+        self.one_of(&[Loss])?;
+        let mut kinds = self.swarm.catalog.message_kinds.iter();
+        let kind = kinds.find(|kind| Some(kind.as_str()) == moment.latest_message)?.clone();
+        self.add(moment.at, lasts, from, Action::Loss(Pick { to, kind: Some(kind), ..Pick::ALL }));
         Some(lasts)
     }
 

@@ -6,6 +6,8 @@ use crate::expand::later_call;
 use reprise_plan::FaultKind::*;
 use reprise_plan::{Action, CrashPoint, Fate, Pick, Span, Target, Trigger};
 
+const SUSPECTED_HOLDER_PERCENT: u32 = 60;
+
 impl Mutator<'_> {
     /// Adds a reflex that waits from `at` on. Some need a kind that the profile forbids.
     pub fn add_reflex(&mut self, at: Span, mut on: Trigger) -> Option<()> {
@@ -107,6 +109,9 @@ impl Mutator<'_> {
             on = Trigger { role: Some(role.clone()), ..Trigger::default() };
         }
         let (cut, lasts) = (self.plain(&[Partition])?, self.reaction_times(40, 100));
+        if self.rng.percent(SUSPECTED_HOLDER_PERCENT) {
+            self.lose_heartbeats(settled, lasts, holder.clone(), None);
+        }
         self.add_on(settled.at, Some(on.clone()), lasts, holder, cut);
         if let Some(mut jump) = self.plain(&[ClockBreak, ClockBreak, ClockOffset, ClockDrift])
             && self.rng.percent(40)

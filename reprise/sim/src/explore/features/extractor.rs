@@ -179,6 +179,7 @@ impl<'a> Extractor<'a> {
     fn receives(&mut self, handler: &Handler) {
         let (sent, kind) = (handler.cause.unwrap_or(handler.number), handler.label);
         let kind_hash = hash_bytes(kind.as_bytes());
+        self.present.latest_message = Some(kind);
         self.margins.received_message(self.present.node, handler.at);
         let outlived_a_process = sent < self.node().booted;
         let is_stale = outlived_a_process || sent < self.gaps.0;

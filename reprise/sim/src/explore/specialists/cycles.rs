@@ -12,12 +12,12 @@ const INHERITED_PERCENT: u32 = 35;
 /// The shares of plans that have each optional part.
 const LIMITS_PERCENT: u32 = 60;
 const REFLEXES_PERCENT: u32 = 70;
-const LEASE_PERCENT: u32 = 25;
+const LEASE_PERCENT: u32 = 40;
 const FILTERS_PERCENT: u32 = 40;
 const KINDS_MAX: u64 = 8;
-const BURSTS_PERCENT: u32 = 25;
-const STEADY_LOAD_PERCENT: u32 = 10;
-const AGED_PERCENT: u32 = 7;
+const BURSTS_PERCENT: u32 = 12;
+const STEADY_LOAD_PERCENT: u32 = 5;
+const AGED_PERCENT: u32 = 5;
 const BAD_CONDITION_PERCENT: u32 = 25;
 /// The share of rounds that have one more move, of their own.
 const OWN_MOVE_PERCENT: u32 = 25;
