@@ -18,4 +18,4 @@ pub use os_calls::{EntropyUsed, OsCalls, OsShim};
 pub use runbook::{AllowedLoss, BegunStep, Errand, Finished, Stage, Step, Tool, Whom};
 pub use service::{AVAILABILITY, Operation, Service, ServiceLimits, Tolerance};
 pub use system::{Setup, Spec, Survival, System};
-pub use watcher::{Condition, Describe, DiskPoint, Handler, LogSource, StackSource, Watcher};
+pub use watcher::{Condition, DiskPoint, Handler, LogSource, StackSource, Watcher};

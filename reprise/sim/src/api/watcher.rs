@@ -84,7 +84,7 @@ pub trait Watcher {
     fn shared(&mut self, _node: NodeId, _site: &str, _is_contested: bool) {}
 
     /// Called with each node's state between handlers: after each fault and boot, and periodically.
-    fn sampled(&mut self, _nodes: &[Condition], _survival: Survival, _describe: Describe<'_>) {}
+    fn sampled(&mut self, _nodes: &[Condition], _survival: Survival) {}
 
     /// Called when a node with unsynced changes reaches a point at which a power loss could strike.
     fn reached(&mut self, _node: NodeId, _point: DiskPoint) {}
@@ -137,9 +137,6 @@ impl Condition {
         self.down || self.stopped || self.cut_off
     }
 }
-
-/// Asks a node for its [state in words](crate::System::describe_node), if it has a process.
-pub type Describe<'a> = &'a dyn Fn(NodeId) -> Option<String>;
 
 /// Gives the lines that were logged since it was last called.
 pub type LogSource = fn() -> Vec<Effect>;

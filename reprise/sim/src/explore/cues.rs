@@ -18,17 +18,6 @@ impl Cues {
         cues.into_iter().for_each(|cue| *self.0.entry(cue).or_default() += 1);
     }
 
-    /// Up to `count` kinds of message, by the same weights.
-    pub fn kinds(&self, count: usize, rng: &mut Rng) -> Vec<&'static str> {
-        let draw = |(&cue, &seen): (&Cue, &u64)| match cue {
-            Cue::Message(kind) => Some((rng.next_u64() / (seen << 8).isqrt().isqrt(), kind)),
-            Cue::Probe(_) => None,
-        };
-        let mut drawn: Vec<_> = self.0.iter().filter_map(draw).collect();
-        drawn.sort();
-        drawn.into_iter().take(count).map(|(_, kind)| kind).collect()
-    }
-
     /// One of them, with a weight that grows only slowly with its count.
     pub fn pick(&self, rng: &mut Rng) -> Option<Cue> {
         // A system may have ten times as many probes as kinds of message.

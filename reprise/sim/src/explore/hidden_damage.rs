@@ -23,7 +23,6 @@ const TRIES_AT_HALF: u64 = 100;
 const TRIES_IF_VANISHED: u64 = 10;
 /// The share of follow-ups that only restart nodes and take them away. Specialists make the rest.
 const DEPEND_PERCENT: u32 = 50;
-const LOOK_PERCENT: u32 = 25;
 
 #[derive(Default)]
 pub(super) struct Leads {
@@ -76,9 +75,7 @@ impl Leads {
 
 /// Makes a plan from the context's lead.
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
-    if context.rng.percent(LOOK_PERCENT) {
-        return look_at_once(context);
-    } else if !context.rng.percent(DEPEND_PERCENT) {
+    if !context.rng.percent(DEPEND_PERCENT) {
         return context.rng.pick(&specialists::FOLLOWING_LEADS)?(context);
     }
     let entry = context.rare_feature()?;
@@ -90,27 +87,6 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     moment.at += Span::micros(1);
     let end = depend_on_node(&mut mutator, &moment);
     Some(mutator.close(end))
-}
-
-/// Some damage is gone in a moment, as when a node is about to hear that it has been deposed. So
-/// the node hears nothing more, and clients ask at once.
-fn look_at_once(context: &mut Context<'_>) -> Option<Plan> {
-    let entry = context.rare_feature()?;
-    let (mut mutator, moment) = (context.mutate(&entry), entry.moment);
-    mutator.keep_until(moment.at);
-    let earlier = if mutator.rng.percent(50) { Span::ZERO } else { mutator.reaction_times(0, 5) };
-    let at = moment.at.saturating_sub(earlier + Span::micros(1));
-    for lull in mutator.plan.faults.iter_mut().filter(|it| it.action.kind() == FaultKind::Lull) {
-        lull.lasts = lull.lasts.min(at.saturating_sub(lull.at));
-    }
-    if let Some(cut) = mutator.plain(&[FaultKind::Partition]).filter(|_| mutator.rng.percent(80)) {
-        let reader = moment.local_reader.filter(|_| mutator.rng.percent(30));
-        let lasts = mutator.reaction_times(25, 100);
-        mutator.add(at, lasts, Target::Nodes(vec![reader.unwrap_or(moment.node)]), cut);
-    }
-    let after = mutator.reaction_times(0, 5);
-    mutator.add_load(moment.at + after, 5);
-    Some(mutator.close(moment.at))
 }
 
 /// Restarts nodes and takes others away, until the moment's node is likely to have answered from

@@ -5,14 +5,17 @@
 //! that, and none gets more than double. So results move the shares, and starve nobody. The range
 //! is narrow because new features are only a rough guide to bugs.
 
-use super::specialists::SPECIALISTS;
-use crate::Rng;
+use super::specialists::{FOR_SERVICE, SPECIALISTS};
 use crate::profile::Rules;
+use crate::{AVAILABILITY, Rng};
 use std::collections::BTreeMap;
 
 /// The factor, in percent, by which yield can scale a base share.
 const FACTOR_MIN_PERCENT: u32 = 50;
 const FACTOR_MAX_PERCENT: u32 = 200;
+/// A hunt that leaves out the check of service divides the shares that serve it by this. They keep
+/// some, since heavy load finds other bugs too.
+const SERVICE_LEFT_OUT: u32 = 4;
 /// Once a specialist has used this many events, its record is halved, so that old results fade.
 const RECENT_EVENTS: u64 = 4_000_000;
 /// A factor is moved a quarter of the way to what the yields say, once in this many runs.
@@ -61,19 +64,34 @@ impl Account {
 pub(super) struct Shares {
     accounts: Vec<Account>,
     runs: u64,
+    /// The sum of the base shares as the profile gives them.
+    planned: u32,
 }
 
 impl Shares {
-    pub fn new(Rules { guided, variant, .. }: &Rules, rng: &mut Rng) -> Shares {
+    pub fn new(Rules { guided, variant, report, .. }: &Rules, rng: &mut Rng) -> Shares {
+        let properties = &report.properties;
+        let checks_service =
+            properties.is_empty() || properties.iter().any(|it| it == AVAILABILITY.0);
+        let mut planned = 0;
         let older = |name| guided.fresh_percent.filter(|_| name == "random");
         let accounts = SPECIALISTS.iter().map(|it| {
             let usual = if variant.is_empty() { it.share } else { it.share_in_variants };
             let base = guided.shares.get(it.name).copied().or(older(it.name)).unwrap_or(usual);
+            planned += base;
+            let is_idle = !checks_service && FOR_SERVICE.contains(&it.name);
+            let base = base.div_ceil(if is_idle { SERVICE_LEFT_OUT } else { 1 });
             // One that only some kinds of system use leaves the luck of the others alone.
             let spent = if it.share + base == 0 { Spent::default() } else { Spent::new(rng) };
             Account { base, factor_percent: 100, spent, recent_cost: 0, recent_reward: 0 }
         });
-        Shares { accounts: accounts.collect(), runs: 0 }
+        Shares { accounts: accounts.collect(), runs: 0, planned }
+    }
+
+    /// What is left of a variant's share, which shrinks with those of its specialists.
+    pub fn scale(&self, share: u32) -> u64 {
+        let left: u32 = self.accounts.iter().map(|it| it.base).sum();
+        (u64::from(share) * u64::from(left.max(1))).div_ceil(self.planned.max(1).into())
     }
 
     /// The specialist that is furthest behind its share, unless all are switched off.
@@ -144,7 +162,8 @@ mod tests {
             recent_cost: 0,
             recent_reward: 0,
         };
-        let mut shares = Shares { accounts: bases.iter().map(account).collect(), runs: 0 };
+        let mut shares =
+            Shares { accounts: bases.iter().map(account).collect(), runs: 0, planned: 0 };
         let mut runs = vec![0; bases.len()];
         for _ in 0..20_000 {
             let specialist = shares.next(5_000).unwrap();

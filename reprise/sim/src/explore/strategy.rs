@@ -23,9 +23,6 @@ const RUNS_BEFORE_MUTATIONS: u64 = 4;
 /// Random plans find shallow bugs soonest, so they get extra turns early on: half of all turns
 /// after this many runs, and ever fewer later.
 const RUNS_AT_HALF_RANDOM: u32 = 30;
-/// Describing nodes is expensive, so only some runs compare counters, and none of the first do.
-const COUNTER_ORDER_PERCENT: u32 = 35;
-const RUNS_BEFORE_COUNTER_ORDER: u64 = 1_000;
 
 /// A plan that is about to run. The search loop may change its `calm_for`, and nothing else.
 pub(super) struct Candidate {
@@ -33,7 +30,6 @@ pub(super) struct Candidate {
     /// Who pays for it, unless it came from the corpus.
     turn: Option<Turn>,
     follows_lead: bool,
-    compares_counters: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -69,11 +65,10 @@ pub(super) struct Strategy {
 impl Strategy {
     pub fn new(rules: Rules, catalog: Catalog, seed: Seed) -> Strategy {
         let mut rng = Rng::new(seed.0);
-        let variants = rules.variants.iter().map(|it| (u64::from(it.share), it));
-        let families = [(100, &rules)].into_iter().chain(variants).map(|(share, rules)| Family {
-            share,
-            spent: Spent::new(&mut rng),
-            specialists: Shares::new(rules, &mut rng),
+        let variants = rules.variants.iter().map(|it| (it.share, it));
+        let families = [(100, &rules)].into_iter().chain(variants).map(|(share, rules)| {
+            let (spent, specialists) = (Spent::new(&mut rng), Shares::new(rules, &mut rng));
+            Family { share: specialists.scale(share), spent, specialists }
         });
         Strategy {
             families: families.collect(),
@@ -140,10 +135,8 @@ impl Strategy {
     }
 
     /// A plan from the corpus, to be run as it is. It is valid for this build.
-    pub fn adopt(&mut self, plan: Plan) -> Candidate {
-        let compares_counters =
-            self.runs >= RUNS_BEFORE_COUNTER_ORDER && self.rng.percent(COUNTER_ORDER_PERCENT);
-        Candidate { plan, turn: None, follows_lead: false, compares_counters }
+    pub fn adopt(&self, plan: Plan) -> Candidate {
+        Candidate { plan, turn: None, follows_lead: false }
     }
 
     /// A mutation of `parent` around something that happened on `node` at time `at`.
@@ -170,7 +163,6 @@ impl Strategy {
     ) -> Result<(Outcome, RunFeatures), PlanError> {
         let mut signals = self.rules.guided.signals.clone();
         signals.retain(|&it| it != Signal::Removed);
-        signals.retain(|&it| it != Signal::CounterOrder || candidate.compares_counters);
         let (plan, idle_gap) = (&candidate.plan, reaction_time(&self.rules) / 8);
         let mut extractor = Extractor::new(watcher, &self.catalog, &signals, plan, idle_gap);
         let outcome = run_in::<S>(&self.catalog, plan, &mut extractor)?;

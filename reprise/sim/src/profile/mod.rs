@@ -210,10 +210,11 @@ pub(crate) enum Signal {
     Probes,
     /// On one node, one marker or fault came straight after another.
     Sequences,
-    /// A marker, combined with how many nodes were ahead of its node by some number in their
-    /// descriptions.
-    #[serde(alias = "standings")]
-    CounterOrder,
+    /// Old profiles may name these, which found no bugs sooner and are gone. A signal's place in this
+    /// list is part of its features' IDs.
+    #[serde(rename = "states", alias = "ignorance", alias = "echoes")]
+    #[serde(alias = "counter_order", alias = "standings")]
+    Removed,
     /// A node with some roles handled a kind of message from a node with some roles.
     Messages,
     /// A node reached some disk call with certain changes unsynced.
@@ -226,9 +227,6 @@ pub(crate) enum Signal {
     Margins,
     /// An executable synced, renamed, connected or the like from some stack. That is a marker.
     CallSites,
-    /// Old profiles may name these, which found no bugs sooner and are gone.
-    #[serde(rename = "states", alias = "ignorance", alias = "echoes")]
-    Removed,
 }
 
 impl Rules {

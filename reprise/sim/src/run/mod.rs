@@ -256,9 +256,7 @@ impl Simulation<'_, '_> {
             self.world.report_margins();
             if self.world.now >= self.world.next_sample {
                 let (processes, names) = (&*self.processes, self.world.hooks.spec.roles);
-                self.world.sample_nodes(|node| processes.roles(node, names), &|it| {
-                    processes.describe(it)
-                });
+                self.world.sample_nodes(|node| processes.roles(node, names));
             }
         }
     }

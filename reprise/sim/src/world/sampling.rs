@@ -1,7 +1,7 @@
 //! Samples the nodes' states for the guided search. Nothing here may affect the run or its hash.
 
 use super::{NEVER, Power, World};
-use crate::{Condition, Describe};
+use crate::Condition;
 use reprise_host::NodeId;
 use reprise_plan::Action;
 
@@ -36,7 +36,7 @@ impl World<'_> {
     }
 
     #[cold]
-    pub fn sample_nodes(&mut self, roles: impl Fn(NodeId) -> u32, describe: Describe<'_>) {
+    pub fn sample_nodes(&mut self, roles: impl Fn(NodeId) -> u32) {
         self.next_sample = self.now + SAMPLE_EVERY;
         let mut nodes = [Condition::default(); 16];
         for (node, condition) in self.nodes().zip(&mut nodes) {
@@ -52,6 +52,6 @@ impl World<'_> {
                 state.nodes.iter().for_each(|node| nodes[node.index()].cut_off = true);
             }
         }
-        self.recorder.watcher.sampled(&nodes[..self.node_count.into()], self.survival, describe);
+        self.recorder.watcher.sampled(&nodes[..self.node_count.into()], self.survival);
     }
 }

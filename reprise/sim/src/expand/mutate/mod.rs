@@ -28,7 +28,6 @@ const NODES_MAX: usize = 16;
 /// the rest.
 const QUORUM_SHIFTS_IN_FRESH_PERCENT: u32 = 15;
 const QUORUM_SHIFTS_IN_BRANCH_PERCENT: u32 = 5;
-const WARM_UP_MIN_PERCENT: u64 = 40;
 const FRESH_FAULTS_MAX: u32 = 40;
 /// The last fault holds for at least this share of the reaction time before the calm ends it.
 const LAST_FAULT_MIN_PERCENT: u32 = 40;
@@ -105,7 +104,7 @@ impl<'a> Mutator<'a> {
 
     /// When a new plan's first fault comes.
     pub fn warm_up(&mut self) -> Span {
-        self.reaction_times(WARM_UP_MIN_PERCENT, WARM_UP_MIN_PERCENT * 3)
+        self.reaction_times(40, 120)
     }
 
     /// Sets the start of the calm to a little after the last fault has begun, and not before

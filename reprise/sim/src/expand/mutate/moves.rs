@@ -5,8 +5,7 @@ use super::{Moment, Mutator, is_event};
 use reprise_plan::FaultKind::*;
 use reprise_plan::{Action, CrashPoint, Fault, NodeId, Pick, Span, Target};
 
-const MUTE_PERCENT: u32 = 12;
-const MESH_PERCENT: u32 = 20;
+/// The share of moves that only lose heartbeats.
 const SUSPICION_PERCENT: u32 = 20;
 
 impl Mutator<'_> {
@@ -15,15 +14,13 @@ impl Mutator<'_> {
         let (at, target) = (moment.at, self.role_or_nodes(moment));
         let everyone = if self.rng.percent(30) { Target::All } else { target.clone() };
         let (long, brief) = (self.reaction_times(35, 130), self.reaction_times(0, 8));
-        if self.rng.percent(MUTE_PERCENT) {
-            return self.mute(at, long, target);
-        } else if self.rng.percent(MESH_PERCENT) {
-            return self.cut_some_links(at, long * 2);
-        } else if self.rng.percent(SUSPICION_PERCENT) {
+        if self.rng.percent(SUSPICION_PERCENT) {
             let (node, others) = (target, self.rng.percent(40).then(|| self.target(moment)));
             return match self.rng.percent(60) {
                 true => self.lose_heartbeats(moment, long, node, others),
-                false => self.lose_heartbeats(moment, long, others.unwrap_or(Target::All), Some(node)),
+                false => {
+                    self.lose_heartbeats(moment, long, others.unwrap_or(Target::All), Some(node))
+                }
             };
         }
         match self.rng.below(20) {
@@ -75,17 +72,6 @@ impl Mutator<'_> {
         Some(long)
     }
 
-    /// The target takes requests that it cannot pass on, and then goes away with them.
-    fn mute(&mut self, at: Span, lasts: Span, target: Target) -> Option<Span> {
-        self.one_of(&[Partition])?;
-        let mute = Action::Partition { from: None, one_way: true, clients: false };
-        let (mute_for, away) = (self.reaction_times(1, 20), self.plain(&[Partition, Crash])?);
-        self.add(at, mute_for, target.clone(), mute);
-        self.add_load(at + mute_for / 2, 6);
-        self.add(at + mute_for, lasts, target, away);
-        Some(lasts)
-    }
-
     /// The receivers give up a node that still does everything else.
     pub(super) fn lose_heartbeats(
         &mut self,
@@ -99,46 +85,6 @@ impl Mutator<'_> {
         let kind = kinds.find(|kind| Some(kind.as_str()) == moment.latest_message)?.clone();
         self.add(moment.at, lasts, from, Action::Loss(Pick { to, kind: Some(kind), ..Pick::ALL }));
         Some(lasts)
-    }
-
-    /// Nodes then disagree on who is alive, and have only some peers to learn from.
-    fn cut_some_links(&mut self, at: Span, lasts: Span) -> Option<Span> {
-        self.one_of(&[Partition])?;
-        for _ in 0..self.rng.between(1, 3) {
-            let node = self.any_node();
-            let peers = self.nodes().filter(|&it| it != node && self.rng.percent(50)).collect();
-            let (one, others) = (Target::Nodes(vec![node]), Target::Nodes(peers));
-            if others != Target::Nodes(Vec::new()) {
-                let (near, far) = if self.rng.percent(50) { (one, others) } else { (others, one) };
-                let one_way = self.rng.percent(40);
-                let cut = Action::Partition { from: Some(far), one_way, clients: false };
-                self.add(at, lasts, near, cut);
-            }
-        }
-        Some(lasts / 2)
-    }
-
-    /// Loses or holds some kinds of message, and lets the rest pass. That stops a protocol at one
-    /// step, or has a node take part in one protocol while another gives it up.
-    pub fn filter(&mut self, moment: &Moment, lasts: Span, kinds: &[&str]) -> Option<()> {
-        let (node, make) = match self.one_of(&[Loss, Loss, Loss, Clog])? {
-            Loss => (self.role_or_nodes(moment), Action::Loss as fn(Pick) -> Action),
-            _ => (self.role_or_nodes(moment), Action::Clog as fn(Pick) -> Action),
-        };
-        let (from, to) = ((node.clone(), None), (Target::All, Some(node.clone())));
-        let links = match self.rng.below(6) {
-            _ if kinds.len() == 1 && self.rng.percent(50) => vec![(Target::All, None)],
-            0 => vec![from],
-            1 | 2 => vec![to],
-            3 => vec![(node, Some(Target::Nodes(vec![self.any_node()])))],
-            _ => vec![from, to],
-        };
-        for &kind in kinds {
-            for (from, to) in links.clone() {
-                self.add(moment.at, lasts, from, make(Pick { to, kind: Some(kind.into()), ..Pick::ALL }));
-            }
-        }
-        Some(())
     }
 
     /// Cuts the power again within the boot that follows the latest fault.

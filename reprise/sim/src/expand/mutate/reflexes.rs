@@ -6,6 +6,8 @@ use crate::expand::later_call;
 use reprise_plan::FaultKind::*;
 use reprise_plan::{Action, CrashPoint, Fate, Pick, Span, Target, Trigger};
 
+/// The share of stranded holders whose own lost heartbeats cause the failover, so that they renew
+/// their lease until the last moment.
 const SUSPECTED_HOLDER_PERCENT: u32 = 60;
 
 impl Mutator<'_> {

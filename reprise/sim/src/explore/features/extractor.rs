@@ -1,6 +1,5 @@
 //! Follows one run, and lists the features that it shows.
 
-use super::counters::Counters;
 use super::line_shape::line_shape;
 use super::margins::Margins;
 use super::{Detail, Hit, RunFeatures};
@@ -9,7 +8,7 @@ use crate::expand::Moment;
 use crate::explore::cues::Cue;
 use crate::luck::mix;
 use crate::profile::Signal;
-use crate::{Answer, Condition, Describe, DiskPoint, Handler, OsShim, Rng, Survival, Watcher};
+use crate::{Answer, Condition, DiskPoint, Handler, OsShim, Rng, Survival, Watcher};
 use reprise_plan::{Actor, Catalog, EventKind, NodeId, Plan, Span, Violation};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -55,10 +54,7 @@ pub(in crate::explore) struct Extractor<'a> {
     /// The first events of the last idle gap and of this one, and when this one ends.
     gaps: (u64, u64, Span),
     nodes: Vec<Node>,
-    counters: Counters,
     margins: Margins,
-    /// The markers since the last sample. A node can be described only once its handler returns.
-    undescribed: Vec<(u64, Moment)>,
     /// The latest marker on any node, if no write has been acknowledged since.
     unacknowledged: Option<u64>,
     /// The disk calls of the present handler.
@@ -94,9 +90,7 @@ impl<'a> Extractor<'a> {
             history: Vec::new(),
             gaps: (0, 0, Span::ZERO),
             nodes: vec![Node::default(); catalog.nodes.into()],
-            counters: Counters::new(catalog.nodes),
             margins: Margins::new(catalog.nodes),
-            undescribed: Vec::new(),
             unacknowledged: None,
             disk_calls: Vec::new(),
             listed: FxHashSet::with_capacity_and_hasher(2_048, Default::default()),
@@ -170,9 +164,6 @@ impl<'a> Extractor<'a> {
         }
         self.happened(marker);
         self.unacknowledged = Some(marker);
-        if self.counts(Signal::CounterOrder) {
-            self.undescribed.push((marker, self.present));
-        }
         true
     }
 
@@ -194,33 +185,6 @@ impl<'a> Extractor<'a> {
         } else if self.mark(kind_hash) && self.catalog.message_kinds.iter().any(|it| it == kind) {
             self.seen.cues.push(Cue::Message(kind));
         }
-    }
-
-    /// Combines a marker with the node's order by each counter, since the same code behaves
-    /// differently on a node that is behind or ahead.
-    fn compare_nodes(&mut self, conditions: &[Condition], describe: Describe<'_>) {
-        let (markers, present) = (std::mem::take(&mut self.undescribed), self.present);
-        if markers.is_empty() {
-            return;
-        }
-        for node in (0..conditions.len() as u8).map(NodeId) {
-            let is_due = markers.iter().any(|(_, moment)| moment.node == node)
-                || self.counters.read_at(node) + self.idle_gap <= present.at;
-            if is_due
-                && !conditions[node.index()].down
-                && let Some(description) = describe(node)
-            {
-                self.counters.read(node, present.at, &description);
-            }
-        }
-        for (marker, moment) in markers.into_iter().filter(|it| !conditions[it.1.node.index()].down)
-        {
-            self.present = moment;
-            for rank in self.counters.ranks(moment.node) {
-                self.hit(Signal::CounterOrder, mix(marker, rank.key()));
-            }
-        }
-        self.present = present;
     }
 
     /// Marks each node that has gained roles, unless it is away.
@@ -388,11 +352,10 @@ impl Watcher for Extractor<'_> {
         self.hit_margin(hash_bytes(name.as_bytes()), value);
     }
 
-    fn sampled(&mut self, conditions: &[Condition], survival: Survival, describe: Describe<'_>) {
+    fn sampled(&mut self, conditions: &[Condition], survival: Survival) {
         self.may_stop |= survival != Survival::Everything;
         let before = self.present.conditions;
         self.present.conditions[..conditions.len()].copy_from_slice(conditions);
         self.note_role_changes(&before, conditions);
-        self.compare_nodes(conditions, describe);
     }
 }

@@ -1,10 +1,9 @@
 //! Turns a run into *features*: hashes of things that happened, free of times and node numbers, by
 //! which runs can be compared. [`Signal`] lists the kinds.
 //!
-//! `extractor` follows the run. It compares nodes with `counters`, measures near misses with
-//! `margins`, and reads log lines with `line_shape`.
+//! `extractor` follows the run. It measures near misses with `margins`, and reads log lines with
+//! `line_shape`.
 
-mod counters;
 mod extractor;
 mod line_shape;
 mod margins;

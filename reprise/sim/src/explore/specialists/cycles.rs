@@ -10,11 +10,9 @@ use reprise_plan::{Plan, Span, Target};
 /// The share of plans that take their settings, load and buggify sites from a plan with a rare feature.
 const INHERITED_PERCENT: u32 = 35;
 /// The shares of plans that have each optional part.
-const LIMITS_PERCENT: u32 = 60;
+const LIMITS_PERCENT: u32 = 30;
 const REFLEXES_PERCENT: u32 = 70;
 const LEASE_PERCENT: u32 = 40;
-const FILTERS_PERCENT: u32 = 40;
-const KINDS_MAX: u64 = 8;
 const BURSTS_PERCENT: u32 = 12;
 const STEADY_LOAD_PERCENT: u32 = 5;
 const AGED_PERCENT: u32 = 5;
@@ -53,13 +51,6 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     }
     if mutator.rng.percent(LEASE_PERCENT) {
         context.cue().and_then(|on| mutator.strand_lease(&start, on));
-    }
-    while mutator.rng.percent(FILTERS_PERCENT) {
-        let count = mutator.rng.log_uniform(1, KINDS_MAX) as usize;
-        let kinds = context.features.cues.kinds(count, context.rng);
-        let after = if mutator.rng.percent(50) { Span::ZERO } else { mutator.share_of(period, 0, 80) };
-        let lasts = mutator.reaction_times(30, 150);
-        mutator.filter(&Moment { at: at + after, ..start }, lasts, &kinds);
     }
     let round = mutator.plan.faults.clone();
     let (turns, has_bursts) = (mutator.rng.percent(60), mutator.rng.percent(BURSTS_PERCENT));

@@ -40,15 +40,15 @@ specialists! {
     unreliable_cluster: [5, 5],
     rare_features: [22, 0],
     role_changes: [5, 0],
-    operators: [12, 8],
+    operators: [22, 8],
     message_races: [6, 0],
     stale_reads: [6, 0],
     near_misses: [7, 0],
     crash_points: [6, 0],
     lost_writes: [12, 0],
     long_faults: [8, 20],
-    cycles: [40, 30],
-    reflexes: [12, 0],
+    cycles: [50, 30],
+    reflexes: [16, 0],
     one_failure: [12, 0],
     under_pressure: [8, 0],
     comebacks: [8, 0],
@@ -57,6 +57,10 @@ specialists! {
     // Only executables have threads, and their profile gives it a share.
     thread_races: [0, 0],
 }
+
+/// Those whose plans are made for the check of service. They have few faults and much load.
+pub(super) const FOR_SERVICE: [&str; 4] =
+    ["one_failure", "under_pressure", "comebacks", "client_shapes"];
 
 type Propose = fn(&mut Context<'_>) -> Option<Plan>;
 
@@ -88,7 +92,7 @@ pub(super) struct Context<'a> {
 }
 
 /// The signals whose rare features are worth going back to.
-const RARE_SIGNALS: [Signal; 3] = [Signal::Probes, Signal::Sequences, Signal::CounterOrder];
+const RARE_SIGNALS: [Signal; 2] = [Signal::Probes, Signal::Sequences];
 /// The rarest of this many features is taken.
 const DRAWS: usize = 16;
 

@@ -8,12 +8,9 @@ use crate::profile::Signal;
 use reprise_plan::{Plan, Span, Target, Trigger};
 
 const ONCE_MORE_PERCENT: u32 = 35;
-const EVERY_CHANCE_PERCENT: u32 = 35;
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
-    if context.rng.percent(EVERY_CHANCE_PERCENT) {
-        return at_every_chance(context);
-    } else if context.rng.percent(ONCE_MORE_PERCENT) {
+    if context.rng.percent(ONCE_MORE_PERCENT) {
         return if context.rng.percent(50) { once_more(context) } else { on_more_nodes(context) };
     }
     let message = context.rng.percent(50).then(|| context.features.rare(Signal::Messages, 3, context.rng));
@@ -41,32 +38,6 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     }
     let lasts = reflex.iter().map(|fault| fault.lasts).max()?.min(mutator.reaction_time() * 2);
     Some(mutator.close(at + shift + lasts))
-}
-
-/// Brings a rare probe about again and again, on one node after another, and answers it each time.
-fn at_every_chance(context: &mut Context<'_>) -> Option<Plan> {
-    let mut draw = || context.features.rare(Signal::Probes, 6, context.rng);
-    let entry = (0..4).find_map(|_| draw().filter(|it| it.moment.probe.is_some()))?;
-    let (mut mutator, moment) = (context.mutate(&entry), entry.moment);
-    mutator.keep_until(moment.at);
-    let from = moment.at.min(entry.plan.calm_at).saturating_sub(mutator.reaction_times(100, 400));
-    let causes: Vec<_> = mutator.plan.faults.iter().filter(|it| it.at > from).cloned().collect();
-    let period = moment.at - causes.iter().map(|fault| fault.at).min()?;
-    let (mut shift, mut reflex, turns) = (Span::ZERO, Vec::new(), mutator.rng.percent(70));
-    for round in 0..mutator.rng.between(2, 5) {
-        if round > 0 {
-            shift += period + mutator.reaction_times(10, 80);
-            let turn = if turns { mutator.any_node().0 } else { 0 };
-            mutator.repeat(&causes, shift, turn, 100);
-        }
-        if reflex.is_empty() || mutator.rng.percent(50) {
-            let (on, before) = (mutator.trigger(moment.probe)?, mutator.plan.faults.len());
-            mutator.add_reflex(moment.at.saturating_sub(period / 8 + Span::micros(1)), on)?;
-            reflex = mutator.plan.faults.split_off(before);
-        }
-        mutator.repeat(&reflex, shift, 0, 100);
-    }
-    Some(mutator.close(moment.at + shift))
 }
 
 pub(super) fn once_more(context: &mut Context<'_>) -> Option<Plan> {
