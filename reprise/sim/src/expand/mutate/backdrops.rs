@@ -1,17 +1,22 @@
 //! Conditions that hold through much of a new plan, behind its other faults.
 
-use super::Mutator;
+use super::{Mutator, is_event};
 use reprise_plan::{Action, Burst, Chance, FaultKind, Pick, Span, Target};
 
 const BUGGIFY_PERCENT: u32 = 60;
 const SITES_MAX: u64 = 30;
 const ECHOES_PERCENT: u32 = 40;
+const LULLS_PERCENT: u32 = 45;
 /// Longer than a short plan's faults go on, in reaction times.
 const THROUGHOUT: u64 = 100;
 
 impl Mutator<'_> {
-    /// Perhaps adds buggify sites and echoes to a plan that has its other faults.
+    /// Perhaps adds buggify sites, echoes and lulls to a plan that has its other faults.
     pub fn add_backdrop(&mut self) {
+        if self.rng.percent(LULLS_PERCENT) {
+            let first = self.plan.faults.iter().filter(|it| is_event(it)).map(|it| it.at).min();
+            self.add_lulls(first.unwrap_or_default());
+        }
         let has_sites = self.rng.percent(BUGGIFY_PERCENT);
         for _ in 0..if has_sites { self.rng.log_uniform(1, SITES_MAX) } else { 0 } {
             if let Some(action) = self.buggify() {
@@ -30,6 +35,27 @@ impl Mutator<'_> {
                 Pick { per_million: Chance(chances.log_uniform(&mut self.rng)), ..Pick::ALL };
             let action = Action::Echo { pick, by: self.swarm.oldest_echo() };
             self.add(Span::ZERO, self.reaction_time() * THROUGHOUT, Target::All, action);
+        }
+    }
+
+    /// Has the load stop soon after some of the faults from `from` on, so that the next few find the
+    /// system as those left it. A lull that lets some operations through lasts to the end.
+    fn add_lulls(&mut self, mut from: Span) {
+        let Some(lull) = self.plain(&[FaultKind::Lull]) else { return };
+        if !matches!(lull, Action::Lull { per_million: Chance::CERTAIN, .. }) {
+            let at = from + self.reaction_times(1, 200);
+            return self.add(at, self.reaction_time() * THROUGHOUT, Target::All, lull);
+        }
+        let events = self.plan.faults.iter().filter(|it| is_event(it));
+        let mut starts: Vec<_> = events.map(|fault| fault.at).collect();
+        starts.sort();
+        for start in starts {
+            if start >= from && self.rng.percent(50) {
+                let (at, lasts) =
+                    (start + self.reaction_times(1, 80), self.reaction_times(50, 500));
+                self.add(at, lasts, Target::All, lull.clone());
+                from = at + lasts;
+            }
         }
     }
 

@@ -7,7 +7,6 @@ use crate::expand::rounded;
 use reprise_plan::{Action, Fault, FaultKind, NodeId, Pick, Span, Target};
 
 /// Each pattern is tried in turn with its chance. What is left over makes an episode.
-const MOVE_PERCENT: u32 = 25;
 const DELAYED_MESSAGES_PERCENT: u32 = 25;
 const ROLLING_OUTAGE_PERCENT: u32 = 40;
 
@@ -21,10 +20,6 @@ impl Mutator<'_> {
                 return;
             } else if self.can_shift_quorum() && self.rng.percent(quorum_shift_percent) {
                 self.add_quorum_shift(&moment)
-            } else if self.rng.percent(MOVE_PERCENT) {
-                let at = moment.at + self.reaction_times(0, 25);
-                let lasts = self.add_move(&Moment { at, ..moment }).unwrap_or_default();
-                at + self.share_of(lasts, 0, 120)
             } else if self.rng.percent(DELAYED_MESSAGES_PERCENT) {
                 self.add_delayed_messages(&moment)
             } else if self.rng.percent(ROLLING_OUTAGE_PERCENT) {
@@ -34,7 +29,7 @@ impl Mutator<'_> {
                 let count = self.rng.between(1, left.min(5));
                 self.add_episode(&moment, count)
             };
-            moment = Moment { at, probe: None, local_reader: None, ..moment };
+            moment = Moment { conditions: moment.conditions, ..Moment::plain(at, moment.node) };
         }
     }
 
