@@ -59,6 +59,29 @@ fn each_variant_gets_about_its_share_however_dear_its_runs_are() {
 }
 
 #[test]
+fn a_variant_for_service_gets_less_when_that_check_is_left_out() {
+    let runs_in_variant = |report: &str| {
+        let profile = format!(
+            "{PROFILE}\n{report}
+            [variants.service]
+            share = 50
+            guided.shares = {{ one_failure = 100, random = 0, extreme_settings = 0, \
+                unreliable_cluster = 0, operators = 0, long_faults = 0, cycles = 0, seeds = 0 }}"
+        );
+        let mut search = search(&profile, 0);
+        let is_in_variant = |_: &u32| {
+            let prepared = search.prepare(SearchStep::Propose).unwrap();
+            let is_in_variant = prepared.plan().variant == "service";
+            search.run::<Lab<Idle>>(prepared, &mut ()).unwrap();
+            is_in_variant
+        };
+        (0..1_000).filter(is_in_variant).count()
+    };
+    let (all, some) = (runs_in_variant(""), runs_in_variant("report.properties = ['early']"));
+    assert!(0 < some && some < all / 2, "{some} and {all}");
+}
+
+#[test]
 fn a_saved_plan_stays_in_its_variant_until_that_is_gone() {
     let plan = plans().into_iter().find(|plan| plan.variant == "wide").unwrap();
     let plan = Plan { calm_for: ms(4_000), ..plan };
