@@ -93,6 +93,9 @@ The last two have one fix, and are one row of the table of 92. With `status` awa
 Today's executable gave no wrong answer in that hunt. It did fail `liveness`, each time by rightly waiting for `recover` with three blank disks: a recovery had left two nodes out, and a fault then struck a third.
 `damaged_disks` could not say so. Keeping the operator at work until all five serve would have hidden operator-1, and withholding the fault operator-2. So such a run may now wait, and must still be right.
 
+The last hunt, of 3,336 short runs and 113 seeds, had no wrong answer either, and one failure: [`recover` never finishes](operated-recover-never-finishes.plan.json). It was not diagnosed.
+The step's target is wiped meanwhile, so `operate` may keep asking to keep a blank node.
+
 ## What the clean store showed
 
 | Finding | Whose fault |
@@ -104,3 +107,5 @@ Today's executable gave no wrong answer in that hunt. It did fail `liveness`, ea
 | No log is removed while a restarted process reads its older files. | A check's. |
 | Two recoveries that lost nothing were ordered by epoch, so the later one's lease seemed stale. | A check's. |
 | With jobs of 300 ms, `join_lag_entries = 0` and no retained log, a node caught up three times in 30 s and was not taken back. | Not known. It was seen once, and its plan no longer fails. |
+
+The last hunt of the clean store, of 30,179 short runs and 64 seeds, found only declared bugs, and one seed whose history was too hard to check: 9102123312188666679.
