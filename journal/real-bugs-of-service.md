@@ -59,6 +59,18 @@ Rates are hits in the specialist's own CPU time, from single hunts, so they are 
 | Never drawn: a scan beside a crowd | A bystander scans through the node that shaped clients use | STORE-15: 0 | 1 in 40 s |
 | Seldom drawn: one pipeline of megabytes each way | A form of its own | review-312 and -370: 1 each | 6 and 1 in 40 s |
 
+## The default hunt
+
+One hunt each, with `--budget 600 --first --no-shrink` and an empty corpus, on the switched build. Each find passed on the clean store under 16 lucks. The plans were tuned on these same bugs.
+**It found 14 of the 21.** Most hunts had the first form of `overloaded-links`.
+
+| Outcome | Bugs, with core-seconds |
+|---|---|
+| Found | STORE-13 (2), protocol-5 (4), STORE-8 (9), STORE-4 (11), STORE-9 (15), STORE-15 (19), STORE-11 (39), STORE-14 (46), review-312 (51), unknown-keeps (55), STORE-12 (107), STORE-7 (137), review-471 (151), review-30 (271) |
+| Missed | STORE-10 (604) |
+| Ended early by a failure that the clean store has too | review-370 (128), audit-1 (192), review-31 (458) |
+| Not hunted, and expected to be missed | STORE-6, review-74, rare-drop |
+
 ## What failed
 
 - Counting one connection's pauses gave a false alarm, since it may wait for its turn behind others.
