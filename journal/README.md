@@ -33,6 +33,12 @@ failed. Its figures are those of the day; [the results](audit/results.md) have t
 - [Stories that ask and wait](live-stories.md)
 - [An empty loop is a hang](empty-loops.md)
 - [Finding chainkv's bugs through its executable alone](bugs-through-the-executable.md)
+- [Processes that need the same addresses](taking-turns.md)
+- [Paying for a program once](rewriting-when-packing.md)
+- [Generated code that cannot run where it is](linked-copies.md)
+- [Installed files that a build leaves out](files-left-out.md)
+- [Services that wait for others](compose-dependencies.md)
+- [SIGKILL after SIGTERM](sigterm-then-sigkill.md)
 
 ## The cost of a seed
 
@@ -51,6 +57,7 @@ failed. Its figures are those of the day; [the results](audit/results.md) have t
 - [Tracing a patched compilation](tracing-patched-builds.md)
 - [Incremental builds, and no more profile-guided optimisation](incremental-builds.md)
 - [Cheaper short runs, and what a reference seed costs now](cheaper-short-runs.md)
+- [What a hunt of executables costs](cost-of-executables.md)
 
 ## Hunting
 
@@ -69,6 +76,11 @@ failed. Its figures are those of the day; [the results](audit/results.md) have t
 - [Line coverage](line-coverage.md)
 - [Proving old bugs, and what a long hunt on the clean store found](proving-old-bugs.md)
 - [Do more machines find a bug sooner?](waiting-for-the-first-finding.md)
+- [Forcing coincidences](forcing-coincidences.md)
+- [Spending by yield](spending-by-yield.md)
+- [The real bugs of operators, machines and versions, and what a hunt needed to find them](real-bugs-of-operators.md)
+- [The real outages and slowdowns, in the zoo](real-bugs-of-service.md)
+- [Declaring the store's open bugs](declaring-the-stores-bugs.md)
 
 ## From a failure to a fix
 
@@ -99,6 +111,8 @@ failed. Its figures are those of the day; [the results](audit/results.md) have t
 - [An assertion that is never hit is no pass](unreached-assertions.md)
 - [Checks that state promises, and a deadline that follows progress](checks-that-state-promises.md)
 - [Reviewing the checks that changed](reviewing-the-changed-checks.md), and fourteen harmless edits
+- [One check of service during faults](service-during-faults.md)
+- [Steps that never succeed](steps-that-never-succeed.md)
 
 ## Other teams' systems
 
@@ -106,6 +120,7 @@ failed. Its figures are those of the day; [the results](audit/results.md) have t
 - [A first system, from the documents alone](a-newcomers-first-system.md)
 - [Simulations as tests, and other people's log lines](tests-and-logging.md)
 - [Hunting published storage engines](published-engines.md)
+- [Promises checked on real servers](real-servers-checked.md)
 
 ## The farm
 
@@ -119,6 +134,10 @@ failed. Its figures are those of the day; [the results](audit/results.md) have t
 - [Results are facts, and leases only share out work](results-are-facts.md)
 - [What the farm trusted PostgreSQL with, and where it sent clear text](trusting-postgresql.md)
 - [A coordinator that computes is not frozen](a-busy-coordinator.md)
+- [A lock for each campaign, and none for scheduling](locks-by-campaign.md)
+- [Builds and corpora as chunks](builds-as-chunks.md)
+- [Triage borrows the farm's cores](borrowing-cores.md)
+- [One row for each finding on each branch](following-branches.md)
 
 ## The store's design
 
@@ -174,6 +193,7 @@ Their reviewers and readers were models, so their judgements are model-labelled.
 - [Auditing the tester's new features from outside](auditing-the-tester-again.md)
 - [The store's fault check, after its last fix](store-fault-check.md)
 - [Auditing the farm from outside](farm-audit.md)
+- [Checking rebuilds, backups and the scrub from outside](checking-copies.md)
 
 ## Single bugs
 
