@@ -104,8 +104,12 @@ pub fn summary(
     }
     text += &earlier_text(cx, report);
     let blind_seeds = (report.totals.guided.failed == 0).then_some(report.totals.seeds_checked);
-    let (inherited, others): (Vec<_>, _) =
-        report.listed.iter().partition(|it| it.finding.is_inherited());
+    // The overview has a line for each declared bug that was met.
+    let shown = report.listed.iter().filter(|it| {
+        let is_declared = report.campaign.goal.declaration(&it.finding.id).is_some();
+        detail.full || !is_declared || it.finding.counts()
+    });
+    let (inherited, others): (Vec<_>, _) = shown.partition(|it| it.finding.is_inherited());
     for (title, list) in [("Inherited from the base", inherited), ("Not seen on the base", others)]
     {
         if report.earlier_rounds.is_some() && !list.is_empty() {
