@@ -37,30 +37,32 @@ Each of these showed only at 10,000 workers.
 | 400 uploads at once took 9.9 s at the median | Each took the farm's lock twice, and emptied the ledger | Uploads lock only their owner, and only the sweep empties it: 2.4 s |
 | Exchanges took up to 13 s after a coordinator's death | The listener yielded after each connection, to thousands of busy tasks | It yields only when it is full |
 | The generator itself seized up | The HTTP library started a thread to look up an IP address, for each request | It no longer does |
-| 400 new builds at once took workers 2.9 s to fetch | Each asked the database for the list of chunks | The list is cached; not measured since |
+| 400 new builds at once took workers 2.9 s to fetch | Each asked the database for the list of chunks | The list is cached: 0.09 s |
 
 ## Figures
 
 `examples/load.rs` with its defaults: 10,000 stand-ins of one core, 400 users, three coordinators, a folder as the store, no TLS and no standby. Half the campaigns are mixed, and a user in ten has seeds of 13 s.
-It ran at raised priority on ten cores of a machine with a load of 130 to 250, so waits are probably too long. The round trip was 1.3 to 1.5 ms. A first result is timed from the start of the upload, and slow builds are left out.
+It ran at raised priority on ten cores of a machine with a load of 50 to 290, so waits are probably too long. The round trip was 1.3 to 1.5 ms. A first result is timed from the start of the upload, and slow builds are left out.
 
-| Steady, for 60 s | Before the last round of changes | After |
-|---|--:|--:|
-| Cores busy | 99.4% | 99.0% |
-| First result: median, p95, p99 | 4.8, 6.8, 7.9 s | 4.4, 6.3, 7.9 s |
-| Shares, least and most, of equal | 81%, 129% | 74%, 123% |
-| The user with 20 campaigns; slow builds | 99%; 97% | 102%; 97% |
-| An exchange: median, p99 | 1.2, 2.2 s | 0.8, 2.1 s |
-| Cores of coordinators; of PostgreSQL | 2.2; 1.2 | 2.3; 1.3 |
-| Locks in use | 47% | 47% |
-| All users at once: first result, p95 and p99 | 14.2, 16.1 s | 9.3, 11.4 s |
-| A coordinator is killed: longest silence of a worker; worst first result | 17.4 s; 14.2 s | 6.1 s; 6.2 s |
+| Steady, for 60 s | Before the listener's change | After it | After all |
+|---|--:|--:|--:|
+| Cores busy | 99.4% | 99.0% | 99.5% |
+| First result: median, p95, p99 | 4.8, 6.8, 7.9 s | 4.4, 6.3, 7.9 s | 3.4, 4.9, 5.6 s |
+| Shares, least and most, of equal | 81%, 129% | 74%, 123% | 82%, 122% |
+| The user with 20 campaigns; slow builds | 99%; 97% | 102%; 97% | 95%; 96% |
+| An exchange: median, p99 | 1.2, 2.2 s | 0.8, 2.1 s | 0.45, 1.1 s |
+| Cores of coordinators; of PostgreSQL | 2.2; 1.2 | 2.3; 1.3 | 2.7; 1.5 |
+| Locks in use | 47% | 47% | 39% |
+| All users at once: first result, p95 and p99 | 14.2, 16.1 s | 9.3, 11.4 s | 5.5, 26.9 s |
+| A coordinator is killed: longest silence of a worker; worst first result | 17.4 s; 14.2 s | 6.1 s; 6.2 s | 6.9 s; 7.3 s |
 
-**Two goals are missed:** a first result within 5 s at p95, and shares within 20% of each other. A first lease waits behind the one that its worker is finishing, for 0.7 s and two round trips, so slow exchanges count several times.
-Where an exchange's 0.8 s goes was not found out; a batch of over half a second now logs its steps. Shares are probably uneven over a minute because a mixed lease takes 14 s; no longer window was measured.
-In the second run the user with 20 campaigns reached the limit of 100, by a fault of the generator that has since been mended.
+Each column is one run, and the machine's load differed, so the columns do not show what one change gains. The last had twelve cores.
+
+**Shares are not within 20% of each other** over a minute, probably because a mixed lease takes 14 s; no longer window was measured. The first result meets its goal narrowly, and not when all users come at once.
+A first lease waits behind the one that its worker is finishing, for 0.7 s and two round trips, so slow exchanges count several times. A batch of over half a second now logs its steps.
 
 **Faults,** with 4,000 stand-ins, four real workers and 160 users: six faults of coordinators, two database crashes, two outages of the store, six faults of real workers, and 272 stand-ins lost or frozen.
 All 5,562 failing seeds of 472 campaigns were listed exactly once. One audit wrongly said that a build was gone, probably because the store came back between a miss and the look for its mark. The mark is now looked for on both sides.
-A run with 10,000 stand-ins ran out of the generator's descriptors, and was not repeated.
+With that, and 10,000 stand-ins and 400 users, the same faults left no problem: 12,991 failing seeds of 1,096 campaigns, with 375 stand-ins lost or frozen.
+An earlier run of that size had ended when the generator ran out of descriptors.
 
