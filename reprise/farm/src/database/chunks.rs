@@ -206,7 +206,18 @@ impl Database {
             })?;
         }
 
-        let condemned = self.transaction_on(&[], condemn)?;
+        // In this order, only an older copy of the database has fewer. A later copy may still be in use,
+        // and its findings may need what this one would delete.
+        let known = store.map_or(Ok(0), |store| store.campaigns())?;
+        let (campaigns, condemned) =
+            self.transaction_on(&[], |tx| Ok((tx.farm.campaigns, condemn(tx)?)))?;
+        if campaigns < known {
+            return Err(Error::Unavailable(
+                "it is older than its store, and deletes no chunk until it has had as many campaigns"
+                    .into(),
+            ));
+        }
+        store.filter(|_| campaigns > known).map_or(Ok(()), |it| it.note_campaigns(campaigns))?;
         let condemned: Vec<_> =
             condemned.into_iter().map(Stored::read).collect::<Result<_, _>>()?;
         for rows in condemned.chunks(4 * CHUNKS_AT_ONCE) {

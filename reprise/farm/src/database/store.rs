@@ -16,6 +16,8 @@ use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 
 const MARK: &str = "mark";
+/// Holds the most campaigns that any copy of the database has had.
+const CAMPAIGNS: &str = "campaigns";
 /// Clients try again, and elsewhere too.
 const TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -120,6 +122,17 @@ impl Store {
                  good, make an empty file of that name"
             ))
         })
+    }
+
+    /// The most campaigns that it has been told of.
+    pub fn campaigns(&self) -> Result<u32, Error> {
+        let text = self.get(CAMPAIGNS)?.unwrap_or_default();
+        Ok(String::from_utf8_lossy(&text).parse().unwrap_or(0))
+    }
+
+    pub fn note_campaigns(&self, count: u32) -> Result<(), Error> {
+        self.check()?;
+        self.put(CAMPAIGNS, count.to_string().into())
     }
 
     pub fn put(&self, name: &str, contents: Vec<u8>) -> Result<(), Error> {

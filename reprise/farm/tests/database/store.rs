@@ -2,9 +2,9 @@
 
 use crate::farm::*;
 use reprise_driver::runner::BuildId;
-use reprise_farm::api::ChunkHash;
-use reprise_farm::database::{Database, Error, Settings};
-use reprise_farm::fixtures::{TestDatabase, on_both_databases};
+use reprise_farm::api::{ChunkHash, CorpusPart};
+use reprise_farm::database::{Corpora, Database, Error, Settings};
+use reprise_farm::fixtures::{TestDatabase, fake, on_both_databases};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -152,4 +152,48 @@ fn a_chunk_that_is_deleted_during_an_upload_is_asked_for_again(database: TestDat
     // A coordinator that was frozen deletes it once more.
     let _ = fs::remove_file(first);
     assert_eq!(executable_of(&farm.db, &id), b"slowrest");
+}
+
+/// As when somebody tries out a backup beside the farm, or restores the wrong one.
+#[test]
+fn an_older_copy_of_the_database_deletes_no_chunk_until_it_has_caught_up() {
+    let ((mut farm, store), backup) = (with_store(TestDatabase::sqlite()), TestDatabase::sqlite());
+    let buggy = upload(&farm.db, &["bug"]);
+    farm.database.execute(&format!("VACUUM INTO '{}'", backup.location()));
+    let id = farm.submit_with("ann", "0..3", |it| it.build_id = buggy.clone());
+    farm.finish(id, &mut fake_workers(2, sevenths));
+    farm.db.tend_chunks().unwrap();
+
+    let restored = Farm::on(backup);
+    for time in [Settings::default().keep_builds + HOUR, HOUR] {
+        restored.pass(time);
+        restored.db.tidy().unwrap();
+        let _ = restored.db.tend_chunks();
+    }
+    assert_eq!(farm.db.audit(id).unwrap().problems, [""; 0]);
+
+    let new = upload(&restored.db, &["later"]);
+    restored.submit_with("ann", "0..3", |it| it.build_id = new.clone());
+    restored.db.tend_chunks().unwrap();
+    assert_eq!(file_of(store.path(), "bug"), None);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the corpus is gone")]
+fn a_backup_keeps_its_corpus_though_the_farm_has_saved_a_later_one() {
+    let ((farm, _store), backup) = (with_store(TestDatabase::sqlite()), TestDatabase::sqlite());
+    let add = |features: std::ops::Range<u64>| {
+        let part = CorpusPart {
+            entries: features.map(fake::entry).collect(),
+            ..CorpusPart::new("it".into())
+        };
+        Corpora::new(farm.db.clone()).upload(part).unwrap();
+    };
+    add(0..100);
+    farm.database.execute(&format!("VACUUM INTO '{}'", backup.location()));
+    add(100..101);
+    tidy_after(&farm, Duration::from_secs(130));
+    let restored = Corpora::new(Database::open(&backup.location()).unwrap());
+    assert_eq!(restored.download("it").unwrap().entries.len(), 100, "the corpus is gone");
 }
