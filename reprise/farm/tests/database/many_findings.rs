@@ -9,6 +9,7 @@ use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 on_both_databases!(
     every_hunt_rechecks_every_open_finding,
     only_so_many_findings_are_rechecked_of_a_branch_that_a_build_does_not_come_from,
+    the_findings_of_a_branch_leave_room_for_those_of_one_that_was_squashed_into_it,
     a_hunt_that_has_no_room_for_an_open_finding_says_so_although_that_was_rechecked_before,
 );
 
@@ -19,6 +20,12 @@ fn hunt(farm: &Farm, build: &str, edit: impl Fn(&mut Submission)) -> FarmId {
         (it.build_id, it.goal.recheck) = (fake::build(build).0, true);
         edit(it);
     })
+}
+
+fn source(branch: &str, id: &str, ancestors: &[&str]) -> Option<Source> {
+    let (branch, commit) = (branch.into(), Commit { time: 0, id: id.into() });
+    let ancestors = ancestors.iter().map(|&it| it.into()).collect();
+    Some(Source { branch, commit, is_modified: false, is_standing: false, ancestors })
 }
 
 fn with_open_findings(database: TestDatabase) -> (Farm, Vec<FakeWorker>) {
@@ -43,11 +50,6 @@ fn every_hunt_rechecks_every_open_finding(database: TestDatabase) {
 fn only_so_many_findings_are_rechecked_of_a_branch_that_a_build_does_not_come_from(
     database: TestDatabase,
 ) {
-    let source = |branch: &str, id: &str, ancestors: &[&str]| {
-        let (branch, commit) = (branch.into(), Commit { time: 0, id: id.into() });
-        let ancestors = ancestors.iter().map(|&it| it.into()).collect();
-        Some(Source { branch, commit, is_modified: false, is_standing: false, ancestors })
-    };
     let mut farm = Farm::on(database);
     let id = farm.submit_with("ann", &format!("0..{OPEN}"), |it| {
         (it.goal.shrink, it.source) = (false, source("topic", "aaaaaaa", &[]));
@@ -63,6 +65,19 @@ fn only_so_many_findings_are_rechecked_of_a_branch_that_a_build_does_not_come_fr
         farm.finish(id, &mut fake_workers(16, never));
         assert_eq!(farm.db.export(id).unwrap().rechecks.len(), count, "{source:?}");
     }
+}
+
+fn the_findings_of_a_branch_leave_room_for_those_of_one_that_was_squashed_into_it(
+    database: TestDatabase,
+) {
+    let (mut farm, _) = with_open_findings(database);
+    let mut workers = fake_workers(16, |seed| (seed.0 == 77).then(|| "merged".into()));
+    let id = farm.submit_with("ann", "77..78", |it| it.source = source("topic", "aaaaaaa", &[]));
+    farm.finish(id, &mut workers);
+    let id = hunt(&farm, "edited", |it| it.source = source("main", "bbbbbbb", &[]));
+    farm.finish(id, &mut workers);
+    let rechecks = farm.db.export(id).unwrap().rechecks;
+    assert_eq!(rechecks.iter().filter(|it| it.reproduced_as.is_some()).count(), 1);
 }
 
 fn a_hunt_that_has_no_room_for_an_open_finding_says_so_although_that_was_rechecked_before(

@@ -20,6 +20,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The farm adds so many of its own findings to a campaign, open or closed, whatever their size.
 const ALWAYS_ADDED: usize = 64;
+/// Those of other branches have places of their own, since such a branch may just have been merged.
+const ELSEWHERE_MAX: usize = 64;
 /// It adds further open ones up to this size. Tasks are written under the lock.
 const ADDED_BYTES_MAX: usize = 16 << 20;
 const TOO_MANY: &str = "too many findings are open for one hunt, so this one was not run, and \
@@ -67,6 +69,7 @@ pub(crate) fn due_rechecks(
     let Submission { goal, catalog, build_id, rechecks, source, .. } = submission;
     let mut submitted = BTreeMap::from_iter(rechecks.iter().map(|it| (it.finding.id.clone(), it)));
     let (mut due, mut added, mut bytes, mut is_cut_short) = (Vec::new(), 0, 0, false);
+    let mut from_elsewhere = 0;
     let mut findings =
         if goal.recheck { own_findings(sql, owner, submission)? } else { Vec::new() };
     if let Some(Source { branch, is_standing: true, .. }) = source {
@@ -82,7 +85,7 @@ pub(crate) fn due_rechecks(
         let (seen_in, finding) = (own.campaigns[0], own.id.clone());
         let submitted = submitted.remove(&finding);
         let is_added = submitted.is_none();
-        if is_added && (is_cut_short || (own.is_elsewhere && added >= ALWAYS_ADDED)) {
+        if is_added && (is_cut_short || (own.is_elsewhere && from_elsewhere >= ELSEWHERE_MAX)) {
             continue;
         }
         let task = match (submitted, task(sql, &own)) {
@@ -122,6 +125,7 @@ pub(crate) fn due_rechecks(
                 continue;
             }
             added += 1;
+            from_elsewhere += usize::from(own.is_elsewhere);
             bytes += serde_json::to_vec(&task).expect("a task is plain data").len();
             let fits =
                 rechecks.len() + added <= Submission::RECHECKS_MAX && bytes <= ADDED_BYTES_MAX;
