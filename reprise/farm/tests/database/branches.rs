@@ -15,6 +15,7 @@ use std::time::Duration;
 on_both_databases!(
     a_standing_hunt_moves_to_the_latest_commit_and_to_no_other_build,
     a_finding_is_bisected_and_its_verified_fix_closes_it_for_everyone,
+    an_unpushed_commit_does_not_have_a_fix_by_being_later,
     a_fix_that_is_not_proved_closes_nothing,
     another_package_with_the_same_system_fixes_nothing,
     a_finding_comes_back_only_on_a_commit_after_its_fix,
@@ -205,6 +206,20 @@ fn a_finding_is_bisected_and_its_verified_fix_closes_it_for_everyone(database: T
     for (ancestors, label) in [(vec![], Label::NotReproduced), (vec![commit(8).id], Label::Gone)] {
         let id = team.submit("bob", 7, |_, source| {
             (source.branch, source.ancestors) = ("other".into(), ancestors.clone());
+        });
+        team.work();
+        assert_eq!(team.farm.db.results(id).unwrap().rechecks[0].label(), label);
+    }
+}
+
+fn an_unpushed_commit_does_not_have_a_fix_by_being_later(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    team.push(8);
+    // Ann commits to her own `main`, first on top of the bug, which then hides, and then on top of its fix.
+    for (parent, label) in [(5, Label::NotReproduced), (8, Label::Gone)] {
+        let id = team.submit("ann", 6, |_, source| {
+            (source.commit, source.is_modified) = (commit(20), true);
+            source.ancestors = vec![commit(parent).id];
         });
         team.work();
         assert_eq!(team.farm.db.results(id).unwrap().rechecks[0].label(), label);

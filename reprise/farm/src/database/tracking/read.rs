@@ -151,7 +151,8 @@ pub(in crate::database) fn verified_fix(
     let has = |branch: &str, fix: &Commit| {
         source.ancestors.contains(&fix.id)
             || source.commit.id == fix.id
-            || (source.branch == branch && source.commit >= *fix)
+            // An unpushed commit may be later, and yet be on top of an earlier one.
+            || (!source.is_modified && source.branch == branch && source.commit >= *fix)
     };
     for row in Row::read(sql, query, values![&*id.0, system])? {
         if let Some(Fix { verified_on: Some((branch, fix)), after, .. }) = row.finding.fix
