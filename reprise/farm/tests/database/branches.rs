@@ -16,6 +16,7 @@ on_both_databases!(
     a_standing_hunt_moves_to_the_latest_commit_and_to_no_other_build,
     a_finding_is_bisected_and_its_verified_fix_closes_it_for_everyone,
     an_unpushed_commit_does_not_have_a_fix_by_being_later,
+    only_its_owner_replaces_a_standing_hunt,
     a_fix_that_is_not_proved_closes_nothing,
     another_package_with_the_same_system_fixes_nothing,
     a_finding_comes_back_only_on_a_commit_after_its_fix,
@@ -224,6 +225,23 @@ fn an_unpushed_commit_does_not_have_a_fix_by_being_later(database: TestDatabase)
         team.work();
         assert_eq!(team.farm.db.results(id).unwrap().rechecks[0].label(), label);
     }
+}
+
+fn only_its_owner_replaces_a_standing_hunt(database: TestDatabase) {
+    let mut team = Team::new(database);
+    let first = team.follow(0);
+    let source = team.farm.status(first).source;
+    let anns = Submission {
+        priority: Priority::Background,
+        source,
+        ..fake::submission("commit 0", "0..9")
+    };
+    let refusal = team.farm.db.submit("ann", &anns).map(|it| it.id);
+    team.work();
+    assert_eq!(team.farm.status(first).ending, None);
+    assert!(matches!(refusal, Err(Error::Forbidden(_))), "{refusal:?}");
+    let second = team.follow(0);
+    assert_eq!(team.farm.db.overview().unwrap().branches[0].campaign, Some(second));
 }
 
 fn a_fix_that_is_not_proved_closes_nothing(database: TestDatabase) {

@@ -38,7 +38,7 @@ pub(super) struct Head {
 /// Records where the build of a campaign that is starting came from, and gives that as it is kept.
 pub(in crate::database) fn note_source(
     sql: &mut Sql,
-    campaign: FarmId,
+    (campaign, owner): (FarmId, &str),
     Submission { key, build_id, catalog, source, .. }: &Submission,
 ) -> Result<Option<Source>, Error> {
     let (system, branch) = (&*catalog.system, Source::branch_of(source));
@@ -56,6 +56,13 @@ pub(in crate::database) fn note_source(
         let query = "SELECT time FROM commits WHERE system = $1 AND branch = $2 AND id = $3";
         commit.time = sql.one(query, values![system, branch, &*commit.id])?;
         if *is_standing && !key.0.starts_with(KEY) {
+            let query = "SELECT owner FROM followed JOIN campaigns ON id = model
+                         WHERE followed.system = $1 AND followed.branch = $2 AND owner <> $3";
+            if let Some(other) = sql.maybe::<String>(query, values![system, branch, owner])? {
+                return Err(Error::Forbidden(format!(
+                    "{other} follows {branch}; they or an admin must first `farm unfollow` it"
+                )));
+            }
             sql.change(
                 "INSERT INTO followed VALUES ($1, $2, $3) ON CONFLICT (system, branch) DO UPDATE SET model = $3",
                 values![system, branch, campaign],

@@ -84,7 +84,7 @@ impl Transaction<'_> {
             "INSERT INTO campaigns VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)",
             values![id, owner, &*key.0, build, system, Json(goal), Json(catalog), branch, revision],
         );
-        let source = tracking::note_source(self.sql, id, submission)?;
+        let source = tracking::note_source(self.sql, (id, owner), submission)?;
         self.campaigns.row(id).source = source;
         tracking::note_change(self.sql, id, false);
         tracing::info!(campaign = %id, owner, build = %build_id, seeds = %goal.seeds, "submitted");
