@@ -22,6 +22,8 @@ const SYMPTOMS_MAX: usize = 10_000;
 const EXAMPLE_BYTES_MAX: usize = 96 << 20;
 /// What a seed is taken to cost until one has been measured.
 const GUESS: Duration = Duration::from_secs(1);
+/// No two campaigns that are a million apart are open at once.
+const LEASE_CAMPAIGN_BITS: u32 = 20;
 const LEASE_SEEDS_MAX: u64 = 10_000;
 /// How long a worker that could not run a build is not given that campaign's work.
 const SKIP_AFTER_ERROR: i64 = 60_000;
@@ -48,6 +50,9 @@ pub struct Progress {
     /// How many jobs and tallies it has had.
     #[serde(default)]
     pub serial: u32,
+    /// The high bits of its latest lease's number.
+    #[serde(default)]
+    pub last_lease: u64,
     pub submitted: i64,
     pub started: Option<i64>,
     pub ending: Option<Ending>,
@@ -165,6 +170,7 @@ impl Progress {
             source: None,
             nonce: fastrand::u32(1..),
             serial: 0,
+            last_lease: 0,
             submitted: now,
             started: None,
             ending: None,
@@ -210,6 +216,15 @@ impl Progress {
             worker_errors: BTreeMap::new(),
             trouble: None,
         }
+    }
+
+    /// Its later leases have greater numbers, and the low bits tell them from other campaigns'. They
+    /// follow the clock, with a random part, so that a database which is restored from a backup does
+    /// not give out the numbers of leases that workers still hold.
+    pub fn next_lease(&mut self, FarmId(id): FarmId, now: i64) -> LeaseId {
+        let by_clock = now.cast_unsigned() * 4 + fastrand::u64(..256);
+        self.last_lease = by_clock.max(self.last_lease + 1);
+        LeaseId(self.last_lease << LEASE_CAMPAIGN_BITS | u64::from(id % (1 << LEASE_CAMPAIGN_BITS)))
     }
 
     /// The number of its latest job or tally. No other campaign's has the same.

@@ -42,8 +42,7 @@ impl Transaction<'_> {
     /// The time that it is expected to take is charged at once. Otherwise the user who has had
     /// least would get every core that came free before the first report.
     pub(super) fn open(&mut self, worker: i64, campaign: FarmId, work: Work, time: i64) -> LeaseId {
-        // A database that is restored from a backup must not give out those that workers still hold.
-        let (id, now) = (LeaseId(getrandom::u64().expect("the kernel has some") >> 1), self.now);
+        let (id, now) = (self.campaigns.row(campaign).next_lease(campaign, self.now), self.now);
         self.leases.insert(id, Lease::new(worker, campaign, work, now, time));
         let progress = self.campaigns.row(campaign);
         progress.leases += 1;
