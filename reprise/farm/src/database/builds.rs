@@ -69,17 +69,17 @@ impl Database {
             let lock =
                 "SELECT id FROM tokens WHERE name = $1 ORDER BY id /* not in SQLite */ FOR UPDATE";
             sql.change(lock, values![owner]);
-            let query = "SELECT chunk FROM parts WHERE object = $1 ORDER BY number";
-            let is_known =
-                sql.later("SELECT count(*) FROM builds WHERE id = $1", values![id.as_str()]);
-            (is_known, sql.later::<i64>(query, values![id.as_str()]))
+            sql.later("SELECT count(*) FROM builds WHERE id = $1", values![id.as_str()])
         };
-        self.transaction_with_queries(Some(&[]), ask, |tx, (is_known, had)| {
+        self.transaction_with_queries(Some(&[]), ask, |tx, is_known| {
             tx.sql.change(
                 "INSERT INTO builds VALUES ($1, $2, $3, $4) ON CONFLICT (id) DO UPDATE SET used = $3",
                 values![id.as_str(), parts.iter().map(|it| it.bytes).sum::<u64>(), tx.now, owner],
             );
-            if !had.rows()?.iter().eq(parts.iter().map(|it| &it.id)) {
+            // Only now is it locked. Until then it may have been collected.
+            let query = "SELECT chunk FROM parts WHERE object = $1 ORDER BY number";
+            let had: Vec<i64> = tx.sql.rows(query, values![id.as_str()])?;
+            if !had.iter().eq(parts.iter().map(|it| &it.id)) {
                 set_parts(tx, id.as_str(), parts)?;
             }
             match is_known.one()? {

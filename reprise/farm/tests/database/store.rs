@@ -197,3 +197,23 @@ fn a_backup_keeps_its_corpus_though_the_farm_has_saved_a_later_one() {
     let restored = Corpora::new(Database::open(&backup.location()).unwrap());
     assert_eq!(restored.download("it").unwrap().entries.len(), 100, "the corpus is gone");
 }
+
+#[test]
+fn a_build_that_is_uploaded_again_while_it_is_being_collected_is_whole() {
+    let (farm, _store) = with_store(TestDatabase::postgres());
+    let id = upload(&farm.db, &["again"]);
+    // What collection does, but it commits only once the upload waits for it.
+    let collect = format!(
+        "DELETE FROM builds WHERE id = '{id}'; DELETE FROM parts WHERE object = '{id}';
+         DO $$ BEGIN WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted)
+             LOOP PERFORM pg_sleep(0.01); END LOOP; END $$"
+    );
+    let (database, db) = (&farm.database, &farm.db);
+    std::thread::scope(|scope| {
+        scope.spawn(|| database.execute(&collect));
+        let waiting = "SELECT '' || count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+        while database.text(waiting) == "0" {}
+        assert_eq!(offer(db, &["again"]).unwrap(), []);
+    });
+    assert_eq!(executable_of(db, &id), b"again");
+}
