@@ -32,11 +32,11 @@ const MIRROR_TIMEOUT: Duration = Duration::from_secs(5);
 /// also needs neither free space nor a disk that allows programs.
 pub struct Executable(File);
 
-/// A file that has no name and is on no disk.
-pub fn file_in_memory() -> io::Result<File> {
+/// A file that is on no disk. Its name shows only in `/proc`.
+pub fn file_in_memory(name: &str) -> io::Result<File> {
     // Newer kernels want to be told that it may be run, and older ones refuse to be.
-    let memory = memfd_create("reprise", MemfdFlags::CLOEXEC | MemfdFlags::EXEC);
-    Ok(memory.or_else(|_| memfd_create("reprise", MemfdFlags::CLOEXEC))?.into())
+    let memory = memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::EXEC);
+    Ok(memory.or_else(|_| memfd_create(name, MemfdFlags::CLOEXEC))?.into())
 }
 
 /// Where this process's children can find a file that it has open.
@@ -140,7 +140,7 @@ impl Builds {
         let no_room = |error| Error::Setup(format!("there is no room for it: {error}"));
         let (is_large, fetch) = (list.len() > CHUNKS_IN_MEMORY_MAX, Fetch::default());
         let file = is_large.then(|| self.chunks.runnable_file()).flatten();
-        let file = file.map_or_else(file_in_memory, Ok).map_err(no_room)?;
+        let file = file.map_or_else(|| file_in_memory("reprise-build"), Ok).map_err(no_room)?;
         assemble(id, list, |hash| self.contents(hash, from, &fetch), &file)?;
         let executable = Arc::new(Executable::new(file).map_err(no_room)?);
 

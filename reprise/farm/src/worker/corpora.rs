@@ -63,7 +63,7 @@ impl Corpora {
 
     fn fetch(&self, name: &str) -> Option<Arc<Copy>> {
         let (file, state, fetched) =
-            (file_in_memory().ok()?, State::Fetching.into(), Condvar::new());
+            (file_in_memory("reprise-corpus").ok()?, State::Fetching.into(), Condvar::new());
         let copy =
             Arc::new(Copy { name: name.into(), file, began: Instant::now(), state, fetched });
         let (client, filled) = (self.client.clone(), Arc::clone(&copy));
