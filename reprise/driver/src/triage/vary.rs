@@ -86,7 +86,8 @@ pub(crate) fn vary(plan: &Plan, catalog: &Catalog, number: u64) -> Plan {
     }
     if rng.one_in(8) {
         let shift = rng.below(catalog.nodes.into()) as u8;
-        let rotated = |node: NodeId| NodeId((node.0 + shift) % catalog.nodes);
+        let rotated =
+            Vec::from_iter((0..catalog.nodes).map(|it| NodeId((it + shift) % catalog.nodes)));
         varied.faults.iter_mut().for_each(|fault| renumber(fault, &rotated));
     }
     if rng.one_in(2) {
@@ -159,11 +160,14 @@ pub(crate) fn is_window(action: &Action) -> bool {
         )
 }
 
-/// Renumbers the nodes that a fault names, since other luck may assign the roles differently.
-pub(crate) fn renumber(fault: &mut Fault, new: &dyn Fn(NodeId) -> NodeId) {
-    fn within(target: &mut Target, new: &dyn Fn(NodeId) -> NodeId) {
+/// Renumbers the nodes that a fault names, since other luck may assign the roles differently. `new` has
+/// each node's new number. A machine that a spare has replaced keeps its own.
+pub(crate) fn renumber(fault: &mut Fault, new: &[NodeId]) {
+    fn within(target: &mut Target, new: &[NodeId]) {
         match target {
-            Target::Nodes(named) => named.iter_mut().for_each(|node| *node = new(*node)),
+            Target::Nodes(named) => {
+                named.iter_mut().for_each(|node| *node = *new.get(node.index()).unwrap_or(node))
+            }
             Target::AnyOf(targets) => targets.iter_mut().for_each(|it| within(it, new)),
             Target::AllBut(target) => within(target, new),
             Target::All
@@ -177,4 +181,13 @@ pub(crate) fn renumber(fault: &mut Fault, new: &dyn Fn(NodeId) -> NodeId) {
     if let Some(Some(far_side)) = fault.action.far_side_mut() {
         within(far_side, new);
     }
+}
+
+#[test]
+fn renumbering_leaves_a_replaced_machine_alone() {
+    let fault = |nodes| format!(r#"{{"at": "1s", "target": {{"nodes": {nodes}}}, "do": "crash"}}"#);
+    let [mut renumbered, expected] =
+        ["[0, 2]", "[1, 2]"].map(|it| serde_json::from_str::<Fault>(&fault(it)).unwrap());
+    renumber(&mut renumbered, &[NodeId(1), NodeId(0)]);
+    assert_eq!(renumbered, expected);
 }

@@ -223,7 +223,7 @@ fn shuffle_nodes(search: &Search<'_>, plan: &mut Plan, from: Span, rng: &mut Key
     let mut nodes: Vec<_> = (0..search.catalog().nodes).map(NodeId).collect();
     nodes.sort_by_cached_key(|_| rng.roll());
     for fault in plan.faults.iter_mut().filter(|fault| fault.at >= from) {
-        renumber(fault, &|node| nodes[node.index()]);
+        renumber(fault, &nodes);
     }
 }
 
