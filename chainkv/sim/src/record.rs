@@ -6,7 +6,7 @@ use reprise::linearizability::{History, OpId, Outcome};
 use reprise::plan::Violation;
 use reprise::{ConnId, Inspector, NodeId, Span};
 use rustc_hash::FxHashMap;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// Clients from this number on belong to the checks, not to the plan's workload.
 pub const FIRST_OWN_CLIENT: u32 = 1_000_000;
@@ -30,6 +30,8 @@ pub struct Record {
     requests: FxHashMap<RequestKey, (Span, Vec<(OpId, u32)>)>,
     /// Every hint that was taken.
     effects: Vec<(Effect, Option<RequestKey>)>,
+    /// Where and when each request was first executed. Two lineages may each give a request the same ID.
+    firsts: Vec<(RequestKey, Position, Span)>,
     /// Once an operator has accepted a loss, a request may be executed in several lineages. This then has
     /// the first execution in each: its position, its time, and how many commands it covered.
     executions: Option<BTreeMap<(RequestKey, LineageId), Execution>>,
@@ -122,6 +124,7 @@ impl Record {
             commands: Vec::new(),
             requests: FxHashMap::default(),
             effects: Vec::with_capacity(USUAL_OPERATIONS),
+            firsts: Vec::with_capacity(USUAL_ENTRIES),
             executions: None,
             in_flight: 0,
             called: 0,
@@ -211,6 +214,7 @@ impl Record {
                     executions.entry((request_key(request), lineage)).or_insert(execution);
                 }
                 let (sent_at, ops) = self.requests.remove(&request_key(request))?;
+                self.firsts.push((request_key(request), Position { epoch, index }, now));
                 for (op, offset) in ops.into_iter().filter(|&(_, offset)| offset < executed) {
                     let hint = Hint::Written { epoch, index, offset };
                     self.hint(Effect { op, lineage, hint, at: now }, Some(request_key(request)));
@@ -249,8 +253,16 @@ impl Record {
     /// By operation, where it took effect.
     pub fn effects(&self) -> Vec<Vec<Effect>> {
         let mut effects = vec![Vec::new(); self.details.len()];
-        let firsts: BTreeSet<_> =
-            self.effects.iter().filter_map(|&(it, key)| Some((key?, it.lineage))).collect();
+        let mut firsts: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for &(request, position, at) in &self.firsts {
+            firsts.entry(request).or_default().push((position, at));
+        }
+        // Of the requests with one ID, an execution replays the entry of one, or else retries the latest.
+        let origin = |request: RequestKey, position: Position, at: Span| {
+            let all = &firsts[&request];
+            let replayed = all.iter().find(|it| it.0 == position);
+            replayed.or_else(|| all.iter().rfind(|it| it.1 <= at)).map(|it| it.0)
+        };
         for &(first, request) in &self.effects {
             effects[first.op.0 as usize].push(first);
             let (Some(request), Some(executions), Hint::Written { offset, .. }) =
@@ -259,10 +271,12 @@ impl Record {
                 continue;
             };
             let all = executions.range((request, LineageId(0))..=(request, LineageId(u64::MAX)));
-            for (key, &(Position { epoch, index }, at, executed)) in all {
-                if !firsts.contains(key) && offset < executed && at >= first.at {
+            for (&(_, lineage), &(position, at, executed)) in all {
+                let is_own = origin(request, position, at) == first.hint.position();
+                if is_own && lineage != first.lineage && offset < executed && at >= first.at {
+                    let Position { epoch, index } = position;
                     let hint = Hint::Written { epoch, index, offset };
-                    effects[first.op.0 as usize].push(Effect { lineage: key.1, hint, at, ..first });
+                    effects[first.op.0 as usize].push(Effect { lineage, hint, at, ..first });
                 }
             }
         }
