@@ -109,3 +109,4 @@ The step's target is wiped meanwhile, so `operate` may keep asking to keep a bla
 | With jobs of 300 ms, `join_lag_entries = 0` and no retained log, a node caught up three times in 30 s and was not taken back. | Not known. It was seen once, and its plan no longer fails. |
 
 The last hunt of the clean store, of 30,179 short runs and 64 seeds, found only declared bugs, and one seed whose history was too hard to check: 9102123312188666679.
+That was [a check's fault](false-alarms-after-recoveries.md).

@@ -26,6 +26,8 @@ pub struct Chains {
     boot_or_exit_at: Span,
     /// Whether an operator has ever stopped a node.
     pub has_had_planned_stop: bool,
+    /// Whether a gateway has ever submitted a client's write.
+    has_had_request: bool,
     recovery: Recovery,
 }
 
@@ -252,6 +254,7 @@ impl Chains {
                     other => other,
                 };
             }
+            CheckEvent::Submitted { .. } => self.has_had_request = true,
             CheckEvent::LineageFollowed => machine.has_followed = true,
             &CheckEvent::ChainPicked { epoch, lineage } => {
                 self.picked.insert(epoch, (lineage, world.now()));
@@ -290,9 +293,9 @@ impl Chains {
 
     /// A machine that a spare has replaced can still begin a chain or a lineage for the others.
     pub fn emitted_by_replaced(&mut self, world: &dyn Inspector, node: NodeId, event: &CheckEvent) {
-        use CheckEvent::{Booted, ChainPicked, ChainStarted, LineageBegun};
+        use CheckEvent::{Booted, ChainPicked, ChainStarted, LineageBegun, Submitted};
         match event {
-            ChainPicked { .. } | LineageBegun(_) | ChainStarted(_) => {
+            ChainPicked { .. } | LineageBegun(_) | ChainStarted(_) | Submitted { .. } => {
                 self.emitted(world, node, event)
             }
             Booted(boot) => self.replaced.push((*boot, world.old_machine(), true)),
@@ -316,8 +319,10 @@ impl Chains {
         let is_adrift = matches!(self.recovery, Recovery::Serving | Recovery::Interrupted)
             || (self.recovery == Recovery::Started && !machine.has_followed);
         let may_leave = machine.may_be_blank && is_adrift && !is_last_copy;
-        // During first boot there is nothing to lose.
-        if may_leave || self.recovery == Recovery::FirstBoot || self.losses.is_in_doubt() {
+        // During first boot there is nothing to lose, nor on a blank disk until a client has written.
+        let is_empty =
+            self.recovery == Recovery::FirstBoot || (machine.may_be_blank && !self.has_had_request);
+        if may_leave || is_empty || self.losses.is_in_doubt() {
             machine.sound_boots.clear();
         }
         (machine.ever_harmed, machine.may_be_blank) = (true, true);
@@ -386,6 +391,7 @@ fn a_blank_member_may_leave_an_unfinished_recovery_unless_it_is_the_last_intact_
         (Chain { epoch: Epoch::default(), members }, EventTime { at: Span::ZERO, event: 0 });
     let mut chains =
         Chains { started: vec![started], recovery: Recovery::Interrupted, ..Chains::default() };
+    chains.has_had_request = true;
     for machine in &mut chains.machines {
         (machine.sound_boots, machine.may_be_blank) = (vec![BootId(1)], true);
     }
