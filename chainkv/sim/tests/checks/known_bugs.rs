@@ -26,3 +26,11 @@ fn each_declared_bug_still_shows_and_reaches_its_probes() {
 fn the_reference_profile_ignores_no_symptom() {
     assert_eq!(expand::<ChainKv>(&Profile::reference::<ChainKv>(), Seed(0)).report.ignore, []);
 }
+
+/// A known issue that is not declared, since its symptom is that of any lasting outage.
+#[test]
+#[should_panic(expected = "writes fail through every node of a whole chain")]
+fn the_store_gets_over_an_overload_within_the_calm() {
+    let plan = include_str!("../../known-bugs/overload-outlasts-the-calm.json");
+    assert_eq!(run::<ChainKv>(&Plan::from_json(plan).unwrap()).violation, None);
+}
