@@ -45,3 +45,8 @@ In short runs, two things stood out of a flat profile. The scanning client named
 Scrubbing took 7.9%, since two runs in five scrubbed every 0.25 to 5 s. They now do every 1 to 10 s. Reference seeds are as they were.
 
 **The goal of 0.4 of the earlier cost of a checked seed is out of reach this way.** Applying entries is 17% of a seed, lookups 12%, ticks 9%, and clients and checks 15%. No function has over 3%.
+
+## A slot for each package's counts
+
+With counts for three packages, each build of one compiled every dependency again. The counts are a compiler flag, and cargo leaves flags that remap paths out of its files' names.
+The tests' fixtures took 674 s. A package with counts now has slots of its own.

@@ -3,6 +3,7 @@
 
 use super::error::At;
 use super::tracer::{Use, trace};
+use super::training::COUNTS;
 use super::workspace::Workspace;
 use super::{BuildError, Mode, Source};
 use std::collections::BTreeSet;
@@ -29,13 +30,18 @@ impl Slot {
     /// Takes the first free slot, since that is the likeliest to have compiled dependencies.
     pub fn take(workspace: &Workspace, source: &Source) -> Result<Slot, BuildError> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        // Other counts would make cargo compile every dependency again, over the earlier files.
+        let has_counts = workspace.folder.join(COUNTS).exists();
+        let own = if has_counts { format!("-{}", workspace.package) } else { String::new() };
         let names: Vec<String> = match source.patches[..] {
             // It takes a minute on one core, for which an incremental build should not wait.
             [] if source.mode == Mode::Optimised => {
                 vec![format!("optimised-{}", workspace.package)]
             }
-            [] => vec!["tree".into()],
-            _ => (0..(cores / 4).clamp(1, 8)).map(|number| format!("patched-{number}")).collect(),
+            [] => vec![format!("tree{own}")],
+            _ => (0..(cores / 4).clamp(1, 8))
+                .map(|number| format!("patched-{number}{own}"))
+                .collect(),
         };
         let slots = workspace.target_directory.join("reprise");
         let mut tell_at = source.show_progress.then(|| Instant::now() + PATIENCE);
