@@ -112,6 +112,7 @@ failed. Its figures are those of the day; [the results](audit/results.md) have t
 - [Checks that state promises, and a deadline that follows progress](checks-that-state-promises.md)
 - [Reviewing the checks that changed](reviewing-the-changed-checks.md), and fourteen harmless edits
 - [One check of service during faults](service-during-faults.md)
+- [False alarms after recoveries](false-alarms-after-recoveries.md)
 - [Steps that never succeed](steps-that-never-succeed.md)
 
 ## Other teams' systems
