@@ -4,7 +4,7 @@ use super::search::{Luck, Search, round_numbers, round_spans};
 use crate::triage::TriageError;
 use crate::triage::timeline::TICK;
 use crate::triage::vary::is_window;
-use reprise_plan::{Action, Chance, CrashPoint, Fault, NodeId, Plan, Span, Target};
+use reprise_plan::{Action, Chance, CrashPoint, Fault, FaultKind, NodeId, Plan, Span, Target};
 
 /// Returns settings to their defaults, except those that the profile fixes.
 pub(super) fn reset_settings(search: &mut Search<'_>) -> Result<(), TriageError> {
@@ -26,6 +26,7 @@ pub(super) fn simplify_faults(search: &mut Search<'_>) -> Result<bool, TriageErr
     let before = search.plan().faults.clone();
     for index in 0..search.plan().faults.len() {
         try_versions(search, index, plainer_actions)?;
+        try_versions(search, index, duplicates_for_an_echo)?;
         try_versions(search, index, plainer_triggers)?;
         try_versions(search, index, earlier_calls)?;
         while try_versions(search, index, fewer_targets)? {}
@@ -142,6 +143,26 @@ fn plainer_actions(struck: &FiredFault<'_>) -> Vec<Fault> {
     let forbidden = &struck.search.plan().forbidden_faults;
     let allowed = actions.into_iter().filter(|action| !forbidden.contains(&action.kind()));
     allowed.map(|action| struck.with(|fault| fault.action = action)).collect()
+}
+
+/// An echo needs a boot or a change of role to set it off, and so often another fault. Plain duplicates
+/// of the same messages need none, but when they arrive is a matter of luck.
+fn duplicates_for_an_echo(struck: &FiredFault<'_>) -> Vec<Fault> {
+    const SALTS: u32 = 16;
+    let is_allowed = !struck.search.plan().forbidden_faults.contains(&FaultKind::Duplicate);
+    let (Action::Echo { pick, by }, Some((_, last)), true) =
+        (&struck.fault.action, struck.between, is_allowed)
+    else {
+        return Vec::new();
+    };
+    let at = last.saturating_sub(*by).max(struck.search.plan().starts_at);
+    let duplicate = |salt: u32| Fault {
+        action: Action::Duplicate(pick.clone()),
+        lasts: last.saturating_sub(at),
+        salt: salt.into(),
+        ..struck.untriggered(at)
+    };
+    (1..=SALTS).map(duplicate).collect()
 }
 
 /// A trigger that matters explains the fault's timing and outlasts edits, so it goes only if the
