@@ -122,3 +122,8 @@ Core-seconds until any check sees damage, and until a client does, in the second
 
 For most, the first damage is the dear step, so better follow-ups can gain at most threefold. Faults chosen from the causal trace, sweeps of pairs
 and aiming at a commit's changes were not tried.
+
+## Shrinking an echo
+
+An echo needs a boot or a change of role. So the testbed's late copy shrank to three faults: the echo, a crash to set it off, and a partition.
+The shrinker now tries plain duplicates in its place, under 16 salts, and that plan has one fault.

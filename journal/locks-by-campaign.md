@@ -18,7 +18,7 @@ With 400 hunts queued, 1,000 workers stalled for a minute. At 10,000 workers and
 Only the first was built. A batch is split by campaign number modulo eight, so it makes eight commits, side by side, and waits for at most one transaction of each other coordinator.
 
 - **What campaigns share** is users' shares and a few counters. Updating their rows would make commits take turns again. Each transaction adds a row to a *ledger* instead, which readers add up and the sweep empties.
-- **Numbers** came from one counter. Jobs and tallies are now numbered within their campaign. A lease's number was at first random, but the acceptance tests' judge relies on later leases having greater numbers, and failed. It now follows the clock.
+- **Numbers** came from one counter. Jobs and tallies are now numbered within their campaign. A lease's number was at first random, but the acceptance tests' judge relies on later leases having greater numbers, and failed. It now follows the clock. With eight random bits, two databases at one instant gave out the same number in 1 test of 300, so it has fifteen.
 - **A choice may be stale.** It is checked under the campaign's lock: the job may be taken, the seeds gone, or the user's limit reached. That limit is checked only against the chosen campaign's own leases,
   so two coordinators can briefly take a user with two campaigns past three quarters of the cores.
 - **The floor of the shares** rises only by what the snapshot showed. If it rose with the batch's own choices, one lane's rise could come before another's charges, and charge a user twice.

@@ -22,8 +22,8 @@ const SYMPTOMS_MAX: usize = 10_000;
 const EXAMPLE_BYTES_MAX: usize = 96 << 20;
 /// What a seed is taken to cost until one has been measured.
 const GUESS: Duration = Duration::from_secs(1);
-/// No two campaigns that are a million apart are open at once.
-const LEASE_CAMPAIGN_BITS: u32 = 20;
+/// The start of 2025, in milliseconds. Leases' numbers count from there, which lasts for 34 years.
+const LEASE_EPOCH: u64 = 1_735_689_600_000;
 const LEASE_SEEDS_MAX: u64 = 10_000;
 /// How long a worker that could not run a build is not given that campaign's work.
 const SKIP_AFTER_ERROR: i64 = 60_000;
@@ -222,9 +222,9 @@ impl Progress {
     /// follow the clock, with a random part, so that a database which is restored from a backup does
     /// not give out the numbers of leases that workers still hold.
     pub fn next_lease(&mut self, FarmId(id): FarmId, now: i64) -> LeaseId {
-        let by_clock = now.cast_unsigned() * 4 + fastrand::u64(..256);
+        let by_clock = now.cast_unsigned().saturating_sub(LEASE_EPOCH) + fastrand::u64(..256);
         self.last_lease = by_clock.max(self.last_lease + 1);
-        LeaseId(self.last_lease << LEASE_CAMPAIGN_BITS | u64::from(id % (1 << LEASE_CAMPAIGN_BITS)))
+        LeaseId(self.last_lease << 23 | fastrand::u64(..128) << 16 | u64::from(id as u16))
     }
 
     /// The number of its latest job or tally. No other campaign's has the same.
