@@ -159,7 +159,7 @@ fn duplicates_for_an_echo(struck: &FiredFault<'_>) -> Vec<Fault> {
     let duplicate = |salt: u32| Fault {
         action: Action::Duplicate(pick.clone()),
         lasts: last.saturating_sub(at),
-        salt: salt.into(),
+        salt,
         ..struck.untriggered(at)
     };
     (1..=SALTS).map(duplicate).collect()
