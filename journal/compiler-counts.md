@@ -50,3 +50,25 @@ Scrubbing took 7.9%, since two runs in five scrubbed every 0.25 to 5 s. They now
 
 With counts for three packages, each build of one compiled every dependency again. The counts are a compiler flag, and cargo leaves flags that remap paths out of its files' names.
 The tests' fixtures took 674 s. A package with counts now has slots of its own.
+
+## A checked seed against aa1cdfea
+
+aa1cdfea and d9d0e4fe were run alternately on an otherwise idle EPYC machine of 32 cores, with default builds, and 1,700 fresh seeds for each run:
+
+    reprise hunt --build B --seeds A..A+1700 --jobs 30 --no-shrink --json
+
+| Version | First seed | CPU seconds | For each seed | Slowest run, and its seed | Failed seeds |
+|---|--:|--:|--:|--:|--:|
+| aa1cdfea | 17994194460000 | 2,220.0 | 1.31 | 2.80 s, 17994194460635 | 0 |
+| d9d0e4fe | 17994197190000 | 2,640.4 | 1.55 | 3.95 s, 17994197190669 | 5 |
+| aa1cdfea | 17994199030000 | 2,459.2 | 1.45 | 2.93 s, 17994199030321 | 0 |
+| d9d0e4fe | 17994201860000 | 2,566.1 | 1.51 | 7.61 s, 17994201860946 | 7 |
+| aa1cdfea | 17994203650000 | 2,610.2 | 1.54 | 2.85 s, 17994203650315 | 0 |
+| d9d0e4fe | 17994206550000 | 2,545.5 | 1.50 | 9.38 s, 17994206551539 | 3 |
+
+**Both goals are missed.** By the medians a seed costs 1.04 of what it did, which is within the old version's range, against a goal of 0.4. The slowest run should take under a second, and has got slower.
+
+All 15 failures were `unsupported`, as "history too hard", so each of those hunts exited with 2. The findings' examples are 17994197190158, 17994201860165 and 17994206550125.
+[One cause of that symptom](false-alarms-after-recoveries.md#two-requests-with-one-id) was fixed after d9d0e4fe. These hunts were not repeated, so it is not known whether that explains all 15, or the slowest runs.
+
+The counts were 70 commits old, and `Cargo.lock` had changed since. The build's messages were not kept, so it is not known whether the counts still fitted.
