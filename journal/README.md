@@ -150,6 +150,7 @@ failed. Its figures are those of the day; [the results](audit/results.md) have t
 - [When checkpoints cannot keep up](overload.md): slow down, drop a straggler, or wait
 - [Slow disks are not stuck disks](slow-disks.md)
 - [An LSM tree in place of redb](lsm-engine.md)
+- [A rebuild that copies tables](rebuild-by-copying-tables.md), the online backup and the scrub
 - [An ID for every write](ids-for-every-write.md)
 - [Drained output, and how a connection ends](ending-a-connection.md)
 - [The store says when it waits, and one command ends every split](waits-for-a-person.md)
