@@ -72,3 +72,10 @@ All 15 failures were `unsupported`, as "history too hard", so each of those hunt
 [One cause of that symptom](false-alarms-after-recoveries.md#two-requests-with-one-id) was fixed after d9d0e4fe. These hunts were not repeated, so it is not known whether that explains all 15, or the slowest runs.
 
 The counts were 70 commits old, and `Cargo.lock` had changed since. The build's messages were not kept, so it is not known whether the counts still fitted.
+
+## After that measurement
+
+The three example seeds that were `history too hard` pass since [requests are told apart by lineage](false-alarms-after-recoveries.md). The other twelve were not printed.
+
+The counts were not out of date. The two slowest seeds have under 300,000 events, and about half of their time is in jobs: lookups, merges and the scrub.
+That much time for so few events suggests many restarts, but they were not counted.
