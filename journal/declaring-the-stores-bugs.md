@@ -41,3 +41,8 @@ A declared bug may also show a symptom that nobody has seen yet, and then fails 
 | `erratic-link-stays` | audit-2, and what is left of STORE-4 |
 | `slow-processor-sets-the-pace`, `slow-processors-change-the-chain`, `slow-reads-change-the-chain` | Known before |
 | `node-that-gets-no-long-messages`, `slow-link-is-dropped-late`, `throttled-disk-sets-the-pace`, `busy-tail-excuses-its-slow-reads`, `node-catches-up-slowly` | New |
+
+## Two guided core-hours of the clean store
+
+`reprise hunt --guided --budget 7200 --no-shrink` made 282,839 short runs. Declared bugs explained 126 failures. Five others failed once each, and none lost data or gave a wrong answer.
+They were not shrunk or diagnosed, and their plans are in [`clean-hunt/`](clean-hunt). One is a panic in a check, `Chains::damaged`, when a wipe strikes a machine that a spare has replaced.
