@@ -47,6 +47,11 @@ loosened it, so `farm up` now adopts them as it stops, and waits.
 waited for any failure from the worker, and got one from a request that was made before the crash and delivered when the network healed.
 It then cancelled the campaign. It now waits until those very seeds have been acknowledged.
 
+**A test froze a worker that held no lease, and waited 90 s for one to expire.** It failed CI once, after passing in every earlier run. The statuses that it kept
+show the worker reporting both its leases as it woke from the first freeze, and being frozen again before it had another. The test still needs two
+expiries, within the same limit; a freeze that finds no lease is now made again. CI's log had been cut to its last 190 lines, which did not name the
+test, so `scripts/test` now repeats the end of each failed step last.
+
 ## Tests that could have raced
 
 These were found by reading. None was seen to fail unaided.

@@ -102,13 +102,20 @@ fn failures_reported_after_their_lease_leave_the_statistics_exact() {
         let words = t.build(Build::Two) + " --seeds=0..4000";
         let (wanted, farm) = (undisturbed(t, &words), Farm::up(t, 1));
         let (hunt, worker) = (farm.start(format!("hunt {words}")), farm.parts("work")[0]);
-        for _ in 0..2 {
+        let mut expiries = 0;
+        while expiries < 2 {
             farm.await_progress();
             let before = farm.count("leases_expired");
             // So that it has failures which it has not yet reported.
             sleep(100);
             send(worker, Signal::STOP);
-            wait_until("its lease to expire", 90, || farm.count("leases_expired") > before);
+            // A worker that was stopped between two leases has none to lose, so that does not count.
+            let has_expired = wait_for("its lease to expire", 90, || {
+                let status = farm.ask(0, "farm status");
+                let has_expired = status["leases_expired"].count() > before;
+                (has_expired || status["workers"][0]["leases"] == 0).then_some(has_expired)
+            });
+            expiries += u32::from(has_expired);
             send(worker, Signal::CONT);
         }
         farm.assert_ends_with(&hunt, &wanted);
