@@ -65,9 +65,6 @@ pub fn expand(build: &Build, seed: Seed, profile: &Option<Profile>) -> Result<Pl
 
 fn blame(plan: Result<Plan, RunError>, profile: &Option<Profile>) -> Result<Plan> {
     match (plan, profile) {
-        (Err(RunError::Invalid(error)), Some(_)) if error.problem.contains("field `report`") => {
-            Err(anyhow::anyhow!("this build is too old for --ignore and --properties; rebuild it"))
-        }
         (Err(RunError::Invalid(error)), Some(Profile { name, .. })) => {
             Err(error).context(format!("profile {name}"))
         }

@@ -270,7 +270,7 @@ impl Searcher {
             }
             // Only a failure that other processes repeat is the system's fault, and a system need
             // not recover within a shortened calm.
-            StepEnd::Vanished | StepEnd::Unsupported => {
+            StepEnd::Vanished => {
                 let calm_for = self.reference_plan(runner)?.calm_for;
                 return self.check(runner, Plan { calm_for, ..parse(&plan)? }, None, batch);
             }
@@ -310,11 +310,6 @@ impl Searcher {
             batch.tally.totals.planner_crash = Some(failure.summary.chars().take(500).collect());
         }
         let why = match end {
-            StepEnd::Unsupported if self.mode == Mode::Mixed => {
-                (self.mode, self.credit) = (Mode::Blind, 0.0);
-                return Ok(());
-            }
-            StepEnd::Unsupported => "this build is too old for --guided; leave that out".into(),
             _ if self.false_starts < FALSE_STARTS_MAX => return Ok(()),
             StepEnd::Died(failure) => {
                 format!("the build cannot prepare a run. {}", failure.summary)

@@ -43,10 +43,10 @@ pub struct Args {
     /// hundreds of short runs
     // Saves those runs. Off because the plot shows where to look. Use it if runs are slow. The gain
     // was not measured. No journal entry covers it.
-    #[arg(long, alias = "no-odds")]
+    #[arg(long)]
     no_probability: bool,
     /// Show up to this many events besides the evidence; implies --full [default: 40]
-    #[arg(long, alias = "moments", value_name = "N")]
+    #[arg(long, value_name = "N")]
     steps: Option<usize>,
     #[command(flatten)]
     effort: Effort,

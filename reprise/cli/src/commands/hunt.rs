@@ -73,7 +73,6 @@ pub struct Args {
     /// [default: the latest such]
     #[arg(
         long,
-        alias = "attach",
         value_name = "CAMPAIGN",
         value_parser = campaign_name,
         conflicts_with_all = [

@@ -147,7 +147,7 @@ fn a_failure_is_not_inevitable_until_the_fault_that_causes_it_has_fired() {
     assert_eq!((&first["left_alone"], &last["left_alone"]), (&0.into(), &odds["branches"]));
 
     assert!(workdir.run(&explain).text(1).contains("When it became inevitable"));
-    assert!(workdir.json(1, &format!("{explain} --no-odds"))["report"]["odds"].is_null());
+    assert!(workdir.json(1, &format!("{explain} --no-probability"))["report"]["odds"].is_null());
 }
 
 #[test]
@@ -167,7 +167,7 @@ fn a_power_cut_lists_its_unsynced_changes_and_says_which_the_failure_needs() {
     let screen = workdir.run(&explain).text(1);
     assert!(screen.lines().count() <= 50 && screen.contains("the failure needs this"), "{screen}");
     // The work directory has no source near, so these lines came with the build.
-    let full = workdir.run(&format!("{explain} --full --no-odds")).text(1);
+    let full = workdir.run(&format!("{explain} --full --no-probability")).text(1);
     assert!(
         full.lines().any(|line| line.starts_with("  >") && line.contains(".create(")),
         "{full}"
@@ -234,7 +234,7 @@ fn a_fault_that_is_aimed_at_its_prober_is_explained() {
         "at": "0s", "on": {"probe": "leader.handed_out"}, "lasts": "50ms", "target": "prober", "do": "crash",
     }]);
     workdir.write("plan.json", &plan.to_string());
-    let explained = workdir.json(1, "explain plan.json --build ./build --full --no-odds");
+    let explained = workdir.json(1, "explain plan.json --build ./build --full --no-probability");
     assert!(explained["report"].to_string().contains("Without F1"), "{explained:#}");
 }
 

@@ -214,7 +214,8 @@ fn nondeterminism_that_needs_a_different_run_before_it_is_replayed_and_is_not_ca
     workdir.profile("it.toml", &["leak_cached_luck"]);
     let hunt = workdir.json(1, "hunt --build CLEAN --profile it.toml --seeds 0..6 -j1");
     let id = text(&hunt["findings"][0]["id"]);
-    for command in ["replay", "explain --no-odds", "verify --build BUGGY --variations 0 --seeds 0"]
+    for command in
+        ["replay", "explain --no-probability", "verify --build BUGGY --variations 0 --seeds 0"]
     {
         let violation = &workdir.json(1, &format!("{command} {id}"))["violation"];
         assert!(text(&violation["symptom"]).ends_with("leak_cached_luck::FIRST"), "{command}");

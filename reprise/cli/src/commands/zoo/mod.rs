@@ -44,7 +44,7 @@ pub struct Args {
     #[arg(long, value_name = "N", conflicts_with = "only")]
     rotate: Option<usize>,
     /// Which round of the rotation to run [default: changes daily]
-    #[arg(long, value_name = "N", alias = "turn", requires = "rotate")]
+    #[arg(long, value_name = "N", requires = "rotate")]
     round: Option<usize>,
     /// Give up on a bug after this many seeds
     #[arg(long, value_name = "N", default_value_t = 50_000, value_parser = clap::value_parser!(u64).range(1..))]

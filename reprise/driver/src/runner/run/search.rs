@@ -45,8 +45,6 @@ pub enum StepEnd {
     Died(Box<Failure>),
     /// The process ended without a message. It may have been killed from outside.
     Vanished,
-    /// The build is from an older version of reprise, which searched in another way.
-    Unsupported,
 }
 
 impl Runner {
@@ -91,7 +89,10 @@ impl Runner {
             }
             None => (StepEnd::Vanished, None),
             // The error is about the request as a whole, and not about a field of a plan.
-            Some(Reply::Refused(error)) if error.field == "." => (StepEnd::Unsupported, None),
+            Some(Reply::Refused(error)) if error.field == "." => {
+                let why = "this build was made by another version of reprise; rebuild it";
+                return Err(RunError::Process(why.into()));
+            }
             Some(Reply::Refused(error)) => return Err(error.into()),
             Some(_) => return Err(misunderstood("it did not answer with a guided run")),
         };
