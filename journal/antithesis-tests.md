@@ -21,3 +21,9 @@ go through all of them, and each gets a trial run. Higher values combine them at
 Ours include power losses, which would lose the unsynced files of a `first_` that was never written to survive them. So a service with test commands is a client by default.
 
 **A bug that this found.** A shell command aborted in `malloc`. A child of `vfork` hands the top 4 KiB of its stack back to its parent, and with a small environment those reached into the heap.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+A machine starts commands four times a second, and runs three at most, or two if any is a shell script. Which ones is a choice, so it is steered and shrunk too. The setting `test_schedule` picks the template and the commands that run once.

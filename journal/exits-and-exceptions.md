@@ -46,3 +46,22 @@ and the summary lists them. `expected_exceptions` supplies the intent: with it, 
 
 **What remains.** A node whose own handler of uncaught exceptions writes to a file, or in its own format, looks like one that exits on purpose.
 So does a hook that queues its report and calls `sys.exit`, though that exception is listed.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+A client is the test, so a failed `assert` or any other exit with an error is a finding. One that exits with status 0 has finished, so a
+client can also be a set-up command. If a client is meant to fail and be run again, as a command may be until the servers listen, give it
+`may_fail = true`. A node may exit with any status, and is started again, as by a supervisor. A child process's exit status is left to its parent.
+
+An exception counts if the language's runtime reports it as uncaught, in any thread, task or child process of a node or a client. reprise knows the
+reports of Python, Java, Node, Ruby, .NET, Deno and PHP, on standard output or standard error.
+What a request's handler lets through to Python's `socketserver` counts, unless it is the error of a connection.
+A panic, an uncaught exception or an abort is not a finding after one of the node's own disk calls has failed, since stopping is then right.
+
+An exception that is caught and logged may be correct, so the hunt's summary lists it by type and place, under `logged`. It is a finding in two cases:
+
+- Python code let a programming error through to a library, such as a web framework. Those are `AssertionError`, `AttributeError`, `IndexError`, `KeyError`,
+  `NameError`, `RecursionError`, `TypeError`, `UnboundLocalError` and `ZeroDivisionError`.
+- The file has a list such as `expected_exceptions = ["TimeoutError", "java.io.IOException"]`, and its type is not on it. The list may be empty.

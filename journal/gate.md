@@ -99,3 +99,16 @@ Most of the cost is elsewhere. One test of 704 variations, with 67 and 66 failur
 One search for a twin took over 105, since even this edit shifts some runs.
 
 We did not lower those limits, since they are what finds a twin. Nor did we ignore by symptom alone from the first round: only a sample of the short runs is kept for the base to run.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+A new bug may look just like an old one. So the failures that were put down to inherited bugs are run on the base too, up to 1,024 of each symptom.
+Of those that the base does not repeat, up to 32 are varied on both builds, the most unusual first. A rare twin can still be missed.
+
+The base's plans leave out the settings, properties, messages and other names that the change added. If it added as many of a sort as it removed, they count as renamed.
+The base runs past a violation that the change has fixed, so a bug behind that is inherited. Every assertion that must be hit is demanded, even with `--first`.
+
+The hunt is a series of campaigns, each of which ignores what the earlier ones found to be inherited. The last one's report covers them all, and it cannot be resumed.
+`--budget` and `--seconds` limit only the search: shrinking and comparing come on top, and take several core-minutes for chainkv with three old bugs. With `--farm`, the farm searches, shrinks and lends its cores to the comparisons.

@@ -70,3 +70,30 @@ Memory is hashed only while the run is being lengthened for that thread, so othe
 ## Wrong guesses
 - The proof first stopped at every count, since it could not read the [relays](patches-that-are-safe-when-wrong.md).
 - Making every trap free in simulated time ([review-491](bugs/review-491-inline-calls-trap.md)) made a three-second wait in `for (;;) {}` take 200 s on a busy machine. A trap in a loop that only waits is charged again.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+**A `spin` is judged by work.** A handler may execute 40 billion instructions, which ordinary code does in about 5 s. A few slow instructions count as several.
+If a handler takes about 0.4 s of CPU, its run is made again with every instruction counted, so the verdict is the same on any machine. A run
+that has not reached that count after four minutes of CPU, as when its loop mostly waits for memory or the kernel, is `unsupported`. The search for the loop's function goes by time, so a loop that
+would soon have ended may get another name elsewhere. Executables have their own rules.
+
+### Endless loops
+
+A thread that stays in a loop gets the same verdict on every machine. A hang is named by the function that holds the loop.
+
+| The loop | Verdict |
+|---|---|
+| No path leads from it to a system call, and no alarm is set | `program_hang`, within about two simulated seconds |
+| The process comes back to the same registers and memory, and no other thread or alarm could run | The same |
+| Only a tail call through a pointer, or a `longjmp`, could leave it | `program_hang` after 8.6 billion turns, or 6.5 simulated seconds |
+| It repeats itself, yields, or polls a flag or uses locks, while another thread or an alarm could run | It may be idle. If the system has clients or a history, only `liveness` can fail. Otherwise it has a minute after the run's end to make a system call, or to do two jobs that other code gives it, or the run is `unsupported` |
+| Any other | It goes on. After 34 billion turns, or 26 simulated seconds, the run is `unsupported` |
+
+A run does not pass while a thread is in any other long stretch with no system call. Its calm is lengthened until that has ended or has a verdict,
+and after a further minute the run is `unsupported`. That is also the verdict on a lone thread that polls a flag and has a handler for a signal such as SIGTERM.
+
+Turns are not counted in generated code, in recursion, in a function that uses AVX or has no unwinding table, or in a loop that steps through an array or is too short to rewrite. Other threads cannot run meanwhile.
+A run is `unsupported` once one event has taken a minute of CPU, or its long computations have taken four.

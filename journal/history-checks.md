@@ -77,3 +77,9 @@ treat a ratio under 1.5 as noise. A transaction has 2.5 steps on average.
 The aim was under a second, and about ten times that for a million. The checks alone took at most 0.57 s and 8.8 s. With parsing, lists are at the limit, and once over it.
 A million calls cost 10 to 28 times as much as 100,000, probably because the tables leave the cache. A profile of lists is flat: 14% to number words, 9% to split lines, and 8% to resolve reads.
 Reads of a list are compared as text, so each appended value is looked up only once. No other speed work was done.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+Recording and checking 100,000 calls takes 0.1 to 1.1 s of CPU on a busy x86-64 machine, and a million 2 to 13 s: `cargo run --release -p reprise-history --example speed`.

@@ -48,3 +48,15 @@ budget by 32 seeds, about 40 core-seconds.
 Other seeds are in flight when the first fails, and some may fail in other ways. Dropping them would
 give exactly one finding, but would throw away a failure that had been seen. They are kept, unshrunk,
 and listed after the shrunk one.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+Results are saved five times a second. After Ctrl-C, `kill -9` or a power cut, `hunt --resume` continues, and counts each seed once.
+A build's process that is killed from outside, or stopped for five seconds, is replaced, and its run is made again.
+
+| Option | Meaning |
+|---|---|
+| `--seeds A..B` | Check exactly these reference seeds. With `--guided`, also make 200 short runs for each. |
+| `--budget CORE_SECONDS`, `--seconds N` | Stop after this much CPU time, or wall time, not counting the rechecks of earlier findings. Runs in progress are finished. A local search uses at most one job for each half second of its budget. Shrinking comes first in the second half, and stops at the limit; `reprise shrink` goes on from there. On a farm, a search that has found a bug leaves up to half of the budget for it. The default 40 s bound only the search. |

@@ -77,3 +77,22 @@ But all three single bugs of the testbed that we tried were then split, two of t
 "One bug" means that one edit ends all the failures, and no run of this build depends on that. The same holds for a second bug that needs all that the first does, and more: each of its failures is in a run in which the first could have struck.
 `early_reply` and `unsynced_directory` are such a pair: with only power losses, the first reaches no probe in all its failures.
 Only a second build decides, which is what `verify` and [`hunt --base`](gate.md) have.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+`--ignore` leaves out a bug, and not its symptom. From the finding's plans, the hunt first learns the bug's wording, the faults that it needs, and the probes that it always reaches.
+The summary shows those. Each failure with the symptom is then run again, with and without each of those faults. It is a finding of its own if it is worded otherwise,
+misses most of the probes, or still fails without one of the faults:
+
+    F-77b0e4  new  linearizability: stale read
+      unlike F-3a9c21, it needs no restart
+
+That can also be the same bug, reached in another way. Then ignore both. A second bug that needs all that the first does is not told apart until you fix the first.
+The hunt says how many failures it left out, and `reprise seeds --finding ID` lists them; of many short runs it keeps a sample.
+It warns of those that it cannot decide, and counts them as `ignored_undecided`: those that reach the bug's probes only through `buggify!`, and all those of a hang, of nondeterminism, or of a bug that needs no fault.
+
+The bug's own failures are still counted and listed, but they neither stop `--first` nor affect the exit status.
+A run that reports a failure, or crashes, counts under that alone. Otherwise a seed counts under each ignored symptom that it shows,
+and `reprise seeds --finding` lists it under each (beyond the first symptom, up to 100,000 seeds in a campaign). A finding is ignored only on a build that has its bug, which the hunt checks first. On any other, its symptom means another bug.

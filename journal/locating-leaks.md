@@ -105,3 +105,25 @@ now compared word for word.
 - Under QEMU 7, every signal handler faulted, because it is entered on a misaligned stack.
 - Backtraces lacked the very function that panicked. Line tables give no name to a function into
   which nothing was inlined, so those come from the symbol table.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+**Calls to the operating system are trapped.** The first real clock reading, random draw, thread, file, socket, sleep or
+environment variable stops the run, with a backtrace. That includes dependencies, and a `HashMap` with default keys.
+Printing is allowed. So are `ln`, `powf` and the like, which a build computes in a portable way.
+So is asking for the processor's features: a build sees a plain x86-64, with SSE2 and nothing later, on every machine.
+An instruction whose result depends on the processor (`rcpps`, `rdrand`, the `fsin` or `fyl2x` behind C's `long double` functions) stops a run that reaches it, as `instruction`.
+The driver finds those by disassembling the build, so it does not see code that a handler generates, or that hides inside another instruction.
+No processor can trap those, so they show only as a mismatch, or as a replay that differs on another processor.
+
+**The rest is caught by comparison.** Each reference seed runs twice, in processes with different addresses, uninitialised memory,
+environments and histories. Any two blocks that the run gets from Rust's allocator or C's `malloc` lie in opposite orders in the two.
+Static variables keep their order, and so may blocks that are aligned to more than a page, or that a library maps for itself. Two runs can also miss a rare property of an address, such as a collision of hashes.
+A run that fills a lazy static variable is repeated, since it allocates differently the next time.
+Every short run that fails or enters the corpus also runs twice. When two runs differ, reprise shows the first differing event from both
+sides. It then changes one condition at a time, to name the source: an allocation, a static variable, or the order of addresses.
+If only traced runs differ, the symptom is "tracing changes the run"; look for a side effect in a log statement.
+If only their log lines or descriptions differ, it is "the words of the trace".
+Every failing seed is traced twice, but only a sample of those that pass, so a short hunt can miss those two.

@@ -85,3 +85,25 @@ Twelve hunts of the same 50 seeds, with 1 to 23 jobs, gave nine different plans 
 
 Shrinking still starts at once, so that a long hunt shows a plan early. When a local hunt of a fixed range ends, the lowest failing seed
 is shrunk too, unless it was already, and its plan is kept. That can cost a further shrink for each finding. The farm does the same once every seed has a result.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+| Failure | Its symptom |
+|---|---|
+| A violation | The property and the check's wording, such as `linearizability: stale read`. |
+| A panic | Its function, such as `Log::open`; its *site*, a hash of the code that panicked, which edits elsewhere leave alone; and its message's first line up to 100 characters, without numbers, quoted text and lists. In a dependency, also the file and line. |
+| A bad memory access, `abort` or `exit` | Its function and its site. |
+| An endless loop | Its handler, its function, and the site of the outermost loop around it there. |
+| Nondeterminism | Its source. |
+
+A run has one symptom: its nondeterminism if it has any, and otherwise its first failure. `--ignore` looks past that.
+So a bug with three symptoms is listed three times, and symptoms are never merged. Two bugs with one symptom
+share a finding until you fix or ignore one of them.
+
+Only `verify` runs every recorded failure, and only it closes a finding. Later hunts still run a closed finding's shrunk plan, and mention it only if it is back.
+They also run the plans that `verify` put down to other bugs, so those become findings of their own. On a build that has shown it, a finding is never closed.
+
+Another common bug with the same symptom and wording can keep a fixed finding `known`. A very rare bug may return as `new` after an edit that
+fixed nothing. Old IDs stay valid.

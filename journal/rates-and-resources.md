@@ -32,3 +32,16 @@ every third one, gave the same trace hash before and after. The cost of a run wi
 
 No bug of the store, in 400 seeds and about 25,000 short runs with these faults on; none in Raft (443 seeds, 8,765 short runs) or omnipaxos (504 and 10,999).
 That says little about speed: the store's checks of availability excuse any time in which one of these faults is in force, and the default values are too short to fill a link for long.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+| `do` | What happens |
+|---|---|
+| `{"cpu_slow": {"by": TIME}}` | Each event takes that long, and as long again for each 16 KiB. Events queue up, and clients get 10 ms of each turn, as on the real host. |
+| `{"throttle": {"bytes_per_second": N, "to": TARGET, "whole_machine": B, "queue_bytes": N}}` | Each link from the target carries only so much, and the rest queues. With `whole_machine`, all that the target sends shares that rate, and so does all that it receives. A message that finds over `queue_bytes` waiting is lost; the default is 64 MiB. |
+| `{"throttle_disk": {"bytes_per_second": N}}` | A sync waits for all that was written before it. Reads that miss the page cache wait in the same queue. |
+
+Links and clients have no limit until a throttle sets one, and what is queued when it ends arrives at once. Under a throttle, `backlog` and `unsent` count
+what waits beyond the 4 KiB that the kernel holds, and `send_expedited` passes the backlog. Simulated clients can also stop reading, and half-close.

@@ -55,3 +55,19 @@ A stuck run now simulates nine times as long. One such seed of MinIO, whose driv
 ## Not built: quiet periods
 
 Ending faults early is hard, since held packets, pauses and stalls have already been scheduled. A simpler design is for the command to stop new faults and to return only once those in force have ended.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+For `liveness`, each machine that prints a history, in this run or in the one without faults, must have a call succeed in the second
+half of the calm. If its last read or its last write is unanswered, or they keep failing, one of that kind must succeed in the last quarter.
+A call that faults left unanswered is excused if, in the run without faults, its machine made that kind only now and then.
+A system with clients must also show that it serves: a call succeeds, or a client reaches an assertion after a reply. The nodes' assertions count
+if all clients have ended. Otherwise the run fails as `no work shown`. If no call succeeds late in the calm, a run also fails when a client has exited that
+keeps running without faults, or when clients that print no history get no more replies.
+
+A `liveness` finding lists every thread, with what it waits for and its stack.
+
+A system may only be slow. So before a run fails `liveness`, its calm is doubled again and again, up to `recover_within`. A run that
+recovers in its planned calm is no longer for this. The statistic `lengthened_calms` counts the runs that needed more.

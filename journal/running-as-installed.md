@@ -58,3 +58,26 @@ That passes every check that a server makes of its own directory, and misses bug
 On an overloaded machine, once each. A folder of 1.3 GB and 8,211 entries packed in 3.0 s of CPU, or 5.2 s with its trial run. Nearly all of that is the kernel copying the build.
 An entrypoint like that of PostgreSQL's image, with `initdb`, a temporary server and `psql`, ran unchanged from that folder.
 The files for a Python service and its client came to 72 MB with the shared allowance, and the build to 47 MB compressed.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+Before a hunt, reprise runs the system once without faults. It also runs, each by itself, any installed program or script that only an operator or an upgrade starts. In those runs the programs see:
+
+- what every user may read in `/usr`, `/lib`, `/lib64`, `/bin`, `/sbin`, `/opt`, `/nix` and `/etc`, but not your machine's users, names, time zone or cache of libraries;
+- the folders in which they are installed;
+- the directories that packages have made in `/run`, `/var/lib`, `/var/log`, `/var/cache` and `/var/spool`, empty and writable.
+
+The build gets each file that they use, the other files of its folder with up to 12 MiB of the smallest subfolders, and the commands that their shell scripts name.
+From `/etc`, and from folders that packages share, it gets only the files that are used. These files are read-only. Whoever gets the build, such as a farm, can read them.
+
+If a program looks for some other installed file only after a fault, it finds that missing. A later failure of that run names the path, and is `unsupported` unless it is a panic or an exception about something else. Add that to `also_uses`, or use a whole root.
+To tell, a build holds hashes of the names that its folders leave out, so installing a package can change its ID.
+
+| Keys of a service | What happens |
+|---|---|
+| `image`, `entrypoint`, `command`, `environment`, `env_file`, `working_dir`, `user`, `hostname`, `container_name`, `volumes`, `configs`, `secrets`, `profiles`, `depends_on`, `healthcheck`, `scale`, `deploy.replicas`, a network's `aliases` | They are honoured. |
+| `ports`, `expose`, `build`, `labels`, `logging`, `init`, `cap_add`, `privileged` and the like | They have no effect. |
+| `restart`, `stop_signal`, `tmpfs`, limits on resources, separate networks, a folder that two services may write | A note says what happens instead. |
+| A named volume that services share, a fixed address, and any other key | The file is refused. |

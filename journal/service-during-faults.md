@@ -55,3 +55,45 @@ At first a symptom named the phase's last fault. One bug then had a symptom for 
 
 `single_fault.rs` is gone. `availability.rs` stays, since it knows who has a vote, and so holds after any number of faults. `excuses.rs` serves that and the counts of chain changes, which no client sees.
 `pace.rs` serves `liveness` in runs with no fault, which have no twin.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+### When a run fails
+
+The limits hold from the start of each fault until the next that is not a mere repeat within `slow_by`, as long as every fault since the system was last well can be put down to `faulty_nodes` nodes or their links.
+A run that exceeds a limit is compared with its **twins**: the same plan, changed only from the first of those faults on, under three lucks.
+
+| The run | Its twins have | It fails if that lasted |
+|---|---|---|
+| Stops | No such faults. Under a shortage on all nodes, the faulty nodes dead. | Over three times as long as in each twin |
+| Stays slow | The faulty nodes dead | The same |
+| Leaves a node out | No load after the faults | Longer than that and the limit together |
+
+So delays or load that no system could bear give no finding. Nor does being slow while a node is simply dead, since that run is its own twin.
+Twins follow from the plan, so a finding replays, shrinks and verifies like any other. They are in no trace,
+and the statistic `twins` counts them. If the system panics in a twin, the run reports that panic, though its own trace does not show it.
+
+A symptom names the subtlest of the faults, and says whether service stopped, stayed slow, or was only back late, within a third over the limit.
+
+The specialists `one_failure`, `under_pressure` and `comebacks` make the plans that test this: a well cluster, steady load, and one long fault, of any kind and in any direction.
+
+### Shapes of client
+
+A burst with a `shape` has clients of its own. At each arrival, the next of them sends a pipeline, unless it still waits for its last.
+
+```json
+{ "at": "3s", "lasts": "10s", "rate": 20,
+  "shape": { "clients": 4, "depth": 50, "keys": 100, "value_bytes": 60000, "writes_percent": 50, "node": 2, "reads_after": "0s" } }
+```
+
+| For | Give |
+|---|---|
+| Steady load in a closed loop | A `rate` above what the clients can be served at |
+| One deep pipeline from each client | As many arrivals as `clients`, and a large `depth` |
+| A client that sends all before it reads | `reads_after`, which counts from when all is sent |
+| A slow reader | The fault `throttle_clients` |
+| Idle connections | A `depth` of 0 |
+| A store that starts full | One pipeline at `"0s"` that writes all `keys` |
+| Pings, scans and the like | `others_percent` |

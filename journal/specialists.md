@@ -144,3 +144,39 @@ The stale-view and same-probe signals were made for `only-members-confirm`, whic
   took 14 easy bugs from 0.73 to 0.62 core-seconds, in twelve trials each. The hard bugs were not measured again.
 - **Two false alarms.** A crash point that met a pause left its node down for good. The ready-made clients read 60 keys at once and again every 250 ms,
   which swamped omnipaxos; they now read four at a time.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+A **specialist** makes plans that aim at one kind of bug. Its share of the CPU varies between
+half and double the base share, and grows while it finds new features. If `--properties` leaves out `availability`,
+the four that test service get a quarter of theirs.
+
+| Specialist | Its plans |
+|---|---|
+| `cycles` | Repeat a few failovers, lost heartbeats, restarts and reflexes round after round, sometimes under steady load. |
+| `reflexes` | Answer a rare message or probe with a fault, or do what led to it again on other nodes. |
+| `random` | Patterns such as rolling outages, or messages delayed across a restart. |
+| `rare_features` | Return to a moment that few runs reached, and change the faults there. |
+| `lost_writes` | Cut every node's power just after an acknowledgement or a failed sync. |
+| `long_faults` | Keep a shortage, or a spare beside its old machine, going for a long time under load. |
+| `one_failure` | Give a well cluster light load and one long fault, to test its service meanwhile. |
+| `under_pressure` | Do the same under heavy load, with one node or all short of bandwidth, disk or processor. |
+| `comebacks` | Have a node return under writes that never let up. |
+| `client_shapes` | Send one node deep pipelines, long values and slow readers, perhaps while it stops. |
+| `extreme_settings` | Put most settings at a limit together. |
+| `near_misses` | Make small changes to the runs that came closest to a violation. |
+| `crash_points` | Cut the power before each distinct disk call, with small subsets of the unsynced changes surviving. |
+| `stale_reads` | Isolate a node that answers reads by itself. |
+| `message_races` | Delay, repeat or lose one kind of message while a node restarts. |
+| `thread_races` | Stall an executable's threads at shared memory that no lock guards, and kill it meanwhile. |
+| `role_changes` | Stop each node as soon as it gains a role. |
+| `operators` | Carry out a step of the runbook, or start a spare, during an outage. Then bring old disks back, or lose the present ones. Roll a version or a setting out to every node. |
+| `unreliable_cluster` | Lose many messages, or slow every disk, throughout. |
+| `seeds` | Seeds of the profile and of its variants, most of them cut short. |
+
+Most short runs also look for stale reads. After each fault or change of role, a client writes a key, and then reads it through every node.
+
+A **reflex** is a fault that waits for something that the system does: the power fails just after a node has sent a vote, or a reply is
+held until another node has taken over. Many new plans also have echoes and lulls.

@@ -44,3 +44,18 @@ and they made 48 transactions. A plan that lists its turns is now never given mo
 | Lost update at `READ COMMITTED` | 2 | 17 | 33 s |
 
 Each history also has one unanswered call beyond its turns, since turns before readiness are not shrunk.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+| reprise then | How |
+|---|---|
+| Steers the requests | Many plans give each choice a few favourite outcomes, so one run mostly appends and another mostly uses one key. The guided search keeps the requests that led to a rare state, and changes those after it. |
+| Shrinks them | A finding's plan lists the *turns* that it needs, in `workload.choices.only`. A turn is the choices that one thread takes at one instant. A client that asks for any other waits. |
+
+- Choices are not uniform. Steering is strongest on a choice among 16 things or fewer. A whole choice can still serve as a unique ID.
+- Do not seed a generator with a choice, or hold a lock or an open transaction while you take one.
+- A node's choices, and those taken before readiness, are steered but not shrunk.
+- A plan that lists its turns is not checked for `liveness`.
+- `workload.steered_percent` in the profile is the share of plans that are steered. It is 60 if any program takes a choice in the run without faults.

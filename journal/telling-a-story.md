@@ -51,3 +51,23 @@ eight or so protocol calls that the tests make. They speak the DevTools protocol
 `tbreak handle` finds the node's handler in a build with line tables, but not in one with full debug
 information, where functions are known by their paths. `rbreak` with a pattern had not finished after
 ten minutes. So the build hands the debugger the handler's address.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+The default is one screen, with the most important lines of each part below. `--full` shows everything.
+
+1. **Promised, observed.** The broken property, and the operations or backtrace that show it.
+2. **Faults.** A power cut lists every unsynced change, and whether it was kept, lost or torn. reprise reruns the plan with
+   each lost change kept. If the failure then goes away, the line says "the failure needs this".
+3. **What happened.** What the nodes logged, wrote and sent, with places in the source. "Just after" is what
+   a node would have logged next, had the run not stopped.
+4. **History** of each key, value or file that the violation names, and of each `--follow TEXT`. One row for each node shows
+   how it arrived, where it was written, and when it was synced or lost. reprise searches the bytes of messages and
+   disk calls, so it cannot follow compressed or encrypted data.
+5. **The nearest run that passes,** and the first things that happen in only one of the two runs.
+6. **State** of each node at the failure.
+7. **Source** (`--full`). A build carries its source files, so these are the lines that ran.
+8. **When it became inevitable** (`--full`). The run is continued from 32 points with fresh luck, both *as planned* and
+   *left alone*, with no further fault. The cause lies just before the *left alone* failure rate rises.

@@ -19,3 +19,15 @@ property on the old build, and `verify` said that the pass proves little.
 
 Such a pass still exits 0. Calling it a failure would make every good commit look bad to
 `git bisect`, and skipping would leave nothing good. Scripts that care read `conclusive`.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+A remaining failure is set aside only if it differs from the bug in question, and the old build has it too. A recorded failure
+is run past it, by ignoring a violation or by leaving out faults that came after the bug. A crash that cannot be avoided so
+could hide a bug that the edit has only delayed, so `verify` names it and is `inconclusive` until it is fixed too. The new build is made
+from the old one's package, and a build of another package or system is refused.
+
+If the finding comes from a hunt with `--properties` or `--ignore`, `verify` also compares the two builds on the failures that
+those left out. One that has become common counts against the fix, since it may keep runs from reaching the bug.
