@@ -40,3 +40,15 @@ A worker fetches a corpus once into a file in memory, which its executors read. 
 - **With the whole corpus on every core, each would replay all of it** on a new build, for a core-minute. Spreading each replay's result would take a corpus's worth of news for each build.
   Instead the core that gets a campaign's `n`th open lease replays one plan in `n`. The first covers all, and 1,000 together make about seven replays of each.
 - **Executors do not write to the worker's copy.** Its cores hear of one another's plans through the farm, like everyone else's.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+Both are cut into **chunks** of about 256 KiB, named by their hashes. Users upload, and workers fetch, only the chunks that the other side lacks.
+A build is on record only once each of its chunks has been synced and read back, and no chunk is deleted while a build has it. Uploading a build again mends any that the store has lost.
+While the store is away, results are still recorded, but no new build arrives or reaches a worker.
+
+A worker fetches each corpus once, for all its cores. The best additions then reach it with each reply. The cores of a campaign divide the replaying of old plans among them.
+
+A restored database deletes nothing from the store until it has had as many campaigns as the one that it replaces, whose findings may need those chunks.

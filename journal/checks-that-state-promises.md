@@ -40,3 +40,39 @@ reference seeds with no fault and no planned stop, one changed its chain; the ch
 links a write takes 480 ms, and the reference profile's shortest `request_timeout_ms` is 500. No store could meet
 that, so the profile now keeps that setting above 4 s. `liveness` still cannot tell settings that are impossible
 from a store that is broken.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+**The recovery deadline** is the end of the calm. Progress postpones the deadline, so a long, steady copy passes, while a copy that keeps starting again fails.
+So does applying a burst that the store logged before it could know that it was overloaded. A command whose messages and disk reads alone would outlast `request_timeout_ms` need only be answered;
+keys are read back singly if four would not fit.
+
+**Damage.** The simulator may damage any two nodes' disks in one run. It may wipe or roll back any others while one replica is intact, and wipe the last one too unless a node holds an old disk and fewer than three are then empty. The store must stay correct. It must recover too, as long as a member of the last chain is intact:
+by itself, or on an order to recover if three disks may be blank at once. With none intact, or with all five blank, it may stop, but every node must run and give its status.
+
+**Hints.** The store tells the checks where in its log each operation took effect. The checks use that only as a first guess, and verify it.
+If the search for another order runs out of its budget, the run is `unsupported`: neither a pass nor a bug.
+
+**The runbook.** Plans schedule these operator's steps among their faults. They run the code of the real commands.
+
+| Step | What the operator does |
+|---|---|
+| `restart` | Waits until `status` exits with 0, and stops the node with SIGTERM. |
+| `restart_all`, `replace` | Stops all five with SIGTERM; starts the node on an empty directory. |
+| `recover` | Waits until the node reports a wait, and runs `recover`. Nodes that it cannot reach are left out, even if they run, and its history is kept. |
+| `recover_from_one` | Empties the other four directories first. |
+| `backup`, `restore` | As the manual says. |
+
+A restore may lose writes, and so may a `recover` that shows no intact replica or gives a history up. Each lineage must then be linearizable by itself, with the writes that it has inherited. It may answer without an earlier write
+only if such a recovery dropped that. `durability` and `agreement` pause until all five have served in one chain. A machine that a spare has replaced is held to `agreement`, `lease` and `membership` like any other.
+
+**Forced recovery.** In a quarter of reference seeds, another operator forces recovery with three nodes whose disks are sound, whenever most of the chain's processes are gone. In `forced-recovery.toml` it does so at any time.
+That may lose nothing. The store must recover from it. Once faults have stopped, the operator applies the remedy of the wait that all five nodes report,
+but only in the documented cases. So a store that waits in any other case, or does not say that it waits, fails `liveness`. The operator chooses a history at most once.
+Time limits lapse when a node accepts an order, and apply again once all five have served in one chain.
+While a recovery is unfinished, `durability` lets a blank member give up its copy for another lineage, unless it is the last intact one.
+
+**The workload.** Clients speak the Redis protocol to any node, pipeline their commands, time out and reconnect. They use registers
+(`r7`), counters (`c3`) and accounts (`a12`). Some seeds add transactions, retries of transfers and transactions by ID, scans, planned restarts, or a backup and restore. Short runs add clients of other shapes.

@@ -46,3 +46,21 @@ Keeping a lane idle for such a client was not tried. This stays [open](bugs/earl
 
 With the window fixed at one entry, guided search failed 5 of 14,364 runs before `5d08d35`, and 1 of 28,526 after. With `slow-links` as it is, 2 of 43,370 failed after.
 Both plans from those later hunts have one lane and one key to a request, and both did worse on the old store: 46 and 90 lucks of 100 failed, against 19 and 9 now.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+Under overload, batches wait at the gateway for a lane, and requests wait at the head for room in the log. Each request tells
+the head how much time it has left, and both queues follow one rule (`deadlines.rs`): take the oldest that has enough time left, judged by how
+long the last one took, or else the one with most. Three quarters of `request_timeout_ms` always counts as enough.
+So some commands fail without being logged, and the rest still succeed.
+
+No connection is left out for good. Those whose commands time out take turns at their gateway's *spare lane*, in the order in which they first failed (`gateway/turns.rs`).
+A turn lasts until a success, 32 failures, or five seconds without a try. Its requests are *urgent*, and so are registrations, and requests on a lane that holds that connection up after `UNKNOWN`.
+On such a lane its write goes before other held writes. An urgent write is waited for 200 ms longer, so that a turn seldom ends in an answer that is just too late.
+The head serves urgent requests first, and otherwise the lane that it served longest ago.
+If entries take over a quarter of the timeout and the first urgent request would be late, the head keeps the window's last place for that lane's next try. Two requests that are in time may go before it.
+
+The head drops a request whose gateway has given up. It logs one that is bound to be late only if that gateway has no unapplied entry,
+so abandoned requests cannot pile up in the log (`protocol/backlog.rs`). The same holds while it applies what earlier chains logged. After an overload, it lets the unapplied entries at most double in each round. None of this affects safety: to a gateway, it looks like a lost or late message.

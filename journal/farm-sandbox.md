@@ -42,3 +42,25 @@ is now always there, and empty unless an emulator has to be found.
 
 It does not hide the processor, the kernel's version or the time of day, and it is only as good as the
 kernel's handling of those 38 calls. The driver reads a build's symbol table itself, outside the sandbox.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+A build runs under a seccomp filter that lets it open no file, make no socket and start no process. It has no capabilities, and runs as
+`nobody` if the worker is root. A worker that cannot confine a build refuses to start. Only a separate process with no token reads a build's answers, and a coordinator never parses a profile.
+
+The farm trusts its workers' results. It stores only hashes of tokens, and refuses a revoked token within 2 seconds.
+
+| Limit | Beyond it |
+|---|---|
+| 300 s for a run, and 4 GiB of address space for a process | The seed is tried three times, on different workers if there are any, or nine times if its workers die. It then gets an `unsupported` result, which is no pass. Eight of those before any other result end the campaign with an error. |
+| 4 GiB in use, for a build of executables, which may reserve any amount | It is ended. That is checked ten times a second, so give workers a memory limit of their own, as the systemd unit does. |
+| Using the processor after answering | The build is ended. |
+| 32 KiB for a symptom, and 100 levels of nesting in a plan | The symptom is cut short, and the plan is not kept. |
+| 16,384 connections to a coordinator | It closes the oldest of the address that has most without a token or, if those are under a quarter of all, of the token that has most. |
+| 256 MiB of unread answers, unless there is only one | It closes a connection of the token that has left most unread. |
+
+A coordinator's copies of corpora take at most 48 MiB each, and 320 MiB together.
+
+- All workers and users share one corpus for each system and profile; the farm keeps 1 GiB of the latest, and about 4,000 at most. `--corpus DIR` uploads yours first, and saves the farm's afterwards.

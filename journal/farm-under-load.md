@@ -76,3 +76,19 @@ CPU time. We now charge CPU time, or a quarter of the time held if that is more.
 load of 100 to 190, the rest had from 90% to 107% in the first minute, and from 96% to 104% over two.
 The user with five had 44% and 78%, or 109% counted from the start. The first result took 5.3 s at
 worst.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+A free core goes first to a new campaign's first seed, then to those tasks, and then to the user who has had the least CPU time.
+Background campaigns come last. Nothing is pre-empted, so a newcomer may have to wait for a run to end. With two cores or more, these rules keep one user's slow runs from the last core:
+
+- A user who holds three quarters of the cores, rounded down, gets no more seeds while another has seeds to check, not even a new campaign's first.
+  Nor do that user's tasks go first, if a campaign that holds cores has no result yet, takes over 4 s a seed, or has had a lease for over 15 s.
+- Until their first seeds have results, a user's campaigns get no more than one user's share of the cores for seeds, or three quarters of an idle farm.
+  A user whose only rivals are background campaigns may have them all.
+
+Each user's requests to a coordinator take turns with other users', however many there are. It makes one answer of over 4 MiB of findings or plans at a time.
+Each user may store 8 GiB of builds, of up to 4 GiB each; a build is deleted a week after its last campaign ends, unless a finding needs it.
+It waits up to 90 days for a worker that fell silent while running it, unless its owner needs the room.

@@ -66,3 +66,14 @@ All 5,562 failing seeds of 472 campaigns were listed exactly once. One audit wro
 With that, and 10,000 stand-ins and 400 users, the same faults left no problem: 12,991 failing seeds of 1,096 campaigns, with 375 stand-ins lost or frozen.
 An earlier run of that size had ended when the generator ran out of descriptors.
 
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+The database holds all state, and coordinators hold none. Each campaign has a lock, under which its results are recorded and its leases opened.
+What a free core does next is chosen under no lock, from a snapshot. Only submissions, builds and tokens take the farm's own lock.
+A few transactions serve all the workers that are waiting at a coordinator. They are answered only after those have committed, on a standby too if the database has a synchronous one.
+
+A coordinator that freezes while it holds a lock is disconnected after 3 s. One that is computing keeps it, for up to a minute between statements.
+A panic in a coordinator costs one request. A campaign whose failures cannot be grouped ends with an error, and keeps its rows.

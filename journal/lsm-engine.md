@@ -36,3 +36,23 @@ I had guessed that reference seeds would meet back-pressure. None of the 150 rea
 
 Those seeds ran before the three fixes, and so did the measurement at 1.16 GB. The fixes changed the bytes written on uniform keys from 8.3 to 7.1 at 11.6 MB, and from 15.2 to 15.1 at 116 MB.
 The final build passed 16,888 guided short runs in 400 core-seconds, which reached every probe.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+### Checkpoints and merges
+
+A checkpoint writes one table and a manifest, with four syncs and one more for each 2 MiB. Four such tables are merged into the first level.
+Each level's target is `level_ratio` times smaller than the next. One step merges a table with at most twice `level_ratio` tables of the next level.
+
+One merge job runs at a time, beside checkpoints. With twelve unmerged checkpoints, the next one waits. The node then takes a few more writes each time that a merge job ends.
+A job that finds the disk full removes what it wrote, and is tried again twice a second. It leaves the last few megabytes to the log.
+After any other error the engine changes nothing more, and the process exits.
+
+### Reads
+
+A read asks each run, newest first. It skips the oldest run's filters, which would take most of the cache.
+Data, indexes and filters share `cache_bytes`, in shards of 1 MiB whose locks are never held across a disk call. A file is open only while it is being read or written.
+
+`DBSIZE` is exact. The first count looks up every key of the newer runs in the oldest, which after uniform updates reads nearly all the data. Until it ends, the answer is `UNAVAILABLE`.

@@ -43,3 +43,11 @@ Together the two changes raised saturation to between 137,000 and 230,000 a seco
 
 The first run, of two minutes, had a p99 of 24 ms, and we took the aim of 50 ms for met. The same machines then gave 69, 83 and 103 ms, while one of them lost over
 a core to its neighbours. Taking turns between the two builds did not tell them apart, because each restart emptied the caches. On other machines a later build gave 46, 31 and 25 ms.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+In a pipeline, reads that follow a write go through the log with it, so the pipeline costs one write's
+latency. Such reads assume nothing about clocks. A read of over eight keys, or one under `LEASE`, waits for
+the write instead, and then goes to the tail.

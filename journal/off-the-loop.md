@@ -83,3 +83,24 @@ seeds failed before, and 14 after. Its own eight seeds pass, and it was left as 
 **A stuck proposer used to fall silent too**, which let its rivals in. Now it took a member's repeated requests for progress, and held
 them off for as long as its disk was stuck. 44,000 reference seeds did not show that, but one of 22,000 with cold caches did. A profile
 of long stalls amid reordering then failed 9 of 8,000 seeds, and none of 14,000 after the fix (`e208403`).
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+The log is only appended to, with at most one unsynced batch. A bad batch at the very end is a torn
+write and is cut off; a bad batch anywhere else, or a bad page in the engine, is damage, and the
+node starts blank. Any disk error ends the process, and a boot trusts no cached page. The format
+assumes that a torn write harms only the bytes that it covered.
+
+"At the very end" means that no later batch can be found. No client knows a file's key, so no stored value can pass for
+one (`storage/segment_format.rs`). The header is synced before the first batch, so a bad header with anything after it is damage.
+A last batch whose checksum holds was written whole, so it is kept even if its marker is wrong. Only the last log file is kept open.
+A boot reads the last 16 files, or as many more as reach the checkpoint. An IO task reads the older ones, which only peers need, and removes them if any is damaged.
+
+After a boot, handlers make no disk calls. The host writes and syncs each batch, and
+IO tasks create, read and remove the log's files. A command whose keys are not in memory waits for an IO task to look them
+up (`storage/lookups.rs`), and for another if a checkpoint ends meanwhile. A lookup keeps only as much of a value as its command needs,
+and a few megabytes in all. A read that needs more is answered in parts. An entry gets further rounds of lookups, until a trial run that
+changes nothing finds all that it needs in memory. A received snapshot replaces the state in memory at
+once; until an IO task has renamed its file, no batch is written, so the node reports and confirms nothing.

@@ -79,3 +79,62 @@ with 1.16 GB of records and uniform keys. A plain `cp` and `sync` of 1.4 GB on t
 A rebuild's speed is the records' size over the time from starting the empty node until it is a member. So it includes booting and joining, and leaves out the tables' extra tenth. The old speeds under load are estimates from the files' sizes.
 Under load the new rebuild lasts only 2.0 to 3.4 s, which is less than the five seconds over which the clients' rate is taken. Only the receiver's files are dropped from the page cache.
 So these runs say little about a long copy from a cold lender over a real network. Zipf keys, and the speeds of a backup and of the scrub, were not measured.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+### Catching up (`protocol/catch_up/`)
+
+A node outside the chain copies any log that is more up to date than its own, while writes go on, and joins by an
+ordinary chain change once it has caught up. It might be the last intact replica, so it drops only
+entries that the other log contradicts. If that log has been trimmed, it copies the tables of a peer's
+checkpoint, a *snapshot*, beside its own, and swaps the two only when the copy is durable.
+
+If the copy fills the disk, the node deletes its old state and log, and copies again (`protocol/room.rs`, `storage/outdated.rs`). **It keeps its vote, its promise and its lineage.** Its disk becomes blank, for the same reason as one that yields to a lineage.
+No quorum relies on what it deleted:
+
+- Its log did not reach the snapshot, which is committed in the same lineage. A member holds all that its chain commits, and all that was committed before. So a later chain than any of
+  this process's has committed its START, and that START follows all that the earlier chains will ever commit.
+- Three voters include another node of the newest such chain, and all five include its intact replica. If that chain had a later process of this very node, this one counts as replaced.
+  That other node has the quorum's best log, or one that is as good.
+- What the process must still remember is its promise and its table of processes, and it deletes neither. It reports and confirms nothing until its disk has followed.
+
+The log is voided first, by an ordinary batch that also makes the disk blank, so a crash leaves either the old checkpoint or an empty one. `recover` cannot go on from a blank disk alone.
+Outdated data may still be of use to an operator. So it is deleted only if a chain serves, which means that its START has committed, or if a frozen quorum is waiting for this node's copy.
+Until then the node drops its part of the snapshot, and waits.
+
+**The log takes back the room that a copy has used.** If a batch finds the disk full, the node drops its part of a snapshot, and writes the same bytes to the same place at each tick.
+A voter goes on trying for as long as no chain serves. Until the batch is durable it reports and confirms nothing, so to the protocol this is a stuck disk. A failed sync is never tried again.
+
+If some other write fails for lack of room, the node must exit. On the same terms it then leaves a mark, and the next process deletes the data.
+
+It asks for one chunk of log at a time, and again after twice the time that the last one took. Once it has been behind for 2 s, its heartbeats tell how fast it copies, and the head
+keeps writes to half of that until it has joined. Time spent applying a chunk counts as copying.
+The head does not do so for a slow node, nor for one that copies too slowly.
+
+### Snapshots (`download.rs`, `storage/outgoing.rs`, `storage/incoming.rs`)
+
+1. The peer *lends* its latest checkpoint: it removes none of those tables until the loan ends. A *catalog* lists them, with the sessions and the position.
+2. The receiver saves a list of the tables that it needs, and fetches those that it lacks. Up to 16 chunks are on their way, for as long as that adds under 60 ms to an answer.
+3. A table gets its name once it is whole, has the right checksum and is durable. If the checksum is wrong, the lender is asked to check its own file.
+4. The receiver writes a manifest, and renames it. It then fetches the log that followed, as many chunks at a time. The lender keeps that log, and so does every other peer, up to `log_pin_bytes`.
+
+A table's name stands for its bytes, so one rule covers every interruption: **the receiver keeps each table that the latest catalog names,** even one of its own state.
+
+| What happened | What is copied again |
+|---|---|
+| The receiver restarted, or was cut off | The tables that were not whole yet. |
+| The loan ended: the lender restarted, lost half of its free space, or was not asked for ten minutes | Also what the lender has merged since. |
+| The log after the snapshot is gone | The same, as a second snapshot. |
+| The lender is silent or slow for 3 s, and a quarter of a second for each GiB copied, up to ten minutes | Nearly everything, since each node merges into tables of its own. |
+
+### Backups (`backup.rs`, `protocol/backup.rs`)
+
+A disk cannot show that it is complete, and a peer's `committed_index` may come from a node that was cut off or frozen. So a backup begins with a
+clock-free read. Its index covers every write acknowledged before then, by the same argument as for any read. The backup then borrows a snapshot
+of the same lineage that reaches that index, for which the lender makes a checkpoint if need be. It talks over connections of its own, on which nodes answer nothing else.
+
+Each member *scrubs* its tables, its manifest and the log since its checkpoint, past the page cache. If that finds damage, or a read for a peer or a backup does, the node reports `damage_found` and serves on. It sets its data aside once all five are in the chain and some other node has found none.
+So damaged nodes are rebuilt one at a time, and a copy that meets damage begins again from another node. If all five are damaged, at most the first to notice sets its data aside, and no copy can finish: restore a backup.
+A node that meets damage in any other read sets its data aside at once. So does one that a peer is copying from when no chain has served for three seconds. Nothing is lost while one replica is intact, but if three disks are then blank, the cluster waits for `chainkv recover`.

@@ -39,3 +39,20 @@ A hunt no longer sends signals to another that is frozen inside a save. It times
 
 The migrations add a finding for each failure that only a recheck had, so old campaigns keep their verdicts, and turn `gone` into a closed finding. A layout 7
 campaign that is still running lists a crash twice if its symptom has since gained a site. That replaces a count in every campaign's progress.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+Anything that needs the build is a task for a worker:
+
+| Task | Purpose |
+|---|---|
+| Shrink | One failure of each symptom. After a second it borrows up to seven more cores. |
+| Run | Lend a core to whatever shrinks, verifies or compares. Its plans pass through one coordinator's memory, and are not stored: the borrower makes any run that gets no answer. |
+| Judge | Tell whether another commit has a finding's bug, for a followed branch. |
+| Confirm | Replay each shrunk plan on another machine. |
+| Spot check | Repeat up to one pass in 200 on another machine. A difference is a finding that shows both traces. |
+| Recheck | Run earlier findings on the new build, as a local hunt does: those of the user's state directory, which are submitted with the campaign, and the others that the user has had on this farm. Beyond 64 of those it adds only open ones, up to 1,000 rechecks or 16 MiB. A hunt that leaves out an open finding which it does not ignore says so, and does not pass. Of the findings that have shown only on other branches, which are not followed and are not among the build's first parents, it adds only the latest 64. Only a standing hunt runs anybody else's plans, those of its branch. |
+| Expand | Get the plan of a failure that came without one. |
+| Draw | Render the page of each of the first 300 findings for the dashboard. |

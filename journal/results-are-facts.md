@@ -59,3 +59,37 @@ A hunt must end with 0 in the first, or no hunt could pass on a farm that loses 
 
 Recording a piece reads and writes one campaign's rows, apart from the farm's serial number, shares and counters. `jobs` and `leases` can now be read by campaign. The lock itself is still the farm's.
 Layout 9 also reserves `campaigns.branch` and `revision`, `chunks.hash` and `tracked_findings`, so that branches and a chunk store need no further migration. A new kind of job needs none either.
+
+## The rules in detail
+
+These were [moved here from the manual](a-shorter-manual.md).
+
+A **work lease** gives one core a range of seeds, about 4 seconds' worth. If its worker is silent for 20 seconds, by the database's clock, the seeds
+that have no result are issued again. A budget or a time limit stops only new seeds: those of a lost lease, and all below a checked one, still get their results.
+
+Leases only share out work. Results come in **pieces**, and a piece is taken whenever it comes, in any order and however often, from the worker that had its lease.
+
+- **A seed's first result counts.** A failure is one row, with a unique key on its campaign and seed. A failing short run goes by its plan's hash.
+- **A second result is compared with it.** A seed that fails once and passes once, or fails in two ways, is a `nondeterminism` finding.
+  A spot check or a confirmation that differs, and a recheck that fails, outweigh those that do not.
+- **Statistics count each seed once.** So a late piece that overlaps other results, or another worker's lease, adds only its failures and that comparison.
+
+Leases and campaigns have a random part in their names, so a database that is restored from a backup confuses none with an earlier one.
+
+### A failure cannot go missing
+
+A worker writes each failure to a file in its **spool** as it comes, syncs that before sending it, and deletes it once the failure is on record. It also delivers the spools of dead workers that share its state directory.
+A file that is damaged, or that the farm will not take, is kept and logged.
+
+A proxy may refuse or swallow the request that carries a failure. So after 1.5 s a **heartbeat** names the failure in a few bytes: its seed, and a hash of its symptom.
+A campaign passes only if every seed that it issued has a result, and every named failure is accounted for. That is so as soon as the failure arrives, or another run of its seed repeats it.
+Otherwise the campaign does its other work, and after 45 s judges the failure by its name:
+
+| The lost failure | What becomes of it |
+|---|---|
+| A seed or spot check, which has since ended in another way | A `nondeterminism` finding, which gets the details if they come later |
+| A short run or recheck, whose symptom the campaign ignores or lists | Nothing; the verdict is the same |
+| Any other | The campaign ends with an error |
+
+`reprise farm audit` checks from the rows that each seed has exactly one result, that a limit skipped no seed, that each failure is in exactly one finding,
+and that the findings' build is still there. The corpus is saved apart from results, and may lose its last 20 seconds.

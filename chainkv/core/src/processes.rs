@@ -1,5 +1,17 @@
 //! Which processes have stood for each node. A node that hangs may be replaced, and then resume. If
 //! both of its processes voted, six voters would hold two quorums that do not meet.
+//!
+//! So a voter does not count if a CONFIRM named another process of its node in a later epoch than
+//! the last START that it synced.
+//!
+//! Suppose that a chain has the new process, and a later quorum counts on the old one; if there are
+//! several such, take the first to be replaced. The new process was admitted by a quorum without
+//! the old one, and so with at least three of the other four nodes. The later quorum has two of
+//! those four, so one node is in both. Its process either confirmed that admission, or became a
+//! voter through a later CONFIRM, which by induction carried the table. Either way the proposer
+//! learns of the replacement. Two entries suffice, since one of them is not the process in
+//! question. One would not: a CONFIRM that names the old process, for a chain that never starts,
+//! would hide the new one.
 
 use crate::codec::layout;
 use crate::{BootId, Epoch, Member, NODES};
