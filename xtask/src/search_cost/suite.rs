@@ -11,7 +11,8 @@ pub struct Args {
     /// The folder for the builds, each named SYSTEM.BUG
     #[arg(long, value_name = "DIR")]
     into: PathBuf,
-    /// A file with the path of a patch on each line. The tree's own copy is taken, if it has one
+    /// A file with the path of a patch on each line. The tree's own copy is taken, if it has one,
+    /// or else the one in a `baseline` folder beside the patch
     #[arg(long, value_name = "FILE", default_value = "zoo/benchmark/tuning/bugs.txt")]
     bugs: PathBuf,
     /// The source tree to compile
@@ -33,7 +34,9 @@ pub fn run(args: &Args) -> Result<()> {
             ["raft", "omnipaxos"].into_iter().find(|&it| patch.iter().any(|part| part == it));
         let package = example.map_or("chainkv-sim".into(), |it| format!("{it}-example"));
         let (system, bug) = (example.unwrap_or("chainkv"), patch.file_stem().unwrap_or_default());
-        let patch = Some(args.tree.join(patch)).filter(|own| own.exists()).unwrap_or(patch.into());
+        let baseline = patch.with_file_name("baseline").join(patch.file_name().unwrap_or_default());
+        let copies = [args.tree.join(patch), baseline];
+        let patch = copies.into_iter().find(|copy| copy.exists()).unwrap_or(patch.into());
         builds.insert(format!("{system}.{CLEAN}"), (package.clone(), None));
         builds.insert(format!("{system}.{}", bug.display()), (package, Some(patch)));
     }
