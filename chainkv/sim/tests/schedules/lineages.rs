@@ -656,3 +656,38 @@ fn three_disks_that_gave_their_data_up_do_not_serve_an_empty_store() {
     lab.recover(&ALL);
     assert_eq!(lab.get(2, "key"), "late");
 }
+
+/// A session's ID is the index of its entry. The recovered log gives that of node 4's to its spare.
+#[test]
+fn a_gateway_takes_no_session_into_another_lineage() {
+    let last_index = |lab: &Lab| lab.field(0, "last_index").parse::<u64>().unwrap();
+    let mut lab = Lab::founded(1);
+    ALL.into_iter().for_each(|it| lab.set(it, "key", "early"));
+    let early = [0, 1, 2].map(|machine| lab.disk(machine));
+    lab.kill(&[4]);
+    (0..10).for_each(|_| lab.set(0, "key", "dropped"));
+    lab.lose(|_, to, kind| to == 4 && kind == "fetched");
+    let session = last_index(&lab) + 1;
+    lab.start(&[4]);
+    lab.wait(Span::secs(2));
+
+    lab.kill(&[3]);
+    (0..3).for_each(|machine| lab.put_disk(machine, &early[machine]));
+    lab.start(&[0, 1, 2]);
+    lab.wait(Span::secs(1));
+    lab.split(&[&[0, 1, 2]]);
+    let spare = lab.add_machine(4);
+    lab.recover(&[0, 1, 2]);
+    lab.wait(Span::secs(1));
+    (last_index(&lab) + 1..session).for_each(|_| lab.set(0, "key", "recovered"));
+    lab.lose(|_, to, kind| to == spare && kind == "fetched");
+    lab.split(&[&[0, 1, 2, spare]]);
+    lab.start(&[spare]);
+    lab.set(spare, "key", "spare");
+
+    lab.kill(&[spare]);
+    lab.split(&[&ALL]);
+    lab.await_chain(&[0, 1, 2, 4]);
+    assert_eq!(lab.ask(4, "SET key late"), "+OK");
+    assert_eq!((lab.get(0, "key"), lab.exits()), ("late".into(), vec![]));
+}
