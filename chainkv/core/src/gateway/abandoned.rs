@@ -75,7 +75,8 @@ impl Abandoned {
     pub(super) fn settle(&mut self, request: RequestId, is_session_gone: bool) -> Vec<Batch> {
         let is_settled = |_: &ConnId, Hold { write, .. }: &mut Hold| {
             let is_passed = write.lane == request.lane && write.sequence <= request.sequence;
-            write.session == request.session && (is_session_gone || is_passed)
+            // A gateway is given another session only once its last is gone.
+            is_passed || (is_session_gone && write.session == request.session)
         };
         self.0.extract_if(.., is_settled).filter_map(|(_, hold)| hold.next).collect()
     }

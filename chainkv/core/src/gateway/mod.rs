@@ -26,8 +26,8 @@ use crate::links::LONG_MESSAGE_BYTES;
 use crate::protocol::Protocol;
 use crate::window::Window;
 use crate::{
-    BootId, CheckEvent, Command, Config, Entry, Member, Message, ReadId, Refusal, Reply, RequestId,
-    Route, Secrets, Settings, codec,
+    BootId, CheckEvent, Command, Config, Entry, LineageId, Member, Message, ReadId, Refusal, Reply,
+    RequestId, Route, Secrets, Settings, codec,
 };
 use abandoned::Abandoned;
 use alloc::collections::{BTreeMap, VecDeque};
@@ -92,6 +92,8 @@ pub(crate) struct Gateway {
     stop: Option<Stop>,
     route: Option<Route>,
     session: Option<u64>,
+    /// The session's. Another lineage may have given its ID to another process of this node.
+    lineage: LineageId,
     /// Numbers requests, so that they rise on every lane.
     requests: u64,
     output: Vec<u8>,
@@ -116,6 +118,7 @@ impl Gateway {
             stop: None,
             route: None,
             session: None,
+            lineage: LineageId::default(),
             requests: 0,
             output: Vec::new(),
             metrics: Metrics::default(),
@@ -239,6 +242,9 @@ impl Gateway {
 
     /// Sends what is queued, and after a chain change resends what is in flight.
     pub(crate) fn follow(&mut self, io: &mut Io<'_>, route: Option<Route>) {
+        if core::mem::replace(&mut self.lineage, io.outbox.lineage) != self.lineage {
+            self.session = None;
+        }
         let Some(route) = route.filter(|_| !self.is_out_of_time()) else { return };
         if self.route.is_none_or(|known| known.epoch != route.epoch) {
             self.route = Some(route);
@@ -377,6 +383,9 @@ impl Gateway {
         }
         let long_retry = self.paths[Path::Write.index()].long_retry(older_than);
         for in_flight in self.paths.iter_mut().flat_map(|lanes| &mut lanes.in_flight).flatten() {
+            if in_flight.write().is_some_and(|it| Some(it.session) != self.session) {
+                continue;
+            }
             let now = io.host.now();
             let is_long =
                 in_flight.write().is_some() && in_flight.commands().len() >= LONG_MESSAGE_BYTES;
@@ -435,8 +444,7 @@ impl Gateway {
 
     /// Fails a request that was sent and not answered.
     fn give_up(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, in_flight: &InFlight) {
-        // A session that is already known to be gone can execute nothing more.
-        if let Some(write) = in_flight.write().filter(|it| Some(it.session) == self.session) {
+        if let Some(write) = in_flight.write() {
             let conns = in_flight.sources.iter().map(|source| source.conn);
             for conn in conns.filter(|conn| self.connections.contains_key(conn)) {
                 self.abandoned.add(write, conn);
