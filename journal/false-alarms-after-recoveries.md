@@ -29,7 +29,6 @@ The store lets a blank disk with nothing from a client follow any better claim. 
 It now also allows it to a disk that may be blank, until a gateway first submits a write. Until then no disk can hold one, so no loss is excused.
 Allowing it until the first acknowledgement would have excused dropping a write that had committed. The plan is `blank-member-leaves-before-any-write.json`.
 
-## Not settled
+## A real bug beside them
 
-A gateway keeps its session when its node follows another lineage in place. If that lineage gave the same index to another process of the same node, the two would share their lanes.
-That takes two lineages that both serve, an old disk or a spare, and equal indexes. It comes from reading the code: no run has shown it, and none was aimed at it.
+Reading the code for the first showed that [a gateway kept its session in another lineage](bugs/session-outlives-its-lineage.md), which could lose a write.
