@@ -167,6 +167,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             }
             let (recorded, report) = (cpu_seconds(), history.check(&Faults::default()));
             assert!(report.anomalies.is_empty(), "{report:#?}");
+            assert!(
+                !report.unchecked.iter().any(|it| it.reason.contains("gave up")),
+                "{report:#?}"
+            );
             print!(
                 "  {calls} calls: {:.2} to record, {:.2} to check",
                 recorded - start,

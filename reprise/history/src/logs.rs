@@ -1,7 +1,4 @@
 //! Logs and watches, in which every reader gets every item.
-//!
-//! The check is exact for readers that start at the beginning. For one that starts with `watch`, it
-//! may miss a gap that only a chain of other readers proves, until the reader catches up in the calm.
 
 use crate::grammar::{Verb, WriteId};
 use crate::graph::Graph;
@@ -10,6 +7,7 @@ use crate::promises::Delivery;
 use crate::report::{Checked, Failure, require};
 use crate::run::Run;
 use indexmap::IndexMap;
+use petgraph::unionfind::UnionFind;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::collections::BTreeMap;
 
@@ -53,6 +51,7 @@ pub fn check(run: &Run, promised: &[Delivery]) -> Checked {
             has_final_reads &= log.check_nothing_is_lost(run, is_ordered)?;
             if is_ordered {
                 log.check_readers_agree(run)?;
+                log.check_watches_fit(run)?;
             }
         }
     }
@@ -139,16 +138,84 @@ impl Log {
         item.known = item.known.min(new.known);
     }
 
-    /// One order must agree with every reader, and with real time.
-    fn check_order(&self, run: &Run) -> Checked {
-        let (count, items) = (self.items.len(), &self.items);
-        let mut graph = Graph::new(count);
-        let suffixes = graph.add_suffixes(0..count);
-        for (place, &Item { known: (known, witness), .. }) in items.values().enumerate() {
-            if let Some(&later) = suffixes.get(items.partition_point(|_, it| it.sent < known)) {
-                graph.add_edge(place, later, Some(witness));
+    /// A graph of which items were known before which were sent, and its junctions that lead to all
+    /// items from each place on. `node` gives the node for an item's place.
+    fn real_time(&self, node: impl Fn(usize) -> usize) -> (Graph<CallId>, Vec<usize>) {
+        let mut graph = Graph::new(self.items.len());
+        let suffixes = graph.add_suffixes((0..self.items.len()).map(&node));
+        for (place, &Item { known: (known, witness), .. }) in self.items.values().enumerate() {
+            if let Some(&later) = suffixes.get(self.items.partition_point(|_, it| it.sent < known))
+            {
+                graph.add_edge(node(place), later, Some(witness));
             }
         }
+        (graph, suffixes)
+    }
+
+    /// The place of the first item that a reader is owed because of when it joined.
+    fn first_owed(&self, run: &Run, reader: &Reader) -> usize {
+        match reader.watch.map(|watch| run.confirmed[watch]) {
+            None => 0,
+            Some(Some(joined)) => self.items.partition_point(|_, it| it.sent < joined),
+            Some(None) => self.items.len(),
+        }
+    }
+
+    /// Readers that share items show a stretch of the log with no gaps. Both the items and those
+    /// stretches need an order in which nothing that a reader is owed lies outside what it got.
+    fn check_watches_fit(&self, run: &Run) -> Checked {
+        if self.readers.values().all(|it| it.watch.is_none()) {
+            return Ok(());
+        }
+        let (items, count) = (&self.items, self.items.len());
+        let place = |item| items.get_index_of(item).expect("readers keep only sure items");
+        let (mut stretches, mut neighbours) = (UnionFind::new(count), Vec::new());
+        for Reader { items, .. } in self.readers.values() {
+            for (first, (next, &poll)) in items.keys().zip(items.iter().skip(1)) {
+                if stretches.union(place(first), place(next)) {
+                    neighbours.push((place(first), place(next), poll));
+                }
+            }
+        }
+        let mut by_age = Vec::from_iter(0..count);
+        by_age.sort_by_key(|&it| items[it].known);
+        for nodes in [Vec::from_iter(0..count), stretches.into_labeling()] {
+            let (mut graph, suffixes) = self.real_time(|place| nodes[place]);
+            neighbours.iter().for_each(|it| graph.add_edge(nodes[it.0], nodes[it.1], Some(it.2)));
+            // Each of these junctions follows an item, and all that were known before it.
+            let prefixes = Vec::from_iter(by_age.iter().map(|_| graph.add_junction()));
+            prefixes.windows(2).for_each(|it| graph.add_edge(it[0], it[1], None));
+            for (&item, &prefix) in by_age.iter().zip(&prefixes) {
+                graph.add_edge(nodes[item], prefix, Some(items[item].known.1));
+            }
+            for reader in self.readers.values() {
+                let ends = reader.items.first().zip(reader.items.last());
+                let Some(((first, &poll), (last, _))) = ends else { continue };
+                if let Some(&owed) = suffixes.get(self.first_owed(run, reader)) {
+                    graph.add_edge(nodes[place(first)], owed, reader.watch.or(Some(poll)));
+                }
+                let Some(empty) = reader.caught_up.filter(|&it| poll < it) else { continue };
+                let is_due = |&it: &usize| run.converged(items[it].known.0) < run.began(empty);
+                if let Some(&due) = prefixes[..by_age.partition_point(is_due)].last() {
+                    graph.add_edge(due, nodes[place(last)], Some(empty));
+                }
+            }
+            let Some(cycle) = graph.shortest_cycle() else { continue };
+            let concerned = Vec::from_iter(cycle.iter().map(|hop| items.keys()[hop.from]));
+            let names = Vec::from_iter(concerned.iter().map(|&it| run.value(it))).join("`, `");
+            let summary = format!("In any order of the log, a reader has a gap near `{names}`.");
+            let polls = (self.readers.values())
+                .flat_map(|reader| concerned.iter().filter_map(|it| reader.items.get(it)));
+            let calls = cycle.iter().flat_map(|hop| &hop.labels).chain(polls).copied();
+            let senders = concerned.iter().map(|&it| run.writer(it));
+            return Err(run.anomaly("lost item", summary, calls.chain(senders)));
+        }
+        Ok(())
+    }
+
+    /// One order must agree with every reader, and with real time.
+    fn check_order(&self, run: &Run) -> Checked {
+        let (items, (mut graph, _)) = (&self.items, self.real_time(|place| place));
         let place = |item| items.get_index_of(item).expect("readers keep only sure items");
         for reader in self.readers.values() {
             for ((first, &first_poll), (next, &next_poll)) in
@@ -182,11 +249,7 @@ impl Log {
             .for_each(|it| earliest[it - 1] = earliest[it - 1].min(earliest[it]));
         let mut has_final_read = false;
         for reader in self.readers.values() {
-            let start = match reader.watch.map(|watch| run.confirmed[watch]) {
-                None => 0,
-                Some(Some(joined)) => self.items.partition_point(|_, it| it.sent < joined),
-                Some(None) => self.items.len(),
-            };
+            let start = self.first_owed(run, reader);
             let in_order = reader.items.iter().filter(|_| is_ordered);
             // A watch that began with old items is owed those after them, once it has shown that.
             let early =

@@ -70,10 +70,11 @@ pub fn infer(run: &Run, keys: &Keys, level: Isolation) -> Checked<Dependencies> 
         let Some(updaters) = updaters.get(number) else { continue };
         for read in &key.reads {
             if key.is_list || read.version.is_none() {
-                add(read.call, writer_at(read.length), Kind::ReadWrite, None);
                 if read.is_update && writer_at(read.length) == rest {
                     let others = key.unordered.iter().map(|&write| run.writer(write));
                     others.for_each(|other| add(read.call, other, Kind::Conflict, None));
+                } else {
+                    add(read.call, writer_at(read.length), Kind::ReadWrite, None);
                 }
             } else if let Some(&updater) = updaters.get(&read.version) {
                 add(read.call, updater, Kind::ReadWrite, None);

@@ -1,15 +1,15 @@
 //! Transactions over lists and registers, checked as Elle does: infer Adya's dependencies from what
 //! was read, and look for a cycle that the isolation level forbids.
 //!
-//! The check is exact if the history shows the order of each key's writes. A list shows it as far
-//! as it is read, and a register where a transaction that succeeds reads the key before writing it.
-//! Otherwise deciding is NP-complete, and above read committed the check is sound but incomplete.
-//! Over lists it then misses only this: under snapshot isolation, that two transactions overlapped
-//! although both appended to one list, if nobody read either append.
+//! That decides if the history shows the order of each key's writes. A list shows it as far as it is
+//! read, and a register where a transaction that succeeds reads the key before writing it. The rest
+//! is NP-complete, and is settled by an exact search that says so if it gives up.
 
+mod choices;
 mod cycles;
 mod dependencies;
 mod reads;
+mod write_order;
 
 use crate::history::Word;
 use crate::promises::{Guarantee, Isolation};
@@ -20,7 +20,8 @@ use reads::Key;
 
 pub fn check(run: &Run, level: Isolation) -> Checked {
     let keys = reads::resolve(run)?;
-    cycles::check(run, &dependencies::infer(run, &keys, level)?, level)?;
+    let dependencies = dependencies::infer(run, &keys, level)?;
+    cycles::check(run, &dependencies, level)?;
     if level == Isolation::StrictSerializable {
         // Real time also orders a register's blind writes, which no dependency does.
         let registers = keys.iter().filter(|(_, key)| !key.is_list);
@@ -31,9 +32,12 @@ pub fn check(run: &Run, level: Isolation) -> Checked {
         }
     }
     let guarantees = &run.history.promises.transaction_reads;
-    if !guarantees.is_empty() {
-        versions(run, keys.iter()).check(guarantees)?;
+    let recent =
+        if guarantees.is_empty() { Ok(()) } else { versions(run, keys.iter()).check(guarantees) };
+    if !matches!(recent, Err(Failure::Broken(_))) {
+        write_order::check(run, &keys, &dependencies, level)?;
     }
+    recent?;
     require(
         keys.values().any(|key| key.reads.iter().any(|read| read.version.is_some())),
         "no transaction read what another wrote; have clients read the keys that they write",

@@ -20,6 +20,10 @@ fn each_anomaly_is_named() {
             ("lost or repeated transfer", &retried("10 10")),
             ("lost or repeated transfer", "1 transfer t a b 3; 1 fail; 2 balances a; 2 ok 7"),
             ("lost or repeated transfer", "1 transfer t a b 3; 2 balances a; 2 ok 8"),
+            (
+                "no order of transfers",
+                "1 transfer t a b 3; 2 balances a; 2 ok 7; 2 balances b; 2 ok 10",
+            ),
             ("overdraft", overdrawn),
             ("overdraft", "1 transfer t a b 11; 2 balances a; 2 ok -1"),
             ("unchecked", "1 transfer t a b 3; 1 ok; 2 balances a; 2 ok 7"),
@@ -38,7 +42,8 @@ fn a_balance_that_is_only_bounded_is_counted() {
     let doubts = (0..13).map(|it| format!("1 transfer t{it} a b 2")).join(";");
     let report =
         |balance| try_report(LEDGER, &format!("{doubts}; 2 balances a; 2 ok {balance}")).unwrap();
-    assert_eq!((report(9).balances_only_bounded, report(9).anomalies.len()), (1, 0));
+    assert_eq!((report(8).balances_only_bounded, report(8).anomalies.len()), (1, 0));
+    assert_eq!(report(9).anomalies[0].name, "no order of transfers");
     assert_eq!(report(11).anomalies.len(), 1);
     let vague = format!("1 transfer t b a 1; 1 ok; {doubts}; @110; 2 balances a b; 2 ok 11 9");
     expect(LEDGER, &[("unchecked", &vague)]);
@@ -70,7 +75,7 @@ fn can_finish(ops: &[Op<Action>], left: &[usize], done: &[usize]) -> bool {
             }))
 }
 
-fn missed(reads: &[usize], may_overdraw: bool, is_legal: fn(&[Op<Action>]) -> bool) -> u64 {
+fn missed(reads: &[usize], promises: &str, is_legal: fn(&[Op<Action>]) -> bool) -> u64 {
     let generate = |rng: &mut Rng| {
         let mut applied = Vec::new();
         ops(rng, 7, |rng, number| {
@@ -90,7 +95,7 @@ fn missed(reads: &[usize], may_overdraw: bool, is_legal: fn(&[Op<Action>]) -> bo
             (format!("transfer t{name} {accounts} {}", EFFECTS[name].abs()), String::new())
         }
     };
-    missed_percent(&format!("{LEDGER}\nmay_overdraw = {may_overdraw}"), generate, print, is_legal)
+    missed_percent(promises, generate, print, is_legal)
 }
 
 #[test]
@@ -110,11 +115,14 @@ fn each_balance_by_itself_agrees_with_brute_force() {
                     && *seen == 10 + done.iter().map(|&it| EFFECTS[it]).sum::<i64>()
             })
     };
-    assert_eq!(missed(&[5], true, is_legal), 0);
+    // Reads that may be stale need not fit one order, and these may be so for no time at all.
+    let promises =
+        format!("converge_within = '0s'\n{LEDGER}\nmay_overdraw = true\nstale_reads = true");
+    assert_eq!(missed(&[5], &promises, is_legal), 0);
 }
 
 #[test]
-fn a_linearizable_ledger_gets_no_false_alarm_and_few_others_pass() {
+fn a_ledger_agrees_with_brute_force() {
     let is_legal = |ops: &[Op<Action>]| {
         can_finish(
             ops,
@@ -122,5 +130,5 @@ fn a_linearizable_ledger_gets_no_false_alarm_and_few_others_pass() {
             &[],
         )
     };
-    assert!(missed(&[3, 5, 6], false, is_legal) <= 10);
+    assert_eq!(missed(&[3, 5, 6], LEDGER, is_legal), 0);
 }

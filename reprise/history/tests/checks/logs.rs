@@ -149,7 +149,6 @@ fn logs_agree_with_brute_force() {
         ["at_least_once", "at_most_once", "ordered", "ordered_by_sender"].into_iter().powerset()
     {
         assert_eq!(missed(&promised, false), 0);
-        let forbids_gaps = promised.contains(&"at_least_once") && promised.contains(&"ordered");
-        assert!(missed(&promised, true) <= u64::from(forbids_gaps));
+        assert_eq!(missed(&promised, true), 0);
     }
 }

@@ -3,6 +3,7 @@
 mod grammar;
 mod ledger;
 mod logs;
+mod long;
 mod queues;
 mod random;
 mod registers;

@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 use itertools::Itertools;
-use reprise_history::{Faults, History, Promises, Span};
+use reprise_history::{Faults, History, Promises, Report, Span};
 
 const SEEDS: u64 = 4000;
 
@@ -106,7 +106,8 @@ pub fn missed_percent<T>(
         for (time, line) in &lines {
             history.record("c", Span::secs(*time), line).unwrap();
         }
-        let anomalies = history.check(&Faults::default()).anomalies;
+        let Report { anomalies, unchecked, .. } = history.check(&Faults::default());
+        assert!(!unchecked.iter().any(|it| it.reason.contains("gave up")));
         let text = lines.iter().map(|it| &it.1).join("; ");
         if is_legal(&ops) {
             assert!(anomalies.is_empty(), "false alarm under {promises}: {text}\n{anomalies:#?}");

@@ -45,6 +45,11 @@ fn each_anomaly_is_named_from_the_level_that_forbids_it() {
             "1 txn write x 1; 2 txn write y 1; 3 txn read x read y; 3 ok 1 nil; \
              3 txn read x read y; 3 ok nil 1",
         ),
+        (
+            1,
+            "no order of writes",
+            "1 txn write x 1 write y 1; 2 txn write x 2 write y 2; 3 txn read x read y; 3 ok 1 2",
+        ),
         (2, "write skew (G2-item)", WRITE_SKEW),
         (3, "real-time order", "1 txn append x 1; 1 ok; 2 txn read x; 2 ok nil"),
         (3, "stale read", "1 txn write x 1; 1 ok; 1 txn write x 2; 1 ok; 2 txn read x; 2 ok 1"),
@@ -236,8 +241,8 @@ fn lists_agree_with_brute_force() {
 }
 
 #[test]
-fn appends_that_nobody_read_hide_only_a_few_conflicts_of_snapshots() {
-    assert_eq!(missed(Workload::Lists), [0, 1, 0, 0]);
+fn appends_that_nobody_read_agree_with_brute_force() {
+    assert_eq!(missed(Workload::Lists), [0; 4]);
 }
 
 #[test]
@@ -246,7 +251,6 @@ fn registers_that_are_read_before_each_write_agree_with_brute_force() {
 }
 
 #[test]
-fn blind_writes_give_no_false_alarm_and_hide_few_anomalies() {
-    let missed = missed(Workload::BlindWrites);
-    assert!(missed[0] == 0 && missed.iter().all(|&it| it <= 10), "{missed:?}");
+fn blind_writes_agree_with_brute_force() {
+    assert_eq!(missed(Workload::BlindWrites), [0; 4]);
 }

@@ -1,9 +1,10 @@
 //! A ledger: the total stays the same, no account is overdrawn, and each transfer counts once.
 //!
-//! A balance must be the sum of the confirmed transfers and some of those in doubt. Choosing them
-//! is the subset-sum problem, so the check is incomplete in two ways. Each balance is explained by
-//! itself, perhaps with other choices than its neighbours. And with many transfers in doubt it is
-//! only held between bounds, which the report counts.
+//! A balance must be the sum of the confirmed transfers and some of those in doubt. Each is first
+//! explained by itself, or with many transfers in doubt only held between bounds, which the report
+//! counts. Unless reads may be stale, one order of the transfers must then explain them all.
+
+mod order;
 
 use crate::grammar::Verb;
 use crate::history::{CallId, Moment, Word};
@@ -51,7 +52,8 @@ pub fn check(run: &Run, ledger: &Ledger, only_bounded: &mut u64) -> Checked {
     // For each open read and account, how many transfers were due when the read began.
     let mut due_at_start = FxHashMap::default();
     let (mut is_tested, is_final) = (false, run.final_reads(run.calls(Verb::Transfer)));
-    for (_, event, call) in events(run, ledger) {
+    let events = events(run, ledger);
+    for &(_, event, call) in &events {
         let words = history.arguments(call);
         match (event, words) {
             (Event::Sent | Event::Due, &[name, from, to, amount]) if from != to => {
@@ -102,6 +104,9 @@ pub fn check(run: &Run, ledger: &Ledger, only_bounded: &mut u64) -> Checked {
                 }
             }
         }
+    }
+    if !ledger.stale_reads {
+        order::check(run, ledger, &events)?;
     }
     require(
         is_tested,
