@@ -112,3 +112,21 @@ The base runs past a violation that the change has fixed, so a bug behind that i
 
 The hunt is a series of campaigns, each of which ignores what the earlier ones found to be inherited. The last one's report covers them all, and it cannot be resumed.
 `--budget` and `--seconds` limit only the search: shrinking and comparing come on top, and take several core-minutes for chainkv with three old bugs. With `--farm`, the farm searches, shrinks and lends its cores to the comparisons.
+
+## Three wrong verdicts for lack of evidence
+
+| Case | Was | Is | Why no more can be said |
+|---|---|---|---|
+| The change rewords a symptom and shifts luck. | `introduced` | `undecided` | A change that fixes one bug and brings another, under one property and the same faults, gives the same runs. |
+| It fixes a crash that hid the bug. | `introduced` | `undecided` | A violation can be ignored, but no run of the base goes past its crash. |
+| An edit outside the repository brought the bug. | `inherited` | The base is refused, so any finding fails the hunt. | A revision does not record what such a file held. |
+
+The first two share a rule. Take the base's failures that the change never has, and that are crashes or of the same property. If counting them as the bug would take away over half of the score, nothing is decided.
+Our first rule looked only at variations that failed on the change. It left the rewording blamed, since after a shift of luck the two builds fail in different variations.
+Pairing the two symptoms, as we do for renamed properties, was rejected: a catalog lists properties but not symptoms, so a bad fix would pass.
+
+For outside inputs we look at path dependencies, programs and the words of `build`. One that git tracks is edited if it has uncommitted changes, and any other if it is newer than the base's commit.
+Refusing every base with outside inputs would fail each harmless change of a team with two repositories. Refusing a base that equals the change would fail each change to documents, and miss an outside edit beside an inside one.
+
+What remains is a limit. Once an outside edit is committed or installed, the base revision really has the bug when built. Nothing on the machine says whether that edit belongs to this change or came before it.
+Only a build that was kept can. We also miss uncommitted edits to files that only a makefile, an untracked include folder or a `[patch]` names. Tracing the build would find those, and was not built.

@@ -1,5 +1,6 @@
 //! The build that `--base` names: an earlier build, or that of a git revision.
 
+use super::outside;
 use crate::Context;
 use crate::build_choice::BuildChoice;
 use anyhow::{Context as _, Result, bail, ensure};
@@ -8,6 +9,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, UNIX_EPOCH};
 
 /// Of the languages that are compiled with line tables.
 const SOURCE_EXTENSIONS: [&str; 9] =
@@ -62,9 +64,15 @@ impl Base {
         check_out(&top, commit, &copy_of(&top), &folder)?;
 
         ensure!(copy_of(&here).is_dir(), "commit {commit} has no {}", here.display());
-        let build = match (&choice.system, head.package()) {
+        let description = choice
+            .system
+            .as_ref()
+            .map(|it| copy_of(&here).join(it.file_name().unwrap_or_default()));
+        let mut inputs = outside::path_dependencies(&copy_of(&here));
+        inputs.extend(description.iter().flat_map(|it| outside::named_by(it)));
+        refuse_edits_outside([&top, &folder.canonicalize()?], commit, &inputs)?;
+        let build = match (description, head.package()) {
             (Some(file), _) => {
-                let file = copy_of(&here).join(file.file_name().unwrap_or_default());
                 refuse_paths_into(&top, &file)?;
                 crate::system_file::make(cx, &file)
             }
@@ -112,17 +120,30 @@ fn refuse_paths_into(working_tree: &Path, description: &Path) -> Result<()> {
     let text = fs::read_to_string(description).unwrap_or_default();
     // Packing reports a file that is no description.
     let Ok(table) = text.parse::<toml::Table>() else { return Ok(()) };
-    let machines = table.values().flat_map(|it| match it {
-        toml::Value::Array(machines) => &machines[..],
-        machine => std::slice::from_ref(machine),
-    });
-    for program in machines.filter_map(|it| it.get("program")?.as_str()).map(Path::new) {
+    for program in outside::programs(&table).map(Path::new) {
         ensure!(
             !(program.is_absolute()
                 && program.canonicalize().is_ok_and(|it| it.starts_with(working_tree))),
             "the base's description names {}, which is the change's program; use a relative path, \
              or name the base by its build",
             program.display()
+        );
+    }
+    Ok(())
+}
+
+/// The base would be built with such an edit too, and its bugs would seem inherited.
+fn refuse_edits_outside([top, copy]: [&Path; 2], commit: &str, inputs: &[PathBuf]) -> Result<()> {
+    let seconds =
+        output(git(top).args(["log", "-1", "--no-show-signature", "--format=%ct", commit]))?;
+    let committed = UNIX_EPOCH + Duration::from_secs(seconds.parse()?);
+    for input in inputs.iter().filter_map(|it| it.canonicalize().ok()) {
+        let is_inside = input.starts_with(top) || input.starts_with(copy);
+        ensure!(
+            is_inside || !outside::is_edited(&input, committed),
+            "{} is outside the repository and was edited, so commit {commit} cannot be built as it \
+             was; commit that edit in a repository of its own, or name the base by its build",
+            input.display()
         );
     }
     Ok(())
@@ -156,13 +177,13 @@ fn check_out(repository: &Path, commit: &str, copy: &Path, folder: &Path) -> Res
     Ok(())
 }
 
-fn git(directory: &Path) -> Command {
+pub(super) fn git(directory: &Path) -> Command {
     let mut git = Command::new("git");
     git.current_dir(directory);
     git
 }
 
-fn output(git: &mut Command) -> Result<String> {
+pub(super) fn output(git: &mut Command) -> Result<String> {
     let output = git.output().context("cannot run git")?;
     ensure!(output.status.success(), "git: {}", String::from_utf8_lossy(&output.stderr).trim_end());
     Ok(String::from_utf8_lossy(&output.stdout).trim_end_matches('\n').into())

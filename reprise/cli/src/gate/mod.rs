@@ -8,6 +8,7 @@
 
 mod base;
 mod judge;
+mod outside;
 
 pub use base::Base;
 

@@ -152,13 +152,13 @@ fn past_its_budget_the_gate_shrinks_only_what_the_base_does_not_repeat() {
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "it is blamed")]
 fn a_fix_is_not_blamed_for_the_bug_that_a_crash_hid_on_the_base() {
     let workdir = Workdir::new();
     let hunt = gate(&workdir, &[OLD]);
     workdir.plant("base", &["# two panics", OLD]);
     let reply = workdir.run(&hunt);
     assert!(!reply.errors().contains("is introduced"), "it is blamed");
+    assert!(reply.errors().contains("is undecided"), "{}", reply.errors());
+    assert!(reply.errors().contains("declare it as a known bug"), "{}", reply.errors());
 }

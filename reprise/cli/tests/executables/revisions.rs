@@ -126,14 +126,24 @@ fn a_pass_names_the_changed_lines_that_no_run_reached() {
     assert!(repository.workdir.read("pr.md").contains("no run reached 2 of 8 changed lines"));
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "it is called inherited")]
-fn a_bug_that_an_edit_outside_the_repository_brought_is_introduced() {
+fn a_bug_that_an_edit_outside_the_repository_brought_is_no_pass() {
     let (repository, library) = (Repository::new(), Workdir::new());
     library.write("settings.h", "");
     let build = format!("{BUILD} -include {}", library.path("settings.h").display());
     repository.commit(&repository.sound.replace(BUILD, &build));
     library.write("settings.h", NO_SYNCS);
-    assert_ne!(repository.origin(0, "HEAD"), "inherited", "it is called inherited");
+    assert!(text(&repository.hunt(2, "HEAD")["error"]).contains("settings.h is outside"));
+}
+
+#[test]
+fn a_bug_in_another_repository_is_inherited_only_once_it_is_committed() {
+    let (repository, library) = (Repository::new(), Repository::new());
+    let build = format!("{BUILD} -I{} -include settings.h", library.workdir.path("").display());
+    repository.commit(&repository.sound.replace(BUILD, &build));
+    library.workdir.write("settings.h", NO_SYNCS);
+    library.git("add settings.h");
+    assert!(text(&repository.hunt(2, "HEAD")["error"]).contains("is outside"));
+    library.git("commit -m edit");
+    assert_eq!(repository.origin(0, "HEAD"), "inherited");
 }

@@ -223,12 +223,12 @@ fn renaming_the_property_that_an_old_bug_breaks_is_not_blamed() {
     assert_eq!(origin_after_renaming(names, &[]), BugOrigin::Introduced);
 }
 
-/// A known issue.
+/// The runs would be the same if it had fixed one bug and brought another.
 #[test]
-#[should_panic(expected = "it is blamed")]
-fn a_change_that_rewords_a_symptom_and_shifts_luck_is_not_blamed() {
-    let origin = origin_after_renaming(["reads", "outdated"], &[Bug::OldLease]);
-    assert_eq!(origin, BugOrigin::Inherited, "it is blamed");
+fn a_change_that_rewords_a_symptom_and_shifts_luck_is_neither_blamed_nor_cleared() {
+    let names = ["reads", "outdated"];
+    assert_eq!(origin_after_renaming(names, &[Bug::OldLease]), BugOrigin::Undecided);
+    assert_eq!(origin_after_renaming(names, &[]), BugOrigin::Introduced);
 }
 
 #[test]

@@ -223,13 +223,13 @@ fn another_kind_of_fault_leads_to_the_known_bug_only_if_it_fails_under_the_same_
 fn a_verification_that_is_stopped_never_says_fixed() {
     let old = failing(|plan| has(plan, Action::Crash).then(stale));
     let seeds = || (0..100).map(|luck| short(luck, &[])).collect();
-    let verdicts = [10, 300, 550, 100_000].map(|runs| {
+    let verdicts = [0, 10, 300, 550, 100_000].map(|runs| {
         let mut new = Toy::with(&[]);
         new.runs_left = runs.into();
         compare(&old, &new, seeds()).verdict
     });
-    assert_eq!(verdicts[..3], [Verdict::Inconclusive; 3]);
-    assert_eq!(verdicts[3], Verdict::Fixed);
+    assert_eq!(verdicts[..4], [Verdict::Inconclusive; 4]);
+    assert_eq!(verdicts[4], Verdict::Fixed);
 }
 
 #[test]

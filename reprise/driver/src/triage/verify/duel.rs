@@ -13,6 +13,7 @@ use crate::triage::difference::shows;
 use crate::triage::shrink::is_runaway;
 use crate::triage::{FailureType, TriageError};
 use reprise_plan::{Failure, FailureKind, IgnoredSymptom, Plan};
+use std::collections::BTreeSet;
 
 const ROUND: usize = 32;
 /// A failure of the base alone outweighs this many of the change alone. So a change is blamed for an
@@ -75,7 +76,10 @@ impl<'a> Duel<'a> {
             _ => BugOrigin::Undecided,
         });
         let variations = self.comparison.variations();
-        Ok(Attribution { origin, variations, failed: head + both, failed_on_base: base + both })
+        let hidden_on_base = if origin == BugOrigin::Inherited { 0 } else { self.hidden() };
+        let origin = if hidden_on_base > 0 { BugOrigin::Undecided } else { origin };
+        let (failed, failed_on_base) = (head + both, base + both);
+        Ok(Attribution { origin, variations, failed, failed_on_base, hidden_on_base })
     }
 
     /// The answer, once more variations would add little.
@@ -114,6 +118,27 @@ impl<'a> Duel<'a> {
             symptom: symptom.clone(),
         };
         others.into_iter().map(ignored).collect()
+    }
+
+    /// In how many variations the base has a failure that the change never has, and that is either a
+    /// crash, which may hide the bug, or of the same property, which may be the bug in other words.
+    /// It is zero if most of the score would stand even were they all the bug.
+    fn hidden(&self) -> usize {
+        fn failure_of(side: &Option<Observed>) -> Option<&Failure> {
+            side.as_ref()?.run.failure.as_ref()
+        }
+        let trials = &self.comparison.trials[1..];
+        let of_head = trials.iter().filter_map(|it| failure_of(&it.before));
+        let of_head = BTreeSet::from_iter(of_head.map(FailureType::of));
+        let may_hide = |it: &Failure| {
+            (it.kind != FailureKind::Violation || it.property == self.failure.property)
+                && !of_head.contains(&FailureType::of(it))
+        };
+        let doubtful = trials.iter().filter(|it| failure_of(&it.after).is_some_and(may_hide));
+        let [shared, alone] = [[true, false], [false, false]]
+            .map(|sort| doubtful.clone().filter(|it| sides(&self.failure, it) == sort).count());
+        let weight = shared as i64 + BASE_WEIGHT * alone as i64;
+        if 2 * weight > self.score() { shared + alone } else { 0 }
     }
 
     /// The evidence against the change.

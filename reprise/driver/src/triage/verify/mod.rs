@@ -38,7 +38,7 @@ const CATCHES_ENOUGH: usize = 2 * CATCHES_NEEDED;
 const EVENTS_MAX: u64 = 150_000_000;
 
 /// What [`verify`] saw.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Verification {
     /// The conclusion.
     pub verdict: Verdict,
@@ -67,7 +67,7 @@ pub struct Verification {
 }
 
 /// The conclusion of a verification.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Verdict {
     /// Variations caught the bug often on the old build, and nothing shows it on the new one.
     Fixed,
@@ -75,6 +75,7 @@ pub enum Verdict {
     NotFixed,
     /// Either the variations seldom caught the old build, or the new build has a failure that may
     /// or may not be the same bug.
+    #[default]
     Inconclusive,
 }
 
@@ -153,7 +154,12 @@ pub fn verify(
     variations_max: usize,
     seeds: Seeds<impl Iterator<Item = Plan>, impl Iterator<Item = Plan>>,
 ) -> Result<Verification, TriageError> {
-    let mut comparison = Comparison::start(before, after, plan, known)?;
+    let mut comparison = match Comparison::start(before, after, plan, known) {
+        Err(TriageError::Stopped) => {
+            return Ok(Verification { was_stopped: true, ..Verification::default() });
+        }
+        started => started?,
+    };
     let varied = run_variations(&mut comparison, variations_max);
     let mut seen = comparison.weigh();
     let finished = varied.and_then(|()| {

@@ -50,6 +50,9 @@ pub struct Attribution {
     pub failed: usize,
     /// Those that failed on the base.
     pub failed_on_base: usize,
+    /// Those in which another failure of the base may hide this one, if they leave it undecided.
+    #[serde(default)]
+    pub hidden_on_base: usize,
 }
 
 /// A build, and the one from before its change.
@@ -97,7 +100,7 @@ impl Change<'_> {
     /// A change that fixes one bug lets runs go on to the next, so the base's runs must too.
     fn duel(&self, mut plan: Plan, failure: &Failure) -> Result<Attribution, TriageError> {
         let mut duel = Duel::start(self, &plan, failure)?;
-        let attribution = duel.finish()?;
+        let mut attribution = duel.finish()?;
         for _ in 0..OBSTACLES_MAX {
             let obstacles = duel.obstacles();
             if attribution.origin == BugOrigin::Inherited || obstacles.is_empty() {
@@ -106,8 +109,8 @@ impl Change<'_> {
             plan.report.ignore.extend(obstacles);
             duel = Duel::start(self, &plan, failure)?;
             let past = duel.finish()?;
-            if past.origin == BugOrigin::Inherited {
-                return Ok(past);
+            if past.origin == BugOrigin::Inherited || past.hidden_on_base > 0 {
+                attribution = past;
             }
         }
         Ok(attribution)
@@ -280,7 +283,7 @@ impl Oracle for OnlyAfter<'_> {
 impl Attribution {
     /// An origin that needed no variations, or for which none could be run.
     pub fn without_variations(origin: BugOrigin) -> Attribution {
-        Attribution { origin, variations: 0, failed: 0, failed_on_base: 0 }
+        Attribution { origin, variations: 0, failed: 0, failed_on_base: 0, hidden_on_base: 0 }
     }
 }
 
@@ -297,10 +300,16 @@ impl fmt::Display for BugOrigin {
 /// The evidence, in a clause.
 impl fmt::Display for Attribution {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Attribution { origin, variations, failed, failed_on_base } = self;
+        let Attribution { origin, variations, failed, failed_on_base, hidden_on_base } = self;
         match (variations, origin) {
             (0, BugOrigin::Inherited) => f.write_str("the base fails in the same way"),
             (0, _) => f.write_str("the base refuses its plan"),
+            _ if *hidden_on_base > 0 => write!(
+                f,
+                "of {variations} variations, {failed} failed here, but in {hidden_on_base} \
+                 the base has another failure, which may hide this bug or be it in other words; fix \
+                 it, or declare it as a known bug on both builds"
+            ),
             _ => write!(
                 f,
                 "of {variations} variations, {failed} failed here and {failed_on_base} on the base"
