@@ -29,6 +29,11 @@ The loan's key is the token for its requests. So an executor, which must have no
 `Repeat`, `Locate` and `Expand` also run one plan. They stay, because they must run on a certain machine, or their answer may be a failure that never comes again. That has to be spooled and recorded, which is just what a loan leaves out.
 `Shrink`, and `Judge` for bisection and fixes, are jobs that borrow. The executor's own one-core oracle is gone.
 
+## Checking lent runs
+
+A faulty helper's passes could have made `verify` say `fixed`. The borrower now repeats the 1st, 2nd, 4th and so on, and every 128th, and a difference is an error. Of `verify`'s 9,000 runs that is about 75, which catch one bad helper
+among 16 about 99 times in 100. Repeating the first run of each machine was not built: at 64 machines and 0.15 s a run, it would take the borrower's one core as long as all the rest.
+
 ## Results
 
 The goals were a shrunk, explained finding within 30 s of the command, and `verify` ten times faster than on one core, both on a busy farm of 32 cores. **Neither is shown.** We had no quiet machine:

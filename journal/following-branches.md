@@ -18,7 +18,12 @@ Trends sum one short row for each campaign. A row for each day would be faster, 
 ## Putting commits in order
 
 A farm has no repository. The order of submission is wrong as soon as CI repeats an old job, and a commit's depth is unknown in a shallow clone. So it goes by the committer's time, which the client raises above its ancestors', as git's corrected dates do.
-A branch that is reset to an older commit keeps its head until the next new one.
+
+A hunt of an older commit after a reset is, byte for byte, what a repeated CI job sends. A clone's remote branch does not tell them apart, since it may be stale, and CI sets it to the job's commit. Moving the head on any `--follow`
+would let one stale checkout reopen a week's findings. So a reset has to be said, with `--reset`. A rewritten branch need not be: a new head names its ancestors, and the commits after the latest of those are forgotten.
+
+A fix holds on a followed branch only while that branch has its commit. That one rule reopens a finding after a reset, after a rewrite, and on a branch that was closed along with `main` before anybody followed it.
+Commits are kept for each package, since two packages of one repository may give their systems the same name, and the standing hunt took whichever was built first.
 
 An edited tree, or an unpushed commit, is of no branch. Otherwise every experiment on a local `main` would be announced to the team, and a fix that nobody else has would close a finding.
 
@@ -30,7 +35,9 @@ An edited tree, or an unpushed commit, is of no branch. Otherwise every experime
 | Which to try? | One back, then twice as far, then halves | Most bugs are found soon. In the test, 100 commits take at most 15 steps, and one if the last is to blame. |
 | Is it fixed? | `verify`, once a later commit has passed the recheck | Only `fixed` closes it. A job that is given up counts as undecided. |
 | Where is the state of all this? | Nowhere but in the answers | Each coordinator works out the next step from a snapshot, and a campaign's key makes starting it twice harmless. |
-| Which findings does CI recheck? | Of other pull requests, only the latest 64 | CI hunts as one user, and nobody verifies the fix of a bug that was never merged. At 1,000 of those, no hunt of CI's could have passed again. |
+| Which findings does CI recheck? | All that are open | At first it took only the latest 64 of other pull requests, since nobody verifies the fix of a bug that was never merged. But a squashed branch looks like any other, so a hunt passed without an open finding that it had. Each costs some core-seconds, and at 1,000 no hunt passes; `--branch-life` lets the operator choose to leave out old ones. |
+| Is a finding with an open one's symptom news? | Only if bisection puts it after that one's last sighting, or once that one is closed | A rare bug's recheck can pass by luck, and the search then names it again. It keeps both IDs, since to merge them could hide a second bug. |
+| When does the list say `passed`? | When the hunt's own check of its goal says so | The list had rules of its own, which missed a recheck that was given up, an unreached assertion, and a finding that only a recheck showed. |
 | Does muting change a verdict? | No | One user's muting would pass everyone's hunts, by symptom. `--base` already keeps an old bug from failing a pull request. |
 
 An announcement is written in the transaction that makes its news, and deleted once the webhook has answered. So it can come twice. None is written until some coordinator has had a webhook, or the first would get a year's.

@@ -3,7 +3,7 @@
 use crate::api::{Client, LoanReply, LoanRequest, LoanTerms, ORDER_BYTES_MAX, Order};
 use reprise_driver::runner::{BuildId, Run, RunError};
 use reprise_driver::triage::{Lender, RunMode};
-use reprise_plan::Plan;
+use reprise_plan::{FailureKind, Plan};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
@@ -13,6 +13,9 @@ const POLL: Duration = Duration::from_millis(100);
 const SLOW_POLL: Duration = Duration::from_secs(1);
 /// The cores are given back when no run has been under way for this long.
 const IDLE_MAX: Duration = Duration::from_secs(2);
+/// The borrower repeats one lent run in so many, and more of the first. Its one core must keep up with
+/// the most helpers that it can have.
+const REPEAT_EVERY: u64 = 2 * LoanTerms::CORES_MAX as u64;
 
 /// How many cores a borrower has, and how many it asks for.
 #[derive(Clone, Copy, Debug)]
@@ -26,7 +29,7 @@ pub struct Cores {
 }
 
 /// Shares out runs among a borrower's own cores and those that a farm lends. No trouble with the farm
-/// is an error: it only leaves fewer cores.
+/// is an error, but for a run that differs from the borrower's own: it only leaves fewer cores.
 pub struct Loan {
     /// With the loan's key for its token.
     client: Client,
@@ -111,22 +114,40 @@ impl Loan {
         order: &Order,
         here: &mut dyn FnMut() -> Result<Run, RunError>,
     ) -> Result<Run, RunError> {
+        let mut lent = None;
         if let Some(number) = self.take_core(true) {
-            let run = self.order(number, order);
+            lent = self.order(number, order);
+            let mut count = 0;
             self.change(|state| {
                 state.lent_busy -= 1;
-                if let Some(run) = &run {
-                    state.borrowed = (state.borrowed.0 + 1, state.borrowed.1 + run.cpu);
+                if let Some(run) = &lent {
+                    count = state.borrowed.0 + 1;
+                    state.borrowed = (count, state.borrowed.1 + run.cpu);
                 }
             });
-            match run {
-                Some(run) => return Ok(run),
-                None => self.take_core(false),
+            let is_repeated = count.is_power_of_two() || count.is_multiple_of(REPEAT_EVERY);
+            match lent {
+                Some(run) if !is_repeated => return Ok(run),
+                _ => self.take_core(false),
             };
         }
         let run = here();
         self.change(|state| state.own_free += 1);
-        run
+        match (lent, run?) {
+            (Some(lent), run) if differ([&lent, &run]) => Err(RunError::DiffersElsewhere),
+            (_, run) => Ok(run),
+        }
+    }
+}
+
+/// A hang depends on a machine's speed, and nondeterminism says itself that runs differ. A crash may come
+/// sooner where there is less memory.
+fn differ(runs: [&Run; 2]) -> bool {
+    use FailureKind::{Crash, Hang, Nondeterminism};
+    match runs.map(|run| run.failure.as_ref().map(|it| it.kind)) {
+        [Some(Hang | Nondeterminism), _] | [_, Some(Hang | Nondeterminism)] => false,
+        [Some(Crash), Some(Crash)] => false,
+        [one, other] => one != other || runs[0].trace_hash != runs[1].trace_hash,
     }
 }
 
@@ -187,4 +208,38 @@ fn keep_open(loan: &Weak<Loan>, client: &Client, cores: Cores, open: impl Fn()) 
         std::thread::sleep(POLL);
     }
     let _ = client.about_loan(&LoanRequest::Close);
+}
+
+#[test]
+fn a_lent_core_whose_runs_differ_from_the_borrowers_is_an_error() {
+    use reprise_plan::TraceHash;
+    let run = |hash| {
+        let (failure, outcome, events, simulated, replayed, cpu, slowest, peak_memory) =
+            Default::default();
+        let trace_hash = TraceHash(hash);
+        Run { failure, outcome, trace_hash, events, simulated, replayed, cpu, slowest, peak_memory }
+    };
+    let database = crate::fixtures::TestDatabase::sqlite();
+    let ((_coordinator, client), build) = (crate::fixtures::serve(&database), BuildId::of(&[]));
+    for lent_hash in [1, 2] {
+        let key = crate::api::Key::random();
+        let helper = client.with_token(&key);
+        let terms = LoanTerms { key, build: build.clone(), other_build: None, campaign: None };
+        let loan = Loan::open(&client, terms, Cores { own: 1, wanted: 1, after: Duration::ZERO });
+        // Its own core is busy until the helper has the order.
+        loan.take_core(false);
+        let result = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                let lease = crate::api::LeaseId(1);
+                let next = || helper.about_loan(&LoanRequest::Next(lease, None));
+                while !matches!(next(), Ok(LoanReply::Order(_))) {}
+                loan.change(|state| state.own_free += 1);
+                let answer = (1, serde_json::to_string(&run(lent_hash)).unwrap());
+                helper.about_loan(&LoanRequest::Leave(lease, Some(answer))).unwrap();
+            });
+            let plan = crate::fixtures::fake::plan(reprise_plan::Seed(0));
+            loan.run(&build, &plan, RunMode::Once, &mut || Ok(run(1)))
+        });
+        assert_eq!(result.ok(), (lent_hash == 1).then(|| run(1)));
+    }
 }

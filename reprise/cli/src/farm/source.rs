@@ -19,6 +19,9 @@ pub struct SourceChoice {
     /// The commit that the build was made from [default: the one that is checked out]
     #[arg(long, value_name = "REV", requires = "farm", conflicts_with = "resume")]
     commit: Option<String>,
+    /// Tell the farm that the branch has been reset to this commit, and no longer has the later ones
+    #[arg(long, requires = "farm", conflicts_with_all = ["resume", "base"])]
+    reset: bool,
 }
 
 impl SourceChoice {
@@ -37,6 +40,7 @@ impl SourceChoice {
                 self.branch.is_none(),
                 "--branch: say which commit the build is of, with --commit"
             );
+            ensure!(!self.reset, "--reset: say which commit the build is of, with --commit");
             return Ok(None);
         }
         let checked_out = || {
@@ -62,6 +66,7 @@ impl SourceChoice {
             commit: Commit { time: time.expect("there is a commit"), ..history.remove(0) },
             is_modified: is_modified || !build.patches.is_empty(),
             is_standing: false,
+            is_reset: self.reset,
             ancestors: history.into_iter().map(|it| it.id).collect(),
         }))
     }
@@ -103,7 +108,8 @@ fn only_a_pushed_commit_with_no_edits_is_a_build_of_its_branch() {
         git(folder.path(), &Vec::from_iter(words.split(' '))).unwrap()
     };
     let build = BuildChoice { system: Some(file.clone()), ..BuildChoice::default() };
-    let read = |build| SourceChoice { branch: None, commit: None }.read(build).unwrap();
+    let read =
+        |build| SourceChoice { branch: None, commit: None, reset: false }.read(build).unwrap();
     assert_eq!(read(&build), None);
     std::fs::write(&file, "one").unwrap();
     for words in ["init -b main", "add .", "commit -m one", "branch remote", "branch -u remote"] {

@@ -134,8 +134,13 @@ impl Source {
         require(self.ancestors.len() <= Self::ANCESTORS_MAX, "`ancestors` may have at most 1000")?;
         let is_printable = self.branch.len() <= 255 && !self.branch.contains(char::is_control);
         require(is_printable, "a branch's name must be printable, and at most 255 bytes")?;
+        let is_of_branch = !(self.is_modified || self.branch.is_empty());
         require(
-            !self.is_standing || !(self.is_modified || self.branch.is_empty()),
+            !self.is_reset || is_of_branch,
+            "a reset needs a build of a branch, with no uncommitted or unpushed changes",
+        )?;
+        require(
+            !self.is_standing || is_of_branch,
             "a standing hunt needs a build of a branch, with no uncommitted or unpushed changes",
         )
     }

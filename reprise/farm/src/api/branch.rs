@@ -32,6 +32,9 @@ pub struct Source {
     pub is_modified: bool,
     /// Whether this is the branch's standing hunt, which moves on to each later build of it.
     pub is_standing: bool,
+    /// Whether the branch has been reset to this commit. Otherwise an old one is just a late hunt.
+    #[serde(default)]
+    pub is_reset: bool,
     /// The hashes of its latest ancestors, which tell whether it has a fix. They are not kept.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ancestors: Vec<String>,

@@ -4,6 +4,7 @@
 
 use crate::api::{Commit, FarmId, FindingSummary};
 use reprise_campaign::Label;
+use reprise_driver::triage::FindingId;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -38,6 +39,8 @@ pub struct TrackedFinding {
     pub seen_on: Option<(Commit, Commit)>,
     /// Where it came from, once that has been looked for.
     pub cause: Option<Cause>,
+    /// An open finding that may be the same bug. While there is one, this is not announced.
+    pub twin: Option<FindingId>,
     /// The latest commit on which it did not show, but could not be proved fixed either.
     pub unproven_on: Option<Commit>,
     /// What closed it.
@@ -62,7 +65,8 @@ impl TrackedFinding {
         let beginning = self.cause.as_ref().map(Cause::to_string).or(first);
         let end = self.fix.as_ref().map(Fix::to_string).or(unproven);
         let muted = self.muted_until.map(|until| format!("muted until {}", date(until)));
-        [beginning, end, muted].into_iter().flatten().collect()
+        let twin = self.twin.as_ref().map(|it| format!("may be {it} again"));
+        [beginning, twin, end, muted].into_iter().flatten().collect()
     }
 }
 
@@ -134,8 +138,9 @@ pub struct Filter {
 impl Filter {
     /// A muted finding is open too.
     pub const FINDING_STATES: [&str; 3] = ["open", "muted", "closed"];
-    /// One has failed if any of its runs has, even for an ignored or an inherited bug.
-    pub const CAMPAIGN_STATES: [&str; 4] = ["running", "passed", "failed", "stopped"];
+    /// One has failed if any of its runs has, even for an ignored or an inherited bug. One that has
+    /// no failure, and yet has not [passed](crate::api::Status::passed), has only finished.
+    pub const CAMPAIGN_STATES: [&str; 5] = ["running", "passed", "failed", "finished", "stopped"];
 
     fn fields(&mut self) -> [(&'static str, &mut String); 6] {
         let Filter { system, branch, owner, state, text, from } = self;

@@ -44,7 +44,8 @@ impl Stored {
         Ok(Stored { id, hash, bytes, is_in_store: data_bytes == 0 })
     }
 
-    fn name(&self) -> String {
+    /// Its name in the store.
+    pub fn name(&self) -> String {
         let hash = self.hash.to_string();
         format!("{}/{hash}-{:016x}", &hash[..2], self.id)
     }
@@ -83,11 +84,11 @@ impl Database {
         written.sort_by_key(|(row, _)| row.id);
         self.transaction_on(&[], |tx| {
             for (Stored { id, hash, bytes, .. }, data) in written {
-                let expires = tx.now + KEEP_UPLOADED;
+                let (name, expires) = (hash.to_string(), tx.now + KEEP_UPLOADED);
                 tx.sql.change(
-                    "INSERT INTO chunks VALUES ($1, $2, $3, $4, $5, $6, $7)
+                    "INSERT INTO chunks VALUES ($1, $2, $3, $4, $5, $6, $7, $8)
                      ON CONFLICT (id) DO UPDATE SET bytes = excluded.bytes, data = excluded.data",
-                    values![id, hash.digest(), &*hash.to_string(), bytes, expires, owner, data],
+                    values![id, hash.digest(), &*name, bytes, expires, owner, tx.now, data],
                 );
             }
             Ok(rows)
@@ -144,13 +145,17 @@ impl Database {
         self.read_chunks(&[hash])?.remove(0).map(|it| it.packed).ok_or_else(unknown)
     }
 
-    /// Whether the store has each of an object's chunks. It does not read them.
-    pub(super) fn has_parts(&self, object: &str) -> Result<bool, Error> {
-        let (mut rows, Some(store)) = (self.parts(object)?, self.store()?) else { return Ok(true) };
-        rows.retain(|row| row.is_in_store);
-        for rows in rows.chunks(4 * CHUNKS_AT_ONCE) {
-            if side_by_side(rows, |row| store.has(&row.name()))?.contains(&false) {
-                return Ok(false);
+    /// Reads an object's chunks in order, and says whether all of them are whole.
+    pub(super) fn read_parts(
+        &self,
+        object: &str,
+        mut take: impl FnMut(Vec<u8>),
+    ) -> Result<bool, Error> {
+        let hashes = Vec::from_iter(self.parts(object)?.iter().map(|it| it.hash));
+        for hashes in hashes.chunks(CHUNKS_AT_ONCE) {
+            for chunk in self.read_chunks(hashes)? {
+                let Some(chunk) = chunk else { return Ok(false) };
+                take(chunk.contents);
             }
         }
         Ok(true)
@@ -206,26 +211,16 @@ impl Database {
             })?;
         }
 
-        // In this order, only an older copy of the database has fewer. A later copy may still be in use,
-        // and its findings may need what this one would delete.
-        let known = store.map_or(Ok(0), |store| store.campaigns())?;
-        let (campaigns, condemned) =
-            self.transaction_on(&[], |tx| Ok((tx.farm.campaigns, condemn(tx)?)))?;
-        if campaigns < known {
-            return Err(Error::Unavailable(
-                "it is older than its store, and deletes no chunk until it has had as many campaigns"
-                    .into(),
-            ));
-        }
-        store.filter(|_| campaigns > known).map_or(Ok(()), |it| it.note_campaigns(campaigns))?;
-        let condemned: Vec<_> =
-            condemned.into_iter().map(Stored::read).collect::<Result<_, _>>()?;
+        store.iter().try_for_each(|store| self.stamp(store))?;
+        let condemned = self.transaction_on(&[], condemn)?;
         for rows in condemned.chunks(4 * CHUNKS_AT_ONCE) {
             if let Some(store) = store {
-                store.check()?;
-                side_by_side(rows, |row| store.delete(&row.name()))?;
+                // Those that a copy of the database may need lose only their rows.
+                let shared_until = self.shared_until(store)?;
+                let own = rows.iter().filter(|&&(_, written)| Some(written) > shared_until);
+                side_by_side(own, |(row, _)| store.delete(&row.name()))?;
             }
-            let ids = Vec::from_iter(rows.iter().map(|it| it.id));
+            let ids = Vec::from_iter(rows.iter().map(|(row, _)| row.id));
             self.pool.ask(|sql| {
                 sql.rows::<i64>("DELETE FROM chunks WHERE id = ANY($1)", values![ids])
             })?;
@@ -234,9 +229,9 @@ impl Database {
     }
 }
 
-/// Gives the rows of some chunks that no link can save any more. The condition is there twice, so that
-/// it is checked again for a row that a link has just changed.
-fn condemn(tx: &mut Transaction<'_>) -> Result<Vec<StoredRow>, Error> {
+/// Gives some chunks that no link can save any more, and when each was written. The condition is there
+/// twice, so that it is checked again for a row that a link has just changed.
+fn condemn(tx: &mut Transaction<'_>) -> Result<Vec<(Stored, i64)>, Error> {
     tx.sql.change(
         "UPDATE chunks
          SET expires = CASE WHEN EXISTS (SELECT 1 FROM parts WHERE chunk = chunks.id) THEN 0 ELSE -1 END
@@ -245,9 +240,11 @@ fn condemn(tx: &mut Transaction<'_>) -> Result<Vec<StoredRow>, Error> {
         values![tx.now],
     );
     // This is a write, so no failover can bring back a row whose chunk is about to be deleted.
-    let query = "SELECT id, hash, bytes, 0 FROM chunks WHERE expires <> 0 AND expires < 0 LIMIT 256
+    let query = "SELECT id, hash, bytes, written FROM chunks WHERE expires <> 0 AND expires < 0
+                 LIMIT 256
                  /* not in SQLite */ FOR UPDATE";
-    tx.sql.rows(query, values![])
+    let read = |(id, hash, bytes, written)| Ok((Stored::read((id, hash, bytes, 0))?, written));
+    tx.sql.rows(query, values![])?.into_iter().map(read).collect()
 }
 
 /// Makes these chunks an object's parts, in place of any that it had. One that loses its last other

@@ -7,8 +7,7 @@
 //! A worker fetches a corpus once. The best of what is added to it then reaches every coordinator as
 //! *news*, within a second, and each worker with its next exchange.
 
-use crate::api::chunk::CHUNKS_AT_ONCE;
-use crate::api::{CorpusPart, News};
+use crate::api::{ChunkHash, CorpusPart, News};
 use crate::database::sql::values;
 use crate::database::{Database, Error, chunks, read};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -230,13 +229,23 @@ impl Corpora {
         let row = self.db.pool.ask(|sql| sql.maybe::<(_, Vec<u8>)>(query, values![name, known]))?;
         let Some((version, of_layout_9)) = row else { return Ok(None) };
         let mut json = zstd::decode_all(&of_layout_9[..]).unwrap_or_default();
-        let hashes = Vec::from_iter(self.db.parts(&object(name))?.iter().map(|it| it.hash));
-        for hashes in hashes.chunks(CHUNKS_AT_ONCE) {
-            json.extend(
-                self.db.read_chunks(hashes)?.into_iter().flatten().flat_map(|it| it.contents),
-            );
+        if !self.db.read_parts(&object(name), |chunk| json.extend(chunk))? {
+            json = self.latest_in_store(name)?;
         }
         Ok(serde_json::from_slice(&json).ok().map(|(shares, entries)| (version, shares, entries)))
+    }
+
+    /// A corpus's chunks are deleted soon after it is next saved, so a backup of the database never has
+    /// them. The store therefore has a list of the latest ones too.
+    fn latest_in_store(&self, name: &str) -> Result<Vec<u8>, Error> {
+        let Some(store) = self.db.store()? else { return Ok(Vec::new()) };
+        let list = store.get(&list_name(name))?.unwrap_or_default();
+        let list: Vec<(ChunkHash, String)> = serde_json::from_slice(&list).unwrap_or_default();
+        let mut json = Vec::new();
+        for (hash, name) in list {
+            json.extend(store.get(&name)?.and_then(|it| hash.unpack(&it)).unwrap_or_default());
+        }
+        Ok(json)
     }
 
     fn save(
@@ -257,6 +266,12 @@ impl Corpora {
             );
             chunks::link(tx, &object(name), &parts)
         })?;
+        if let Some(store) = self.db.store()? {
+            let list = Vec::from_iter(parts.iter().map(|it| (it.hash, it.name())));
+            store.check()?;
+            store
+                .put(&list_name(name), serde_json::to_vec(&list).expect("a list is plain data"))?;
+        }
         let query = "SELECT name FROM (
                          SELECT name, sum(length(contents) + CAST($2 AS BIGINT) + (
                                  SELECT coalesce(sum(bytes), 0) FROM parts JOIN chunks ON id = chunk
@@ -295,6 +310,10 @@ impl Corpora {
 
 fn object(name: &str) -> String {
     format!("corpus {name}")
+}
+
+fn list_name(name: &str) -> String {
+    format!("corpora/{}", ChunkHash::of(name.as_bytes()))
 }
 
 fn part(name: &str, shares: Shares, entries: &[Arc<Entry>]) -> CorpusPart {

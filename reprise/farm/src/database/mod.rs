@@ -21,6 +21,7 @@ mod quota;
 mod read;
 mod schedule;
 mod sql;
+mod stamps;
 mod state;
 mod store;
 mod tokens;
@@ -126,6 +127,11 @@ pub struct Settings {
     pub build_quota: u64,
     /// The time between canaries, if there are to be any.
     pub canary_every: Option<Duration>,
+    /// For how long hunts recheck a finding that has shown only on other branches, which are not
+    /// followed. A limit saves each hunt some core-seconds for each older one. There is none by default,
+    /// because such a branch may have been squashed into the hunted one. Set it once CI's hunts have
+    /// hundreds of findings of old pull requests. See journal/following-branches.md.
+    pub branch_life: Option<Duration>,
 }
 
 impl Settings {
@@ -143,6 +149,7 @@ impl Default for Settings {
             keep_builds: Duration::from_secs(7 * 24 * 3600),
             build_quota: 8 << 30,
             canary_every: Some(Duration::from_secs(600)),
+            branch_life: None,
         }
     }
 }

@@ -39,6 +39,7 @@ CREATE TABLE chunks (
     bytes   BIGINT NOT NULL,
     expires BIGINT NOT NULL,
     owner   TEXT NOT NULL,
+    written BIGINT NOT NULL,
     data    BYTEA NOT NULL
 );
 CREATE INDEX chunks_by_digest ON chunks (digest);
@@ -61,6 +62,13 @@ CREATE TABLE store (
     folder   TEXT NOT NULL,
     location TEXT NOT NULL
 );
+
+-- The stamps that this database has lately left in the store. Any other there is a copy's.
+CREATE TABLE stamps (
+    at    BIGINT NOT NULL,
+    nonce BIGINT NOT NULL,
+    PRIMARY KEY (at, nonce)
+) /* clustered */;
 
 -- The latest additions to corpora, on their way to the other coordinators.
 CREATE TABLE corpus_news (
@@ -299,7 +307,7 @@ CREATE TABLE untracked (
 );
 CREATE INDEX untracked_by_campaign ON untracked (campaign);
 
--- The first campaign of each commit on each branch.
+-- The first campaign of each commit that a branch still has. Two packages may share a system's name.
 CREATE TABLE commits (
     system   TEXT NOT NULL,
     branch   TEXT NOT NULL,
@@ -307,15 +315,17 @@ CREATE TABLE commits (
     time     BIGINT NOT NULL,
     build    TEXT NOT NULL,
     campaign BIGINT NOT NULL,
-    PRIMARY KEY (system, branch, id)
+    package  TEXT NOT NULL,
+    PRIMARY KEY (system, branch, id, package)
 );
-CREATE INDEX commits_by_time ON commits (system, branch, time, id);
+CREATE INDEX commits_by_time ON commits (system, branch, package, time, id);
 
 -- The branches that have standing hunts, which copy the `model`.
 CREATE TABLE followed (
-    system TEXT NOT NULL,
-    branch TEXT NOT NULL,
-    model  BIGINT NOT NULL,
+    system  TEXT NOT NULL,
+    branch  TEXT NOT NULL,
+    model   BIGINT NOT NULL,
+    package TEXT NOT NULL,
     PRIMARY KEY (system, branch)
 );
 

@@ -11,13 +11,11 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 
 const MARK: &str = "mark";
-/// Holds the most campaigns that any copy of the database has had.
-const CAMPAIGNS: &str = "campaigns";
 /// Clients try again, and elsewhere too.
 const TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -29,6 +27,8 @@ pub(super) struct Store {
     objects: Arc<dyn ObjectStore>,
     /// Of the farm's own folder, for messages.
     path: String,
+    /// The farm's count of campaigns, and the minute, when this coordinator last left a stamp.
+    pub stamped: Mutex<(u32, i64)>,
 }
 
 impl Database {
@@ -110,7 +110,7 @@ impl Store {
                 Arc::new(PrefixStore::new(disk.with_fsync(true), folder))
             }
         };
-        Ok(Store { objects, path: format!("{location}/{folder}") })
+        Ok(Store { objects, path: format!("{location}/{folder}"), stamped: Mutex::default() })
     }
 
     /// Whether it is the farm's store, and not an empty place where that should be.
@@ -124,15 +124,13 @@ impl Store {
         })
     }
 
-    /// The most campaigns that it has been told of.
-    pub fn campaigns(&self) -> Result<u32, Error> {
-        let text = self.get(CAMPAIGNS)?.unwrap_or_default();
-        Ok(String::from_utf8_lossy(&text).parse().unwrap_or(0))
-    }
-
-    pub fn note_campaigns(&self, count: u32) -> Result<(), Error> {
+    /// The names of the objects in a folder.
+    pub fn list(&self, folder: &str) -> Result<Vec<String>, Error> {
         self.check()?;
-        self.put(CAMPAIGNS, count.to_string().into())
+        let listed = self.call(self.objects.list_with_delimiter(Some(&Path::from(folder))))?;
+        self.check()?;
+        let objects = listed.iter().flat_map(|it| &it.objects);
+        Ok(objects.filter_map(|it| it.location.filename().map(String::from)).collect())
     }
 
     pub fn put(&self, name: &str, contents: Vec<u8>) -> Result<(), Error> {
@@ -142,28 +140,20 @@ impl Store {
             .ok_or_else(refused)
     }
 
+    /// An object is missing only if the mark is there both before and after looking for it. The store
+    /// may have come back, or gone away, just then.
     pub fn get(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
         let get = async || Ok(self.objects.get(&Path::from(name)).await?.bytes().await?.into());
-        self.look(|| self.call(get()))
-    }
-
-    pub fn has(&self, name: &str) -> Result<bool, Error> {
-        Ok(self.look(|| self.call(self.objects.head(&Path::from(name))))?.is_some())
+        if let Some(found) = self.call(get())? {
+            return Ok(Some(found));
+        }
+        self.check()?;
+        let found = self.call(get())?;
+        self.check().map(|()| found)
     }
 
     fn has_mark(&self) -> Result<bool, Error> {
         Ok(self.call(self.objects.head(&Path::from(MARK)))?.is_some())
-    }
-
-    /// An object is missing only if the mark is there both before and after looking for it. The store
-    /// may have come back, or gone away, just then.
-    fn look<T>(&self, find: impl Fn() -> Result<Option<T>, Error>) -> Result<Option<T>, Error> {
-        if let Some(found) = find()? {
-            return Ok(Some(found));
-        }
-        self.check()?;
-        let found = find()?;
-        self.check().map(|()| found)
     }
 
     pub fn delete(&self, name: &str) -> Result<(), Error> {

@@ -23,6 +23,13 @@ on_both_databases!(
     a_muted_finding_is_announced_again_on_its_day_and_still_fails_a_hunt,
     an_announcement_is_offered_until_it_is_delivered,
     filters_take_text_as_text,
+    a_standing_hunt_keeps_to_its_package,
+    a_branch_that_comes_to_be_followed_needs_a_fix_of_its_own,
+    a_fix_goes_with_its_commit_when_a_branch_is_rewritten,
+    a_reset_takes_a_branch_back_to_an_earlier_commit,
+    a_bug_that_has_got_a_second_name_is_not_announced_again,
+    a_second_bug_with_the_same_symptom_is_announced,
+    a_campaign_is_listed_as_passed_only_if_its_hunt_passes,
 );
 
 /// Commits from 3 to 6 have a bug, and so has 9. It does not show on 6, by luck.
@@ -74,9 +81,10 @@ impl Team {
         edit: impl Fn(&mut Submission, &mut Source),
     ) -> FarmId {
         self.farm.submit_with(owner, "1..3", |it| {
-            let (is_modified, is_standing, ancestors) = Default::default();
+            let (is_modified, is_standing, is_reset, ancestors) = Default::default();
             let (branch, commit) = ("main".into(), commit(number));
-            let mut source = Source { branch, commit, is_modified, is_standing, ancestors };
+            let mut source =
+                Source { branch, commit, is_modified, is_standing, is_reset, ancestors };
             (it.build_id, it.goal.recheck) = (build_of(number).0, true);
             it.catalog.package = Some("store".into());
             edit(it, &mut source);
@@ -271,7 +279,125 @@ fn another_package_with_the_same_system_fixes_nothing(database: TestDatabase) {
     team.submit("ci", 8, |it, _| it.catalog.package = Some("cache".into()));
     team.submit("ann", 8, |it, _| it.build_id = build_of(6).0);
     team.work();
-    assert_eq!((team.on("main").fix, team.judged.len()), (None, 3));
+    // Only this package's own build of that commit is judged.
+    assert_eq!((team.on("main").fix, &team.judged[3..]), (None, &[6][..]));
+}
+
+fn a_standing_hunt_keeps_to_its_package(database: TestDatabase) {
+    let mut team = Team::new(database);
+    let first = team.follow(0);
+    team.submit("ci", 1, |it, _| {
+        (it.build_id, it.catalog.package) = (build_of(8).0, Some("cache".into()));
+    });
+    team.work();
+    assert_eq!(team.standing(), [0]);
+    team.push(1);
+    let second = team.farm.db.overview().unwrap().branches[0].campaign.unwrap();
+    assert_eq!(team.farm.status(second).build_id, build_of(1).0);
+
+    let mut other = fake::submission("commit 8", "0..9");
+    (other.priority, other.source) = (Priority::Background, team.farm.status(first).source);
+    other.catalog.package = Some("cache".into());
+    assert!(matches!(team.farm.db.submit("lead", &other), Err(Error::Invalid(_))));
+}
+
+fn a_branch_that_comes_to_be_followed_needs_a_fix_of_its_own(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    team.hunt("bob", 5, "release");
+    team.push(8);
+    let standing = team.submit("cy", 6, |it, source| {
+        (it.priority, source.is_standing) = (Priority::Background, true);
+        source.branch = "release".into();
+    });
+    team.work();
+    assert_eq!(team.on("release").fix, None);
+    assert_eq!(team.farm.db.results(standing).unwrap().rechecks.len(), 1);
+    team.submit("ci", 8, |_, source| source.branch = "release".into());
+    team.work();
+    assert_eq!(team.on("release").fix.unwrap().verified_on, Some(("release".into(), commit(8))));
+}
+
+fn a_fix_goes_with_its_commit_when_a_branch_is_rewritten(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    team.push(8);
+    for (number, build, ancestors, is_fixed) in [(20, 8, &[8, 5][..], true), (21, 6, &[5], false)] {
+        team.submit("ci", build, |_, source| {
+            source.commit = commit(number);
+            source.ancestors = ancestors.iter().map(|&it| commit(it).id).collect();
+        });
+        team.work();
+        assert_eq!(team.on("main").fix.is_some(), is_fixed);
+    }
+}
+
+fn a_reset_takes_a_branch_back_to_an_earlier_commit(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    team.push(8);
+    for (is_reset, head) in [(false, 8), (true, 5)] {
+        team.submit("ci", 5, |_, source| source.is_reset = is_reset);
+        team.work();
+        assert_eq!((team.standing(), team.on("main").fix.is_none()), (vec![head], is_reset));
+    }
+}
+
+/// On the commit that this gives a hunt, the first finding's seeds pass, and another has its symptom.
+fn find_by_another_seed(team: &mut Team, number: i64) -> TrackedFinding {
+    let first = team.on("main").summary.id;
+    team.news();
+    let id = team.submit("ann", number, |_, _| {});
+    team.worker.symptom = |it| (it.0 == 1).then(|| "stale read".into());
+    team.farm.finish(id, std::slice::from_mut(&mut team.worker));
+    (0..2).for_each(|_| team.work());
+    let all = team.farm.db.findings(&Filter::default()).unwrap().items;
+    all.into_iter().find(|it| it.summary.id != first).unwrap()
+}
+
+fn a_bug_that_has_got_a_second_name_is_not_announced_again(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    let first = team.on("main").summary.id;
+    let second = find_by_another_seed(&mut team, 6);
+    assert_eq!(team.news(), [""; 0]);
+    assert!(second.story().contains(&format!("may be {first} again")));
+}
+
+fn a_second_bug_with_the_same_symptom_is_announced(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    // The new plan passes on 5, and the first bug is still in 6.
+    team.worker.presence =
+        |build| if number_of(build) == 6 { Presence::Present } else { Presence::Absent };
+    find_by_another_seed(&mut team, 6);
+    assert_eq!(team.news(), ["found", "bisected"]);
+}
+
+fn a_campaign_is_listed_as_passed_only_if_its_hunt_passes(database: TestDatabase) {
+    let mut team = Team::new(database);
+    team.hunt("ann", 5, "main");
+    let unchecked = team.submit("ann", 8, |_, _| {});
+    while !team.farm.status(unchecked).finished {
+        if let Some(Task::Recheck(_)) = team.worker.task() {
+            team.worker.end(reprise_farm::api::End::Failed("it crashed".into()));
+        }
+        team.farm.round(std::slice::from_mut(&mut team.worker));
+        team.farm.pass(Duration::from_secs(40));
+    }
+    team.farm.pass(Duration::from_secs(100));
+    let whole = team.push(8);
+    let passed = team.farm.db.history(&Filter::from_query("state=passed")).unwrap().items;
+    assert_eq!(Vec::from_iter(passed.iter().map(|it| it.id)), [whole]);
+}
+
+#[test]
+fn a_restored_database_gives_no_announcement_an_id_that_has_been_used() {
+    let (team, backup) = (with_a_finding(TestDatabase::sqlite()), TestDatabase::sqlite());
+    team.news();
+    team.farm.database.execute(&format!("VACUUM INTO '{}'", backup.location()));
+    let (finding, restored) = (team.on("main").summary.id, Farm::on(backup));
+    let [before, after] = [&team.farm, &restored].map(|farm| {
+        restored.pass(Duration::from_secs(1));
+        farm.db.change_finding(&finding, &FindingChange::Assign("bob".into())).unwrap();
+        farm.db.take_announcement().unwrap().unwrap().id
+    });
+    assert!(before < after && after < 1 << 53, "{before}, {after}");
 }
 
 fn a_finding_comes_back_only_on_a_commit_after_its_fix(database: TestDatabase) {
@@ -322,7 +448,8 @@ fn an_announcement_is_offered_until_it_is_delivered(database: TestDatabase) {
         )
     };
     // The coordinator that took them has died.
-    assert_eq!([take(), take()], [vec![1, 2], vec![]]);
+    assert!(matches!(take()[..], [first, second] if first < second));
+    assert_eq!(take(), [0; 0]);
     team.farm.pass(Duration::from_secs(11));
     assert_eq!(team.farm.db.overview().unwrap().announcements_waiting, 2);
     assert_eq!(team.news(), ["found", "bisected"]);

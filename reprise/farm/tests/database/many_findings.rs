@@ -4,11 +4,14 @@ use crate::farm::*;
 use reprise_campaign::{Recheck, RecheckTask};
 use reprise_driver::triage::FindingId;
 use reprise_farm::api::{Commit, FarmId, Source, Submission, Task};
+use reprise_farm::database::Settings;
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
+use std::time::Duration;
 
 on_both_databases!(
     every_hunt_rechecks_every_open_finding,
-    only_so_many_findings_are_rechecked_of_a_branch_that_a_build_does_not_come_from,
+    the_findings_of_another_branch_are_all_rechecked,
+    an_operator_may_leave_out_the_old_findings_of_other_branches,
     the_findings_of_a_branch_leave_room_for_those_of_one_that_was_squashed_into_it,
     a_hunt_that_has_no_room_for_an_open_finding_says_so_although_that_was_rechecked_before,
 );
@@ -25,7 +28,14 @@ fn hunt(farm: &Farm, build: &str, edit: impl Fn(&mut Submission)) -> FarmId {
 fn source(branch: &str, id: &str, ancestors: &[&str]) -> Option<Source> {
     let (branch, commit) = (branch.into(), Commit { time: 0, id: id.into() });
     let ancestors = ancestors.iter().map(|&it| it.into()).collect();
-    Some(Source { branch, commit, is_modified: false, is_standing: false, ancestors })
+    Some(Source {
+        branch,
+        commit,
+        is_modified: false,
+        is_standing: false,
+        is_reset: false,
+        ancestors,
+    })
 }
 
 fn with_open_findings(database: TestDatabase) -> (Farm, Vec<FakeWorker>) {
@@ -47,23 +57,36 @@ fn every_hunt_rechecks_every_open_finding(database: TestDatabase) {
     assert_eq!(made, [OPEN; 2]);
 }
 
-fn only_so_many_findings_are_rechecked_of_a_branch_that_a_build_does_not_come_from(
-    database: TestDatabase,
-) {
+fn the_findings_of_another_branch_are_all_rechecked(database: TestDatabase) {
     let mut farm = Farm::on(database);
     let id = farm.submit_with("ann", &format!("0..{OPEN}"), |it| {
         (it.goal.shrink, it.source) = (false, source("topic", "aaaaaaa", &[]));
     });
     farm.finish(id, &mut fake_workers(16, |seed| Some(format!("symptom {seed}"))));
-    for (source, count) in [
-        (source("main", "bbbbbbb", &[]), 64),
-        (source("main", "ccccccc", &["aaaaaaa"]), OPEN),
-        (source("topic", "ddddddd", &[]), OPEN),
-        (None, OPEN),
+    for source in [
+        source("main", "bbbbbbb", &[]),
+        source("main", "ccccccc", &["aaaaaaa"]),
+        source("topic", "ddddddd", &[]),
+        None,
     ] {
         let id = hunt(&farm, "edited", |it| it.source = source.clone());
         farm.finish(id, &mut fake_workers(16, never));
-        assert_eq!(farm.db.export(id).unwrap().rechecks.len(), count, "{source:?}");
+        assert_eq!(farm.db.export(id).unwrap().rechecks.len(), OPEN, "{source:?}");
+    }
+}
+
+fn an_operator_may_leave_out_the_old_findings_of_other_branches(database: TestDatabase) {
+    let day = Duration::from_secs(24 * 3600);
+    let settings = Settings { canary_every: None, branch_life: Some(day), ..Settings::default() };
+    let (mut farm, mut workers) = (Farm::with(database, settings), fake_workers(1, sevenths));
+    let id = farm.submit_with("ann", "0..1", |it| it.source = source("topic", "aaaaaaa", &[]));
+    farm.finish(id, &mut workers);
+    workers[0].symptom = never;
+    for (days, ancestors, count) in [(0, &[][..], 1), (2, &[], 0), (0, &["aaaaaaa"], 1)] {
+        farm.pass(days * day);
+        let id = hunt(&farm, "edited", |it| it.source = source("main", "bbbbbbb", ancestors));
+        farm.finish(id, &mut workers);
+        assert_eq!(farm.db.export(id).unwrap().rechecks.len(), count);
     }
 }
 

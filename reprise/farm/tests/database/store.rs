@@ -87,9 +87,10 @@ fn a_lost_or_damaged_chunk_shows_in_the_audit_and_an_upload_mends_it(database: T
     let buggy = upload(&farm.db, &["lost", "rotten", "whole"]);
     let id = farm.submit_with("ann", "0..3", |it| it.build_id = buggy.clone());
     farm.finish(id, &mut fake_workers(2, sevenths));
-    fs::remove_file(file_of(store.path(), "lost").unwrap()).unwrap();
     fs::write(file_of(store.path(), "rotten").unwrap(), zstd::bulk::compress(b"rot", 1).unwrap())
         .unwrap();
+    assert_eq!(farm.db.audit(id).unwrap().problems, ["the build that its findings need is gone"]);
+    fs::remove_file(file_of(store.path(), "lost").unwrap()).unwrap();
 
     let gone = [b"lost", &b"rotten"[..]].map(ChunkHash::of);
     assert!(gone.iter().all(|&it| matches!(farm.db.chunk(it), Err(Error::Unknown(_)))));
@@ -156,7 +157,7 @@ fn a_chunk_that_is_deleted_during_an_upload_is_asked_for_again(database: TestDat
 
 /// As when somebody tries out a backup beside the farm, or restores the wrong one.
 #[test]
-fn an_older_copy_of_the_database_deletes_no_chunk_until_it_has_caught_up() {
+fn an_older_copy_of_the_database_deletes_only_the_chunks_that_it_has_added() {
     let ((mut farm, store), backup) = (with_store(TestDatabase::sqlite()), TestDatabase::sqlite());
     let buggy = upload(&farm.db, &["bug"]);
     farm.database.execute(&format!("VACUUM INTO '{}'", backup.location()));
@@ -172,16 +173,34 @@ fn an_older_copy_of_the_database_deletes_no_chunk_until_it_has_caught_up() {
     }
     assert_eq!(farm.db.audit(id).unwrap().problems, [""; 0]);
 
+    // It catches up with the other's campaigns, and overtakes them.
     let new = upload(&restored.db, &["later"]);
-    restored.submit_with("ann", "0..3", |it| it.build_id = new.clone());
-    restored.db.tend_chunks().unwrap();
-    assert_eq!(file_of(store.path(), "bug"), None);
+    send(&restored.db, "never finished").unwrap();
+    for _ in 0..3 {
+        restored.submit_with("ann", "0..3", |it| it.build_id = new.clone());
+        tidy_after(&restored, HOUR);
+    }
+    assert_eq!(farm.db.audit(id).unwrap().problems, [""; 0]);
+    assert_eq!(file_of(store.path(), "never finished"), None);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the corpus is gone")]
-fn a_backup_keeps_its_corpus_though_the_farm_has_saved_a_later_one() {
+fn a_database_that_is_left_running_deletes_no_chunk_of_the_copy_that_has_replaced_it() {
+    let ((farm, _store), backup) = (with_store(TestDatabase::sqlite()), TestDatabase::sqlite());
+    let buggy = upload(&farm.db, &["bug"]);
+    farm.database.execute(&format!("VACUUM INTO '{}'", backup.location()));
+    let mut restored = Farm::on(backup);
+    let id = restored.submit_with("ann", "0..3", |it| it.build_id = buggy.clone());
+    restored.finish(id, &mut fake_workers(2, sevenths));
+    restored.db.tend_chunks().unwrap();
+
+    farm.submit("ann", "0..3");
+    [Settings::default().keep_builds + HOUR, HOUR].into_iter().for_each(|it| tidy_after(&farm, it));
+    assert_eq!(restored.db.audit(id).unwrap().problems, [""; 0]);
+}
+
+#[test]
+fn a_restored_farm_has_the_latest_corpus_once_its_own_has_been_deleted() {
     let ((farm, _store), backup) = (with_store(TestDatabase::sqlite()), TestDatabase::sqlite());
     let add = |features: std::ops::Range<u64>| {
         let part = CorpusPart {
@@ -195,7 +214,7 @@ fn a_backup_keeps_its_corpus_though_the_farm_has_saved_a_later_one() {
     add(100..101);
     tidy_after(&farm, Duration::from_secs(130));
     let restored = Corpora::new(Database::open(&backup.location()).unwrap());
-    assert_eq!(restored.download("it").unwrap().entries.len(), 100, "the corpus is gone");
+    assert_eq!(restored.download("it").unwrap().entries.len(), 101);
 }
 
 #[test]

@@ -59,6 +59,10 @@ pub struct Args {
         value_parser = clap::value_parser!(u64).range(0..=365 * DAY)
     )]
     canary_every: u64,
+    /// Stop rechecking a finding on other branches this long after it last showed, unless its own is
+    /// followed [default: never]
+    #[arg(long, value_name = "DAYS")]
+    branch_life: Option<u16>,
     /// Post the news of each finding on a followed branch to this URL, as JSON
     #[arg(long, value_name = "URL", env = "REPRISE_WEBHOOK", hide_env_values = true)]
     webhook: Option<String>,
@@ -128,6 +132,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         keep_builds: Duration::from_secs(u64::from(args.keep_builds) * DAY),
         build_quota: u64::from(args.build_quota) << 20,
         canary_every: (args.canary_every > 0).then(|| Duration::from_secs(args.canary_every)),
+        branch_life: args.branch_life.map(|days| Duration::from_secs(u64::from(days) * DAY)),
     };
     let coordinator = Coordinator::start(Config {
         database,

@@ -114,6 +114,12 @@ pub enum RunError {
     /// The build's [`Supervisor`] ended the run, for this reason.
     #[error("{0}")]
     Ended(String),
+    /// A run that another machine made for this one ended otherwise here.
+    #[error(
+        "a run on one of the farm's cores differs from the same run here, so either the build is not \
+         deterministic or a worker is faulty; try it without --farm"
+    )]
+    DiffersElsewhere,
     /// The trace could not be written.
     #[error("cannot write the trace: {0}")]
     Trace(std::io::Error),

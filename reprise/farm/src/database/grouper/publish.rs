@@ -5,8 +5,8 @@ use crate::api::{Ending, FarmId, FindingSummary, Priority};
 use crate::database::sql::{Json, Packed, values};
 use crate::database::state::{JobKind, is_unfinished_run};
 use crate::database::transaction::Transaction;
-use crate::database::{Error, compaction, tracking};
-use reprise_campaign::Finding;
+use crate::database::{Error, compaction, read, tracking};
+use reprise_campaign::{Finding, Report};
 use reprise_plan::{Plan, Seed};
 
 /// A page takes some hundreds of kilobytes.
@@ -93,12 +93,28 @@ pub(super) fn publish(
     if is_final {
         drop_unwanted_diagrams(tx, id, &findings);
         compaction::compact(tx.sql, id, tx.campaigns[&id].last_serial(id))?;
+        let has_passed = findings.is_empty() && has_reached_its_goal(tx, id)?;
         let progress = tx.campaigns.row(id);
-        (progress.finished, progress.claim) = (Some(tx.now), None);
+        (progress.finished, progress.claim, progress.has_passed) = (Some(tx.now), None, has_passed);
         let (checked, failed) = (progress.seeds_checked, progress.seeds_failed);
         tracing::info!(campaign = %id, checked, failed, findings = findings.len(), "finished");
     }
     Ok(())
+}
+
+/// Judges a campaign that has no finding, as its hunt will.
+fn has_reached_its_goal(tx: &mut Transaction<'_>, id: FarmId) -> Result<bool, Error> {
+    let progress = &tx.campaigns[&id];
+    if !matches!(progress.ending, Some(Ending::Complete | Ending::Limit)) {
+        return Ok(false);
+    }
+    let asked = tx.sql.later("SELECT catalog, goal FROM campaigns WHERE id = $1", values![id]);
+    let rechecks = tx.sql.later("SELECT recheck FROM rechecks WHERE campaign = $1", values![id]);
+    let totals = read::tally(tx.sql, id)?.totals;
+    let (Json(catalog), Json(goal)) = asked.one()?;
+    let rechecks = rechecks.rows()?.into_iter().map(|Json(it)| it).collect();
+    let report = Report::without_findings(progress.build.clone(), catalog, goal, totals, rechecks);
+    Ok(report.shortfall().is_none())
 }
 
 /// Ends a campaign whose failures cannot be grouped. They stay on record.

@@ -63,7 +63,7 @@ impl Database {
         }
         if progress.finished.is_some() {
             if !listing.members.is_empty() && !progress.system.is_empty() {
-                listing.lacks_build |= !self.has_parts(progress.build.as_str())?;
+                listing.lacks_build |= !self.read_parts(progress.build.as_str(), drop)?;
             }
             problems.extend(listing.problems(&failing));
             problems.extend(skipped(&progress, &checked, listing.lost_until));

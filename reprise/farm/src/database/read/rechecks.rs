@@ -4,28 +4,27 @@
 //!
 //! This may read a long history, so it is done before the write lock is taken.
 
-use crate::api::{FarmId, Source, Submission, is_shallow};
-use crate::database::Error;
+use crate::api::{DAY, FarmId, Source, Submission, is_shallow};
 use crate::database::grouper::from_gaps;
 use crate::database::sql::{Json, Packed, Sql, values};
-use crate::database::tracking::verified_fix;
+use crate::database::state::millis;
+use crate::database::tracking::{lacking_their_fixes, verified_fix};
+use crate::database::{Error, Settings};
 use reprise_campaign::recheck::{Occurrence, RecordedFailures};
 use reprise_campaign::{Finding, Goal, Recheck, RecheckTask};
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FindingId;
 use reprise_plan::{Catalog, Plan, Seed};
-use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The farm adds so many of its own findings to a campaign, open or closed, whatever their size.
 const ALWAYS_ADDED: usize = 64;
-/// Those of other branches have places of their own, since such a branch may just have been merged.
-const ELSEWHERE_MAX: usize = 64;
 /// It adds further open ones up to this size. Tasks are written under the lock.
 const ADDED_BYTES_MAX: usize = 16 << 20;
 const TOO_MANY: &str = "too many findings are open for one hunt, so this one was not run, and \
-                        others may not have been; close those that are fixed with `verify`";
+                        others may not have been; close those that are fixed with `verify`, or \
+                        leave out those of old branches with `farm serve --branch-life`";
 /// A finding's plan and sample come from so many of its latest occurrences.
 const OCCURRENCES_MAX: usize = 20;
 /// A deeper task could not be read within a worker's reply. Earlier versions stored such plans.
@@ -50,14 +49,11 @@ struct OwnFinding {
     campaigns: Vec<FarmId>,
     /// The latest that has rechecked it since, if any has.
     rechecked_in: Option<FarmId>,
-    /// Whether it has shown only on branches that this build does not come from. CI hunts every pull
-    /// request as one user, and nobody verifies the fix of a bug that was never merged.
-    is_elsewhere: bool,
 }
 
 impl OwnFinding {
     fn new(id: FindingId, campaigns: Vec<FarmId>) -> OwnFinding {
-        OwnFinding { id, campaigns, rechecked_in: None, is_elsewhere: false }
+        OwnFinding { id, campaigns, rechecked_in: None }
     }
 }
 
@@ -65,13 +61,13 @@ pub(crate) fn due_rechecks(
     sql: &mut Sql,
     owner: &str,
     submission: &Submission,
+    settings: &Settings,
 ) -> Result<Vec<DueRecheck>, Error> {
     let Submission { goal, catalog, build_id, rechecks, source, .. } = submission;
     let mut submitted = BTreeMap::from_iter(rechecks.iter().map(|it| (it.finding.id.clone(), it)));
     let (mut due, mut added, mut bytes, mut is_cut_short) = (Vec::new(), 0, 0, false);
-    let mut from_elsewhere = 0;
     let mut findings =
-        if goal.recheck { own_findings(sql, owner, submission)? } else { Vec::new() };
+        if goal.recheck { own_findings(sql, owner, submission, settings)? } else { Vec::new() };
     if let Some(Source { branch, is_standing: true, .. }) = source {
         let mut of_branch = open_findings(sql, (&catalog.system, branch))?;
         of_branch.retain(|it| findings.iter().all(|own| own.id != it.id));
@@ -85,7 +81,7 @@ pub(crate) fn due_rechecks(
         let (seen_in, finding) = (own.campaigns[0], own.id.clone());
         let submitted = submitted.remove(&finding);
         let is_added = submitted.is_none();
-        if is_added && (is_cut_short || (own.is_elsewhere && from_elsewhere >= ELSEWHERE_MAX)) {
+        if is_added && is_cut_short {
             continue;
         }
         let task = match (submitted, task(sql, &own)) {
@@ -109,7 +105,7 @@ pub(crate) fn due_rechecks(
         let mut task = task.ok_or("its record cannot be read, or is nested too deeply");
         if let (Ok(task @ RecheckTask { gone_on: None, .. }), Some(source)) = (&mut task, source)
             && task.seen_on.iter().all(|(build, _)| build != build_id)
-            && let Some(fixed_on) = verified_fix(sql, (&catalog.system, &finding), seen_in, source)?
+            && let Some(fixed_on) = verified_fix(sql, (catalog, &finding), seen_in, source)?
         {
             task.close(fixed_on);
         }
@@ -125,7 +121,6 @@ pub(crate) fn due_rechecks(
                 continue;
             }
             added += 1;
-            from_elsewhere += usize::from(own.is_elsewhere);
             bytes += serde_json::to_vec(&task).expect("a task is plain data").len();
             let fits =
                 rechecks.len() + added <= Submission::RECHECKS_MAX && bytes <= ADDED_BYTES_MAX;
@@ -146,24 +141,31 @@ pub(crate) fn due_rechecks(
 }
 
 /// Those of this system: the open before the closed, and then the longest without a recheck first.
-/// Those of other branches come last.
 fn own_findings(
     sql: &mut Sql,
     owner: &str,
     Submission { catalog, source, .. }: &Submission,
+    settings: &Settings,
 ) -> Result<Vec<OwnFinding>, Error> {
+    let last_old: FarmId = match settings.branch_life {
+        Some(life) => {
+            let day = (super::farm(sql)?.1 - millis(life)) / 1000 / DAY;
+            sql.one("SELECT coalesce(max(campaign), 0) FROM history WHERE day < $1", values![day])?
+        }
+        None => FarmId(0),
+    };
     let query = "SELECT findings.id, campaign, coalesce((
                      SELECT max(made.campaign) FROM rechecks AS made
                      JOIN campaigns AS later ON later.id = made.campaign
                      WHERE made.finding = findings.id AND seen_in = findings.campaign
                          AND later.owner = $2 AND recheck LIKE '%\"error\":null}'), 0),
                      CASE WHEN branch IN ('', $3) OR branch IN (SELECT branch FROM followed)
-                         THEN '' ELSE revision END
+                         OR campaign > $4 THEN '' ELSE revision END
                  FROM findings JOIN campaigns ON campaigns.id = campaign
                  WHERE findings.system = $1 AND owner = $2 ORDER BY campaign DESC";
     let branch = source.as_ref().map_or("", |it| &it.branch);
     let rows: Vec<(String, FarmId, FarmId, String)> =
-        sql.rows(query, values![&*catalog.system, owner, branch])?;
+        sql.rows(query, values![&*catalog.system, owner, branch, last_old])?;
     let history =
         source.as_ref().map(|it| BTreeSet::from_iter(it.ancestors.iter().chain([&it.commit.id])));
     let is_here = |commit: &String| {
@@ -171,7 +173,7 @@ fn own_findings(
     };
     let here = BTreeSet::from_iter(rows.iter().filter(|it| is_here(&it.3)).map(|it| it.0.clone()));
     let (mut findings, mut is_same_system) = (BTreeMap::<_, OwnFinding>::new(), BTreeMap::new());
-    for (name, campaign, rechecked_in, _) in rows {
+    for (name, campaign, rechecked_in, _) in rows.into_iter().filter(|it| here.contains(&it.0)) {
         if findings.get(&name).is_some_and(|it| it.campaigns.len() == OCCURRENCES_MAX) {
             continue;
         }
@@ -181,11 +183,8 @@ fn own_findings(
         }
         if is_same_system[&campaign] {
             let rechecked_in = Some(rechecked_in).filter(|it| it.0 > 0);
-            let new = OwnFinding {
-                rechecked_in,
-                is_elsewhere: !here.contains(&name),
-                ..OwnFinding::new(FindingId(name.clone()), vec![])
-            };
+            let new =
+                OwnFinding { rechecked_in, ..OwnFinding::new(FindingId(name.clone()), vec![]) };
             findings.entry(name).or_insert(new).campaigns.push(campaign);
         }
     }
@@ -195,10 +194,7 @@ fn own_findings(
     let latest = findings.iter().filter_map(|it| Some(i64::from(it.rechecked_in?.0)));
     let closed: Vec<(FarmId, String)> = sql.rows(query, values![Vec::from_iter(latest)])?;
     let closed = BTreeSet::from_iter(closed.iter().map(|(campaign, id)| (Some(*campaign), id)));
-    findings.sort_by_key(|it| {
-        let age = it.is_elsewhere.then_some(Reverse(it.campaigns[0]));
-        (age, closed.contains(&(it.rechecked_in, &it.id.0)), it.rechecked_in)
-    });
+    findings.sort_by_key(|it| (closed.contains(&(it.rechecked_in, &it.id.0)), it.rechecked_in));
     Ok(findings)
 }
 
@@ -210,8 +206,11 @@ pub(crate) fn catalog(sql: &mut Sql, campaign: FarmId) -> Result<Catalog, Error>
 fn open_findings(sql: &mut Sql, branch: (&str, &str)) -> Result<Vec<OwnFinding>, Error> {
     let query = "SELECT id FROM tracked_findings WHERE system = $1 AND branch = $2 AND closed = 0
                  ORDER BY recency DESC LIMIT $3";
+    let mut ids = sql.rows(query, values![branch.0, branch.1, Submission::RECHECKS_MAX])?;
+    // The tracker is about to open these again.
+    ids.extend(lacking_their_fixes(sql, branch)?.into_iter().map(|id| id.0));
     let mut findings = Vec::new();
-    for id in sql.rows(query, values![branch.0, branch.1, Submission::RECHECKS_MAX])? {
+    for id in ids {
         findings.push(on_branch(sql, branch, FindingId(id))?);
     }
     findings.retain(|it| !it.campaigns.is_empty());

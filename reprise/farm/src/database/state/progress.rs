@@ -60,6 +60,9 @@ pub struct Progress {
     /// Whether a late result has changed it after it had finished.
     #[serde(default)]
     pub reopened: bool,
+    /// Whether its results are final, and make a pass.
+    #[serde(default)]
+    pub has_passed: bool,
 
     /// Each of the goal's seeds is either here, or leased, or checked.
     pub unissued: RangeSet<u64>,
@@ -176,6 +179,7 @@ impl Progress {
             ending: None,
             finished: None,
             reopened: false,
+            has_passed: false,
             unissued: [goal.seeds.numbers()].into(),
             seeds_leased: 0,
             seeds_checked: 0,
@@ -323,7 +327,7 @@ impl Progress {
     /// Has it grouped, and finished, again after a late failure. The time between is not counted.
     pub fn reopen(&mut self, now: i64) {
         if let Some(finished) = self.finished.take() {
-            self.reopened = true;
+            (self.reopened, self.has_passed) = (true, false);
             self.started = self.started.map(|started| started + now - finished);
         }
     }
@@ -456,6 +460,7 @@ impl Progress {
             ending: self.ending,
             finished: self.finished.is_some(),
             reopened: self.reopened,
+            passed: self.has_passed,
             guided_runs: self.guided_runs,
             seeds_failed: self.seeds_failed,
             findings: self.findings,

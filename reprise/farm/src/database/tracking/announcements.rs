@@ -36,8 +36,11 @@ pub struct Announcement {
 impl Tracker<'_> {
     pub(super) fn announce(&mut self, event: Event, finding: &TrackedFinding) -> Result<(), Error> {
         if self.announces {
-            let next = "UPDATE tracker SET announced = announced + 1 RETURNING announced";
-            let id: u64 = self.sql.one(next, values![])?;
+            // It follows the clock, so that a restored database uses none again. JavaScript can hold it.
+            let by_clock = self.now * 1_000_000 + fastrand::i64(0..500_000);
+            let next = "UPDATE tracker SET announced = 1 + CASE WHEN announced < $1 THEN $1 ELSE announced END
+                        RETURNING announced";
+            let id: u64 = self.sql.one(next, values![by_clock])?;
             let text = text(event, finding);
             let body = json!({ "id": id, "at": self.now, "event": event, "text": text, "finding": finding });
             self.sql

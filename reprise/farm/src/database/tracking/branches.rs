@@ -3,6 +3,7 @@
 //! Every coordinator does this, with no lock. Each step follows from one snapshot, and is harmless when
 //! it is repeated or late: a hunt's key says what it is for, and one that is outdated stays so.
 
+use super::commits::Commits;
 use super::row::Row;
 use crate::api::{
     Commit, FarmId, FollowedBranch, Key, Priority, Role, Source, Submission, TokenInfo,
@@ -21,6 +22,7 @@ const KEY: &str = "standing/";
 pub(super) struct Branch {
     pub system: String,
     pub name: String,
+    package: String,
     /// The campaign by which somebody asked for that.
     model: (FarmId, Progress),
     pub head: Option<Head>,
@@ -42,34 +44,33 @@ pub(in crate::database) fn note_source(
     Submission { key, build_id, catalog, source, .. }: &Submission,
 ) -> Result<Option<Source>, Error> {
     let (system, branch) = (&*catalog.system, Source::branch_of(source));
-    let mut source = source.clone().map(|it| Source { ancestors: Vec::new(), ..it });
-    if let Some(Source { commit, is_standing, .. }) = source.as_mut().filter(|_| !branch.is_empty())
-    {
-        // A commit's build is replaced only once it has been deleted.
-        sql.change(
-            "INSERT INTO commits VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT (system, branch, id)
-             DO UPDATE SET build = $5, campaign = $6
-             WHERE NOT EXISTS (SELECT 1 FROM builds WHERE builds.id = commits.build)",
-            values![system, branch, &*commit.id, commit.time, build_id.as_str(), campaign],
-        );
-        // It keeps its place, though a shallow clone may give it another time.
-        let query = "SELECT time FROM commits WHERE system = $1 AND branch = $2 AND id = $3";
-        commit.time = sql.one(query, values![system, branch, &*commit.id])?;
-        if *is_standing && !key.0.starts_with(KEY) {
-            let query = "SELECT owner FROM followed JOIN campaigns ON id = model
-                         WHERE followed.system = $1 AND followed.branch = $2 AND owner <> $3";
-            if let Some(other) = sql.maybe::<String>(query, values![system, branch, owner])? {
+    let Some(mut source) = source.clone() else { return Ok(None) };
+    if !branch.is_empty() {
+        source.commit.time = Commits::of(catalog, branch).add(sql, &source, build_id, campaign)?;
+    }
+    if source.is_standing && !key.0.starts_with(KEY) {
+        let query = "SELECT owner, catalog FROM followed JOIN campaigns ON id = model
+                     WHERE followed.system = $1 AND followed.branch = $2";
+        match sql.maybe::<(String, Json<Catalog>)>(query, values![system, branch])? {
+            Some((other, _)) if other != owner => {
                 return Err(Error::Forbidden(format!(
                     "{other} follows {branch}; they or an admin must first `farm unfollow` it"
                 )));
             }
-            sql.change(
-                "INSERT INTO followed VALUES ($1, $2, $3) ON CONFLICT (system, branch) DO UPDATE SET model = $3",
-                values![system, branch, campaign],
-            );
+            Some((_, Json(other))) if !other.is_of_same_system(catalog) => {
+                return Err(Error::Invalid(format!(
+                    "{branch} is followed for another package whose system is called {system}; \
+                     rename one of the systems, or first `farm unfollow` it"
+                )));
+            }
+            _ => sql.change(
+                "INSERT INTO followed VALUES ($1, $2, $3, $4)
+                 ON CONFLICT (system, branch) DO UPDATE SET model = $3, package = $4",
+                values![system, branch, campaign, Commits::of(catalog, branch).package],
+            ),
         }
     }
-    Ok(source)
+    Ok(Some(Source { ancestors: Vec::new(), ..source }))
 }
 
 /// Every branch that is followed.
@@ -77,7 +78,7 @@ pub(in crate::database) fn followed(sql: &mut Sql) -> Result<Vec<FollowedBranch>
     let query =
         "SELECT count(*) FROM tracked_findings WHERE branch = $1 AND system = $2 AND closed = 0";
     let all = Branch::all(sql)?;
-    let view = |Branch { system, name, model, head }| {
+    let view = |Branch { system, name, model, head, .. }| {
         Ok(FollowedBranch {
             findings_open: sql.one(query, values![&*name, &*system])?,
             system,
@@ -92,12 +93,11 @@ pub(in crate::database) fn followed(sql: &mut Sql) -> Result<Vec<FollowedBranch>
 
 impl Branch {
     fn all(sql: &mut Sql) -> Result<Vec<Branch>, Error> {
-        let query =
-            "SELECT system, branch, model, state FROM followed JOIN progress ON campaign = model
-                     ORDER BY system, branch";
+        let query = "SELECT system, branch, package, model, state FROM followed
+                     JOIN progress ON campaign = model ORDER BY system, branch";
         let mut all = Vec::new();
-        for (system, name, model, Json(progress)) in sql.rows(query, values![])? {
-            let mut branch = Branch { system, name, model: (model, progress), head: None };
+        for (system, name, package, model, Json(progress)) in sql.rows(query, values![])? {
+            let mut branch = Branch { system, name, package, model: (model, progress), head: None };
             branch.head = branch.read_head(sql)?;
             all.push(branch);
         }
@@ -105,22 +105,23 @@ impl Branch {
     }
 
     fn read_head(&self, sql: &mut Sql) -> Result<Option<Head>, Error> {
-        let query =
-            "SELECT commits.id, time, build, campaign FROM commits JOIN builds ON builds.id = build
-                     WHERE system = $1 AND branch = $2 ORDER BY time DESC, commits.id DESC LIMIT 1";
-        let Some((id, time, build, campaign)) =
-            sql.maybe(query, values![&*self.system, &*self.name])?
-        else {
+        let Some((commit, build, campaign)) = self.commits().built(sql, i64::MAX, 1)?.pop() else {
             return Ok(None);
         };
         let standing = match &self.model.1.source {
-            Some(source) if source.commit.id == id => Some(self.model.0),
+            Some(source) if source.commit.id == commit.id && campaign <= self.model.0 => {
+                Some(self.model.0)
+            }
             _ => {
                 let query = "SELECT id FROM campaigns WHERE owner = $1 AND key = $2";
                 sql.maybe(query, values![self.owner(), &*self.key(campaign)])?
             }
         };
-        Ok(Some(Head { commit: Commit { time, id }, build, campaign, standing }))
+        Ok(Some(Head { commit, build, campaign, standing }))
+    }
+
+    pub fn commits(&self) -> Commits<'_> {
+        Commits { system: &self.system, branch: &self.name, package: &self.package }
     }
 
     pub fn owner(&self) -> &str {
@@ -165,6 +166,7 @@ impl Branch {
                 commit,
                 is_modified: false,
                 is_standing: true,
+                is_reset: false,
                 ancestors: Vec::new(),
             }),
         })

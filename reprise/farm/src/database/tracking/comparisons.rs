@@ -8,6 +8,7 @@ use crate::database::sql::{Json, Sql, values};
 use crate::database::state::JobKind;
 use crate::database::{Database, Error, read};
 use reprise_driver::runner::BuildId;
+use std::collections::BTreeSet;
 
 /// The most that are under way for one branch. Each may take some core-minutes.
 const UNDER_WAY_MAX: usize = 8;
@@ -38,17 +39,19 @@ impl Database {
             let query = "SELECT state FROM tracked_findings
                          WHERE branch = $1 AND system = $2 AND closed = 0 ORDER BY recency DESC";
             let rows = Row::read(sql, query, values![&*branch.name, &*branch.system])?;
-            let action = |row| Ok((next_action(sql, head, &row)?, row));
+            let action = |row| Ok((next_action(sql, (branch, head), &row)?, row));
             let actions = rows.into_iter().map(action).collect::<Result<Vec<_>, Error>>()?;
             Ok((read::farm(sql)?.1 / 1000, actions))
         })?;
         let mut under_way = actions.iter().filter(|it| matches!(it.0, Action::Wait)).count();
+        let open = BTreeSet::from_iter(actions.iter().map(|it| it.1.finding.summary.id.clone()));
         let mut result = Ok(());
         for (action, row) in actions {
             let is_settled =
                 matches!(action, Action::Wait | Action::Compare(..) | Action::Announce);
-            if !is_settled || !row.clone().take_news(now).is_empty() {
-                self.conclude(&row, &action)?;
+            let has_lost_twin = row.finding.twin.as_ref().is_some_and(|it| !open.contains(it));
+            if !is_settled || has_lost_twin || !row.clone().take_news(now).is_empty() {
+                self.conclude(branch, &row, &action)?;
             }
             if let Action::Compare(commit, build, is_later) = action
                 && under_way < UNDER_WAY_MAX
@@ -61,14 +64,17 @@ impl Database {
     }
 
     /// The row may have changed since it was read, so each conclusion is checked against it again.
-    fn conclude(&self, read: &Row, action: &Action) -> Result<(), Error> {
+    fn conclude(&self, branch: &Branch, read: &Row, action: &Action) -> Result<(), Error> {
         self.tracking(|tracker| {
             let mut others = tracker.rows_of(&read.finding.summary.id)?;
             others.retain(|it| it.finding.system == read.finding.system);
             let own = others.extract_if(.., |it| it.finding.branch == read.finding.branch).next();
             let Some(mut row) = own else { return Ok(()) };
             match action {
-                Action::Close(commit) if row.may_be_fixed_by(commit) => {
+                Action::Close(commit)
+                    if row.may_be_fixed_by(commit)
+                        && branch.commits().find(tracker.sql, commit)?.is_some() =>
+                {
                     let verified_on = Some((row.finding.branch.clone(), commit.clone()));
                     row.finding.fix =
                         Some(Fix { at: tracker.now, verified_on, after: tracker.latest });
@@ -103,9 +109,7 @@ impl Database {
         let (Branch { system, name, .. }, id) = (branch, &row.finding.summary.id);
         let example = row.example.unwrap_or(row.finding.summary.campaign);
         let task = self.pool.read(|sql| {
-            let query =
-                "SELECT campaign FROM commits WHERE system = $1 AND branch = $2 AND id = $3";
-            let other = sql.one(query, values![&**system, &**name, &*commit.id])?;
+            let Some((.., other)) = branch.commits().find(sql, &commit)? else { return Ok(None) };
             // Another package may give its system the same name, and would pass every plan.
             match read::catalog(sql, example)?.is_of_same_system(&read::catalog(sql, other)?) {
                 true => read::finding_on_branch(sql, (system, name), id, example, is_later),
@@ -145,7 +149,11 @@ fn first_seen(row: &Row) -> Option<&Commit> {
     row.finding.seen_on.as_ref().map(|(first, _)| first)
 }
 
-fn next_action(sql: &mut Sql, head: &Head, row: &Row) -> Result<Action, Error> {
+fn next_action(
+    sql: &mut Sql,
+    (branch, head): (&Branch, &Head),
+    row: &Row,
+) -> Result<Action, Error> {
     let (finding, may_be_fixed) = (&row.finding, row.may_be_fixed_by(&head.commit));
     // Only a shrunk plan tells one bug from another.
     let needs_cause = finding.cause.is_none() && row.example.is_some();
@@ -169,7 +177,7 @@ fn next_action(sql: &mut Sql, head: &Head, row: &Row) -> Result<Action, Error> {
         _ => {}
     }
     if needs_cause {
-        let earlier = earlier_commits(sql, row, first)?;
+        let earlier = earlier_commits(sql, branch, row, first)?;
         let known =
             |commit: &Commit| answers.iter().rfind(|it| it.commit.id == commit.id)?.presence;
         let known =
@@ -194,7 +202,9 @@ fn next_action(sql: &mut Sql, head: &Head, row: &Row) -> Result<Action, Error> {
 fn answers(sql: &mut Sql, Row { finding, .. }: &Row) -> Result<Vec<Answer>, Error> {
     let query = "SELECT revision, time, is_later, presence,
                      (SELECT count(*) FROM jobs WHERE jobs.campaign = comparisons.campaign)
-                 FROM comparisons WHERE finding = $1 AND system = $2 AND branch = $3 ORDER BY campaign";
+                 FROM comparisons WHERE finding = $1 AND system = $2 AND branch = $3
+                 AND EXISTS (SELECT 1 FROM commits WHERE system = $2 AND branch = $3 AND id = revision)
+                 ORDER BY campaign";
     let answer =
         |(id, time, is_later, Json(presence), has_jobs): (_, _, _, Json<Option<_>>, bool)| Answer {
             commit: Commit { time, id },
@@ -208,18 +218,13 @@ fn answers(sql: &mut Sql, Row { finding, .. }: &Row) -> Result<Vec<Answer>, Erro
 /// Those whose builds are here, the latest first. A bug that has come back did so after its fix.
 fn earlier_commits(
     sql: &mut Sql,
+    branch: &Branch,
     row: &Row,
     first: &Commit,
 ) -> Result<Vec<(Commit, BuildId)>, Error> {
-    let query = "SELECT commits.id, time, build FROM commits JOIN builds ON builds.id = build
-                 WHERE system = $1 AND branch = $2 AND time <= $3
-                 ORDER BY time DESC, commits.id DESC LIMIT $4";
-    let rows = sql.rows(
-        query,
-        values![&*row.finding.system, &*row.finding.branch, first.time, COMMITS_MAX],
-    )?;
+    let built = branch.commits().built(sql, first.time, COMMITS_MAX)?;
     let is_candidate = |it: &Commit| it < first && Some(it) >= row.good_on.as_ref();
-    let commits = rows.into_iter().map(|(id, time, build)| (Commit { time, id }, build));
+    let commits = built.into_iter().map(|(commit, build, _)| (commit, build));
     Ok(commits.filter(|it| is_candidate(&it.0)).collect())
 }
 

@@ -7,6 +7,7 @@
 mod announcements;
 mod bisection;
 mod branches;
+mod commits;
 mod comparisons;
 mod read;
 mod row;
@@ -14,6 +15,7 @@ mod sightings;
 
 pub use announcements::Announcement;
 pub(super) use branches::{followed, note_source};
+pub(super) use commits::lacking_their_fixes;
 pub(super) use read::{latest_findings, verified_fix};
 
 use crate::api::{FarmId, FindingChange, TrackedFinding};
@@ -140,6 +142,7 @@ impl Tracker<'_> {
     /// Writes a row, and announces whatever is new in it.
     fn save(&mut self, mut row: Row) -> Result<(), Error> {
         if self.is_followed(&row.finding) {
+            row.find_twin(self.sql)?;
             for event in row.take_news(self.now) {
                 self.announce(event, &row.finding)?;
             }

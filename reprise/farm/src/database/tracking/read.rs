@@ -1,5 +1,6 @@
 //! Lists of findings and campaigns, and trends.
 
+use super::commits::Commits;
 use super::row::Row;
 use crate::api::{
     Commit, DAY, Day, FarmId, Filter, FindingSummary, Fix, Listing, Source, Status, TrackedFinding,
@@ -10,6 +11,7 @@ use crate::database::{Database, Error, read};
 use reprise_campaign::Label;
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FindingId;
+use reprise_plan::Catalog;
 use std::collections::BTreeSet;
 
 const PAGE: usize = 100;
@@ -142,7 +144,7 @@ pub(in crate::database) fn latest_findings(sql: &mut Sql) -> Result<Vec<FindingS
 /// and if this source has that fix.
 pub(in crate::database) fn verified_fix(
     sql: &mut Sql,
-    (system, id): (&str, &FindingId),
+    (catalog, id): (&Catalog, &FindingId),
     seen_in: FarmId,
     source: &Source,
 ) -> Result<Option<BuildId>, Error> {
@@ -154,13 +156,12 @@ pub(in crate::database) fn verified_fix(
             // An unpushed commit may be later, and yet be on top of an earlier one.
             || (!source.is_modified && source.branch == branch && source.commit >= *fix)
     };
-    for row in Row::read(sql, query, values![&*id.0, system])? {
+    for row in Row::read(sql, query, values![&*id.0, &*catalog.system])? {
         if let Some(Fix { verified_on: Some((branch, fix)), after, .. }) = row.finding.fix
             && seen_in <= after
             && has(&branch, &fix)
         {
-            let query = "SELECT build FROM commits WHERE system = $1 AND branch = $2 AND id = $3";
-            return sql.maybe(query, values![system, &*branch, &*fix.id]);
+            return Ok(Commits::of(catalog, &branch).find(sql, &fix)?.map(|(_, build, _)| build));
         }
     }
     Ok(None)

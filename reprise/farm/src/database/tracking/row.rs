@@ -58,7 +58,7 @@ pub(super) struct Sighting<'a> {
 impl Row {
     pub fn new(seen: &Sighting<'_>, summary: FindingSummary) -> Row {
         let (system, branch) = (seen.system.into(), seen.branch.into());
-        let (seen_on, cause, unproven_on, fix, owner, muted_until) = Default::default();
+        let (seen_on, cause, twin, unproven_on, fix, owner, muted_until) = Default::default();
         let finding = TrackedFinding {
             summary,
             system,
@@ -66,6 +66,7 @@ impl Row {
             opened: seen.at,
             seen_on,
             cause,
+            twin,
             unproven_on,
             fix,
             owner,
@@ -82,9 +83,7 @@ impl Row {
     pub fn write(&self, sql: &mut Sql) {
         let TrackedFinding { summary, system, branch, opened, fix, owner, muted_until, .. } =
             &self.finding;
-        let FindingSummary { id, property, symptom, .. } = summary;
-        let words: String =
-            format!("{id} {property} {symptom}").to_lowercase().chars().take(300).collect();
+        let (id, words) = (&summary.id, summary.id.0.to_lowercase() + &self.symptom_words());
         let closed = fix.as_ref().map_or(0, |fix| fix.at * 1000);
         let muted_until = muted_until.unwrap_or(0) * 1000;
         sql.change(
@@ -104,6 +103,40 @@ impl Row {
                 Json(self)
             ],
         );
+    }
+
+    fn symptom_words(&self) -> String {
+        let FindingSummary { property, symptom, .. } = &self.finding.summary;
+        format!(" {property} {symptom}").to_lowercase().chars().take(300).collect()
+    }
+
+    /// A bug whose recheck passes by luck gets a second name when a search meets it again. So a finding
+    /// is no news while an earlier one with its symptom is open, unless it turns out to be younger than
+    /// that one's last sighting. On any one build, the two would have been one finding.
+    pub fn find_twin(&mut self, sql: &mut Sql) -> Result<(), Error> {
+        self.finding.twin = None;
+        // Only one that has a shrunk plan is bisected.
+        if self.told.is_open || self.finding.fix.is_some() || self.example.is_none() {
+            return Ok(());
+        }
+        let TrackedFinding { summary, system, branch, seen_on, cause, .. } = &self.finding;
+        let Some((first, _)) = seen_on.as_ref().filter(|_| summary.kind.is_bug()) else {
+            return Ok(());
+        };
+        let is_twin = |Row { finding: other, told, .. }: &Row| {
+            (told.is_open || other.muted_until.is_some())
+                && (other.summary.kind, &other.summary.symptom) == (summary.kind, &summary.symptom)
+                && !other.summary.ignored
+                && other.seen_on.as_ref().is_some_and(|(its_first, its_last)| {
+                    its_first < first && cause.as_ref().is_none_or(|it| it.first_bad <= *its_last)
+                })
+        };
+        let query = "SELECT state FROM tracked_findings WHERE branch = $1 AND system = $2
+                     AND closed = 0 AND id <> $3 AND words = lower(id) || $4 ORDER BY opened";
+        let values = values![&**branch, &**system, &*summary.id.0, &*self.symptom_words()];
+        let twin = Row::read(sql, query, values)?.into_iter().find(is_twin);
+        self.finding.twin = twin.map(|it| it.finding.summary.id);
+        Ok(())
     }
 
     pub fn recency(&self) -> i64 {
@@ -176,7 +209,9 @@ impl Row {
     pub fn take_news(&mut self, now: i64) -> Vec<Event> {
         let (TrackedFinding { summary, opened, cause, fix, owner, muted_until, .. }, told) =
             (&self.finding, &self.told);
-        let is_ready = !summary.ignored && (summary.shrunk || now - opened >= WAIT_FOR_SHRINKING);
+        let is_ready = !summary.ignored
+            && self.finding.twin.is_none()
+            && (summary.shrunk || now - opened >= WAIT_FOR_SHRINKING);
         if muted_until.is_some() || !(told.is_open || (is_ready && fix.is_none())) {
             return Vec::new();
         }

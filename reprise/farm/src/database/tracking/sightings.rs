@@ -1,7 +1,7 @@
 //! Takes a campaign into the history, and its findings and rechecks into their rows.
 
-use super::Tracker;
 use super::row::{Row, Sighting};
+use super::{Tracker, lacking_their_fixes};
 use crate::api::{DAY, Ending, FarmId, FindingSummary, Fix, Source};
 use crate::database::sql::{Json, values};
 use crate::database::state::Progress;
@@ -17,6 +17,12 @@ impl Tracker<'_> {
             return Ok(());
         }
         let (day, cpu) = (progress.submitted / 1000 / DAY, progress.cpu.as_secs());
+        let query = "SELECT count(*) FROM history WHERE campaign = $1";
+        if source.as_ref().is_some_and(|it| it.is_standing)
+            && !self.sql.one::<bool>(query, values![campaign])?
+        {
+            self.reopen_those_without_fixes(system, branch)?;
+        }
         self.sql.change(
             "INSERT INTO history VALUES ($1, $2, $3, $4, $5, $6, $7)
              ON CONFLICT (campaign) DO UPDATE SET outcome = $6, cpu = $7",
@@ -42,6 +48,20 @@ impl Tracker<'_> {
         }
         let mut changed = rows.into_iter().filter(|(key, row)| read.get(key) != Some(row));
         changed.try_for_each(|(_, row)| self.save(row))
+    }
+
+    /// A followed branch needs fixes of its own. It gets a new standing hunt whenever it comes to be
+    /// followed, and whenever it loses a commit.
+    fn reopen_those_without_fixes(&mut self, system: &str, branch: &str) -> Result<(), Error> {
+        for id in lacking_their_fixes(self.sql, (system, branch))? {
+            let query =
+                "SELECT state FROM tracked_findings WHERE id = $1 AND system = $2 AND branch = $3";
+            for mut row in Row::read(self.sql, query, values![&*id.0, system, branch])? {
+                row.finding.fix = None;
+                self.save(row)?;
+            }
+        }
+        Ok(())
     }
 
     fn take_findings(&mut self, seen: &Sighting<'_>, rows: &mut Rows) -> Result<(), Error> {
@@ -108,7 +128,8 @@ fn outcome(progress: &Progress) -> &'static str {
     match progress.ending {
         _ if progress.finished.is_none() => "running",
         _ if progress.findings > 0 || progress.seeds_failed > 0 => "failed",
-        Some(Ending::Complete | Ending::Limit) => "passed",
+        _ if progress.has_passed => "passed",
+        Some(Ending::Complete | Ending::Limit) => "finished",
         _ => "stopped",
     }
 }

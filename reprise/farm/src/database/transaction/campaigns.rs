@@ -21,7 +21,7 @@ impl Database {
             let started = started(sql);
             sql.flush()?;
             match started.rows()?.is_empty() {
-                true => read::due_rechecks(sql, owner, submission),
+                true => read::due_rechecks(sql, owner, submission, &self.settings),
                 false => Ok(Vec::new()),
             }
         })?;

@@ -70,14 +70,16 @@ CREATE TABLE commits (
     time     BIGINT NOT NULL,
     build    TEXT NOT NULL,
     campaign BIGINT NOT NULL,
-    PRIMARY KEY (system, branch, id)
+    package  TEXT NOT NULL,
+    PRIMARY KEY (system, branch, id, package)
 );
-CREATE INDEX commits_by_time ON commits (system, branch, time, id);
+CREATE INDEX commits_by_time ON commits (system, branch, package, time, id);
 
 CREATE TABLE followed (
-    system TEXT NOT NULL,
-    branch TEXT NOT NULL,
-    model  BIGINT NOT NULL,
+    system  TEXT NOT NULL,
+    branch  TEXT NOT NULL,
+    model   BIGINT NOT NULL,
+    package TEXT NOT NULL,
     PRIMARY KEY (system, branch)
 );
 

@@ -7,6 +7,7 @@ UPDATE farm SET layout = 10;
 DROP TABLE IF EXISTS ledger;
 DROP TABLE IF EXISTS parts;
 DROP TABLE IF EXISTS store;
+DROP TABLE IF EXISTS stamps;
 DROP TABLE IF EXISTS corpus_news;
 DROP TABLE IF EXISTS uncut_builds;
 
@@ -26,6 +27,7 @@ CREATE TABLE chunks (
     bytes   BIGINT NOT NULL,
     expires BIGINT NOT NULL,
     owner   TEXT NOT NULL,
+    written BIGINT NOT NULL,
     data    BYTEA NOT NULL
 );
 CREATE INDEX chunks_by_digest ON chunks (digest);
@@ -46,6 +48,12 @@ CREATE TABLE store (
     folder   TEXT NOT NULL,
     location TEXT NOT NULL
 );
+
+CREATE TABLE stamps (
+    at    BIGINT NOT NULL,
+    nonce BIGINT NOT NULL,
+    PRIMARY KEY (at, nonce)
+) /* clustered */;
 
 CREATE TABLE corpus_news (
     name    TEXT NOT NULL,
