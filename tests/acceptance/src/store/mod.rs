@@ -8,9 +8,11 @@
 //! load        clients, which write down all that they send and get back
 //! traffic     many more clients, at a fixed rate; also a program of its own, `chainkv-load`
 //! checks      judge that record
+//! at_size     that traffic on far more data than memory; the program `chainkv-at-size`
 //! forgery     doctors the record, to show that the checks can fail
 //! ```
 
+pub mod at_size;
 pub mod checks;
 mod cluster;
 pub mod forgery;

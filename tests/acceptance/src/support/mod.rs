@@ -1,5 +1,6 @@
 //! The one way to run a process, and the one Redis client.
 
+pub mod memory;
 pub mod process;
 pub mod redis;
 

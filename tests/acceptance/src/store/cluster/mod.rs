@@ -32,6 +32,13 @@ pub struct Cluster {
     program: PathBuf,
 }
 
+/// How nodes reach each other. Relays can inject faults, but cost time.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Links {
+    Direct,
+    Relayed,
+}
+
 /// What the nodes went through, by their own account.
 pub struct History {
     pub chains: usize,
@@ -44,6 +51,18 @@ pub struct History {
 
 impl Cluster {
     pub fn start(program: &Path, directory: &Path, settings: &[(&str, u64)]) -> Result<Cluster> {
+        let mut cluster = Cluster::new(program, directory, settings, Links::Relayed)?;
+        cluster.nodes.iter_mut().try_for_each(Node::start)?;
+        Ok(cluster)
+    }
+
+    /// Configures the nodes, and starts none.
+    pub fn new(
+        program: &Path,
+        directory: &Path,
+        settings: &[(&str, u64)],
+        links: Links,
+    ) -> Result<Cluster> {
         // A loopback address of its own keeps the audit clear of all else on the machine.
         let host = Ipv4Addr::new(127, fastrand::u8(1..255), fastrand::u8(..), fastrand::u8(1..255));
         let address = |first: u16, node: usize| SocketAddr::from((host, first + node as u16));
@@ -54,7 +73,7 @@ impl Cluster {
             let mut peers = Vec::new();
             for peer in 0..NODES {
                 let mut way = address(PEER_PORT, peer);
-                if peer != node {
+                if peer != node && links == Links::Relayed {
                     way = relays.entry((node, peer)).or_insert(Relay::start(way)?).address;
                 }
                 peers.push(way.to_string());
@@ -66,7 +85,6 @@ impl Cluster {
             );
             nodes.push(Node::new(program, directory.join(format!("node{node}")), listen, &config)?);
         }
-        nodes.iter_mut().try_for_each(Node::start)?;
         Ok(Cluster { nodes, relays, program: program.into() })
     }
 

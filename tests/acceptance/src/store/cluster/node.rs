@@ -1,6 +1,7 @@
 //! One `chainkv serve`: its process and its files.
 
 use crate::store::record::Reply;
+use crate::support::memory::MemoryLimit;
 use crate::support::process::{Process, Signal};
 use crate::support::redis::{Connection, words};
 use anyhow::{Context, Result};
@@ -13,19 +14,23 @@ use std::process::{Command, ExitStatus};
 use std::time::Duration;
 
 pub struct Node {
+    /// It comes first so that it has ended by the time that `memory` is dropped.
+    process: Option<Process>,
     pub address: SocketAddr,
     /// How it ended, each time that it did so by itself.
     pub exits: Vec<ExitStatus>,
+    /// What its next processes are confined to.
+    pub memory: Option<MemoryLimit>,
     program: PathBuf,
     /// The data directory. Its configuration, log and backup lie beside it.
-    data: PathBuf,
-    process: Option<Process>,
+    pub data: PathBuf,
 }
 
 impl Node {
     pub fn new(program: &Path, data: PathBuf, address: SocketAddr, config: &str) -> Result<Node> {
         fs::write(data.with_extension("toml"), config)?;
-        Ok(Node { address, exits: Vec::new(), program: program.into(), data, process: None })
+        let (exits, program) = (Vec::new(), program.into());
+        Ok(Node { process: None, address, exits, memory: None, program, data })
     }
 
     /// Starts it, unless it is running.
@@ -36,7 +41,9 @@ impl Node {
             // So that no node outlives an audit that is itself killed.
             serve.arg(format!("--parent={}", std::process::id()));
             let cannot = || format!("cannot run {}", self.program.display());
-            self.process = Some(Process::start(&mut serve, &self.data).with_context(cannot)?);
+            let process = Process::start(&mut serve, &self.data).with_context(cannot)?;
+            self.memory.iter().try_for_each(|limit| limit.confine(process.pid))?;
+            self.process = Some(process);
         }
         Ok(())
     }

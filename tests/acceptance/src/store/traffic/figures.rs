@@ -4,6 +4,7 @@
 use super::tape::{Access, Outcome, Tape};
 use hdrhistogram::Histogram;
 use std::fmt;
+use std::ops::Range;
 
 /// The latency of an operation that got no answer.
 const NEVER: u64 = 1 << 40;
@@ -27,6 +28,19 @@ impl Figures<'_> {
         let offered = self.0.offered;
         let unsent = offered.saturating_sub(self.offered().count() as u64);
         format!("{offered} offered: {refused} refused, {unknown} unknown, {unsent} never sent")
+    }
+
+    /// A table of the latencies in each named span of time.
+    pub fn during(&self, spans: &[(String, Range<i64>)]) -> impl fmt::Display {
+        let rate = self.0.offered as f64 / (self.0.span.1 - self.0.span.0) as f64;
+        fmt::from_fn(move |f| {
+            Latencies::heading(f)?;
+            spans.iter().try_for_each(|(name, span)| {
+                let (mut row, length) = (Latencies::new(), span.end - span.start);
+                self.offered().filter(|it| span.contains(&it.due)).for_each(|it| row.add(it));
+                row.row(f, name, length, ((rate * length as f64) as u64).saturating_sub(2))
+            })
+        })
     }
 
     /// How many operations were completed in each whole second.
@@ -56,6 +70,11 @@ struct Latencies(Histogram<u64>);
 impl Latencies {
     fn new() -> Latencies {
         Latencies(Histogram::new_with_max(NEVER, 3).expect("the bounds are sound"))
+    }
+
+    fn heading(f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let heading = ["done/s", "failed", "p50 ms", "p99 ms", "p99.9 ms", "max ms"];
+        writeln!(f, "{:14}{}", "", heading.map(|it| format!("{it:>10}")).concat())
     }
 
     fn add(&mut self, access: &Access) {
@@ -101,8 +120,7 @@ impl fmt::Display for Figures<'_> {
             all.add(access);
         }
 
-        let heading = ["done/s", "failed", "p50 ms", "p99 ms", "p99.9 ms", "max ms"];
-        writeln!(f, "{:14}{}", "", heading.map(|it| format!("{it:>10}")).concat())?;
+        Latencies::heading(f)?;
         // Less two, because operations need not divide evenly among the rows.
         let share = ((offered as f64 * step as f64 / length as f64) as u64).saturating_sub(2);
         for (nth, row) in (0..).zip(timeline) {
