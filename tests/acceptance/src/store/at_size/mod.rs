@@ -41,6 +41,12 @@ pub struct Trial {
     /// The length of each steady phase. The first begins with empty caches
     #[arg(long, default_value_t = 30)]
     seconds: u64,
+    /// Connections to each node
+    #[arg(long, default_value_t = 40, value_parser = clap::value_parser!(u16).range(1..=500))]
+    connections: u16,
+    /// The least time between two pipelines, on any connections. It counts as latency
+    #[arg(long, default_value_t = 200, value_name = "MICROSECONDS")]
+    gather: u32,
     #[command(flatten)]
     mix: Mix,
 }
@@ -112,7 +118,8 @@ impl Trial {
         ];
         fs::create_dir_all(&self.directory)?;
         let mut cluster = Cluster::new(program, &self.directory, &settings, Links::Direct)?;
-        let pool = Pool { keys, connections: 40, gather: 200, ..super::pool(&cluster) };
+        let Trial { connections, gather, .. } = *self;
+        let pool = Pool { keys, connections, gather, ..super::pool(&cluster) };
         let loaded = self.directory.join(format!("loaded-{keys}"));
         if !loaded.exists() {
             cluster.nodes.iter_mut().try_for_each(|node| node.start())?;
