@@ -43,7 +43,7 @@ hunts took a failed backup for bad luck. They now demand an answer within 2 s if
 **Hunts blamed the store for a documented wait.** Late messages of a restore's first try led blank disks into a lineage that no used disk held. The status names that `split`, but only once an order has lapsed,
 and the simulated operator repeated its order at once. It now looks at the status after `UNKNOWN`.
 
-**Two overlapping backups for one node take each other's connections.** One failed in one run, and both in another, with exit status 2. That is not fixed: `check overlapping_backups` shows it.
+**Two overlapping backups for one node take each other's connections.** One failed in one run, and both in another, with exit status 2. A node now gives a backup whichever of its five numbers is free, and replaces a connection only if none is.
 
 **A split that the checks do not excuse,** once in 14,500 short runs of the default hunt. A recovery's head is rolled back just before the absent nodes give their data up, and all five then report `split`.
 [The store was wrong](bugs/sealed-node-never-follows.md).

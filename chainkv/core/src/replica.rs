@@ -7,7 +7,6 @@ use crate::job::JobOutput;
 use crate::message::is_node;
 use crate::protocol::{Protocol, TICK};
 use crate::storage::{self, Store};
-use crate::streams::backup_of;
 use crate::{BootId, CheckEvent, Config, Member, Message, Role};
 use alloc::string::String;
 use reprise_host::{ConnId, DiskError, Event, Host, Node, NodeId, buggify, emit, sometimes};
@@ -113,7 +112,10 @@ impl Replica {
                 }
             },
             Event::Opened(conn) => match io.host.peer(conn) {
-                Some(node) => io.outbox.streams.opened(io.host, backup_of(node), conn),
+                Some(node) => {
+                    let backup = io.outbox.streams.number_for(node);
+                    io.outbox.streams.opened(io.host, backup, conn);
+                }
                 None => gateway.opened(io, protocol, conn),
             },
             Event::Received { conn, bytes } => match io.outbox.streams.party(conn) {

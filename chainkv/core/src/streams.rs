@@ -2,6 +2,7 @@
 //! opens, each after its length, since a backup cannot listen at its node's address.
 
 use crate::NODES;
+use crate::chain::all_nodes;
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use reprise_host::{ConnId, Host, NodeId};
@@ -10,7 +11,7 @@ use reprise_host::{ConnId, Host, NodeId};
 const UNSENT_BYTES_MAX: usize = 16 << 20;
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
 
-/// The nodes, and then a backup of each.
+/// The nodes, and then as many backups.
 pub(crate) const PARTIES: usize = 2 * NODES;
 
 /// The number by which nodes know a backup of `node`, so that they never take it for that node.
@@ -48,6 +49,13 @@ impl Streams {
     /// Who is at the other end, if the connection is one of these.
     pub(crate) fn party(&self, conn: ConnId) -> Option<NodeId> {
         self.open.iter().find(|(_, stream)| stream.conn == conn).map(|(&party, _)| party)
+    }
+
+    /// The number for a new connection of a backup of `node`. An older one may be that of another
+    /// backup, so it is replaced only if no number is free.
+    pub(crate) fn number_for(&self, node: NodeId) -> NodeId {
+        let mut numbers = [node].into_iter().chain(all_nodes()).map(backup_of);
+        numbers.find(|&party| !self.is_open(party)).unwrap_or(backup_of(node))
     }
 
     /// A party uses only its newest connection. The end of an older one may never be reported.

@@ -48,6 +48,7 @@ enum Pending {
 
 #[derive(Default)]
 struct Client {
+    peer: Option<NodeId>,
     output: Vec<u8>,
     is_watched: bool,
     is_paused: bool,
@@ -123,8 +124,13 @@ impl Rig {
 
     /// A connection that has said nothing yet.
     pub fn connect(&mut self) -> ConnId {
+        self.connect_as(None)
+    }
+
+    /// The same for a backup, if it names a node.
+    pub fn connect_as(&mut self, peer: Option<NodeId>) -> ConnId {
         let conn = ConnId(self.world.clients.len() as u64);
-        self.world.clients.push(Client::default());
+        self.world.clients.push(Client { peer, ..Client::default() });
         self.handle(0, Event::Opened(conn));
         conn
     }
@@ -349,8 +355,8 @@ impl Host for World {
         None
     }
 
-    fn peer(&mut self, _: ConnId) -> Option<NodeId> {
-        None
+    fn peer(&mut self, conn: ConnId) -> Option<NodeId> {
+        self.client(conn).peer
     }
 
     fn raise_unsent_max(&mut self, _: usize) {}

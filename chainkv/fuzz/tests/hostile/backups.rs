@@ -1,7 +1,8 @@
-//! Backups of unusual directories.
+//! Unusual backups.
 
 use chainkv_core::{Settings, restore, salvage, segment_number};
 use chainkv_fuzz::{Memory, Rig, config};
+use reprise_host::NodeId;
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -21,4 +22,16 @@ fn a_backup_of_very_many_log_files_can_be_restored() {
     for _ in 0..2 {
         assert_eq!(restore(&*backup, data.clone(), &config, true).unwrap().0, position);
     }
+}
+
+#[test]
+fn five_backups_for_one_node_do_not_cut_each_other_off() {
+    let mut rig = Rig::serving(Settings::default());
+    let backups = [(); 5].map(|()| rig.connect_as(Some(NodeId(2))));
+    assert_eq!(backups.map(|conn| rig.is_closed(conn)), [false; 5]);
+
+    // They may all have died unnoticed, so another is never refused.
+    let sixth = rig.connect_as(Some(NodeId(2)));
+    assert!(!rig.is_closed(sixth));
+    assert_eq!(backups.map(|conn| rig.is_closed(conn)), [true, false, false, false, false]);
 }
