@@ -48,7 +48,8 @@ pub fn audit(program: &Path, directory: &Path, schedule: &Schedule, rate: u32) -
     cluster.force_recovery()?;
     let pool = pool(&cluster);
     pool.preload()?;
-    let traffic = pool.start(&Mix { rate, writes: 40, zipf: 0.99, cold_reads: 10 }, clock)?;
+    let traffic = pool
+        .start(&Mix { rate, writes: 40, zipf: 0.99, cold_reads: 10, reads_first: false }, clock)?;
     let load = Load::start(cluster.addresses(), clock, schedule.seed, rate)?;
     cluster.wait_for("the first answers", |_| load.answers() >= WARM_UP_ANSWERS)?;
 

@@ -93,6 +93,7 @@ impl Pool {
         let pace = Pace { began, rate: mix.rate.into() };
         let mut running = Running { clock, pace, end, threads: vec![], tape };
         let timetable = Arc::new(Mutex::new(Timetable::new(clock, pace)));
+        let reads_first = mix.reads_first;
         for number in 0..self.size() {
             let mut keys = Keys::new(mix, self.keys, run)?;
             let access = move |number| match keys.draw() {
@@ -104,7 +105,13 @@ impl Pool {
                 let timeout =
                     [LONG_TIMEOUT, SHORT_TIMEOUT][number / pool.nodes.addresses.len() % 2];
                 let gather = Duration::from_micros(pool.gather.into());
-                pool.client(number, timeout).offer(clock, &timetable, gather, &end, access)
+                pool.client(number, timeout).offer(
+                    clock,
+                    &timetable,
+                    (gather, reads_first),
+                    &end,
+                    access,
+                )
             }));
         }
         Ok(running)
@@ -183,7 +190,7 @@ impl Client {
         mut self,
         clock: Clock,
         timetable: &Mutex<Timetable>,
-        gather: Duration,
+        (gather, reads_first): (Duration, bool),
         end: &AtomicI64,
         mut access: impl FnMut(u64) -> Access,
     ) -> Vec<Access> {
@@ -199,6 +206,7 @@ impl Client {
             let numbers = timetable.lock().expect("no client panics").take(gather);
             let (first, count, end) = (sent.len(), numbers.end - numbers.start, end.load(Relaxed));
             sent.extend(numbers.map(&mut access).filter(|it| it.due <= end));
+            sent[first..].sort_by_key(|it| reads_first && it.is_write);
             // A failure shows in the outcomes.
             let _ = self.exchange(&mut sent[first..], clock);
             if ((sent.len() - first) as u64) < count {
