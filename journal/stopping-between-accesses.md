@@ -76,7 +76,19 @@ reading the log is 6 to 11%. So the fault is in 30% of seeds. A run without it m
   Another thread must finish a whole operation during the stall, and must not be stalled itself. The range became 1 to 200 ms, at half the highest rate. Before that change and the specialist, a hunt of 100 core-seconds missed the race.
 - Go crashed at once. The copies set `r11` with a helper that knew only the first eight registers, and so overwrote `rbx`. The C programs had not shown it. The conformance tests now also run watched.
 - A twin with a mapped file failed after a power loss. It had not synced the file's size, and the disk model then gives the file the length of the bytes that a store changed, which can end inside a word.
-  A real file system would keep all of the page or none. The twin now syncs, and the model is unchanged.
+  A real file system would keep all of the page or none. The twin now syncs, and a store no longer lengthens a file whose growth was lost.
+
+## Within one instruction
+Optimised C++ and Go make `n++` one `incq`, which is a load and a store unless it has `lock`. A stall before it showed nothing.
+
+| Option | Why not |
+|---|---|
+| Copy it as a load, an operation and a store | A thread leaves its copy when it stalls, so the loaded value would need a home that signals and `fork` know of. |
+| Interpret it | An interpreter of 16 operations and their flags. |
+| **Read the operand at the stall, and put it back just before the instruction runs** | Chosen. No other thread runs between the two, so this is exactly an early load. It costs other runs nothing. |
+
+Correct programs rely on no interrupt falling inside an instruction. So the load is forgotten if the thread takes a signal, or if any thread calls `membarrier` or changes a mapping, and a thread that is kept to one processor makes none.
+The first version failed the correct twins: a stub begins with its own unlocked `dec`, and the rewriter drops every `lock`. The prefix is now read from the file.
 
 ## Not done
 A loop in generated code that only computes until another thread ends it is still `unsupported`. Copies could count its turns, but all generated code would then have to run from them in every run.

@@ -11,7 +11,6 @@ mod exits;
 mod histories;
 mod history_lines;
 mod known_bugs;
-mod known_issues;
 mod lines;
 mod operators;
 mod phases;
@@ -215,6 +214,16 @@ fn a_bug_that_needs_a_setting_is_found_and_explained_with_the_programs_own_lines
     let renaming =
         include_str!("store.c").lines().position(|line| line.contains("rename(")).unwrap();
     assert!(explanation.contains(&format!("store.c:{} in main", renaming + 1)), "{explanation}");
+}
+
+#[test]
+fn a_program_is_blamed_for_running_a_command_that_is_installed_nowhere() {
+    let workdir = Workdir::new();
+    let source = r#"int main() { execl("/bin/gone", "gone", 0); perror("gone"); return 1; }"#;
+    compile_source(&workdir, source, &["-w", "-o", "guest"]);
+    workdir.write("reprise.toml", "[[node]]\nprogram = './guest'");
+    let error = run(&workdir, 2, "build")["error"].to_string();
+    assert!(error.contains("gone: No such file") && !error.contains("not emulate"), "{error}");
 }
 
 #[test]

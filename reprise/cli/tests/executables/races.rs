@@ -53,6 +53,11 @@ fn races_between_plain_loads_and_stores_are_found() {
 }
 
 #[test]
+fn a_race_within_one_instruction_is_found() {
+    are_found_and_their_twins_pass("plain.c", &["one_instruction", "one_processor", "one_thread"]);
+}
+
+#[test]
 fn races_around_locks_and_exchanges_are_found() {
     are_found_and_their_twins_pass("plain.c", &["check_then_act", "aba"]);
 }

@@ -9,6 +9,7 @@
 //! depends only on the program, so a run is the same on any processor, whatever copies earlier runs left.
 
 use super::shared_sites::{Numbering, SharedSites};
+use super::split_updates::EarlyLoad;
 use super::{Kernel, Running, ThreadId, Wait, machine};
 use crate::memory::Handling;
 use crate::sys::PAGE;
@@ -185,7 +186,7 @@ impl Running<'_> {
 
     /// Runs the current thread until it has an exit, or is stopped.
     #[cold]
-    pub(super) fn run_watched(&mut self) -> Option<Exit> {
+    pub(super) fn run_watched(&mut self, mut early_load: Option<Box<EarlyLoad>>) -> Option<Exit> {
         let current = self.current;
         let Watching { stopped, accesses_left, searched, .. } = self.watching();
         // It has yet to make the access before which it was stopped.
@@ -195,7 +196,7 @@ impl Running<'_> {
             return Some(self.run_guest());
         }
         self.set_alarms();
-        let (mut room, mut late_stall) = (LOG_ENTRIES, None);
+        let (mut room, mut late_stall) = (if early_load.is_some() { 1 } else { LOG_ENTRIES }, None);
         self.arena.processor.open_log(room);
         loop {
             if let Err(exit) = self.run_to_access() {
@@ -224,6 +225,7 @@ impl Running<'_> {
                     self.stall_before(access, luck);
                     return None;
                 }
+                None if early_load.is_some() => self.put_back(&*early_load.take()?, access),
                 None if self.watching().accesses_left == 0 => {
                     self.leave_copy(Exit::Unlinked);
                     return self.run_unwatched();
@@ -299,6 +301,7 @@ impl Running<'_> {
         let (fault, kernel) = (watching.fault.fault, &*self.kernel);
         let (site, describe) = (kernel.site_name(access.site), || kernel.describe_place());
         let stall = machine(self.host).stall_at(fault, site, luck, &describe);
+        self.load_early(access);
         self.hash(access.site);
         self.deschedule(stall.as_micros() * 1_000);
     }

@@ -49,6 +49,9 @@ impl Running<'_> {
                 if self.thread().call.is_none() {
                     self.observe_call(call);
                 }
+                if self.watching.is_some() {
+                    self.forget_early_loads_if_interrupted(call);
+                }
                 let traced = self.effects_before_call();
                 let words = self
                     .scheduler

@@ -30,6 +30,7 @@ mod shared_sites;
 mod short_sleeps;
 mod signal_frames;
 mod signals;
+mod split_updates;
 mod stacks;
 mod system_info;
 pub(crate) mod tester_calls;
@@ -166,6 +167,7 @@ pub(crate) struct Thread {
     /// The simulated nanoseconds that it has spent in a loop with no way out.
     looping_nanos: u64,
     computation: hangs::Computation,
+    early_load: Option<Box<split_updates::EarlyLoad>>,
 }
 
 impl Thread {

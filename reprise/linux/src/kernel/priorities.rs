@@ -15,6 +15,12 @@ pub(super) struct Priorities {
     excluded_processors: u8,
 }
 
+impl Priorities {
+    pub fn is_pinned(&self) -> bool {
+        (ALL_PROCESSORS & !self.excluded_processors).count_ones() == 1
+    }
+}
+
 /// The lowest or the highest priority that a policy has.
 pub(super) fn priority_bound(policy: i32, for_real_time: u64) -> Answer {
     match policy {

@@ -97,6 +97,7 @@ impl Kernel {
             yields: 0,
             slice_of_last_reading: 0,
             looping_nanos: 0,
+            early_load: None,
             computation: Default::default(),
         }));
         (self.next_tid, self.threads_started) = (self.next_tid + 1, self.threads_started + 1);

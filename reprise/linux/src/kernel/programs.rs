@@ -1,7 +1,7 @@
 //! Finding the code that a path stands for, through scripts and their interpreters.
 
 use super::{Kernel, Stop, fail, unsupported};
-use crate::errno::{EACCES, ELOOP, ENOENT, ENOEXEC};
+use crate::errno::{EACCES, ELOOP, ENOEXEC};
 use crate::io::Last;
 use crate::loader::Executable;
 use crate::memory::from_bytes;
@@ -35,11 +35,7 @@ impl Kernel {
     ) -> Result<Program, Stop> {
         let find = |given: &str| {
             let path = self.resolve(directory, given, Last::Follow)?;
-            match self.runnable(&path) {
-                // A shell tries each directory on its path in turn.
-                Err(Stop::Error(ENOENT)) => Err(Stop::Refused(ENOENT)),
-                found => Ok((found?, path)),
-            }
+            Ok::<_, Stop>((self.runnable(&path)?, path))
         };
         let mut given = given.to_string();
         for _ in 0..=SCRIPTS_MAX {

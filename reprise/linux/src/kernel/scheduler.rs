@@ -193,6 +193,7 @@ impl Running<'_> {
             if self.thread().yields > 0 && in_call && self.has_just_yielded() {
                 return self.thread().wait.is_none();
             }
+            let early_load = self.thread().early_load.take().filter(|_| !self.has_signal());
             if self.has_signal() && !self.deliver_signal() {
                 return false;
             }
@@ -209,7 +210,7 @@ impl Running<'_> {
             } else if self.thread().computation.polling.is_due_for_a_look(now) {
                 self.look_for_a_job().err().unwrap_or(Exit::Countdown)
             } else if self.watching.is_some() {
-                let Some(exit) = self.run_watched() else { return false };
+                let Some(exit) = self.run_watched(early_load) else { return false };
                 exit
             } else {
                 self.run_guest()

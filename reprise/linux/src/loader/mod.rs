@@ -106,6 +106,8 @@ pub(crate) struct Executable {
     pub data: Vec<u8>,
     /// The file as it was given, for a debugger.
     pub original: &'static [u8],
+    /// Its segments, by address.
+    segments: Vec<(u64, &'static [u8])>,
     /// The address of its table of lock owners, if it has one.
     pub owners: Option<u64>,
     functions: Functions,
@@ -121,6 +123,13 @@ impl Executable {
     pub fn map(&self, base: u64) {
         self.relays.iter().chain([&self.contents]).for_each(|it| it.map(base));
         self.let_code_run(base);
+    }
+
+    /// Whether the instruction at an original address had a `lock` prefix. The rewriter drops those.
+    pub fn was_locked(&self, address: u64) -> bool {
+        let code =
+            self.segments.iter().filter_map(|it| it.1.get(address.checked_sub(it.0)? as usize..));
+        code.map(|it| iced_x86::Decoder::new(64, it, 0).decode()).any(|it| it.has_lock_prefix())
     }
 
     pub fn relay_pages(&self) -> Option<Range<u64>> {
@@ -209,6 +218,7 @@ impl Executable {
             data,
             writable: elf.writable.clone(),
             original: bytes,
+            segments: parts,
             owners,
             functions,
             starts_by_name: OnceLock::new(),

@@ -3,10 +3,12 @@
 mod access;
 mod arena;
 mod beyond_the_slot;
+mod code;
 mod copies;
 mod fixed_code;
 mod links;
 mod mappings;
+mod marks;
 mod ranges;
 mod region;
 mod sharing;
@@ -22,10 +24,9 @@ use crate::errno::{ENOMEM, Result};
 use crate::loader::{Executable, owners};
 use crate::sys::PAGE;
 use crate::sys::pages::{self, Access};
-use crate::sys::switch::Registers;
 use arena::{ANONYMOUS, CHUNK, SLOT_BYTES, Seats, SpaceId, stagger};
-use iced_x86::{Code, Decoder, Instruction};
 use mappings::Mappings;
+use marks::Marks;
 use ranges::Ranges;
 use region::{Member, Region};
 use reprise_host::Patches;
@@ -49,48 +50,6 @@ pub(crate) struct Module {
 impl Module {
     fn covers(&self, part: &Range<u64>, range: &Range<u64>) -> bool {
         self.base + part.start <= range.start && range.end <= self.base + part.end
-    }
-}
-
-/// What is known of some pages until they are unmapped.
-#[derive(Clone, Default)]
-pub(crate) struct Marks {
-    /// The program has asked for `PROT_EXEC`.
-    pub runnable: Ranges,
-    /// It has asked for `MADV_DONTFORK`.
-    pub not_inherited: Ranges,
-    /// Anonymous memory that a child is to share.
-    pub shared: Ranges,
-    /// The simulator had no room for them, and has thrown their contents away.
-    pub dropped: Ranges,
-    /// They hold an io_uring's queues, or its copies of requests' arguments.
-    pub rings: Ranges,
-    /// The program has reserved them, but they are not its own.
-    pub overhang: Ranges,
-    /// The program has unmapped them from the heap, which lasts until that shrinks past them.
-    holes: Ranges,
-}
-
-impl Marks {
-    fn all(&mut self) -> [&mut Ranges; 7] {
-        [
-            &mut self.runnable,
-            &mut self.not_inherited,
-            &mut self.shared,
-            &mut self.dropped,
-            &mut self.holes,
-            &mut self.rings,
-            &mut self.overhang,
-        ]
-    }
-
-    fn forget(&mut self, range: &Range<u64>) {
-        self.all().into_iter().for_each(|it| it.set(range.clone(), false));
-    }
-
-    /// Gives a range the marks that an address has.
-    pub fn copy(&mut self, from: u64, to: &Range<u64>) {
-        self.all().into_iter().for_each(|it| it.set(to.clone(), it.contains(from)));
     }
 }
 
@@ -462,87 +421,6 @@ impl AddressSpace {
             None if self.has_constants_in(&(page..page + PAGE)) => Access::Read,
             None => Access::All,
         }
-    }
-
-    pub fn may_run(&self, page: u64) -> bool {
-        self.marks.runnable.contains(page) && self.check(page, 1, false).is_ok()
-    }
-
-    /// Whether a page is a file's code that always may run.
-    pub fn is_rewritten(&self, page: u64) -> bool {
-        self.has_constants_in(&(page..page + PAGE)) && !self.is_doubtful(page)
-    }
-
-    /// Whether a page is known to hold code that must not run freely.
-    pub fn is_doubtful(&self, page: u64) -> bool {
-        let by_loader = |it: &Module| {
-            it.executable.doubtful_pages.contains(&(page - it.base))
-                && self.has_constants_in(&(page..page + PAGE))
-        };
-        self.doubtful.contains(page) || self.module_at(page).is_some_and(by_loader)
-    }
-
-    /// Whether a page has been searched, and the program itself has not stored to it since.
-    pub fn is_guarded(&self, page: u64) -> bool {
-        self.searched.contains(page)
-    }
-
-    /// Sends a thread to a copy of `code`, which is where it stands, if one can be made.
-    pub fn enter_copy(
-        &self,
-        registers: &mut Registers,
-        code: &[u8],
-        handling: Handling,
-    ) -> Option<()> {
-        let find = |it: &Instruction| match self.module_at(it.ip()) {
-            Some(Module { base, executable }) if executable.is_stub(it.ip() - base) => {
-                let (stub, site) = executable.stub_of_one_instruction(it.ip() - base)?;
-                let mut code = vec![0; (stub.end - stub.start) as usize];
-                pages::read(it.ip(), &mut code);
-                let mut code = Decoder::with_ip(64, &code, it.ip(), 0).into_iter();
-                let mut access = code.find(may_access_shared_memory)?;
-                // An exchange has become a load and a store.
-                if let Some(store) = code.next().filter(may_access_shared_memory) {
-                    access = store;
-                    access.set_code(Code::Xchg_rm64_r64);
-                }
-                access.set_ip(base + site);
-                Some(access)
-            }
-            _ => may_access_shared_memory(it).then_some(*it),
-        };
-        self.arena.enter_copy(self.id, registers, code, handling, &find)
-    }
-
-    /// Whether a page holds the rewriter's stubs or relays.
-    pub fn is_added_code(&self, page: u64) -> bool {
-        self.modules.iter().any(|Module { base, executable }| {
-            let at = page.wrapping_sub(*base);
-            executable.is_stub(at) || executable.relay_pages().is_some_and(|it| it.contains(&at))
-        })
-    }
-
-    /// Records the search of a page, which holds until its bytes or its protection next change.
-    pub fn guard_code(&mut self, page: u64, is_doubtful: bool) {
-        if self.access_at(page) == Access::All {
-            self.protect(page..page + PAGE, Access::Guarded);
-        }
-        self.searched.set(page..page + PAGE, true);
-        if is_doubtful {
-            self.doubtful.set(page..page + PAGE, true);
-        } else {
-            self.protect_really(page..page + PAGE, Access::Code);
-        }
-    }
-
-    /// Lets a page run, and be written if the program may write it, or ends that again.
-    pub fn open_for_stepping(&self, page: u64, opens: bool) {
-        let access = match self.access_at(page) {
-            usual if !opens => usual,
-            Access::All | Access::Guarded => Access::WritableCode,
-            _ => Access::Code,
-        };
-        self.protect_really(page..page + PAGE, access);
     }
 
     fn record_protection(&mut self, range: Range<u64>, access: Access) {

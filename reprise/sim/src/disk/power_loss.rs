@@ -169,12 +169,17 @@ impl FileSystem {
                     whole_blocks(change, cache, device.len(), promises.tear_bytes)
                 });
                 let change = widened.as_ref().unwrap_or(change);
+                let len = device.len();
                 match (change, fate) {
                     (_, Fate::Kept) => change.apply(&mut device),
                     (&Change::Write { offset, ref bytes, is_mapped }, Fate::Torn) => {
                         tear(&mut device, offset, bytes, is_mapped, promises, rng);
                     }
                     _ => {}
+                }
+                // A store to memory never makes a file longer.
+                if matches!(change, Change::Write { is_mapped: true, .. }) && device.len() > len {
+                    device.resize(len);
                 }
             }
             // The data may have reached the device without the new length.

@@ -47,6 +47,19 @@ fn syncing_a_file_does_not_make_its_name_durable() {
 }
 
 #[test]
+fn a_store_to_a_mapping_does_not_lengthen_a_file_whose_growth_is_lost() {
+    use reprise_plan::Fate::{Dropped, Kept};
+    let (mount, file) = disk_with(b"old");
+    file.resize(4096).unwrap();
+    file.store(2, b"new");
+    let mut files = mount.drive().files.clone();
+    files.close_all();
+    let mut cut = super::PowerCut { chosen: &[Dropped, Kept], ..Default::default() };
+    files.lose_power(&mut cut, &mut Rng::new(0));
+    assert_eq!(data(&*Mount::new(Drive::holding(files)).directory()), b"oln");
+}
+
+#[test]
 fn a_whole_sector_is_left_as_it_was_at_some_moment() {
     let (mount, file) = disk_with(b"..|.");
     for (offset, byte) in [(0, b"a"), (1, b"b"), (3, b"c")] {

@@ -3,6 +3,7 @@
 #include <assert.h>
 #include <fcntl.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdatomic.h>
 #include <stdint.h>
 #include <stdlib.h>
@@ -33,6 +34,48 @@ static void lost_update(long id) {
         lock_if_fixed(), plain = plain + 1, unlock_if_fixed();
         long at_least = ++done;
         assert(plain >= at_least);
+    }
+}
+
+// The same, in one instruction.
+static void one_instruction(long id) {
+    static volatile long plain;
+    static atomic_long done;
+    for (;; rest()) {
+        if (is_fixed) asm volatile("lock incq %0" : "+m"(plain));
+        else asm volatile("incq %0" : "+m"(plain));
+        long at_least = ++done;
+        assert(plain >= at_least);
+    }
+}
+
+// That instruction needs no lock if all the threads are kept to one processor.
+static void one_processor(long id) {
+    if (is_fixed) sched_setaffinity(0, sizeof(long), &(long){1});
+    static volatile long plain;
+    static atomic_long done;
+    for (;; rest()) {
+        asm volatile("incq %0" : "+m"(plain));
+        long at_least = ++done;
+        assert(plain >= at_least);
+    }
+}
+
+// Nor does it if the others have its thread count for them, in a signal's handler.
+static volatile long counted;
+static atomic_long counts;
+
+static void count_one(int signal) {
+    asm volatile("incq %0" : "+m"(counted));
+    long at_least = ++counts;
+    assert(counted >= at_least);
+}
+
+static void one_thread(long id) {
+    signal(SIGUSR1, count_one);
+    for (;; rest()) {
+        if (id == 0 || !is_fixed) count_one(0);
+        else if (counted) tgkill(getpid(), getpid(), SIGUSR1);
     }
 }
 
@@ -149,6 +192,7 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "torn_record")) torn_record();
 #define CASE(name) if (!strcmp(arguments[1], #name)) race = name;
     CASE(lost_update) CASE(check_then_act) CASE(aba) CASE(two_stops) CASE(early_publication)
+    CASE(one_instruction) CASE(one_processor) CASE(one_thread)
     for (long id = 1; id < 3; id++) pthread_create(&(pthread_t){0}, NULL, run, (void *)id);
     run(0);
 }
