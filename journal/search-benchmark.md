@@ -68,7 +68,7 @@ The thirteen finds took 0.3 to 6.7 core-seconds, with a median of 2.4. Each pass
 Each batch was split by one random draw. No kind has more than five bugs in the whole benchmark.
 
 At `a9352839`, `reprise zoo --check` proves all 23. They fail under 2 to 16 of 16 lucks with the patch, with a median of 13, and under none without.
-All 23 compile at the baseline, five of them by a patch in `baseline/`. The plans of the eighteen fail there too, under 3 to 16 of 16 lucks, and pass without the patch.
+All 23 compile at the baseline, six of them by a patch in `baseline/`. The plans of the eighteen fail there too, under 3 to 16 of 16 lucks, and pass without the patch.
 With the examples' bugs, the comparison has 15 new bugs for tuning and 14 held out.
 
 ### What went wrong
