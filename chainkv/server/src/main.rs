@@ -1,5 +1,6 @@
 //! chainkv on real machines: runs nodes on the real host, and gives operators their commands.
 
+mod allocator;
 mod commands;
 mod config;
 mod credentials;
@@ -9,11 +10,6 @@ mod terminal;
 use clap::Parser;
 use commands::{backup, cluster, convert, init, recover, relocate, rotate, serve, status};
 use std::process::ExitCode;
-
-/// The engine's cache is filled by many threads. glibc's allocator keeps an arena for each, and so
-/// held several times the cache's size.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The exit status when the job cannot be done, and trying again will not help.
 const EXIT_UNABLE: u8 = 2;

@@ -49,6 +49,7 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         log.record(Level::Warn, format_args!("{panic}"), &[("backtrace", &backtrace)]);
         Log::flush();
     }));
+    crate::allocator::purge_in_background();
     let (file, shared) = (arguments.file.clone(), setup.clone());
     std::thread::spawn(move || follow_peers(&file, &shared));
     let [is_booting, is_terminated] = [true, false].map(|flag| Arc::new(AtomicBool::new(flag)));
