@@ -27,6 +27,7 @@ The first miss tests `self.checkpoint.index == 0` in `begin_loan`, in place of `
 The simulation checks that a backup is answered and is right, but not that it ends. With no plan to prove it, the bug is not in the zoo. We did not find the cause of the second miss.
 
 Four shrunk plans showed their bugs under only 1 to 3 of 16 lucks. Longer plans with tiny tables, written or stretched by hand, show them under 7 to 16.
+Two remain weak, and our plans aimed by probes missed them: `boot-takes-installed-copy-for-partial` (1 of 16) and `snapshot-rename-unsynced` (3). The latter loses the rename of a first boot, which is the same call.
 
 ## The real bugs
 
