@@ -25,7 +25,7 @@ A crash's backtrace still reads the whole executable.
 | Question | Options | Choice |
 |---|---|---|
 | No store is named | Refuse to start; a folder of the coordinator's own; the database | The database. A folder that is not shared would lose builds, and existing farms must go on. |
-| Deleting against uploading | A coordinator that freezes before deleting `HASH` could later delete a new upload of it | An object's name has its row's random ID too. A crash can leak an object, which is never collected. |
+| Deleting against uploading | A coordinator that freezes before deleting `HASH` could later delete a new upload of it | An object's name has its row's random ID too. Its row is written first, so that a crash leaks no object. |
 | An empty mount point, or the wrong bucket | It would take uploads, and call old chunks lost | Nothing is written, or called lost, unless the farm's mark is there. |
 | A lost chunk | A flag for the next upload | Every upload reads the whole build back, and asks for what is lacking. No state, and about a read of the build. |
 | Old builds | Cut them in the upgrade's transaction, for hours | The table is renamed. Each is cut when it is asked for, or in the background. |

@@ -1,8 +1,8 @@
 //! Chunks, in the farm's store or else in its database, and the builds and corpora that they make up.
 //!
-//! A chunk is written before its row, and deleted after its row has been condemned. Its name in the
-//! store is its hash and its row's random ID. So a deletion, however late it comes, cannot hit a chunk
-//! that has been uploaded again. A crash can leave an object with no row, which only takes room.
+//! A chunk is written after its row, and deleted before it, so a crash leaves no object without a row.
+//! It becomes a part only once it has been written. Its name in the store is its hash and its row's random
+//! ID. So a deletion, however late it comes, cannot hit a chunk that has been uploaded again.
 
 use crate::api::ChunkHash;
 use crate::api::chunk::{self, CHUNKS_AT_ONCE};
@@ -72,14 +72,16 @@ impl Database {
     ) -> Result<Vec<Stored>, Error> {
         let (known, store) = (self.find_chunks(chunks.iter().map(|it| it.0))?, self.store()?);
         store.iter().try_for_each(|store| store.check())?;
-        let mut written = side_by_side(chunks, |(hash, mut data)| {
-            let id = known.get(&hash).map_or_else(|| fastrand::i64(..), |rows| rows[0].id);
-            let row = Stored { id, hash, bytes: data.len() as u64, is_in_store: store.is_some() };
-            store.iter().try_for_each(|it| it.put(&row.name(), std::mem::take(&mut data)))?;
-            Ok::<_, Error>((row, data))
-        })?;
-        // It may have been unmounted meanwhile.
-        store.iter().try_for_each(|store| store.check())?;
+        let (mut written, mut for_store) = (Vec::new(), Vec::new());
+        for (hash, mut data) in chunks {
+            let known = known.get(&hash).map(|rows| rows[0]);
+            let id = known.map_or_else(|| fastrand::i64(..), |row| row.id);
+            // One that has yet to be moved keeps its data until then.
+            let is_in_store = store.is_some() && known.is_none_or(|row| row.is_in_store);
+            let row = Stored { id, hash, bytes: data.len() as u64, is_in_store };
+            for_store.extend(is_in_store.then(|| (row.name(), std::mem::take(&mut data))));
+            written.push((row, data));
+        }
         let rows = written.iter().map(|(row, _)| *row).collect();
         written.sort_by_key(|(row, _)| row.id);
         self.transaction_on(&[], |tx| {
@@ -91,8 +93,14 @@ impl Database {
                     values![id, hash.digest(), &*name, bytes, expires, owner, tx.now, data],
                 );
             }
-            Ok(rows)
-        })
+            Ok(())
+        })?;
+        if let Some(store) = store {
+            side_by_side(for_store, |(name, data)| store.put(&name, data))?;
+            // It may have been unmounted meanwhile.
+            store.check()?;
+        }
+        Ok(rows)
     }
 
     /// The rows of those that it has. Two uploads at once may each have made one.

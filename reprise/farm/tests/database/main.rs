@@ -2,6 +2,7 @@
 //! jumps.
 
 mod branches;
+mod bucket;
 mod colleagues;
 mod failover;
 mod farm;

@@ -1,5 +1,6 @@
 //! A build that is on record is whole, whatever happens to the store meanwhile, or else that shows.
 
+use crate::bucket::Bucket;
 use crate::farm::*;
 use reprise_driver::runner::BuildId;
 use reprise_farm::api::{ChunkHash, CorpusPart};
@@ -235,4 +236,50 @@ fn a_build_that_is_uploaded_again_while_it_is_being_collected_is_whole() {
         assert_eq!(offer(db, &["again"]).unwrap(), []);
     });
     assert_eq!(executable_of(db, &id), b"again");
+}
+
+#[test]
+fn a_chunk_that_cannot_be_recorded_leaves_nothing_in_the_store() {
+    let (farm, store) = with_store(TestDatabase::sqlite());
+    farm.database.execute(
+        "CREATE TRIGGER full BEFORE INSERT ON chunks BEGIN SELECT RAISE(ABORT, 'it is full'); END",
+    );
+    assert!(send(&farm.db, "stray").is_err());
+    assert_eq!(file_of(store.path(), "stray"), None);
+}
+
+#[test]
+fn a_bucket_serves_as_the_store() {
+    let Some(bucket) = Bucket::for_this_test() else { return };
+    let database = TestDatabase::sqlite();
+    Database::open(&database.location()).unwrap().use_store("s3://builds/team").unwrap();
+    let (mut farm, backup) = (Farm::on(database), TestDatabase::sqlite());
+    let buggy = upload(&farm.db, &["common", "bug"]);
+    farm.database.execute(&format!("VACUUM INTO '{}'", backup.location()));
+    send(&farm.db, "never finished").unwrap();
+    let id = farm.submit_with("ann", "0..3", |it| it.build_id = buggy.clone());
+    farm.finish(id, &mut fake_workers(2, sevenths));
+    let key_of = |chunk: &str| {
+        let hash = ChunkHash::of(chunk.as_bytes()).to_string();
+        bucket.objects().keys().find(|it| it.starts_with("team/") && it.contains(&hash)).cloned()
+    };
+
+    assert!(key_of("never finished").is_some());
+    tidy_after(&farm, HOUR);
+    assert_eq!(key_of("never finished"), None);
+    let restored = Farm::on(backup);
+    for time in [Settings::default().keep_builds + HOUR, HOUR] {
+        tidy_after(&restored, time);
+    }
+    assert_eq!(executable_of(&farm.db, &buggy), b"commonbug");
+
+    let lost = key_of("bug").unwrap();
+    bucket.objects().remove(&lost);
+    assert_eq!(farm.db.audit(id).unwrap().problems, ["the build that its findings need is gone"]);
+    upload(&farm.db, &["common", "bug"]);
+    assert_eq!(farm.db.audit(id).unwrap().problems, [""; 0]);
+
+    bucket.objects().clear();
+    assert!(matches!(send(&farm.db, "new chunk"), Err(Error::Unavailable(_))));
+    assert!(bucket.objects().is_empty());
 }
