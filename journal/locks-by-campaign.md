@@ -61,6 +61,26 @@ Each column is one run, and the machine's load differed, so the columns do not s
 **Shares are not within 20% of each other** over a minute, probably because a mixed lease takes 14 s; no longer window was measured. The first result meets its goal narrowly, and not when all users come at once.
 A first lease waits behind the one that its worker is finishing, for 0.7 s and two round trips, so slow exchanges count several times. A batch of over half a second now logs its steps.
 
+Two later changes to the choice of work were measured together, one run each, at ordinary priority. Each was aimed at one row, and the causes are from reading.
+
+- **A lease beyond a user's share of the cores counts as 16 s more.** A mixed hunt's first results come before their short runs, so its leases were priced at a tenth of their cost, and its user took cores in a burst and then starved.
+- **A first seed goes first however far ahead its user is,** up to half a share. The user who had had the farm alone waited out their whole lead.
+
+| | Before, at a load of about 15 | After, at a load of up to 155 |
+|---|--:|--:|
+| Shares over 60 s, of equal | 76% to 125% | 83% to 109% |
+| The user with 20 campaigns; slow builds | 102%; 94% | 94%; 93% |
+| Shares over the 20 s after a coordinator's death | 30% to 180% | 83% to 123% |
+| All users at once: first result, p95 and p99 | 9.2, 21.8 s | 7.9, 8.7 s |
+| Steady: first result, p95 and p99 | 4.4, 5.1 s | 6.2, 6.9 s |
+| Steady: an exchange's median | 0.30 s | 0.95 s |
+| Cores busy | 99.8% | 99.3% |
+| Leases of another build than the worker's last | 30% | 46% |
+
+The most is still 1.31 times the least. The slower steady figures are probably the machine's, but no run shows that. Stand-ins pay next to nothing for a change of build, and real workers do, so that cost is unmeasured. No other weight than 16 s was tried.
+
+A real worker asks for its next lease 0.7 s ahead, but only if it knows when the present one ends. So a core idled for a round trip after every job but a spot check. Drawing and expanding now count as short too; after a shrink or a recheck it still idles.
+
 **Faults,** with 4,000 stand-ins, four real workers and 160 users: six faults of coordinators, two database crashes, two outages of the store, six faults of real workers, and 272 stand-ins lost or frozen.
 All 5,562 failing seeds of 472 campaigns were listed exactly once. One audit wrongly said that a build was gone, probably because the store came back between a miss and the look for its mark. The mark is now looked for on both sides.
 With that, and 10,000 stand-ins and 400 users, the same faults left no problem: 12,991 failing seeds of 1,096 campaigns, with 375 stand-ins lost or frozen.

@@ -33,6 +33,9 @@ const LARGE_FARM_CORES: f64 = 2_000.0;
 /// A user this far ahead of the others no longer goes first by submitting another campaign, or
 /// because a worker has their build.
 const ADVANCE_MAX: i64 = 120_000;
+/// What each lease beyond an equal share of the cores counts for, besides its price. A price is a guess,
+/// and is ten times too low for a mixed hunt whose first short runs are still under way.
+const EXCESS_LEASE: i64 = 16_000;
 
 /// A lease to open, if its campaign still has that work.
 pub(super) struct Order {
@@ -199,8 +202,11 @@ impl Scheduler {
         };
 
         let advance = Shares::credit(self.cores_each()) + ADVANCE_MAX;
+        // Half a share is nobody else's loss, however far ahead its user is.
+        let may_go_first =
+            |user: &User| user.used < advance || user.untried < self.cores_each() / 2;
         let is_fresh =
-            |&it: &usize| self.campaigns[it].progress.is_fresh() && user(it).used < advance;
+            |&it: &usize| self.campaigns[it].progress.is_fresh() && may_go_first(user(it));
         let fresh = candidates.iter().copied().filter(is_fresh).filter(has_room);
         if let Some(place) = fresh.min_by_key(|&it| user(it).used) {
             return Some(Pick::Seeds(place));
@@ -234,9 +240,11 @@ impl Scheduler {
             return first_job.filter(|_| tier == 0 && running < cores * 3 / 4);
         };
         let bonuses = self.bonuses(worker, builds);
+        let share = self.cores_each() + 1;
         let claim = |&place: &usize| {
             let Campaign { build, progress, .. } = &self.campaigns[place];
-            (user(place).used - bonuses[*build], progress.used - bonuses[*build])
+            let excess = user(place).leases.saturating_sub(share) as i64 * EXCESS_LEASE;
+            (user(place).used + excess - bonuses[*build], progress.used - bonuses[*build])
         };
         let Some(place) = candidates.into_iter().filter(has_room).min_by_key(claim) else {
             return Some(Pick::Wait);

@@ -59,8 +59,10 @@ impl LeaseTable {
     pub fn shortfall(&self, cores: u32, lead: Duration) -> u32 {
         let (horizon, leases) = (Instant::now() + lead, self.leases());
         let lasts = |lease: &&Lease| match (&lease.assignment.task, lease.due) {
-            // It is one check, which is over before another lease could be had.
-            (Task::Repeat { .. }, _) => lease.heard.elapsed() > OVERDUE,
+            // It is one run at most, which is over before another lease could be had.
+            (Task::Repeat { .. } | Task::Expand(_) | Task::Diagram(_), _) => {
+                lease.heard.elapsed() > OVERDUE
+            }
             (_, due) => due.is_none_or(|due| due > horizon || due.elapsed() > OVERDUE),
         };
         let live = || leases.values().filter(|lease| !lease.has_ended());
@@ -164,6 +166,15 @@ mod tests {
         assert_eq!(table.with(ID, |lease| lease.has_ended()), Some(false));
         table.end_stalled(SILENCE_MAX);
         assert_eq!(table.with(ID, |lease| lease.has_ended()), Some(true));
+    }
+
+    #[test]
+    fn the_next_lease_is_asked_for_during_a_short_job() {
+        let table = with_one_lease();
+        for (task, wanted) in [(Task::Expand(Seed(0)), 1), (Task::Shrink(Seed(0)), 0)] {
+            table.with(ID, |lease| lease.assignment.task = task);
+            assert_eq!(table.shortfall(1, Duration::from_secs(1)), wanted);
+        }
     }
 
     #[test]

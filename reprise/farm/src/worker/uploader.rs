@@ -120,11 +120,8 @@ impl Uploader {
                 }
             }
             self.seal_urgent_results();
-            let wants_work = stopping.is_none() && self.is_understood;
-            let cores = if wants_work { self.identity.cores } else { 0 };
-            let want = self.lease_table.shortfall(cores, LEAD + 2 * self.round_trip);
-            if pending.is_none() && self.is_time(want) {
-                pending = Some(self.send(want));
+            if pending.is_none() && self.is_time(self.want()) {
+                pending = Some(self.send());
             }
             thread::sleep(TICK);
         }
@@ -144,6 +141,12 @@ impl Uploader {
         }
     }
 
+    fn want(&self) -> u32 {
+        let wants_work = !self.identity.leaving && self.is_understood;
+        let cores = if wants_work { self.identity.cores } else { 0 };
+        self.lease_table.shortfall(cores, LEAD + 2 * self.round_trip)
+    }
+
     fn is_time(&mut self, want: u32) -> bool {
         self.unmet = self.unmet.min(want);
         let has_updates =
@@ -152,7 +155,7 @@ impl Uploader {
             || (self.backoff.is_none() && (want > self.unmet || has_updates()))
     }
 
-    fn send(&mut self, want: u32) -> PendingExchange {
+    fn send(&mut self) -> PendingExchange {
         // Passes go with whatever else is going. In an outage they gather in one piece.
         for lease in self.lease_table.leases().values_mut().filter(|lease| lease.sealed.is_empty())
         {
@@ -164,6 +167,8 @@ impl Uploader {
         // So no lease ends before the farm has heard of all its failures.
         let carried = BTreeSet::from_iter(files.iter().flatten());
         let failures = self.spool.names_besides(|file| carried.contains(file));
+        // Only now, so that a request which ends a lease also asks for the next.
+        let want = self.want();
         let builds = if want > 0 { self.builds.cached() } else { Vec::new() };
         let corpora = self.corpora.followed();
         let sent =
