@@ -56,7 +56,12 @@ impl Aim<'_> {
             Target::All => self.everyone,
             Target::Nodes(nodes) => nodes.iter().copied().collect(),
             Target::Role(role) => (self.role)(role).into_iter().collect(),
-            Target::Prober => self.prober.into_iter().collect(),
+            // A tool or a client program may hit a probe too, and no fault strikes their machines.
+            Target::Prober => {
+                let is_node =
+                    |&it: &NodeId| self.everyone.contains(it) || self.replaced.contains(it);
+                self.prober.into_iter().filter(is_node).collect()
+            }
             Target::Replaced => self.replaced,
             Target::OldMachine(number) => {
                 self.replaced.iter().skip((*number).into()).take(1).collect()
