@@ -194,6 +194,7 @@ pub enum OperatorStage<C> {
     AcceptLoss,
     OnNode(C),
     Repeatable(C),
+    Alongside(C),
     Beside(C),
 }
 
@@ -202,6 +203,7 @@ impl<C> OperatorStep<C> {
         self.stages.iter().filter_map(|stage| match stage {
             OperatorStage::OnNode(command)
             | OperatorStage::Repeatable(command)
+            | OperatorStage::Alongside(command)
             | OperatorStage::Beside(command) => Some(command),
             _ => None,
         })
@@ -224,6 +226,7 @@ impl<C> OperatorStep<C> {
                 AcceptLoss => AcceptLoss,
                 Repeatable(command) => Repeatable(convert(command)?),
                 OnNode(command) => OnNode(convert(command)?),
+                Alongside(command) => Alongside(convert(command)?),
                 Beside(command) => Beside(convert(command)?),
             })
         });

@@ -7,7 +7,7 @@ use crate::finally::{self, FinalPhase};
 use crate::loaded::loaded;
 use crate::pack::fill_placeholders;
 use crate::roles::{self, Roles};
-use crate::runbook;
+use crate::runbook::{self, Guest};
 use reprise::{Errand, Finished, Tool};
 use reprise_host::{Event, Host, Node, NodeId, Site, SocketId, Span, TimerId};
 use reprise_linux::{Command, Process, Spawn, Stream, User};
@@ -24,6 +24,8 @@ const STATUS_TIMERS: u8 = 8;
 pub const VISIT: u32 = u32::MAX - 1;
 /// The tag of the machine's `ready_check`.
 pub const READY_CHECK: u32 = u32::MAX - 2;
+/// The tag of a [`Guest`].
+pub const GUEST: u32 = u32::MAX - 3;
 const READY_CHECK_TIMER: TimerId = TimerId(2);
 const READY_CHECK_EVERY: Span = Span::millis(250);
 const COMPOSER_TIMER: TimerId = TimerId(1);
@@ -48,6 +50,7 @@ pub struct Pending {
     pub tool_has_succeeded: bool,
     /// Whether the checks have yet to hear of that tool.
     pub is_tool_new: bool,
+    pub guest: Option<Guest>,
     /// The machines that have yet to get ready.
     pub unready: BTreeSet<NodeId>,
     /// Those whose `ready_check` is running, or has succeeded.
@@ -198,6 +201,21 @@ impl ProgramNode {
         self.run_beside(host, &words[0], &words[1..], spawn);
     }
 
+    fn run_guest(&mut self, host: &mut dyn Host) {
+        let mut pending = self.pending.borrow_mut();
+        let Some(guest) = pending.guest.as_mut().filter(|it| it.node == self.node) else { return };
+        let own = host.machine().expect("the simulator offers machines").files();
+        if guest.saved.as_ref().is_some_and(|it| runbook::bring_saved(&**it, &*own).is_err()) {
+            guest.has_succeeded = Some(false);
+            return;
+        }
+        let tool = &loaded().commands[guest.name][self.node.index()];
+        drop(pending);
+        let command = command(tool, self.node, host, &self.settings);
+        let spawn = Spawn { tag: GUEST, output: None };
+        self.with_process(host, |process, host| process.spawn(&command, spawn, host));
+    }
+
     /// Runs a program with the user, directory and environment of the machine's own.
     fn run_beside(&mut self, host: &mut dyn Host, program: &str, words: &[String], spawn: Spawn) {
         let machine = &loaded().description.machines[self.node.index()];
@@ -293,6 +311,7 @@ impl Node for ProgramNode {
             }
             None if matches!(event, Event::Timer(READY_CHECK_TIMER)) => self.run_ready_check(host),
             None if matches!(event, Event::Timer(COMPOSER_TIMER)) => self.run_test_commands(host),
+            None if matches!(event, Event::Timer(Errand::TIMER)) => self.run_guest(host),
             None if matches!(event, Event::Timer(Visit::TIMER)) => self.run_visit(host),
             None if let Event::Timer(timer @ TimerId(STATUS_TIMERS..)) = event => {
                 self.run_status(host, timer)

@@ -2,8 +2,12 @@
 
 use crate::description::{Machine, OperatorStage, OperatorStep};
 use reprise::plan::FaultKind;
-use reprise::{AllowedLoss, FileTree, InitialEntry, Inspector, PathError, Span, Stage, Step};
+use reprise::{
+    AllowedLoss, ClientEvent, Clients, Errand, FileTree, InitialEntry, Inspector, NodeId,
+    PathError, Span, Stage, Step,
+};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// What a step leaves here on the operator's machine, the step that goes back to it finds here.
 const SAVED: &str = "/backup";
@@ -12,6 +16,50 @@ pub const OPERATOR: &str = "operator";
 
 /// Each tool's command for each target, by the tool's name.
 pub type Commands = BTreeMap<&'static str, Vec<Machine>>;
+
+/// The token of the timer by which a [`Guest`] is watched, apart from the clients' own.
+const WATCH: u64 = u64::MAX - 7;
+const WATCH_EVERY: Span = Span::millis(10);
+
+/// The command of an `alongside` stage, which runs beside its node's own program.
+pub struct Guest {
+    errand: u64,
+    pub node: NodeId,
+    pub name: &'static str,
+    pub saved: Option<Arc<dyn FileTree>>,
+    /// Present once it has ended.
+    pub has_succeeded: Option<bool>,
+}
+
+impl Guest {
+    pub fn invite(clients: &mut dyn Clients, errand: &Errand<'_>) -> Guest {
+        clients.set_timer(WATCH, WATCH_EVERY);
+        let saved = errand.saved.as_ref().map(|(_, tree)| tree.clone());
+        Guest {
+            errand: errand.id,
+            node: errand.node,
+            name: errand.name,
+            saved,
+            has_succeeded: None,
+        }
+    }
+
+    /// Ends its stage once it has ended. Returns whether the event was for that alone.
+    pub fn watch(
+        guest: &mut Option<Guest>,
+        clients: &mut dyn Clients,
+        event: &ClientEvent<'_>,
+    ) -> bool {
+        let ClientEvent::Timer(WATCH) = event else { return false };
+        guest.take_if(|it| !clients.is_on_errand(it.errand));
+        match guest.as_ref().map(|it| (it.errand, it.has_succeeded)) {
+            Some((errand, Some(has_succeeded))) => clients.end_errand(errand, has_succeeded),
+            Some(_) => clients.set_timer(WATCH, WATCH_EVERY),
+            None => {}
+        }
+        true
+    }
+}
 
 /// What this makes lives as long as the process.
 pub fn load(steps: &[OperatorStep<Vec<Machine>>]) -> (Vec<Step>, Commands) {
@@ -34,6 +82,7 @@ pub fn load(steps: &[OperatorStep<Vec<Machine>>]) -> (Vec<Step>, Commands) {
                 OperatorStage::AcceptLoss => Stage::AcceptLoss,
                 OperatorStage::Repeatable(command) => Stage::Repeatable(tool(command)),
                 OperatorStage::OnNode(command) => Stage::OnNode(tool(command)),
+                OperatorStage::Alongside(command) => Stage::Alongside(tool(command)),
                 OperatorStage::Beside(command) => Stage::Beside(tool(command)),
             }
         });

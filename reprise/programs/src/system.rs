@@ -9,11 +9,11 @@ use crate::checks::{assertions, disk_model, flushing, steps, threads};
 use crate::composer::{self, Composer, Phase};
 use crate::finally::{self, FinalPhase};
 use crate::loaded::loaded;
-use crate::node::{Pending, ProgramNode, READY_CHECK, STATUS, VISIT};
+use crate::node::{GUEST, Pending, ProgramNode, READY_CHECK, STATUS, VISIT};
 use crate::pack::trial;
 use crate::readiness::{Condition, Readiness, WAIT_FOR_SERVICE};
 use crate::redis;
-use crate::runbook::OPERATOR;
+use crate::runbook::{Guest, OPERATOR};
 use reprise::history::Recorder;
 use reprise::registers::RegisterClients;
 use reprise::{
@@ -167,6 +167,10 @@ impl System for Programs {
         move |errand, host| ProgramNode::start_tool(errand, host, &settings, pending.clone())
     }
 
+    fn operate(&mut self, clients: &mut dyn Clients, errand: &reprise::Errand<'_>) {
+        self.pending.borrow_mut().guest = Some(Guest::invite(clients, errand));
+    }
+
     /// A tool may exit with an error, which fails its step, but it must not crash.
     fn observe_tool(
         &mut self,
@@ -193,6 +197,9 @@ impl System for Programs {
         clients: &mut dyn Clients,
         event: ClientEvent<'_>,
     ) -> Result<(), Violation> {
+        if Guest::watch(&mut self.pending.borrow_mut().guest, clients, &event) {
+            return Ok(());
+        }
         if let Some(redis) = &mut self.redis {
             redis.drive(clients, &event);
             if redis.has_success() {
@@ -522,6 +529,11 @@ impl Programs {
                     let summary = format!("The command on {node} exited with status {code}.");
                     let ended = Violation::new(Violation::UNSUPPORTED, Visit::ENDED, summary);
                     Err(Violation { evidence: std::mem::take(&mut self.visit_output), ..ended })
+                }
+                Some(&Report::CommandEnded { tag: GUEST, code }) => {
+                    let guest = &mut self.pending.borrow_mut().guest;
+                    guest.iter_mut().for_each(|it| it.has_succeeded = Some(code == 0));
+                    Ok(())
                 }
                 Some(&Report::CommandEnded { tag, code }) => {
                     self.end_test_command(world, tag as usize, code)

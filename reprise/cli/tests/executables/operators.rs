@@ -105,6 +105,19 @@ fn a_step_that_must_finish_may_be_slow_but_not_endless() {
 }
 
 #[test]
+fn a_command_alongside_leaves_the_process_running_and_needs_none() {
+    let connect = "{ program = 'bash', args = ['-c', 'exec 3<>/dev/tcp/10.0.0.1/5000'] }";
+    let with_server =
+        |stage| format!("{{ start = 'target' }}, {{ wait = '200ms' }}, {{ {stage} = {connect} }}");
+    for stages in [with_server("alongside"), "{ alongside = { program = 'true' } }".into()] {
+        assert_eq!(replay_step(&stages, "", 0)["stats"]["step succeeded: mend"], 1);
+    }
+    for stages in [with_server("on_node"), with_server("alongside").replace("5000", "5001")] {
+        assert_eq!(replay_step(&stages, "", 1)["violation"]["symptom"], "step mend never finishes");
+    }
+}
+
+#[test]
 fn final_commands_wait_for_the_operator() {
     let connect = "[[finally]]\nprogram = 'bash'\nargs = ['-c', 'exec 3<>/dev/tcp/10.0.0.1/5000']";
     replay_step("{ wait = '12s' }", connect, 0);

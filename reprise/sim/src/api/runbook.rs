@@ -1,6 +1,6 @@
 //! What operators do to a system: backups, restores, planned stops and the like.
 
-use reprise_host::{Disk, FileTree, Node, NodeId, Span};
+use reprise_host::{Disk, FileTree, Node, NodeId, Span, TimerId};
 use std::sync::Arc;
 
 /// One procedure of a [runbook](crate::System::runbook). A plan names it in an `operator` fault.
@@ -49,6 +49,10 @@ pub enum Stage {
     OnNode(&'static str),
     /// The same, but if a fault kills the tool, it is run again on whatever it left.
     Repeatable(&'static str),
+    /// The same as that, but the target's process runs on beside the tool, and is only kept from
+    /// restarting. A machine has one simulated process, so while that lives it must run the tool itself:
+    /// [`System::operate`](crate::System::operate) gets the errand, and then the node [`Errand::TIMER`].
+    Alongside(&'static str),
     /// Runs a tool on the operator's own machine, which no fault strikes. Its disk is empty when the
     /// step begins, and is kept if the step succeeds.
     Beside(&'static str),
@@ -84,6 +88,11 @@ pub struct Errand<'a> {
     /// A private, faultless copy of what the step that this one goes back to left on the operator's
     /// machine, as one directory and as a tree.
     pub saved: Option<(Arc<dyn Disk>, Arc<dyn FileTree>)>,
+}
+
+impl Errand<'_> {
+    /// The timer by which a node is told to start the tool of a [`Stage::Alongside`].
+    pub const TIMER: TimerId = TimerId(u8::MAX - 1);
 }
 
 /// An operator's program. It ends by calling [`Host::exit`](reprise_host::Host::exit). It can connect

@@ -46,6 +46,8 @@ struct Work {
     stage: usize,
     /// When that stage began, if it has.
     stage_began: Option<u64>,
+    /// Whether that stage's tool is running within the target's own process.
+    is_guest: bool,
     /// When it failed. It is over once its tool has gone.
     failed_at: Option<u64>,
 }
@@ -184,6 +186,7 @@ impl Simulation<'_, '_> {
             deadline,
             stage: 0,
             stage_began: None,
+            is_guest: false,
             failed_at: None,
         };
         self.world.operator.begun.push(BegunStep {
@@ -208,7 +211,10 @@ impl Simulation<'_, '_> {
                 return None;
             };
             match self.do_stage(&mut work, stage) {
-                Some(true) => (work.stage, work.stage_began) = (work.stage + 1, None),
+                Some(true) => {
+                    work =
+                        Work { stage: work.stage + 1, stage_began: None, is_guest: false, ..work }
+                }
                 None if work.deadline.is_none_or(|deadline| now < deadline) => return Some(work),
                 result => {
                     self.tell(&work, if result.is_some() { "fails" } else { "is interrupted" });
@@ -220,10 +226,13 @@ impl Simulation<'_, '_> {
         }
         let Some(failed_at) = work.failed_at else { return Some(work) };
         for machine in [work.node, self.world.operator.machine] {
-            if self.world.machine(machine).tool_for.is_some() && !self.world.take_down(machine) {
+            let has_tool = self.world.machine(machine).tool_for.is_some()
+                || (work.is_guest && machine == work.node);
+            if has_tool && !self.world.take_down(machine) {
                 return Some(work);
             }
         }
+        work.is_guest = false;
         let passed = &work.step.stages[..work.stage];
         let no_return = passed.iter().rposition(|stage| *stage == Stage::AcceptLoss);
         if !work.step.must_finish && no_return.is_none() {
@@ -257,6 +266,12 @@ impl Simulation<'_, '_> {
 
     /// Returns whether the stage has succeeded, or `None` while it goes on.
     fn do_stage(&mut self, work: &mut Work, stage: Stage) -> Option<bool> {
+        if let Stage::Alongside(name) = stage
+            && !self.world.machine(work.node).is_serving()
+        {
+            work.stage_began.take_if(|_| std::mem::take(&mut work.is_guest));
+            return self.do_stage(work, Stage::Repeatable(name));
+        }
         if matches!(stage, Stage::Repeatable(_)) && self.world.operator.was_tool_killed {
             work.stage_began = None;
         }
@@ -324,9 +339,21 @@ impl Simulation<'_, '_> {
                 self.checks.operate(&mut self.world, &errand);
                 self.world.operator.result
             }
-            Stage::OnNode(_) | Stage::Repeatable(_) | Stage::Beside(_) | Stage::Ask(_) => {
-                world.operator.result
+            Stage::Alongside(name) if is_new => {
+                let (errand, machine) =
+                    (world.errand(work, work.node, name), world.machine(work.node));
+                (work.is_guest, machine.is_held_down) = (true, true);
+                machine.local_time = machine.local_time.max(now);
+                self.begin_fault(Actor::World, work.fault, None);
+                self.checks.operate(&mut self.world, &errand);
+                self.world.set_timer(work.node, Errand::TIMER, 0);
+                None
             }
+            Stage::OnNode(_)
+            | Stage::Repeatable(_)
+            | Stage::Alongside(_)
+            | Stage::Beside(_)
+            | Stage::Ask(_) => world.operator.result,
         }
     }
 
