@@ -18,6 +18,9 @@ fn a_planted_bug_is_found_and_its_directed_plan_is_checked() {
     zoo(&workdir, 2, "--real");
     workdir.write("late-copy.patch", &format!("Real: issue-7\n{PATCH}"));
     assert_eq!(zoo(&workdir, 1, "--real")["bugs"][0]["real"], "issue-7");
+    zoo(&workdir, 2, "--set-aside");
+    workdir.write("late-copy.patch", &format!("Real: issue-7\nSet aside: yes\n{PATCH}"));
+    zoo(&workdir, 2, "--real");
     let hunted = zoo(&workdir, 1, "--only=late-copy");
     let [bug] = list(&hunted["bugs"]) else { panic!("{hunted:#}") };
     assert!(bug["found"] == true && bug["passes_on_clean_build"] == true, "{bug:#}");

@@ -13,6 +13,8 @@ pub struct Bug {
     pub area: String,
     /// What the bug was called, if the system really had it.
     pub real: Option<String>,
+    /// Whether the tester must not be tuned on it.
+    pub is_set_aside: bool,
 }
 
 impl Bug {
@@ -39,6 +41,7 @@ impl Bug {
             breaks: field("Breaks")?.split(',').map(|property| property.trim().into()).collect(),
             area: field("Area")?.into(),
             real: field("Real").ok().map(String::from),
+            is_set_aside: field("Set aside").is_ok(),
             patch,
         })
     }

@@ -9,7 +9,7 @@ use anyhow::{Context as _, Result};
 use console::style;
 use reprise_campaign::{Goal, Mode, Report, Resources, SeedRange, StoredFinding};
 use reprise_driver::runner::Runner;
-use reprise_driver::triage::try_lucks;
+use reprise_driver::triage::{Oracle, try_lucks};
 use serde_json::{Value, json};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -53,23 +53,29 @@ pub fn run(cx: &Context, args: &Args, bugs: &[&Bug]) -> Result<Answer> {
         let build = build.with_context(|| bug.name.clone())?;
         let mut goal = goal.clone();
         add_declared_bugs(&mut goal, &build, args.jobs)?;
-        let id = state.create_campaign(build.id(), &Runner::new(&build).catalog()?, &goal)?.id;
-        reprise_campaign::hunt(&state, id, &build, resources, &interrupted, |progress| {
-            spinner.set_message(format!("{}: {} seeds", bug.name, grouped(progress.seeds_checked)));
-        })?;
-        spinner.finish_and_clear();
-
-        let Report { totals, findings, .. } = Report::read(&state, id)?;
-        let mut catch = None;
-        if let Some(stored) = findings.into_iter().find(|it| !it.finding.ignored) {
-            let passes =
-                try_lucks(&clean, &stored.finding.plan, 0..ROUND)?.iter().all(Option::is_none);
-            catch = Some((stored, passes));
+        let mut row =
+            Row { bug, seeds: 0, guided_runs: 0, searching: 0.0, shrinking: 0.0, catch: None };
+        loop {
+            let id = state.create_campaign(build.id(), &Runner::new(&build).catalog()?, &goal)?.id;
+            reprise_campaign::hunt(&state, id, &build, resources, &interrupted, |progress| {
+                spinner.set_message(format!(
+                    "{}: {} seeds",
+                    bug.name,
+                    grouped(progress.seeds_checked)
+                ));
+            })?;
+            let report = Report::read(&state, id)?;
+            let left = goal.budget.and_then(|budget| budget.checked_sub(report.totals.cpu));
+            // A failure that the clean build has too says nothing, so a new hunt gets what is left.
+            let was_misled = row.add(report, &clean)?;
+            if !was_misled || left.is_none() || interrupted.load(Ordering::SeqCst) {
+                break;
+            }
+            let from = goal.seeds.numbers().end;
+            (goal.seeds, goal.budget) =
+                (SeedRange::new(from, from.saturating_add(args.seeds))?, left);
         }
-        let searching = totals.cpu.saturating_sub(totals.shrink_cpu).as_secs_f64();
-        let shrinking = totals.shrink_cpu.as_secs_f64();
-        let (seeds, guided_runs) = (totals.seeds_checked, totals.guided.runs);
-        let row = Row { bug, seeds, guided_runs, searching, shrinking, catch };
+        spinner.finish_and_clear();
         let result = if row.is_found() { style("Found").green() } else { style("Missed").yellow() };
         let result = result.bold().for_stderr();
         note(format_args!("{result:>12} {} in {:.1} core-seconds", bug.name, row.searching));
@@ -83,6 +89,24 @@ pub fn run(cx: &Context, args: &Args, bugs: &[&Bug]) -> Result<Answer> {
 }
 
 impl Row<'_> {
+    /// Takes one hunt's results. Returns whether it ended at a failure that is not the planted bug.
+    fn add(&mut self, Report { totals, findings, .. }: Report, clean: &dyn Oracle) -> Result<bool> {
+        self.seeds += totals.seeds_checked;
+        self.guided_runs += totals.guided.runs;
+        self.searching += totals.cpu.saturating_sub(totals.shrink_cpu).as_secs_f64();
+        self.shrinking += totals.shrink_cpu.as_secs_f64();
+        let mut was_misled = false;
+        for stored in findings.into_iter().filter(|it| !it.finding.ignored) {
+            was_misled =
+                try_lucks(clean, &stored.finding.plan, 0..ROUND)?.iter().any(Option::is_some);
+            self.catch = Some((stored, !was_misled));
+            if !was_misled {
+                break;
+            }
+        }
+        Ok(was_misled)
+    }
+
     /// A failure that the clean build shows too is not the planted bug.
     fn is_found(&self) -> bool {
         matches!(self.catch, Some((_, true)))

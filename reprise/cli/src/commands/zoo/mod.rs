@@ -38,8 +38,17 @@ pub struct Args {
     #[arg(long, value_name = "NAME")]
     only: Vec<String>,
     /// Only the bugs that the system really had, whose patches have a line `Real: NAME`
+    // Measures the tester on bugs that nobody made for it, with a third of the compilations. Off
+    // because the planted ones cover other code. Use it after a change to the search, the faults or
+    // the checks. See journal/real-bugs.md.
     #[arg(long, conflicts_with = "rotate")]
     real: bool,
+    /// Only the bugs whose patches have a line `Set aside: WHY`. No other hunt takes them unless
+    /// --only names them
+    // Tells how the tester fares on bugs that it was not tuned on. Off because each look at the
+    // results makes that less true. Use it once, on a finished search. See journal/real-bugs.md.
+    #[arg(long, conflicts_with = "rotate")]
+    set_aside: bool,
     /// Only this many bugs, taken in rotation
     #[arg(long, value_name = "N", conflicts_with = "only")]
     rotate: Option<usize>,
@@ -56,6 +65,9 @@ pub struct Args {
     #[arg(long, value_name = "CORE_SECONDS", value_parser = super::hunt::seconds)]
     budget: Option<Duration>,
     /// Shrink nothing
+    // Leaves all of --budget to the search, and saves the time of each shrink, which was not measured
+    // here. Off because a finding that is not shrunk is hard to read. Use it to count what a search
+    // finds. See journal/real-bugs.md.
     #[arg(long)]
     no_shrink: bool,
     #[command(flatten)]
@@ -72,7 +84,7 @@ pub struct Args {
     /// Check only that every patch applies, without compiling
     // Saves a compilation for each patch. Off because it proves no bug. Use it after moving code.
     // The gain was not measured. No journal entry covers it.
-    #[arg(long, conflicts_with_all = FOR_HUNTS, conflicts_with_all = ["check", "rotate", "only", "real"])]
+    #[arg(long, conflicts_with_all = FOR_HUNTS, conflicts_with_all = ["check", "rotate", "only", "real", "set_aside"])]
     apply_only: bool,
     /// Where the patches are
     #[arg(long, value_name = "DIR", default_value = "zoo")]
@@ -103,8 +115,16 @@ impl Args {
         let Some(count) = self.rotate else {
             let wanted = |bug: &&Bug| self.only.is_empty() || self.only.contains(&bug.name);
             let chosen = bugs.iter().filter(wanted).filter(|bug| !self.real || bug.real.is_some());
-            let chosen = Vec::from_iter(chosen);
+            let mut chosen = Vec::from_iter(chosen);
             ensure!(!chosen.is_empty(), "--real: no chosen patch has a line `Real: NAME`");
+            if self.set_aside || (self.only.is_empty() && !self.check) {
+                chosen.retain(|bug| bug.is_set_aside == self.set_aside);
+            }
+            let which = if self.set_aside { "no" } else { "every" };
+            ensure!(
+                !chosen.is_empty(),
+                "--set-aside: {which} chosen patch has a line `Set aside: WHY`"
+            );
             return Ok(chosen);
         };
         let today = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs() / (24 * 60 * 60);
