@@ -93,6 +93,7 @@ impl System for ChainKv {
         ("long-rebuilds", include_str!("../profiles/long-rebuilds.toml")),
         ("overloaded-disks", include_str!("../profiles/overloaded-disks.toml")),
         ("overloaded-links", include_str!("../profiles/overloaded-links.toml")),
+        ("routine", include_str!("../profiles/routine.toml")),
         ("slow-links", include_str!("../profiles/slow-links.toml")),
         ("steady-load", include_str!("../profiles/steady-load.toml")),
     ];

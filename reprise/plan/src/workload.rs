@@ -156,6 +156,16 @@ pub struct Shape {
     /// If present, a client reads nothing until this long after it has sent its whole pipeline.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reads_after: Option<Span>,
+    /// A client spreads each pipeline's bytes evenly over this time, as one on a slow link does.
+    #[serde(default, skip_serializing_if = "crate::fault::is_default")]
+    pub sends_for: Span,
+    /// Whether a client ends its input behind each pipeline, as `nc -N` does, and still reads.
+    #[serde(default, skip_serializing_if = "crate::fault::is_default")]
+    pub half_closes: bool,
+    /// Whether they neither log in nor speak the protocol, as health probes and misdirected programs
+    /// do not. Each sends `value_bytes` of something else, once, and stays connected.
+    #[serde(default, skip_serializing_if = "crate::fault::is_default")]
+    pub are_strangers: bool,
 }
 
 /// A half-open stretch of time.

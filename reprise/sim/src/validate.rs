@@ -217,6 +217,7 @@ fn shape(burst: &str, shape: &Shape, catalog: &Catalog) -> Checked {
     .try_for_each(|(name, it, min, max)| {
         within(format_args!("{burst}.shape.{name}"), it, min, max)
     })?;
+    span(format_args!("{burst}.shape.sends_for"), shape.sends_for)?;
     span(format_args!("{burst}.shape.reads_after"), shape.reads_after.unwrap_or_default())
 }
 

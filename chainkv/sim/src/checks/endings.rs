@@ -29,7 +29,7 @@ pub struct Endings {
     client_bytes: u64,
     unsent_bytes_max: u64,
     /// Whether the network may put a pause in a pipeline that passes for its end.
-    may_split_pipelines: bool,
+    pub may_split_pipelines: bool,
 }
 
 /// What is known of a connection that its node has refused or closed.

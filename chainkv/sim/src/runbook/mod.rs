@@ -9,7 +9,7 @@ pub mod tools;
 
 use crate::checks::{Checks, losses};
 use crate::workload::Remedy;
-use reprise::Stage::{Ask, Beside, EmptyDisk, Repeatable, SameTarget, Start, Stop};
+use reprise::Stage::{Ask, Beside, EmptyDisk, OnNode, Repeatable, SameTarget, Start, Stop};
 use reprise::Whom::{All, Others, Target};
 use reprise::plan::Violation;
 use reprise::{ClientEvent, Clients, Errand, Span, Stage, Step};
@@ -39,6 +39,7 @@ pub const STEPS: &[Step] = &[
         goes_back_to: Some("backup"),
         must_finish: true,
     },
+    step("leave_files", &[Stop(Target), OnNode("leave_files")]),
 ];
 
 /// The share of steps in which the operator reads before confirming, and for how long at most.

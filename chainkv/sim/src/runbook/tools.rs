@@ -1,7 +1,7 @@
-//! `chainkv backup` and `chainkv restore`, as processes of the simulator.
+//! `chainkv backup`, `chainkv restore` and an untidy person, as processes of the simulator.
 
 use chainkv_core::{Backup, BackupError, Config, Position};
-use reprise::{Errand, Event, Finished, Host, Instant, Node, Span, Tool};
+use reprise::{Disk, DiskError, Errand, Event, Finished, Host, Instant, Node, Span, Tool};
 
 /// The default of `backup --wait`.
 const PATIENCE: Span = Span::secs(20);
@@ -22,6 +22,11 @@ pub enum ToolEvent {
 }
 
 pub fn start(errand: &Errand<'_>, host: &mut dyn Host, config: &Config) -> Box<dyn Tool> {
+    if errand.name == "leave_files" {
+        let left = leave_files(&*host.disk());
+        host.exit(format_args!("{left:?}"));
+        return Box::new(Finished(left.is_ok()));
+    }
     let config = Config { node: errand.node, ..config.clone() };
     let Some((folder, _)) = &errand.saved else {
         host.emit(&ToolEvent::BackupBegun);
@@ -35,6 +40,16 @@ pub fn start(errand: &Errand<'_>, host: &mut dyn Host, config: &Config) -> Box<d
     };
     let restored = chainkv_core::restore(&**folder, host.disk(), &config, false);
     Box::new(Finished(exit(host, restored.map(|(position, _)| ToolEvent::Restored(position)))))
+}
+
+/// Leaves files in a node's directory, named as editors, `logrotate` and people name their copies.
+fn leave_files(disk: &dyn Disk) -> Result<(), DiskError> {
+    for stem in ["log", "state", "table", "notes"] {
+        for ending in ["~", ".bak", ".1", ".20240229"] {
+            disk.create(&format!("{stem}{ending}"))?.write(0, b"an operator's file")?;
+        }
+    }
+    disk.sync()
 }
 
 /// Returns whether the tool has succeeded.

@@ -35,6 +35,7 @@ use status_client::StatusClient;
 /// The clients' timers. One sweep serves every timeout, so that operations need none of their own.
 pub const SWEEP: u64 = 0;
 const SENDING: u64 = 16;
+const TRICKLE: u64 = 17;
 const FIRST_BOOT: u64 = 1;
 const PROVE: u64 = 2;
 const SCAN: u64 = 3;
@@ -104,7 +105,7 @@ impl Workload {
                 setup.settings["transaction_ids"],
             )?,
             connections: Connections::new(setup.calm_at, pace, endings, options),
-            shaped: ShapedClients::new(setup.workload),
+            shaped: ShapedClients::new(setup.workload, options),
             directed: DirectedClients::new(setup.workload.keys),
             operator: Operator::new(setup.calm_at),
             backlog: Backlog::new(setup.calm_at, pace.timeout),
@@ -220,6 +221,7 @@ impl Workload {
             }
             ClientEvent::Closed(conn) => self.connections.closed(clients, record, chains, conn),
             ClientEvent::Timer(SENDING) => self.connections.poll_sending(clients, record),
+            ClientEvent::Timer(TRICKLE) => self.connections.trickle(clients),
             ClientEvent::Timer(SWEEP) => {
                 clients.set_timer(SWEEP, SWEEP_EVERY);
                 if let Some(scanner) = &mut self.scanner {

@@ -1,26 +1,34 @@
 //! Clients with a [`Shape`] of their own, which send a whole pipeline at a time.
 
+use super::ClientOptions;
 use super::connections::{Connections, Lane};
 use super::generator::Generator;
 use crate::model::{Command, Condition, GROUP, Key, Space, Value};
 use crate::record::Record;
-use chainkv_core::ReadMode;
+use chainkv_core::{NODES, ReadMode};
 use reprise::plan::{Shape, Workload};
-use reprise::{Arrival, Clients};
+use reprise::{Arrival, Clients, NodeId};
 
 /// The commands that are neither reads nor writes of a key. A pipeline has one kind.
 const OTHERS: [&str; 4] = ["PING", "INFO", "DBSIZE", "SCAN 0 COUNT 1"];
 
+/// What a stranger repeats: keep-alives, a health probe, another protocol, or a line with no end.
+const NOISES: [&[u8]; 4] = [b"\r\n", b"PING\r\n", b"\x16\x03\x01\x00\n", b"?"];
+
 pub struct ShapedClients {
     /// The index of the first register that other clients leave alone.
     first_key: u32,
+    /// Without one, a node cannot tell a stranger from a client, so strangers stay silent.
+    has_password: bool,
+    /// What all strangers of a run send, as the machines of one fleet would.
+    noise: Option<&'static [u8]>,
 }
 
 impl ShapedClients {
-    pub fn new(workload: &Workload) -> ShapedClients {
+    pub fn new(workload: &Workload, options: ClientOptions) -> ShapedClients {
         let others = [workload.keys, workload.read_after_write.map_or(0, |it| it.keys)];
         let first_key = others.iter().map(|keys| keys.next_multiple_of(GROUP)).sum();
-        ShapedClients { first_key }
+        ShapedClients { first_key, has_password: options.password.is_some(), noise: None }
     }
 
     pub fn issue(
@@ -31,6 +39,14 @@ impl ShapedClients {
         Arrival { client, mut rng, .. }: Arrival,
         shape: Shape,
     ) {
+        if shape.are_strangers && self.has_password {
+            let noise = self.noise.get_or_insert(NOISES[rng.below(NOISES.len() as u64) as usize]);
+            let conn = clients
+                .connect(client, shape.node.unwrap_or(NodeId((client % NODES as u32) as u8)));
+            // What it has sent so far may end anywhere in a line.
+            let length = (shape.value_bytes as usize).saturating_sub(rng.below(8) as usize);
+            return clients.write(conn, &noise.repeat(length / noise.len() + 1)[..length]);
+        }
         let lane = Lane { client, second: false, mode: ReadMode::Auto, only: shape.node };
         if connections.busy(record, lane).is_some() {
             return;
@@ -52,6 +68,6 @@ impl ShapedClients {
             generator.sent(&command);
             connections.add(clients, record, conn, command);
         }
-        connections.send_pipeline(clients, conn, shape.reads_after);
+        connections.send_pipeline(clients, conn, shape);
     }
 }

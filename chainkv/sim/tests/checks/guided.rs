@@ -1,9 +1,16 @@
 //! The guided search's signals, on the store.
 
 use chainkv_sim::ChainKv;
-use reprise::plan::{Plan, SearchStep, Seed};
-use reprise::{Attempt, Profile, Search};
+use reprise::plan::{Plan, SearchStep, Seed, Violation};
+use reprise::{Attempt, Profile, Search, System};
 use std::collections::BTreeSet;
+
+/// A hunt lists these apart, and `known_bugs.rs` shows that each is still there.
+fn is_declared(found: &Violation) -> bool {
+    ChainKv::known_bugs()
+        .iter()
+        .any(|bug| bug.property == found.property && bug.symptoms().any(|it| *it == found.symptom))
+}
 
 /// The first plans of a search that could be mutations.
 fn steered_by(signals: &str) -> Vec<Plan> {
@@ -15,7 +22,9 @@ fn steered_by(signals: &str) -> Vec<Plan> {
         loop {
             match search.run::<ChainKv>(prepared, &mut ()).unwrap() {
                 Attempt::Again(again) => prepared = *again,
-                Attempt::Finished(run) => break assert_eq!(run.violation, None),
+                Attempt::Finished(run) => {
+                    break assert_eq!(run.violation.filter(|it| !is_declared(it)), None);
+                }
             }
         }
         plan

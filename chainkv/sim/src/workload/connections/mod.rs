@@ -10,7 +10,7 @@ use crate::checks::{
 use crate::model::Command;
 use crate::record::{Details, EventTime, Record, queues_id};
 use chainkv_core::{NODES, ReadMode};
-use pipelines::Pipeline;
+use pipelines::{Pipeline, Trickle};
 use reprise::linearizability::{OpId, Outcome};
 use reprise::plan::Violation;
 use reprise::{Clients, ConnId, Inspector, NodeId, Span};
@@ -85,6 +85,10 @@ struct Connection {
 }
 
 impl Connection {
+    fn is_half_closed(&self) -> bool {
+        self.pipeline.as_ref().is_some_and(|it| it.half_closes)
+    }
+
     fn hear(&mut self, now: Span) {
         self.unread_for = self.unread_for.max(now.saturating_sub(self.waiting_since));
         self.waiting_since = now;
@@ -97,7 +101,8 @@ pub struct Connections {
     open: Vec<Option<Connection>>,
     /// Those that read nothing until they have sent their pipelines.
     sending: Vec<ConnId>,
-    /// The clients that have ever done so.
+    trickles: Vec<Trickle>,
+    /// The clients that have ever been among either.
     late_readers: BTreeSet<u32>,
     /// When a pipeline last had a reply, and how often none had one for longer than delays explain.
     pipeline_heard_at: Span,
@@ -119,6 +124,7 @@ impl Connections {
             routes,
             open,
             sending,
+            trickles: Vec::new(),
             late_readers,
             pipeline_heard_at: Span::ZERO,
             stalls: 0,
@@ -159,6 +165,11 @@ impl Connections {
 
     fn flush(&mut self, clients: &mut dyn Clients, conn: ConnId) {
         self.buffer.chunks(WRITE_BYTES).for_each(|part| clients.write(conn, part));
+        self.note_sent(conn);
+    }
+
+    /// Counts the commands that have been added as sent.
+    fn note_sent(&mut self, conn: ConnId) {
         self.connection(conn).bytes += self.buffer.len() as u64;
         let Connection { lane, node, bytes, .. } = *self.connection(conn);
         let route = self.routes.entry((lane.client, lane.second)).or_default();
@@ -266,7 +277,10 @@ impl Connections {
         if let Some(conn) = route.conn {
             let slot = &mut self.open[conn.0 as usize];
             let busy = |open: &Connection| open.answered < record.commands(conn).len();
-            if slot.as_ref().is_some_and(|open| open.node == node || busy(open)) {
+            if slot
+                .as_ref()
+                .is_some_and(|open| (open.node == node && !open.is_half_closed()) || busy(open))
+            {
                 return conn;
             }
             if slot.take().is_some() {
@@ -407,6 +421,10 @@ impl Connections {
     ) {
         let Some(Some(connection)) = self.open.get_mut(conn.0 as usize) else { return };
         let unanswered = &record.commands(conn)[connection.answered..];
+        if unanswered.is_empty() && connection.is_half_closed() {
+            self.open[conn.0 as usize] = None;
+            return;
+        }
         let is_written =
             |&op: &OpId| record.details(op).hint.is_some() && !record.history.input(op).is_read();
         let is_begun = connection.pipeline.is_some() && connection.answered > connection.began.1;

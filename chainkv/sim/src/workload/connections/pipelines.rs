@@ -1,20 +1,33 @@
-//! Connections that carry one whole pipeline at a time, and may read nothing until it is sent.
+//! Connections that carry one whole pipeline at a time. They may send it slowly, read nothing until it
+//! is sent, or end their input behind it.
 
 use super::Connections;
 use crate::checks::may_silence;
 use crate::record::Record;
-use crate::workload::SENDING;
+use crate::workload::{SENDING, TRICKLE};
+use reprise::plan::Shape;
 use reprise::{Clients, ConnId, Span};
 
 const POLL_EVERY: Span = Span::millis(100);
 /// After this long, redis-py sends a pipeline again.
 const PATIENCE: Span = Span::secs(5);
+/// A slow sender never pauses for long, and fills its packets. A node may take any other for done.
+const TRICKLE_EVERY: Span = Span::millis(40);
+const TRICKLE_BYTES_MIN: usize = 16 << 10;
 
 pub(super) struct Pipeline {
     /// Whether it stood still until its client gave in, and read.
     pub was_deadlocked: bool,
     pub reads_at_once: bool,
     pub sending: Option<Sending>,
+    pub half_closes: bool,
+}
+
+/// What a slow sender has yet to send, last part first.
+pub(super) struct Trickle {
+    conn: ConnId,
+    parts: Vec<Vec<u8>>,
+    half_closes: bool,
 }
 
 /// A pipeline whose client has yet to read.
@@ -26,16 +39,29 @@ pub(super) struct Sending {
 }
 
 impl Connections {
-    /// Sends the commands that have been added. See [`reprise::plan::Shape::reads_after`].
-    pub fn send_pipeline(
-        &mut self,
-        clients: &mut dyn Clients,
-        conn: ConnId,
-        reads_after: Option<Span>,
-    ) {
-        self.flush(clients, conn);
+    /// Sends the commands that have been added.
+    pub fn send_pipeline(&mut self, clients: &mut dyn Clients, conn: ConnId, shape: Shape) {
         let client = self.connection(conn).lane.client;
-        let sending = reads_after.map(|reads_after| {
+        // Replies are promised only if the end of input closely follows the commands.
+        let half_closes = shape.half_closes && !self.endings.may_split_pipelines;
+        let steps = shape.sends_for.as_micros() / TRICKLE_EVERY.as_micros();
+        let is_slow = steps > 1 && self.buffer.len() > TRICKLE_BYTES_MIN;
+        if is_slow {
+            let each = (self.buffer.len() / steps as usize).max(TRICKLE_BYTES_MIN);
+            let parts = self.buffer.chunks(each).rev().map(Vec::from).collect();
+            if self.trickles.is_empty() {
+                clients.set_timer(TRICKLE, Span::ZERO);
+            }
+            self.trickles.push(Trickle { conn, parts, half_closes });
+            self.late_readers.insert(client);
+            self.note_sent(conn);
+        } else {
+            self.flush(clients, conn);
+            if half_closes {
+                clients.shut_down(conn);
+            }
+        }
+        let sending = shape.reads_after.map(|reads_after| {
             clients.set_reading(conn, false);
             if self.sending.is_empty() {
                 clients.set_timer(SENDING, POLL_EVERY);
@@ -44,11 +70,29 @@ impl Connections {
             self.late_readers.insert(client);
             Sending { reads_after, progress: (0, 0), progress_at: clients.now() }
         });
+        let reads_at_once = sending.is_none() && !is_slow;
         self.connection(conn).pipeline =
-            Some(Pipeline { was_deadlocked: false, reads_at_once: sending.is_none(), sending });
+            Some(Pipeline { was_deadlocked: false, reads_at_once, sending, half_closes });
     }
 
-    /// Whether this client reads nothing while it sends.
+    /// Sends the next part of each slow sender's pipeline.
+    pub fn trickle(&mut self, clients: &mut dyn Clients) {
+        self.trickles.retain_mut(|Trickle { conn, parts, half_closes }| {
+            let Some(part) = parts.pop().filter(|_| self.open[conn.0 as usize].is_some()) else {
+                return false;
+            };
+            clients.write(*conn, &part);
+            if parts.is_empty() && *half_closes {
+                clients.shut_down(*conn);
+            }
+            true
+        });
+        if !self.trickles.is_empty() {
+            clients.set_timer(TRICKLE, TRICKLE_EVERY);
+        }
+    }
+
+    /// Whether this client delays its own replies, by how it reads or sends.
     pub fn reads_late(&self, client: u32) -> bool {
         self.late_readers.contains(&client)
     }

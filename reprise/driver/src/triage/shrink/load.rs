@@ -68,7 +68,9 @@ pub(super) fn thin(search: &mut Search<'_>) -> Result<(), TriageError> {
 
 /// Makes each burst's own clients as few and as plain as it can.
 fn thin_shapes(search: &mut Search<'_>) -> Result<(), TriageError> {
-    let steps: [fn(Shape) -> Shape; 7] = [
+    let steps: [fn(Shape) -> Shape; 9] = [
+        |it| Shape { sends_for: Span::ZERO, ..it },
+        |it| Shape { half_closes: false, ..it },
         |it| Shape { reads_after: None, ..it },
         |it| Shape { reads_after: it.reads_after.and(Some(Span::ZERO)), ..it },
         |it| Shape { others_percent: 0, ..it },

@@ -144,6 +144,7 @@ impl Mutator<'_> {
             },
             ..shape
         };
+        let shape = self.with_habits(shape, 10);
         self.add_at_once(at, shape);
     }
 
@@ -154,16 +155,40 @@ impl Mutator<'_> {
         let bytes = rules.bytes.high / self.rng.between(1, 2) as u32;
         let depth = self.operations(shape, Some(bytes.into())).min(rules.depth.high);
         let reads_after = (!reads_at_once).then_some(rules.reads_after.low);
+        let shape = self.with_habits(shape, 50);
         self.add_at_once(
             at,
             Shape { depth, writes_percent: 50, node: Some(node), reads_after, ..shape },
         );
     }
 
-    /// Clients that connect, and send nothing.
+    /// Perhaps has the clients send slowly, or end their input behind their commands.
+    fn with_habits(&mut self, mut shape: Shape, slow_percent: u32) -> Shape {
+        if self.rng.percent(slow_percent) {
+            shape.sends_for = self.share_of(self.reaction_time(), 100, 300);
+            // Its replies back up slowly too, so only a long wait makes a difference.
+            let waits = self.swarm.rules.shapes.reads_after;
+            let waits = Range { low: waits.low.max(waits.high / 2), ..waits };
+            let wait = super::super::rounded(waits.uniform(&mut self.rng));
+            shape.reads_after = shape.reads_after.and(Some(wait));
+        }
+        Shape { half_closes: self.rng.percent(15), ..shape }
+    }
+
+    /// Clients that connect, and send no command.
     pub fn add_idle_clients(&mut self, at: Span, shape: Shape, node: NodeId) {
-        let clients = self.swarm.rules.shapes.idle_clients.log_uniform(&mut self.rng);
-        self.add_at_once(at, Shape { clients, depth: 0, node: Some(node), ..shape });
+        let (rules, rng) = (&self.swarm.rules.shapes, &mut self.rng);
+        // A crowd harms only once it is as large as a node's limits, in number and in bytes.
+        let high_percent = if rng.percent(50) { 100 } else { 0 };
+        let shape = Shape {
+            clients: rules.idle_clients.often_high(high_percent, rng),
+            depth: 0,
+            value_bytes: rules.value_bytes.often_high(high_percent, rng),
+            node: Some(node),
+            are_strangers: rng.percent(60),
+            ..shape
+        };
+        self.add_at_once(at, shape);
     }
 
     fn add_at_once(&mut self, at: Span, shape: Shape) {

@@ -20,7 +20,7 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
         let at = at + mutator.reaction_times(1, 50);
         mutator.add_pipelines(at, shape, node);
     }
-    if mutator.rng.percent(15) {
+    if mutator.rng.percent(25) {
         mutator.add_idle_clients(at, shape, node);
     }
     if mutator.rng.percent(20) {
