@@ -269,17 +269,20 @@ fn a_kill_can_wait_for_a_tool_and_a_repeatable_one_then_runs_again() {
 
 #[test]
 fn a_hunt_finds_each_flaw_of_a_runbook_and_needs_the_operator_for_it() {
-    fn is_found<const FLAW: u8>(step: &str) {
+    fn is_found<const FLAW: u8>(steps: &[&str]) {
         let (plan, violation) =
             hunt::<Operated<FLAW>>("", 5_000).unwrap_or_else(|| panic!("{FLAW} was missed"));
         assert_eq!(violation.property, "linearizability");
-        assert!(plan.faults.iter().any(|fault| fault.action == Action::Operator(step.into())));
+        let has =
+            |&step: &&str| plan.faults.iter().any(|it| it.action == Action::Operator(step.into()));
+        assert!(steps.iter().any(has), "{:?}", plan.faults);
         assert_eq!(hunt::<Operated<FLAW>>("faults.operator.percent = 0", 500), None);
     }
-    is_found::<BACKUP_LACKS_THE_LAST_WRITE>("restore");
-    is_found::<COMPACTS_IN_PLACE>("compact");
-    is_found::<RESTORES_AT_EVERY_BOOT>("restore");
-    is_found::<RESTORE_IS_NOT_SYNCED>("restore");
+    is_found::<BACKUP_LACKS_THE_LAST_WRITE>(&["restore"]);
+    // Both steps run the flawed tool.
+    is_found::<COMPACTS_IN_PLACE>(&["compact", "repeat"]);
+    is_found::<RESTORES_AT_EVERY_BOOT>(&["restore"]);
+    is_found::<RESTORE_IS_NOT_SYNCED>(&["restore"]);
 }
 
 #[test]
