@@ -4,7 +4,7 @@ use super::inode::{Inode, InodeKind};
 use super::names::{NameChange, Names};
 use super::tree::{entry_name, split_entry};
 use reprise_host::DiskError;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// An inode's number. Numbers are not reused.
 pub(super) type Ino = usize;
@@ -13,6 +13,8 @@ pub(super) type Ino = usize;
 #[derive(Clone, Default)]
 pub(crate) struct FileSystem {
     pub(super) inodes: Vec<Option<Box<Inode>>>,
+    /// The numbers of those that have not been freed. A long run frees thousands.
+    in_use: BTreeSet<Ino>,
     pub(super) names: Names,
     pub(super) durable_names: Names,
     pub(super) unsynced: Vec<NameChange>,
@@ -43,6 +45,7 @@ impl FileSystem {
     }
 
     pub(super) fn add(&mut self, name: &str, inode: Inode) -> Ino {
+        self.in_use.insert(self.inodes.len());
         self.inodes.push(Some(Box::new(inode)));
         self.set_name(self.inodes.len() - 1, Some(name));
         self.inodes.len() - 1
@@ -89,21 +92,23 @@ impl FileSystem {
         if self.inodes[ino].as_ref().is_some_and(|inode| inode.handles + inode.links == 0)
             && self.durable_names.name(ino).is_none()
             && !self.unsynced.iter().any(|change| change.ino == ino)
-            && let Some(InodeKind::LinkTo(file)) = self.inodes[ino].take().map(|inode| inode.kind)
         {
-            self.inode(file).links -= 1;
-            self.free_if_orphan(file);
+            self.in_use.remove(&ino);
+            if let Some(InodeKind::LinkTo(file)) = self.inodes[ino].take().map(|inode| inode.kind) {
+                self.inode(file).links -= 1;
+                self.free_if_orphan(file);
+            }
         }
     }
 
     /// The total length of the files that are named or open.
     pub(super) fn bytes_used(&self) -> usize {
-        let live = |(ino, inode): (Ino, &Option<Box<Inode>>)| {
-            let inode = inode.as_ref()?;
+        let live = |&ino: &Ino| {
+            let inode = self.inodes[ino].as_ref()?;
             (inode.handles + inode.links > 0 || self.names.name(ino).is_some())
                 .then(|| inode.cache().len())
         };
-        self.inodes.iter().enumerate().filter_map(live).sum()
+        self.in_use.iter().filter_map(live).sum()
     }
 
     pub fn generation(&self) -> u64 {

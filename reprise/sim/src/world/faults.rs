@@ -1,7 +1,7 @@
 //! Starts and ends faults.
 
 use super::targets::{Aim, mentions_role};
-use super::{Due, Input, NodeSet, Power, World};
+use super::{Due, Input, NEVER, NodeSet, Power, World};
 use crate::Rng;
 use crate::catalog::site_number;
 use crate::digest::hash_bytes;
@@ -136,6 +136,18 @@ impl World<'_> {
             machine.killed_at = killed_at;
             machine.mount.drive().instructions.killed_at = killed_at;
         }
+    }
+
+    pub(super) fn next_possible_kill(&self, node: NodeId) -> u64 {
+        use Action::*;
+        let faults = self.faults.iter().map(|state| state.fault).filter(|fault| {
+            fault.at.as_micros() >= self.now
+                && fault.on.is_none()
+                && matches!(fault.action, Crash | PowerLoss | Wipe | Rollback { .. } | LoadDisk(_))
+                && self.is_in_time(fault)
+                && (mentions_role(fault) || self.fixed_targets(fault, None).contains(node))
+        });
+        faults.map(|fault| fault.at.as_micros()).min().unwrap_or(NEVER)
     }
 
     /// The nodes that a fault is sure to strike: none, if that depends on roles.

@@ -7,6 +7,9 @@
 //! until the kill and cut off then, because handlers go on meanwhile and may share its memory. If
 //! the kill cuts a handler off too, that memory is spoilt, and the job never runs.
 //!
+//! Most kills have their time in the plan, so a job that would probably be waiting then is put off
+//! until just afterwards. If the kill does strike its node, it cuts the job off at a random disk call.
+//!
 //! What was cut off may have been what led to the kill. The run then starts once more, and lets
 //! that kill wait until the handler or job is done.
 //!
@@ -16,6 +19,9 @@
 
 use super::{Due, QueuedEvent, World};
 use reprise_host::NodeId;
+
+/// A job on a sound disk seldom waits longer.
+const USUAL_JOB_MICROS: u64 = 3_000;
 
 /// What the abandoned attempts at a run have shown.
 #[derive(Clone, Default)]
@@ -76,6 +82,16 @@ impl UnfinishedJob {
 }
 
 impl World<'_> {
+    /// The time of a planned kill that is likely to fall in the waits of a job that began now.
+    pub fn kill_that_a_job_would_meet(&mut self, node: NodeId) -> Option<u64> {
+        let now = self.now;
+        let known = self.machine(node).threatened_at.filter(|&at| at >= now);
+        let kill = known.unwrap_or_else(|| self.next_possible_kill(node));
+        let machine = self.machine(node);
+        machine.threatened_at = Some(kill);
+        (kill - now <= machine.job_wait.max(USUAL_JOB_MICROS)).then_some(kill)
+    }
+
     pub(super) fn schedule_foreseen_kills(&mut self) {
         for kill in &mut self.foresight.kills {
             kill.is_ahead = !kill.is_mistaken;

@@ -69,6 +69,8 @@ pub(crate) struct Machine {
     pub is_never_frozen: bool,
     /// When it is next known to be killed.
     pub killed_at: Option<u64>,
+    /// When the plan may next kill it, certainly or not, as last worked out.
+    pub threatened_at: Option<u64>,
     pub countdowns: Vec<Countdown>,
 
     pub monotonic: MonotonicClock,
@@ -85,6 +87,8 @@ pub(crate) struct Machine {
     pub stray_write: Option<StrayWrite>,
     pub jobs: Vec<PendingJob>,
     pub unfinished_jobs: Vec<UnfinishedJob>,
+    /// How long its latest job that waited for the disk took to make its last change.
+    pub job_wait: u64,
     /// What the job that is running has set off so far.
     pub set_off_by_job: Vec<TriggeredFault>,
     /// Each with its job's ID, and whether that was an IO task.
@@ -145,6 +149,7 @@ impl Machine {
             was_paused: false,
             is_never_frozen: false,
             killed_at: None,
+            threatened_at: None,
             countdowns: Vec::new(),
             monotonic: MonotonicClock::default(),
             wall: WallClock::default(),
@@ -157,6 +162,7 @@ impl Machine {
             stray_write: None,
             jobs: Vec::new(),
             unfinished_jobs: Vec::new(),
+            job_wait: 0,
             set_off_by_job: Vec::new(),
             outputs: Vec::new(),
             jobs_spawned: 0,
@@ -195,6 +201,7 @@ impl Machine {
         self.timers.clear();
         self.jobs.clear();
         self.unfinished_jobs.clear();
+        self.job_wait = 0;
         self.dead_connections.clear();
         self.dead_backlog = 0;
         self.outputs.clear();
