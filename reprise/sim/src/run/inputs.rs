@@ -234,14 +234,14 @@ impl Simulation<'_, '_> {
     fn start_job(&mut self, node: NodeId, job: u32, queued: &QueuedEvent) {
         let now = self.world.now;
         let machine = self.world.machine(node);
-        let is_io_task = machine.jobs.iter().any(|it| it.id == job && it.is_io_task);
-        let starved = machine.job_stall.filter(|&(_, until)| now < until && !is_io_task);
+        let is_io_task = || machine.jobs.iter().any(|it| it.id == job && it.is_io_task);
+        let starved = machine.job_stall.filter(|&(_, until)| now < until && !is_io_task());
         let stall = machine.mount.drive().stall(now).or(starved);
         if let Some((fault, until)) = stall {
             self.begin_fault(Actor::Node(node), fault, Some(queued.cause));
             self.world.took_effect(fault, || "a job stalled".into());
             self.world.queue.push(until, queued.due, queued.cause);
-        } else if !is_io_task && let Some(kill) = self.world.kill_that_a_job_would_meet(node) {
+        } else if let Some(kill) = self.world.kill_that_a_job_would_meet(node, job) {
             self.world.queue.push(kill + 1, queued.due, queued.cause);
         } else if !self.world.hold_back(node, job) {
             self.run_job(node, job, now..NEVER);
@@ -256,7 +256,7 @@ impl Simulation<'_, '_> {
         let machine = self.world.machine(node);
         let place = machine.jobs.iter().position(|job| job.id == id).expect("the job was spawned");
         let (job, calls) = (machine.jobs.remove(place), machine.mount.calls());
-        let mount = machine.mount.clone();
+        let (kind, mount) = (job.kind(), machine.mount.clone());
         mount.inspect().instructions.job_killed_at = Some(alive.end);
         let label = if job.is_io_task { "io_task" } else { "job" };
         self.begin(Actor::Node(node), EventKind::Job, label, id.into(), Some(job.cause));
@@ -268,9 +268,9 @@ impl Simulation<'_, '_> {
         let (began, machine) = (self.world.now, &mut self.world.machines[node.index()]);
         machine.mount.inspect().instructions.job_killed_at = None;
         let last_change = std::mem::take(&mut machine.mount.inspect().last_change);
+        machine.job_waits.insert(kind, last_change.saturating_sub(began));
         let set_off = std::mem::take(&mut machine.set_off_by_job);
         if last_change > began && machine.power == Power::Running {
-            machine.job_wait = last_change - began;
             machine.unfinished_jobs.retain(|job| job.last_change > began);
             machine.unfinished_jobs.push(UnfinishedJob { id, began, last_change, set_off });
             self.world.recorder.hold_trace(last_change);

@@ -143,7 +143,10 @@ impl World<'_> {
         let faults = self.faults.iter().map(|state| state.fault).filter(|fault| {
             fault.at.as_micros() >= self.now
                 && fault.on.is_none()
-                && matches!(fault.action, Crash | PowerLoss | Wipe | Rollback { .. } | LoadDisk(_))
+                && matches!(
+                    fault.action,
+                    Crash | PowerLoss | Wipe | Rollback { .. } | LoadDisk(_) | Reconfigure(_)
+                )
                 && self.is_in_time(fault)
                 && (mentions_role(fault) || self.fixed_targets(fault, None).contains(node))
         });

@@ -20,9 +20,6 @@
 use super::{Due, QueuedEvent, World};
 use reprise_host::NodeId;
 
-/// A job on a sound disk seldom waits longer.
-const USUAL_JOB_MICROS: u64 = 3_000;
-
 /// What the abandoned attempts at a run have shown.
 #[derive(Clone, Default)]
 pub(crate) struct Foresight {
@@ -82,14 +79,16 @@ impl UnfinishedJob {
 }
 
 impl World<'_> {
-    /// The time of a planned kill that is likely to fall in the waits of a job that began now.
-    pub fn kill_that_a_job_would_meet(&mut self, node: NodeId) -> Option<u64> {
+    /// The time of a planned kill that is likely to fall in the waits of a job that is due. Waits
+    /// vary, so it allows twice those of the last such job.
+    pub fn kill_that_a_job_would_meet(&mut self, node: NodeId, job: u32) -> Option<u64> {
         let now = self.now;
         let known = self.machine(node).threatened_at.filter(|&at| at >= now);
         let kill = known.unwrap_or_else(|| self.next_possible_kill(node));
         let machine = self.machine(node);
         machine.threatened_at = Some(kill);
-        (kill - now <= machine.job_wait.max(USUAL_JOB_MICROS)).then_some(kill)
+        let kind = machine.jobs.iter().find(|it| it.id == job)?.kind();
+        (kill - now < 2 * machine.job_waits.get(&kind)?).then_some(kill)
     }
 
     pub(super) fn schedule_foreseen_kills(&mut self) {

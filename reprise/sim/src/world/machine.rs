@@ -87,8 +87,8 @@ pub(crate) struct Machine {
     pub stray_write: Option<StrayWrite>,
     pub jobs: Vec<PendingJob>,
     pub unfinished_jobs: Vec<UnfinishedJob>,
-    /// How long its latest job that waited for the disk took to make its last change.
-    pub job_wait: u64,
+    /// How long the latest job of each [kind](PendingJob::kind) took to make its last change.
+    pub job_waits: BTreeMap<usize, u64>,
     /// What the job that is running has set off so far.
     pub set_off_by_job: Vec<TriggeredFault>,
     /// Each with its job's ID, and whether that was an IO task.
@@ -127,6 +127,14 @@ pub(crate) struct PendingJob {
     pub cause: u64,
 }
 
+impl PendingJob {
+    /// Tells jobs apart roughly, by the size of what they capture. Unlike the address of their code,
+    /// that does not depend on how the build was optimised.
+    pub fn kind(&self) -> usize {
+        size_of_val(&*self.work)
+    }
+}
+
 impl Machine {
     pub fn new() -> Machine {
         let mount = Mount::new(Drive::default());
@@ -162,7 +170,7 @@ impl Machine {
             stray_write: None,
             jobs: Vec::new(),
             unfinished_jobs: Vec::new(),
-            job_wait: 0,
+            job_waits: BTreeMap::new(),
             set_off_by_job: Vec::new(),
             outputs: Vec::new(),
             jobs_spawned: 0,
@@ -201,7 +209,6 @@ impl Machine {
         self.timers.clear();
         self.jobs.clear();
         self.unfinished_jobs.clear();
-        self.job_wait = 0;
         self.dead_connections.clear();
         self.dead_backlog = 0;
         self.outputs.clear();
