@@ -241,7 +241,7 @@ impl Simulation<'_, '_> {
             self.begin_fault(Actor::Node(node), fault, Some(queued.cause));
             self.world.took_effect(fault, || "a job stalled".into());
             self.world.queue.push(until, queued.due, queued.cause);
-        } else if let Some(kill) = self.world.kill_that_a_job_would_meet(node, job) {
+        } else if let Some(kill) = self.world.put_off_until_kill(node, job) {
             self.world.queue.push(kill + 1, queued.due, queued.cause);
         } else if !self.world.hold_back(node, job) {
             self.run_job(node, job, now..NEVER);

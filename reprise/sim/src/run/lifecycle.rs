@@ -259,6 +259,10 @@ impl Simulation<'_, '_> {
         {
             return self.run_job(node, job.id, job.began..job.killed_at(fault, now));
         }
+        let put_off = machine.jobs.iter().find_map(|job| Some((job.id, job.put_off_at?)));
+        if let Some((id, due)) = put_off.filter(|_| machine.power == Power::Running) {
+            return self.run_job(node, id, due..now);
+        }
         let Some(id) = rng.pick(&machine.jobs).map(|job| job.id) else { return };
         let mut drive = machine.mount.drive();
         if machine.power == Power::Running && drive.stall(now).is_none() {

@@ -8,7 +8,7 @@
 //! the kill cuts a handler off too, that memory is spoilt, and the job never runs.
 //!
 //! Most kills have their time in the plan, so a job that would probably be waiting then is put off
-//! until just afterwards. If the kill does strike its node, it cuts the job off at a random disk call.
+//! until just afterwards. If the kill does strike its node, the job counts as held back.
 //!
 //! What was cut off may have been what led to the kill. The run then starts once more, and lets
 //! that kill wait until the handler or job is done.
@@ -79,16 +79,21 @@ impl UnfinishedJob {
 }
 
 impl World<'_> {
-    /// The time of a planned kill that is likely to fall in the waits of a job that is due. Waits
-    /// vary, so it allows twice those of the last such job.
-    pub fn kill_that_a_job_would_meet(&mut self, node: NodeId, job: u32) -> Option<u64> {
+    /// Puts off a job that is due, if a planned kill is likely to fall in its waits, and gives that
+    /// kill's time. Waits vary, so it allows twice those of the last such job.
+    pub fn put_off_until_kill(&mut self, node: NodeId, job: u32) -> Option<u64> {
         let now = self.now;
         let known = self.machine(node).threatened_at.filter(|&at| at >= now);
         let kill = known.unwrap_or_else(|| self.next_possible_kill(node));
         let machine = self.machine(node);
         machine.threatened_at = Some(kill);
-        let kind = machine.jobs.iter().find(|it| it.id == job)?.kind();
-        (kill - now < 2 * machine.job_waits.get(&kind)?).then_some(kill)
+        let job = machine.jobs.iter_mut().find(|it| it.id == job)?;
+        let is_likely = kill - now < 2 * machine.job_waits.get(&job.kind())?;
+        // Kills that follow each other closely, and strike other nodes, must not starve it.
+        (is_likely && job.put_off_at.is_none()).then(|| {
+            job.put_off_at = Some(now);
+            kill
+        })
     }
 
     pub(super) fn schedule_foreseen_kills(&mut self) {

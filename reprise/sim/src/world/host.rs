@@ -148,7 +148,7 @@ impl<'c, 'a> Context<'c, 'a> {
         machine.disk_work.io_tasks += u32::from(is_io_task);
         machine.disk_work.io_tasks_under_way += u32::from(is_io_task);
         let (remaining, cause) = (duration - before, world.recorder.current());
-        machine.jobs.push(PendingJob { id, work, is_io_task, remaining, cause });
+        machine.jobs.push(PendingJob { put_off_at: None, id, work, is_io_task, remaining, cause });
         let call = if is_io_task { "spawn an IO task" } else { "spawn a job" };
         world.recorder.call(b'j', duration, || call.into());
         world.schedule(now + before, Due::Inbound(node, Input::Job { life, job: id }));

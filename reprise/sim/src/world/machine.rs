@@ -124,6 +124,8 @@ pub(crate) struct PendingJob {
     pub is_io_task: bool,
     /// The part of its duration that follows the moment at which it runs.
     pub remaining: u64,
+    /// When it was due, if it has been put off until a planned kill.
+    pub put_off_at: Option<u64>,
     pub cause: u64,
 }
 

@@ -170,6 +170,44 @@ fn a_power_loss_in_the_jobs_of_all_nodes_starts_the_run_again_once_unless_they_i
     assert_eq!((apart.restarts, led.restarts), (1, usize::from(NODES) + 1));
 }
 
+/// Every node appends a byte and syncs it, in one job after another.
+struct Appender(Saver<true>);
+
+impl Toy for Appender {
+    fn boot(node: NodeId, host: &mut dyn Host) -> Option<Self> {
+        Saver::boot(node, host).map(Appender)
+    }
+
+    fn leads(&self) -> bool {
+        self.0.leads()
+    }
+}
+
+impl Node for Appender {
+    fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        if !matches!(event, Event::Timer(_)) {
+            say!(host, "saved");
+        }
+        let file = self.0.file.clone();
+        host.spawn_io(Box::new(move |_| {
+            Box::new(file.size().and_then(|end| file.write(end, b".")).and_then(|()| file.sync()))
+        }));
+    }
+}
+
+#[test]
+fn a_planned_kill_cuts_a_routine_job_short_without_starting_the_run_again() {
+    let slow = json!({ "disk_slow": { "by": "200ms" } });
+    let slow = json!({ "at": "50ms", "lasts": "10s", "target": "all", "do": slow });
+    for kill in &power_losses()[..3] {
+        let story = tell::<Appender>(&plan(json!([slow, kill])));
+        let saved = story.count(0, "saved", 0, 2000) as i64;
+        assert!(saved > 3 && story.numbers(0, "recovered")[0].1 == saved, "{saved} before {kill}");
+        assert!(story.count(1, "saved", 2000, 3000) > 1, "after {kill}");
+        assert_eq!(story.restarts, 0, "{kill}");
+    }
+}
+
 fn slow_by_two_seconds() -> Value {
     json!({ "disk_slow": { "by": "2s" } })
 }
