@@ -80,7 +80,7 @@ impl UnfinishedJob {
 
 impl World<'_> {
     /// Puts off a job that is due, if a planned kill is likely to fall in its waits, and gives that
-    /// kill's time. Waits vary, so it allows twice those of the last such job.
+    /// kill's time. They are taken to be as long as those of the last such job.
     pub fn put_off_until_kill(&mut self, node: NodeId, job: u32) -> Option<u64> {
         let now = self.now;
         let known = self.machine(node).threatened_at.filter(|&at| at >= now);
@@ -88,7 +88,7 @@ impl World<'_> {
         let machine = self.machine(node);
         machine.threatened_at = Some(kill);
         let job = machine.jobs.iter_mut().find(|it| it.id == job)?;
-        let is_likely = kill - now < 2 * machine.job_waits.get(&job.kind())?;
+        let is_likely = kill - now < *machine.job_waits.get(&job.kind())?;
         // Kills that follow each other closely, and strike other nodes, must not starve it.
         (is_likely && job.put_off_at.is_none()).then(|| {
             job.put_off_at = Some(now);
