@@ -10,7 +10,7 @@ A run starts again whenever a kill falls in the wait of a job that has already r
 | Before | 51 | 22.5% |
 | Put off background jobs, but not IO tasks, that are due within 3 ms of a planned kill | 49 | 21.4% |
 | Put off any job, if a planned kill is nearer than twice the wait of the last job of its kind | 17 | 7.9% |
-| The same with once that wait, which we kept. Other changes had shifted a few seeds. | 17 | 7.4% |
+| The same with once that wait. Other changes had shifted a few seeds. | 17 | 7.4% |
 
 The first try rested on a wrong guess. The culprits were not merges, but IO tasks that create and remove files: kills are aimed at bursts, and bursts fill log segments.
 Putting off every IO task was not tried. It would hold up lookups, and so acknowledgements, just before each kill, which is when they matter most.
@@ -19,7 +19,9 @@ A lookup changes nothing, so its kind learns a wait of zero.
 In the third row a kill cut such a job off at a random disk call. It now cuts it off at the wait in which it falls, as after a restart.
 The new test then failed with twice the wait: in a chain of equal jobs, the one that was put off always had time to finish, so no kill fell inside one.
 The price that remains is that a job which would have been quicker than the last gives no answer before the kill.
-The restarts that remain are for kills that a probe sets off, for kills by role of a stalled handler, and for the first slow job on a disk.
+A second reading, model-labelled, found two more prices. A kill by role put off jobs on every node, so it disturbed nodes that it never struck.
+And a wait that was learnt on a slow disk could hold a job for seconds after the disk had recovered. So we kept the fourth row only for kills that name their nodes, and for at most 5 ms.
+The restarts that remain are for kills that a probe sets off, kills by role, and kills on slow disks.
 
 ## Why 0.4 is out of reach this way
 

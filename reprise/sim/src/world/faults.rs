@@ -138,7 +138,7 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn next_possible_kill(&self, node: NodeId) -> u64 {
+    pub(super) fn next_planned_kill(&self, node: NodeId) -> u64 {
         use Action::*;
         let faults = self.faults.iter().map(|state| state.fault).filter(|fault| {
             fault.at.as_micros() >= self.now
@@ -148,7 +148,7 @@ impl World<'_> {
                     Crash | PowerLoss | Wipe | Rollback { .. } | LoadDisk(_) | Reconfigure(_)
                 )
                 && self.is_in_time(fault)
-                && (mentions_role(fault) || self.fixed_targets(fault, None).contains(node))
+                && self.fixed_targets(fault, None).contains(node)
         });
         faults.map(|fault| fault.at.as_micros()).min().unwrap_or(NEVER)
     }

@@ -7,8 +7,8 @@
 //! until the kill and cut off then, because handlers go on meanwhile and may share its memory. If
 //! the kill cuts a handler off too, that memory is spoilt, and the job never runs.
 //!
-//! Most kills have their time in the plan, so a job that would probably be waiting then is put off
-//! until just afterwards. If the kill does strike its node, the job counts as held back.
+//! Most kills have their time and nodes in the plan, so a job that would probably be waiting then
+//! is put off until just afterwards. Unless the kill is withheld, the job counts as held back.
 //!
 //! What was cut off may have been what led to the kill. The run then starts once more, and lets
 //! that kill wait until the handler or job is done.
@@ -19,6 +19,9 @@
 
 use super::{Due, QueuedEvent, World};
 use reprise_host::NodeId;
+
+/// The last job's wait may be that of a slow disk that has recovered since.
+const PUT_OFF_MICROS_MAX: u64 = 5_000;
 
 /// What the abandoned attempts at a run have shown.
 #[derive(Clone, Default)]
@@ -84,12 +87,11 @@ impl World<'_> {
     pub fn put_off_until_kill(&mut self, node: NodeId, job: u32) -> Option<u64> {
         let now = self.now;
         let known = self.machine(node).threatened_at.filter(|&at| at >= now);
-        let kill = known.unwrap_or_else(|| self.next_possible_kill(node));
+        let kill = known.unwrap_or_else(|| self.next_planned_kill(node));
         let machine = self.machine(node);
         machine.threatened_at = Some(kill);
         let job = machine.jobs.iter_mut().find(|it| it.id == job)?;
-        let is_likely = kill - now < *machine.job_waits.get(&job.kind())?;
-        // Kills that follow each other closely, and strike other nodes, must not starve it.
+        let is_likely = kill - now < PUT_OFF_MICROS_MAX.min(*machine.job_waits.get(&job.kind())?);
         (is_likely && job.put_off_at.is_none()).then(|| {
             job.put_off_at = Some(now);
             kill

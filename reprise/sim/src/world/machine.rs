@@ -69,7 +69,7 @@ pub(crate) struct Machine {
     pub is_never_frozen: bool,
     /// When it is next known to be killed.
     pub killed_at: Option<u64>,
-    /// When the plan may next kill it, certainly or not, as last worked out.
+    /// When the plan next names it for a kill, as last worked out.
     pub threatened_at: Option<u64>,
     pub countdowns: Vec<Countdown>,
 

@@ -196,7 +196,7 @@ impl Node for Appender {
 }
 
 #[test]
-fn a_planned_kill_cuts_a_routine_job_short_without_starting_the_run_again() {
+fn a_planned_kill_cuts_the_latest_of_many_slow_jobs_short() {
     let slow = json!({ "disk_slow": { "by": "200ms" } });
     let slow = json!({ "at": "50ms", "lasts": "10s", "target": "all", "do": slow });
     for kill in &power_losses()[..3] {
@@ -204,8 +204,25 @@ fn a_planned_kill_cuts_a_routine_job_short_without_starting_the_run_again() {
         let saved = story.count(0, "saved", 0, 2000) as i64;
         assert!(saved > 3 && story.numbers(0, "recovered")[0].1 == saved, "{saved} before {kill}");
         assert!(story.count(1, "saved", 2000, 3000) > 1, "after {kill}");
-        assert_eq!(story.restarts, 0, "{kill}");
     }
+}
+
+#[test]
+fn a_kill_that_names_its_node_seldom_starts_the_run_again_for_a_brief_job() {
+    let slow = json!({ "disk_slow": { "by": "3ms" } });
+    let slow = json!({ "at": "50ms", "lasts": "10s", "target": "all", "do": slow });
+    let mut plan = plan(json!([slow, power_losses()[0]]));
+    let (mut restarts, mut cut_short) = (0, 0);
+    for luck in 0..20 {
+        plan.luck.0 = luck;
+        let story = tell::<Appender>(&plan);
+        let unanswered =
+            story.numbers(0, "recovered")[0].1 - story.count(0, "saved", 0, 2000) as i64;
+        assert!(matches!(unanswered, 0 | 1), "{unanswered} with luck {luck}");
+        restarts += story.restarts;
+        cut_short += usize::from(unanswered == 0);
+    }
+    assert!(restarts <= 5 && cut_short >= 15, "{restarts} restarts, and {cut_short} cut short");
 }
 
 fn slow_by_two_seconds() -> Value {
