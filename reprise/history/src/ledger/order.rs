@@ -2,7 +2,8 @@
 //!
 //! A transfer takes effect only when some call is about to end, and a read as soon as its balances
 //! are there. Only transfers that bear on the ending call are tried, and no dead end is entered twice.
-//! A transfer that several reads have passed by was probably lost, so at first few such are tried.
+//! A transfer that several reads have passed by was probably lost, so one more of those is allowed only
+//! when the last events have no order without it.
 
 use super::{Event, IN_DOUBT_MAX, has_subset};
 use crate::history::{CallId, Moment, Word};
@@ -10,7 +11,7 @@ use crate::promises::Ledger;
 use crate::report::{Checked, require};
 use crate::run::Run;
 use indexmap::IndexSet;
-use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -20,6 +21,8 @@ const WORK_MAX: usize = 50_000_000;
 const WORK_PER_EVENT: usize = 500;
 /// An unconfirmed transfer is late once so many reads of one of its accounts have not shown it.
 const LATE_AFTER: usize = 8;
+/// The search goes back so many events before it allows a late transfer, and twice as far for the next.
+const LOOK_BACK: usize = 128;
 /// Evidence lists the calls of this many events.
 const SHOWN_MAX: usize = 24;
 
@@ -57,21 +60,15 @@ struct Search {
     waiting: BTreeSet<usize>,
     /// Each operation that began or took effect, in order, for going back.
     trail: Vec<usize>,
-    /// How many late transfers have taken effect since a read last did.
+    /// How many late transfers have taken effect, and how many may.
     late: usize,
+    late_max: usize,
     work: Cell<usize>,
 }
 
 pub fn check(run: &Run, ledger: &Ledger, events: &[(Moment, Event, CallId)]) -> Checked {
     let (mut search, subjects) = Search::new(run, ledger, events);
-    let mut late_max = 0;
-    let furthest = loop {
-        match search.run(&subjects, late_max)? {
-            None => return Ok(()),
-            Some(Stuck { at, has_tried_all: true }) => break at,
-            Some(_) => late_max += 1 + late_max / 2,
-        }
-    };
+    let Some(furthest) = search.run(&subjects)? else { return Ok(()) };
     let stuck = &search.operations[subjects[furthest]];
     let near = (0..=furthest).rev().filter(|&it| {
         search.operations[subjects[it]].amounts.iter().any(|it| stuck.amount(it.0).is_some())
@@ -83,11 +80,15 @@ pub fn check(run: &Run, ledger: &Ledger, events: &[(Moment, Event, CallId)]) -> 
     Err(run.anomaly("no order of transfers", summary, near.take(SHOWN_MAX).map(|it| events[it].2)))
 }
 
-/// A search that found no order.
-struct Stuck {
-    /// The event that it never got past.
-    at: usize,
-    has_tried_all: bool,
+/// A choice of the transfer that takes effect next.
+struct Fork {
+    event: usize,
+    /// The way back to it.
+    back: (usize, usize),
+    untried: std::vec::IntoIter<usize>,
+    /// When it was reached: the limit on late transfers, and how often that had barred a way.
+    late_max: usize,
+    barred: usize,
 }
 
 impl Search {
@@ -137,16 +138,15 @@ impl Search {
             }
         }
         accounts.iter_mut().for_each(|it| it.transfers.reverse());
-        let (may_overdraw, (waiting, trail, work)) = (ledger.may_overdraw, Default::default());
-        (Search { operations, accounts, may_overdraw, waiting, trail, late: 0, work }, subjects)
+        let (may_overdraw, (waiting, trail, late, late_max, work)) = (ledger.may_overdraw, Default::default());
+        (Search { operations, accounts, may_overdraw, waiting, trail, late, late_max, work }, subjects)
     }
 
-    /// Looks for an order with at most so many late transfers between two reads.
-    fn run(&mut self, subjects: &[usize], late_max: usize) -> Checked<Option<Stuck>> {
-        self.go_back((0, 0));
-        // Each fork has its event, the way back to it, and the transfers that are left to try.
-        let (mut forks, mut dead_ends) = (Vec::new(), FxHashSet::default());
-        let (mut now, mut stuck) = (0, Stuck { at: 0, has_tried_all: true });
+    /// If there is no order, gives the event that none gets past.
+    fn run(&mut self, subjects: &[usize]) -> Checked<Option<usize>> {
+        // A dead end is one up to some limit on late transfers.
+        let (mut forks, mut dead_ends) = (Vec::<Fork>::new(), FxHashMap::default());
+        let (mut now, mut furthest, mut look_back, mut barred) = (0, 0, LOOK_BACK, 0);
         while let Some(&id) = subjects.get(now) {
             if self.operations[id].began == now {
                 self.begin(id);
@@ -155,27 +155,42 @@ impl Search {
                 now += 1;
                 continue;
             }
-            if now > stuck.at || !dead_ends.contains(&self.state(now)) {
-                forks.push((now, (self.trail.len(), self.late), self.candidates(id).into_iter()));
+            let mut dead_up_to = None;
+            if now > furthest {
+                (furthest, look_back, self.late_max) = (now, LOOK_BACK, self.late);
+            } else {
+                dead_up_to = dead_ends.get(&self.state(now)).copied();
             }
-            stuck.at = stuck.at.max(now);
+            if dead_up_to < Some(self.late_max) {
+                let (back, untried) = ((self.trail.len(), self.late), self.candidates(id).into_iter());
+                forks.push(Fork { event: now, back, untried, late_max: self.late_max, barred });
+            } else {
+                barred += usize::from(dead_up_to != Some(usize::MAX));
+            }
             loop {
                 require(
                     self.work.get() < WORK_MAX + WORK_PER_EVENT * subjects.len(),
                     "the search for an order of the transfers gave up; vary the amounts widely, \
                      and retry each transfer until it succeeds",
                 )?;
-                let Some((event, back, untried)) = forks.last_mut() else { return Ok(Some(stuck)) };
-                now = *event;
-                self.go_back(*back);
-                let Some(transfer) = untried.next() else {
-                    dead_ends.insert(self.state(now));
+                let Some(fork) = forks.last_mut() else { return Ok(Some(furthest)) };
+                now = fork.event;
+                self.go_back(fork.back);
+                let Some(transfer) = fork.untried.next() else {
+                    let has_tried_all = fork.barred == barred;
+                    let up_to = if has_tried_all { usize::MAX } else { fork.late_max.min(self.late_max) };
+                    dead_ends.insert(self.state(now), up_to);
                     forks.pop();
-                    continue;
+                    if has_tried_all || forks.last().is_some_and(|it| furthest - it.event < look_back) {
+                        continue;
+                    }
+                    (look_back, self.late_max) = (look_back.saturating_mul(2), self.late_max + 1);
+                    break;
                 };
                 self.late += usize::from(self.operations[transfer].late_from <= now);
-                stuck.has_tried_all &= self.late <= late_max;
-                if self.late <= late_max && self.try_transfer(transfer, now) {
+                if self.late > self.late_max {
+                    barred += 1;
+                } else if self.try_transfer(transfer, now) {
                     break;
                 }
             }
@@ -200,9 +215,6 @@ impl Search {
         self.trail.push(id);
         if !self.toggle(id) {
             self.pay(id, 1);
-            if self.operations[id].is_read {
-                self.late = 0;
-            }
         }
     }
 
