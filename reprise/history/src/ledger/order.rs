@@ -11,7 +11,7 @@ use crate::promises::Ledger;
 use crate::report::{Checked, require};
 use crate::run::Run;
 use indexmap::IndexSet;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -53,6 +53,7 @@ struct Account {
     waiting: [Vec<usize>; 2],
 }
 
+#[derive(Default)]
 struct Search {
     operations: Vec<Operation>,
     accounts: Vec<Account>,
@@ -63,6 +64,8 @@ struct Search {
     /// How many late transfers have taken effect, and how many may.
     late: usize,
     late_max: usize,
+    /// How often that limit has barred a way.
+    barred: Cell<usize>,
     work: Cell<usize>,
 }
 
@@ -138,15 +141,15 @@ impl Search {
             }
         }
         accounts.iter_mut().for_each(|it| it.transfers.reverse());
-        let (may_overdraw, (waiting, trail, late, late_max, work)) = (ledger.may_overdraw, Default::default());
-        (Search { operations, accounts, may_overdraw, waiting, trail, late, late_max, work }, subjects)
+        let may_overdraw = ledger.may_overdraw;
+        (Search { operations, accounts, may_overdraw, ..Search::default() }, subjects)
     }
 
     /// If there is no order, gives the event that none gets past.
     fn run(&mut self, subjects: &[usize]) -> Checked<Option<usize>> {
         // A dead end is one up to some limit on late transfers.
         let (mut forks, mut dead_ends) = (Vec::<Fork>::new(), FxHashMap::default());
-        let (mut now, mut furthest, mut look_back, mut barred) = (0, 0, LOOK_BACK, 0);
+        let (mut now, mut furthest, mut look_back) = (0, 0, LOOK_BACK);
         while let Some(&id) = subjects.get(now) {
             if self.operations[id].began == now {
                 self.begin(id);
@@ -162,10 +165,12 @@ impl Search {
                 dead_up_to = dead_ends.get(&self.state(now)).copied();
             }
             if dead_up_to < Some(self.late_max) {
-                let (back, untried) = ((self.trail.len(), self.late), self.candidates(id).into_iter());
-                forks.push(Fork { event: now, back, untried, late_max: self.late_max, barred });
+                let (back, untried) =
+                    ((self.trail.len(), self.late), self.candidates(id).into_iter());
+                let (late_max, barred) = (self.late_max, self.barred.get());
+                forks.push(Fork { event: now, back, untried, late_max, barred });
             } else {
-                barred += usize::from(dead_up_to != Some(usize::MAX));
+                *self.barred.get_mut() += usize::from(dead_up_to != Some(usize::MAX));
             }
             loop {
                 require(
@@ -177,11 +182,14 @@ impl Search {
                 now = fork.event;
                 self.go_back(fork.back);
                 let Some(transfer) = fork.untried.next() else {
-                    let has_tried_all = fork.barred == barred;
-                    let up_to = if has_tried_all { usize::MAX } else { fork.late_max.min(self.late_max) };
+                    let has_tried_all = fork.barred == self.barred.get();
+                    let up_to =
+                        if has_tried_all { usize::MAX } else { fork.late_max.min(self.late_max) };
                     dead_ends.insert(self.state(now), up_to);
                     forks.pop();
-                    if has_tried_all || forks.last().is_some_and(|it| furthest - it.event < look_back) {
+                    if has_tried_all
+                        || forks.last().is_some_and(|it| furthest - it.event < look_back)
+                    {
                         continue;
                     }
                     (look_back, self.late_max) = (look_back.saturating_mul(2), self.late_max + 1);
@@ -189,7 +197,7 @@ impl Search {
                 };
                 self.late += usize::from(self.operations[transfer].late_from <= now);
                 if self.late > self.late_max {
-                    barred += 1;
+                    *self.barred.get_mut() += 1;
                 } else if self.try_transfer(transfer, now) {
                     break;
                 }
@@ -288,6 +296,9 @@ impl Search {
         }
         self.work.update(|it| it + done);
         ready.sort_unstable_by_key(|&it| (self.operations[it].ended, Reverse(it)));
+        // Of equal transfers, the one that must end first may as well go first.
+        let mut effects = FxHashSet::default();
+        ready.retain(|&it| effects.insert(&self.operations[it].amounts));
         ready
     }
 
@@ -311,15 +322,18 @@ impl Search {
         let Account { balance, transfers, waiting: [waiting, _] } = &self.accounts[account];
         let [from, to] = [now, read.ended]
             .map(|event| transfers.partition_point(|&it| self.operations[it].began < event));
-        if waiting.len() + to - from > IN_DOUBT_MAX {
-            return true;
-        }
-        let possible = waiting.iter().chain(&transfers[from..to]);
+        let is_allowed = |it: &&Operation| self.late < self.late_max || it.late_from > now;
+        let possible = waiting.iter().chain(&transfers[from..to]).map(|&it| &self.operations[it]);
         let mut effects =
-            Vec::from_iter(possible.filter_map(|&it| self.operations[it].amount(account)));
+            Vec::from_iter(possible.filter(is_allowed).filter_map(|it| it.amount(account)));
         effects.sort_unstable_by_key(|effect| effect.abs());
         let mut bounds = [0; 2];
         effects.iter().for_each(|&effect| bounds[usize::from(effect > 0)] += effect);
-        read.amount(account).is_some_and(|seen| has_subset(&effects, bounds, seen - balance))
+        let wanted = read.amount(account).expect("the read waits on this account") - balance;
+        let fits = (bounds[0]..=bounds[1]).contains(&wanted)
+            && (effects.len() > IN_DOUBT_MAX || has_subset(&effects, bounds, wanted));
+        let has_left_out = effects.len() < waiting.len() + to - from;
+        self.barred.update(|it| it + usize::from(has_left_out && !fits));
+        fits
     }
 }

@@ -49,6 +49,19 @@ fn a_balance_that_is_only_bounded_is_counted() {
     expect(LEDGER, &[("unchecked", &vague)]);
 }
 
+#[test]
+fn transfers_that_seemed_lost_may_come_late_but_only_once() {
+    let lost = (1..=4).map(|it| format!("1 transfer t{it} a b {it};")).join("");
+    let unseen = "2 balances a b; 2 ok 11 9;".repeat(100);
+    let history = |seen: &[i64]| {
+        let reads =
+            seen.iter().map(|it| format!("2 balances a b; 2 ok {it} {}", 20 - it)).join(";");
+        format!("1 transfer t b a 1; 1 ok; {lost}{unseen}@110;{reads}")
+    };
+    expect(LEDGER, &[("pass", &history(&[8, 7, 1])), ("pass", &history(&[2, 1]))]);
+    expect(LEDGER, &[("no order of transfers", &history(&[8, 7, 6]))]);
+}
+
 #[derive(Clone, Copy)]
 enum Action {
     Transfer(usize),

@@ -10,13 +10,13 @@ const STEPS: usize = 9_000;
 /// Sessions take turns at random to call, to have the call carried out, and to hear the reply. One call
 /// in fifty loses its reply, and one its request, which may yet arrive long after. `serve` gets the steps
 /// of the call and of the present.
-fn passes<Request>(
-    promises: &str,
+fn passes<Request: Clone>(
+    (promises, sessions): (&str, usize),
     rng: &mut Rng,
     ask: impl Fn(&mut Rng, usize) -> (Request, String),
     mut serve: impl FnMut(&mut Rng, Request, [usize; 2]) -> Option<String>,
 ) {
-    let (mut requests, mut replies) = ([const { None }; SESSIONS], [const { None }; SESSIONS]);
+    let (mut requests, mut replies) = (vec![None; sessions], vec![None; sessions]);
     let mut lines = vec!["@200".to_string()];
     let mut lost = Vec::new();
     for now in 1..STEPS {
@@ -25,7 +25,7 @@ fn passes<Request>(
             serve(rng, request, [sent, now]);
             continue;
         }
-        let session = rng.usize(..SESSIONS);
+        let session = rng.usize(..sessions);
         if let Some((request, sent)) = requests[session].take() {
             let reply =
                 serve(rng, request, [sent, now]).map_or("fail".into(), |it| format!("ok {it}"));
@@ -84,33 +84,44 @@ fn a_database_with_blind_writes_passes() {
                 reply
             })
         };
-        passes(&format!("transactions = '{level}'"), &mut Rng::with_seed(seed), ask, serve);
+        let promise = format!("transactions = '{level}'");
+        passes((&promise, SESSIONS), &mut Rng::with_seed(seed), ask, serve);
     }
+}
+
+fn a_ledger_passes(seed: u64, sessions: usize, accounts: usize, most: i64) {
+    let ask = |rng: &mut Rng, now| {
+        let (from, to, sum) = (rng.usize(..accounts), rng.usize(..accounts), rng.i64(1..=most));
+        match rng.u8(..4) {
+            0 => (None, format!("balances {}", (0..accounts).join(" "))),
+            _ => (Some((from, to, sum)), format!("transfer t{now} {from} {to} {sum}")),
+        }
+    };
+    let mut balances = vec![2 * most; accounts];
+    let serve = |_: &mut Rng, transfer: Option<(usize, usize, i64)>, _| {
+        let Some((from, to, sum)) = transfer else { return Some(balances.iter().join(" ")) };
+        (balances[from] >= sum).then(|| {
+            balances[from] -= sum;
+            balances[to] += sum;
+            String::new()
+        })
+    };
+    let promise = format!("ledger = {{ accounts = {accounts}, opening_balance = {} }}", 2 * most);
+    passes((&promise, sessions), &mut Rng::with_seed(seed), ask, serve);
 }
 
 #[test]
 fn a_ledger_passes_though_no_transfer_is_retried() {
-    for (seed, (accounts, most)) in
-        (0..).zip([8, 40].into_iter().cartesian_product([5, 100, 100_000]))
-    {
-        let ask = |rng: &mut Rng, now| {
-            let (from, to, sum) = (rng.usize(..accounts), rng.usize(..accounts), rng.i64(1..=most));
-            match rng.u8(..4) {
-                0 => (None, format!("balances {}", (0..accounts).join(" "))),
-                _ => (Some((from, to, sum)), format!("transfer t{now} {from} {to} {sum}")),
-            }
-        };
-        let mut balances = vec![2 * most; accounts];
-        let serve = |_: &mut Rng, transfer: Option<(usize, usize, i64)>, _| {
-            let Some((from, to, sum)) = transfer else { return Some(balances.iter().join(" ")) };
-            (balances[from] >= sum).then(|| {
-                balances[from] -= sum;
-                balances[to] += sum;
-                String::new()
-            })
-        };
-        let promise =
-            format!("ledger = {{ accounts = {accounts}, opening_balance = {} }}", 2 * most);
-        passes(&promise, &mut Rng::with_seed(seed), ask, serve);
+    let sizes = [8, 40, 4, 4, 4, 2, 5].into_iter().cartesian_product([5, 100, 100_000]);
+    for (seed, (accounts, most)) in (0..).zip(sizes) {
+        a_ledger_passes(seed, SESSIONS, accounts, most);
+    }
+}
+
+mod slow {
+    #[test]
+    #[should_panic = "gave up"]
+    fn a_crowded_ledger_of_small_amounts_passes_though_no_transfer_is_retried() {
+        (0..10).for_each(|seed| super::a_ledger_passes(seed, 24, 4, 5));
     }
 }
