@@ -12,13 +12,15 @@ use std::process::Command;
 
 const RUNTIME: &str = "reprise-programs";
 /// Names a runtime made earlier, for a machine that has no Rust compiler.
-const RUNTIME_VARIABLE: &str = "REPRISE_RUNTIME";
+pub const RUNTIME_VARIABLE: &str = "REPRISE_RUNTIME";
+/// A build's file name while it is packed, and during its trial run.
+pub const ON_TRIAL: &str = "reprise-build";
 
 pub fn make(cx: &Context, file: &Path) -> Result<Build> {
     // Before the runtime, which may take a minute to compile.
     std::fs::read(file).with_context(|| format!("--system: cannot read {}", file.display()))?;
     let (runtime, scratch) = (runtime(cx)?, tempfile::tempdir()?);
-    let build = scratch.path().join("build");
+    let build = scratch.path().join(ON_TRIAL);
     let mut pack = Command::new(&runtime);
     pack.arg("pack").args([file, &build, &cx.directory().join("probes")]);
     // The `build` command's progress goes to standard error, and a refusal to standard output.
@@ -32,7 +34,7 @@ pub fn make(cx: &Context, file: &Path) -> Result<Build> {
     Ok(cx.builds().keep_stream(BuildId::of_stream(&file)?, file, Provenance::Local)?)
 }
 
-fn runtime(cx: &Context) -> Result<PathBuf> {
+pub fn runtime(cx: &Context) -> Result<PathBuf> {
     if let Some(path) = std::env::var_os(RUNTIME_VARIABLE) {
         return Ok(std::path::absolute(path)?);
     }

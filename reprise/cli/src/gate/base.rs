@@ -1,14 +1,16 @@
 //! The build that `--base` names: an earlier build, or that of a git revision.
 
-use super::outside;
+use super::outside::{self, Inputs};
 use crate::Context;
 use crate::build_choice::BuildChoice;
+use crate::system_file::{self, ON_TRIAL, RUNTIME_VARIABLE};
 use anyhow::{Context as _, Result, bail, ensure};
-use reprise_driver::runner::{Build, Source};
+use reprise_driver::runner::{Build, trace};
+use serde_json::Value;
 use std::fs::{self, File};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::{Duration, UNIX_EPOCH};
 
 /// Of the languages that are compiled with line tables.
@@ -49,9 +51,16 @@ impl Base {
         let top = PathBuf::from(output(git(&here).args(["rev-parse", "--show-toplevel"]))?);
         let folder = folder_for(&top)?;
         let copy_of = |path: &Path| folder.join(path.strip_prefix("/").unwrap_or(path));
-        fs::create_dir_all(copy_of(&top))?;
+        fs::create_dir_all(&folder)?;
         let lock = File::create(folder.with_extension("lock"))?;
         lock.lock()?;
+        // A step that is not repeated cannot be traced, so only an accepted build leaves its outputs.
+        let unchecked = folder.with_extension("unchecked");
+        if unchecked.exists() {
+            fs::remove_dir_all(&folder)?;
+        }
+        File::create(&unchecked)?;
+        fs::create_dir_all(copy_of(&top))?;
         // A dependency on `../library` must find it at the same distance from the copy.
         for outer in top.ancestors().skip(1) {
             for neighbour in fs::read_dir(outer).into_iter().flatten() {
@@ -64,25 +73,39 @@ impl Base {
         check_out(&top, commit, &copy_of(&top), &folder)?;
 
         ensure!(copy_of(&here).is_dir(), "commit {commit} has no {}", here.display());
-        let description = choice
-            .system
-            .as_ref()
-            .map(|it| copy_of(&here).join(it.file_name().unwrap_or_default()));
-        let mut inputs = outside::path_dependencies(&copy_of(&here));
-        inputs.extend(description.iter().flat_map(|it| outside::named_by(it)));
-        refuse_edits_outside([&top, &folder.canonicalize()?], commit, &inputs)?;
-        let build = match (description, head.package()) {
+        let (mut make, driver) = (Command::new("/bin/sh"), std::env::current_exe()?);
+        let state = std::path::absolute(cx.directory())?;
+        make.args(["-c", r#"kill -STOP $$; exec "$0" build --json "$@""#]).arg(&driver);
+        make.arg("--state").arg(&state).current_dir(copy_of(&here));
+        let mut programs = Vec::new();
+        match (&choice.system, head.package()) {
             (Some(file), _) => {
-                refuse_paths_into(&top, &file)?;
-                crate::system_file::make(cx, &file)
+                let file = copy_of(&here).join(file.file_name().unwrap_or_default());
+                programs = outside::programs(&file);
+                make.arg("--system").arg(file).env(RUNTIME_VARIABLE, system_file::runtime(cx)?)
             }
+            (None, Some(package)) => make.arg("--package").arg(package),
             (None, None) => bail!("add --system FILE, or name the base by its build"),
-            (None, package) => {
-                let source = Source { package, show_progress: true, ..Source::new(copy_of(&here)) };
-                cx.builds().make(&source).map_err(Into::into)
-            }
         };
-        build.with_context(|| format!("cannot build commit {commit}"))
+        let (answer, began) = (tempfile::NamedTempFile::new()?, unchecked.metadata()?.modified()?);
+        make.stdin(Stdio::null()).stdout(answer.reopen()?);
+        let (_, uses) = trace(&mut make, &[&driver, ON_TRIAL.as_ref()])
+            .context("cannot trace its compilation; allow ptrace, or name the base by its build")?;
+
+        let words = ["log", "-1", "--no-show-signature", "--format=%ct", commit];
+        let committed = UNIX_EPOCH + Duration::from_secs(output(git(&top).args(words))?.parse()?);
+        let own = [folder.canonicalize()?, state.canonicalize()?];
+        let inputs = Inputs { working_tree: &top, own: &own, programs, since: committed..began };
+        inputs
+            .check(&uses)
+            .with_context(|| format!("commit {commit} cannot be built as it was"))?;
+        fs::remove_file(unchecked)?;
+
+        let answer: Value = serde_json::from_reader(answer).unwrap_or_default();
+        let Some(id) = answer["build_id"].as_str() else {
+            bail!("cannot build commit {commit}: {}", answer["error"].as_str().unwrap_or("killed"));
+        };
+        Ok(cx.builds().find(id)?)
     }
 
     /// If it is a commit, the files that the working tree has changed or added since. Each comes with
@@ -113,40 +136,6 @@ fn folder_for(repository: &Path) -> Result<PathBuf> {
     let cache = cache.context("there is no home directory; set XDG_CACHE_HOME")?;
     let name = xxhash_rust::xxh3::xxh3_64(repository.as_os_str().as_encoded_bytes());
     Ok(cache.join(format!("reprise/base/{name:016x}")))
-}
-
-/// Such a path would give the base the change's programs, and every bug would seem inherited.
-fn refuse_paths_into(working_tree: &Path, description: &Path) -> Result<()> {
-    let text = fs::read_to_string(description).unwrap_or_default();
-    // Packing reports a file that is no description.
-    let Ok(table) = text.parse::<toml::Table>() else { return Ok(()) };
-    for program in outside::programs(&table).map(Path::new) {
-        ensure!(
-            !(program.is_absolute()
-                && program.canonicalize().is_ok_and(|it| it.starts_with(working_tree))),
-            "the base's description names {}, which is the change's program; use a relative path, \
-             or name the base by its build",
-            program.display()
-        );
-    }
-    Ok(())
-}
-
-/// The base would be built with such an edit too, and its bugs would seem inherited.
-fn refuse_edits_outside([top, copy]: [&Path; 2], commit: &str, inputs: &[PathBuf]) -> Result<()> {
-    let seconds =
-        output(git(top).args(["log", "-1", "--no-show-signature", "--format=%ct", commit]))?;
-    let committed = UNIX_EPOCH + Duration::from_secs(seconds.parse()?);
-    for input in inputs.iter().filter_map(|it| it.canonicalize().ok()) {
-        let is_inside = input.starts_with(top) || input.starts_with(copy);
-        ensure!(
-            is_inside || !outside::is_edited(&input, committed),
-            "{} is outside the repository and was edited, so commit {commit} cannot be built as it \
-             was; commit that edit in a repository of its own, or name the base by its build",
-            input.display()
-        );
-    }
-    Ok(())
 }
 
 /// The directory from which the changed build is made.

@@ -147,3 +147,29 @@ fn a_bug_in_another_repository_is_inherited_only_once_it_is_committed() {
     library.git("commit -m edit");
     assert_eq!(repository.origin(0, "HEAD"), "inherited");
 }
+
+/// Like a makefile that does not list its headers, the script compiles only once.
+#[test]
+fn an_outside_edit_that_only_a_script_names_is_no_pass_however_often_it_is_hunted() {
+    let (repository, library) = (Repository::new(), Workdir::new());
+    let folder = library.path("");
+    let script = format!("[ -e store ] || {BUILD} -I{} -include settings.h", folder.display());
+    repository.workdir.write("make.sh", &script);
+    repository.git("add make.sh");
+    repository.commit(&repository.sound.replace(BUILD, "sh make.sh"));
+    library.write("settings.h", NO_SYNCS);
+    for _ in 0..2 {
+        assert!(text(&repository.hunt(2, "HEAD")["error"]).contains("settings.h is outside"));
+    }
+}
+
+#[test]
+fn a_base_that_compiles_the_changes_source_is_refused() {
+    let repository = Repository::new();
+    let build = format!("{BUILD} -include {}", repository.workdir.path("settings.h").display());
+    repository.commit(&repository.sound.replace(BUILD, &build));
+    repository.workdir.write("settings.h", NO_SYNCS);
+    assert!(
+        text(&repository.hunt(2, "HEAD")["error"]).contains("settings.h, which is the change's")
+    );
+}

@@ -29,6 +29,7 @@ pub use id::BuildId;
 pub(crate) use sources::is_of_tester;
 pub use symbols::Frame;
 pub(crate) use symbols::{Static, Symbols, with_debug_information};
+pub use tracer::{Use, trace};
 
 use crate::runner::Supervisor;
 use reprise_plan::protocol::EXECUTABLES_MARK;

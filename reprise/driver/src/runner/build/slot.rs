@@ -9,7 +9,7 @@ use super::{BuildError, Mode, Source};
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
@@ -84,7 +84,10 @@ impl Slot {
     /// The same, and lists the paths that it uses.
     pub fn trace(&mut self, command: &mut Command) -> Result<(Output, BTreeSet<Use>), BuildError> {
         command.stdin(self.lock.try_clone().at(&self.directory)?);
-        let (output, uses) = trace(command).map_err(BuildError::Untraceable)?;
+        // Cargo looks for workspaces and configuration in all the folders around a package, and lists
+        // what it has used.
+        let trusted = ["cargo", "rustup"].map(Path::new);
+        let (output, uses) = trace(command, &trusted).map_err(BuildError::Untraceable)?;
         self.may_have_orphans = output.status.code().is_none();
         Ok((output, uses))
     }

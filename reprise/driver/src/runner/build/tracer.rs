@@ -18,6 +18,7 @@ use std::process::{Command, ExitStatus, Output};
 /// One use of an absolute path, which may have links in it and need not exist.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Use {
+    /// As the program named it.
     pub path: PathBuf,
     /// Whether it is a folder that was opened for its entries.
     pub is_listing: bool,
@@ -25,13 +26,11 @@ pub struct Use {
     pub program: PathBuf,
 }
 
-/// Cargo looks for workspaces and configuration in all the folders around a package, and lists what
-/// it has used. Its children are traced all the same.
-const TRUSTED: [&str; 2] = ["cargo", "rustup"];
-
 /// Runs a command that begins by stopping itself with `SIGSTOP`, and lists what it and its
 /// descendants use. Only its standard error is captured, if that is piped.
-pub fn trace(command: &mut Command) -> io::Result<(Output, BTreeSet<Use>)> {
+///
+/// Executables with the `trusted` names are left out, though their children are not.
+pub fn trace(command: &mut Command, trusted: &[&Path]) -> io::Result<(Output, BTreeSet<Use>)> {
     // The thread has no other children to wait for, and its end releases any tracee that is left.
     std::thread::scope(|scope| {
         let tracer = scope.spawn(move || {
@@ -42,7 +41,7 @@ pub fn trace(command: &mut Command) -> io::Result<(Output, BTreeSet<Use>)> {
                     pipe.read_to_end(&mut text).map(|_| text)
                 })
             });
-            let followed = follow(child.id() as pid_t);
+            let followed = follow(child.id() as pid_t, trusted);
             if followed.is_err() {
                 child.kill().and_then(|()| child.wait())?;
             }
@@ -54,7 +53,7 @@ pub fn trace(command: &mut Command) -> io::Result<(Output, BTreeSet<Use>)> {
     })
 }
 
-fn follow(root: pid_t) -> io::Result<(ExitStatus, BTreeSet<Use>)> {
+fn follow(root: pid_t, trusted: &[&Path]) -> io::Result<(ExitStatus, BTreeSet<Use>)> {
     const OPTIONS: c_int = libc::PTRACE_O_TRACESYSGOOD
         | libc::PTRACE_O_TRACECLONE
         | libc::PTRACE_O_TRACEFORK
@@ -85,7 +84,7 @@ fn follow(root: pid_t) -> io::Result<(ExitStatus, BTreeSet<Use>)> {
         if is_call && let Some((path, is_listing)) = path_of_call(thread) {
             uses.insert(Use { path, is_listing, program: program.clone() });
         }
-        let is_trusted = TRUSTED.iter().any(|name| program.ends_with(name));
+        let is_trusted = trusted.iter().any(|name| program.ends_with(name));
         let resume = if is_trusted { libc::PTRACE_CONT } else { libc::PTRACE_SYSCALL };
         // This fails only if the thread has been killed, which the next wait reports.
         let _ = request(resume, thread, if is_call || event != 0 { 0 } else { signal });
