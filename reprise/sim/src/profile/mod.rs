@@ -267,7 +267,12 @@ impl Rules {
             (_, FaultKind::SaveDisk) if self.allows(FaultKind::LoadDisk) => true,
             (Some(kinds), _) => kinds.contains(&kind),
             (None, FaultKind::Buggify) => self.buggify.percent > 0,
-            (None, FaultKind::Echo) if self.allows(FaultKind::Duplicate) => true,
+            // The original may be held or lost, so an echo can be a first delivery that is out of order.
+            (None, FaultKind::Echo)
+                if self.allows(FaultKind::Duplicate) && self.allows(FaultKind::Reorder) =>
+            {
+                true
+            }
             (None, FaultKind::Lull) if self.workload.rate.high > 0 => true,
             (None, _) => self.faults[&kind].percent > 0,
         }

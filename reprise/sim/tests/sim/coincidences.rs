@@ -46,6 +46,7 @@ fn a_search_makes_no_echo_that_a_duplicate_could_not_be() {
     };
     assert_eq!(oldest("faults.duplicate.lasts = '300ms'"), Some(ms(300)));
     assert_eq!(oldest("faults.duplicate.percent = 0"), None);
+    assert_eq!(oldest("faults.reorder.percent = 0"), None);
     assert_eq!(oldest("only_faults = ['duplicate']"), None);
 }
 
