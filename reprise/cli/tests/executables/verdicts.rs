@@ -213,6 +213,23 @@ fn a_32_bit_call_from_generated_code_blames_no_program() {
 }
 
 #[test]
+fn a_32_bit_call_from_generated_code_does_not_reach_the_real_kernel() {
+    let workdir = Workdir::new();
+    // push rbx; mov eax, 39 (mkdir); mov ebx, edi; mov ecx, esi; int 0x80; pop rbx; ret
+    let source = r#"#include <sys/mman.h>
+        char path[4096];
+        int main(int count, char **arguments) {
+            char *page = mmap(0, 4096, 7, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+            memcpy(page, "\x53\xb8\x27\0\0\0\x89\xfb\x89\xf1\xcd\x80\x5b\xc3", 14);
+            strcpy(path, arguments[1]);
+            return ((int (*)(char *, int))page)(path, 0777) != 0;
+        }"#;
+    compile_source(&workdir, source, &["-include", "string.h", "-no-pie", "-o", "verdicts"]);
+    workdir.write("reprise.toml", &machine("node", &[workdir.path("made").to_str().unwrap()]));
+    assert!(hunt(&workdir, 2).to_string().contains("32-bit") && !workdir.path("made").exists());
+}
+
+#[test]
 fn a_loop_that_keeps_a_runnable_thread_from_ending_it_is_not_called_a_hang() {
     hunt(&system(&machine("node", &["work_until_told"]), NO_FAULTS), 0);
 }

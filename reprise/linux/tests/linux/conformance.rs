@@ -196,3 +196,27 @@ fn a_static_program_sees_what_it_would_on_linux() {
 fn a_stripped_static_program_at_a_fixed_address_sees_what_it_would_on_linux() {
     conforms(&["-static", "-s"]);
 }
+
+mod slow {
+    use super::*;
+
+    #[test]
+    fn ordinary_calls_do_what_they_would_on_linux_however_a_program_is_optimised() {
+        for options in ["-O1", "-O2 -static -s", "-Os -no-pie", "-O3 -static-pie"] {
+            let program = Program::compile("ordinary_calls.c", &Vec::from_iter(options.split(' ')));
+            let cases = program.run_for_real("list");
+            assert_eq!(cases.len(), 27);
+            for case in cases {
+                let run = program.simulate(&case, 0, json!([]));
+                assert_eq!(run.lines, program.run_for_real(&case), "{case} with {options}");
+                let crashes = run.reports.iter().filter_map(|it| match it {
+                    Report::ChildCrashed { signal, .. } => Some(*signal),
+                    _ => None,
+                });
+                let expected =
+                    if case == "exit_statuses" { &["SIGABRT", "SIGSEGV"][..] } else { &[] };
+                assert_eq!(Vec::from_iter(crashes), expected, "{case} with {options}");
+            }
+        }
+    }
+}

@@ -1,4 +1,4 @@
-// A durable GET and SET server, one request to a connection. `tiny_redis BUG` makes that mistake.
+// A durable GET and SET server, one request to a connection. Its argument names a mistake to make.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <fcntl.h>
@@ -6,7 +6,6 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <time.h>
 #include <unistd.h>
 
 int main(int argc, char **argv) {
@@ -17,9 +16,8 @@ int main(int argc, char **argv) {
   setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &(int){1}, sizeof(int));
   bind(listener, (void *)&(struct sockaddr_in){AF_INET, htons(6379)}, 16);
   listen(listener, 999);
-  for (time_t started = time(0);;) {
+  for (;;) {
     int s = accept(listener, 0, 0), got = 0, n, words = 0, lines = 0;
-    if (!strcmp(bug, "wedges") && time(0) > started + 2) for (;;) pause();
     setsockopt(s, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){0, 100000}, 16);
     char request[999] = "", verb[9], value[512] = "";
     while ((!words || lines < 1 + 2 * words) && (n = read(s, request + got, 998 - got)) > 0) {
@@ -35,8 +33,6 @@ int main(int argc, char **argv) {
         pread(f, value, 511, key * 512);
         int is_spoilt = rand() % 4 == 0;
         if (!*value) dprintf(s, "$-1\r\n");
-        else if (!strcmp(bug, "garbage") && is_spoilt) dprintf(s, "%s\r\n$\x01\x02\r\n", value);
-        else if (!strcmp(bug, "short_length") && is_spoilt) dprintf(s, "$%zu\r\n%s77\r\n", strlen(value), value);
         else if (!strcmp(bug, "wrong_value") && is_spoilt) dprintf(s, "$3\r\nabc\r\n");
         else dprintf(s, "$%zu\r\n%s\r\n", strlen(value), value);
       }
