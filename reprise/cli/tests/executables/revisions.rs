@@ -156,6 +156,7 @@ fn an_outside_edit_that_only_a_script_names_is_no_pass_however_often_it_is_hunte
     let script = format!("[ -e store ] || {BUILD} -I{} -include settings.h", folder.display());
     repository.workdir.write("make.sh", &script);
     repository.git("add make.sh");
+    std::fs::remove_file(repository.workdir.path("store")).unwrap();
     repository.commit(&repository.sound.replace(BUILD, "sh make.sh"));
     library.write("settings.h", NO_SYNCS);
     for _ in 0..2 {
