@@ -4,7 +4,8 @@ use crate::toy::{Bug, Toy, fault, plan, wipe_then_crash};
 use reprise_driver::runner::{Run, RunError};
 use reprise_driver::triage::{BugOrigin, Change, FailureType, Oracle, TriageError, analyse};
 use reprise_plan::{
-    Action, Catalog, Fault, IgnoredSymptom, Pick, Plan, PlanError, Setting, Target, Trigger,
+    Action, Catalog, FailureKind, Fault, IgnoredSymptom, Pick, Plan, PlanError, Setting, Target,
+    Trigger,
 };
 
 fn edited(edit: u64, bugs: &[Bug]) -> Toy {
@@ -60,6 +61,37 @@ fn a_new_bug_that_is_too_rare_to_show_again_is_not_called_inherited() {
     let known = analyse(&head, &failures(&head, Bug::Latent, plan_of).next().unwrap()).unwrap();
     let change = Change { base: &Toy::with(&[]), head: &head };
     assert_eq!(change.attribute(&known).unwrap().origin, BugOrigin::Undecided);
+}
+
+/// A toy whose check gives up on most runs that would fail, as on a history that is too hard.
+struct GivingUp(Toy);
+
+impl Oracle for GivingUp {
+    fn catalog(&self) -> &Catalog {
+        self.0.catalog()
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        let mut run = self.0.run(plan)?;
+        if let Some(failure) = run.failure.as_mut().filter(|_| !plan.luck.0.is_multiple_of(16)) {
+            (failure.kind, failure.property) = (FailureKind::Unsupported, "unsupported".into());
+            failure.symptom = "history too hard".into();
+        }
+        Ok(run)
+    }
+}
+
+#[test]
+fn an_old_bug_is_not_left_undecided_because_its_other_runs_are_dear() {
+    for edit in 1..=10 {
+        let [base, head] = [0, edit].map(|edit| GivingUp(edited(edit, &[Bug::OldLease])));
+        let plan = failures(&head.0, Bug::OldLease, |it| plan(it, []))
+            .find(|it| it.luck.0.is_multiple_of(16));
+        let mut known = analyse(&head, &plan.unwrap()).unwrap();
+        known.variations = Default::default();
+        let attribution = Change { base: &base, head: &head }.attribute(&known).unwrap();
+        assert_eq!(attribution.origin, BugOrigin::Inherited, "{attribution}");
+    }
 }
 
 /// A toy with its own names for things. Like a real build, it refuses a plan that has any other.

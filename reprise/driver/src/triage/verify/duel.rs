@@ -30,6 +30,8 @@ const UNMATCHED_ENOUGH: usize = 8;
 const VARIATIONS_MAX: usize = 2_048;
 /// These take about a core-minute.
 const EVENTS_MAX: u64 = 100_000_000;
+/// An undecided failure holds the change up, so it gets this many times more.
+const UNDECIDED_FACTOR: u64 = 8;
 /// A run that must be waited out, or is given up, counts as this many events.
 const RUNAWAY_EVENTS: u64 = 5_000_000;
 
@@ -62,24 +64,31 @@ impl<'a> Duel<'a> {
 
     /// Runs variations until the answer is plain, or no more are allowed.
     pub fn finish(&mut self) -> Result<Attribution, TriageError> {
-        while self.plain_origin().is_none()
-            && self.comparison.variations() < self.variations_max()
-            && self.cost() < EVENTS_MAX
+        while self.plain_origin().is_none() && self.comparison.variations() < self.variations_max()
         {
+            let factor = if self.origin() == BugOrigin::Undecided { UNDECIDED_FACTOR } else { 1 };
+            if self.cost() >= factor * EVENTS_MAX {
+                break;
+            }
             self.advance(EVENTS_MAX / 2)?;
         }
-        let [head, base, both] = self.counts();
-        let origin = self.plain_origin().unwrap_or(match base + both {
-            0 if head >= UNMATCHED_ENOUGH => BugOrigin::Introduced,
-            0 if !self.fails_on_base() => BugOrigin::Undecided,
-            _ if self.score() < BASE_WEIGHT => BugOrigin::Inherited,
-            _ => BugOrigin::Undecided,
-        });
+        let ([head, base, both], origin) = (self.counts(), self.origin());
         let variations = self.comparison.variations();
         let hidden_on_base = if origin == BugOrigin::Inherited { 0 } else { self.hidden() };
         let origin = if hidden_on_base > 0 { BugOrigin::Undecided } else { origin };
         let (failed, failed_on_base) = (head + both, base + both);
         Ok(Attribution { origin, variations, failed, failed_on_base, hidden_on_base })
+    }
+
+    /// The answer if no more variations are run.
+    fn origin(&self) -> BugOrigin {
+        let [head, base, both] = self.counts();
+        self.plain_origin().unwrap_or(match base + both {
+            0 if head >= UNMATCHED_ENOUGH => BugOrigin::Introduced,
+            0 if !self.fails_on_base() => BugOrigin::Undecided,
+            _ if self.score() < BASE_WEIGHT => BugOrigin::Inherited,
+            _ => BugOrigin::Undecided,
+        })
     }
 
     /// The answer, once more variations would add little.
