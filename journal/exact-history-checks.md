@@ -37,7 +37,7 @@ The trial histories have ten sessions and 3,000 calls, of which 4% never return 
 | The same, with 2.5 times the bound | The same three, after 3 s each. |
 
 With 24 sessions, 8 accounts and amounts up to 5, it gave up too. Such histories used to pass on bounds alone, and are now `unsupported`, with the advice to retry and to vary the amounts.
-The committed test has 8 and 40 accounts.
+That was [mended later](#the-ledger-with-few-accounts).
 
 A read that shows a transfer, but not one that ended before that began, used to pass. It now fails unless `stale_reads` is set, so the comparison of single balances runs under that.
 
@@ -54,3 +54,29 @@ CPU seconds of the check alone, from one run each on a crowded machine. Unchange
 | Ledger | 0.06 | 0.12 | 0.7 | 1.6 |
 
 The example has no watches, so their graphs were not timed.
+
+## The ledger, with few accounts
+
+The usual bank test has few accounts and small amounts, and had become `unsupported`. The limit on late transfers held for the whole history. Once one place needed two,
+every wrong turn elsewhere could try all pairs of lost transfers, and could use up the ones that came later.
+
+The trials have 3,000 calls, 2, 4, 5 or 8 accounts, and amounts up to 1, 5, 100 or 100,000. One request and one reply in fifty are lost, and nothing is retried.
+
+| Change | Sessions | Gave up | CPU seconds in all |
+|---|--:|--:|--:|
+| None | 10 | 3 of 48 | 13.8 |
+| **Allow one more late transfer only where the last 128 events have no order; double that span each time** | 10 | 0 of 48 | 1.4 |
+| The same | 24 | 5 of 16 | 27.9 |
+| That, and of equal transfers try only the one that must end first | 24 | 4 of 16 | 24.3 |
+| That first change, and leave barred transfers out of each read's subset sum | 24 | 1 of 16 | 7.3 |
+| **All three** | 24 | 1 of 16 | 6.8 |
+| All three, with a span of 32 | 24 | 2 of 16 | 15.3 |
+| All three, late after 3 reads and not 8 | 24 | 0 of 16 | 8.4 |
+| All three, also allowing one more after 500 steps an event | 24 | 9 of 16 | 55.0 |
+
+The last was our best guess, and the worst: it spends lost transfers that were not needed. Three reads made wide amounts up to 27 times dearer.
+
+On new seeds the chosen search gave up on 0 of 480 histories of 10 sessions, at 20 ms each. It still did on 10 of 48 with 24 sessions, on 2 of 120 with 5 sessions and a tenth lost each way,
+and on 3 of 16 with 50 sessions and no loss, all with amounts up to 5. We kept `unsupported` for those: passing on bounds would also pass a real anomaly whose proof is too dear.
+
+We also ran the other checks on correct models with repeated keys, 30 sessions and a fifteenth of calls lost each way. None of 7,560 histories of transactions or 1,000 of watches gave an alarm, gave up or panicked.

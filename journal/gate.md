@@ -129,4 +129,15 @@ For outside inputs we look at path dependencies, programs and the words of `buil
 Refusing every base with outside inputs would fail each harmless change of a team with two repositories. Refusing a base that equals the change would fail each change to documents, and miss an outside edit beside an inside one.
 
 What remains is a limit. Once an outside edit is committed or installed, the base revision really has the bug when built. Nothing on the machine says whether that edit belongs to this change or came before it.
-Only a build that was kept can. We also miss uncommitted edits to files that only a makefile, an untracked include folder or a `[patch]` names. Tracing the build would find those, and was not built.
+Only a build that was kept can.
+
+## Tracing the base's compilation
+
+Those lists missed files that only a makefile, an include folder or a `[patch]` names. Now `reprise build` makes the base under the tracer of patched builds, and every file that it used is judged.
+That also finds an absolute path into the working tree anywhere in a build, where before only a `program` was looked at.
+
+- **A step that is not repeated is not traced.** A second hunt would have accepted what the refused one had compiled. So a refused or killed compilation loses its folder.
+- **On a fresh machine everything is newer than the commit.** So dates count only for untracked files that are not installed: outside the system's folders, caches, hidden folders of the home, and the prefix of each tool that ran.
+  That is a guess, and no smaller than the code it replaced. A `program` counts wherever it is. Our first version refused the driver itself, which only a trial outside `target/` showed.
+
+An edit that is committed or installed remains a limit, as does a file that only a running build daemon reads.

@@ -77,12 +77,15 @@ impl Base {
         let state = std::path::absolute(cx.directory())?;
         make.args(["-c", r#"kill -STOP $$; exec "$0" build --json "$@""#]).arg(&driver);
         make.arg("--state").arg(&state).current_dir(copy_of(&here));
+        let mut own = vec![folder.canonicalize()?, state.canonicalize()?, driver.clone()];
         let mut programs = Vec::new();
         match (&choice.system, head.package()) {
             (Some(file), _) => {
                 let file = copy_of(&here).join(file.file_name().unwrap_or_default());
                 programs = outside::programs(&file);
-                make.arg("--system").arg(file).env(RUNTIME_VARIABLE, system_file::runtime(cx)?)
+                let runtime = system_file::runtime(cx)?.canonicalize()?;
+                own.push(runtime.clone());
+                make.arg("--system").arg(file).env(RUNTIME_VARIABLE, runtime)
             }
             (None, Some(package)) => make.arg("--package").arg(package),
             (None, None) => bail!("add --system FILE, or name the base by its build"),
@@ -94,7 +97,6 @@ impl Base {
 
         let words = ["log", "-1", "--no-show-signature", "--format=%ct", commit];
         let committed = UNIX_EPOCH + Duration::from_secs(output(git(&top).args(words))?.parse()?);
-        let own = [folder.canonicalize()?, state.canonicalize()?];
         let inputs = Inputs { working_tree: &top, own: &own, programs, since: committed..began };
         inputs
             .check(&uses)

@@ -17,7 +17,7 @@ const INSTALLED_VARIABLES: [&str; 5] =
 
 pub struct Inputs<'a> {
     pub working_tree: &'a Path,
-    /// The base's copy and the state directory.
+    /// The base's copy, the state directory and the tester's programs.
     pub own: &'a [PathBuf],
     /// What is tested, wherever that is installed.
     pub programs: Vec<PathBuf>,
