@@ -138,6 +138,6 @@ That also finds an absolute path into the working tree anywhere in a build, wher
 
 - **A step that is not repeated is not traced.** A second hunt would have accepted what the refused one had compiled. So a refused or killed compilation loses its folder.
 - **On a fresh machine everything is newer than the commit.** So dates count only for untracked files that are not installed: outside the system's folders, caches, hidden folders of the home, and the prefix of each tool that ran.
-  That is a guess, and no smaller than the code it replaced. A `program` counts wherever it is. Our first version refused the driver itself, which only a trial outside `target/` showed.
+  That is a guess, and no smaller than the code it replaced. A `program` counts wherever it is. Our first versions refused the driver itself, and a file in `/var/lib` that packing had looked at. Only trials outside `target/`, with a commit dated 2001, showed that. Packing is no longer traced.
 
 An edit that is committed or installed remains a limit, as does a file that only a running build daemon reads.

@@ -92,7 +92,9 @@ impl Base {
         };
         let (answer, began) = (tempfile::NamedTempFile::new()?, unchecked.metadata()?.modified()?);
         make.stdin(Stdio::null()).stdout(answer.reopen()?);
-        let (_, uses) = trace(&mut make, &[&driver, ON_TRIAL.as_ref()])
+        // Packing looks at much that is installed, and uses little of it.
+        let trusted = Vec::from_iter(own.iter().map(PathBuf::as_path).chain([ON_TRIAL.as_ref()]));
+        let (_, uses) = trace(&mut make, &trusted)
             .context("cannot trace its compilation; allow ptrace, or name the base by its build")?;
 
         let words = ["log", "-1", "--no-show-signature", "--format=%ct", commit];

@@ -32,7 +32,9 @@ impl Inputs<'_> {
         let tools = BTreeSet::from_iter(uses.iter().map(|it| it.program.as_path()));
         let (installed, mut repositories) = (self.installed(&tools), BTreeMap::new());
         let paths = BTreeSet::from_iter(uses.iter().filter_map(|it| it.path.canonicalize().ok()));
-        for file in paths.iter().filter(|it| it.is_file() && !is_under(it, self.own)) {
+        for file in
+            paths.iter().chain(&self.programs).filter(|it| it.is_file() && !is_under(it, self.own))
+        {
             let is_cached = || file.ancestors().any(|it| it.join("CACHEDIR.TAG").exists());
             let is_installed =
                 !self.programs.contains(file) && (is_under(file, &installed) || is_cached());

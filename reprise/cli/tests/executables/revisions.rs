@@ -165,6 +165,16 @@ fn an_outside_edit_that_only_a_script_names_is_no_pass_however_often_it_is_hunte
 }
 
 #[test]
+fn tools_that_are_newer_than_the_base_are_not_edits() {
+    let repository = Repository::new();
+    repository.commit(&repository.buggy());
+    repository.git("commit --amend --no-edit --date=2001-01-01T00:00:00");
+    repository.git("rebase --committer-date-is-author-date HEAD^");
+    assert!(repository.git("log -1 --format=%cs").starts_with("2001"));
+    assert_eq!(repository.origin(0, "HEAD"), "inherited");
+}
+
+#[test]
 fn a_base_that_compiles_the_changes_source_is_refused() {
     let repository = Repository::new();
     let build = format!("{BUILD} -include {}", repository.workdir.path("settings.h").display());
