@@ -7,20 +7,22 @@ import os
 import subprocess
 import sys
 import tempfile
+from argparse import Namespace
 from pathlib import Path
 
 import diary
 
 
-def undisturbed(args):
-    """Hunt the flood's seeds here, with no farm and no faults, and keep the result in the kit"""
+def undisturbed(args: Namespace) -> None:
+    """Hunt this machine's part of the flood's seeds, with no farm and no faults"""
     kit = args.kit
-    for build in kit.failing:
+    for build, seeds in kit.failing(args).items():
+        first, end = (seeds * it // args.machines for it in [args.number, args.number + 1])
         with tempfile.TemporaryDirectory() as state:
-            hunt = kit.reprise("hunt", "--build", build, "--seeds", f"0..{args.flood_seeds}", "--no-shrink",
-                               "--jobs", args.jobs, "--state", state)
+            hunt = kit.reprise("hunt", "--build", build, "--seeds", f"{first}..{end}", "--no-shrink",
+                               "--jobs", args.jobs, "--state", state, stderr=subprocess.DEVNULL)
             failing = kit.reprise("seeds", hunt["campaign"], "--state", state)
-        kit.undisturbed(build).write_text(f"{json.dumps(hunt)}\n{json.dumps(failing)}\n")
+        (args.out / f"undisturbed-{build.name}.json").write_text(f"{json.dumps(hunt)}\n{json.dumps(failing)}\n")
 
 
 def replay(kit, build, plan):
@@ -44,25 +46,34 @@ def users_folder(run):
     return next(run.glob("*/marks.jsonl")).parent
 
 
-def hunts(users):
-    """Each campaign's summary, and its failing seeds."""
-    for path in sorted((users / "results").glob("*.json")):
+def hunts(phase):
+    """The summary and the failing seeds of each campaign in a phase's folder."""
+    for path in sorted(phase.glob("*.json")):
         # One may be half written, while the run goes on.
         if len(lines := diary.read(path)) == 2:
             yield lines
 
 
+def faults(run: Path) -> dict[str, list[float]]:
+    """When workers were last heard of, and when coordinators were started again."""
+    overview = json.loads((users_folder(run) / "overview-flood-over.json").read_text())
+    workers = [it for it in overview["workers"] if it["name"].endswith("/tapped")]
+    lost = [it["seen"] for it in workers if not it["alive"]]
+    boots = [it["at"] for path in run.glob("*/boots.jsonl") for it in diary.read(path)[1:]]
+    return {f"the loss of {len(lost)} of {len(workers)} workers": lost, f"{len(boots)} restarts of coordinators": boots}
+
+
 def check(args):
-    """Judge a run. The tap's record must be beside the rest of what the users' machine left"""
+    """Judge a run"""
     kit, users, verdicts = args.kit, users_folder(args.run), []
 
     def require(holds, what):
         print(f"{'kept' if holds else 'BROKEN':8}{what}", flush=True)
         verdicts.append(holds)
 
-    judge = subprocess.run([kit.audit, "judge", users / "record", "--local", *map(kit.undisturbed, kit.failing)])
+    judge = subprocess.run([kit.audit, "judge", users / "record", "--local", *args.run.glob("*/undisturbed-*.json")])
     require(judge.returncode == 0, "every promise above")
-    exits = diary.read(users / "exits.jsonl")[0]["statuses"]
+    exits = {user: status for it in diary.read(users / "exits.jsonl") for user, status in it["statuses"].items()}
     require(set(exits.values()) == {0}, f"{len(exits)} users had every answer")
     # The clean campaigns passed no tap, so for them there is only this.
     audits = diary.read(users / "audits.jsonl")
@@ -71,16 +82,21 @@ def check(args):
             f" {sum(it['passed'] + it['failed'] for it in audits)} seeds has one result")
 
     whole = {}
-    for build in kit.failing:
-        local, local_failing = map(json.loads, kit.undisturbed(build).read_text().splitlines())
-        whole[build] = {hunt["campaign"]: failing for hunt, failing in hunts(users)
-                        if all(hunt[it] == local[it] for it in ["build_id", "first_seed", "seeds_checked"])}
-        require(whole[build] and all(it["failing"] == local_failing["failing"] for it in whole[build].values()),
-                f"{len(whole[build])} whole hunts of `{build.name}` have the undisturbed {local['seeds_failed']}"
-                f" failing seeds of {local['seeds_checked']}")
+    for build, seeds in kit.failing(args).items():
+        parts = [diary.read(it) for it in args.run.glob(f"*/undisturbed-{build.name}.json")]
+        wanted = sorted(int(seed) for _, it in parts for seed in it["failing"])
+        whole[build] = {hunt["campaign"]: sorted(map(int, failing["failing"])) for hunt, failing in hunts(users / "flood")
+                        if (hunt["build_id"], hunt["first_seed"], hunt["seeds_checked"]) == (parts[0][0]["build_id"], "0", seeds)}
+        require(sum(it["seeds_checked"] for it, _ in parts) == seeds and whole[build] and all(it == wanted for it in whole[build].values()),
+                f"{len(whole[build])} whole hunts of `{build.name}` have the undisturbed {len(wanted)} failing seeds of {seeds}")
     whole = whole[kit.flood]
 
-    findings = [it for it in json.loads((users / "findings.json").read_text()) if it["finding"]["shrunk"]]
+    flooding = [line["at"] for line in diary.read(users / "campaigns-flood.jsonl")
+                if any(name in line and 0 < line[name][2] < args.flood_seeds for name in whole)]
+    for fault, times in faults(args.run).items():
+        require(times and all(any(abs(at - it) < 2 for it in flooding) for at in times), f"whole floods were under way at {fault}")
+
+    findings = [it for path in users.glob("findings-*.json") for it in json.loads(path.read_text()) if it["finding"]["shrunk"]]
     here = replay_all(kit, findings)
     same = [it["replay"] == run and (run["violation"] or {}).get("summary") == it["finding"]["failure"]["summary"]
             for it, run in zip(findings, here)]

@@ -17,7 +17,7 @@ class Run:
     def __init__(self, folder):
         self.users = users_folder(folder)
         self.marks = {it["name"]: it["at"] for it in diary.read(self.users / "marks.jsonl")}
-        self.campaigns = diary.read(self.users / "campaigns.jsonl")
+        self.campaigns = sorted((it for path in self.users.glob("campaigns-*.jsonl") for it in diary.read(path)), key=lambda it: it["at"])
         self.metrics = [diary.read(path) for path in sorted(self.users.glob("metrics-*.jsonl"))]
         self.machines = {it.parent: json.loads(it.read_text()) for it in sorted(folder.glob("*/machine.json"))}
 
@@ -45,12 +45,18 @@ def rates(series, start, end, width):
     return [(at, rate(series, at, at + width)) for at, _ in series if start <= at <= end - width]
 
 
-def clean(run):
-    owners = {name: it[OWNER] for line in run.campaigns for name, it in line.items() if name != "at"}
-    for hunt, _ in hunts(run.users):
-        if owners[hunt["campaign"]].startswith("clean"):
-            print(f"{owners[hunt['campaign']]}: {hunt['seeds_checked']} seeds and {hunt['guided_runs']} short runs in"
-                  f" {hunt['cpu_seconds'] / 3600:.1f} core-hours; {hunt['seeds_failed']} failed")
+def clean(run: Run) -> None:
+    for hunt, _ in hunts(run.users / "clean"):
+        print(f"clean: {hunt['seeds_checked']} seeds and {hunt['guided_runs']} short runs in {hunt['cpu_seconds'] / 3600:.1f} core-hours"
+              f" ({hunt['guided_cpu_seconds'] / 3600:.1f} guided); {hunt['seeds_failed']} seeds and {hunt['guided_failed']} short runs failed")
+        for it in hunt["findings"]:
+            print(f"  {it['id']}{it['seeds']:7} {it['declared_as'] or it['label']}: {it['property']}, {it['symptom']}")
+    end, cores = run.marks["clean-over"], sum(it["cores"] for it in run.overview("clean-over")["workers"] if it["alive"])
+    guided = [it for it in run.series(CPU, "clean-guided") if it[0] <= end]
+    start = max(run.marks["clean"], next(at for at, cpu in guided if cpu >= 0.99 * guided[-1][1])) + SETTLING
+    seeds = rate(run.series(CHECKED, "clean-seeds"), start, end - SETTLING)
+    print(f"  once seeds had the farm alone, {rate(run.series(CPU, 'clean'), start, end - SETTLING):.1f} of {cores} cores were busy:"
+          f" {seeds:.1f} checked seeds a second, or {seeds * 86_400 / 1e6:.1f} million a day")
 
 
 def flood(run):
@@ -99,13 +105,11 @@ def load(run, phase, start, end):
 def figures(args):
     """Measure a run. For each user's waits and share, give the tap's record to `farm-audit figures`"""
     run = Run(args.run)
-    servers = collections.Counter(it["kind"] for it in run.machines.values() if it["part"] != "worker")
-    print("servers:", dict(servers))
-    clean(run)
+    print("machines:", dict(collections.Counter(it["kind"] for it in run.machines.values())))
+    if "clean-over" in run.marks:
+        clean(run)
     if "flood-over" in run.marks:
         flood(run)
     for phase, start in run.marks.items():
         if f"{phase}-over" in run.marks:
             load(run, phase, start, run.marks[f"{phase}-over"])
-    for trials in run.users.glob("trials.jsonl"):
-        print(f"for the trials: cargo xtask search-cost waits {trials} --label shared")

@@ -6,6 +6,8 @@ import secrets
 import shutil
 import subprocess
 import sys
+import tempfile
+from argparse import Namespace
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[3]
@@ -15,9 +17,8 @@ class Kit:
     def __init__(self, folder):
         self.folder, self.tls, self.bugs = folder, folder / "tls", folder / "bugs"
         self.program, self.audit = folder / "reprise", folder / "farm-audit"
-        self.xtask, self.trials, self.secret = folder / "xtask", folder / "trials", folder / "secret"
+        self.trials, self.secret = folder / "trials", folder / "secret"
         self.clean, self.flood, self.executables = folder / "clean", folder / "flood", folder / "executables"
-        self.failing = [self.flood, self.executables]
         self.authority = self.tls / "authority.crt"
 
     def reprise(self, *words, **options):
@@ -28,8 +29,15 @@ class Kit:
             sys.exit(f"`reprise {words[0]}` failed: {done.stdout}")
         return json.loads(done.stdout.splitlines()[-1])
 
-    def undisturbed(self, build):
-        return self.folder / f"undisturbed-{build.name}.json"
+    def serve(self, database: str, port: int | str) -> list:
+        """The command of a coordinator."""
+        return [self.program, "farm", "serve", "--database", database, f"--listen=0.0.0.0:{port}",
+                "--tls-certificate", self.tls / "tls.crt", "--tls-key", self.tls / "tls.key",
+                "--encrypted-network"]  # The test's database has no TLS, and nothing worth overhearing.
+
+    def failing(self, args: Namespace) -> dict[Path, int]:
+        """The flood's builds, and how many seeds a whole hunt of each has. Executables' seeds cost more."""
+        return {self.flood: args.flood_seeds, self.executables: args.flood_seeds // 20}
 
     def database(self, address):
         return f"postgres://farm:{self.secret.read_text()}@{address}/postgres"
@@ -38,20 +46,21 @@ class Kit:
 def pack(args):
     """Build this checkout into a kit"""
     kit = args.kit
-    for folder in [kit.tls, kit.bugs]:
+    for folder in [kit.tls, kit.bugs, kit.trials]:
         folder.mkdir(parents=True, exist_ok=True)
-    for packages in ["", "--package xtask"]:
-        subprocess.run(f"cargo build --quiet --release {packages}".split(), cwd=ROOT, check=True)
-    for program in [kit.program, kit.audit, kit.xtask]:
+    subprocess.run("cargo build --quiet --release --bin reprise --bin farm-audit".split(), cwd=ROOT, check=True)
+    for program in [kit.program, kit.audit]:
         subprocess.run(["objcopy", "--strip-debug", ROOT / "target/release" / program.name, program], check=True)
-    shutil.copytree(args.trials, kit.trials, dirs_exist_ok=True)
-    patches = {kit.bugs / bug: [f"--patch=zoo/{bug}.patch"] for bug in args.bugs}
-    builds = {kit.clean: ["--optimised"], kit.flood: sum(patches.values(), []), kit.executables: ["--system", args.system]}
-    for path, options in (builds | patches).items():
-        built = kit.reprise("build", *options, cwd=ROOT)
-        path.unlink(missing_ok=True)
-        shutil.copy(ROOT / built["path"], path)
-        print(built["build_id"][:12], path.name)
+    shutil.copytree(Path(__file__).parent, kit.folder / "scripts", dirs_exist_ok=True)
+    flood, trials = ({folder / bug: [f"--patch=zoo/{bug}.patch"] for bug in bugs}
+                     for folder, bugs in [(kit.bugs, args.bugs), (kit.trials, args.trials)])
+    builds = {kit.clean: ["--optimised"], kit.flood: sum(flood.values(), []), kit.executables: ["--system", args.system]}
+    for path, options in (builds | flood | trials).items():
+        with tempfile.TemporaryDirectory() as state:
+            built = kit.reprise("build", *options, "--state", state, cwd=ROOT)
+            path.unlink(missing_ok=True)
+            shutil.copy(built["path"], path)
+        print(built["build_id"][:12], path.name, flush=True)
     # It is both the database's password and the workers' token.
     kit.secret.write_text(secrets.token_hex(16))
     certify = "openssl req -x509 -days 7 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
@@ -73,3 +82,9 @@ def taps(args):
     """The tap's address for each coordinator."""
     host, port = args.tap.split(":")
     return [f"{host}:{int(port) + number}" for number in range(len(args.coordinators))]
+
+
+def small_farm(args: Namespace, size: int, core: int) -> str:
+    """The address of the farm of this size to which a core belongs. Their ports follow the tap's."""
+    host, port = args.tap.split(":")
+    return f"{host}:{int(port) + 100 * (1 + args.sizes.index(size)) + core // size}"

@@ -4,10 +4,11 @@ import shutil
 import socket
 import subprocess
 import time
+from argparse import Namespace
 from pathlib import Path
 
 import diary
-from kit import taps, urls
+from kit import small_farm, taps, urls
 
 POSTGRES = max(Path("/usr/lib/postgresql").glob("*/bin"), default=Path())
 
@@ -48,10 +49,8 @@ def standby(args):
 def coordinator(args):
     """Be a coordinator. The same command starts it again"""
     diary.begin(args.out, "coordinator", 1)
-    kit = args.kit
-    command = [kit.program, "farm", "serve", "--database", kit.database(args.database), f"--listen=0.0.0.0:{args.port}",
-               "--tls-certificate", kit.tls / "tls.crt", "--tls-key", kit.tls / "tls.key",
-               "--encrypted-network"]  # The test's database has no TLS, and nothing worth overhearing.
+    diary.note(args.out / "boots.jsonl")
+    command = args.kit.serve(args.kit.database(args.database), args.port)
     with open(args.out / "coordinator.log", "a") as log:
         # It gives up if the database is slow to appear.
         while subprocess.run(command, cwd=args.data, stdout=log, stderr=log).returncode == 2:
@@ -59,26 +58,32 @@ def coordinator(args):
             time.sleep(1)
 
 
-def worker(args):
-    """Work for the coordinators, and then through the tap once that has opened"""
-    diary.begin(args.out, "worker", 20)
+def worker(args: Namespace) -> None:
+    """Work for a small farm while that is open, else through the tap as one worker a core, else for the coordinators"""
+    diary.begin(args.out, "worker", 10)
     kit, log = args.kit, open(args.out / "worker.log", "a")
+    machine, last_core = f"machine-{args.number}", (args.number + 1) * args.jobs - 1
+    others = [[small_farm(args, size, last_core)] for size in args.sizes] + [taps(args)]
 
-    def work(name, farm):
-        command = [kit.program, "farm", "work", "--name", name, "--machine", args.machine, "--token-file", kit.secret,
-                   "--farm-ca", kit.authority, "--farm", urls(farm), f"--jobs={args.jobs}"]
-        # All the builds of the whole farm would swamp the tap's one link.
-        command += ["--builds-from", urls(args.coordinators)] if farm != args.coordinators else []
+    def wanted() -> list[str]:
+        return next((it for it in others if is_open(it[-1])), args.coordinators)
+
+    def work(farm: list[str], name: str, jobs: int, *options: str) -> subprocess.Popen:
+        command = [kit.program, "farm", "work", "--name", name, "--machine", machine, "--token-file", kit.secret, f"--jobs={jobs}",
+                   "--farm-ca", kit.authority, "--farm", urls(farm), "--state", farm[0].replace(":", "-"), *options]
         return subprocess.Popen(command, cwd=args.data, stdout=log, stderr=log)
 
-    direct = work(args.name, args.coordinators)
-    while not is_open(taps(args)[-1]):
-        time.sleep(2)
+    while True:
+        if (farm := wanted()) == taps(args):
+            # All the builds of the whole farm would swamp the tap's one link.
+            workers = [work(farm, f"{machine}/{it}/tapped", 1, "--builds-from", urls(args.coordinators)) for it in range(args.jobs)]
+        else:
+            workers = [work(farm, machine, args.jobs)]
         # Its token is refused until the users' machine has made that known.
-        direct = work(args.name, args.coordinators) if direct.poll() == 2 else direct
-    direct.terminate()
-    direct.wait()
-    work(f"{args.name}/tapped", taps(args)).wait()
+        while wanted() == farm and all(it.poll() != 2 for it in workers):
+            time.sleep(0.5)
+        for it in workers:
+            it.terminate()
 
 
 def is_open(address):
