@@ -114,6 +114,6 @@ def check(args):
         require(own and own == set(whole), f"{len(own)} whole floods have a shrunk finding that only {bug} fails")
     for it in flooded:
         finding = it["finding"]
-        print(f"          {it['campaign']:9}{finding['id']}{finding['seeds']:7} seeds, {finding['faults_before']} faults"
+        print(f"          {it['campaign']:18}{finding['id']}{finding['seeds']:7} seeds, {finding['faults_before']} faults"
               f" to {len(finding['plan']['faults'])}: {finding['failure']['property']}, by {' and '.join(it['bugs'])}")
     sys.exit(0 if all(verdicts) else 1)

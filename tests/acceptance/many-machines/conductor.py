@@ -12,7 +12,7 @@ import diary
 from farm import Farm, wait_for
 from kit import taps
 from parts import POSTGRES
-from trials import on_farms, on_small_farms
+from trials import Trials
 
 # A user's hunt has this many seeds for each core, so that it takes about a minute among forty.
 SEEDS_EACH = 1
@@ -51,7 +51,7 @@ class Conductor:
         plan.write_text("".join(f"{user} --build {build} {goal}\n" for goal in goals))
         command = [self.kit.audit, "users", plan, "--reprise", self.kit.program, "--results", self.out / self.phase,
                    "--state", self.args.data / "users", "--until", self.args.data / until]
-        self.processes.append((user, subprocess.Popen(command, env=self.farm.access(self.farm.token, addresses))))
+        self.processes.append((user, subprocess.Popen(command, env=self.farm.access(addresses))))
 
     def stop(self, until: str) -> None:
         (self.args.data / until).touch()
@@ -83,13 +83,13 @@ class Conductor:
 
 def trials(args: Namespace) -> None:
     """Time the first finding of each dear bug, on the whole farm and at each smaller size"""
-    conductor = Conductor(args, "trials")
+    conductor, it = Conductor(args, "trials"), Trials(args)
     for size in [args.cores, *args.sizes]:
         conductor.mark(f"{args.label}-{size}")
         if size == args.cores:
-            on_farms(args, [conductor.farm], size)
+            it.on_whole_farm(conductor.farm)
         else:
-            on_small_farms(args, size)
+            it.on_small_farms(size)
         conductor.mark(f"{args.label}-{size}-over")
 
 

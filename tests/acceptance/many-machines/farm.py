@@ -3,7 +3,6 @@
 import http.client
 import json
 import os
-import secrets
 import ssl
 import subprocess
 import time
@@ -48,14 +47,9 @@ class Farm:
                 time.sleep(0.2)
         raise OSError(f"no coordinator answers {path}: {last}")
 
-    def new_user(self, name: str) -> str:
-        token = secrets.token_hex(16)
-        self.ask("/tokens", {"name": name, "role": "user", "secret": token})
-        return token
-
-    def access(self, token: str, addresses: list[str]) -> dict[str, Any]:
+    def access(self, addresses: list[str]) -> dict[str, Any]:
         """The environment in which `reprise` reaches this farm."""
-        return os.environ | {"REPRISE_FARM": urls(addresses), "REPRISE_TOKEN": token, "REPRISE_FARM_CA": self.kit.authority}
+        return os.environ | {"REPRISE_FARM": urls(addresses), "REPRISE_TOKEN": self.token, "REPRISE_FARM_CA": self.kit.authority}
 
     def cores(self, suffix: str = "") -> int:
         """Of the living workers whose names end so."""

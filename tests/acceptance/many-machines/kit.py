@@ -46,16 +46,16 @@ class Kit:
 def pack(args):
     """Build this checkout into a kit"""
     kit = args.kit
-    for folder in [kit.tls, kit.bugs, kit.trials]:
+    for folder in [kit.tls, kit.bugs]:
         folder.mkdir(parents=True, exist_ok=True)
     subprocess.run("cargo build --quiet --release --bin reprise --bin farm-audit".split(), cwd=ROOT, check=True)
     for program in [kit.program, kit.audit]:
         subprocess.run(["objcopy", "--strip-debug", ROOT / "target/release" / program.name, program], check=True)
     shutil.copytree(Path(__file__).parent, kit.folder / "scripts", dirs_exist_ok=True)
-    flood, trials = ({folder / bug: [f"--patch=zoo/{bug}.patch"] for bug in bugs}
-                     for folder, bugs in [(kit.bugs, args.bugs), (kit.trials, args.trials)])
+    shutil.copytree(args.trials, kit.trials, dirs_exist_ok=True)
+    flood = {kit.bugs / bug: [f"--patch=zoo/{bug}.patch"] for bug in args.bugs}
     builds = {kit.clean: ["--optimised"], kit.flood: sum(flood.values(), []), kit.executables: ["--system", args.system]}
-    for path, options in (builds | flood | trials).items():
+    for path, options in (builds | flood).items():
         with tempfile.TemporaryDirectory() as state:
             built = kit.reprise("build", *options, "--state", state, cwd=ROOT)
             path.unlink(missing_ok=True)

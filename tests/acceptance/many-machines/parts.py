@@ -8,6 +8,7 @@ from argparse import Namespace
 from pathlib import Path
 
 import diary
+from farm import wait_for
 from kit import small_farm, taps, urls
 
 POSTGRES = max(Path("/usr/lib/postgresql").glob("*/bin"), default=Path())
@@ -70,13 +71,14 @@ def worker(args: Namespace) -> None:
 
     def work(farm: list[str], name: str, jobs: int, *options: str) -> subprocess.Popen:
         command = [kit.program, "farm", "work", "--name", name, "--machine", machine, "--token-file", kit.secret, f"--jobs={jobs}",
-                   "--farm-ca", kit.authority, "--farm", urls(farm), "--state", farm[0].replace(":", "-"), *options]
+                   "--farm-ca", kit.authority, "--farm", urls(farm), *options]
         return subprocess.Popen(command, cwd=args.data, stdout=log, stderr=log)
 
     while True:
         if (farm := wanted()) == taps(args):
             # All the builds of the whole farm would swamp the tap's one link.
-            workers = [work(farm, f"{machine}/{it}/tapped", 1, "--builds-from", urls(args.coordinators)) for it in range(args.jobs)]
+            workers = [work(farm, f"{machine}/{it}/tapped", 1, "--state=tapped", "--builds-from", urls(args.coordinators))
+                       for it in range(args.jobs)]
         else:
             workers = [work(farm, machine, args.jobs)]
         # Its token is refused until the users' machine has made that known.
@@ -84,6 +86,11 @@ def worker(args: Namespace) -> None:
             time.sleep(0.5)
         for it in workers:
             it.terminate()
+        # The next takes over its cache of builds. One whose farm has gone would take eight seconds to give up.
+        wait_for(lambda: all(it.poll() is not None for it in workers), 1)
+        for it in workers:
+            it.kill()
+            it.wait()
 
 
 def is_open(address):
