@@ -5,7 +5,6 @@ import os
 import secrets
 import shutil
 import subprocess
-import sys
 import tempfile
 from argparse import Namespace
 from pathlib import Path
@@ -25,9 +24,11 @@ class Kit:
         """What a command answers, whether or not it finds a failure."""
         command = [self.program, *map(str, words), "--json"]
         done = subprocess.run(command, stdout=subprocess.PIPE, text=True, **options)
-        if done.returncode not in (0, 1):
-            sys.exit(f"`reprise {words[0]}` failed: {done.stdout}")
-        return json.loads(done.stdout.splitlines()[-1])
+        answer = json.loads(done.stdout.splitlines()[-1])
+        # The exit status does not tell: a run that cannot be judged gives 2 as well.
+        if "error" in answer:
+            raise RuntimeError(f"`reprise {words[0]}` failed: {answer['error']}")
+        return answer
 
     def serve(self, database: str, port: int | str) -> list:
         """The command of a coordinator."""
