@@ -1,5 +1,6 @@
 """The users' machine, which leads each phase. Faults are somebody else's to make, during the flood."""
 
+import atexit
 import json
 import resource
 import subprocess
@@ -30,9 +31,8 @@ class Conductor:
         for number, address in enumerate(args.coordinators):
             diary.keep(self.out / f"metrics-{number}.jsonl", 5, lambda at=address: self.farm.metrics(at))
 
-    def mark(self, name: str) -> float:
+    def mark(self, name: str) -> None:
         diary.note(self.out / "marks.jsonl", name=name)
-        return time.time()
 
     def photograph(self, name: str) -> None:
         (self.out / f"overview-{name}.json").write_text(json.dumps(self.farm.ask("/overview")))
@@ -49,7 +49,8 @@ class Conductor:
         """Has a user hunt for each goal in turn, with the real command."""
         plan = self.args.data / f"{user}.plan"
         plan.write_text("".join(f"{user} --build {build} {goal}\n" for goal in goals))
-        command = [self.kit.audit, "users", plan, "--reprise", self.kit.program, "--results", self.out / self.phase,
+        # The tap shares this machine, and must not wait for a core.
+        command = ["nice", self.kit.audit, "users", plan, "--reprise", self.kit.program, "--results", self.out / self.phase,
                    "--state", self.args.data / "users", "--until", self.args.data / until]
         self.processes.append((user, subprocess.Popen(command, env=self.farm.access(addresses))))
 
@@ -97,7 +98,7 @@ def clean(args: Namespace) -> None:
     """Search the store without planted bugs. To stop early, make the file `clean-over` in --data"""
     conductor = Conductor(args, "clean")
     conductor.farm.gather(args.cores)
-    conductor.mark("clean")
+    conductor.photograph("clean")
     goals = {"clean-seeds": args.seeds and f"--seeds {args.first_seed}..{args.first_seed + args.seeds}",
              "clean-guided": args.guided and f"--guided --budget {args.guided}"}
     for user, goal in goals.items():
@@ -110,15 +111,17 @@ def clean(args: Namespace) -> None:
 
 
 def flood(args: Namespace) -> None:
-    """Hunt builds that often fail, through a tap. They have the whole farm at first and at last; in between, other users come"""
+    """Hunt builds that often fail, among other users and through a tap"""
     conductor, kit = Conductor(args, "flood"), args.kit
     routes = [f"0.0.0.0:{tap.split(':')[1]}={to}" for tap, to in zip(taps(args), args.coordinators)]
-    tap = subprocess.Popen([kit.audit, "tap", args.out / "record", *routes, "--tls", kit.tls])
-    conductor.farm.gather(args.cores, "/tapped")
-    start = conductor.mark("flood")
-
-    def reach(part: float) -> None:
-        time.sleep(max(0, start + part * args.seconds - time.time()))
+    conductor.mark("tapping")
+    atexit.register(subprocess.Popen([kit.audit, "tap", args.out / "record", *routes, "--tls", kit.tls]).kill)
+    conductor.farm.gather(args.workers, "/tapped")
+    # Any seeds of the clean phase now show what so many workers sustain.
+    conductor.mark("tapped")
+    wait_for(lambda: not conductor.is_searching(), 60)
+    conductor.photograph("tapped-over")
+    conductor.mark("flood")
 
     def floods(finished: bool) -> set[str]:
         campaigns = conductor.farm.ask("/campaigns")
@@ -128,15 +131,14 @@ def flood(args: Namespace) -> None:
         for number in range(args.floods):
             conductor.hunt(f"{build.name}-{number}", build, [f"--seeds 0..{seeds}"] * 20, taps(args), "flood-over")
         conductor.hunt(f"{build.name}-search", build, ["--budget 100000000"], taps(args), "crowd-over")
+    wait_for(lambda: len(floods(finished=False)) == 2 * args.floods, 120)
     each = SEEDS_EACH * args.cores
     for number in range(args.users):
         user, first = f"user-{number}", args.first_seed + 100 * each * number
         ranges = [f"--seeds {it}..{it + each}" for it in range(first, first + 100 * each, each)]
-        build = conductor.build_of(user)
-        reach((1 + number / args.users) / 16)
-        conductor.hunt(user, build, ranges, taps(args), "crowd-over")
+        conductor.hunt(user, conductor.build_of(user), ranges, taps(args), "crowd-over")
     conductor.mark("crowd")
-    reach(1)
+    time.sleep(args.seconds)
     conductor.photograph("crowd-over")
     conductor.stop("crowd-over")
     # Those that may have met a fault are to be compared in full.
@@ -145,4 +147,3 @@ def flood(args: Namespace) -> None:
     conductor.photograph("flood-over")
     conductor.stop("flood-over")
     conductor.finish(90)
-    tap.kill()

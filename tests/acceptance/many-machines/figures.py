@@ -2,6 +2,7 @@
 
 import collections
 import json
+import math
 import re
 import statistics
 
@@ -48,15 +49,21 @@ def rates(series, start, end, width):
 def clean(run: Run) -> None:
     for hunt, _ in hunts(run.users / "clean"):
         print(f"clean: {hunt['seeds_checked']} seeds and {hunt['guided_runs']} short runs in {hunt['cpu_seconds'] / 3600:.1f} core-hours"
-              f" ({hunt['guided_cpu_seconds'] / 3600:.1f} guided); {hunt['seeds_failed']} seeds and {hunt['guided_failed']} short runs failed")
+              f" ({hunt['guided_cpu_seconds'] / 3600:.1f} guided); {hunt['seeds_failed']} failed")
         for it in hunt["findings"]:
             print(f"  {it['id']}{it['seeds']:7} {it['declared_as'] or it['label']}: {it['property']}, {it['symptom']}")
-    end, cores = run.marks["clean-over"], sum(it["cores"] for it in run.overview("clean-over")["workers"] if it["alive"])
-    guided = [it for it in run.series(CPU, "clean-guided") if it[0] <= end]
-    start = max(run.marks["clean"], next(at for at, cpu in guided if cpu >= 0.99 * guided[-1][1])) + SETTLING
-    seeds = rate(run.series(CHECKED, "clean-seeds"), start, end - SETTLING)
-    print(f"  once seeds had the farm alone, {rate(run.series(CPU, 'clean'), start, end - SETTLING):.1f} of {cores} cores were busy:"
-          f" {seeds:.1f} checked seeds a second, or {seeds * 86_400 / 1e6:.1f} million a day")
+
+    def moment(count: int, owner: str, share: float) -> float:
+        series = run.series(count, owner)
+        return max(run.marks["clean"], next(at for at, it in series if it >= share * series[-1][1]))
+
+    alone = moment(CPU, "clean-guided", 0.99) + SETTLING, min(moment(CHECKED, "clean-seeds", 0.97), run.marks.get("tapping", math.inf))
+    stretches = {"clean": alone} | ({"tapped-over": (end - 30, end)} if (end := run.marks.get("tapped-over")) else {})
+    for mark, stretch in stretches.items():
+        cores = [it["cores"] for it in run.overview(mark)["workers"] if it["alive"]]
+        seeds, busy = rate(run.series(CHECKED, "clean-seeds"), *stretch), rate(run.series(CPU, "clean"), *stretch)
+        print(f"  {len(cores)} workers kept {busy:.1f} of {sum(cores)} cores busy:"
+              f" {seeds:.1f} checked seeds a second, or {seeds * 86_400 / 1e6:.1f} million a day")
 
 
 def flood(run):
@@ -83,7 +90,7 @@ def load(run, phase, start, end):
         return next((f"{it:.3g}" for it in bounds if total(answered.format(it, route)) >= share * all_of), "more")
 
     exchanges = total('coordinator_requests_total.route="/v1/exchange",status="200".')
-    refused = total('coordinator_requests_total.*status="5..".') * (end - start)
+    refused = total('coordinator_requests_total.route="/v1/exchange",status="5..".') * (end - start)
     print(f"load in {phase}: {exchanges:.0f} exchanges and {total('coordinator_transactions_total'):.0f} transactions a second;"
           f" lock held {total('coordinator_lock_seconds_total'):.0%}; {refused:.0f} refused; 99% within"
           f" {within('/v1/exchange', 0.99)} s for exchanges, {within('/v1/campaigns/.id.', 0.99)} s for statuses")

@@ -60,7 +60,7 @@ def coordinator(args):
 
 
 def worker(args: Namespace) -> None:
-    """Work for a small farm while that is open, else through the tap as one worker a core, else for the coordinators"""
+    """Work for a small farm while that is open, else through the tap as many workers of one core, else for the coordinators"""
     diary.begin(args.out, "worker", 10)
     kit, log = args.kit, open(args.out / "worker.log", "a")
     machine, last_core = f"machine-{args.number}", (args.number + 1) * args.jobs - 1
@@ -78,7 +78,7 @@ def worker(args: Namespace) -> None:
         if (farm := wanted()) == taps(args):
             # All the builds of the whole farm would swamp the tap's one link.
             workers = [work(farm, f"{machine}/{it}/tapped", 1, "--state=tapped", "--builds-from", urls(args.coordinators))
-                       for it in range(args.jobs)]
+                       for it in range(args.workers)]
         else:
             workers = [work(farm, machine, args.jobs)]
         # Its token is refused until the users' machine has made that known.
