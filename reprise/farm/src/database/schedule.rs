@@ -313,6 +313,8 @@ impl Scheduler {
             _ if campaign.progress.seeds_checked > 0 => u64::MAX,
             // A background campaign would take what was left.
             0 | 1 if user.tier == 0 && self.searching[1] > 0 => u64::MAX,
+            // A large farm may find the failure in less time than a seed takes.
+            0 | 1 if campaign.progress.goal.first && campaign.progress.guided_runs > 0 => u64::MAX,
             0 | 1 => self.three_quarters().saturating_sub(user.untried),
             users => self.farm.cores().div_ceil(users).saturating_sub(user.untried),
         }

@@ -1,7 +1,8 @@
 //! Many users on one farm.
 
 use crate::farm::*;
-use reprise_farm::api::{End, Exchange, ExchangeReply, FarmId, Priority, Task};
+use reprise_campaign::Mode;
+use reprise_farm::api::{End, Exchange, ExchangeReply, FarmId, Piece, Priority, Task};
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ on_both_databases!(
     slow_campaigns_of_one_user_get_one_share_between_them,
     a_build_whose_later_seeds_take_minutes_leaves_a_core_to_others,
     a_slow_build_that_comes_first_leaves_a_core_for_a_newcomer,
+    a_lone_hunt_for_the_first_failure_gets_every_core_once_short_runs_have_ended,
     so_does_one_on_a_farm_of_two_or_three_cores,
     a_second_campaign_does_not_take_the_last_core,
     nor_does_a_task_of_a_user_whose_runs_are_slow,
@@ -149,6 +151,23 @@ fn two_cores_shared(farm: &mut Farm) -> Vec<FakeWorker> {
     assert!(matches!(workers[0].task(), Some(Task::Seeds { .. })));
     assert_eq!(Vec::from_iter(workers.iter().map(campaign_of)), [bobs, FarmId(1)]);
     workers
+}
+
+fn a_lone_hunt_for_the_first_failure_gets_every_core_once_short_runs_have_ended(
+    database: TestDatabase,
+) {
+    let farm = Farm::on(database);
+    farm.submit_with("ann", ENDLESS, |it| (it.goal.mode, it.goal.first) = (Mode::Mixed, true));
+    let mut workers = fake_workers(8, never);
+    let busy = |workers: &mut [FakeWorker]| {
+        farm.talk_to_all(workers);
+        workers.iter().filter_map(FakeWorker::task).count()
+    };
+    assert_eq!(busy(&mut workers), 6);
+    let mut piece = Piece::new(workers[0].leases[0].0.lease);
+    piece.batch.tally.totals.guided.runs = 10;
+    workers[0].outbox.push(piece);
+    assert_eq!(busy(&mut workers), 8);
 }
 
 fn a_second_campaign_does_not_take_the_last_core(database: TestDatabase) {
