@@ -1,13 +1,12 @@
 //! `cargo xtask search-cost`: what a hunt pays to find each of some planted bugs.
 //!
 //! `build` turns patches into a folder of builds, `run` makes capped trials on such a folder and
-//! appends a row for each to a file, and `report` turns rows into geometric means, or `waits`
-//! into a plot. They are apart so that trials can run on machines that have neither the source nor a compiler.
+//! appends a row for each to a file, and `report` turns rows into geometric means.
+//! They are apart so that trials can run on machines that have neither the source nor a compiler.
 
 mod report;
 mod suite;
 mod trial;
-mod waits;
 
 use crate::driver::{self, Driver};
 use anyhow::{Context, Result};
@@ -27,8 +26,6 @@ pub enum Command {
     Run(trial::Args),
     /// Print each bug's cost under each label, and the geometric means
     Report(report::Args),
-    /// Print and plot how long the trials took on farms of each size
-    Waits(waits::Args),
 }
 
 #[derive(clap::Args)]
@@ -58,7 +55,6 @@ pub fn run(command: &Command) -> Result<()> {
         Command::Suite(args) => suite::run(args),
         Command::Run(args) => trial::run(args),
         Command::Report(args) => report::run(args),
-        Command::Waits(args) => waits::run(args),
     }
 }
 

@@ -1,5 +1,4 @@
-//! Trials. Each is a hunt from fresh seeds, on one core or on a whole farm, up to a failure that
-//! counts or to its cap.
+//! Trials. Each is a hunt from fresh seeds, on one core, up to a failure that counts or to its cap.
 
 use super::{clean_of, text};
 use crate::driver::{self, Driver};
@@ -9,7 +8,6 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::time::{Duration, Instant};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,9 +39,6 @@ pub struct Args {
     /// Start each trial from a copy of this corpus [default: from nothing]
     #[arg(long, value_name = "DIR")]
     corpus: Option<PathBuf>,
-    /// Make the trials one after another on this idle farm. The token is $REPRISE_TOKEN
-    #[arg(long, value_name = "URL", conflicts_with_all = ["corpus", "cores"])]
-    farm: Option<String>,
     /// How many trials run at once
     #[arg(long, value_name = "N", default_value_t = 4)]
     cores: usize,
@@ -66,15 +61,14 @@ pub fn run(args: &Args) -> Result<()> {
     let driver = args.driver.get()?;
     let help = std::process::Command::new(&driver.path).args(["hunt", "--help"]).output()?.stdout;
     let help = String::from_utf8_lossy(&help).into_owned();
-    let cores = args.farm.as_ref().map_or(Ok(1), |url| cores_of(&driver, url))?;
-    let trials = Trials { args, driver, help, cores };
+    let trials = Trials { args, driver, help };
 
     let done = super::report::read(&args.out).unwrap_or_default();
     let bugs = bugs(args)?;
     let all = (0..args.trials).flat_map(|number| bugs.iter().map(move |bug| (bug, number)));
     let queue = all.skip(args.shard.0).step_by(args.shard.1).filter(|&(bug, number)| {
-        let mut alike = done.iter().filter(|row| row["cores"].as_u64().unwrap_or(1) == cores);
-        !alike
+        !done
+            .iter()
             .any(|row| row["label"] == *args.label && row["bug"] == **bug && row["trial"] == number)
     });
     let queue = Mutex::new(queue);
@@ -88,19 +82,9 @@ pub fn run(args: &Args) -> Result<()> {
         (&out).write_all(line.as_bytes())?;
     };
     std::thread::scope(|scope| {
-        let at_once = if args.farm.is_some() { 1 } else { args.cores };
-        let threads: Vec<_> = (0..at_once).map(|_| scope.spawn(work)).collect();
+        let threads: Vec<_> = (0..args.cores).map(|_| scope.spawn(work)).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("a trial panicked"))
     })
-}
-
-fn cores_of(driver: &Driver, url: &str) -> Result<u64> {
-    let status = driver.json(&["farm", "status", "--farm", url])?;
-    let workers = status["workers"].as_array().context("the driver listed no workers")?;
-    let alive = workers.iter().filter(|it| it["alive"] == true);
-    let cores = alive.filter_map(|it| it["cores"].as_u64()).sum();
-    ensure!(cores > 0, "the farm has no workers");
-    Ok(cores)
 }
 
 fn bugs(args: &Args) -> Result<Vec<String>> {
@@ -122,8 +106,6 @@ struct Trials<'a> {
     driver: Driver,
     /// The driver's help for `hunt`, which tells an old driver from a new one.
     help: String,
-    /// How many cores each trial has.
-    cores: u64,
 }
 
 impl Trials<'_> {
@@ -134,12 +116,9 @@ impl Trials<'_> {
         let state = ["--state".into(), text(&scratch.path().join("state"))];
         let mut words = [&self.hunt_words(bug, scratch.path())?[..], &state].concat();
         let (mut cpu, mut runs, mut passed_over, mut found) = (0.0, 0, 0, None);
-        let mut wait = Duration::ZERO;
         while found.is_none() && cpu < args.cap {
             let budget = ["--budget".into(), (args.cap - cpu).to_string()];
-            let start = Instant::now();
             let hunt = self.driver.json(&[&words[..], &budget].concat())?;
-            wait += start.elapsed();
             ensure!(hunt["status"] == "finished", "a hunt for {bug} was interrupted");
             cpu += hunt["cpu_seconds"].as_f64().context("the driver gave no cpu_seconds")?;
             runs += hunt["guided_runs"].as_u64().unwrap_or(0);
@@ -164,8 +143,6 @@ impl Trials<'_> {
             "trial": number,
             "found": found.is_some(),
             "cpu_seconds": (cpu * 100.0).round() / 100.0,
-            "cores": self.cores,
-            "wait_seconds": (wait.as_secs_f64() * 100.0).round() / 100.0,
             "property": found,
             "guided_runs": runs,
             "failures_passed_over": passed_over,
@@ -174,15 +151,7 @@ impl Trials<'_> {
 
     fn hunt_words(&self, bug: &str, scratch: &Path) -> Result<Vec<String>> {
         let args = self.args;
-        let mut words = ["hunt", "--first", "--no-shrink"].map(String::from).to_vec();
-        if let Some(url) = &args.farm {
-            // Under a new name, the trial does not inherit the farm's corpus from earlier trials.
-            let profile = scratch.join("profile.toml");
-            fs::write(&profile, format!("name = \"trial {}\"", fastrand::u64(..)))?;
-            words.extend(["--farm".into(), url.clone(), "--profile".into(), text(&profile)]);
-        } else {
-            words.extend(["--jobs".into(), "1".into()]);
-        }
+        let mut words = ["hunt", "--first", "--no-shrink", "--jobs=1"].map(String::from).to_vec();
         words.extend(["--build".into(), text(&args.builds.join(bug).canonicalize()?)]);
         if !args.properties.is_empty() && self.help.contains("--properties") {
             words.extend(["--properties".into(), args.properties.join(",")]);
