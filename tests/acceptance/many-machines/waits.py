@@ -70,5 +70,5 @@ def waits(args: Namespace) -> None:
     line("Its 90% interval", lambda it: "" if it == columns[0] else interval(bugs[columns[0]], bugs[it]))
     line("Thousands of short runs reported by then", lambda it: f"{overall(bugs[it], lambda trial: trial['guided_runs']) / 1000:.0f}")
     line("Before: until all workers have run a new build; median, most", lambda it: spread([row["seconds"] for row in select(deliveries, it)]))
-    line("Before: submitting a build that they have", lambda it: spread([row["submit_seconds"] for row in select(rows, it)]))
-    line("After: until the command exits", lambda it: spread([row["exit_seconds"] - wait(row) for row in select(rows, it) if row["found"]]))
+    for step, title in [("first_leases", "lease"), ("first_guided_runs", "report of short runs"), ("first_seeds_checked", "checked seed")]:
+        line(f"Within: until the first {title}", lambda it: spread([row[step] for row in select(rows, it) if step in row]))
