@@ -28,14 +28,7 @@ and only at the sizes that cost nothing. Three trials are too few, since one bug
 a lease ends, so sharing has little time to work. Sharing stays the default. It cost the coordinator about 0.02 of a core, and it is also what carries the corpus from one hunt to the next, which
 [gained 1.6 times](held-out-bugs.md) on one core. Whether it helps within a long campaign on hundreds of cores is not known.
 
-**To finish the measurement.** `tests/acceptance/many-machines/run` makes the trials at each size to which the farm is grown, and then the long search of the clean store:
-
-```sh
-zoo/held-out/prepare new ../new     # then `cargo xtask search-cost build --into ../trials/SYSTEM`, for each system
-run pack --kit KIT --hosts users,farm-a,farm-b --trials ../trials
-run users --sizes 256,1000 --isolated-at 256 --clean-seeds 2000000 --clean-guided 360000 ...
-cargo xtask search-cost waits trials.jsonl zoo/held-out/waits.jsonl --label shared --plot docs/waits.svg
-```
+**Later trials,** on 32 and 256 cores, are in [the rehearsal of the large runs](rehearsing-the-large-runs.md). `search-cost waits`, which drew the plot, is in `042ce154`.
 
 Two million seeds need about 260 core-hours at the speed measured here, and the guided search 100. The trials at 256 and 1,000 cores need roughly 25 and 60, mostly for starting the machines and for fixed delays.
 
