@@ -27,8 +27,8 @@ pub struct Losses {
     acknowledged: Position,
     /// When each backup began, and what had been acknowledged by then.
     backups: Vec<(Span, Position)>,
-    /// The nodes that each recovery has shown.
-    shown: Vec<Vec<Status>>,
+    /// The nodes that each recovery has shown, and how much of a backup's log it must keep.
+    shown: Vec<(Vec<Status>, u64)>,
 }
 
 pub fn is_restoring(world: &dyn Inspector) -> bool {
@@ -84,11 +84,18 @@ impl Losses {
     }
 
     /// Whether a person would recover from these disks: not with no data, and after a restore only from
-    /// a log that goes as far as the backup's.
+    /// a log that goes as far as the backup's. Blank disks' copies are left for the command to refuse.
     pub fn would_confirm(&mut self, world: &dyn Inspector, shown: &[Status]) -> bool {
         let wanted = if is_restoring(world) { self.owed_by_restore(world).index.max(1) } else { 1 };
-        self.shown.push(shown.into());
-        shown.iter().any(|it| !it.is("blank") && it.number("last_index") >= wanted)
+        let used = || shown.iter().filter(|it| !it.is("blank"));
+        let confirms = match used().next() {
+            Some(_) => used().any(|it| it.number("last_index") >= wanted),
+            None => shown.iter().any(|it| it.number("last_index") + it.number("rebuild_bytes") > 0),
+        };
+        // Beside other used disks, the restored one need not be the one that is kept.
+        let is_restore = confirms && is_restoring(world) && used().count() <= 1;
+        self.shown.push((shown.into(), if is_restore { wanted } else { 0 }));
+        confirms
     }
 
     fn owed_by_restore(&self, world: &dyn Inspector) -> Position {
@@ -112,12 +119,18 @@ impl Losses {
     pub fn check_recovery(&self, lineage: LineageId, chain: &Chain) -> Result<(), Violation> {
         let fork = self.lineages.forks.get(&lineage).filter(|it| it.epoch == chain.epoch);
         let Some(Fork { parent, kept, .. }) = fork else { return Ok(()) };
-        let took_part = |node: &&Status| {
+        let is_member = |node: &&Status| {
             let boot = u64::from_str_radix(node.field("boot_id"), 16);
             chain.members.iter().any(|it| Ok(it.boot.0) == boot)
-                && node.field("lineage") == parent.to_string()
         };
-        let shown = self.shown.iter().flatten().filter(took_part);
+        let ordered = self.shown.iter().filter(|(nodes, _)| nodes.iter().all(|it| is_member(&it)));
+        if let Some(owed) = ordered.map(|&(_, owed)| owed).find(|&owed| owed > kept.index) {
+            let summary = format!("the backup reaches #{owed}, but {chain} goes on from {kept:?}");
+            return Err(Violation::new(PROPERTY.0, "restore lacks an acknowledged write", summary));
+        }
+        let took_part =
+            |node: &&Status| is_member(node) && node.field("lineage") == parent.to_string();
+        let shown = self.shown.iter().flat_map(|(nodes, _)| nodes).filter(took_part);
         let committed = shown.map(|it| it.number("committed_index")).max().unwrap_or(0);
         if committed <= kept.index {
             return Ok(());
