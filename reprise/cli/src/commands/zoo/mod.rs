@@ -38,7 +38,7 @@ pub struct Args {
     #[arg(long, value_name = "NAME")]
     only: Vec<String>,
     /// Only the bugs that the system really had, whose patches have a line `Real: NAME`
-    // Measures the tester on bugs that nobody made for it, with a third of the compilations. Off
+    // Measures the tester on bugs that nobody made for it, with under a third of the builds. Off
     // because the planted ones cover other code. Use it after a change to the search, the faults or
     // the checks. See journal/real-bugs.md.
     #[arg(long, conflicts_with = "rotate")]
