@@ -46,4 +46,4 @@ aa1cdfea ran only the steady phases and the kill, since its backup stops a node 
 Its steady p99 was 1,975 ms in its best run, and in the other two writes kept stopping before any fault.
 
 **A copy takes all of a disk.** It moved about 600 MB/s, read and written on the disk that also had five logs and the tail's reads. Its window shrinks only once a chunk is 62 ms later than the quickest, and clients fall behind well before that.
-The backup began straight after the rebuild, so its row includes that backlog. No slower pace was tried.
+The backup began straight after the rebuild, so its row includes that backlog. A copy now [gives way](a-copy-gives-way.md).

@@ -196,6 +196,7 @@ fn advance(
     gateway: &mut Gateway,
     protocol: &mut Protocol,
 ) -> Result<(), StorageError> {
+    protocol.read_chunks(io, |now| gateway.are_clients_waiting(now));
     loop {
         protocol.advance(io)?;
         gateway.follow(io, protocol.route);

@@ -300,6 +300,16 @@ impl Gateway {
         }
     }
 
+    /// Whether a command has waited longer than a slow node's round trip.
+    pub(crate) fn are_clients_waiting(&self, now: Instant) -> bool {
+        let fresh = now + Span::millis(self.settings.request_timeout_ms);
+        self.paths.iter().any(|lanes| {
+            let sent = lanes.in_flight.iter().flatten().map(|it| it.deadline);
+            let mut deadlines = sent.chain(lanes.queue.front().map(|it| it.deadline));
+            deadlines.any(|it| it + Span::millis(2 * self.settings.slow_ms) < fresh)
+        })
+    }
+
     fn is_window_full(&self) -> bool {
         let writes = self.paths[Path::Write.index()].in_flight.iter().flatten();
         let bytes: usize = writes.map(|it| it.commands().len()).sum();

@@ -7,7 +7,7 @@ use crate::engine::StorageError;
 use crate::io::Io;
 use crate::{Message, ReadMode};
 use alloc::vec::Vec;
-use reprise_host::NodeId;
+use reprise_host::{Instant, NodeId};
 
 impl Protocol {
     pub(crate) fn serve_backup(
@@ -23,6 +23,11 @@ impl Protocol {
             Message::SnapshotFetch { .. } => self.receive(io, backup, message),
             _ => Ok(()),
         }
+    }
+
+    /// Goes on with the copies, a peer's too, that have given way to this node's clients.
+    pub(crate) fn read_chunks(&mut self, io: &mut Io<'_>, are_waiting: impl Fn(Instant) -> bool) {
+        self.store.read_chunks(io.host, |host| are_waiting(host.now()));
     }
 
     pub(crate) fn backup_left(&mut self, io: &mut Io<'_>, backup: NodeId) {

@@ -83,6 +83,7 @@ impl Store {
         self.summary.applied = entry.position_after(self.summary.applied);
         let weight = entry.weight();
         self.unsaved_bytes += weight;
+        self.loans.logged_bytes += weight;
         let Position { epoch, index } = self.summary.applied;
         let (request, commands) = match entry {
             Entry::Start(chain) => {

@@ -2,6 +2,8 @@
 //!
 //! A loan holds a view, so merges remove none of its files. It lives only in memory: a borrower that
 //! is lent a later checkpoint instead keeps the files that the two have in common.
+//!
+//! A copy would take all of a disk, so its chunks wait while this node's clients do.
 
 use super::Store;
 use super::summary::{Owner, Summary};
@@ -11,6 +13,7 @@ use crate::engine::{FileId, FileInfo, View};
 use crate::job::{self, JobOutput};
 use crate::streams::PARTIES;
 use crate::{Lineage, Message, Position, codec};
+use alloc::collections::VecDeque;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use reprise_host::{Host, NodeId, buggify, sometimes};
@@ -19,6 +22,11 @@ use reprise_host::{Host, NodeId, buggify, sometimes};
 const IDLE_TICKS_MAX: u64 = 2_400;
 /// The greatest `chunk_bytes`.
 const CHUNK_BYTES_MAX: u64 = 8 << 20;
+/// However long clients wait, this much is lent in each tick, so that a copy ends under any load.
+const TICK_BYTES_MIN: u64 = 8 << 20;
+/// So is this much for each byte of log. The head keeps writes to half of a rebuild's rate, so
+/// otherwise the two would slow each other down.
+const BYTES_FOR_LOGGED_BYTE: u64 = 4;
 
 /// All of a snapshot but its tables.
 pub(crate) struct Catalog {
@@ -42,11 +50,25 @@ pub(crate) struct Loan {
     room_min: u64,
 }
 
+/// A chunk that has been asked for.
+struct Request {
+    to: NodeId,
+    view: Arc<dyn View>,
+    table: FileInfo,
+    offset: u64,
+    length: u64,
+    verify: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Loans {
     pub(super) open: [Option<Loan>; PARTIES],
-    /// The IO tasks that are working for each borrower.
+    /// The IO tasks that are working for each borrower, or waiting to.
     tasks: [usize; PARTIES],
+    waiting: VecDeque<Request>,
+    /// What has been lent, and applied of the log, in this tick.
+    lent_bytes: u64,
+    pub(super) logged_bytes: u64,
 }
 
 impl Store {
@@ -73,11 +95,31 @@ impl Store {
             return Some(Message::SnapshotLent { catalog: *catalog });
         };
         let (table, tasks) = (loan.tables[place], &mut self.loans.tasks[to.index()]);
-        if end <= table.bytes && length <= CHUNK_BYTES_MAX && *tasks < CHUNKS_MAX {
+        let is_same = |it: &Request| (it.to, it.table, it.offset) == (to, table, offset);
+        let is_repeat = self.loans.waiting.iter().any(is_same);
+        if end <= table.bytes && length <= CHUNK_BYTES_MAX && *tasks < CHUNKS_MAX && !is_repeat {
             let view = loan.view.clone();
             (*tasks, self.viewers) = (*tasks + 1, self.viewers + 1);
+            self.loans.waiting.push_back(Request { to, view, table, offset, length, verify });
+            self.read_chunks(host, |_| true);
+        }
+        None
+    }
+
+    /// Starts an IO task for each chunk that need not wait.
+    pub(crate) fn read_chunks(
+        &mut self,
+        host: &mut dyn Host,
+        are_clients_waiting: impl Fn(&mut dyn Host) -> bool,
+    ) {
+        let Loans { waiting, lent_bytes, logged_bytes, .. } = &mut self.loans;
+        let least = TICK_BYTES_MIN + BYTES_FOR_LOGGED_BYTE * *logged_bytes;
+        while let Some(Request { to, view, table, offset, length, verify }) =
+            waiting.pop_front_if(|_| *lent_bytes < least || !are_clients_waiting(host))
+        {
+            *lent_bytes += length;
             job::spawn_io(host, move |host| {
-                let disk = host.disk();
+                let (disk, file) = (host.disk(), table.id);
                 let checked = if verify { table.verify(&*disk) } else { Ok(()) };
                 let bytes = checked.and_then(|()| file.read(&*disk, offset, length));
                 // The loan may have ended meanwhile.
@@ -86,7 +128,6 @@ impl Store {
                 JobOutput::ChunkRead(to, chunk)
             });
         }
-        None
     }
 
     fn begin_loan(&mut self, host: &mut dyn Host, to: NodeId, reach: u64) {
@@ -144,6 +185,7 @@ impl Store {
     }
 
     pub(crate) fn tick_loans(&mut self, host: &mut dyn Host) {
+        (self.loans.lent_bytes, self.loans.logged_bytes) = (0, 0);
         for to in (0..PARTIES as u8).map(NodeId) {
             let Some(loan) = &mut self.loans.open[to.index()] else { continue };
             loan.idle_ticks += 1;

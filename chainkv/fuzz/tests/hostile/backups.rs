@@ -1,8 +1,9 @@
 //! Unusual backups.
 
-use chainkv_core::{Settings, restore, salvage, segment_number};
+use chainkv_core::engine::FileId;
+use chainkv_core::{LineageId, Message, Settings, restore, salvage, segment_number};
 use chainkv_fuzz::{Memory, Rig, config};
-use reprise_host::NodeId;
+use reprise_host::{ConnId, NodeId, Span};
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -34,4 +35,40 @@ fn five_backups_for_one_node_do_not_cut_each_other_off() {
     let sixth = rig.connect_as(Some(NodeId(2)));
     assert!(!rig.is_closed(sixth));
     assert_eq!(backups.map(|conn| rig.is_closed(conn)), [true, false, false, false, false]);
+}
+
+const MEBIBYTE: usize = 1 << 20;
+
+/// Asks for sixteen chunks of a mebibyte, and tells how many come at once.
+fn fetch_chunks(rig: &mut Rig, backup: ConnId, file: FileId) -> usize {
+    for offset in 0..16 {
+        let (length, mut bytes) = (MEBIBYTE as u64, Vec::new());
+        let request = Message::SnapshotFetch { reach: 0, file, offset, length, verify: false };
+        request.encode(LineageId::default(), &mut bytes);
+        rig.send(backup, &[&(bytes.len() as u32).to_le_bytes(), &bytes[..]].concat());
+    }
+    rig.hear(backup).len() / MEBIBYTE
+}
+
+#[test]
+fn a_copy_gives_way_to_waiting_clients_but_does_not_stop() {
+    let mut rig = Rig::serving(Settings { checkpoint_bytes: 1_200_000, ..Settings::default() });
+    let (client, backup) = (rig.log_in(), rig.connect_as(Some(NodeId(4))));
+    for key in 0..25 {
+        let value = "v".repeat(50_000);
+        let set = format!("*3\r\n$3\r\nSET\r\n$2\r\n{key:02}\r\n$50000\r\n{value}\r\n");
+        assert_eq!(rig.ask(client, &set), "+OK\r\n");
+    }
+    rig.wait(Span::secs(1));
+    let mut tables = rig.disks()[0].files().into_iter().filter(|it| it.1.len() > MEBIBYTE + 16);
+    let table = tables.find_map(|(name, _)| FileId::from_name(&name)).unwrap();
+    // The first request only begins the loan.
+    assert_eq!([(); 2].map(|()| fetch_chunks(&mut rig, backup, table)), [15, 16]);
+
+    rig.partition(true);
+    assert_eq!(rig.ask(client, "SET key value\n"), "");
+    rig.wait(Span::millis(250));
+    assert_eq!(fetch_chunks(&mut rig, backup, table), 8);
+    rig.wait(Span::millis(250));
+    assert_eq!(rig.hear(backup).len() / MEBIBYTE, 8);
 }
