@@ -6,6 +6,7 @@ mod hardware;
 mod libraries;
 mod operator;
 mod schedule;
+mod slow;
 mod slow_disks;
 mod writers;
 

@@ -90,15 +90,21 @@ impl<'a> Ext4Disk<'a> {
     }
 
     pub fn lose_power(&self) {
-        let (t, path) = (self.0, &self.1);
-        let unsynced = format!("{path}/unsynced");
+        let unsynced = format!("{}/unsynced", self.1);
         fs::write(&unsynced, "lost").unwrap();
+        self.lose_power_under(None);
+        assert_eq!(fs::read(&unsynced).unwrap_or_default(), b"", "the power cut lost nothing");
+        let _ = fs::remove_file(unsynced);
+    }
+
+    /// The same while a process is using it, which dies of that.
+    pub fn lose_power_under(&self, process: Option<Process>) {
+        let (t, path) = (self.0, &self.1);
         // Without `-f`, this shuts the file system down and flushes nothing. ext4 obeys it too.
         t.run(format!("xfs_io -x -c shutdown {path}"));
+        drop(process);
         // The threads of a killed process hold their files for a little longer.
         wait_until("the disk to be free", 30, || t.start(format!("umount {path}")).wait() == 0);
         t.run(format!("mount -o loop {path}.image {path}"));
-        assert_eq!(fs::read(&unsynced).unwrap_or_default(), b"", "the power cut lost nothing");
-        let _ = fs::remove_file(unsynced);
     }
 }
