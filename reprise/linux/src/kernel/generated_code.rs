@@ -94,7 +94,11 @@ impl Running<'_> {
 
     /// Also guards the page, if it holds generated code, so that no copy outlives a change.
     fn handling_of(&mut self, page: u64) -> Handling {
-        if !self.memory().may_run(page) || self.memory().is_rewritten(page) {
+        if self.memory().is_settled_code(page) {
+            // A copy would not have the debugger's breakpoints.
+            let is_debugged = crate::sys::debugger::is_attached();
+            return if is_debugged { Handling::InPlace } else { Handling::Harmless };
+        } else if !self.memory().may_run(page) {
             return Handling::InPlace;
         } else if !self.memory().is_guarded(page) {
             self.search(page);
@@ -104,9 +108,7 @@ impl Running<'_> {
 
     /// The same for a thread that is being watched.
     pub(super) fn handling_if_watched(&mut self, page: u64) -> Handling {
-        let memory = self.memory();
-        let can_be_copied = memory.is_added_code(page)
-            || memory.may_run(page) && memory.is_rewritten(page)
+        let can_be_copied = self.memory().is_settled_code(page)
             || crate::sys::traps::has_backstop() && self.handling_of(page) != Handling::InPlace;
         if can_be_copied { Handling::Watched } else { Handling::InPlace }
     }
@@ -119,7 +121,7 @@ impl Running<'_> {
         let mut length = on_page.min(SOURCE_BYTES_MAX);
         // An instruction that reaches into the next page is copied alone.
         if on_page < INSTRUCTION_BYTES_MAX
-            && (handling == Handling::Watched || self.memory().may_run(rip / PAGE * PAGE))
+            && (handling != Handling::InPlace || self.memory().may_run(rip / PAGE * PAGE))
             && let whole = self.instruction_at(rip).len()
             && whole > on_page
         {

@@ -65,8 +65,13 @@ impl AddressSpace {
         self.module_at(site).is_some_and(|it| it.executable.was_locked(site - it.base))
     }
 
+    /// Whether a page holds a file's rewritten code, or what the rewriter has added to it.
+    pub fn is_settled_code(&self, page: u64) -> bool {
+        if self.may_run(page) { self.is_rewritten(page) } else { self.is_added_code(page) }
+    }
+
     /// Whether a page holds the rewriter's stubs or relays.
-    pub fn is_added_code(&self, page: u64) -> bool {
+    fn is_added_code(&self, page: u64) -> bool {
         self.modules.iter().any(|Module { base, executable }| {
             let at = page.wrapping_sub(*base);
             executable.is_stub(at) || executable.relay_pages().is_some_and(|it| it.contains(&at))

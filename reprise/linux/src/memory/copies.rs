@@ -4,8 +4,8 @@
 //! arrived, and ends at the first jump that is taken. So nothing hidden in their bytes can run.
 //!
 //! That jump leads straight to the next copy, through the process's [links](super::links). Coming
-//! back to a doubtful page from original code costs a fault, so harmless generated code is copied
-//! too, for as long as the thread keeps coming back.
+//! back to a doubtful page from original code costs a fault, so harmless code is copied too, the
+//! program's own included, for as long as the thread keeps coming back.
 //!
 //! A *watched* copy also logs each access to memory, and can stop the thread just before it. Any code
 //! can be watched, even the rewriter's stubs, and its own bytes stay as they are.
@@ -168,6 +168,7 @@ impl Block {
             copy.stands_for(next, None);
             let added = match handling {
                 Handling::Watched => copy.add_watched(&instruction, bytes, find),
+                Handling::Harmless => copy.add_watched(&instruction, bytes, &|_| None),
                 _ => copy.add(&instruction, bytes),
             };
             match added {
