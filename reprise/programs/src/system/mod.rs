@@ -1,17 +1,20 @@
 //! The [`System`] behind every TOML file.
 
+mod calm;
+mod reports;
+
 use crate::checks::computations::Computations;
-use crate::checks::exits::{Exits, is_client};
+use crate::checks::exits::Exits;
 use crate::checks::left_out::LeftOut;
-use crate::checks::liveness::{Finish, LIVENESS, Liveness};
+use crate::checks::liveness::Liveness;
 use crate::checks::stray_lines::StrayLines;
-use crate::checks::{assertions, disk_model, flushing, steps, threads};
+use crate::checks::{disk_model, flushing, steps, threads};
 use crate::composer::{self, Composer, Phase};
-use crate::finally::{self, FinalPhase};
+use crate::finally;
 use crate::loaded::loaded;
-use crate::node::{GUEST, Pending, ProgramNode, READY_CHECK, STATUS, VISIT};
+use crate::node::{Pending, ProgramNode};
 use crate::pack::trial;
-use crate::readiness::{Condition, Readiness, WAIT_FOR_SERVICE};
+use crate::readiness::{Readiness, WAIT_FOR_SERVICE};
 use crate::redis;
 use crate::runbook::{Guest, OPERATOR};
 use reprise::history::Recorder;
@@ -20,14 +23,12 @@ use reprise::{
     Arrival, ClientEvent, Clients, Damage, Host, Inspector, Machines, NodeId, Observation,
     PlanError, Rng, Setting, Setup, Span, Spec, Survival, System, Violation,
 };
-use reprise_linux::{LongComputation, Report, Stream};
-use reprise_plan::{Catalog, Visit};
+use reprise_linux::Report;
+use reprise_plan::Visit;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-/// Lines that start with this belong to the history.
-const HISTORY_PREFIX: &str = "history: ";
 const SYNC_KEEPS_NAME: &str = "sync_keeps_name";
 /// A trace shows this much of what is sent at once on a connection.
 const DESCRIBED_CHARACTERS: usize = 160;
@@ -376,28 +377,6 @@ fn describe_bytes(bytes: &[u8]) -> String {
 }
 
 impl Programs {
-    fn time_for_operator(&mut self, world: &dyn Inspector) -> Option<Span> {
-        (steps::need_time(world, self.liveness.recovered_by) && self.check_histories(world).is_ok())
-            .then(|| self.liveness.lengthen(world.now(), loaded().description.recover_within))?
-    }
-
-    /// How much more calm the clients need, to recover or to make their final reads.
-    fn time_for_clients(&mut self, world: &dyn Inspector) -> Option<Span> {
-        let description = &loaded().description;
-        let may_pass = if self.check_liveness(world).is_err() {
-            world.reports(LIVENESS.0)
-        } else {
-            self.is_live = true;
-            if let Some(more) = trial::wait_for_set_up(world.since_boot()) {
-                return Some(more);
-            }
-            !description.trial.has_final_calls && self.check_all_was_tested(world).is_err()
-        };
-        // No amount of time mends a wrong answer.
-        (may_pass && self.check_histories(world).is_ok())
-            .then(|| self.liveness.lengthen(world.now(), description.recover_within))?
-    }
-
     /// Lets machines and test commands start, if what they wait for has happened.
     fn release_those_who_wait(&mut self) {
         let Pending { unready, composer: Composer { phase, .. }, .. } =
@@ -421,244 +400,6 @@ impl Programs {
                 .first_calls
                 .keys()
                 .all(|&it| composer::has_commands(NodeId(it)))
-    }
-
-    fn time_for_test_commands(&mut self, world: &dyn Inspector) -> Option<Span> {
-        self.pending.borrow().composer.awaited()?;
-        world.reported(self.check_liveness(world)).ok()?;
-        self.is_live = true;
-        let phase = &mut self.pending.borrow_mut().composer.phase;
-        let began = if let Phase::Ending { began } = *phase { began } else { world.now() };
-        *phase = Phase::Ending { began };
-        finally::more_time(world.now() - began)
-    }
-
-    fn end_test_command(
-        &mut self,
-        world: &dyn Inspector,
-        place: usize,
-        code: u8,
-    ) -> Result<(), Violation> {
-        self.pending.borrow_mut().composer.ended(place);
-        self.readiness.meet(Condition::FirstCommand);
-        if code == 0 {
-            return Ok(());
-        }
-        self.check_so_far(world)?;
-        Err(self.exits.failed_command(world, place, code))
-    }
-
-    fn time_for_final_commands(&mut self, world: &dyn Inspector) -> Option<Span> {
-        self.pending.borrow().composer.awaited().is_none().then_some(())?;
-        finally::next_command(&self.pending.borrow().finished)?;
-        world.reported(self.check_liveness(world)).ok()?;
-        // The clients are about to be stopped, so liveness is not judged again.
-        self.is_live = true;
-        if self.pending.borrow().final_phase.is_none() {
-            // A named anomaly says more than an exit status would.
-            self.check_histories(world).err().is_none_or(|it| !it.kind().is_bug()).then_some(())?;
-        }
-        let (now, mut pending) = (world.now(), self.pending.borrow_mut());
-        let phase =
-            pending.final_phase.get_or_insert_with(|| FinalPhase::new(now, self.history.history()));
-        finally::more_time(now - phase.began)
-    }
-
-    /// A run that fails anyway need not wait for them.
-    fn time_for_computations(&mut self, world: &dyn Inspector) -> Option<Span> {
-        let description = &loaded().description;
-        if description.redis.is_some()
-            || description.machines.len() > description.nodes.into()
-            || !self.history.history().calls().is_empty()
-        {
-            self.computations.excuse_idle_threads();
-        }
-        let more = self.computations.wait()?;
-        world.reported(self.check_liveness(world)).ok()?;
-        self.check_histories(world).is_ok().then_some(more)
-    }
-
-    fn check(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
-        self.exits.report_panic(Some(world.now()))?;
-        self.exits.report_exception(Some(world.since_boot()))?;
-        self.exits.report_logged(world, Some(world.since_boot()))?;
-        if self.readiness.is_ready() {
-            self.exits.end_set_up();
-        }
-        if let Observation::Emitted { event, .. } = seen
-            && let Some(Report::Exited { .. } | Report::Killed { .. }) = event.downcast_ref()
-        {
-            self.pending.borrow_mut().has_ended = true;
-        }
-        match seen {
-            Observation::Booting(node) => {
-                self.exits.booting(world, node);
-                self.history.restart(node);
-                self.pending.borrow_mut().roles.booting(node);
-                self.pending.borrow_mut().composer.booting(node);
-                Ok(())
-            }
-            Observation::Down { node, .. } => self.exits.report_exception_of(node),
-            Observation::Emitted { node, event }
-                if let Some(computation) = event.downcast_ref::<LongComputation>() =>
-            {
-                self.computations.begin(node, computation);
-                Ok(())
-            }
-            Observation::Emitted { node, event } => match event.downcast_ref() {
-                Some(Report::Line { stream: Stream::Captured, text, .. }) => {
-                    self.pending.borrow_mut().roles.read_status(node, text);
-                    Ok(())
-                }
-                Some(&Report::CommandEnded { tag: STATUS, code }) => {
-                    self.pending.borrow_mut().roles.end_status(node, code == 0);
-                    Ok(())
-                }
-                Some(&Report::CommandEnded { tag: READY_CHECK, code }) => {
-                    match code {
-                        0 => self.readiness.meet(Condition::Checked(node)),
-                        _ => _ = self.pending.borrow_mut().checking.remove(&node),
-                    }
-                    Ok(())
-                }
-                Some(Report::Line { stream: Stream::Visitor, text, .. }) => {
-                    self.visit_output.push(text.clone());
-                    Ok(())
-                }
-                Some(&Report::CommandEnded { tag: VISIT, code }) => {
-                    let summary = format!("The command on {node} exited with status {code}.");
-                    let ended = Violation::new(Violation::UNSUPPORTED, Visit::ENDED, summary);
-                    Err(Violation { evidence: std::mem::take(&mut self.visit_output), ..ended })
-                }
-                Some(&Report::CommandEnded { tag: GUEST, code }) => {
-                    let guest = &mut self.pending.borrow_mut().guest;
-                    guest.iter_mut().for_each(|it| it.has_succeeded = Some(code == 0));
-                    Ok(())
-                }
-                Some(&Report::CommandEnded { tag, code }) => {
-                    self.end_test_command(world, tag as usize, code)
-                }
-                Some(Report::LeftOut { path }) => {
-                    // What has gone wrong so far is not for want of that file.
-                    if self.left_out.is_empty() {
-                        self.check_so_far(world)
-                            .err()
-                            .filter(|it| it.kind().is_bug())
-                            .map_or(Ok(()), Err)?;
-                    }
-                    self.left_out.note(node, path);
-                    Ok(())
-                }
-                Some(Report::Chose) => {
-                    trial::note(|trial| trial.chose = true);
-                    Ok(())
-                }
-                // One thread may end the process while another is half way through a line. What is
-                // left of that line could read as another key or value.
-                Some(Report::Line { text, is_whole: false, .. })
-                    if text.starts_with(HISTORY_PREFIX) =>
-                {
-                    Ok(())
-                }
-                Some(Report::Line { stream: Stream::Sdk, text, is_whole, .. }) => {
-                    self.read_assertion(world, node, text, *is_whole)
-                }
-                Some(Report::Line { text, process, .. }) => {
-                    self.read_line(world, node, process.unwrap_or_default(), text)
-                }
-                Some(Report::Exited { code: 0, .. })
-                    if is_client(node) && composer::has_commands(node) =>
-                {
-                    Err(composer::stranded(node))
-                }
-                Some(Report::Exited { code: 0, .. }) if is_client(node) => {
-                    self.pending.borrow_mut().finished.insert(node);
-                    let finish = Finish { at: world.now(), since_boot: world.since_boot() };
-                    self.liveness.finished.insert(node, finish);
-                    self.readiness.meet(Condition::Finished(node));
-                    Ok(())
-                }
-                // Even if its failure is not reported, it has given its verdict.
-                Some(report @ Report::Exited { .. }) if finally::is_command(node) => {
-                    self.pending.borrow_mut().finished.insert(node);
-                    self.exits.check(world, node, report)
-                }
-                Some(Report::Received) => {
-                    self.liveness.received.insert(node, world.now());
-                    Ok(())
-                }
-                Some(report) => self.exits.check(world, node, report),
-                None => Ok(()),
-            },
-            _ => Ok(()),
-        }
-    }
-
-    fn read_assertion(
-        &mut self,
-        world: &dyn Inspector,
-        node: NodeId,
-        text: &str,
-        is_whole: bool,
-    ) -> Result<(), Violation> {
-        trial::note_sdk_line(text);
-        if assertions::completes_setup(text) {
-            self.readiness.meet(Condition::SetupComplete);
-        }
-        let Some(assertion) = assertions::read(world, node, text, is_whole)? else { return Ok(()) };
-        let has_received = self.liveness.received.contains_key(&node);
-        self.liveness.asserted.extend((assertion.hit && has_received).then_some(node));
-        assertions::check(world, node, &assertion)?;
-        let name = &assertion.message;
-        if let Some(site) = loaded().probe(name) {
-            let hit = assertion.is_met().then_some(site);
-            self.pending.borrow_mut().probes.entry(node).or_default().extend(hit);
-        } else if assertion.is_probe() && !loaded().description.may_not_reach.contains(name) {
-            let statistic = format!("{}{name}", Catalog::LATE_PROBE);
-            *self.coverage.entry(statistic).or_default() += u64::from(assertion.is_met());
-        }
-        Ok(())
-    }
-
-    fn read_line(
-        &mut self,
-        world: &dyn Inspector,
-        node: NodeId,
-        process: u32,
-        text: &str,
-    ) -> Result<(), Violation> {
-        self.readiness.read_line(node, text);
-        if let Some(entry) = text.strip_prefix(HISTORY_PREFIX) {
-            trial::note(|trial| {
-                if finally::is_command(node) {
-                    trial.has_final_calls = true;
-                } else {
-                    trial.first_calls.entry(node.0).or_insert(world.since_boot());
-                }
-            });
-            self.stray_lines.iter_mut().for_each(|it| it.read_entry(entry));
-            let client = if self.is_from_tool { OPERATOR.into() } else { node.to_string() };
-            if self.history.record_of_process(world, &client, process, node, entry)?.succeeded() {
-                self.note_success(world);
-            }
-        } else {
-            self.log_lines += 1;
-            self.stray_lines.iter_mut().for_each(|it| it.read_log(node, text));
-            if !is_client(node) {
-                self.pending.borrow_mut().roles.read_log(node, text);
-            }
-            self.exits.read_line(world, node, text);
-        }
-        Ok(())
-    }
-
-    fn note_success(&mut self, world: &dyn Inspector) {
-        // Faults must not wait for a call that comes only after the calm.
-        let Pending { final_phase, composer, .. } = &*self.pending.borrow();
-        if final_phase.is_none() && !matches!(composer.phase, Phase::Ending { .. }) {
-            trial::note(|trial| *trial.first_success.get_or_insert(world.since_boot()));
-        }
-        self.readiness.meet(Condition::Served);
     }
 
     /// The checks that are sound on any prefix of a run.

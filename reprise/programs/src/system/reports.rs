@@ -1,0 +1,223 @@
+//! Hands what the programs print, and how they end, to the checks that it concerns.
+
+use super::Programs;
+use crate::checks::assertions;
+use crate::checks::exits::is_client;
+use crate::checks::liveness::Finish;
+use crate::composer::{self, Phase};
+use crate::finally;
+use crate::loaded::loaded;
+use crate::node::{GUEST, Pending, READY_CHECK, STATUS, VISIT};
+use crate::pack::trial;
+use crate::readiness::Condition;
+use crate::runbook::OPERATOR;
+use reprise::{Inspector, NodeId, Observation, Violation};
+use reprise_linux::{LongComputation, Report, Stream};
+use reprise_plan::{Catalog, Visit};
+
+/// Lines that start with this belong to the history.
+const HISTORY_PREFIX: &str = "history: ";
+
+impl Programs {
+    pub(super) fn check(
+        &mut self,
+        world: &dyn Inspector,
+        seen: Observation<'_>,
+    ) -> Result<(), Violation> {
+        self.exits.report_panic(Some(world.now()))?;
+        self.exits.report_exception(Some(world.since_boot()))?;
+        self.exits.report_logged(world, Some(world.since_boot()))?;
+        if self.readiness.is_ready() {
+            self.exits.end_set_up();
+        }
+        if let Observation::Emitted { event, .. } = seen
+            && let Some(Report::Exited { .. } | Report::Killed { .. }) = event.downcast_ref()
+        {
+            self.pending.borrow_mut().has_ended = true;
+        }
+        match seen {
+            Observation::Booting(node) => {
+                self.exits.booting(world, node);
+                self.history.restart(node);
+                self.pending.borrow_mut().roles.booting(node);
+                self.pending.borrow_mut().composer.booting(node);
+                Ok(())
+            }
+            Observation::Down { node, .. } => self.exits.report_exception_of(node),
+            Observation::Emitted { node, event }
+                if let Some(computation) = event.downcast_ref::<LongComputation>() =>
+            {
+                self.computations.begin(node, computation);
+                Ok(())
+            }
+            Observation::Emitted { node, event } => match event.downcast_ref() {
+                Some(Report::Line { stream: Stream::Captured, text, .. }) => {
+                    self.pending.borrow_mut().roles.read_status(node, text);
+                    Ok(())
+                }
+                Some(&Report::CommandEnded { tag: STATUS, code }) => {
+                    self.pending.borrow_mut().roles.end_status(node, code == 0);
+                    Ok(())
+                }
+                Some(&Report::CommandEnded { tag: READY_CHECK, code }) => {
+                    match code {
+                        0 => self.readiness.meet(Condition::Checked(node)),
+                        _ => _ = self.pending.borrow_mut().checking.remove(&node),
+                    }
+                    Ok(())
+                }
+                Some(Report::Line { stream: Stream::Visitor, text, .. }) => {
+                    self.visit_output.push(text.clone());
+                    Ok(())
+                }
+                Some(&Report::CommandEnded { tag: VISIT, code }) => {
+                    let summary = format!("The command on {node} exited with status {code}.");
+                    let ended = Violation::new(Violation::UNSUPPORTED, Visit::ENDED, summary);
+                    Err(Violation { evidence: std::mem::take(&mut self.visit_output), ..ended })
+                }
+                Some(&Report::CommandEnded { tag: GUEST, code }) => {
+                    let guest = &mut self.pending.borrow_mut().guest;
+                    guest.iter_mut().for_each(|it| it.has_succeeded = Some(code == 0));
+                    Ok(())
+                }
+                Some(&Report::CommandEnded { tag, code }) => {
+                    self.end_test_command(world, tag as usize, code)
+                }
+                Some(Report::LeftOut { path }) => {
+                    // What has gone wrong so far is not for want of that file.
+                    if self.left_out.is_empty() {
+                        self.check_so_far(world)
+                            .err()
+                            .filter(|it| it.kind().is_bug())
+                            .map_or(Ok(()), Err)?;
+                    }
+                    self.left_out.note(node, path);
+                    Ok(())
+                }
+                Some(Report::Chose) => {
+                    trial::note(|trial| trial.chose = true);
+                    Ok(())
+                }
+                // One thread may end the process while another is half way through a line. What is
+                // left of that line could read as another key or value.
+                Some(Report::Line { text, is_whole: false, .. })
+                    if text.starts_with(HISTORY_PREFIX) =>
+                {
+                    Ok(())
+                }
+                Some(Report::Line { stream: Stream::Sdk, text, is_whole, .. }) => {
+                    self.read_assertion(world, node, text, *is_whole)
+                }
+                Some(Report::Line { text, process, .. }) => {
+                    self.read_line(world, node, process.unwrap_or_default(), text)
+                }
+                Some(Report::Exited { code: 0, .. })
+                    if is_client(node) && composer::has_commands(node) =>
+                {
+                    Err(composer::stranded(node))
+                }
+                Some(Report::Exited { code: 0, .. }) if is_client(node) => {
+                    self.pending.borrow_mut().finished.insert(node);
+                    let finish = Finish { at: world.now(), since_boot: world.since_boot() };
+                    self.liveness.finished.insert(node, finish);
+                    self.readiness.meet(Condition::Finished(node));
+                    Ok(())
+                }
+                // Even if its failure is not reported, it has given its verdict.
+                Some(report @ Report::Exited { .. }) if finally::is_command(node) => {
+                    self.pending.borrow_mut().finished.insert(node);
+                    self.exits.check(world, node, report)
+                }
+                Some(Report::Received) => {
+                    self.liveness.received.insert(node, world.now());
+                    Ok(())
+                }
+                Some(report) => self.exits.check(world, node, report),
+                None => Ok(()),
+            },
+            _ => Ok(()),
+        }
+    }
+
+    fn end_test_command(
+        &mut self,
+        world: &dyn Inspector,
+        place: usize,
+        code: u8,
+    ) -> Result<(), Violation> {
+        self.pending.borrow_mut().composer.ended(place);
+        self.readiness.meet(Condition::FirstCommand);
+        if code == 0 {
+            return Ok(());
+        }
+        self.check_so_far(world)?;
+        Err(self.exits.failed_command(world, place, code))
+    }
+
+    fn read_assertion(
+        &mut self,
+        world: &dyn Inspector,
+        node: NodeId,
+        text: &str,
+        is_whole: bool,
+    ) -> Result<(), Violation> {
+        trial::note_sdk_line(text);
+        if assertions::completes_setup(text) {
+            self.readiness.meet(Condition::SetupComplete);
+        }
+        let Some(assertion) = assertions::read(world, node, text, is_whole)? else { return Ok(()) };
+        let has_received = self.liveness.received.contains_key(&node);
+        self.liveness.asserted.extend((assertion.hit && has_received).then_some(node));
+        assertions::check(world, node, &assertion)?;
+        let name = &assertion.message;
+        if let Some(site) = loaded().probe(name) {
+            let hit = assertion.is_met().then_some(site);
+            self.pending.borrow_mut().probes.entry(node).or_default().extend(hit);
+        } else if assertion.is_probe() && !loaded().description.may_not_reach.contains(name) {
+            let statistic = format!("{}{name}", Catalog::LATE_PROBE);
+            *self.coverage.entry(statistic).or_default() += u64::from(assertion.is_met());
+        }
+        Ok(())
+    }
+
+    fn read_line(
+        &mut self,
+        world: &dyn Inspector,
+        node: NodeId,
+        process: u32,
+        text: &str,
+    ) -> Result<(), Violation> {
+        self.readiness.read_line(node, text);
+        if let Some(entry) = text.strip_prefix(HISTORY_PREFIX) {
+            trial::note(|trial| {
+                if finally::is_command(node) {
+                    trial.has_final_calls = true;
+                } else {
+                    trial.first_calls.entry(node.0).or_insert(world.since_boot());
+                }
+            });
+            self.stray_lines.iter_mut().for_each(|it| it.read_entry(entry));
+            let client = if self.is_from_tool { OPERATOR.into() } else { node.to_string() };
+            if self.history.record_of_process(world, &client, process, node, entry)?.succeeded() {
+                self.note_success(world);
+            }
+        } else {
+            self.log_lines += 1;
+            self.stray_lines.iter_mut().for_each(|it| it.read_log(node, text));
+            if !is_client(node) {
+                self.pending.borrow_mut().roles.read_log(node, text);
+            }
+            self.exits.read_line(world, node, text);
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_success(&mut self, world: &dyn Inspector) {
+        // Faults must not wait for a call that comes only after the calm.
+        let Pending { final_phase, composer, .. } = &*self.pending.borrow();
+        if final_phase.is_none() && !matches!(composer.phase, Phase::Ending { .. }) {
+            trial::note(|trial| *trial.first_success.get_or_insert(world.since_boot()));
+        }
+        self.readiness.meet(Condition::Served);
+    }
+}
