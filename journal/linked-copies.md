@@ -11,5 +11,10 @@ It runs from copies, which end at the first jump. Each jump left the guest, and 
 
 It was not timed by itself. In a replay of ZooKeeper, faults and their signals fell from 18% of the samples to 7%.
 
-What is left: a return from the program's own compiled code to such a page still faults, since the return address must be the true one. A long run of Node has about 15,000 such faults,
+After that, a return from the program's own compiled code to such a page still faulted, since the return address must be the true one. A long run of Node has about 15,000 such faults,
 which are 9 to 12% of its time. Copies are 20% of the time that ZooKeeper spends in its own code.
+
+## Copying the program's own code too
+
+In RabbitMQ such faults were 45% of the samples, and their signals' returns another 9%. So compiled code now counts as harmless too, and a short call into the runtime stays in copies.
+Packing three nodes, which is nearly all the run without faults, took 126 s of CPU before and 65 s after, once each. The kernel's share fell from 52% to 20%. Node and Java were not timed with this change alone.
