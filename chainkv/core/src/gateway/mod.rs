@@ -478,8 +478,11 @@ impl Gateway {
         id: RequestId,
         replies: Option<Vec<u8>>,
     ) {
-        for batch in self.abandoned.settle(id, replies.is_none()) {
-            enqueue(&mut self.paths, &self.connections[&batch.source.conn], batch);
+        // An earlier process of this node numbered its own requests, and their answers may still arrive.
+        if self.session == Some(id.session) {
+            for batch in self.abandoned.settle(id, replies.is_none()) {
+                enqueue(&mut self.paths, &self.connections[&batch.source.conn], batch);
+            }
         }
         let is_it = |in_flight: &InFlight| in_flight.write() == Some(id);
         let Some(mut in_flight) =
