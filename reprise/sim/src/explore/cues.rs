@@ -18,6 +18,16 @@ impl Cues {
         cues.into_iter().for_each(|cue| *self.0.entry(cue).or_default() += 1);
     }
 
+    /// A kind of message. Half are drawn in proportion to their counts, and half all alike.
+    pub fn message(&self, rng: &mut Rng) -> Option<&'static str> {
+        let is_even = rng.percent(50);
+        let draw = |(&cue, &count): (&Cue, &u64)| match cue {
+            Cue::Message(kind) => Some((rng.next_u64() / if is_even { 1 } else { count }, kind)),
+            Cue::Probe(_) => None,
+        };
+        self.0.iter().filter_map(draw).min().map(|(_, kind)| kind)
+    }
+
     /// One of them, with a weight that grows only slowly with its count.
     pub fn pick(&self, rng: &mut Rng) -> Option<Cue> {
         // A system may have ten times as many probes as kinds of message.

@@ -5,7 +5,7 @@
 //! that, and none gets more than double. So results move the shares, and starve nobody. The range
 //! is narrow because new features are only a rough guide to bugs.
 
-use super::specialists::{FOR_SERVICE, SPECIALISTS};
+use super::specialists::{FOR_SAFETY, FOR_SERVICE, SPECIALISTS};
 use crate::profile::Rules;
 use crate::{AVAILABILITY, Rng};
 use std::collections::BTreeMap;
@@ -13,8 +13,8 @@ use std::collections::BTreeMap;
 /// The factor, in percent, by which yield can scale a base share.
 const FACTOR_MIN_PERCENT: u32 = 50;
 const FACTOR_MAX_PERCENT: u32 = 200;
-/// A hunt that leaves out the check of service divides the shares that serve it by this. They keep
-/// some, since heavy load finds other bugs too.
+/// A hunt that leaves out the check of service divides the shares that serve it by this, and
+/// multiplies those for safety. The former keep some, since heavy load finds other bugs too.
 const SERVICE_LEFT_OUT: u32 = 4;
 /// Once a specialist has used this many events, its record is halved, so that old results fade.
 const RECENT_EVENTS: u64 = 4_000_000;
@@ -79,8 +79,11 @@ impl Shares {
             let usual = if variant.is_empty() { it.share } else { it.share_in_variants };
             let base = guided.shares.get(it.name).copied().or(older(it.name)).unwrap_or(usual);
             planned += base;
-            let is_idle = !checks_service && FOR_SERVICE.contains(&it.name);
-            let base = base.div_ceil(if is_idle { SERVICE_LEFT_OUT } else { 1 });
+            let base = match checks_service {
+                false if FOR_SERVICE.contains(&it.name) => base.div_ceil(SERVICE_LEFT_OUT),
+                false if FOR_SAFETY.contains(&it.name) && variant.is_empty() => base * SERVICE_LEFT_OUT,
+                _ => base,
+            };
             // One that only some kinds of system use leaves the luck of the others alone.
             let spent = if it.share + base == 0 { Spent::default() } else { Spent::new(rng) };
             Account { base, factor_percent: 100, spent, recent_cost: 0, recent_reward: 0 }

@@ -7,6 +7,8 @@ use reprise_plan::{Action, CrashPoint, Fault, NodeId, Pick, Span, Target};
 
 /// The share of moves that only lose heartbeats.
 const SUSPICION_PERCENT: u32 = 20;
+/// The share of the rest that replace a machine which still runs, if the profile has spares.
+const REPLACEMENT_PERCENT: u32 = 10;
 
 impl Mutator<'_> {
     /// Adds a move at the moment, and returns how long it lasts.
@@ -22,6 +24,19 @@ impl Mutator<'_> {
                     self.lose_heartbeats(moment, long, others.unwrap_or(Target::All), Some(node))
                 }
             };
+        }
+        if self.rng.percent(REPLACEMENT_PERCENT) && self.one_of(&[Spare]).is_some() {
+            // The old machine was only thought dead, and goes on serving its clients.
+            let hangs_for = self.reaction_times(0, 10);
+            let spare = Action::Spare {
+                hangs_for,
+                stale_peers: None,
+                stale_clients: true,
+                stale_on_waking: false,
+            };
+            self.add(at, long, target, spare);
+            self.add_steady_load(at, at + long / 3);
+            return Some(long);
         }
         match self.rng.below(20) {
             0..=5 => {

@@ -101,7 +101,7 @@ fn add_moves(mutator: &mut Mutator<'_>, start: &Moment) -> Option<Span> {
 
 /// Loads the system before any fault, since some code runs only once a log or a table is large.
 /// Returns when that ends.
-fn age(mutator: &mut Mutator<'_>, from: Span) -> Span {
+pub(super) fn age(mutator: &mut Mutator<'_>, from: Span) -> Span {
     let lasts = mutator.reaction_times(200, 800);
     mutator.add_steady_load(from, from + lasts);
     for _ in 0..mutator.rng.below(4) {

@@ -3,6 +3,7 @@
 
 use super::Context;
 use crate::expand::Mutator;
+use crate::profile::SettingRule;
 use reprise_plan::Plan;
 
 /// The share of plans that keep the faults of a plan with a rare feature.
@@ -24,17 +25,8 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
 
 /// Puts this share of the settings, and of the workload's sizes, at a limit.
 pub(super) fn move_to_limits(mutator: &mut Mutator<'_>, percent: u32) {
+    move_settings(mutator, percent, |_, _| true);
     let (rules, rng) = (mutator.rules(), &mut mutator.rng);
-    for (name, rule) in rules.settings.iter().filter(|(_, rule)| rule.percent != Some(0)) {
-        // A setting with a range of its own for short runs is a size, which is best small.
-        let low_percent = if rule.guided.is_some() { 90 } else { 55 };
-        let range = rule.guided.unwrap_or(rule.range);
-        // A range of one value is a switch, whose other position is the default.
-        if range.low < range.high && rng.percent(percent) {
-            let value = if rng.percent(low_percent) { range.low } else { range.high };
-            mutator.plan.settings.insert(name.clone(), value);
-        }
-    }
     let (limits, load) = (&rules.workload, &mut mutator.plan.workload);
     if rng.percent(percent / 2) {
         load.keys = limits.keys.low;
@@ -44,5 +36,20 @@ pub(super) fn move_to_limits(mutator: &mut Mutator<'_>, percent: u32) {
     }
     if rng.percent(percent) {
         load.rate = limits.rate.high;
+    }
+}
+
+/// Puts this share of the chosen settings at a limit.
+pub(super) fn move_settings(mutator: &mut Mutator<'_>, percent: u32, is_chosen: fn(&str, &SettingRule) -> bool) {
+    let (rules, rng) = (mutator.rules(), &mut mutator.rng);
+    for (name, rule) in rules.settings.iter().filter(|(name, rule)| rule.percent != Some(0) && is_chosen(name, rule)) {
+        // A setting with a range of its own for short runs is a size, which is best small.
+        let low_percent = if rule.guided.is_some() { 90 } else { 55 };
+        let range = rule.guided.unwrap_or(rule.range);
+        // A range of one value is a switch, whose other position is the default.
+        if range.low < range.high && rng.percent(percent) {
+            let value = if rng.percent(low_percent) { range.low } else { range.high };
+            mutator.plan.settings.insert(name.clone(), value);
+        }
     }
 }

@@ -18,7 +18,7 @@ use super::feature_map::{Entry, FeatureMap};
 use crate::Rng;
 use crate::expand::Mutator;
 use crate::profile::{Rules, Signal};
-use reprise_plan::{Catalog, Plan, Seed, Trigger};
+use reprise_plan::{Catalog, Plan, Seed, Span, Trigger};
 
 /// Declares each specialist's module, and lists it with its base shares of the CPU: under the
 /// profile itself, and under a variant.
@@ -47,8 +47,11 @@ specialists! {
     crash_points: [6, 0],
     lost_writes: [12, 0],
     long_faults: [8, 20],
-    cycles: [40, 30],
+    cycles: [22, 30],
     reflexes: [12, 0],
+    regroupings: [25, 0],
+    held_steps: [22, 0],
+    blackouts: [7, 0],
     one_failure: [12, 0],
     under_pressure: [8, 0],
     comebacks: [8, 0],
@@ -61,6 +64,9 @@ specialists! {
 /// Those whose plans are made for the check of service. They have few faults and much load.
 pub(super) const FOR_SERVICE: [&str; 4] =
     ["one_failure", "under_pressure", "comebacks", "client_shapes"];
+
+/// Those that force long chains of coincidences, which is what a wrong answer most often needs.
+pub(super) const FOR_SAFETY: [&str; 4] = ["cycles", "regroupings", "held_steps", "blackouts"];
 
 type Propose = fn(&mut Context<'_>) -> Option<Plan>;
 
@@ -95,11 +101,36 @@ pub(super) struct Context<'a> {
 const RARE_SIGNALS: [Signal; 2] = [Signal::Probes, Signal::Sequences];
 /// The rarest of this many features is taken.
 const DRAWS: usize = 16;
+/// The shares of brisk plans that have each of their traits.
+const QUICK_MACHINES_PERCENT: u32 = 70;
+const SHORT_TIMEOUTS_PERCENT: u32 = 70;
+const FEW_KEYS_PERCENT: u32 = 70;
+const SIZES_AT_LIMITS_PERCENT: u32 = 25;
 
 impl<'a> Context<'a> {
     /// Begins a plan with new settings, a new workload and no faults.
     pub fn new_plan(&mut self) -> Mutator<'a> {
         Mutator::new(self.rules, self.catalog, Seed(self.rng.next_u64()), None)
+    }
+
+    /// Begins a plan of many steps, each of which must end in time and be seen. So most have quick
+    /// machines, timeouts at their limits, and few keys.
+    pub fn brisk_plan(&mut self) -> Mutator<'a> {
+        let mut mutator = self.new_plan();
+        if mutator.rng.percent(SIZES_AT_LIMITS_PERCENT) {
+            extreme_settings::move_to_limits(&mut mutator, 75);
+            mutator.make_well(100);
+        } else if mutator.rng.percent(QUICK_MACHINES_PERCENT) {
+            mutator.make_well(75);
+        }
+        mutator.read_after_write_from(Span::ZERO);
+        if mutator.rng.percent(SHORT_TIMEOUTS_PERCENT) {
+            extreme_settings::move_settings(&mut mutator, 85, |name, rule| name.ends_with("_ms") && rule.guided.is_none());
+        }
+        if mutator.rng.percent(FEW_KEYS_PERCENT) {
+            mutator.plan.workload.keys = self.rules.workload.keys.low;
+        }
+        mutator
     }
 
     /// Begins a plan as a copy of the one that shows a feature, with reads after writes from then
