@@ -9,6 +9,8 @@ use reprise_plan::{Action, CrashPoint, Fault, NodeId, Pick, Span, Target};
 const SUSPICION_PERCENT: u32 = 20;
 /// The share of the rest that replace a machine which still runs, if the profile has spares.
 const REPLACEMENT_PERCENT: u32 = 10;
+/// The share of partitions that the last messages before them outlive.
+const LATE_MESSAGES_PERCENT: u32 = 40;
 
 impl Mutator<'_> {
     /// Adds a move at the moment, and returns how long it lasts.
@@ -42,6 +44,11 @@ impl Mutator<'_> {
             0..=5 => {
                 let action =
                     self.plain(&[Partition, Partition, Partition, Crash, Pause, Suspend])?;
+                if action.kind() == Partition && self.rng.percent(LATE_MESSAGES_PERCENT) {
+                    self.delay_last_messages(target.clone(), at, long * 2);
+                    self.add(at, long * 2, target, action);
+                    return Some(long * 2);
+                }
                 self.add(at, long, target, action);
             }
             6..=8 => {
@@ -85,6 +92,16 @@ impl Mutator<'_> {
             }
         }
         Some(long)
+    }
+
+    /// For nodes that are cut off from `at` on, holds the last messages to them, or from them, until
+    /// the others have moved on. The nodes are then told what is no longer true.
+    pub fn delay_last_messages(&mut self, nodes: Target, at: Span, cut_for: Span) -> Option<()> {
+        self.one_of(&[Clog])?;
+        let (from, to) = if self.rng.percent(80) { (Target::All, Some(nodes)) } else { (nodes, None) };
+        let (before, after) = (self.reaction_times(4, 20).min(at), self.share_of(cut_for, 55, 99));
+        self.add(at - before, before + after, from, Action::Clog(Pick { to, ..Pick::ALL }));
+        Some(())
     }
 
     /// The receivers give up a node that still does everything else.

@@ -9,7 +9,7 @@ use reprise_plan::{Action, Chance, Pick, Plan, Span, Target};
 
 const HELD_ROUNDS_MAX: u64 = 4;
 /// The shares of rounds that have each optional part.
-const HELD_LOAD_PERCENT: u32 = 35;
+const HELD_LOAD_PERCENT: u32 = 55;
 const HELD_LEASE_PERCENT: u32 = 40;
 const EVERY_LINK_PERCENT: u32 = 65;
 
@@ -30,7 +30,7 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
             hold(&mut mutator, kind, &start, lasts)?;
         }
         if mutator.rng.percent(HELD_LOAD_PERCENT) {
-            let until = start.at + mutator.share_of(lasts, 10, 70);
+            let until = start.at + mutator.reaction_times(10, 100);
             mutator.add_steady_load(start.at, until);
         }
         let later = Moment { at: start.at + mutator.share_of(lasts, 0, 60), ..start };
@@ -58,7 +58,7 @@ fn hold(mutator: &mut Mutator<'_>, kind: &str, start: &Moment, lasts: Span) -> O
         Clog => Action::Clog(pick),
         _ => {
             let per_million = Chance(mutator.rng.between(700_000, 1_000_000) as u32);
-            Action::reorder(Pick { per_million, ..pick }, mutator.reaction_times(30, 150))
+            Action::reorder(Pick { per_million, ..pick }, mutator.reaction_times(50, 200))
         }
     };
     mutator.add(start.at, lasts, from, action);

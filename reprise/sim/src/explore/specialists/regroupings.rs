@@ -15,6 +15,7 @@ const STEPS_MAX: u64 = 7;
 const SPARE_PERCENT: u32 = 35;
 const REFLEXES_PERCENT: u32 = 35;
 const LAST_WORDS_PERCENT: u32 = 40;
+const LATE_NEWS_PERCENT: u32 = 40;
 const LOAD_PERCENT: u32 = 20;
 const RESTARTS_PERCENT: u32 = 40;
 
@@ -29,6 +30,7 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     mutator.can_shift_quorum().then_some(())?;
     let parts = [SPARE_PERCENT, REFLEXES_PERCENT, LAST_WORDS_PERCENT, LOAD_PERCENT, RESTARTS_PERCENT];
     let [spare, reflexes, last_words, load, restarts] = parts.map(|it| mutator.rng.percent(it));
+    let late_news = mutator.rng.percent(LATE_NEWS_PERCENT);
     let replaced = mutator.one_of(&[Spare]).filter(|_| spare).map(|_| mutator.any_node());
     let mut sides = Sides { majority: mutator.nodes().collect(), away: Vec::new() };
     let most_away = (sides.majority.len() - 1) / 2;
@@ -41,7 +43,11 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
             false if absent < most_away => (0, 1),
             false => (1, usize::from(rng.percent(75))),
         };
-        rng.shuffle(&mut sides.majority);
+        // Those that came last often leave first, so that two minorities take turns.
+        sides.majority.reverse();
+        if back < most_away || rng.percent(50) {
+            rng.shuffle(&mut sides.majority);
+        }
         sides.majority.sort_by_key(|&node| Some(node) == replaced);
         let leaving: Vec<_> = sides.majority.drain(..out).collect();
         if back == most_away && mutator.rng.percent(50) {
@@ -58,6 +64,9 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
         divide(&mut mutator, &sides.away, at, lasts)?;
         if !leaving.is_empty() {
             stop(&mut mutator, &leaving, at, lasts);
+            if late_news {
+                mutator.delay_last_messages(target(&leaving), at, lasts);
+            }
             if last_words && mutator.rng.percent(60) {
                 leave_work_undone(&mut mutator, &leaving, at, lasts);
             }
@@ -109,13 +118,19 @@ fn stop(mutator: &mut Mutator<'_>, leaving: &[NodeId], at: Span, lasts: Span) {
     }
 }
 
-/// Has nodes leave with many writes that the others never get. Often few writes follow, so that the
+/// Has nodes leave with many writes that the others never get, and perhaps with their own background
+/// work behind. Often few writes follow, so that the
 /// stale log stays the longer one.
 fn leave_work_undone(mutator: &mut Mutator<'_>, leaving: &[NodeId], at: Span, lasts: Span) {
     let muted_for = mutator.reaction_times(3, 25).min(at);
     let mute = Action::Partition { from: None, one_way: true, clients: false };
     mutator.add(at - muted_for, muted_for, target(leaving), mute);
     mutator.add_burst(at - muted_for, 0);
+    if let Some(stall) = mutator.plain(&[JobStall]).filter(|_| mutator.rng.percent(30)) {
+        let stalled_for = mutator.reaction_times(30, 60).min(at);
+        mutator.add(at - stalled_for, stalled_for + lasts * 2, target(leaving), stall);
+        mutator.add_steady_load(at - stalled_for, at);
+    }
     if mutator.one_of(&[Lull]).is_some() && mutator.rng.percent(60) {
         let lull = Action::Lull { per_million: Chance::CERTAIN, except: None };
         let lasts = mutator.share_of(lasts, 60, 100);
