@@ -13,9 +13,11 @@ use std::collections::BTreeMap;
 /// The factor, in percent, by which yield can scale a base share.
 const FACTOR_MIN_PERCENT: u32 = 50;
 const FACTOR_MAX_PERCENT: u32 = 200;
-/// A hunt that leaves out the check of service divides the shares that serve it by this, and
-/// multiplies those for safety. The former keep some, since heavy load finds other bugs too.
+/// A hunt that leaves out the check of service divides the shares that serve it by this. They keep
+/// some, since heavy load finds other bugs too.
 const SERVICE_LEFT_OUT: u32 = 4;
+/// And it multiplies the shares for safety by this. See journal/regroupings-and-held-steps.md.
+const SAFETY_FAVOURED: u32 = 6;
 /// Once a specialist has used this many events, its record is halved, so that old results fade.
 const RECENT_EVENTS: u64 = 4_000_000;
 /// A factor is moved a quarter of the way to what the yields say, once in this many runs.
@@ -81,7 +83,9 @@ impl Shares {
             planned += base;
             let base = match checks_service {
                 false if FOR_SERVICE.contains(&it.name) => base.div_ceil(SERVICE_LEFT_OUT),
-                false if FOR_SAFETY.contains(&it.name) && variant.is_empty() => base * SERVICE_LEFT_OUT,
+                false if FOR_SAFETY.contains(&it.name) && variant.is_empty() => {
+                    base * SAFETY_FAVOURED
+                }
                 _ => base,
             };
             // One that only some kinds of system use leaves the luck of the others alone.

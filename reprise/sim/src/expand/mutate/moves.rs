@@ -98,7 +98,8 @@ impl Mutator<'_> {
     /// the others have moved on. The nodes are then told what is no longer true.
     pub fn delay_last_messages(&mut self, nodes: Target, at: Span, cut_for: Span) -> Option<()> {
         self.one_of(&[Clog])?;
-        let (from, to) = if self.rng.percent(80) { (Target::All, Some(nodes)) } else { (nodes, None) };
+        let (from, to) =
+            if self.rng.percent(80) { (Target::All, Some(nodes)) } else { (nodes, None) };
         let (before, after) = (self.reaction_times(4, 20).min(at), self.share_of(cut_for, 55, 99));
         self.add(at - before, before + after, from, Action::Clog(Pick { to, ..Pick::ALL }));
         Some(())

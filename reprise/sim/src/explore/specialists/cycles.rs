@@ -8,9 +8,7 @@ use crate::expand::{Moment, Mutator, is_event};
 use reprise_plan::{Plan, Span, Target};
 
 /// The share of plans that take their settings, load and buggify sites from a plan with a rare feature.
-const INHERITED_PERCENT: u32 = 35;
-/// Of the rest, the share that are brisk.
-const BRISK_PERCENT: u32 = 40;
+const INHERITED_PERCENT: u32 = 25;
 /// The shares of plans that have each optional part.
 const LIMITS_PERCENT: u32 = 30;
 const REFLEXES_PERCENT: u32 = 70;
@@ -18,7 +16,7 @@ const LEASE_PERCENT: u32 = 40;
 const BURSTS_PERCENT: u32 = 12;
 const STEADY_LOAD_PERCENT: u32 = 5;
 const AGED_PERCENT: u32 = 5;
-const BAD_CONDITION_PERCENT: u32 = 25;
+const BAD_CONDITION_PERCENT: u32 = 18;
 /// The share of rounds that have one more move, of their own.
 const OWN_MOVE_PERCENT: u32 = 25;
 const ROUNDS_MIN: u64 = 2;
@@ -28,7 +26,6 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let entry = context.rare_feature();
     let mut mutator = match entry.as_ref().filter(|_| context.rng.percent(INHERITED_PERCENT)) {
         Some(entry) => context.mutate_plan(&entry.plan),
-        None if context.rng.percent(BRISK_PERCENT) => context.brisk_plan(),
         None => {
             let mut mutator = context.new_plan();
             if mutator.rng.percent(LIMITS_PERCENT) {

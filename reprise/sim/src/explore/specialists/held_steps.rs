@@ -7,17 +7,17 @@ use crate::expand::{Moment, Mutator};
 use reprise_plan::FaultKind::*;
 use reprise_plan::{Action, Chance, Pick, Plan, Span, Target};
 
-const HELD_ROUNDS_MAX: u64 = 4;
+const ROUNDS_MAX: u64 = 4;
 /// The shares of rounds that have each optional part.
-const HELD_LOAD_PERCENT: u32 = 55;
-const HELD_LEASE_PERCENT: u32 = 40;
-const EVERY_LINK_PERCENT: u32 = 65;
+const LOAD_PERCENT: u32 = 55;
+const LEASE_PERCENT: u32 = 55;
+const EVERY_LINK_PERCENT: u32 = 75;
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let mut mutator = context.brisk_plan();
     let mut start = Moment { at: mutator.warm_up(), ..context.features.settled? };
     let mut end = start.at;
-    for _ in 0..mutator.rng.between(1, HELD_ROUNDS_MAX) {
+    for _ in 0..mutator.rng.between(1, ROUNDS_MAX) {
         start.node = mutator.any_node();
         // The step is held as a move begins, or as it ends.
         let moved_for = if mutator.rng.percent(75) { mutator.add_move(&start) } else { None };
@@ -29,12 +29,12 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
             let kind = context.features.cues.message(context.rng)?;
             hold(&mut mutator, kind, &start, lasts)?;
         }
-        if mutator.rng.percent(HELD_LOAD_PERCENT) {
+        if mutator.rng.percent(LOAD_PERCENT) {
             let until = start.at + mutator.reaction_times(10, 100);
             mutator.add_steady_load(start.at, until);
         }
         let later = Moment { at: start.at + mutator.share_of(lasts, 0, 60), ..start };
-        if mutator.rng.percent(HELD_LEASE_PERCENT) {
+        if mutator.rng.percent(LEASE_PERCENT) {
             context.cue().and_then(|on| mutator.strand_lease(&later, on));
         } else if mutator.rng.percent(60) {
             mutator.add_move(&later);

@@ -104,8 +104,8 @@ const DRAWS: usize = 16;
 /// The shares of brisk plans that have each of their traits.
 const QUICK_MACHINES_PERCENT: u32 = 70;
 const SHORT_TIMEOUTS_PERCENT: u32 = 70;
-const FEW_KEYS_PERCENT: u32 = 70;
-const SIZES_AT_LIMITS_PERCENT: u32 = 25;
+const FEW_KEYS_PERCENT: u32 = 75;
+const SIZES_AT_LIMITS_PERCENT: u32 = 20;
 
 impl<'a> Context<'a> {
     /// Begins a plan with new settings, a new workload and no faults.
@@ -125,7 +125,9 @@ impl<'a> Context<'a> {
         }
         mutator.read_after_write_from(Span::ZERO);
         if mutator.rng.percent(SHORT_TIMEOUTS_PERCENT) {
-            extreme_settings::move_settings(&mut mutator, 85, |name, rule| name.ends_with("_ms") && rule.guided.is_none());
+            extreme_settings::move_settings(&mut mutator, 85, |name, rule| {
+                name.ends_with("_ms") && rule.guided.is_none()
+            });
         }
         if mutator.rng.percent(FEW_KEYS_PERCENT) {
             mutator.plan.workload.keys = self.rules.workload.keys.low;

@@ -12,9 +12,9 @@ use reprise_plan::{Action, Chance, NodeId, Plan, Span, Target};
 
 const STEPS_MAX: u64 = 7;
 /// The shares of plans that have each optional part.
-const SPARE_PERCENT: u32 = 35;
-const REFLEXES_PERCENT: u32 = 35;
-const LAST_WORDS_PERCENT: u32 = 40;
+const SPARE_PERCENT: u32 = 30;
+const REFLEXES_PERCENT: u32 = 50;
+const UNDONE_WORK_PERCENT: u32 = 40;
 const LATE_NEWS_PERCENT: u32 = 40;
 const LOAD_PERCENT: u32 = 20;
 const RESTARTS_PERCENT: u32 = 40;
@@ -28,9 +28,9 @@ struct Sides {
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let mut mutator = context.brisk_plan();
     mutator.can_shift_quorum().then_some(())?;
-    let parts = [SPARE_PERCENT, REFLEXES_PERCENT, LAST_WORDS_PERCENT, LOAD_PERCENT, RESTARTS_PERCENT];
-    let [spare, reflexes, last_words, load, restarts] = parts.map(|it| mutator.rng.percent(it));
-    let late_news = mutator.rng.percent(LATE_NEWS_PERCENT);
+    let mut has = |percent| mutator.rng.percent(percent);
+    let (spare, reflexes, restarts) = (has(SPARE_PERCENT), has(REFLEXES_PERCENT), has(RESTARTS_PERCENT));
+    let (undone_work, late_news, load) = (has(UNDONE_WORK_PERCENT), has(LATE_NEWS_PERCENT), has(LOAD_PERCENT));
     let replaced = mutator.one_of(&[Spare]).filter(|_| spare).map(|_| mutator.any_node());
     let mut sides = Sides { majority: mutator.nodes().collect(), away: Vec::new() };
     let most_away = (sides.majority.len() - 1) / 2;
@@ -56,7 +56,9 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
         sides.majority.extend(sides.away.drain(..back));
         sides.away.extend(&leaving);
 
+        let falls_far_behind = load && mutator.rng.percent(25);
         let lasts = match mutator.rng.percent(15) {
+            _ if falls_far_behind => mutator.reaction_times(200, 400),
             true => mutator.reaction_times(10, 60),
             false => mutator.reaction_times(60, 130),
         };
@@ -67,11 +69,14 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
             if late_news {
                 mutator.delay_last_messages(target(&leaving), at, lasts);
             }
-            if last_words && mutator.rng.percent(60) {
+            if undone_work && mutator.rng.percent(60) {
                 leave_work_undone(&mut mutator, &leaving, at, lasts);
             }
         }
-        if load && mutator.rng.percent(50) {
+        if falls_far_behind {
+            mutator.add_steady_load(at, at + lasts);
+            mutator.add_burst(at + lasts / 2, 30);
+        } else if load && mutator.rng.percent(40) {
             mutator.add_steady_load(at + lasts / 2, at + lasts);
         }
         if restarts && mutator.rng.percent(40) {
