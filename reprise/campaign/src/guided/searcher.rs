@@ -25,8 +25,6 @@ const STEPS_PER_SEED: u32 = 200;
 /// One step in so many may be the second run of a candidate for the corpus. Early in a search most
 /// runs are candidates, and a second run finds nothing but nondeterminism, so the rest wait.
 const STEPS_PER_CONFIRMATION: u64 = 32;
-/// The CPU seconds of short runs that a hunt for the first failure makes before its first seed.
-const ADVANCE_SECONDS: f64 = 1.0;
 /// One in so many of the short runs that neither fail nor enter the corpus is run twice.
 const PASSES_PER_SAMPLE: u64 = 100;
 /// A searcher remembers this many entries for a farm to share. A local hunt never asks for them.
@@ -125,11 +123,6 @@ impl Searcher {
 
     /// Gives the search some credit before any seed, which it pays back later. An easy bug costs
     /// short runs less than a single reference seed.
-    pub fn advance_credit(&mut self) {
-        self.advance_credit_by(Duration::from_secs_f64(ADVANCE_SECONDS));
-    }
-
-    /// The same, with so much CPU time.
     pub fn advance_credit_by(&mut self, cpu: Duration) {
         (self.credit, self.advance) = (cpu.as_secs_f64(), cpu.as_secs_f64());
     }

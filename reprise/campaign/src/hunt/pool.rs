@@ -15,6 +15,11 @@ use std::time::Duration;
 
 /// The least budget for each thread that searches. Starting its processes costs tens of milliseconds.
 const BUDGET_PER_SEARCHER: Duration = Duration::from_millis(500);
+/// A hunt for the first failure spends this part of its budget on short runs before its first seeds,
+/// within these limits for each thread. A seed can cost as much as hundreds of short runs.
+const ADVANCES_PER_BUDGET: u32 = 20;
+const ADVANCE_MIN: Duration = Duration::from_secs(1);
+const ADVANCE_MAX: Duration = Duration::from_secs(20);
 
 /// What a hunt's threads share. None of them ever waits for the database.
 pub(super) struct ThreadPool {
@@ -199,7 +204,9 @@ impl ThreadPool {
                 if is_guided {
                     searcher.add_credit(Duration::ZERO)
                 } else {
-                    searcher.advance_credit()
+                    let searchers = self.pool_state().searchers as u32;
+                    let share = goal.budget.unwrap_or_default() / (ADVANCES_PER_BUDGET * searchers);
+                    searcher.advance_credit_by(share.clamp(ADVANCE_MIN, ADVANCE_MAX))
                 }
                 self.make_short_runs(&mut runner, searcher, seed)?;
                 if !goal.checks_seeds() {
