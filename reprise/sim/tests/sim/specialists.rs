@@ -4,7 +4,7 @@ use crate::lab::{Lab, Toy, ms};
 use crate::say;
 use reprise::{Answer, Attempt, ClientEvent, Clients, Inspector, Observation, Profile, Search};
 use reprise_host::{Event, Host, Node, NodeId, TimerId, margin};
-use reprise_plan::{Action, Burst, Plan, SearchStep, Seed, Violation};
+use reprise_plan::{Action, Burst, Fault, Pick, Plan, SearchStep, Seed, Target, Violation};
 
 /// A profile that names an unknown specialist is told the known ones.
 fn specialists() -> Vec<String> {
@@ -94,6 +94,39 @@ fn crash_points_find_a_window_between_two_syncs() {
     let mut runs = search_by("crash_points", "['power_loss']").take(150);
     let is_aimed = |plan: &Plan| plan.faults.iter().any(|fault| fault.crash_point.is_some());
     assert!(runs.any(|(plan, failed)| failed && is_aimed(&plan)));
+}
+
+#[test]
+fn blackouts_cut_every_node_in_that_window_more_than_once() {
+    let mut runs = search_by("blackouts", "['power_loss']").take(300);
+    let is_aimed = |fault: &&Fault| {
+        fault.target == Target::All && fault.crash_point.iter().any(|it| it.before.is_some())
+    };
+    assert!(runs.any(|(plan, failed)| failed && plan.faults.iter().filter(is_aimed).count() > 2));
+}
+
+#[test]
+fn regroupings_take_every_node_away_in_turn_and_never_heal_in_between() {
+    let takes_turns = |(plan, _): &(Plan, bool)| {
+        let cut = Action::Partition { from: None, one_way: false, clients: false };
+        let cuts = Vec::from_iter(plan.faults.iter().filter(|fault| fault.action == cut));
+        let follows = |a: &Fault, b: &Fault| a.at + a.lasts == b.at && a.target != b.target;
+        let mut turns = cuts.windows(3).filter(|it| it[0].target != it[2].target);
+        turns.any(|it| follows(it[0], it[1]) && follows(it[1], it[2]))
+    };
+    let count = |name| search_by(name, "['partition']").take(150).filter(takes_turns).count();
+    assert!(count("regroupings") > 10 + count("random"));
+}
+
+#[test]
+fn held_steps_hold_a_kind_that_is_really_sent_on_every_link() {
+    let plans = search_by("held_steps", "['clog']").take(200);
+    let faults = Vec::from_iter(plans.flat_map(|(plan, _)| plan.faults));
+    let count = |kind: &str| {
+        let hold = Action::Clog(Pick { kind: Some(kind.into()), ..Pick::ALL });
+        faults.iter().filter(|fault| fault.target == Target::All && fault.action == hold).count()
+    };
+    assert!(count("even") > 100 + count("odd"), "{} and {}", count("even"), count("odd"));
 }
 
 #[test]
