@@ -106,16 +106,18 @@ fn blackouts_cut_every_node_in_that_window_more_than_once() {
 }
 
 #[test]
-fn regroupings_take_every_node_away_in_turn_and_never_heal_in_between() {
-    let takes_turns = |(plan, _): &(Plan, bool)| {
-        let cut = Action::Partition { from: None, one_way: false, clients: false };
-        let cuts = Vec::from_iter(plan.faults.iter().filter(|fault| fault.action == cut));
-        let follows = |a: &Fault, b: &Fault| a.at + a.lasts == b.at && a.target != b.target;
-        let mut turns = cuts.windows(3).filter(|it| it[0].target != it[2].target);
-        turns.any(|it| follows(it[0], it[1]) && follows(it[1], it[2]))
+fn regroupings_wake_an_old_machine_beside_nodes_that_were_cut_off_until_then() {
+    let wakes_in_the_past = |(plan, _): &(Plan, bool)| {
+        plan.faults.iter().any(|spare| match &spare.action {
+            Action::Spare { hangs_for, stale_peers: Some(peers), .. } => (plan.faults.iter())
+                .any(|cut| cut.target == *peers && cut.at + cut.lasts == spare.at + *hangs_for),
+            _ => false,
+        })
     };
-    let count = |name| search_by(name, "['partition']").take(150).filter(takes_turns).count();
-    assert!(count("regroupings") > 10 + count("random"));
+    let faults = "['partition', 'spare']\nfaults.spare.percent = 30";
+    let count = |name| search_by(name, faults).take(200).filter(wakes_in_the_past).count();
+    let (forced, by_chance) = (count("regroupings"), count("random"));
+    assert!(forced > 15 + by_chance, "{forced} and {by_chance}");
 }
 
 #[test]
