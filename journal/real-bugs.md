@@ -21,7 +21,19 @@ One hunt ended in a panic of the simulator: a backup had hit a probe, and a faul
 
 ## The default hunt
 
-review-200 was found through the executable, by a default hunt of `operated.toml`, in 342 core-seconds with shrinking. Its plan passes without the patch under 16 lucks.
+One hunt each, of 600 core-seconds, from an empty corpus. Each find passes on the clean store under 16 lucks. The tester was tuned on these bugs, and the search has changed since.
+
+| Bug | Core-seconds | Build |
+|---|---|---|
+| review-200 | 342, with shrinking | The executable, with `operated.toml` |
+| review-313 | 9 | Its patch |
+| `backup-passes-over-its-own-node` | 25 | Its patch |
+| STORE-10, review-370 | 27, 37 | Behind a switch. Nothing was changed for them. |
+| review-31, review-442 | Missed | Their patches |
+| review-361 | Ended at 198 by a failure of the clean store | Its patch |
+| audit-1 | Ended at 326 by [a wrong answer of the clean store](bugs/old-answer-ends-a-hold.md) | Behind a switch |
+| operator-18 | Missed, before crowds were drawn as they now are | Behind a switch |
+| review-404 | Ended at 20 by a false alarm of the small disks below | Behind a switch |
 
 ## What failed
 
