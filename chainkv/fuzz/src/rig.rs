@@ -48,6 +48,7 @@ enum Pending {
 
 #[derive(Default)]
 struct Client {
+    node: usize,
     peer: Option<NodeId>,
     output: Vec<u8>,
     is_watched: bool,
@@ -129,9 +130,14 @@ impl Rig {
 
     /// The same for a backup, if it names a node.
     pub fn connect_as(&mut self, peer: Option<NodeId>) -> ConnId {
+        self.connect_to(0, peer)
+    }
+
+    /// The same to any node.
+    pub fn connect_to(&mut self, node: usize, peer: Option<NodeId>) -> ConnId {
         let conn = ConnId(self.world.clients.len() as u64);
-        self.world.clients.push(Client { peer, ..Client::default() });
-        self.handle(0, Event::Opened(conn));
+        self.world.clients.push(Client { node, peer, ..Client::default() });
+        self.handle(node, Event::Opened(conn));
         conn
     }
 
@@ -145,9 +151,9 @@ impl Rig {
     /// Returns whether the node took the bytes, which it does unless it has paused or closed.
     pub fn send(&mut self, conn: ConnId, bytes: &[u8]) -> bool {
         let client = self.world.client(conn);
-        let is_read = !client.is_paused && !client.is_closed;
+        let (node, is_read) = (client.node, !client.is_paused && !client.is_closed);
         if is_read {
-            self.handle(0, Event::Received { conn, bytes });
+            self.handle(node, Event::Received { conn, bytes });
         }
         is_read
     }
@@ -157,8 +163,8 @@ impl Rig {
         let client = self.world.client(conn);
         let output = std::mem::take(&mut client.output);
         if std::mem::take(&mut client.is_watched) && !client.is_closed {
-            self.world.node = 0;
-            self.replicas[0].drained(&mut self.world, conn);
+            self.world.node = client.node;
+            self.replicas[self.world.node].drained(&mut self.world, conn);
             self.deliver_pending();
         }
         output
@@ -181,7 +187,8 @@ impl Rig {
     /// Ends it from the client's side.
     pub fn leave(&mut self, conn: ConnId) {
         if !std::mem::replace(&mut self.world.client(conn).is_closed, true) {
-            self.handle(0, Event::Closed(conn));
+            let node = self.world.client(conn).node;
+            self.handle(node, Event::Closed(conn));
         }
     }
 

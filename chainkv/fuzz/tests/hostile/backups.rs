@@ -50,17 +50,18 @@ fn fetch_chunks(rig: &mut Rig, backup: ConnId, file: FileId) -> usize {
     rig.hear(backup).len() / MEBIBYTE
 }
 
-#[test]
-fn a_copy_gives_way_to_waiting_clients_but_does_not_stop() {
+/// The client that waits is node 0's.
+fn assert_copy_gives_way(lender: usize) {
     let mut rig = Rig::serving(Settings { checkpoint_bytes: 1_200_000, ..Settings::default() });
-    let (client, backup) = (rig.log_in(), rig.connect_as(Some(NodeId(4))));
+    let (client, backup) = (rig.log_in(), rig.connect_to(lender, Some(NodeId(4))));
     for key in 0..25 {
         let value = "v".repeat(50_000);
         let set = format!("*3\r\n$3\r\nSET\r\n$2\r\n{key:02}\r\n$50000\r\n{value}\r\n");
         assert_eq!(rig.ask(client, &set), "+OK\r\n");
     }
     rig.wait(Span::secs(1));
-    let mut tables = rig.disks()[0].files().into_iter().filter(|it| it.1.len() > MEBIBYTE + 16);
+    let mut tables =
+        rig.disks()[lender].files().into_iter().filter(|it| it.1.len() > MEBIBYTE + 16);
     let table = tables.find_map(|(name, _)| FileId::from_name(&name)).unwrap();
     // The first request only begins the loan.
     assert_eq!([(); 2].map(|()| fetch_chunks(&mut rig, backup, table)), [15, 16]);
@@ -68,7 +69,19 @@ fn a_copy_gives_way_to_waiting_clients_but_does_not_stop() {
     rig.partition(true);
     assert_eq!(rig.ask(client, "SET key value\n"), "");
     rig.wait(Span::millis(250));
-    assert_eq!(fetch_chunks(&mut rig, backup, table), 8);
+    assert_eq!(fetch_chunks(&mut rig, backup, table), 8, "it does not give way");
     rig.wait(Span::millis(250));
     assert_eq!(rig.hear(backup).len() / MEBIBYTE, 8);
+}
+
+#[test]
+fn a_copy_gives_way_to_waiting_clients_but_does_not_stop() {
+    assert_copy_gives_way(0);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it does not give way")]
+fn it_gives_way_to_the_clients_of_another_node_than_its_lender() {
+    assert_copy_gives_way(1);
 }
