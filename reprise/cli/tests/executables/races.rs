@@ -163,4 +163,20 @@ mod slow {
             "{finding:#}"
         );
     }
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "stalls are dear")]
+    fn stalling_the_holder_of_a_spin_lock_costs_little() {
+        let workdir = super::compiled("spin_lock.c");
+        let [stalled, preempted] = ["access_stall", "preempt"].map(|fault| {
+            let profile = format!("only_faults = ['{fault}']\nduration = '2s'\ncalm = '1s'");
+            workdir.write(
+                "reprise.toml",
+                &format!("[[node]]\nprogram = './guest'\n[profile]\n{profile}"),
+            );
+            crate::run(&workdir, 0, "hunt --seeds 0..4 --jobs 2")["cpu_seconds"].as_f64().unwrap()
+        });
+        assert!(stalled < 10.0 * preempted, "stalls are dear: {stalled} s against {preempted}");
+    }
 }
