@@ -94,6 +94,43 @@ fn an_old_bug_is_not_left_undecided_because_its_other_runs_are_dear() {
     }
 }
 
+/// A toy in which other nodes have the place of node 0. Each number is added to a fault's nodes.
+struct Rotated(Toy, &'static [u8]);
+
+impl Oracle for Rotated {
+    fn catalog(&self) -> &Catalog {
+        self.0.catalog()
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        let runs = self.1.iter().map(|shift| {
+            let mut plan = plan.clone();
+            for fault in &mut plan.faults {
+                if let Target::Nodes(nodes) = &mut fault.target {
+                    nodes.iter_mut().for_each(|it| it.0 = (it.0 + shift) % 3);
+                }
+            }
+            self.0.run(&plan).unwrap()
+        });
+        Ok(runs.max_by_key(|it| it.failure.is_some()).unwrap())
+    }
+}
+
+#[test]
+fn moving_an_old_bug_to_another_node_is_not_blamed_but_adding_it_there_is() {
+    let base = Toy::with(&[Bug::OldLease]);
+    for edit in 1..=5 {
+        let origins = [&[1][..], &[0, 1]].map(|shifts| {
+            let head = Rotated(edited(edit, &[Bug::OldLease]), shifts);
+            let crash = |luck| Plan { faults: vec![fault(9, 2, Action::Crash)], ..plan(luck, []) };
+            let plan = (0..).map(crash).find(|it| head.run(it).unwrap().failure.is_some());
+            let known = analyse(&head, &plan.unwrap()).unwrap();
+            Change { base: &base, head: &head }.attribute(&known).unwrap().origin
+        });
+        assert_eq!(origins, [BugOrigin::Inherited, BugOrigin::Introduced], "edit {edit}");
+    }
+}
+
 /// A toy with its own names for things. Like a real build, it refuses a plan that has any other.
 struct Named {
     toy: Toy,

@@ -3,12 +3,14 @@
 use super::duel::{Duel, cost, repeats, shown_by};
 use super::lenient::Lenient;
 use crate::runner::{Run, RunError};
+use crate::triage::difference::shows;
 use crate::triage::known_bug::has_symptom;
 use crate::triage::oracle::Checking;
 use crate::triage::parallel::run_all;
 use crate::triage::shrink::{is_runaway, shrink_roughly};
+use crate::triage::vary::{KeyedRng, renumber};
 use crate::triage::{FailureType, Oracle, ShrunkFailure, TriageError, Variations, analyse};
-use reprise_plan::{Catalog, Failure, FailureKind, Plan};
+use reprise_plan::{Catalog, Failure, FailureKind, NodeId, Plan};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::fmt;
@@ -22,6 +24,9 @@ const SINGLES_MAX: usize = 8;
 const MISMATCHES_MAX: usize = 64;
 /// How often the base's runs are let past the violations that have ended them.
 const OBSTACLES_MAX: usize = 3;
+/// How many plans are tried with their nodes shuffled, and how many of those are varied.
+const SHUFFLES: u64 = 128;
+const MIRRORS_MAX: usize = 4;
 /// The events of each stage in that search, which take about ten core-seconds.
 const STAGE_EVENTS: u64 = 15_000_000;
 /// A change has left the schedule alone if the base repeats so many failures for each that it passes.
@@ -113,7 +118,42 @@ impl Change<'_> {
                 attribution = past;
             }
         }
+        if attribution.origin != BugOrigin::Inherited && self.has_moved(&duel, failure)? {
+            return Ok(Attribution::without_variations(BugOrigin::Inherited));
+        }
         Ok(attribution)
+    }
+
+    /// Whether the change only gave the nodes other places. Then the same faults on other nodes tell
+    /// as much against the base. If it added a bug to an old one, both builds would fail those.
+    fn has_moved(&self, duel: &Duel<'_>, failure: &Failure) -> Result<bool, TriageError> {
+        let shuffle = |(plan, number): (&Plan, u64)| {
+            let (mut rng, mut moved) = (KeyedRng::new(plan.luck, number), plan.clone());
+            let mut nodes = Vec::from_iter((0..self.head.catalog().nodes).map(NodeId));
+            nodes.sort_by_cached_key(|_| rng.roll());
+            moved.faults.iter_mut().for_each(|fault| renumber(fault, &nodes));
+            (moved != *plan).then_some(Plan { recorded: None, ..moved })
+        };
+        let plans = duel.against_the_change().cycle().zip(0..SHUFFLES).filter_map(shuffle);
+        let (mirror, mut events, mut duels) = (Change { base: self.head, head: self.base }, 0, 0);
+        for round in Vec::from_iter(plans).chunks(ROUND) {
+            for (plan, base) in round.iter().zip(run_all(self.base, round)?.runs) {
+                let Some(base) = base else { continue };
+                events += cost(&base);
+                if duels == MIRRORS_MAX || events > 4 * STAGE_EVENTS {
+                    return Ok(false);
+                }
+                if shows(failure, &base.failure) && !shows(failure, &self.head.run(plan)?.failure) {
+                    duels += 1;
+                    if Duel::start(&mirror, plan, failure)?.finish()?.origin
+                        == BugOrigin::Introduced
+                    {
+                        return Ok(true);
+                    }
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Looks for a new bug among `plans`, whose failures have been put down to an old one. The result
