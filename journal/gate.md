@@ -141,3 +141,48 @@ That also finds an absolute path into the working tree anywhere in a build, wher
   That is a guess, and no smaller than the code it replaced. A `program` counts wherever it is. Our first versions refused the driver itself, and a file in `/var/lib` that packing had looked at. Only trials outside `target/`, with a commit dated 2001, showed that. Packing is no longer traced.
 
 An edit that is committed or installed remains a limit, as does a file that only a running build daemon reads.
+
+## All 28 cases
+
+Each was run once on the store of 0e66ffcd, with a budget of 40, on a machine with three or four runnable threads for each core. Figures are core-seconds, and wrong verdicts are bold.
+
+| Change | Verdict | Inherited findings | In all | Shrinking | Comparing |
+|---|---|--:|--:|--:|--:|
+| `boot-commits-whole-log` | introduced | 4 | 351 | 5 | 343 |
+| `boot-trusts-page-cache` | introduced | 3 | 26 | 4 | 21 |
+| `confirm-ignores-boot-id` | introduced | 3 | 43 | 20 | 17 |
+| `copier-commits-past-match` | introduced | 1 | 26 | 8 | 15 |
+| `copying-clears-blank` | introduced | 6 | 295 | 98 | 160 |
+| `lease-wait-by-applied-chain` | **passed** | 7 | 597 | 49 | 484 |
+| `lost-probe-never-repeated` | introduced | 3 | 55 | 6 | 47 |
+| `rank-by-length` | introduced | 1 | 78 | 36 | 38 |
+| `resend-acked-by-middle` | introduced | 1 | 20 | 6 | 12 |
+| `silent-tail-not-waited-for` | introduced | 2 | 74 | 10 | 53 |
+| `snapshot-rename-unsynced` | **passed** | 8 | 1,416 | 163 | 1,179 |
+| `stale-append-accepted` | introduced | 1 | 93 | 5 | 88 |
+| `start-on-majority` | introduced | 1 | 8 | 2 | 6 |
+| `tail-commits-on-own-sync` | introduced | 0 | 2 | 0 | 2 |
+| harmless `acknowledge-at-every-tick` | **undecided** | 6 | 752 | 94 | 647 |
+| harmless `apply-before-passing-on-syncs` | passed | 6 | 442 | 264 | 137 |
+| harmless `checkpoint-on-new-chain` | **introduced** | 7 | 912 | 76 | 792 |
+| harmless `epochs-skip-numbers` | passed | 8 | 1,639 | 95 | 1,502 |
+| harmless `few-entries-in-a-message` | passed | 7 | 753 | 39 | 673 |
+| harmless `fresh-request-goes-last` | passed | 9 | 392 | 51 | 295 |
+| harmless `heartbeat-at-every-tick` | passed | 8 | 878 | 116 | 711 |
+| harmless `higher-slow-threshold` | passed | 8 | 1,016 | 129 | 824 |
+| harmless `last-free-lane` | passed | 6 | 396 | 44 | 306 |
+| harmless `longer-memory-of-delays` | passed | 9 | 755 | 479 | 206 |
+| harmless `proposer-prefers-own-log` | passed | 7 | 535 | 76 | 416 |
+| harmless `shorter-grace` | passed | 5 | 529 | 18 | 468 |
+| harmless `ties-go-to-higher-nodes` | **introduced** | 1 | 32 | 6 | 23 |
+
+No planted bug was caught under an inherited symptom.
+
+| Case | Cause | What we did |
+|---|---|---|
+| `acknowledge-at-every-tick` | A rare symptom of an old bug. The test reached its limit after 96 variations with no failure. Its plan's histories are often too hard, and each of those counts as five million events. | A test that would end undecided gets eight times the limit. That seed, hunted again for `money` alone, was inherited after 384 variations and 526 core-seconds, on one failure a side. |
+| `ties-go-to-higher-nodes` | The edit reorders the chain. The plan crashed the tail and two nodes by number, and failed in 34 variations against 4. | Before a change is blamed, the base runs those plans with their nodes shuffled. If one then tells as much against the base, the bug has only moved. That plan is now inherited. |
+| `checkpoint-on-new-chain` | 55 variations failed against 24, and nearly all the difference was on one side. We take it that the added checkpoints open a new way to the old bug. | Nothing: a twin gives the same counts. Demanding four times as many in all would pass a twin of any common bug. |
+| Planted bugs that passed | No finding of `snapshot-rename-unsynced` had its symptom. Fourteen rounds that each stop at an old bug checked only 17 seeds. We did not find out whether `lease-wait-by-applied-chain`, planted at 3 seeds in 1,381, was met. | Nothing. Common bugs on the base make the search weak as well as dear. |
+
+We considered shuffling the nodes of every variation. That would dilute a twin, while the old bug struck as often as before. The two mended cases were not gated again in full.
