@@ -53,7 +53,7 @@ ZooKeeper's and MinIO's are from one replay.
 
 Under aa1cdfea the own code of gRPC already had 50%, of Python 68%, of RocksDB 45%, of ZooKeeper 44% and of MinIO 31%. So no cheaper simulator could make those five times as fast.
 Only running less of their code could, which means snapshots. The first boot is a tenth to a half of a short run, so those would gain 1.1 to 2 times.
-**They were not built.** Runs would have to share their luck and settings up to readiness, which changes the search.
+They were [built later, and gained 1.2 to 1.4 times](snapshots-of-executables.md).
 
 ## Further trials
 
