@@ -23,6 +23,7 @@ mod process;
 mod report;
 mod root;
 mod slab;
+pub mod starts;
 mod sys;
 
 pub use image::Image;

@@ -33,6 +33,7 @@ mod signals;
 mod split_updates;
 mod stacks;
 mod system_info;
+mod taping;
 pub(crate) mod tester_calls;
 mod time;
 mod users;
@@ -105,6 +106,7 @@ pub(crate) struct Kernel {
     debug_info: RefCell<BTreeMap<*const u8, Option<Lines>>>,
     /// Those that walks of stacks have met, by address and file. Each sync walks one.
     places: RefCell<BTreeMap<(u64, *const u8), crate::loader::Place>>,
+    tape: Rc<crate::starts::Tape>,
     arena: Rc<Arena>,
 }
 
@@ -313,6 +315,7 @@ impl Kernel {
             digest: 0,
             debug_info: RefCell::default(),
             places: RefCell::default(),
+            tape: crate::starts::Tape::next().into(),
             arena: Arena::acquire(),
         }
     }
