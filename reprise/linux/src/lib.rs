@@ -23,7 +23,6 @@ mod process;
 mod report;
 mod root;
 mod slab;
-pub mod starts;
 mod sys;
 
 pub use image::Image;

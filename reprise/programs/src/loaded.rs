@@ -113,18 +113,6 @@ impl reprise::Guests for Loaded {
         self.image.code_files()
     }
 
-    fn begin_start(&self, key: u64) {
-        reprise_linux::starts::begin(key);
-    }
-
-    fn end_start(&self) {
-        reprise_linux::starts::end();
-    }
-
-    fn finish_run(&self) -> bool {
-        reprise_linux::starts::finish()
-    }
-
     fn watch(&self, ranges: Vec<Vec<Range<u64>>>) {
         self.image.watch_code(&ranges);
     }

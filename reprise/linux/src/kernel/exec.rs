@@ -96,7 +96,7 @@ impl Running<'_> {
         environment: &[String],
     ) -> Result<(AddressSpace, Registers)> {
         let (interpreter, user) = (linker.as_ref(), self.user());
-        let mut memory = AddressSpace::new(self.node.index(), self.tape.clone())?;
+        let mut memory = AddressSpace::new(self.node.index())?;
         let base = memory.load(program, self.patches)?;
         let interpreter_base = interpreter.map(|it| memory.load(it, self.patches)).transpose()?;
 

@@ -33,7 +33,6 @@ mod signals;
 mod split_updates;
 mod stacks;
 mod system_info;
-mod taping;
 pub(crate) mod tester_calls;
 mod time;
 mod users;
@@ -106,7 +105,6 @@ pub(crate) struct Kernel {
     debug_info: RefCell<BTreeMap<*const u8, Option<Lines>>>,
     /// Those that walks of stacks have met, by address and file. Each sync walks one.
     places: RefCell<BTreeMap<(u64, *const u8), crate::loader::Place>>,
-    tape: Rc<crate::starts::Tape>,
     arena: Rc<Arena>,
 }
 
@@ -315,7 +313,6 @@ impl Kernel {
             digest: 0,
             debug_info: RefCell::default(),
             places: RefCell::default(),
-            tape: crate::starts::Tape::next().into(),
             arena: Arena::acquire(),
         }
     }

@@ -11,7 +11,6 @@ use super::hangs::Stride;
 use super::short_sleeps::ShortSleeps;
 use super::{Answer, Kernel, NEVER, Running, Stop, ThreadId, Wait, machine};
 use crate::Report;
-use crate::starts::Mode;
 use crate::sys::switch::Exit;
 use reprise_host::{Host, Interest, Span};
 
@@ -62,10 +61,6 @@ impl Kernel {
         }
     }
 
-    pub(super) fn counters(&mut self) -> [&mut u64; 3] {
-        [&mut self.scheduler.slice, &mut self.scheduler.until_fault, &mut self.clock.reading]
-    }
-
     pub(super) fn wake_overdue(&mut self) {
         for (id, thread) in self.threads.iter_mut() {
             if thread.wakes_at <= self.clock.monotonic && thread.wait.take().is_some() {
@@ -113,16 +108,10 @@ impl Running<'_> {
     #[inline]
     pub fn handle(kernel: &mut Kernel, host: &mut dyn Host, apply: impl FnOnce(&mut Running<'_>)) {
         let mut running = Running { kernel, host };
-        if running.tape.is_due_to_stop() {
-            running.stop_taping();
-        }
         if running.read_clocks() {
             running.scheduler.interest = running.machine().interest();
             apply(&mut running);
             running.run_threads();
-        }
-        if running.tape.mode.get() != Mode::Off {
-            running.end_taped_event();
         }
     }
 
@@ -233,10 +222,7 @@ impl Running<'_> {
                 }
             }
             if matches!(exit, Exit::Fault { .. }) {
-                exit = match self.tape.mode.get() {
-                    Mode::Off => self.run_generated_code(exit),
-                    _ => self.taped(|it| it.run_generated_code(exit)),
-                };
+                exit = self.run_generated_code(exit);
             }
             in_call = exit == Exit::Syscall;
             match exit {
@@ -282,15 +268,6 @@ impl Running<'_> {
     // A function that returned after each exit would upset the prediction of the guest's returns.
     #[inline(always)]
     pub(super) fn run_guest(&mut self) -> Exit {
-        if self.tape.mode.get() == Mode::Off {
-            self.run_untaped()
-        } else {
-            self.taped(Self::run_untaped)
-        }
-    }
-
-    #[inline(always)]
-    fn run_untaped(&mut self) -> Exit {
         let Kernel { threads, processes, scheduler, arena, clock, current, .. } = &mut *self.kernel;
         let thread = &mut threads[*current];
         processes[thread.process].memory.enter();

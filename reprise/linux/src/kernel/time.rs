@@ -19,9 +19,9 @@ pub(crate) struct Clock {
     /// The simulator's monotonic clock.
     pub monotonic: u64,
     /// The latest reading that the program has had.
-    pub(super) reading: u64,
+    reading: u64,
     /// The reading from which the guest's own count of readings starts.
-    pub(super) offered: u64,
+    offered: u64,
     /// How many fewer free readings than usual it gets, until it next asks for the time.
     withheld: u64,
     /// The wall clock less the monotonic clock.

@@ -32,7 +32,6 @@ impl AddressSpace {
         if !buffer.is_empty() {
             self.check(address, buffer.len(), false)?;
             self.in_region(address, |region, member| region.read(member, address, buffer));
-            self.tape.read(address, buffer);
         }
         Ok(())
     }
@@ -62,10 +61,7 @@ impl AddressSpace {
 
     /// Whether a page that can be read has these bytes.
     pub fn holds(&self, page: u64, bytes: &[u8; PAGE as usize]) -> bool {
-        let mut holds =
-            [self.in_region(page, |region, member| region.holds(member, page, bytes)).into()];
-        self.tape.read(page, &mut holds);
-        holds == [1]
+        self.in_region(page, |region, member| region.holds(member, page, bytes))
     }
 
     /// Writes a value unless the address is null.

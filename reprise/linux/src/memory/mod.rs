@@ -11,7 +11,6 @@ mod mappings;
 mod marks;
 mod ranges;
 mod region;
-mod saved;
 mod sharing;
 mod strings;
 mod usage;
@@ -19,7 +18,6 @@ mod usage;
 pub(crate) use arena::{Arena, handle_fault};
 pub(crate) use copies::{Handling, SOURCE_BYTES_MAX, may_access_shared_memory};
 pub(crate) use mappings::Purpose;
-pub(crate) use saved::SavedMemory;
 pub use strings::{from_bytes, raw_bytes};
 
 use crate::errno::{ENOMEM, Result};
@@ -57,7 +55,6 @@ impl Module {
 
 pub(crate) struct AddressSpace {
     arena: Rc<Arena>,
-    tape: Rc<crate::starts::Tape>,
     id: SpaceId,
     slot: u64,
     seats: Seats,
@@ -84,14 +81,13 @@ pub(crate) struct AddressSpace {
 }
 
 impl AddressSpace {
-    pub fn new(node: usize, tape: Rc<crate::starts::Tape>) -> Result<AddressSpace> {
+    pub fn new(node: usize) -> Result<AddressSpace> {
         let arena = Arena::acquire();
         let (id, slot) = arena.create(node).ok_or(ENOMEM)?;
         let stack_top = slot + HEAP + stagger(node);
         let mut space = AddressSpace {
             seats: arena.seats(id),
             arena,
-            tape,
             id,
             slot,
             is_large: false,
@@ -196,7 +192,6 @@ impl AddressSpace {
         let id = self.arena.fork(self.id, self.pages_to_share().iter()).ok_or(ENOMEM)?;
         let mut child = AddressSpace {
             arena: self.arena.clone(),
-            tape: self.tape.clone(),
             id,
             seats: self.arena.seats(id),
             modules: self.modules.clone(),
@@ -466,7 +461,6 @@ impl AddressSpace {
     /// Writes mapped bytes whatever their protection. Says whether any were tracked.
     #[inline]
     pub fn overwrite(&self, address: u64, bytes: &[u8]) -> bool {
-        self.tape.note_input(address, bytes);
         let protected = || self.protected_pages(address..address + bytes.len() as u64);
         let is_protected = protected().next().is_some();
         self.in_region(address, |region, member| {

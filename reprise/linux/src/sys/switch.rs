@@ -478,10 +478,6 @@ impl Processor {
         unsafe { (alarm_of(site) as *mut u8).write_volatile(is_set.into()) }
     }
 
-    pub fn set_clock_reads(&self, reads: u64) {
-        store(TICKS, reads);
-    }
-
     /// How often the guest has read the clocks since they were offered.
     #[inline]
     pub fn clock_reads(&self) -> u64 {

@@ -11,12 +11,6 @@ use std::ops::Range;
 pub trait Guests {
     /// Their files, which lie in the build's own memory.
     fn files(&self) -> Vec<&'static [u8]>;
-    /// Says that the next run starts as others with this key do.
-    fn begin_start(&self, key: u64);
-    /// Says that it may differ from them from now on.
-    fn end_start(&self);
-    /// Says whether the run that has just ended stands. If not, it must be made again.
-    fn finish_run(&self) -> bool;
     /// From now on, notes which of these ranges of each file's code run.
     fn watch(&self, ranges: Vec<Vec<Range<u64>>>);
     /// For each file, the watched code that has run since the last call.

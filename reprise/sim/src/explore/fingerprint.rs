@@ -16,8 +16,6 @@ pub(super) struct Fingerprinter<'a> {
     supervisor: &'a mut dyn Watcher,
     earlier: &'a [u8],
     latest_node: NodeId,
-    /// Present until the run's start is over.
-    pub guests: Option<&'static dyn crate::Guests>,
     pub fingerprint: Fingerprint,
     pub diverged: Option<RunPoint>,
 }
@@ -28,7 +26,6 @@ impl<'a> Fingerprinter<'a> {
             supervisor,
             earlier: earlier.0.as_bytes(),
             latest_node: NodeId(0),
-            guests: None,
             fingerprint: Fingerprint::default(),
             diverged: None,
         }
@@ -52,10 +49,6 @@ impl Watcher for Fingerprinter<'_> {
 
     fn entering(&mut self, handler: &Handler) {
         self.supervisor.entering(handler);
-        self.guests
-            .take_if(|_| handler.at >= super::starts::START)
-            .into_iter()
-            .for_each(|it| it.end_start());
         let samples = &mut self.fingerprint.0;
         if handler.number.is_multiple_of(EVENTS_PER_SAMPLE) && samples.len() < SAMPLES_MAX {
             let digit = DIGITS[(crate::luck::mix(handler.hash.0, 0) >> 58) as usize];

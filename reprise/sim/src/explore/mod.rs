@@ -14,7 +14,6 @@ mod shared_sites;
 mod shares;
 mod size;
 mod specialists;
-mod starts;
 mod strategy;
 
 pub(crate) use specialists::SPECIALISTS;
@@ -88,8 +87,6 @@ impl Search {
         let catalog = catalog::<S>();
         let mut strategy = Strategy::new(rules.clone(), catalog.clone(), Seed(rng.next_u64()));
         strategy.set_shares(shares);
-        strategy.starts =
-            S::guests().filter(|_| S::spec().operations.is_empty()).map(|_| Default::default());
         let all = rules.variants.iter().chain([&rules]);
         let short_calms = all.map(|it| (it.variant.clone(), it.calm / 8)).collect();
         Search { short_calms, rules, catalog, rng, strategy, runs: 0 }
@@ -131,15 +128,8 @@ impl Search {
         watcher: &mut dyn Watcher,
     ) -> Result<Attempt, PlanError> {
         let mut watcher = Fingerprinter::new(watcher, &prepared.earlier);
-        let key = starts::key_of(prepared.plan())
-            .filter(|_| self.strategy.starts.is_some() && !S::spec().name.ends_with("-from-zero"));
-        watcher.guests =
-            S::guests().zip(key).inspect(|(guests, key)| guests.begin_start(*key)).map(|it| it.0);
         let (outcome, observation) = self.strategy.run::<S>(&prepared.candidate, &mut watcher)?;
         let Fingerprinter { fingerprint, diverged, .. } = watcher;
-        if S::guests().is_some_and(|it| !it.finish_run()) {
-            return Ok(Attempt::Again(Box::new(prepared)));
-        }
 
         let Rules { variant, calm, .. } = self.rules.of(prepared.plan());
         let (calm, short_calm) = (*calm, self.short_calms.get_mut(variant).expect("each has one"));

@@ -54,7 +54,6 @@ pub(super) struct Strategy {
     rng: Rng,
     features: FeatureMap,
     leads: Leads,
-    pub starts: Option<super::starts::Starts>,
     /// The profile's, and then its variants'.
     families: Vec<Family>,
     usual_size: UsualSize,
@@ -77,7 +76,6 @@ impl Strategy {
             usual_cost: OVERHEAD,
             features: FeatureMap::default(),
             leads: Leads::default(),
-            starts: None,
             runs: 0,
             rules,
             catalog,
@@ -91,8 +89,7 @@ impl Strategy {
             return Candidate { follows_lead: true, ..self.adopt(plan) };
         }
         loop {
-            let (mut plan, turn) = self.take_turn();
-            self.starts.iter_mut().for_each(|it| it.share(&mut plan));
+            let (plan, turn) = self.take_turn();
             let Some(shared_by) = self.usual_size.admit(&plan, &mut self.rng) else {
                 self.charge(turn, self.usual_cost);
                 continue;

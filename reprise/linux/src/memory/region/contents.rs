@@ -54,15 +54,7 @@ impl Region {
         }
     }
 
-    /// As [`Region::not_zero`], whatever the pages' protection.
-    pub fn filled(&self, member: Member, range: Range<u64>) -> Vec<Range<u64>> {
-        if self.is_contested() {
-            return self.not_zero(member, range);
-        }
-        self.with_access(range.clone(), Access::Read, || pages::not_zero(range))
-    }
-
-    pub fn read_versions(&self, member: Member, address: u64, buffer: &mut [u8]) {
+    fn read_versions(&self, member: Member, address: u64, buffer: &mut [u8]) {
         for (at, part) in by_page(address, buffer.len()) {
             let part = &mut buffer[part];
             match self.place_of_version(member, at / PAGE * PAGE) {
