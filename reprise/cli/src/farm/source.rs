@@ -61,14 +61,19 @@ impl SourceChoice {
             self.commit.is_none() && (has_edits() || (self.branch.is_none() && is_unpushed()));
         // A rebase gives many commits one time, and a clock may be wrong.
         let time = history.iter().zip(0..).map(|(commit, distance)| commit.time + distance).max();
-        Ok(Some(Source {
+        let source = Some(Source {
             branch: self.branch.clone().or_else(checked_out).unwrap_or_default(),
             commit: Commit { time: time.expect("there is a commit"), ..history.remove(0) },
             is_modified: is_modified || !build.patches.is_empty(),
             is_standing: false,
             is_reset: self.reset,
             ancestors: history.into_iter().map(|it| it.id).collect(),
-        }))
+        });
+        ensure!(
+            !self.reset || !Source::branch_of(&source).is_empty(),
+            "--reset needs a build of a branch: commit and push all changes, or give --branch and --commit"
+        );
+        Ok(source)
     }
 }
 

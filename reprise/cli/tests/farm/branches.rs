@@ -138,3 +138,10 @@ fn a_bad_webhook_is_refused_without_being_shown() {
     reply.text(2);
     assert!(reply.errors().contains("https://") && !reply.errors().contains("secret"));
 }
+
+#[test]
+fn a_reset_is_refused_for_a_build_that_is_of_no_branch() {
+    let cluster = Cluster::on_sqlite();
+    let refusal = cluster.json(2, "hunt --build CLEAN --commit aaaaaaa --reset --detach");
+    assert!(text(&refusal["error"]).contains("--reset needs a build of a branch"), "{refusal}");
+}

@@ -27,6 +27,7 @@ on_both_databases!(
     a_branch_that_comes_to_be_followed_needs_a_fix_of_its_own,
     a_fix_goes_with_its_commit_when_a_branch_is_rewritten,
     a_reset_takes_a_branch_back_to_an_earlier_commit,
+    the_first_hunt_of_a_branch_that_has_lost_its_fix_rechecks_the_finding_in_full,
     a_bug_that_has_got_a_second_name_is_not_announced_again,
     a_second_bug_with_the_same_symptom_is_announced,
     a_campaign_is_listed_as_passed_only_if_its_hunt_passes,
@@ -328,6 +329,24 @@ fn a_fix_goes_with_its_commit_when_a_branch_is_rewritten(database: TestDatabase)
         team.work();
         assert_eq!(team.on("main").fix.is_some(), is_fixed);
     }
+}
+
+/// Of a closed finding, only the shrunk plan is run. That may pass where the fix was amended.
+fn the_first_hunt_of_a_branch_that_has_lost_its_fix_rechecks_the_finding_in_full(
+    database: TestDatabase,
+) {
+    let mut team = with_a_finding(database);
+    team.push(8);
+    let hunt = team.submit("ann", 6, |_, source| {
+        (source.commit, source.ancestors) = (commit(21), vec![commit(5).id]);
+    });
+    let task = (0..25).find_map(|_| {
+        team.farm.round(std::slice::from_mut(&mut team.worker));
+        let (lease, _) = team.worker.leases.front()?;
+        let Task::Recheck(task) = &lease.task else { return None };
+        (lease.campaign == hunt).then(|| task.clone())
+    });
+    assert_eq!(task.unwrap().gone_on, None);
 }
 
 fn a_reset_takes_a_branch_back_to_an_earlier_commit(database: TestDatabase) {

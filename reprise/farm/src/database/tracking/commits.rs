@@ -31,25 +31,16 @@ impl<'a> Commits<'a> {
     pub fn add(
         self,
         sql: &mut Sql,
-        Source { commit, ancestors, is_reset, .. }: &Source,
+        source: &Source,
         build: &BuildId,
         campaign: FarmId,
     ) -> Result<i64, Error> {
         let Commits { system, branch, package } = self;
-        let query =
-            "SELECT time, id FROM commits WHERE system = $1 AND branch = $2 AND package = $3
-                     ORDER BY time DESC, id DESC LIMIT $4";
-        let known: Vec<(i64, String)> =
-            sql.rows(query, values![system, branch, package, Source::ANCESTORS_MAX])?;
-        let is_new_head = known.iter().all(|(time, id)| *time < commit.time && *id != commit.id);
-        if *is_reset || is_new_head {
-            // A shallow clone knows no ancestor, and so says nothing of the earlier commits.
-            let ancestors = BTreeSet::from_iter(ancestors);
-            let parent = known.iter().find(|(_, id)| ancestors.contains(id));
-            let own = known.iter().find(|(_, id)| *id == commit.id).map_or(commit.time, |it| it.0);
+        let commit = &source.commit;
+        if let Some(time) = self.lost_after(sql, source)? {
             sql.change(
                 "DELETE FROM commits WHERE system = $1 AND branch = $2 AND package = $3 AND time > $4",
-                values![system, branch, package, parent.map_or(own - 1, |it| it.0)],
+                values![system, branch, package, time],
             );
         }
         // A commit's build is replaced only once it has been deleted.
@@ -60,6 +51,23 @@ impl<'a> Commits<'a> {
             values![system, branch, &*commit.id, commit.time, build.as_str(), campaign, package],
         );
         Ok(self.find(sql, commit)?.map_or(commit.time, |(time, ..)| time))
+    }
+
+    /// The time after which the branch has lost its commits, if this source of it shows that.
+    pub fn lost_after(self, sql: &mut Sql, source: &Source) -> Result<Option<i64>, Error> {
+        let (Commits { system, branch, package }, Source { commit, ancestors, is_reset, .. }) =
+            (self, source);
+        let query =
+            "SELECT time, id FROM commits WHERE system = $1 AND branch = $2 AND package = $3
+                     ORDER BY time DESC, id DESC LIMIT $4";
+        let known: Vec<(i64, String)> =
+            sql.rows(query, values![system, branch, package, Source::ANCESTORS_MAX])?;
+        let is_new_head = known.iter().all(|(time, id)| *time < commit.time && *id != commit.id);
+        // A shallow clone knows no ancestor, and so says nothing of the earlier commits.
+        let ancestors = BTreeSet::from_iter(ancestors);
+        let parent = known.iter().find(|(_, id)| ancestors.contains(id));
+        let own = known.iter().find(|(_, id)| *id == commit.id).map_or(commit.time, |it| it.0);
+        Ok((*is_reset || is_new_head).then(|| parent.map_or(own - 1, |it| it.0)))
     }
 
     /// A commit's time, its build and its first campaign, if the branch has it.

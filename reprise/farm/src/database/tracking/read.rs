@@ -150,16 +150,18 @@ pub(in crate::database) fn verified_fix(
 ) -> Result<Option<BuildId>, Error> {
     let query = "SELECT state FROM tracked_findings JOIN followed USING (system, branch)
                  WHERE id = $1 AND system = $2 AND closed > 0";
-    let has = |branch: &str, fix: &Commit| {
-        source.ancestors.contains(&fix.id)
+    let has = |sql: &mut Sql, branch: &str, fix: &Commit| {
+        let has = source.ancestors.contains(&fix.id)
             || source.commit.id == fix.id
             // An unpushed commit may be later, and yet be on top of an earlier one.
-            || (!source.is_modified && source.branch == branch && source.commit >= *fix)
+            || (!source.is_modified && source.branch == branch && source.commit >= *fix
+                && Commits::of(catalog, branch).lost_after(sql, source)?.is_none_or(|it| fix.time <= it));
+        Ok::<_, Error>(has)
     };
     for row in Row::read(sql, query, values![&*id.0, &*catalog.system])? {
         if let Some(Fix { verified_on: Some((branch, fix)), after, .. }) = row.finding.fix
             && seen_in <= after
-            && has(&branch, &fix)
+            && has(sql, &branch, &fix)?
         {
             return Ok(Commits::of(catalog, &branch).find(sql, &fix)?.map(|(_, build, _)| build));
         }
