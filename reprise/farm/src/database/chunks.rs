@@ -87,11 +87,17 @@ impl Database {
         self.transaction_on(&[], |tx| {
             for (Stored { id, hash, bytes, .. }, data) in written {
                 let (name, expires) = (hash.to_string(), tx.now + KEEP_UPLOADED);
-                tx.sql.change(
-                    "INSERT INTO chunks VALUES ($1, $2, $3, $4, $5, $6, $7, $8)
-                     ON CONFLICT (id) DO UPDATE SET bytes = excluded.bytes, data = excluded.data",
-                    values![id, hash.digest(), &*name, bytes, expires, owner, tx.now, data],
-                );
+                // A row that has been collected meanwhile must not come back under its old ID.
+                match known.contains_key(&hash) {
+                    true => tx.sql.change(
+                        "UPDATE chunks SET bytes = $2, data = $3 WHERE id = $1",
+                        values![id, bytes, data],
+                    ),
+                    false => tx.sql.change(
+                        "INSERT INTO chunks VALUES ($1, $2, $3, $4, $5, $6, $7, $8)",
+                        values![id, hash.digest(), &*name, bytes, expires, owner, tx.now, data],
+                    ),
+                }
             }
             Ok(())
         })?;

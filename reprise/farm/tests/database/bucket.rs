@@ -6,9 +6,12 @@ use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::IntoResponse;
 use std::collections::BTreeMap;
 use std::process::Command;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Barrier, Mutex, MutexGuard};
 
 const ADDRESS: &str = "TEST_BUCKET_ADDRESS";
+
+/// The next request waits here twice: to say that it has come, and to be let through.
+static GATE: Mutex<Option<Arc<Barrier>>> = Mutex::new(None);
 
 #[derive(Clone, Default)]
 pub struct Bucket(Arc<Mutex<BTreeMap<String, Bytes>>>);
@@ -39,6 +42,17 @@ impl Bucket {
         self.0.lock().unwrap()
     }
 
+    /// Holds the first request that `caller` makes until `meanwhile` has run.
+    pub fn delay(&self, caller: impl FnOnce() + Send, meanwhile: impl FnOnce()) {
+        let gate = Arc::clone(GATE.lock().unwrap().insert(Barrier::new(2).into()));
+        std::thread::scope(|scope| {
+            scope.spawn(caller);
+            gate.wait();
+            meanwhile();
+            gate.wait();
+        });
+    }
+
     fn list(&self, query: &str) -> String {
         let mut query = form_urlencoded::parse(query.as_bytes());
         let prefix = query.find(|(name, _)| name == "prefix").unwrap().1;
@@ -66,6 +80,10 @@ async fn serve(
     body: Bytes,
 ) -> impl IntoResponse {
     assert!(headers["authorization"].as_bytes().starts_with(b"AWS4-HMAC-SHA256 Credential=farm/"));
+    if let Some(gate) = GATE.lock().unwrap().take() {
+        gate.wait();
+        gate.wait();
+    }
     let key = uri.path().strip_prefix("/builds").unwrap().trim_start_matches('/');
     let answer = match (method, key) {
         (Method::GET, "") => Some(bucket.list(uri.query().unwrap()).into()),

@@ -283,3 +283,19 @@ fn a_bucket_serves_as_the_store() {
     assert!(matches!(send(&farm.db, "new chunk"), Err(Error::Unavailable(_))));
     assert!(bucket.objects().is_empty());
 }
+
+#[test]
+fn a_late_deletion_cannot_hit_a_chunk_that_lost_its_row_while_it_was_uploaded_again() {
+    let Some(bucket) = Bucket::for_this_test() else { return };
+    let database = TestDatabase::sqlite();
+    Database::open(&database.location()).unwrap().use_store("s3://builds/team").unwrap();
+    let Farm { db, database, .. } = &Farm::on(database);
+    send(db, "again").unwrap();
+    let hash = ChunkHash::of(b"again").to_string();
+    let condemned = bucket.objects().keys().find(|it| it.contains(&hash)).unwrap().clone();
+    // Two coordinators collect it. One finishes while the upload waits for the store, and one is frozen.
+    bucket.delay(|| send(db, "again").unwrap(), || database.execute("DELETE FROM chunks"));
+    let build = upload(db, &["again"]);
+    bucket.objects().remove(&condemned);
+    assert_eq!(executable_of(db, &build), b"again");
+}
