@@ -243,3 +243,16 @@ fn a_lent_core_whose_runs_differ_from_the_borrowers_is_an_error() {
         assert_eq!(result.ok(), (lent_hash == 1).then(|| run(1)));
     }
 }
+
+#[test]
+#[should_panic(expected = "no such loan is open here")]
+fn known_issue_a_loan_is_known_only_to_the_coordinator_that_opened_it() {
+    let database = crate::fixtures::TestDatabase::sqlite();
+    let [(_one, opener), (_other, client)] = [(); 2].map(|()| crate::fixtures::serve(&database));
+    let (key, build) = (crate::api::Key::random(), BuildId::of(&[]));
+    let terms = LoanTerms { key, build, other_build: None, campaign: None };
+    opener.open_loan(&terms).unwrap();
+    let ask = |client: Client| client.with_token(&terms.key).about_loan(&LoanRequest::Want(0));
+    assert!(ask(opener).is_ok());
+    ask(client).unwrap();
+}

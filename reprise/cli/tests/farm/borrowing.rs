@@ -1,7 +1,7 @@
 //! Triage on a farm's cores gives what it gives on one, whatever becomes of the farm.
 
-use crate::cluster::{Cluster, process_id};
-use crate::workdir::{number, text, wait_until};
+use crate::cluster::{Cluster, ENDLESS, process_id};
+use crate::workdir::{Running, number, text, wait_until};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use reprise_driver::runner::BuildId;
@@ -28,11 +28,24 @@ fn leases(client: &Client) -> u32 {
     client.overview().unwrap().workers.iter().map(|it| it.leases).sum()
 }
 
+/// Starts two workers, and waits until both have the clean build and no lease. Otherwise a command could
+/// finish on its own core while they were still fetching that.
+fn ready_helpers(cluster: &Cluster) -> [Running; 2] {
+    let (workers, client) = (["east", "west"].map(|name| cluster.work(name)), client(cluster));
+    let name = cluster.detach(&format!("--build CLEAN --seeds {ENDLESS} --state warming"));
+    let have_run =
+        || client.overview().unwrap().workers.iter().filter(|it| it.seeds_checked > 0).count();
+    wait_until(|| have_run() == 2);
+    cluster.json(0, &format!("farm cancel {name}"));
+    wait_until(|| leases(&client) == 0);
+    workers
+}
+
 fn a_colleague_verifies_a_finding_by_its_id_on_the_farms_cores(mut cluster: Cluster) {
     // The loan is at one coordinator, and its helpers must find that.
     let second = cluster.server.is_some().then(|| cluster.serve(own_address()));
     second.iter().for_each(|(_, url)| cluster.url += &format!(",{url}"));
-    let _workers = ["east", "west"].map(|name| cluster.work(name));
+    let _workers = ready_helpers(&cluster);
     let hunt = cluster.json(1, "hunt --build BUGGY --seeds 0..100");
     let verify =
         format!("verify {} -j1 --state colleague --build", text(&hunt["findings"][0]["id"]));
@@ -45,13 +58,13 @@ fn a_colleague_verifies_a_finding_by_its_id_on_the_farms_cores(mut cluster: Clus
     // The cores come back, and a loan is in no list.
     let client = client(&cluster);
     wait_until(|| leases(&client) == 0 && client.overview().unwrap().jobs_waiting == 0);
-    assert_eq!(client.campaigns().unwrap().len(), 1);
+    assert_eq!(client.campaigns().unwrap().len(), 2);
 }
 
 fn verify_outlives_its_helpers_and_its_coordinator(mut cluster: Cluster) {
     let hunt = cluster.workdir.json(1, "hunt --build BUGGY --seeds 0..100 -j2");
     let verify = format!("verify {} -j1 --build CLEAN", text(&hunt["findings"][0]["id"]));
-    let [paused, killed] = ["east", "west"].map(|name| cluster.work(name));
+    let [paused, killed] = ready_helpers(&cluster);
     let (running, client) = (cluster.start(&verify), client(&cluster));
     wait_until(|| leases(&client) >= 2);
     let executors = crate::cluster::descendants(process_id(&paused));

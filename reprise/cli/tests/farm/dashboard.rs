@@ -266,3 +266,11 @@ fn a_campaign_shows_the_lines_that_it_reached_and_the_changed_ones_that_it_did_n
     assert!([MARKUP, "3–5, 9", "4 of 7"].iter().all(|it| shown.contains(it)), "{shown}");
     assert_eq!(browser.count("#planted, #lines"), 0);
 }
+
+#[test]
+#[should_panic(expected = "it gets no line coverage")]
+fn known_issue_a_detached_hunt_has_no_line_coverage() {
+    let reply =
+        Cluster::on_sqlite().run("hunt --build CLEAN --seeds 0..3 --detach --lcov lines.info");
+    assert!(!text(&reply.json(2)["error"]).contains("--lcov"), "it gets no line coverage");
+}

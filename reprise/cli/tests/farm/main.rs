@@ -24,6 +24,7 @@ mod load;
 mod mirrors;
 mod one_machine;
 mod outages;
+mod restoring;
 mod sandbox;
 mod security;
 mod spool;

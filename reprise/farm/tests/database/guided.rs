@@ -10,6 +10,7 @@ use reprise_farm::database::Corpora;
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 use reprise_plan::Seed;
 use serde_json::json;
+use std::collections::BTreeSet;
 
 on_both_databases!(
     a_failure_is_recorded_before_its_lease_has_finished_a_seed_and_is_shrunk_from_its_plan,
@@ -20,6 +21,7 @@ on_both_databases!(
     forty_corpora_that_are_in_use_at_once_are_all_saved,
     corpora_are_kept_by_their_size_and_not_by_their_number,
     a_corpus_reaches_another_coordinator_whole_and_then_by_its_additions,
+    the_leases_of_a_campaign_divide_the_replaying_of_its_corpus,
 );
 
 fn mixed(database: TestDatabase, shrink: bool) -> (Farm, FarmId) {
@@ -159,7 +161,10 @@ fn a_corpus_reaches_another_coordinator_whole_and_then_by_its_additions(database
         Vec::from_iter(parts.flat_map(|it| it.unwrap().entries).map(|it| it.id()))
     };
     let packed = other.pack("pretend").unwrap();
-    assert_eq!(plans(&packed[8..]).len(), 20);
+    let (sent, kept) = (plans(&packed[8..]), other.download("pretend").unwrap().entries);
+    let distinct = BTreeSet::from_iter(sent.clone());
+    assert_eq!([sent.len(), distinct.len()], [20; 2]);
+    assert_eq!(distinct, kept.iter().map(Entry::id).collect());
 
     let third = Corpora::new(farm.db.clone());
     third.download("pretend").unwrap();
@@ -175,6 +180,15 @@ fn a_corpus_reaches_another_coordinator_whole_and_then_by_its_additions(database
         assert_eq!(plans(&BASE64_STANDARD.decode(news.packed).unwrap()), [entry(new).id()]);
         until = news.until;
         assert!(other.news("pretend", until).is_none());
+    }
+}
+
+fn the_leases_of_a_campaign_divide_the_replaying_of_its_corpus(database: TestDatabase) {
+    let (farm, _) = mixed(database, false);
+    farm.add_spare_core();
+    for (worker, leases) in fake_workers(2, never).iter().zip(1..) {
+        let search = farm.hear(worker).assignments.remove(0).search;
+        assert_eq!((search.corpus.as_deref(), search.replays_one_in), (Some("pretend"), leases));
     }
 }
 

@@ -99,7 +99,7 @@ fn a_year_of_history_slows_nothing(database: TestDatabase) {
         Config { listen: ([127, 0, 0, 1], 0).into(), ..Config::new(&farm.database.location()) };
     let coordinator = Coordinator::start(config).unwrap();
     let mut slow = Vec::new();
-    // The best of three, since other tests share the machine. The overview is cached for half a second.
+    // The first request counts too. The overview is cached for half a second.
     let mut time = |what: &str, limit: u64, request: &dyn Fn()| {
         let times = [(); 3].map(|()| {
             std::thread::sleep(Duration::from_millis(600));
@@ -108,7 +108,7 @@ fn a_year_of_history_slows_nothing(database: TestDatabase) {
             began.elapsed()
         });
         println!("{times:>7.0?} {what}");
-        slow.extend(times.iter().all(|it| it.as_millis() > limit.into()).then(|| what.to_string()));
+        slow.extend(times.iter().any(|it| it.as_millis() > limit.into()).then(|| what.to_string()));
     };
     for path in [
         "/",

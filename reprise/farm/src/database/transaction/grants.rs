@@ -58,3 +58,46 @@ impl Transaction<'_> {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "one user holds every core")]
+fn known_issue_two_coordinators_can_each_give_a_user_the_last_core_of_three_quarters() {
+    use crate::api::{Exchange, digest};
+    use crate::database::{Settings, schedule::Scheduler, state::Worker};
+    use crate::fixtures::{FakeWorker, TestDatabase, fake};
+    use std::time::Duration;
+    let (database, hour) = (TestDatabase::sqlite(), Duration::from_secs(3600));
+    let settings = Settings { canary_every: None, lease_life: hour, ..Settings::default() };
+    let db = Database::open(&database.location()).unwrap().with_settings(settings);
+    let mut workers = ["a", "b", "c", "d"].map(|name| FakeWorker::new(name, |_| None));
+    let talk = |worker: &mut FakeWorker, want| {
+        worker.apply(db.exchange(&[&Exchange { want, ..worker.exchange() }]).unwrap().remove(0));
+    };
+    workers.iter_mut().for_each(|it| talk(it, 0));
+    // Each of Ann's campaigns keeps a core. Bob's waits, and has had more time.
+    let campaigns = [(2, "bob", 0), (0, "ann", 1), (1, "ann", 1)].map(|(nth, owner, want)| {
+        let (name, worker) = (nth.to_string(), &mut workers[nth]);
+        let (build, packed) = fake::build(&name);
+        db.store_build(owner, &build, &packed[..]).unwrap();
+        let id = db.submit(owner, &fake::submission(&name, "0..1000000")).unwrap().id;
+        worker.seed_time = if owner == "bob" { hour } else { Duration::from_millis(1) };
+        talk(worker, 1);
+        (id, build, nth, want)
+    });
+    for &(_, _, nth, want) in &campaigns {
+        workers[nth].work(u64::MAX);
+        talk(&mut workers[nth], want);
+    }
+    let anns = &campaigns[1..];
+    let orders = anns.iter().zip(&workers[2..]).map(|((_, build, ..), worker)| {
+        let id = digest(worker.exchange().key.0.as_bytes());
+        let worker = Worker { id, cores: 1, ..Worker::default() };
+        let mut snapshot = db.pool.read(Scheduler::read).unwrap();
+        snapshot.choose(&worker, std::slice::from_ref(build), &mut Vec::new()).unwrap()
+    });
+    for order in Vec::from_iter(orders) {
+        db.grant(&[order.campaign], &[&order], [0; 2]).unwrap();
+    }
+    let held: u64 = anns.iter().map(|it| db.status(it.0).unwrap().leases as u64).sum();
+    assert!(held <= 3, "one user holds every core");
+}
