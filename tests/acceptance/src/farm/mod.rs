@@ -9,7 +9,8 @@ mod checks;
 mod figures;
 mod forgery;
 mod history;
-mod http;
+#[expect(missing_docs, reason = "it is public only so that tests can relay calls")]
+pub mod http;
 mod local;
 mod proxy;
 #[expect(missing_docs, reason = "it is public only so that tests can follow a record")]

@@ -5,6 +5,7 @@ mod database;
 mod faults;
 mod large;
 mod postgres;
+mod slow;
 
 use crate::support::*;
 

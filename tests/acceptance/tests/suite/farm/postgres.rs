@@ -10,8 +10,8 @@ use std::os::unix::fs::FileExt;
 const JUDGE: &str = "farm-audit judge --lease-life=8";
 /// Users check these again and again, so that one local hunt speaks for all their campaigns.
 const SEEDS: &str = "--seeds=0..1500";
-const COORDINATORS: [&str; 2] = ["7700", "7701"];
-const WORKERS: [&str; 3] = ["east", "west", "north"];
+pub const COORDINATORS: [&str; 2] = ["7700", "7701"];
+pub const WORKERS: [&str; 3] = ["east", "west", "north"];
 /// Each has its own two ports on the proxy, so that the firewall can tell them apart.
 const CALLERS: [(&str, u16); 4] =
     [("users", 7710), ("east", 7720), ("west", 7730), ("north", 7740)];
@@ -21,15 +21,15 @@ fn ports(caller: &str) -> [u16; 2] {
     [first, first + 1]
 }
 
-fn urls(caller: &str) -> String {
+pub fn urls(caller: &str) -> String {
     ports(caller).map(|port| format!("http://127.0.0.1:{port}")).join(",")
 }
 
-struct Farm<'a> {
-    t: &'a Case,
+pub struct Farm<'a> {
+    pub t: &'a Case,
     /// Those of the admin and of the workers.
     tokens: [String; 2],
-    processes: BTreeMap<&'static str, Process>,
+    pub processes: BTreeMap<&'static str, Process>,
 }
 
 impl<'a> Farm<'a> {
@@ -60,12 +60,12 @@ impl<'a> Farm<'a> {
         farm
     }
 
-    fn serve(&mut self, port: &'static str) {
+    pub fn serve(&mut self, port: &'static str) {
         let words = format!("farm serve --listen=127.0.0.1:{port} --database={URL} --lease-life=8");
         self.processes.insert(port, self.t.start_reprise(PASSWORD, words));
     }
 
-    fn work(&mut self, name: &'static str) {
+    pub fn work(&mut self, name: &'static str) {
         let words = format!(
             "farm work --farm={} -j1 --state={name} --name={name} --machine={name}",
             urls(name)
@@ -77,7 +77,7 @@ impl<'a> Farm<'a> {
     }
 
     /// Drops a worker's requests if `end` is `dport`, and only the answers to them if it is `sport`.
-    fn cut(&self, name: &str, end: &str) {
+    pub fn cut(&self, name: &str, end: &str) {
         let [one, other] = ports(name);
         firewall(self.t, &format!("tcp {end} {{{one}, {other}}} drop;"));
     }
@@ -121,7 +121,7 @@ impl<'a> Farm<'a> {
     }
 
     /// Waits until each of these workers, or else any worker, has had new failures acknowledged.
-    fn await_progress(&self, names: &[&str]) {
+    pub fn await_progress(&self, names: &[&str]) {
         self.await_failures(now(), |heard| {
             !heard.is_empty() && names.iter().all(|&it| heard.contains_key(it))
         });
@@ -201,7 +201,7 @@ impl<'a> Farm<'a> {
 }
 
 /// After the faults, the farm must recover, and must have kept every promise throughout.
-fn survives(faults: impl FnOnce(&mut Farm, [&Member; 3])) {
+pub fn survives(faults: impl FnOnce(&mut Farm, [&Member; 3])) {
     isolated(|t| {
         t.build_path(Build::Testbed);
         let members = Member::start_all(t);
@@ -214,7 +214,8 @@ fn survives(faults: impl FnOnce(&mut Farm, [&Member; 3])) {
         farm.await_progress(&WORKERS);
         farm.finish();
         let (status, verdicts) = farm.judge();
-        assert_eq!(status, 0, "{verdicts}");
+        eprintln!("{verdicts}");
+        assert_eq!(status, 0, "the judge's exit status");
     });
 }
 

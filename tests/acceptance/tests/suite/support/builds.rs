@@ -21,6 +21,8 @@ pub enum Build {
     ChainkvLeak,
     /// Its seeds are quick, and often fail.
     Testbed,
+    /// The testbed, with settings that say which seeds fail, how, and on which core.
+    Dice,
 }
 
 /// In seconds. It only ends a compiler that is stuck.
@@ -35,7 +37,7 @@ impl Build {
         let lease = "chainkv/core/src/protocol/lease.rs";
         let unsynced = (SYNC, "Ok(())\n".into());
         match self {
-            Build::Clean | Build::Chainkv | Build::Testbed => ("", vec![]),
+            Build::Clean | Build::Chainkv | Build::Testbed | Build::Dice => ("", vec![]),
             Build::Common => (node, vec![unsynced]),
             Build::Two => (node, vec![unsynced, (owner, format!("{owner} + self.boots / 9"))]),
             Build::HalfFixed => {
@@ -159,6 +161,10 @@ impl Case {
                 Build::Testbed => {
                     "--package=reprise-testbed --patch=reprise/cli/tests/patches/late-copy.patch"
                         .into()
+                }
+                Build::Dice => {
+                    let patch = "tests/acceptance/tests/suite/farm/slow/dice.patch";
+                    format!("--package=reprise-testbed --patch={patch}")
                 }
                 _ if build.edits().1.is_empty() => String::new(),
                 _ => format!("--patch={}", self.patch(build)),

@@ -7,9 +7,15 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-/// Compiling is what these test, so no fixture can do it for them. No promise bounds its time.
-const TESTS_THAT_COMPILE: [&str; 4] =
-    ["::builds::", "zoo_finds_a_planted_bug", "the_readmes_example", "a_copy_of_the_state"];
+/// These test compiling, or need builds that CI should not pay for. No promise bounds a compiler's time.
+const TESTS_THAT_COMPILE: [&str; 6] = [
+    "::builds::",
+    "zoo_finds_a_planted_bug",
+    "the_readmes_example",
+    "a_copy_of_the_state",
+    "farm::slow::durability",
+    "farm::slow::service",
+];
 
 /// Runs the test again as root in new namespaces, so that it may use any port, mount disks and
 /// set firewall rules, and so that nothing outlives it. A failed test's directory is kept.

@@ -90,19 +90,28 @@ impl<'a> Ext4Disk<'a> {
     }
 
     pub fn lose_power(&self) {
+        self.lose_power_and(|| ());
+    }
+
+    /// `kill` is to end the disk's users, which are still running when it fails.
+    pub fn lose_power_and(&self, kill: impl FnOnce()) {
         let unsynced = format!("{}/unsynced", self.1);
         fs::write(&unsynced, "lost").unwrap();
-        self.lose_power_under(None);
+        self.remount_unflushed(kill);
         assert_eq!(fs::read(&unsynced).unwrap_or_default(), b"", "the power cut lost nothing");
         let _ = fs::remove_file(unsynced);
     }
 
     /// The same while a process is using it, which dies of that.
     pub fn lose_power_under(&self, process: Option<Process>) {
+        self.remount_unflushed(|| drop(process));
+    }
+
+    fn remount_unflushed(&self, kill: impl FnOnce()) {
         let (t, path) = (self.0, &self.1);
         // Without `-f`, this shuts the file system down and flushes nothing. ext4 obeys it too.
         t.run(format!("xfs_io -x -c shutdown {path}"));
-        drop(process);
+        kill();
         // The threads of a killed process hold their files for a little longer.
         wait_until("the disk to be free", 30, || t.start(format!("umount {path}")).wait() == 0);
         t.run(format!("mount -o loop {path}.image {path}"));
