@@ -254,5 +254,5 @@ fn known_issue_a_loan_is_known_only_to_the_coordinator_that_opened_it() {
     opener.open_loan(&terms).unwrap();
     let ask = |client: Client| client.with_token(&terms.key).about_loan(&LoanRequest::Want(0));
     assert!(ask(opener).is_ok());
-    ask(client).unwrap();
+    ask(client.apart()).unwrap();
 }

@@ -75,21 +75,24 @@ fn known_issue_two_coordinators_can_each_give_a_user_the_last_core_of_three_quar
     };
     workers.iter_mut().for_each(|it| talk(it, 0));
     // Each of Ann's campaigns keeps a core. Bob's waits, and has had more time.
-    let campaigns = [(2, "bob", 0), (0, "ann", 1), (1, "ann", 1)].map(|(nth, owner, want)| {
+    let campaigns = [(2, "bob"), (0, "ann"), (1, "ann")].map(|(nth, owner)| {
         let (name, worker) = (nth.to_string(), &mut workers[nth]);
         let (build, packed) = fake::build(&name);
         db.store_build(owner, &build, &packed[..]).unwrap();
         let id = db.submit(owner, &fake::submission(&name, "0..1000000")).unwrap().id;
         worker.seed_time = if owner == "bob" { hour } else { Duration::from_millis(1) };
         talk(worker, 1);
-        (id, build, nth, want)
+        (id, build)
     });
-    for &(_, _, nth, want) in &campaigns {
-        workers[nth].work(u64::MAX);
-        talk(&mut workers[nth], want);
+    for worker in &mut workers {
+        worker.work(u64::MAX);
+        talk(worker, 0);
     }
+    // Spot checks would go first.
+    database.execute("DELETE FROM jobs");
+    workers[..2].iter_mut().for_each(|it| talk(it, 1));
     let anns = &campaigns[1..];
-    let orders = anns.iter().zip(&workers[2..]).map(|((_, build, ..), worker)| {
+    let orders = anns.iter().zip(&workers[2..]).map(|((_, build), worker)| {
         let id = digest(worker.exchange().key.0.as_bytes());
         let worker = Worker { id, cores: 1, ..Worker::default() };
         let mut snapshot = db.pool.read(Scheduler::read).unwrap();
