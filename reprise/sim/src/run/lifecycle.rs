@@ -308,10 +308,6 @@ impl Simulation<'_, '_> {
     pub(super) fn damage(&mut self, fault: usize, node: NodeId, cause: u64) {
         let rot = self.world.faults[fault].fault.action == Action::BitRot;
         let stray_write = self.world.machine(node).stray_write.take_if(|_| !rot);
-        if self.world.is_replaced(node) {
-            // It struck before the spare did, and the budget knows only nodes.
-            return;
-        }
         if self.fault_budget(node, DamageKind::Corruption) == Survival::Nothing {
             return self.world.withhold(fault, node);
         }
@@ -332,6 +328,10 @@ impl Simulation<'_, '_> {
 
     /// What the system would claim to survive if this damage were added.
     pub(super) fn fault_budget(&self, node: NodeId, kind: DamageKind) -> Survival {
+        if node.0 >= self.world.node_count {
+            // It claims nothing of the operator's machine, or of one that was replaced.
+            return Survival::Nothing;
+        }
         let damage = Damage { node, kind, at: self.world.plan_time(self.world.now) };
         self.checks.survives(&self.world, &[&self.world.damage[..], &[damage]].concat())
     }
