@@ -316,6 +316,9 @@ impl CatchUp {
             let matched = merge(io, store, after, entries);
             store.commit(committed.min(matched));
             matched.max(source.matched)
+        } else if after.index < store.committed() {
+            // A late copy of what has been trimmed since.
+            source.matched
         } else {
             sometimes!(io.host, "copy.chunk_does_not_fit");
             0
