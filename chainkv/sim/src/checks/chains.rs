@@ -313,11 +313,12 @@ impl Chains {
 
     fn superseded(&mut self, node: NodeId) {
         let is_last_copy = self.intact().all(|intact| intact == node);
+        let is_member = self.members().iter().any(|&it| it.node == node && self.is_running(it));
         let machine = &mut self.machines[node.index()];
         // A blank disk goes wherever an operator recovers, unless it is helping to start
         // the new lineage. It has synced no START, so no write has depended on it yet.
         let is_adrift = matches!(self.recovery, Recovery::Serving | Recovery::Interrupted)
-            || (self.recovery == Recovery::Started && !machine.has_followed);
+            || (self.recovery == Recovery::Started && !(is_member && machine.has_followed));
         let may_leave = machine.may_be_blank && is_adrift && !is_last_copy;
         // During first boot there is nothing to lose, nor on a blank disk until a client has written.
         let is_empty =

@@ -8,7 +8,7 @@ use super::efficiency::PROPERTY;
 use super::excuses::{faults_since, is_disturbed};
 use chainkv_core::{Message, NODES};
 use reprise::plan::{Action, Throttle, Violation};
-use reprise::{Inspector, NodeId, Span};
+use reprise::{FiredFault, Inspector, NodeId, Span};
 use rustc_hash::FxHashMap;
 
 /// In a second. Even a hurried tick comes only sixteen times.
@@ -59,14 +59,17 @@ impl Storms {
         let (since, copies) =
             self.on_their_way.entry((from, to, beginning)).or_insert((world.now(), 0));
         *copies += 1;
-        let only_queues =
-            |it: &Action| matches!(it, Action::Throttle(Throttle { queue_bytes: None, .. }));
+        // When a throttle ends, the retries that it held back all arrive at once, and each is answered.
+        let only_queues = |it: &FiredFault<'_>| {
+            matches!(it.action, Action::Throttle(Throttle { queue_bytes: None, .. }))
+                && !(*since..=world.now()).contains(&it.until)
+        };
         let kind = Message::kind(bytes).map_or("message", |kind| Message::KINDS[kind]);
         // A probe is meant to fill its link.
         if *copies <= COPIES_MAX
             || kind == "link_probe"
             || ![from, to].iter().all(|&node| chains.has_run_since(node, *since))
-            || !faults_since(world, *since).iter().all(|it| only_queues(it.action))
+            || !faults_since(world, *since).iter().all(only_queues)
         {
             return Ok(());
         }

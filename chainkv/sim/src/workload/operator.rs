@@ -171,6 +171,9 @@ impl Operator {
             self.hang_up(clients);
         } else {
             self.force(clients, chains, conn);
+            if clients.now() >= self.calm_at {
+                self.end_wait(clients, chains, at);
+            }
         }
         Ok(())
     }
