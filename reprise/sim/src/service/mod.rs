@@ -18,7 +18,7 @@ use crate::{AVAILABILITY, Operation, Service};
 use causes::Cause;
 use lapses::{Demand, Lapse};
 use phases::Phase;
-use reprise_plan::{Action, Fault, LuckChange, Plan, Seed, Span, Target, Violation, Window};
+use reprise_plan::{Action, Fault, FaultKind, LuckChange, Plan, Seed, Span, Target, Violation, Window};
 use std::collections::BTreeSet;
 
 /// The first has the run's own luck.
@@ -202,7 +202,12 @@ impl Case<'_> {
                 })
         };
         let cause = *causes.iter().find(|it| is_needed(it)).expect("an episode has faults");
-        match self.phase.shortage.filter(|_| cause > Cause::ErraticNode) {
+        // Where every link is narrow, most faults look alike to the system. No other shortage hides a cause.
+        let hides = |&shortage: &FaultKind| {
+            cause == Cause::Failure
+                || (shortage == FaultKind::Throttle && cause > Cause::ErraticNode)
+        };
+        match self.phase.shortage.filter(hides) {
             Some(shortage) => format!("a failure, with {shortage} everywhere"),
             None => cause.words().into(),
         }
