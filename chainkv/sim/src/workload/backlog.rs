@@ -3,8 +3,12 @@
 //! A burst may be logged in a moment, and take minutes to apply on slow machines. Applying it is
 //! progress. But once it has applied a write too late, the store knows that it is overloaded, so
 //! writes that it logs after that are no excuse for keeping clients waiting.
+//!
+//! Commands also wait in their connections, which then take turns long after the load has stopped. A
+//! newcomer may have to wait for one round. So each client's first turn is progress, but not its second.
 
 use reprise::Span;
+use std::collections::BTreeSet;
 
 pub struct Backlog {
     calm_at: Span,
@@ -13,12 +17,22 @@ pub struct Backlog {
     late_since: Option<Span>,
     /// The last entry that counted.
     index: u64,
+    /// The clients that have been served since the calm, each with whether that was a read.
+    served: BTreeSet<(u32, bool)>,
     pub(super) progress_at: Option<Span>,
 }
 
 impl Backlog {
     pub(super) fn new(calm_at: Span, timeout: Span) -> Backlog {
-        Backlog { calm_at, timeout, late_since: None, index: 0, progress_at: None }
+        let served = BTreeSet::new();
+        Backlog { calm_at, timeout, late_since: None, index: 0, served, progress_at: None }
+    }
+
+    /// A client's command, which it sent at `sent_at`, has succeeded.
+    pub(super) fn answered(&mut self, client: u32, is_read: bool, sent_at: Span, now: Span) {
+        if (sent_at..now).contains(&self.calm_at) && self.served.insert((client, is_read)) {
+            self.progress_at = Some(now);
+        }
     }
 
     /// Some node is the first to apply a request that its gateway sent at `sent_at`, as the
