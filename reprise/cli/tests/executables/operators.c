@@ -7,6 +7,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/random.h>
+#include <time.h>
 #include <unistd.h>
 
 static int is(const char *bug) { return getenv("BUG") && !strcmp(getenv("BUG"), bug); }
@@ -34,6 +35,10 @@ static void serve(struct sockaddr_in *address) {
     setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
     if (bind(listener, (struct sockaddr *)address, sizeof *address) || listen(listener, 8)) exit(1);
     sync();
+    // Simulated time begins with the year 2025.
+    int is_emptied = time(0) > 1735689602 && access("value", F_OK);
+    for (int orders = 0; is_emptied && (is("emptied_never_serves") || (is("emptied_awaits_order") && !orders)); orders++)
+        send(accept(listener, 0, 0), "accepted", 8, MSG_NOSIGNAL);
     for (;;) {
         printf("history: 1 read k\n");
         unsigned long old = load("value"), value;

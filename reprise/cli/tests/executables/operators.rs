@@ -122,3 +122,24 @@ fn final_commands_wait_for_the_operator() {
     let connect = "[[finally]]\nprogram = 'bash'\nargs = ['-c', 'exec 3<>/dev/tcp/10.0.0.1/5000']";
     replay_step("{ wait = '12s' }", connect, 0);
 }
+
+#[test]
+fn a_system_that_loses_a_disk_after_a_recovery_may_wait_for_one_more() {
+    let replay = |bug, steps: &[Value], status| {
+        let order = "{ beside = { program = './store', args = ['backup', '{address}'] } }";
+        let step = format!("\n[[operator]]\nname = 'recover'\nstages = ['accept_loss', {order}]");
+        let workdir = workdir(bug, &step, "duration = '4s'\nonly_faults = []");
+        let limits = "damaged_disks = 1\nrecover_within = '30s'";
+        workdir.write("reprise.toml", &format!("{limits}\n{}", workdir.read("reprise.toml")));
+        let mut plan = run(&workdir, 0, "plan 1");
+        let wipe = json!({ "at": "3s", "lasts": "1ms", "target": "all", "do": "wipe" });
+        (plan["faults"], plan["forbidden_faults"]) = (json!([steps, &[wipe]].concat()), json!([]));
+        workdir.write("plan.json", &plan.to_string());
+        run(&workdir, status, "replay plan.json --properties liveness");
+    };
+    let step =
+        [json!({ "at": "1s", "lasts": "1s", "target": "all", "do": { "operator": "recover" } })];
+    replay("emptied_awaits_order", &step, 0);
+    replay("emptied_awaits_order", &[], 1);
+    replay("emptied_never_serves", &step, 1);
+}

@@ -6,6 +6,9 @@ use crate::loaded::loaded;
 use reprise::{BegunStep, FiredFault, Inspector, Span, Violation};
 use reprise_plan::{Action, Catalog};
 
+/// The calm may become this long for a recovery that is repeated, whatever `recover_within` says.
+pub const REPEAT_WITHIN: Span = Span::secs(240);
+
 /// Whether the run must go on for the last step, or for a node that is stopping. Final commands are
 /// owed a system that has been left alone since `settled_by`, since they may try only once.
 pub fn need_time(world: &dyn Inspector, settled_by: Span) -> bool {

@@ -27,9 +27,12 @@ impl Programs {
             }
             !description.trial.has_final_calls && self.check_all_was_tested(world).is_err()
         };
+        let awaits_step = reprise::System::awaits_recovery(self, world);
+        let for_step = if awaits_step { steps::REPEAT_WITHIN } else { Span::ZERO };
         // No amount of time mends a wrong answer.
-        (may_pass && self.check_histories(world).is_ok())
-            .then(|| self.liveness.lengthen(world.now(), description.recover_within))?
+        (may_pass && self.check_histories(world).is_ok()).then(|| {
+            self.liveness.lengthen(world.now(), description.recover_within.max(for_step))
+        })?
     }
 
     pub(super) fn time_for_test_commands(&mut self, world: &dyn Inspector) -> Option<Span> {

@@ -231,6 +231,10 @@ impl System for Programs {
         self.readiness.is_ready()
     }
 
+    fn awaits_recovery(&self, world: &dyn Inspector) -> bool {
+        !self.is_live && crate::runbook::may_need_another_recovery(world)
+    }
+
     fn lengthen_calm(&mut self, world: &dyn Inspector) -> Option<Span> {
         let is_ending = self.pending.borrow().final_phase.is_some();
         let for_clients = if is_ending {
@@ -427,9 +431,6 @@ impl Programs {
 
     fn check_liveness(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
         steps::check_finished(world)?;
-        if crate::runbook::may_need_another_recovery(world) {
-            return Ok(());
-        }
         if self.is_live || self.is_held_back {
             return Ok(());
         }

@@ -108,6 +108,12 @@ pub trait System: Sized {
         None
     }
 
+    /// Asked whenever the calm has been lengthened: whether the system may rightly be waiting for the last
+    /// step that was allowed to lose data. The operator then repeats that, once.
+    fn awaits_recovery(&self, _world: &dyn Inspector) -> bool {
+        false
+    }
+
     /// Asked each time that the liveness deadline comes: by how much to lengthen the calm, for a
     /// system that may only be slow and has no measure of its progress. It must stop asking in the
     /// end. The plan's load does not go on meanwhile.

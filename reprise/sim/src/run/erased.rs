@@ -24,6 +24,9 @@ pub(crate) trait Checks {
     fn survives(&self, world: &dyn Inspector, damage: &[Damage]) -> Survival;
     fn is_ready(&self) -> bool;
     fn last_progress(&self) -> Option<Span>;
+    fn awaits_recovery(&self, _: &dyn Inspector) -> bool {
+        false
+    }
     fn lengthen_calm(&mut self, world: &dyn Inspector) -> Option<Span>;
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation>;
 }
@@ -71,6 +74,10 @@ impl<S: System> Checks for S {
 
     fn lengthen_calm(&mut self, world: &dyn Inspector) -> Option<Span> {
         System::lengthen_calm(self, world)
+    }
+
+    fn awaits_recovery(&self, world: &dyn Inspector) -> bool {
+        System::awaits_recovery(self, world)
     }
 
     fn last_progress(&self) -> Option<Span> {

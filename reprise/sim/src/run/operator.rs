@@ -31,6 +31,10 @@ pub(crate) struct Operator {
     /// The kills that wait for a tool to start on a node.
     pub awaited_calls: Vec<(NodeId, AwaitedCall)>,
     pub losses: Vec<AllowedLoss>,
+    /// The fault and the target of the last step that allowed one.
+    recovery: Option<(usize, NodeId)>,
+    /// Whether that step is to be done once more, in the calm.
+    is_called_back: bool,
     pub begun: Vec<BegunStep>,
 }
 
@@ -71,6 +75,8 @@ impl Operator {
             was_tool_killed: false,
             awaited_calls: Vec::new(),
             losses,
+            recovery: None,
+            is_called_back: false,
             begun: Vec::new(),
         }
     }
@@ -86,6 +92,15 @@ impl<'a> World<'a> {
             self.schedule(self.now, Due::Operate);
         }
         self.operator.waiting.push_back((fault, node));
+    }
+
+    pub fn call_operator_back(&mut self) {
+        if let Some((fault, node)) = self.operator.recovery
+            && self.operator.waiting.is_empty()
+            && !std::mem::replace(&mut self.operator.is_called_back, true)
+        {
+            self.call_operator(fault, node);
+        }
     }
 
     /// The step that a fault names, and its arguments.
@@ -165,7 +180,8 @@ impl Simulation<'_, '_> {
         let (step, _) = world.step_of(fault);
         let since =
             step.goes_back_to.map(|it| world.operator.saved.get(it).map(|(began, ..)| *began));
-        if now >= world.calm_at || world.is_quiet() || since == Some(None) {
+        let is_fault = !world.operator.is_called_back;
+        if (is_fault && (now >= world.calm_at || world.is_quiet())) || since == Some(None) {
             self.world.withhold(fault, node);
             return None;
         }
@@ -174,7 +190,8 @@ impl Simulation<'_, '_> {
             from: world.plan_time(now),
             until: None,
         });
-        let (own, deadline) = (world.operator.machine, Some(world.fault_end(fault, now)));
+        let (own, deadline) =
+            (world.operator.machine, is_fault.then(|| world.fault_end(fault, now)));
         self.world.operator.losses.extend(loss);
         self.world.give_new_disk(own);
         self.world.machine(own).is_held_down = true;
@@ -255,7 +272,9 @@ impl Simulation<'_, '_> {
         world.recorder.note(|| Effect::FaultEnded(work.fault));
         world.nodes().for_each(|node| world.let_start(node));
         let now = world.plan_time(world.now);
-        world.operator.losses.iter_mut().for_each(|loss| _ = loss.until.get_or_insert(now));
+        for loss in world.operator.losses.iter_mut().filter(|it| it.until.is_none()) {
+            (loss.until, world.operator.recovery) = (Some(now), Some((work.fault, work.node)));
+        }
         let latest = world.operator.latest();
         (latest.ended, latest.has_succeeded) = (Some(now), has_succeeded);
         if has_succeeded {

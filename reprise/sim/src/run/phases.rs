@@ -53,6 +53,9 @@ impl Simulation<'_, '_> {
         self.world.recorder.describe(|event| event.detail = format!("{more} more"));
         self.world.recorder.overtime.calm += more.as_micros();
         self.world.schedule(self.world.now + more.as_micros(), Due::End);
+        if self.checks.awaits_recovery(&self.world) {
+            self.world.call_operator_back();
+        }
         true
     }
 }

@@ -18,7 +18,9 @@ use crate::{AVAILABILITY, Operation, Service};
 use causes::Cause;
 use lapses::{Demand, Lapse};
 use phases::Phase;
-use reprise_plan::{Action, Fault, FaultKind, LuckChange, Plan, Seed, Span, Target, Violation, Window};
+use reprise_plan::{
+    Action, Fault, FaultKind, LuckChange, Plan, Seed, Span, Target, Violation, Window,
+};
 use std::collections::BTreeSet;
 
 /// The first has the run's own luck.
