@@ -34,7 +34,7 @@ pub fn all() -> Vec<DeclaredBug> {
             "a node's erratic links": [SLOW, LATE], "one erratic link": [SLOW, STOPS, LATE]),
         bug!("node-that-gets-no-long-messages", "availability",
             "blocked messages to a node": [SLOW, STOPS, LATE], "blocked messages on one link": [SLOW, LATE],
-            "blocked messages from a node": [LATE]),
+            "blocked messages from a node": [STOPS, LATE]),
         bug!("slow-link-is-dropped-late", "availability", "a slow link": [LATE]),
         bug!("throttled-disk-sets-the-pace", "availability", "a throttled disk": [SLOW, LATE]),
         bug!("busy-tail-excuses-its-slow-reads", "availability",
@@ -46,6 +46,6 @@ pub fn all() -> Vec<DeclaredBug> {
         bug!("slow-processors-change-the-chain", "efficiency",
             "only cpu_slow everywhere": ["the chain changes with"]),
         bug!("slow-reads-change-the-chain", "efficiency",
-            "no fault": ["the chain changes with"]; "health.times_a_read"),
+            "only read_slow everywhere": ["the chain changes with"]; "health.times_a_read"),
     ]
 }

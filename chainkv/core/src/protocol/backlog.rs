@@ -93,7 +93,7 @@ impl Submissions {
         let is_held = |queued: &Submission| {
             let gateway = |entry| lane(entry).map(|(node, _)| node);
             let mut unapplied = store.log.unapplied_after(store.applied().index);
-            (is_wary || queued.deadline + TICK < now + took)
+            (is_wary || queued.deadline < now + took)
                 && unapplied.any(|logged| gateway(logged) == gateway(&queued.entry))
         };
         let ready =

@@ -21,6 +21,9 @@ const SETTLING: Span = Span::secs(5);
 /// On slow disks it also needs the syncs of a chain change, and of a write or two.
 const SETTLING_SYNCS: u64 = 20;
 
+/// A plan whose reads all take this long has a shortage, though it has no fault.
+const SLOW_READ: Span = Span::millis(50);
+
 pub struct Churn {
     settling: Span,
     heartbeat_life: Span,
@@ -93,7 +96,10 @@ impl Churn {
 
 /// A chain has started after first boot. A shortage on all nodes alike is no cause, since no other
 /// chain would do better.
-pub fn check_has_cause(View { world, chains, .. }: &View<'_>) -> Result<(), Violation> {
+pub fn check_has_cause(
+    View { world, chains, .. }: &View<'_>,
+    read_latency: Span,
+) -> Result<(), Violation> {
     let is_everywhere =
         |it: &FiredFault<'_>| it.nodes.len() == NODES && [0, NODES].contains(&it.far_side.len());
     let is_shortage = |action: &Action| match action.kind() {
@@ -102,6 +108,7 @@ pub fn check_has_cause(View { world, chains, .. }: &View<'_>) -> Result<(), Viol
     };
     let cause = match &faults_since(*world, Span::ZERO)[..] {
         _ if chains.has_had_planned_stop => return Ok(()),
+        [] if read_latency >= SLOW_READ => format!("only {ReadSlow} everywhere"),
         [] => "no fault".into(),
         [only] if is_everywhere(only) && is_shortage(only.action) => {
             format!("only {} everywhere", only.action.kind())

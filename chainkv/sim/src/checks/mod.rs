@@ -109,6 +109,7 @@ pub struct Checks {
     storms: Storms,
     has_low_latency: bool,
     fits_timeouts: bool,
+    read_latency: Span,
     /// When a node last accepted an order to recover, unless all five have served in one chain since.
     ordered_at: Option<Span>,
     /// Whether any write has succeeded, so that first boot is over.
@@ -202,6 +203,7 @@ impl Checks {
             storms: Storms::default(),
             has_low_latency: has_low_latency(setup, &config.settings),
             fits_timeouts: excuses::fits_timeouts(setup, &config.settings),
+            read_latency: Span::micros(setup.settings["read_latency_us"]),
             ordered_at: None,
             has_served: false,
             backup: (setup.settings["backup"] == 1).then(|| config.clone()),
@@ -353,7 +355,8 @@ impl Checks {
             CheckEvent::ChainStarted(ref chain) => {
                 self.durability.audit_all(context, Occasion::NewChain)?;
                 if self.fits_timeouts && self.ordered_at.is_none() && self.has_served {
-                    self.defer(world, churn::check_has_cause(view!(self, world, record)));
+                    let view = view!(self, world, record);
+                    self.defer(world, churn::check_has_cause(view, self.read_latency));
                 }
                 if self.has_time_limits() && self.has_served {
                     let verdict = self.churn.chain_started(view!(self, world, record), chain);

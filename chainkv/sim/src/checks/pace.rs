@@ -42,9 +42,10 @@ impl Pace {
         }
     }
 
-    /// Whether there is time for a write that reads nothing.
+    /// Whether there is time for a write that reads nothing. It waits for the slowest member, where a sync
+    /// is mostly under way already.
     pub fn fits_write(&self) -> bool {
-        self.network * HOPS + self.sync <= self.timeout
+        self.network * HOPS + self.sync * 2 <= self.timeout
     }
 
     /// Whether there is time to read so many keys from the disk, where values may be so long.

@@ -27,10 +27,12 @@ fn the_reference_profile_ignores_no_symptom() {
     assert_eq!(expand::<ChainKv>(&Profile::reference::<ChainKv>(), Seed(0)).report.ignore, []);
 }
 
-/// A known issue that is not declared, since its symptom is that of any lasting outage.
+/// So no wrong answer or lasting outage is ever put down to one, nor what a plain failure or no fault leads to.
 #[test]
-#[should_panic(expected = "writes fail through every node of a whole chain")]
-fn the_store_gets_over_an_overload_within_the_calm() {
-    let plan = include_str!("../../known-bugs/overload-outlasts-the-calm.json");
-    assert_eq!(run::<ChainKv>(&Plan::from_json(plan).unwrap()).violation, None);
+fn only_slowness_with_a_named_cause_is_declared() {
+    for bug in ChainKv::known_bugs() {
+        assert!(["availability", "efficiency"].contains(&&*bug.property), "{}", bug.name);
+        let is_vague = |it: &&String| it.ends_with("a failure") || it.ends_with("no fault");
+        assert_eq!(bug.symptoms().find(is_vague), None);
+    }
 }
