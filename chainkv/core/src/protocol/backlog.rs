@@ -27,8 +27,8 @@ pub(super) struct Submissions {
     logged: VecDeque<(u64, Instant)>,
     /// How long the last such entry took to be applied.
     last_took: Span,
-    /// How many entries have been applied since one outlasted the timeout, if any has.
-    applied_since_overload: Option<u64>,
+    /// How many entries have been applied since one outlasted the timeout, or the chain began.
+    applied_in_time: u64,
 }
 
 struct Submission {
@@ -78,10 +78,9 @@ impl Submissions {
         self.waiting.insert(place, new);
     }
 
-    /// Takes the request to append next to `store`'s log, whose chain began at index `start`. Those
-    /// that are passed over keep their places, so a lane whose request is too late has its turn with
-    /// its next one.
-    pub(super) fn pop(&mut self, store: &Store, start: u64, now: Instant) -> Option<Entry> {
+    /// Takes the request to append next to `store`'s log. Those that are passed over keep their places,
+    /// so a lane whose request is too late has its turn with its next one.
+    pub(super) fn pop(&mut self, store: &Store, now: Instant) -> Option<Entry> {
         // A gateway gives up at its first tick after the deadline.
         let is_awaited = |queued: &Submission| now < queued.deadline + TICK;
         self.waiting.retain(|it| is_awaited(it) || (it.is_urgent && now < it.deadline + NEXT_TRY));
@@ -89,7 +88,7 @@ impl Submissions {
         let took = oldest.max(self.last_took);
         // A timeout frees a lane however slow the chain is, so requests that are bound to be too
         // late could fill the log. One from each gateway is enough to learn when the chain recovers.
-        let is_wary = self.is_wary(store, start, took);
+        let is_wary = self.is_wary(store, took);
         let is_held = |queued: &Submission| {
             let gateway = |entry| lane(entry).map(|(node, _)| node);
             let mut unapplied = store.log.unapplied_after(store.applied().index);
@@ -129,22 +128,20 @@ impl Submissions {
         is_last && took > timeout / 4 && may_wait && is_late
     }
 
-    /// Whether `took` may say too little about the next entry. A new head has not timed what it
-    /// inherited. And one quick entry proves little after an overload, so then the unapplied entries
-    /// may only double in each round.
-    fn is_wary(&mut self, store: &Store, start: u64, took: Span) -> bool {
+    /// Whether `took` may say too little about the next entry. One quick entry proves little in a new
+    /// chain or after an overload, so the unapplied entries may only double in each round.
+    fn is_wary(&mut self, store: &Store, took: Span) -> bool {
         if took > Span::millis(store.config.settings.request_timeout_ms) + TICK {
-            self.applied_since_overload = Some(0);
+            self.applied_in_time = 0;
         }
-        let (applied, last) = (store.applied().index, store.log.last().index);
-        applied + 1 < start || self.applied_since_overload.is_some_and(|it| last - applied >= it)
+        store.log.last().index - store.applied().index >= self.applied_in_time
     }
 
     /// Notes that everything up to `index` has been applied.
     pub(super) fn applied(&mut self, index: u64, now: impl FnOnce() -> Instant) {
         let applied = core::iter::from_fn(|| self.logged.pop_front_if(|it| it.0 <= index));
-        if let Some(((_, logged_at), count)) = applied.zip(1..).last() {
-            self.applied_since_overload = self.applied_since_overload.map(|before| before + count);
+        if let Some(((_, logged_at), count)) = applied.zip(1u64..).last() {
+            self.applied_in_time += count;
             self.last_took = now().since(logged_at);
         }
     }
