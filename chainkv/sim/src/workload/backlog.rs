@@ -5,10 +5,13 @@
 //! writes that it logs after that are no excuse for keeping clients waiting.
 //!
 //! Commands also wait in their connections, which then take turns long after the load has stopped. A
-//! newcomer may have to wait for one round. So each client's first turn is progress, but not its second.
+//! newcomer may have to wait for one round. So each client's first few turns are progress, but no more.
 
 use reprise::Span;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+
+/// Each gateway has a round of its own, and some go faster than others by chance.
+const TURNS_MAX: u32 = 4;
 
 pub struct Backlog {
     calm_at: Span,
@@ -17,21 +20,23 @@ pub struct Backlog {
     late_since: Option<Span>,
     /// The last entry that counted.
     index: u64,
-    /// The clients that have been served since the calm, each with whether that was a read.
-    served: BTreeSet<(u32, bool)>,
+    /// By client, and whether they were reads: how many earlier commands have succeeded in the calm.
+    served: BTreeMap<(u32, bool), u32>,
     pub(super) progress_at: Option<Span>,
 }
 
 impl Backlog {
     pub(super) fn new(calm_at: Span, timeout: Span) -> Backlog {
-        let served = BTreeSet::new();
+        let served = BTreeMap::new();
         Backlog { calm_at, timeout, late_since: None, index: 0, served, progress_at: None }
     }
 
     /// A client's command, which it sent at `sent_at`, has succeeded.
     pub(super) fn answered(&mut self, client: u32, is_read: bool, sent_at: Span, now: Span) {
-        if (sent_at..now).contains(&self.calm_at) && self.served.insert((client, is_read)) {
-            self.progress_at = Some(now);
+        if (sent_at..now).contains(&self.calm_at) {
+            let turns = self.served.entry((client, is_read)).or_default();
+            *turns += 1;
+            self.progress_at = self.progress_at.max((*turns <= TURNS_MAX).then_some(now));
         }
     }
 

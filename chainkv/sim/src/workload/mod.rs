@@ -273,6 +273,7 @@ impl Workload {
                     if is_whole {
                         operator.hang_up(clients);
                     } else {
+                        operator.target_index.take_if(|_| connections.has_load(record));
                         operator.poll(clients, self.password);
                     }
                 }

@@ -49,9 +49,10 @@ pub struct Operator {
     pub(super) orders: u32,
     /// Whether all five nodes have reported one chain of five since faults stopped.
     saw_whole_chain: bool,
-    /// The log that there is to catch up with. Later entries are the checks' own, and have no end.
-    target_index: Option<u64>,
-    /// The furthest that each node has got: the index that it has applied, and how much it has
+    /// The log that there is to catch up with, once the load's last command has ended. Later entries
+    /// are the checks' own, and have no end.
+    pub(super) target_index: Option<u64>,
+    /// The furthest that each node has got: the entries that it holds and has applied, and how much it has
     /// received of a snapshot. A copy that keeps starting again gets no further, but one of another
     /// lineage is another copy.
     furthest: [BTreeMap<String, (u64, u64)>; NODES],
@@ -262,9 +263,10 @@ impl Operator {
                 lasts.collect::<Option<Vec<_>>>().and_then(|all| all.into_iter().max());
         }
         let node = &self.nodes[at];
-        let applied = node.number("applied_index:").zip(self.target_index).map(|(a, b)| a.min(b));
+        let index = |name| node.number(name).zip(self.target_index).map(|(a, b)| a.min(b));
+        let steps: Option<u64> = ["last_index:", "applied_index:"].map(index).into_iter().sum();
         let lineage = node.field("lineage:").unwrap_or_default();
-        if let Some(reached) = applied.zip(node.number("rebuild_bytes:"))
+        if let Some(reached) = steps.zip(node.number("rebuild_bytes:"))
             && reached > self.furthest[at].get(lineage).copied().unwrap_or_default()
         {
             self.furthest[at].insert(lineage.into(), reached);

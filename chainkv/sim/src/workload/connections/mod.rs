@@ -242,6 +242,15 @@ impl Connections {
         (answered < record.commands(conn).len()).then_some(conn)
     }
 
+    /// Whether a connection has been waiting for answers ever since before the calm.
+    pub fn has_load(&self, record: &Record) -> bool {
+        self.routes.values().filter_map(|route| route.conn).any(|conn| {
+            self.open[conn.0 as usize].as_ref().is_some_and(|it| {
+                it.began.0 < self.calm_at && it.answered < record.commands(conn).len()
+            })
+        })
+    }
+
     /// The connection to which the lane's next commands are to be added.
     pub fn connect(
         &mut self,
