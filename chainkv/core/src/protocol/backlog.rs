@@ -15,6 +15,9 @@ const NEXT_TRY: Span = Span::millis(1_250);
 /// How often others may take the place that is kept for such a try.
 const OVERTAKEN_MAX: u32 = 2;
 
+/// A new head knows of no earlier overload, so it logs only this many before it has timed any.
+const FIRST_ROUND: u64 = 32;
+
 /// At the head: requests that are waiting to be logged. A request can be dropped or replaced here,
 /// but once it is in the log it must be carried out, even if nobody waits for it any more.
 #[derive(Default)]
@@ -27,8 +30,8 @@ pub(super) struct Submissions {
     logged: VecDeque<(u64, Instant)>,
     /// How long the last such entry took to be applied.
     last_took: Span,
-    /// How many entries have been applied since one outlasted the timeout, or the chain began.
-    applied_in_time: u64,
+    /// How many may be unapplied: one more for each that was applied since one outlasted the timeout.
+    proven: Option<u64>,
 }
 
 struct Submission {
@@ -78,9 +81,10 @@ impl Submissions {
         self.waiting.insert(place, new);
     }
 
-    /// Takes the request to append next to `store`'s log. Those that are passed over keep their places,
-    /// so a lane whose request is too late has its turn with its next one.
-    pub(super) fn pop(&mut self, store: &Store, now: Instant) -> Option<Entry> {
+    /// Takes the request to append next to `store`'s log, whose chain began at index `start`. Those
+    /// that are passed over keep their places, so a lane whose request is too late has its turn with
+    /// its next one.
+    pub(super) fn pop(&mut self, store: &Store, start: u64, now: Instant) -> Option<Entry> {
         // A gateway gives up at its first tick after the deadline.
         let is_awaited = |queued: &Submission| now < queued.deadline + TICK;
         self.waiting.retain(|it| is_awaited(it) || (it.is_urgent && now < it.deadline + NEXT_TRY));
@@ -88,7 +92,7 @@ impl Submissions {
         let took = oldest.max(self.last_took);
         // A timeout frees a lane however slow the chain is, so requests that are bound to be too
         // late could fill the log. One from each gateway is enough to learn when the chain recovers.
-        let is_wary = self.is_wary(store, took);
+        let is_wary = self.is_wary(store, start, took);
         let is_held = |queued: &Submission| {
             let gateway = |entry| lane(entry).map(|(node, _)| node);
             let mut unapplied = store.log.unapplied_after(store.applied().index);
@@ -128,20 +132,22 @@ impl Submissions {
         is_last && took > timeout / 4 && may_wait && is_late
     }
 
-    /// Whether `took` may say too little about the next entry. One quick entry proves little in a new
-    /// chain or after an overload, so the unapplied entries may only double in each round.
-    fn is_wary(&mut self, store: &Store, took: Span) -> bool {
+    /// Whether `took` may say too little about the next entry. A new head has not timed what it
+    /// inherited. And one quick entry proves little, so the unapplied entries
+    /// may only double in each round.
+    fn is_wary(&mut self, store: &Store, start: u64, took: Span) -> bool {
         if took > Span::millis(store.config.settings.request_timeout_ms) + TICK {
-            self.applied_in_time = 0;
+            self.proven = Some(0);
         }
-        store.log.last().index - store.applied().index >= self.applied_in_time
+        let (applied, last) = (store.applied().index, store.log.last().index);
+        applied + 1 < start || last - applied >= self.proven.unwrap_or(FIRST_ROUND)
     }
 
     /// Notes that everything up to `index` has been applied.
     pub(super) fn applied(&mut self, index: u64, now: impl FnOnce() -> Instant) {
         let applied = core::iter::from_fn(|| self.logged.pop_front_if(|it| it.0 <= index));
         if let Some(((_, logged_at), count)) = applied.zip(1u64..).last() {
-            self.applied_in_time += count;
+            *self.proven.get_or_insert(FIRST_ROUND) += count;
             self.last_took = now().since(logged_at);
         }
     }

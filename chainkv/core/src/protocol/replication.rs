@@ -157,7 +157,8 @@ impl Protocol {
                 && member.pace.has_room()
                 && last.index - self.store.committed() < self.settings.window_entries
             {
-                let Some(entry) = member.submissions.pop(&self.store, io.host.now()) else {
+                let Some(entry) = member.submissions.pop(&self.store, member.start, io.host.now())
+                else {
                     return;
                 };
                 member.pace.logged(last.index + 1, entry.weight());
