@@ -103,12 +103,16 @@ impl Protocol {
             if theirs <= ours || (!theirs.has_majority && self.ticks < TICKS_TO_LISTEN) {
                 return Ok(());
             }
-            // Its copy may be all that is left.
-            let is_needed = theirs.has_majority || theirs.is_recovering;
+            // Its copy may be all that is left, and any number of disks may have been rolled back.
+            let has_prevailed = theirs.has_majority && !self.lineage().descends_from(other);
+            let is_needed = has_prevailed || theirs.is_recovering;
             !self.has_data() || (is_needed && !self.may_be_leaving(other))
         } else if self.is_superseded_by(other, now) {
             true
         } else if self.is_rolled_back_from(other, now) {
+            // A restart would forget the route too. No disk is left of the chain that it names.
+            let kept = other.kept_of(self.lineage());
+            self.route.take_if(|it| it.epoch >= other.epoch && Some(self.store.log.last()) <= kept);
             self.must_yield_to(other, now)
         } else {
             return Ok(());

@@ -14,7 +14,7 @@
 use super::{Chains, Pace};
 use crate::record::Record;
 use crate::workload::{Goal, Workload};
-use chainkv_core::{NODES, ReadMode};
+use chainkv_core::{NODES, ReadMode, Wait};
 use reprise::linearizability::OpId;
 use reprise::plan::Violation;
 use reprise::{NodeId, Span};
@@ -58,7 +58,9 @@ pub fn check_recovered(
     let Some(goal) = workload.recovery_client.unmet() else { return Ok(()) };
     // A copy on a blank disk may be a part of the data, so even `recover` refuses it.
     let has_only_copies = chains.may_lack_all_disks() && workload.operator.sees_only_blank_disks();
-    if !chains.has_survivor() || (has_only_copies && workload.has_begun()) {
+    let had_data =
+        workload.has_begun() || workload.operator.reported_wait() == Some(Wait::OnlyCopies);
+    if !chains.has_survivor() || (has_only_copies && had_data) {
         return check_running(workload);
     }
     let alike = |other: Goal| match (goal, other) {

@@ -7,6 +7,7 @@
 //! Commands also wait in their connections, which then take turns long after the load has stopped. A
 //! newcomer may have to wait for one round. So each client's first few turns are progress, but no more.
 
+use crate::record::FIRST_OWN_CLIENT;
 use reprise::Span;
 use std::collections::BTreeMap;
 
@@ -20,7 +21,7 @@ pub struct Backlog {
     late_since: Option<Span>,
     /// The last entry that counted.
     index: u64,
-    /// By client, and whether they were reads: how many earlier commands have succeeded in the calm.
+    /// By client, and whether they were reads: how many of the load's commands have succeeded in the calm.
     served: BTreeMap<(u32, bool), u32>,
     pub(super) progress_at: Option<Span>,
 }
@@ -31,9 +32,9 @@ impl Backlog {
         Backlog { calm_at, timeout, late_since: None, index: 0, served, progress_at: None }
     }
 
-    /// A client's command, which it sent at `sent_at`, has succeeded.
-    pub(super) fn answered(&mut self, client: u32, is_read: bool, sent_at: Span, now: Span) {
-        if (sent_at..now).contains(&self.calm_at) {
+    /// A client's command has succeeded. The load's wait for first boot, so some are sent only in the calm.
+    pub(super) fn answered(&mut self, client: u32, is_read: bool, now: Span) {
+        if client < FIRST_OWN_CLIENT && now > self.calm_at {
             let turns = self.served.entry((client, is_read)).or_default();
             *turns += 1;
             self.progress_at = self.progress_at.max((*turns <= TURNS_MAX).then_some(now));

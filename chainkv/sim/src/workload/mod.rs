@@ -211,8 +211,8 @@ impl Workload {
                     let reply = record.reply(op).expect("it was answered");
                     self.generator.answered(record.history.input(op), reply);
                     self.directed.answered(clients, record, op);
-                    let (sent, is_read) = (record.details(op), record.history.input(op).is_read());
-                    self.backlog.answered(sent.client, is_read, sent.called.at, clients.now());
+                    let is_read = record.history.input(op).is_read();
+                    self.backlog.answered(record.details(op).client, is_read, clients.now());
                 }
             }
             ClientEvent::Closed(conn) if self.operator.owns(conn) => self.operator.closed(conn),

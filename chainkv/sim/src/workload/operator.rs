@@ -170,11 +170,11 @@ impl Operator {
         } else if self.is_done() {
             clients.log(format_args!("first boot is over: every node has voted"));
             self.hang_up(clients);
-        } else {
+        } else if clients.now() < self.calm_at || self.common("lineage:").is_some() {
             self.force(clients, chains, conn);
-            if clients.now() >= self.calm_at {
-                self.end_wait(clients, chains, at);
-            }
+        } else {
+            // Nodes report no split while they try to obey an order.
+            self.end_wait(clients, chains, at);
         }
         Ok(())
     }
@@ -225,7 +225,9 @@ impl Operator {
             let allies =
                 self.nodes.iter().filter(|it| it.field("lineage:") == node.field("lineage:"));
             let is_intact = chains.intact().any(|intact| intact.index() == at);
-            (is_intact, node.field("serving:") == Some("1"), allies.count())
+            let serves = node.field("serving:") == Some("1");
+            // `recover` gives up no history that serves, and after an accepted loss any may go on.
+            (serves && chains.losses.is_in_doubt(), is_intact, serves, allies.count())
         };
         let used = self.nodes.iter().enumerate().filter(|it| it.1.field("blank:") == Some("0"));
         let chosen = used.max_by_key(support).map(|(_, node)| node);
@@ -275,6 +277,8 @@ impl Operator {
         let is_whole = |node: &Watched| {
             node.field("chain:").is_some_and(|chain| chain.split('>').count() == NODES)
                 && node.field("promised:") == self.nodes[0].field("promised:")
+                // A chain that is only confirmed may never start.
+                && node.field("last_position:").and_then(|it| it.split('#').next()) == node.field("promised:")
         };
         self.saw_whole_chain |= self.nodes.iter().all(is_whole);
     }

@@ -242,11 +242,12 @@ impl Connections {
         (answered < record.commands(conn).len()).then_some(conn)
     }
 
-    /// Whether a connection has been waiting for answers ever since before the calm.
+    /// Whether a command of the plan's load is still unanswered.
     pub fn has_load(&self, record: &Record) -> bool {
         self.routes.values().filter_map(|route| route.conn).any(|conn| {
             self.open[conn.0 as usize].as_ref().is_some_and(|it| {
-                it.began.0 < self.calm_at && it.answered < record.commands(conn).len()
+                it.lane.client < crate::record::FIRST_OWN_CLIENT
+                    && it.answered < record.commands(conn).len()
             })
         })
     }
