@@ -49,7 +49,7 @@ impl Availability {
         }
     }
 
-    pub fn copying(&mut self, now: Span) {
+    pub fn note_progress(&mut self, now: Span) {
         self.progress_at = now;
     }
 

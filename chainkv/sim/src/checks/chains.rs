@@ -191,6 +191,11 @@ impl Chains {
         machine.running.is_some() && machine.booted_at <= since
     }
 
+    /// When the node last finished booting.
+    pub fn booted_at(&self, node: NodeId) -> Span {
+        self.machines[node.index()].booted_at
+    }
+
     pub fn is_running(&self, member: Member) -> bool {
         self.machines[member.node.index()].running == Some(member.boot)
     }

@@ -266,6 +266,7 @@ impl Checks {
                 self.efficiency.answered(world, record, op);
             }
             if self.chains.losses.may_lose(record.details(op).called.at) {
+                self.availability.note_progress(world.now());
                 return Ok(());
             }
             let position = record.details(op).hint.and_then(Hint::position);
@@ -343,6 +344,7 @@ impl Checks {
                 Ok(())
             }
             CheckEvent::Outdated => {
+                self.log_size.down(node);
                 self.rebuilds.forget(node);
                 self.durability.damaged(node);
                 membership::check_is_outdated(&self.chains, node)
@@ -455,7 +457,7 @@ impl Checks {
             Watched::Snapshot => self.log_size.transferring(from, world.now()),
             Watched::Loan => self.log_size.lending(from, world.now()),
             Watched::Chunk if bytes.len() > EMPTY_ANSWER_BYTES => {
-                self.availability.copying(world.now());
+                self.availability.note_progress(world.now());
             }
             Watched::Heartbeat | Watched::Chunk | Watched::Control => {}
         }

@@ -44,6 +44,7 @@ impl Rebuilds {
         let lost = slot.take_if(|rebuild| bytes < rebuild.bytes);
         let began = slot.map_or(now, |it| it.began);
         *slot = Some(Rebuild { lender, began, saved_at: now, bytes });
+        slot.take_if(|_| chains.may_be_corrupt(lender));
         let Some(lost) = lost else { return Ok(()) };
         let faults = faults_since(world, lost.began.saturating_sub(AFTERMATH));
         let is_lender_struck = faults.iter().any(|fault| fault.nodes.contains(&lost.lender));

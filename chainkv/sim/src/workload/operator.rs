@@ -56,6 +56,8 @@ pub struct Operator {
     /// received of a snapshot. A copy that keeps starting again gets no further, but one of another
     /// lineage is another copy.
     furthest: [BTreeMap<String, (u64, u64)>; NODES],
+    /// Whether its copy has started again. It may once, since a lender may have to end its loan.
+    has_started_again: [bool; NODES],
     /// When a node last got further than ever.
     pub(super) progress_at: Option<Span>,
 }
@@ -170,10 +172,13 @@ impl Operator {
         } else if self.is_done() {
             clients.log(format_args!("first boot is over: every node has voted"));
             self.hang_up(clients);
-        } else if clients.now() < self.calm_at || self.common("lineage:").is_some() {
+        } else if clients.now() < self.calm_at {
             self.force(clients, chains, conn);
         } else {
             // Nodes report no split while they try to obey an order.
+            if self.common("lineage:").is_some() {
+                self.force(clients, chains, conn);
+            }
             self.end_wait(clients, chains, at);
         }
         Ok(())
@@ -268,8 +273,9 @@ impl Operator {
         let index = |name| node.number(name).zip(self.target_index).map(|(a, b)| a.min(b));
         let steps: Option<u64> = ["last_index:", "applied_index:"].map(index).into_iter().sum();
         let lineage = node.field("lineage:").unwrap_or_default();
-        if let Some(reached) = steps.zip(node.number("rebuild_bytes:"))
-            && reached > self.furthest[at].get(lineage).copied().unwrap_or_default()
+        let furthest = self.furthest[at].get(lineage).copied().unwrap_or_default();
+        if let Some(reached) = steps.zip(node.number("rebuild_bytes:")).filter(|&it| it != furthest)
+            && (reached > furthest || !std::mem::replace(&mut self.has_started_again[at], true))
         {
             self.furthest[at].insert(lineage.into(), reached);
             self.progress_at = Some(now);

@@ -519,6 +519,8 @@ impl Connections {
                     && !may_silence(clients, connection.node, since)
             };
             if connection.opened_at >= self.calm_at + SETTLING {
+                // On slow disks a boot can last far into the calm.
+                let waited = waited.min(now.saturating_sub(chains.booted_at(connection.node)));
                 liveness::check_answered(record, oldest, waited, &self.pace)?;
             } else if waited >= timeout {
                 if timeout == PATIENT && is_owed() {
