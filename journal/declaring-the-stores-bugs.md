@@ -45,4 +45,4 @@ A declared bug may also show a symptom that nobody has seen yet, and then fails 
 ## Two guided core-hours of the clean store
 
 `reprise hunt --guided --budget 7200 --no-shrink` made 282,839 short runs. Declared bugs explained 126 failures. Five others failed once each, and none lost data or gave a wrong answer.
-They were not shrunk or diagnosed, and their plans are in [`clean-hunt/`](clean-hunt). One is a panic in a check, `Chains::damaged`, when a wipe strikes a machine that a spare has replaced.
+[They have since been diagnosed](cleaning-the-store.md).

@@ -75,7 +75,7 @@ One hunt each, with `--budget 600 --first --no-shrink` and an empty corpus, on t
 
 - Counting one connection's pauses gave a false alarm, since it may wait for its turn behind others.
 - One variant with slow links and slow reads together failed the clean store, about once in 30 core-seconds. With reads of 100 ms and checkpoints of 1 KiB, the store needs up to a minute to get over an overload.
-  That looks like what is left of review-31, and was not diagnosed. `overloaded-disks` has larger checkpoints and tables, so **no hunt looks there**. The plan is `chainkv/sim/known-bugs/overload-outlasts-the-calm.json`.
+  That looks like what is left of review-31, and was not diagnosed. `overloaded-disks` has larger checkpoints and tables, so **no hunt looks there**. [Both were later fixed](cleaning-the-store.md).
 - `overloaded-links` first had up to 100 clients and the usual calm, and failed the clean store about once in 700 runs. Clients keep their queued commands, so the overload outlasts the faults,
   and one round of turns took longer than the calm. With 10 clients, 2 runs of 1,771 still failed. The variant now also has twice the calm. The plan above may have the same cause.
 - Four sets of ranges for slow reads did not find review-31. Its plan passes once the cache, the checkpoints, the mix or the values' lengths change.

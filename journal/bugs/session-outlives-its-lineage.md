@@ -17,5 +17,10 @@ An ID that is unique across lineages would do too, but every stored log names se
 ## Test
 `a_gateway_takes_no_session_into_another_lineage`, in `chainkv/sim/tests/schedules/lineages.rs`.
 
+No hunt has found it, and the zoo has no plan for it: a plan's own clients would move the two indexes apart.
+It needs a lagging node, a spare and a recovery that drops entries, and then two registrations at the same index.
+
+The first fix let an answer of any session end a hold after `UNKNOWN`. That was wrong for a late answer to an earlier process, and a hunt showed it: see `zoo/old-answer-ends-a-hold`.
+
 ## Cost
 One more entry for each gateway after a forced recovery.
