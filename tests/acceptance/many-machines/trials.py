@@ -24,7 +24,8 @@ from farm import Farm, wait_for
 from kit import small_farm, urls
 
 Facts = dict[str, Any]
-POLL = 0.05
+# A trial is looked at this often within its cap. Thirty small farms would not bear the whole one's pace.
+POLLS = 400
 BRIEF = 'duration = "10s"\nbursts.count = 0'
 
 
@@ -86,7 +87,7 @@ class Trials:
         began = time.time()
         status = farm.ask("/campaigns", model | {"key": key, "goal": goal, "corpus": f"trial-{key}"})
         while not status["findings"] and time.time() < began + seconds:
-            time.sleep(POLL)
+            time.sleep(seconds / POLLS)
             status = farm.ask(f"/campaigns/{status['id']}")
             row["wait_seconds"] = round(time.time() - began, 2)
             for step in ["leases", "guided_runs", "seeds_checked", "seeds_failed"]:
