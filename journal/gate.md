@@ -159,6 +159,7 @@ Each was run once on the store of 0e66ffcd, with a budget of 40, on a machine wi
 | `resend-acked-by-middle` | introduced | 1 | 20 | 6 | 12 |
 | `silent-tail-not-waited-for` | introduced | 2 | 74 | 10 | 53 |
 | `snapshot-rename-unsynced` | **passed** | 8 | 1,416 | 163 | 1,179 |
+| `snapshot-rename-unsynced`, with a budget of 120 | failed | 0 | 64 | 56 | 6 |
 | `stale-append-accepted` | introduced | 1 | 93 | 5 | 88 |
 | `start-on-majority` | introduced | 1 | 8 | 2 | 6 |
 | `tail-commits-on-own-sync` | introduced | 0 | 2 | 0 | 2 |
@@ -174,15 +175,16 @@ Each was run once on the store of 0e66ffcd, with a budget of 40, on a machine wi
 | harmless `longer-memory-of-delays` | passed | 9 | 755 | 479 | 206 |
 | harmless `proposer-prefers-own-log` | passed | 7 | 535 | 76 | 416 |
 | harmless `shorter-grace` | passed | 5 | 529 | 18 | 468 |
+| harmless `shorter-lease` | passed | 6 | 953 | 92 | 798 |
 | harmless `ties-go-to-higher-nodes` | **introduced** | 1 | 32 | 6 | 23 |
 
-No planted bug was caught under an inherited symptom.
+No planted bug was caught under an inherited symptom. So 11 of 14 harmless edits passed, and 12 of 14 planted bugs failed. Six harmless edits, from `last-free-lane` on, already had the first fix below.
 
 | Case | Cause | What we did |
 |---|---|---|
 | `acknowledge-at-every-tick` | A rare symptom of an old bug. The test reached its limit after 96 variations with no failure. Its plan's histories are often too hard, and each of those counts as five million events. | A test that would end undecided gets eight times the limit. That seed, hunted again for `money` alone, was inherited after 384 variations and 526 core-seconds, on one failure a side. |
 | `ties-go-to-higher-nodes` | The edit reorders the chain. The plan crashed the tail and two nodes by number, and failed in 34 variations against 4. | Before a change is blamed, the base runs those plans with their nodes shuffled. If one then tells as much against the base, the bug has only moved. That plan is now inherited. |
 | `checkpoint-on-new-chain` | 55 variations failed against 24, and nearly all the difference was on one side. We take it that the added checkpoints open a new way to the old bug. | Nothing: a twin gives the same counts. Demanding four times as many in all would pass a twin of any common bug. |
-| Planted bugs that passed | No finding of `snapshot-rename-unsynced` had its symptom. Fourteen rounds that each stop at an old bug checked only 17 seeds. We did not find out whether `lease-wait-by-applied-chain`, planted at 3 seeds in 1,381, was met. | Nothing. Common bugs on the base make the search weak as well as dear. |
+| Planted bugs that passed | No finding of `snapshot-rename-unsynced` had its symptom. Its fourteen rounds checked 17 seeds. A plain hunt of that build for its properties also missed it, in 60 core-seconds. We stopped a gate with a budget of 120 before its verdict. We did not find out whether `lease-wait-by-applied-chain`, planted at 3 seeds in 1,381, was met. | Nothing. |
 
 We considered shuffling the nodes of every variation. That would dilute a twin, while the old bug struck as often as before. The two mended cases were not gated again in full.
