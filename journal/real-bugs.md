@@ -33,7 +33,7 @@ One hunt each, of 600 core-seconds, from an empty corpus. Each find passes on th
 | review-361 | Ended at 198 by a failure of the clean store | Its patch |
 | audit-1 | Ended at 326 by [a wrong answer of the clean store](bugs/old-answer-ends-a-hold.md) | Behind a switch |
 | operator-18 | Missed, before crowds were drawn as they now are | Behind a switch |
-| review-404 | Ended at 20 by a false alarm of the small disks below | Behind a switch |
+| review-404 | 23. An earlier hunt ended at a false alarm of the small disks below. | Behind a switch |
 
 ## What failed
 
