@@ -27,3 +27,8 @@ and the fourth is from plans and not from seeds. All 49 failures were of `agreem
 
 **A wrong guess.** After 600 seeds, the second stage was put at 10⁻⁵ a seed, from the share of all log files that begin with such a cut. It is twenty times that.
 A product of separate rates can be that far out, and the third stage is such a product too.
+
+**Its plan** fails under 11 of 16 lucks with the patch, and under none without. With only clients' checks, the same 11 fail `liveness`.
+
+**The first hunt missed it.** On `036e4825`, with eight cores and only `agreement`, `linearizability`, `durability` and `money`, it made 209,819 short runs in 5,136 core-seconds, and then stopped at a failure that the clean store has too.
+Do not tune the search on this bug before its five trials have been made.
