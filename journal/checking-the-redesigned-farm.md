@@ -12,6 +12,11 @@ unmounted; the primary is killed. `cli/farm/restoring` follows the manual's step
 
 A first run was stopped while the team was still compiling. It had 64 faults, 9,494 calls and 29 finished campaigns, and those kept all eleven promises.
 
+The second told the whole story, under 16 faults and in 11,708 calls, and **the judge said that five seeds had been acknowledged twice.** The record shows a worker
+killed 6 ms after an answer, before it had deleted its spool. Its successor delivered that file, which had five of the piece's seeds under another number. No seed
+was issued again, and the farm counted each once. So the judge was wrong, and could have failed any test that kills a worker. It now lets a spool repeat a result of
+its own lease, and nothing else. That record then kept every promise, each planted lie was caught, and the stored record of a farm that did lose results still fails.
+
 ## What it found
 
 | What | How it was found | Fix |

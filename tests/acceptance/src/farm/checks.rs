@@ -78,11 +78,14 @@ fn short_runs_kept(campaign: &Campaign, verdict: &mut Verdict) {
 
 /// A farm that forgot a result would run the seed again, and the end would look right.
 fn never_reissued(campaign: &Campaign, verdict: &mut Verdict) {
-    let mut recorded = HashMap::new();
+    let (mut recorded, mut sent_by_holder) = (HashMap::new(), BTreeSet::new());
     for report in campaign.acknowledged() {
         for seed in report.piece.seeds.clone() {
             let earlier = recorded.insert(seed, report.piece.lease);
-            require!(verdict, earlier.is_none(), "seed {seed} was acknowledged twice");
+            // A worker may die before it has deleted its spool, which then repeats results of that lease.
+            let is_once = earlier.is_none_or(|lease| lease == report.piece.lease)
+                && (report.is_from_spool || sent_by_holder.insert(seed));
+            require!(verdict, is_once, "seed {seed} was acknowledged twice");
         }
     }
     for (_, grant) in &campaign.grants {
@@ -142,15 +145,15 @@ fn never_backwards(campaign: &Campaign, verdict: &mut Verdict) {
     asked.sort_by(|a, b| a.0.start.total_cmp(&b.0.start));
     let mut statuses = campaign.statuses.iter().peekable();
     let mut reports = campaign.acknowledged().peekable();
-    let (mut shown, mut acknowledged) = (0, 0);
+    let (mut shown, mut acknowledged) = (0, BTreeSet::new());
     for (during, status) in asked {
         while let Some((_, earlier)) = statuses.next_if(|it| it.0.end < during.start) {
             shown = earlier.checked.max(shown);
         }
         while let Some(report) = reports.next_if(|it| it.during.end < during.start) {
-            acknowledged += report.piece.seeds.end - report.piece.seeds.start;
+            acknowledged.extend(report.piece.seeds.clone());
         }
-        let (least, now, at) = (shown.max(acknowledged), status.checked, during.start);
+        let (least, now, at) = (shown.max(acknowledged.len() as u64), status.checked, during.start);
         require!(verdict, now >= least, "at {at:.1} it had {now} results, after having {least}");
     }
 }
@@ -208,4 +211,21 @@ fn same_as_local(history: &History, verdict: &mut Verdict) {
             }
         }
     });
+}
+
+#[test]
+fn only_the_spool_of_its_own_lease_may_repeat_a_result() {
+    use crate::farm::{history::Report, record::Piece};
+    let report = |lease, is_from_spool| {
+        let (worker, failing, short_runs) = Default::default();
+        let piece = Piece { lease, number: 0, seeds: 0..1, failing, short_runs, cpu: 0.0 };
+        Report { worker, during: 0.0..1.0, piece, is_from_spool, acknowledged: true }
+    };
+    for (lease, is_from_spool, wrong) in [(1, true, 0), (1, false, 1), (2, true, 1), (2, false, 1)]
+    {
+        let (mut campaign, mut verdict) = (Campaign::default(), Verdict::default());
+        campaign.reports.extend([report(1, false), report(lease, is_from_spool)]);
+        never_reissued(&campaign, &mut verdict);
+        assert_eq!(verdict.broken.len(), wrong);
+    }
 }

@@ -44,6 +44,8 @@ pub struct Report {
     pub worker: String,
     pub during: Range<f64>,
     pub piece: Piece,
+    /// Whether its sender did not hold its lease.
+    pub is_from_spool: bool,
     /// Whether this was the first answer to promise that the piece is recorded.
     pub acknowledged: bool,
 }
@@ -140,7 +142,8 @@ impl Reader {
                 self.short_runs(key, &holding, &pieces, covers.then_some(answered));
                 for piece in pieces {
                     let open = orders.is_some().then(|| is_open(&piece.lease));
-                    self.report(&worker, sent..answered, piece, open);
+                    let is_from_spool = !holding.contains(&piece.lease);
+                    self.report(&worker, sent..answered, piece, open, is_from_spool);
                 }
                 for lease in holding.iter().copied().filter(is_open) {
                     self.renewed.entry(lease).and_modify(|renewed| *renewed = sent);
@@ -204,7 +207,14 @@ impl Reader {
     /// It cannot be too late within a lease's life of a renewal, less the fifth by which the farm
     /// may put off writing one down, unless the campaign was cancelled, or a former holder of its
     /// seeds came back with a failure.
-    fn report(&mut self, worker: &str, during: Range<f64>, piece: Piece, open: Option<bool>) {
+    fn report(
+        &mut self,
+        worker: &str,
+        during: Range<f64>,
+        piece: Piece,
+        open: Option<bool>,
+        is_from_spool: bool,
+    ) {
         let Some(renewed) = self.renewed.get(&piece.lease) else { return };
         let Grant { campaign: name, seeds, .. } = self.grants[&piece.lease].clone();
         let cancelling = self.cancelling.get(&name).copied().unwrap_or(f64::MAX);
@@ -214,7 +224,7 @@ impl Reader {
             && failures.all(|&(_, _, lease)| lease >= piece.lease);
         let acknowledged = open.is_some_and(|open| open || is_in_time)
             && self.acknowledged.insert((piece.lease, piece.number));
-        let report = Report { worker: worker.into(), during, piece, acknowledged };
+        let report = Report { worker: worker.into(), during, piece, is_from_spool, acknowledged };
         self.campaign(&name).reports.push(report);
     }
 }
