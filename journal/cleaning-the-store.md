@@ -55,3 +55,4 @@ These are neither fixed nor declared, since declaring them would hide real bugs 
 | `dropped-node-keeps-a-slow-link` | The store drops one end of a slow link, and the check then blames the other, so the first one's clients count. |
 | `pipeline-pauses` | Not diagnosed. Checkpoints are 1 KiB. |
 | `copy-starts-again-twice` | A slow copy changes its lender, with `silence_ms` near the network's tail. |
+| `turn-comes-too-late` | Under overload, with six clients and a window of 1, one client gets no turn for 40 s. Not diagnosed; it may come from the loss of the slack. |
