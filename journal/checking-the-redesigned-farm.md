@@ -16,6 +16,7 @@ The second told the whole story, under 16 faults and in 11,708 calls, and **the 
 killed 6 ms after an answer, before it had deleted its spool. Its successor delivered that file, which had five of the piece's seeds under another number. No seed
 was issued again, and the farm counted each once. So the judge was wrong, and could have failed any test that kills a worker. It now lets a spool repeat a result of
 its own lease, and nothing else. That record then kept every promise, each planted lie was caught, and the stored record of a farm that did lose results still fails.
+A third run, after the last fix, passed. The farm made 753 of its `verify`'s 2,562 runs.
 
 ## What it found
 
@@ -29,6 +30,8 @@ its own lease, and nothing else. That record then kept every promise, each plant
 ## Tests that had been weakened
 
 - **A year's history** took the best of three requests, which hides a slow first one. All three now count, and nothing else runs beside it.
+  On a machine with a load of about 70, no page took over 136 ms. **But on PostgreSQL a submission failed,** with no answer from the database in 5 s, which the old test would not
+  have passed either. On SQLite it took 493 ms at worst. That was one run, and the cause has not been found.
 - **`guided`** used to show that two leases got 20 different plans. Since workers fetch a corpus whole, it had only counted 20. It now compares the sets, and
   checks that each lease is told its share of the replays. Cores draw those at random, so unlike before, a campaign of many leases leaves some old plans unreplayed.
 
@@ -36,6 +39,7 @@ its own lease, and nothing else. That record then kept every promise, each plant
 
 Two tests in `borrowing` needed `verify` to last until new workers had started and fetched the build. The workers now have it beforehand.
 Five acceptance tests, in `farm::faults` and `farm::large`, still strike a finite hunt and trust that it is going on. A lost lease holds a hunt open for 20 s, but only luck bounds the wait before the first fault.
+A seed of a like build cost 11 ms, so such a hunt has about 40 core-seconds of work. They were left.
 
 ## Where the audit's scripts went
 
