@@ -134,3 +134,9 @@ cost about three, so hardly any find of chainkv's cost between 1.6 and 3.7. Neit
 
 Faults are still not chosen from the causal trace. `held_steps` pairs kinds of message with moves at random, which is no systematic sweep.
 Nothing aims at the lines that a commit changed. Bugs of storage that need exact sizes, such as `install-leaves-cached-image`, remain out of reach.
+
+## A flaw in `--ignore` that the new plans showed
+
+A finding of the testbed shrank to a pause and a power loss, though the pause only gave the timing. `--ignore` learnt that the bug needs a stall,
+and took a power loss alone for another bug. It now drops that need if the special faults alone give the same wording and probes.
+The first try also asked that the bug have some probes, and still failed the test.

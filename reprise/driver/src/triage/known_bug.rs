@@ -123,6 +123,9 @@ impl KnownBug {
         }
 
         (bug.faults, bug.special_faults) = families(&known.plan);
+        if bug.does_without_plain_faults(oracle, &failing, &failure_type)? {
+            bug.faults.clear();
+        }
         let cut_off = Action::Partition { from: None, one_way: false, clients: false };
         for action in [Action::Crash, Action::Pause, cut_off] {
             let family = FaultFamily::of(action.kind());
@@ -135,6 +138,38 @@ impl KnownBug {
             }
         }
         Ok(bug)
+    }
+
+    /// A shrunk plan may keep a plain fault only for its timing. That is no need of the bug's if its
+    /// special faults alone give a failure with the same wording and all the same probes.
+    fn does_without_plain_faults(
+        &self,
+        oracle: &dyn Oracle,
+        failing: &[Witness],
+        failure_type: &FailureType,
+    ) -> Result<bool, TriageError> {
+        if self.faults.is_empty() || self.special_faults.is_empty() {
+            return Ok(false);
+        }
+        let mut events = 0;
+        for Witness { plan, .. } in failing.iter().take(STAND_IN_PLANS) {
+            let mut plan = plan.clone();
+            plan.faults.retain(|fault| !FaultFamily::of(fault.action.kind()).is_plain());
+            let plans = Vec::from_iter((0..STAND_IN_LUCKS).map(|luck| reroll(&plan, luck)));
+            for run in run_all(oracle, &plans)?.runs.iter().flatten() {
+                if has_symptom(run, failure_type)
+                    && run.failure.iter().all(|it| self.may_be_worded(&Wording::of(it)))
+                    && self.probes.is_subset(&probes(oracle.catalog(), run))
+                {
+                    return Ok(true);
+                }
+                events += run.events;
+            }
+            if events >= STAND_IN_EVENTS_MAX {
+                break;
+            }
+        }
+        Ok(false)
     }
 
     /// Whether experiments can be made on such failures. They must repeat, and not take too long.
