@@ -72,6 +72,7 @@ impl Running<'_> {
             let rip = self.thread().registers.rip;
             exit = if is_fetch && self.memory().may_run(page) {
                 self.search(page);
+                self.process_mut().memory.count_fetch_fault();
                 if self.memory().is_doubtful(page) { Exit::Unlinked } else { self.run_guest() }
             } else if !is_fetch && self.memory().access_at(page) == Access::Guarded {
                 self.process_mut().memory.unprotect(page..page + PAGE);
@@ -96,8 +97,8 @@ impl Running<'_> {
     fn handling_of(&mut self, page: u64) -> Handling {
         if self.memory().is_settled_code(page) {
             // A copy would not have the debugger's breakpoints.
-            let is_debugged = crate::sys::debugger::is_attached();
-            return if is_debugged { Handling::InPlace } else { Handling::Harmless };
+            let is_copied = self.memory().faults_often() && !crate::sys::debugger::is_attached();
+            return if is_copied { Handling::Harmless } else { Handling::InPlace };
         } else if !self.memory().may_run(page) {
             return Handling::InPlace;
         } else if !self.memory().is_guarded(page) {

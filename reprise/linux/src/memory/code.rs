@@ -6,7 +6,22 @@ use crate::sys::pages::{self, Access};
 use crate::sys::switch::Registers;
 use iced_x86::{Code, Decoder, Instruction};
 
+/// So many faults cost about as much as copying the compiled code that a runtime uses.
+const FETCH_FAULTS_MAX: u64 = 300_000;
+
 impl AddressSpace {
+    pub fn count_fetch_fault(&mut self) {
+        self.fetch_faults += 1;
+        if self.fetch_faults == FETCH_FAULTS_MAX {
+            self.arena.unlink(self.id, &(0..u64::MAX));
+        }
+    }
+
+    /// Whether its compiled code is worth copying too.
+    pub fn faults_often(&self) -> bool {
+        self.fetch_faults >= FETCH_FAULTS_MAX
+    }
+
     pub fn may_run(&self, page: u64) -> bool {
         self.marks.runnable.contains(page) && self.check(page, 1, false).is_ok()
     }

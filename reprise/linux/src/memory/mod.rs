@@ -70,6 +70,8 @@ pub(crate) struct AddressSpace {
     /// them that must not run freely.
     searched: Ranges,
     doubtful: Ranges,
+    /// It may depend on earlier runs, so it decides only what runs from copies.
+    fetch_faults: u64,
     /// The end of the anonymous memory that the arena has given it.
     anonymous_end: u64,
     /// The pages that are really protected: stacks' guard pages, those of shared mappings, those
@@ -99,6 +101,7 @@ impl AddressSpace {
             marks: Marks::default(),
             searched: Ranges::default(),
             doubtful: Ranges::default(),
+            fetch_faults: 0,
             protected: Vec::new(),
             tracked_writes: RefCell::default(),
         };
