@@ -32,6 +32,19 @@ The script took five of gRPC's new hunts for errors, since they left an assertio
 The three slowest systems checked seed 0 once, side by side on an overloaded machine: MongoDB 7 in 39 s against 79, MinIO in 31 against 50, and ZooKeeper in **147 against 121**.
 ZooKeeper's slowest checked run took 24 s against 26, but its run for history failed and was confirmed. That waste has since been removed, and it was not timed again. With these three the seeds' mean is 2.6.
 
+### With default settings
+
+`access_stall` is on here. One hunt of 40 core-seconds each, with the same descriptions, eight minutes apart on an overloaded machine, so these are rough.
+The new version then [copied compiled code](linked-copies.md) in every process, which slowed Node. Why Python is slower was not traced.
+
+| System | aa1cdfea | New | Gain | Kernel |
+|---|--:|--:|--:|--:|
+| SQLite | 1.21 | 8.86 | 7.3 | 84 to 10% |
+| etcd | 0.17 | 0.50 | 3.0 | 57 to 21% |
+| Node | 0.41 | 0.54 | 1.3 | 35 to 15% |
+| Python asyncio | 2.56 | 1.44 | **0.56** | 10 to 9% |
+| **Geometric mean** | | | **2.0** | |
+
 ## The roofline
 
 Shares of `perf`'s samples in one hunt of each, on an overloaded machine, before the trials below. *Own* is the programs' code, with the rewriter's stubs and copies.

@@ -17,4 +17,7 @@ which are 9 to 12% of its time. Copies are 20% of the time that ZooKeeper spends
 ## Copying the program's own code too
 
 In RabbitMQ such faults were 45% of the samples, and their signals' returns another 9%. So compiled code now counts as harmless too, and a short call into the runtime stays in copies.
-Packing three nodes, which is nearly all the run without faults, took 126 s of CPU before and 65 s after, once each. The kernel's share fell from 52% to 20%. Node and Java were not timed with this change alone.
+Packing three nodes, which is nearly all the run without faults, took 126 s of CPU before and 65 s after, once each. The kernel's share fell from 52% to 20%.
+
+That was first done in every process, which was a mistake: Node's seeds cost 1.3 times as much, and a run of ZooKeeper 1.5 times, with the same hash. So it now begins after a process's 300,000th fault.
+That run of ZooKeeper then took 7.7 s, against 9.4 s with no such copies, and packing RabbitMQ took 76 s. Node was not timed again. No test reaches that many faults.
