@@ -1,6 +1,6 @@
 //! The events that a replica emits for the simulator's checks.
 
-use crate::{BootId, Chain, Epoch, Lineage, LineageId, ReadId, RequestId};
+use crate::{BootId, Chain, Epoch, Lineage, LineageId, Position, ReadId, RequestId};
 use alloc::boxed::Box;
 use reprise_host::{ConnId, NodeId};
 
@@ -50,8 +50,8 @@ pub enum CheckEvent {
     LeaseGranted { round: u64 },
     /// It accepted an operator's order to recover.
     Ordered,
-    /// As a proposer with a sealed quorum, it picked the chain of this epoch.
-    ChainPicked { epoch: Epoch, lineage: LineageId },
+    /// As a proposer with a sealed quorum, it picked the chain of this epoch, whose START follows `log`.
+    ChainPicked { epoch: Epoch, lineage: LineageId, log: Position },
     /// As the head, it began a lineage, with the chain that it is about to start.
     LineageBegun(Box<Lineage>),
     /// It entered a lineage that another node had begun.

@@ -261,7 +261,8 @@ impl Chains {
             }
             CheckEvent::Submitted { .. } => self.has_had_request = true,
             CheckEvent::LineageFollowed => machine.has_followed = true,
-            &CheckEvent::ChainPicked { epoch, lineage } => {
+            &CheckEvent::ChainPicked { epoch, lineage, log } => {
+                self.losses.lineages.inherited.insert(epoch, log);
                 self.picked.insert(epoch, (lineage, world.now()));
             }
             CheckEvent::LineageBegun(lineage) => {

@@ -15,6 +15,8 @@ use std::collections::BTreeMap;
 #[derive(Default)]
 pub struct Lineages {
     pub forks: BTreeMap<LineageId, Fork>,
+    /// The end of the log that each epoch's START follows.
+    pub inherited: BTreeMap<Epoch, Position>,
     /// Each lineage that a `recover --keep` has kept, with each that it has given up for that. The choice
     /// stands even if the command is cut short.
     pub choices: Vec<(LineageId, LineageId)>,
@@ -55,8 +57,17 @@ impl Lineages {
 
     /// Whether `lineage` has the entry that `origin` committed at this position.
     pub fn has(&self, lineage: LineageId, origin: LineageId, position: Position) -> bool {
-        let mut inherited = self.ancestry(lineage).take_while(|(_, fork)| position <= fork.kept);
+        let mut inherited =
+            self.ancestry(lineage).take_while(|(_, fork)| self.leads_to(position, fork.kept));
         lineage == origin || inherited.any(|(_, fork)| fork.parent == origin)
+    }
+
+    /// Whether the log that ends at `end` has the entry at `position`. To rank above it is not enough,
+    /// since a later chain may have committed that entry in place of this log's START.
+    fn leads_to(&self, position: Position, end: Position) -> bool {
+        std::iter::successors(Some(end), |end| self.inherited.get(&end.epoch).copied())
+            .take(self.inherited.len() + 1)
+            .any(|end| end.epoch == position.epoch && position.index <= end.index)
     }
 
     fn sees(&self, lineage: LineageId, effect: &Effect) -> bool {

@@ -292,7 +292,8 @@ impl Protocol {
         proposal.waiting_since = now;
         let holder = self.store.last_chain().filter(|_| lease_may_stand);
         proposal.lease_holder = holder.map(|last| last.tail().node);
-        emit!(io.host, CheckEvent::ChainPicked { epoch: chain.epoch, lineage: io.outbox.lineage });
+        let lineage = io.outbox.lineage;
+        emit!(io.host, CheckEvent::ChainPicked { epoch: chain.epoch, lineage, log });
         proposal.phase = Phase::Confirming { chain, log, waiting_for, start_at };
         proposal.progress_at = now;
         proposal.ask(io, &self.processes);
