@@ -4,6 +4,7 @@
 mod after_unknown;
 mod backlogs;
 mod clients;
+mod dead_ends;
 mod deletions;
 mod emptied_disks;
 mod full_disks;

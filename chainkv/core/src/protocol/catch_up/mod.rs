@@ -312,6 +312,11 @@ impl CatchUp {
             self.wake();
             return false;
         }
+        if is_dead_end(store, after, &entries, committed) {
+            sometimes!(io.host, "copy.source_is_a_dead_end");
+            self.stop();
+            return false;
+        }
         let matched = if store.log.contains(after) {
             let matched = merge(io, store, after, entries);
             store.commit(committed.min(matched));
@@ -395,6 +400,21 @@ impl CatchUp {
 fn can_take_more(store: &Store, need: Need) -> bool {
     let has_room = || !store.is_congested() || (need != Need::Best && store.can_hold_unapplied());
     store.log.is_settled() && has_room()
+}
+
+/// Whether this is part of a log whose uncommitted end contradicts what we know to be committed. It
+/// can rank above ours if it has a START that never committed, and we have yet to copy the later START
+/// that committed our entries.
+fn is_dead_end(store: &Store, after: Position, entries: &[Entry], committed: u64) -> bool {
+    let positions = entries.iter().scan(after, |last, entry| {
+        *last = entry.position_after(*last);
+        Some(*last)
+    });
+    core::iter::once(after)
+        .chain(positions)
+        .take_while(|theirs| theirs.index <= store.committed())
+        .find(|&theirs| store.log.position(theirs.index).is_some_and(|ours| ours != theirs))
+        .is_some_and(|theirs| theirs.index > committed)
 }
 
 /// Adds part of a more advanced log to ours, and gives the index at which that part ends.
