@@ -39,6 +39,7 @@ failed. Its figures are those of the day; [the results](audit/results.md) have t
 - [Installed files that a build leaves out](files-left-out.md)
 - [Services that wait for others](compose-dependencies.md)
 - [SIGKILL after SIGTERM](sigterm-then-sigkill.md)
+- [Snapshots of executables](snapshots-of-executables.md)
 
 ## The cost of a seed
 
@@ -58,6 +59,7 @@ failed. Its figures are those of the day; [the results](audit/results.md) have t
 - [Incremental builds, and no more profile-guided optimisation](incremental-builds.md)
 - [Cheaper short runs, and what a reference seed costs now](cheaper-short-runs.md)
 - [What a hunt of executables costs](cost-of-executables.md)
+- [Fewer restarts of a run](fewer-restarts.md)
 
 ## Hunting
 
@@ -81,6 +83,10 @@ failed. Its figures are those of the day; [the results](audit/results.md) have t
 - [The real bugs of operators, machines and versions, and what a hunt needed to find them](real-bugs-of-operators.md)
 - [The real outages and slowdowns, in the zoo](real-bugs-of-service.md)
 - [Declaring the store's open bugs](declaring-the-stores-bugs.md)
+- [Regroupings, held steps and blackouts](regroupings-and-held-steps.md)
+- [All 92 real bugs of the store, and what it took to bring more back](real-bugs.md)
+- [A bug of one seed in millions](one-seed-in-millions.md)
+- [Bugs planted in merging, the manifest and the copy](planting-bugs-in-the-engine.md)
 
 ## From a failure to a fix
 
@@ -114,6 +120,8 @@ failed. Its figures are those of the day; [the results](audit/results.md) have t
 - [One check of service during faults](service-during-faults.md)
 - [False alarms after recoveries](false-alarms-after-recoveries.md)
 - [Steps that never succeed](steps-that-never-succeed.md)
+- [Making the history checks exact](exact-history-checks.md)
+- [Why the clean store failed hunts](cleaning-the-store.md)
 
 ## Other teams' systems
 
@@ -139,6 +147,8 @@ failed. Its figures are those of the day; [the results](audit/results.md) have t
 - [Builds and corpora as chunks](builds-as-chunks.md)
 - [Triage borrows the farm's cores](borrowing-cores.md)
 - [One row for each finding on each branch](following-branches.md)
+- [Two copies of a database, and one store](copies-of-a-database.md)
+- [Rehearsing the large runs](rehearsing-the-large-runs.md)
 
 ## The store's design
 
@@ -174,6 +184,9 @@ failed. Its figures are those of the day; [the results](audit/results.md) have t
 - [Checking every operation of a load test](checking-the-whole-load.md)
 - [A snapshot that resumes from any peer](resumable-snapshots.md)
 - [Judging a node by comparison with the others](judging-health.md): slow disks and links, overload and cold reads
+- [Twenty times as much data as memory](twenty-times-memory.md)
+- [A copy gives way to clients](a-copy-gives-way.md)
+- [The slowest requests](the-slowest-requests.md)
 
 ## The code and its tests
 - [Tiers of tests](tiers-of-tests.md)
@@ -183,6 +196,8 @@ failed. Its figures are those of the day; [the results](audit/results.md) have t
 - [Renaming the simulator and the store without changing a run](ordinary-terms-in-the-simulator.md), and fault kinds as an enum
 - [Three changes by a new contributor](first-contributions.md), and what was in the way
 - [Fewer crates, and shorter documents](fewer-crates.md)
+- [A shorter manual](a-shorter-manual.md)
+- [Moving the checks of upgrades into the Rust tests](moving-the-upgrade-checks.md)
 
 ## Audits
 
@@ -196,6 +211,8 @@ Their reviewers and readers were models, so their judgements are model-labelled.
 - [The store's fault check, after its last fix](store-fault-check.md)
 - [Auditing the farm from outside](farm-audit.md)
 - [Checking rebuilds, backups and the scrub from outside](checking-copies.md)
+- [Checking the redesigned farm](checking-the-redesigned-farm.md)
+- [Checking the store, and its changed checks, from outside](checking-the-store-again.md)
 
 ## Single bugs
 

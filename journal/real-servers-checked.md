@@ -17,7 +17,7 @@ The failover's clients read only at the end. A primary that restarts shows commi
 
 A program that waits 8 s before it serves failed 302 of 969 short runs, and with no wait 373.
 
-## Fifteen systems with no workaround
+## Fourteen systems with no workaround
 
 The descriptions are in `examples/servers`. Each passed its run without faults at its first build. Seeds 0 to 49 had 5 s of faults and 6 s of calm, and each ran twice. No checked seed was a mismatch or `unsupported`.
 Most ran before compiled code [was copied](linked-copies.md), and all on an overloaded machine. No system was hunted for a core-hour.

@@ -3,7 +3,7 @@
 **Problem.** After [Forcing coincidences](forcing-coincidences.md), ten of 35 deep bugs were never found. Thirteen new bugs of chainkv,
 written without sight of the search, cost it 272 core-seconds a find, and five were never found.
 
-**Result: a find costs 2.2 times less than before this change,** on 40 bugs, and 4.3 times less on the thirteen. All of those bugs' plans had been read,
+**Result: a find costs 2.2 times less than before this change,** on 40 bugs, and 4.3 times less on the thirteen. The plans of those thirteen had been read,
 so unseen bugs may gain less. `aa1cdfea` was not run again. Eight bugs are still not found, so 95% of trials do not succeed.
 
 ## Where the bugs were lost
