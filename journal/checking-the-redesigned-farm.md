@@ -1,7 +1,7 @@
 # Checking the redesigned farm
 
 Locks by campaign, chunks, branches and lent cores had been tested only by their authors. The outside record (`farm::postgres`) had no store and no
-branch. This check was made by someone who wrote none of the farm.
+branch. This check was independent of the farm's code, and its judgements are model-labelled.
 
 ## The record
 
@@ -62,3 +62,8 @@ The farm audit's first programs are not kept. Whoever runs them again needs thes
 | `recheck` | A hunt says `not_reproduced`. The farm must say `gone` after `verify` and one more hunt. |
 | `forged_batches` | Pieces have no order, so one with another ID is a repeat, and must not count twice. One with seeds outside its lease must not count. |
 | `other_layout` | The two layouts before this one are upgraded. It must try both a later one and one that is older than those. |
+
+## Limits that the port had lost
+
+A comparison with the deleted scripts, model-labelled, found that five hunts and a restart had lost their time limits. It also found that giving each defect its own user
+had lightened a test after it failed. All are restored, and none of those tests has been run since. The test of every defect will probably fail until rechecks are quicker.

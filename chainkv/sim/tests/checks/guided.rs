@@ -5,10 +5,11 @@ use reprise::plan::{Plan, SearchStep, Seed, Violation};
 use reprise::{Attempt, Profile, Search, System};
 use std::collections::BTreeSet;
 
-/// A hunt lists these apart, and `known_bugs.rs` shows that each is still there.
+/// These plans meet this one declared bug, which a hunt lists apart.
 fn is_declared(found: &Violation) -> bool {
     ChainKv::known_bugs()
         .iter()
+        .filter(|bug| bug.name == "erratic-link-stays")
         .any(|bug| bug.property == found.property && bug.symptoms().any(|it| *it == found.symptom))
 }
 

@@ -20,6 +20,8 @@ pub struct SourceChoice {
     #[arg(long, value_name = "REV", requires = "farm", conflicts_with = "resume")]
     commit: Option<String>,
     /// Tell the farm that the branch has been reset to this commit, and no longer has the later ones
+    // Moves the branch's head back. Off because a repeated CI job of an old commit looks the same. Use
+    // it once after a reset. See journal/following-branches.md.
     #[arg(long, requires = "farm", conflicts_with_all = ["resume", "base"])]
     reset: bool,
 }

@@ -61,6 +61,7 @@ pub struct Args {
     canary_every: u64,
     /// Stop rechecking a finding on other branches this long after it last showed, unless its own is
     /// followed [default: never]
+    // `Settings::branch_life` says what it gains, why it is off and when to set it.
     #[arg(long, value_name = "DAYS")]
     branch_life: Option<u16>,
     /// Post the news of each finding on a followed branch to this URL, as JSON

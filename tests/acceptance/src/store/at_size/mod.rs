@@ -27,6 +27,8 @@ pub struct Trial {
     directory: PathBuf,
     /// A control group with the memory controller, in which each node gets a group of its own.
     /// Without it, memory is NOT limited
+    // Keeps the data out of the page cache. Off because it needs the right to make groups. Use it
+    // for any figure that is quoted. See journal/twenty-times-memory.md.
     #[arg(long, value_name = "PATH")]
     cgroup: Option<PathBuf>,
     /// Each node's memory, page cache included

@@ -25,7 +25,9 @@ fn eight_power_cuts_in_one_hunt_lose_no_result_that_a_user_has_seen() {
             sleep(rng.u64(..500));
             let (count, seen) = (checked(&farm), get(&farm, "/failing"));
             disk.lose_power_and(|| kill_tree(&farm.process));
+            let cut = std::time::Instant::now();
             farm.restart();
+            assert!(cut.elapsed().as_secs() < 60, "it took a minute to start");
             let left = get(&farm, "/failing");
             assert!(checked(&farm) >= count, "results were lost");
             assert!(seen.list().iter().all(|it| left.list().contains(it)), "failures were lost");
@@ -93,7 +95,7 @@ fn corpus(lab: &Lab, name: &str) -> BTreeSet<String> {
 
 /// Hunts until the farm has a corpus, and gives its name and its plans.
 fn first_corpus(lab: &Lab, link: &Link) -> (String, BTreeSet<String>) {
-    lab.ask(0, format!("hunt {} --budget=2", dice(lab.t, "")));
+    lab.pass("user", format!("hunt {} --budget=2", dice(lab.t, "")));
     let name = |it: &Value| it["search"]["corpus"].as_str().map(String::from);
     let name = link.assignments().iter().find_map(name).unwrap();
     sleep(1000);
@@ -108,7 +110,10 @@ fn a_profiles_corpus_outlasts_hunts_with_seventy_other_profiles() {
         let _processes = [lab.serve("", QUICK), lab.work("", "a", &link.address, 2)];
         let (name, _) = first_corpus(&lab, &link);
         for ways in 1..=70 {
-            lab.ask(0, format!("hunt {} --guided --seeds=0..1", dice(t, &format!("ways={ways}"))));
+            lab.pass(
+                "user",
+                format!("hunt {} --guided --seeds=0..1", dice(t, &format!("ways={ways}"))),
+            );
         }
         sleep(25_000);
         assert!(!corpus(&lab, &name).is_empty());
@@ -130,7 +135,7 @@ fn a_corpus_outlasts_a_kill_after_20_s_and_a_colleagues_hunt_gets_it_unless_it_i
         t.run("truncate --size=+1 edited");
         let words = dice(t, "").replace(&t.build(Build::Dice), "hunt --build=./edited --budget=2");
         let given = |option: &str| {
-            lab.start("other", format!("{words} {option}")).answer(0)["corpus"]["compared"].count()
+            lab.pass("other", format!("{words} {option}"))["corpus"]["compared"].count()
         };
         assert_eq!((given("--isolated"), corpus(&lab, &name)), (0, plans));
         assert!(given("") > 0);

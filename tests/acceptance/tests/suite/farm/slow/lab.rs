@@ -60,6 +60,14 @@ impl<'a> Lab<'a> {
         self.start("user", words).answer(status)
     }
 
+    /// A hunt that must pass within 90 s.
+    #[track_caller]
+    pub fn pass(&self, user: &str, words: String) -> Value {
+        let hunt = self.start(user, words);
+        hunt.wait_within(90);
+        hunt.answer(0)
+    }
+
     pub fn page(&self, path: &str) -> String {
         http(&format!("http://{ADDRESS}/{path}"), &self.tokens["user"], None).unwrap_or_default().1
     }

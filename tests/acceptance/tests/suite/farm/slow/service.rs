@@ -26,12 +26,7 @@ fn assert_defects_are_judged_alike(is_chosen: fn(&str) -> bool) {
             let seeds = if name.starts_with("die_") { "2..3" } else { "0..2000" };
             let build = dice(t, &format!("{name}=1"));
             let words = format!("hunt {build} --seeds={seeds} --first --no-shrink");
-            // A user's hunt would first run all their earlier findings, which the local one does not have.
-            let user = t.reprise(0, format!("farm token create {name} --database=db"));
-            let there = t.start_reprise(
-                &format!("REPRISE_TOKEN={}", user["token"]),
-                format!("{words} --farm=http://{ADDRESS} --state=local/user"),
-            );
+            let there = lab.start("user", &words);
             let here = t.start_reprise("", format!("{words} -j1 --state=local/alone"));
             assert_eq!(verdict(&here, 1200), verdict(&there, 90), "{name}");
             fs::remove_dir_all("local").unwrap();
@@ -70,6 +65,7 @@ fn a_program_fails_the_same_seeds_on_a_farm_and_neither_reads_nor_makes_a_real_f
             &format!("{checkout} REPRISE_TOKEN={}", lab.tokens["user"]),
             format!("{words} --farm=http://{ADDRESS} --state=user"),
         );
+        there.wait_within(300);
         let found = &there.answer(1)["findings"];
         assert!(matches!(found.each("symptom")[..], [it] if it.starts_with("SIGABRT")), "{found}");
         let wanted = failing(t, here["campaign"].text(), "state");
@@ -146,7 +142,7 @@ fn a_canary_whose_failure_never_arrives_shows_on_the_dashboard_and_in_the_alerts
         let (lab, link) = (Lab::new(t), Link::that_breaks_at_a_failure());
         let _coordinator = lab.serve(&fake_clock(), "--canary-every=5");
         let _worker = lab.work("", "a", &link.address, 1);
-        lab.ask(0, format!("hunt {} --blind --seeds=0..20 --detach", dice(t, "")));
+        lab.pass("user", format!("hunt {} --blind --seeds=0..20", dice(t, "")));
         link.await_cut();
         replace_file("clock", "+6m");
         let is_shown = || lab.page("metrics").contains("\nreprise_farm_canary_healthy 0");
