@@ -154,3 +154,25 @@ Harms are model-labelled. Patches under `versions/` are in `examples/chainkv`, a
 | review-24 | other | yes | `stray-blank-node-is-not-named` |
 | review-201 | other |  | Its code is gone: `serve` refuses format 1. |
 | review-322 | other |  | Its code is gone: `serve` refuses format 1. |
+
+## All of them hunted, on an idle machine
+
+At f9d8e37d each patch was hunted once: `reprise zoo --real --only NAME --no-shrink --budget 600 -j 4`, with a new state directory. The numbers are core-seconds.
+The five patches outside `zoo` were not hunted. **The share fell, from 29 of 36 to 33 of 54.** Many of the misses are new patches, but some were found before.
+New specialists and variants have thinned the shares of the old ones, which may be why; that was not tested. From here on, the set-aside bugs are no longer unseen.
+
+### Set aside: 6 of 15 found, median 78 core-seconds
+
+Found: abandoned-write-lands-late 15 (linearizability), stop-closes-a-long-pipeline 63 (replies), spare-ends-the-lease-wait 67 (lease), full-links-change-the-chain 88 (efficiency), emptied-disks-serve-an-earlier-state 199 (linearizability), uncommitted-start-supersedes-a-lineage 266 (durability).
+
+Missed, and lose data: blank-member-returns-to-old-lineage 601, recovery-from-part-of-a-backup 601.
+
+Missed, others: all-wait-for-a-node-that-cannot-copy 601, chunks-are-counted-twice 601, lookup-has-no-time-limit 601, rest-of-a-batch-does-not-wait 601, strangers-lock-clients-out 601, stray-blank-node-is-not-named 607, unread-replies-cut-clients-off 603.
+
+Of the nine whose header says "its note was not read, and no hunt was tuned on it", three were found.
+
+### The rest: 27 of 39 found, median 89
+
+Found: stray-file-stops-a-boot 2 (durability), half-close-gets-no-reply 6 (replies), rollback-past-a-recovery 6 (liveness), log-files-stay-open 11 (resource_limits), stop-without-a-chain-takes-ten-seconds 17 (availability), old-disk-erases-a-recovery 23 (durability), handler-reads-what-lookups-left 28 (efficiency), rebuild-floods-its-link 43 (efficiency), replaced-process-still-votes 56 (agreement), recovered-chain-loses-a-disk 58 (liveness), backup-trusts-its-lender 60 (runbook), killed-restore-cannot-be-repeated 65 (runbook), unknown-keeps-a-slow-chain-failing 67 (liveness), recovery-must-show-that-it-served 89 (liveness), frozen-tail-trusts-its-lease 100 (lease), stop-drops-replies 113 (replies), one-slow-link-sets-the-pace 125 (availability), count-has-no-time-limit 130 (liveness), fast-reader-waits-for-ticks 140 (efficiency), lost-start-splits-nodes 143 (liveness), lossy-node-pays-nothing 210 (availability), late-order-is-called-refused 212 (runbook), long-pipeline-deadlocks 215 (replies), tail-slow-only-for-reads-stays 220 (availability), slow-reader-is-refused 232 (replies), recovery-skips-the-lease-wait 299 (lease), emptied-disks-serve-nothing 470 (linearizability).
+
+Missed (none loses data or answers wrongly): few-long-syncs-drop-a-member 602, load-hides-a-slow-link 602, node-that-sends-no-entries-is-kept 601, outdated-copy-fills-disk 601, refused-pipeline-closes-early 602, returning-node-stays-out 600, saturated-window-leaves-a-client-out 601, starved-node-leaves-late 602, many-lanes-outlast-the-load 630, other-scans-void-a-cursor 601, pipeline-is-closed-while-it-is-sent 601, strangers-evict-clients 601.
