@@ -86,6 +86,9 @@ pub trait Watcher {
     /// Called with each node's state between handlers: after each fault and boot, and periodically.
     fn sampled(&mut self, _nodes: &[Condition], _survival: Survival) {}
 
+    /// The step of the runbook that is now under way, with its target.
+    fn operating(&mut self, _step: Option<(&'static str, NodeId)>) {}
+
     /// Called when a node with unsynced changes reaches a point at which a power loss could strike.
     fn reached(&mut self, _node: NodeId, _point: DiskPoint) {}
 

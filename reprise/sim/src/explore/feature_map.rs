@@ -65,9 +65,9 @@ impl FeatureMap {
                 entry.runs += 1;
                 // A cheaper plan always replaces the known one. A more expensive one sometimes
                 // does, or the first settings and workload to reach a feature would be the only
-                // ones ever tried.
+                // ones ever tried. And the cheapest step is the one with the least to lose.
                 let known = entry.events;
-                if events < known || rng.below(2 * events * events) < known * known {
+                if signal == Signal::Steps || events < known || rng.below(2 * events * events) < known * known {
                     *entry = Entry { plan: plan.clone(), moment, detail, events, ..*entry };
                 }
             } else if entries.len() < ENTRIES_MAX {

@@ -227,6 +227,8 @@ pub(crate) enum Signal {
     Margins,
     /// An executable synced, renamed, connected or the like from some stack. That is a marker.
     CallSites,
+    /// A node had a marker during some step of the runbook, which no fault followed.
+    Steps,
 }
 
 impl Rules {

@@ -162,7 +162,9 @@ impl Simulation<'_, '_> {
         while let Some(&(fault, node)) = self.world.operator.waiting.front() {
             let work = self.world.operator.work.or_else(|| self.begin_step(fault, node));
             self.world.operator.work = work.and_then(|work| self.advance(work));
-            if self.world.operator.work.is_some() {
+            let step = self.world.operator.work.map(|work| (work.step.name, work.node));
+            self.world.recorder.watcher.operating(step);
+            if step.is_some() {
                 return self.world.schedule(self.world.now + LOOKS_EVERY, Due::Operate);
             }
             self.world.operator.waiting.pop_front();

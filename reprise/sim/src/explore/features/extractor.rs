@@ -4,12 +4,12 @@ use super::line_shape::line_shape;
 use super::margins::Margins;
 use super::{Detail, Hit, RunFeatures};
 use crate::digest::hash_bytes;
-use crate::expand::Moment;
+use crate::expand::{Moment, is_event};
 use crate::explore::cues::Cue;
 use crate::luck::mix;
 use crate::profile::Signal;
 use crate::{Answer, Condition, DiskPoint, Handler, OsShim, Rng, Survival, Watcher};
-use reprise_plan::{Actor, Catalog, EventKind, NodeId, Plan, Span, Violation};
+use reprise_plan::{Actor, Catalog, EventKind, FaultKind, NodeId, Plan, Span, Violation};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// The senders of this many events are remembered. It bounds the memory.
@@ -57,6 +57,9 @@ pub(in crate::explore) struct Extractor<'a> {
     margins: Margins,
     /// The latest marker on any node, if no write has been acknowledged since.
     unacknowledged: Option<u64>,
+    /// The step that is under way, and its target, if no other kind of fault is to follow.
+    step: Option<(&'static str, NodeId)>,
+    ends_with_step: bool,
     /// The disk calls of the present handler.
     disk_calls: Vec<u64>,
     listed: FxHashSet<u64>,
@@ -71,6 +74,7 @@ impl<'a> Extractor<'a> {
         plan: &'a Plan,
         idle_gap: Span,
     ) -> Extractor<'a> {
+        let last_fault = plan.faults.iter().rfind(|it| is_event(it));
         Extractor {
             supervisor,
             catalog,
@@ -92,6 +96,8 @@ impl<'a> Extractor<'a> {
             nodes: vec![Node::default(); catalog.nodes.into()],
             margins: Margins::new(catalog.nodes),
             unacknowledged: None,
+            step: None,
+            ends_with_step: last_fault.is_some_and(|it| it.action.kind() == FaultKind::Operator),
             disk_calls: Vec::new(),
             listed: FxHashSet::with_capacity_and_hasher(2_048, Default::default()),
             seen: RunFeatures::default(),
@@ -161,6 +167,10 @@ impl<'a> Extractor<'a> {
         // The first and the second occurrence of a marker on a node are different features.
         if let count @ ..=2 = *count {
             self.hit(Signal::Probes, mix(marker, count.into()));
+        }
+        if let Some((step, target)) = self.step.filter(|_| now < self.calm_at) {
+            let feature = mix(hash_bytes(step.as_bytes()), marker);
+            self.hit_with(Signal::Steps, feature, Detail::Step { target });
         }
         self.happened(marker);
         self.unacknowledged = Some(marker);
@@ -350,6 +360,10 @@ impl Watcher for Extractor<'_> {
 
     fn margin(&mut self, name: &'static str, value: u64) {
         self.hit_margin(hash_bytes(name.as_bytes()), value);
+    }
+
+    fn operating(&mut self, step: Option<(&'static str, NodeId)>) {
+        self.step = step.filter(|_| self.ends_with_step);
     }
 
     fn sampled(&mut self, conditions: &[Condition], survival: Survival) {

@@ -56,6 +56,10 @@ pub(super) enum Detail {
         skip: u32,
         unsynced: usize,
     },
+    /// An operator was at work on this node.
+    Step {
+        target: NodeId,
+    },
     /// How near the run came to breaking the rule that `measure` is the hash of.
     Margin {
         measure: u64,

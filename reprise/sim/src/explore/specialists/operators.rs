@@ -9,7 +9,7 @@ use reprise_plan::{Action, CrashPoint, Fault, FaultKind, NodeId, Plan, Span, Tar
 
 /// The share of plans that start from new settings and no other faults.
 const NEW_PLAN_PERCENT: u32 = 60;
-const ABSENCES: [FaultKind; 4] =
+pub(super) const ABSENCES: [FaultKind; 4] =
     [FaultKind::Partition, FaultKind::Partition, FaultKind::Crash, FaultKind::Pause];
 const RESTARTS: [FaultKind; 5] = [
     FaultKind::Crash,
@@ -160,7 +160,7 @@ fn disturb(mutator: &mut Mutator<'_>, moment: &Moment) {
 }
 
 /// Restarts any number of these nodes alike. An old disk is one from `before`.
-fn restart_some(mutator: &mut Mutator<'_>, mut nodes: Vec<NodeId>, before: Span, at: Span) {
+pub(super) fn restart_some(mutator: &mut Mutator<'_>, mut nodes: Vec<NodeId>, before: Span, at: Span) {
     let Some(mut action) = mutator.plain(&RESTARTS).filter(|_| !nodes.is_empty()) else { return };
     if let Action::Rollback { by } = &mut action {
         *by = at - before;

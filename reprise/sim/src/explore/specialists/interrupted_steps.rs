@@ -1,0 +1,72 @@
+//! Takes nodes away at every distinct point of every step of the runbook, and lets the operator go on
+//! without them. A step's dangerous states may last milliseconds, so timed faults seldom meet them.
+//!
+//! The points are learnt from *rehearsals*, in which a step has data to work on and time to finish.
+
+use super::Context;
+use super::extreme_settings::move_settings;
+use super::operators::{ABSENCES, restart_some};
+use crate::expand::Mutator;
+use crate::explore::features::Detail;
+use crate::profile::Signal;
+use reprise_plan::{Action, FaultKind, Plan, Span, Target};
+
+const REHEARSAL_PERCENT: u32 = 25;
+/// The share of rehearsals that follow an outage.
+const OUTAGE_PERCENT: u32 = 50;
+
+pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
+    if context.rng.percent(REHEARSAL_PERCENT) || context.features.count(Signal::Steps) == 0 {
+        return rehearse(context);
+    }
+    let entry = context.features.least_tried(Signal::Steps, 3, context.rng)?;
+    let Detail::Step { target } = entry.detail else { return None };
+    let (mut mutator, moment) = (context.mutate_plan(&entry.plan), entry.moment);
+    mutator.keep_until(moment.at);
+    let victim = match mutator.rng.below(4) {
+        0 => moment.node,
+        1 => mutator.any_node(),
+        _ => target,
+    };
+    // A person is more patient than a failure detector, and does harm only on giving up.
+    let lasts = match mutator.rng.percent(60) {
+        true => mutator.reaction_times(250, 500),
+        false => mutator.reaction_times(20, 150),
+    };
+    let at = moment.at + Span::micros(1);
+    // What was in force goes on as long, so that all the absent nodes return together.
+    mutator.hand_over(at, at, at + lasts);
+    take_away(&mut mutator, Target::Nodes(vec![victim]), at, lasts)?;
+    Some(mutator.close(at + lasts))
+}
+
+fn rehearse(context: &mut Context<'_>) -> Option<Plan> {
+    let mut mutator = context.new_plan();
+    let (step, node) = (mutator.plain(&[FaultKind::Operator])?, mutator.any_node());
+    mutator.make_well(75);
+    move_settings(&mut mutator, 75, |name, _| name.ends_with("_bytes"));
+    let (before, lasts) = (mutator.reaction_times(100, 150), mutator.reaction_times(600, 1000));
+    mutator.add_steady_load(before / 8, before / 2);
+    let mut at = before;
+    if mutator.rng.percent(OUTAGE_PERCENT) {
+        let (mut away, rest) = mutator.minority_without(node);
+        away.sort();
+        if !away.is_empty() {
+            take_away(&mut mutator, Target::Nodes(away), before, lasts);
+        }
+        at += mutator.reaction_times(1, 100);
+        restart_some(&mut mutator, rest, before, at);
+    }
+    mutator.add(at, lasts, Target::Nodes(vec![node]), step);
+    Some(mutator.close(at + lasts / 4))
+}
+
+/// The operator cannot reach them either.
+fn take_away(mutator: &mut Mutator<'_>, nodes: Target, at: Span, lasts: Span) -> Option<()> {
+    let mut action = mutator.plain(&ABSENCES)?;
+    if let Action::Partition { clients, .. } = &mut action {
+        *clients = true;
+    }
+    mutator.add(at, lasts, nodes, action);
+    Some(())
+}
