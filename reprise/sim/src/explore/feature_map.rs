@@ -97,6 +97,11 @@ impl FeatureMap {
         self.least(signal, draws, rng, |it| (1 + it.mutations) * (OVERHEAD + it.events))
     }
 
+    /// Likewise, whatever it costs. One that few runs have shown may be an accident, and gets fewer turns.
+    pub fn recurring(&mut self, signal: Signal, draws: usize, rng: &mut Rng) -> Option<Entry> {
+        self.least(signal, draws, rng, |it| (1 + it.mutations) * 100 / it.runs.min(4))
+    }
+
     /// One of the closest near misses by some measure. Each is half as likely as the one before.
     pub fn near_miss(&mut self, rng: &mut Rng) -> Option<Entry> {
         let measure = self.margins.values().nth(rng.below(self.margins.len() as u64) as usize)?;

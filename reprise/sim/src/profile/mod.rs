@@ -227,7 +227,7 @@ pub(crate) enum Signal {
     Margins,
     /// An executable synced, renamed, connected or the like from some stack. That is a marker.
     CallSites,
-    /// A node had a marker during some step of the runbook, which no fault followed.
+    /// Some step of the runbook brought a marker that its run had not shown outside a step.
     Steps,
 }
 

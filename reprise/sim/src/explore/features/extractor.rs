@@ -17,6 +17,8 @@ const EVENTS_MAX: u64 = 1 << 17;
 /// A sync or a rename for which the caller waits usually ends a large piece of work, such as a
 /// checkpoint, that is only one event.
 const EVENTS_PER_BLOCKING_CALL: u64 = 25;
+/// With more faults than this, little of what happens during a step is due to it.
+const REHEARSAL_FAULTS_MAX: usize = 5;
 
 #[derive(Clone, Default)]
 struct Node {
@@ -57,9 +59,12 @@ pub(in crate::explore) struct Extractor<'a> {
     margins: Margins,
     /// The latest marker on any node, if no write has been acknowledged since.
     unacknowledged: Option<u64>,
-    /// The step that is under way, and its target, if no other kind of fault is to follow.
+    /// Whether the plan has few faults, and ends with a step of the runbook.
+    is_rehearsal: bool,
+    /// The step that is under way, and its target.
     step: Option<(&'static str, NodeId)>,
-    ends_with_step: bool,
+    /// The markers that a rehearsal has shown outside any step.
+    usual_markers: FxHashSet<u64>,
     /// The disk calls of the present handler.
     disk_calls: Vec<u64>,
     listed: FxHashSet<u64>,
@@ -74,7 +79,7 @@ impl<'a> Extractor<'a> {
         plan: &'a Plan,
         idle_gap: Span,
     ) -> Extractor<'a> {
-        let last_fault = plan.faults.iter().rfind(|it| is_event(it));
+        let faults = || plan.faults.iter().filter(|it| is_event(it));
         Extractor {
             supervisor,
             catalog,
@@ -97,7 +102,9 @@ impl<'a> Extractor<'a> {
             margins: Margins::new(catalog.nodes),
             unacknowledged: None,
             step: None,
-            ends_with_step: last_fault.is_some_and(|it| it.action.kind() == FaultKind::Operator),
+            is_rehearsal: faults().count() <= REHEARSAL_FAULTS_MAX
+                && faults().next_back().is_some_and(|it| it.action.kind() == FaultKind::Operator),
+            usual_markers: FxHashSet::default(),
             disk_calls: Vec::new(),
             listed: FxHashSet::with_capacity_and_hasher(2_048, Default::default()),
             seen: RunFeatures::default(),
@@ -168,13 +175,22 @@ impl<'a> Extractor<'a> {
         if let count @ ..=2 = *count {
             self.hit(Signal::Probes, mix(marker, count.into()));
         }
-        if let Some((step, target)) = self.step.filter(|_| now < self.calm_at) {
-            let feature = mix(hash_bytes(step.as_bytes()), marker);
-            self.hit_with(Signal::Steps, feature, Detail::Step { target });
+        if self.is_rehearsal && self.is_serving && now < self.calm_at {
+            self.mark_step(marker);
         }
         self.happened(marker);
         self.unacknowledged = Some(marker);
         true
+    }
+
+    fn mark_step(&mut self, marker: u64) {
+        match self.step {
+            Some((step, target)) if !self.usual_markers.contains(&marker) => {
+                let feature = mix(hash_bytes(step.as_bytes()), marker);
+                self.hit_with(Signal::Steps, feature, Detail::Step { target });
+            }
+            _ => _ = self.usual_markers.insert(marker),
+        }
     }
 
     fn receives(&mut self, handler: &Handler) {
@@ -363,7 +379,7 @@ impl Watcher for Extractor<'_> {
     }
 
     fn operating(&mut self, step: Option<(&'static str, NodeId)>) {
-        self.step = step.filter(|_| self.ends_with_step);
+        self.step = step;
     }
 
     fn sampled(&mut self, conditions: &[Condition], survival: Survival) {

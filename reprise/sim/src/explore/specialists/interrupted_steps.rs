@@ -4,7 +4,6 @@
 //! The points are learnt from *rehearsals*, in which a step has data to work on and time to finish.
 
 use super::Context;
-use super::extreme_settings::move_settings;
 use super::operators::{ABSENCES, restart_some};
 use crate::expand::Mutator;
 use crate::explore::features::Detail;
@@ -14,16 +13,17 @@ use reprise_plan::{Action, FaultKind, Plan, Span, Target};
 const REHEARSAL_PERCENT: u32 = 25;
 /// The share of rehearsals that follow an outage.
 const OUTAGE_PERCENT: u32 = 50;
+const SMALL_SIZE_PERCENT: u32 = 70;
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     if context.rng.percent(REHEARSAL_PERCENT) || context.features.count(Signal::Steps) == 0 {
         return rehearse(context);
     }
-    let entry = context.features.least_tried(Signal::Steps, 3, context.rng)?;
+    let entry = context.features.recurring(Signal::Steps, 8, context.rng)?;
     let Detail::Step { target } = entry.detail else { return None };
     let (mut mutator, moment) = (context.mutate_plan(&entry.plan), entry.moment);
     mutator.keep_until(moment.at);
-    let victim = match mutator.rng.below(4) {
+    let victim = match mutator.rng.below(5) {
         0 => moment.node,
         1 => mutator.any_node(),
         _ => target,
@@ -44,7 +44,13 @@ fn rehearse(context: &mut Context<'_>) -> Option<Plan> {
     let mut mutator = context.new_plan();
     let (step, node) = (mutator.plain(&[FaultKind::Operator])?, mutator.any_node());
     mutator.make_well(75);
-    move_settings(&mut mutator, 75, |name, _| name.ends_with("_bytes"));
+    // Many keys and small sizes, so that data moves in several pieces.
+    mutator.plan.workload.keys = context.rules.workload.keys.uniform(&mut mutator.rng);
+    for (name, rule) in context.rules.settings.iter().filter(|(name, _)| name.ends_with("_bytes")) {
+        if rule.percent != Some(0) && mutator.rng.percent(SMALL_SIZE_PERCENT) {
+            mutator.plan.settings.insert(name.clone(), rule.guided.unwrap_or(rule.range).low);
+        }
+    }
     let (before, lasts) = (mutator.reaction_times(100, 150), mutator.reaction_times(600, 1000));
     mutator.add_steady_load(before / 8, before / 2);
     let mut at = before;

@@ -41,7 +41,7 @@ specialists! {
     rare_features: [22, 0],
     role_changes: [5, 0],
     operators: [12, 8],
-    interrupted_steps: [16, 0],
+    interrupted_steps: [30, 0],
     message_races: [6, 0],
     stale_reads: [6, 0],
     near_misses: [7, 0],
