@@ -25,7 +25,7 @@ pub(super) struct Entry {
     pub detail: Detail,
     pub events: u64,
     /// How many runs have shown it.
-    runs: u64,
+    pub runs: u64,
     /// How many plans have been made from it.
     pub mutations: u64,
 }
@@ -67,7 +67,10 @@ impl FeatureMap {
                 // does, or the first settings and workload to reach a feature would be the only
                 // ones ever tried. And the cheapest step is the one with the least to lose.
                 let known = entry.events;
-                if signal == Signal::Steps || events < known || rng.below(2 * events * events) < known * known {
+                if signal == Signal::Steps
+                    || events < known
+                    || rng.below(2 * events * events) < known * known
+                {
                     *entry = Entry { plan: plan.clone(), moment, detail, events, ..*entry };
                 }
             } else if entries.len() < ENTRIES_MAX {
@@ -97,11 +100,6 @@ impl FeatureMap {
         self.least(signal, draws, rng, |it| (1 + it.mutations) * (OVERHEAD + it.events))
     }
 
-    /// Likewise, whatever it costs. One that few runs have shown may be an accident, and gets fewer turns.
-    pub fn recurring(&mut self, signal: Signal, draws: usize, rng: &mut Rng) -> Option<Entry> {
-        self.least(signal, draws, rng, |it| (1 + it.mutations) * 100 / it.runs.min(4))
-    }
-
     /// One of the closest near misses by some measure. Each is half as likely as the one before.
     pub fn near_miss(&mut self, rng: &mut Rng) -> Option<Entry> {
         let measure = self.margins.values().nth(rng.below(self.margins.len() as u64) as usize)?;
@@ -110,7 +108,8 @@ impl FeatureMap {
         self.take(Signal::Margins, place)
     }
 
-    fn least(
+    /// Of `draws` features drawn at random, the one with the lowest `cost`.
+    pub fn least(
         &mut self,
         signal: Signal,
         draws: usize,

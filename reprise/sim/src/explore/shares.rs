@@ -5,9 +5,10 @@
 //! that, and none gets more than double. So results move the shares, and starve nobody. The range
 //! is narrow because new features are only a rough guide to bugs.
 
-use super::specialists::{FOR_SAFETY, FOR_SERVICE, SPECIALISTS};
+use super::specialists::{FOR_RUNBOOKS, FOR_SAFETY, FOR_SERVICE, SPECIALISTS};
 use crate::profile::Rules;
 use crate::{AVAILABILITY, Rng};
+use reprise_plan::{Catalog, FaultKind};
 use std::collections::BTreeMap;
 
 /// The factor, in percent, by which yield can scale a base share.
@@ -71,14 +72,17 @@ pub(super) struct Shares {
 }
 
 impl Shares {
-    pub fn new(Rules { guided, variant, report, .. }: &Rules, rng: &mut Rng) -> Shares {
+    pub fn new(rules: &Rules, catalog: &Catalog, rng: &mut Rng) -> Shares {
+        let Rules { guided, variant, report, .. } = rules;
+        let has_steps = !catalog.runbook.is_empty() && rules.allows(FaultKind::Operator);
         let properties = &report.properties;
         let checks_service =
             properties.is_empty() || properties.iter().any(|it| it == AVAILABILITY.0);
         let mut planned = 0;
         let older = |name| guided.fresh_percent.filter(|_| name == "random");
         let accounts = SPECIALISTS.iter().map(|it| {
-            let usual = if variant.is_empty() { it.share } else { it.share_in_variants };
+            let share = if it.name == FOR_RUNBOOKS && !has_steps { 0 } else { it.share };
+            let usual = if variant.is_empty() { share } else { it.share_in_variants };
             let base = guided.shares.get(it.name).copied().or(older(it.name)).unwrap_or(usual);
             planned += base;
             let base = match checks_service {
@@ -89,7 +93,7 @@ impl Shares {
                 _ => base,
             };
             // One that only some kinds of system use leaves the luck of the others alone.
-            let spent = if it.share + base == 0 { Spent::default() } else { Spent::new(rng) };
+            let spent = if share + base == 0 { Spent::default() } else { Spent::new(rng) };
             Account { base, factor_percent: 100, spent, recent_cost: 0, recent_reward: 0 }
         });
         Shares { accounts: accounts.collect(), runs: 0, planned }

@@ -67,7 +67,8 @@ impl Strategy {
         let mut rng = Rng::new(seed.0);
         let variants = rules.variants.iter().map(|it| (it.share, it));
         let families = [(100, &rules)].into_iter().chain(variants).map(|(share, rules)| {
-            let (spent, specialists) = (Spent::new(&mut rng), Shares::new(rules, &mut rng));
+            let (spent, specialists) =
+                (Spent::new(&mut rng), Shares::new(rules, &catalog, &mut rng));
             Family { share: specialists.scale(share), spent, specialists }
         });
         Strategy {

@@ -187,7 +187,7 @@ impl<'a> Extractor<'a> {
         match self.step {
             Some((step, target)) if !self.usual_markers.contains(&marker) => {
                 let feature = mix(hash_bytes(step.as_bytes()), marker);
-                self.hit_with(Signal::Steps, feature, Detail::Step { target });
+                self.hit_with(Signal::Steps, feature, Detail::Step { step, target });
             }
             _ => _ = self.usual_markers.insert(marker),
         }

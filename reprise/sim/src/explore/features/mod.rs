@@ -56,8 +56,9 @@ pub(super) enum Detail {
         skip: u32,
         unsynced: usize,
     },
-    /// An operator was at work on this node.
+    /// This step of the runbook was under way.
     Step {
+        step: &'static str,
         target: NodeId,
     },
     /// How near the run came to breaking the rule that `measure` is the hash of.

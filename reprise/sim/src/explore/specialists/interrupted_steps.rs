@@ -6,21 +6,25 @@
 use super::Context;
 use super::operators::{ABSENCES, restart_some};
 use crate::expand::Mutator;
+use crate::explore::feature_map::Entry;
 use crate::explore::features::Detail;
-use crate::profile::Signal;
-use reprise_plan::{Action, FaultKind, Plan, Span, Target};
+use crate::profile::{Rules, Signal};
+use reprise_plan::{Action, Catalog, FaultKind, Plan, Span, Target};
 
 const REHEARSAL_PERCENT: u32 = 25;
 /// The share of rehearsals that follow an outage.
 const OUTAGE_PERCENT: u32 = 50;
 const SMALL_SIZE_PERCENT: u32 = 70;
+/// A step that goes back to saved data has no replica to make up for a mistake.
+const GOING_BACK_WEIGHT: u64 = 4;
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     if context.rng.percent(REHEARSAL_PERCENT) || context.features.count(Signal::Steps) == 0 {
         return rehearse(context);
     }
-    let entry = context.features.recurring(Signal::Steps, 8, context.rng)?;
-    let Detail::Step { target } = entry.detail else { return None };
+    let cost = |it: &Entry| (1 + it.mutations) * 10_000 / weight(context.rules, context.catalog, it);
+    let entry = context.features.least(Signal::Steps, 16, context.rng, cost)?;
+    let Detail::Step { target, .. } = entry.detail else { return None };
     let (mut mutator, moment) = (context.mutate_plan(&entry.plan), entry.moment);
     mutator.keep_until(moment.at);
     let victim = match mutator.rng.below(5) {
@@ -38,6 +42,14 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     mutator.hand_over(at, at, at + lasts);
     take_away(&mut mutator, Target::Nodes(vec![victim]), at, lasts)?;
     Some(mutator.close(at + lasts))
+}
+
+/// How many turns a point gets. One that few rehearsals have shown may be an accident.
+fn weight(rules: &Rules, catalog: &Catalog, point: &Entry) -> u64 {
+    let Detail::Step { step, .. } = point.detail else { return 1 };
+    let aimed = rules.aim.steps.get(step).map_or(1, |&weight| u64::from(weight).max(1));
+    let goes_back = catalog.runbook.iter().any(|(name, to)| name == step && to.is_some());
+    aimed * point.runs.min(4) * if goes_back { GOING_BACK_WEIGHT } else { 1 }
 }
 
 fn rehearse(context: &mut Context<'_>) -> Option<Plan> {

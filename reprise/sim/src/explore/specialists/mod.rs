@@ -41,7 +41,7 @@ specialists! {
     rare_features: [22, 0],
     role_changes: [5, 0],
     operators: [12, 8],
-    interrupted_steps: [30, 0],
+    interrupted_steps: [70, 0],
     message_races: [6, 0],
     stale_reads: [6, 0],
     near_misses: [7, 0],
@@ -68,6 +68,9 @@ pub(super) const FOR_SERVICE: [&str; 4] =
 
 /// Those that force long chains of coincidences, which is what a wrong answer most often needs.
 pub(super) const FOR_SAFETY: [&str; 4] = ["cycles", "regroupings", "held_steps", "blackouts"];
+
+/// One that has no share unless the profile allows steps of a runbook.
+pub(super) const FOR_RUNBOOKS: &str = "interrupted_steps";
 
 type Propose = fn(&mut Context<'_>) -> Option<Plan>;
 
