@@ -48,13 +48,21 @@ pub(super) struct Schedule {
     seen: HashSet<EntryId>,
     /// How many more replays belong to its warm-up.
     warm_up: usize,
+    /// How many entries the corpus had when the process began.
+    inherited: Option<usize>,
     runs: usize,
     diverged_mutations: usize,
 }
 
 impl Schedule {
     pub fn new() -> Schedule {
-        Schedule { seen: HashSet::new(), warm_up: WARM_UP_REPLAYS, runs: 0, diverged_mutations: 0 }
+        Schedule {
+            seen: HashSet::new(),
+            warm_up: WARM_UP_REPLAYS,
+            inherited: None,
+            runs: 0,
+            diverged_mutations: 0,
+        }
     }
 
     pub fn note_seen(&mut self, id: EntryId) {
@@ -73,8 +81,9 @@ impl Schedule {
             return Source::Mutate(entry, Some(point));
         }
         let roll = rng.usize(..100);
-        // A corpus that has grown no faster than this process has run has nothing to warm up from.
-        let is_behind = self.warm_up > 0 && corpus.len() > self.runs + self.seen.len();
+        // Cores that begin together outrun any one of them, and would only repeat each other's runs.
+        let inherited = *self.inherited.get_or_insert(corpus.len());
+        let is_behind = self.warm_up > 0 && inherited > self.runs + self.seen.len();
         let replay_percent = if is_behind { WARM_UP_PERCENT } else { SHARING_PERCENT };
         let replays_first = roll < self.first_replay_percent(corpus);
         let first = replays_first.then(|| corpus.next_to_replay(rng)).flatten();
