@@ -27,21 +27,20 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let Detail::Step { target, .. } = entry.detail else { return None };
     let (mut mutator, moment) = (context.mutate_plan(&entry.plan), entry.moment);
     mutator.keep_until(moment.at);
-    let victim = match mutator.rng.below(5) {
-        0 => moment.node,
-        1 => mutator.any_node(),
-        _ => target,
-    };
+    let present = mutator.nodes().filter(|node| !moment.conditions[node.index()].is_away());
+    let others = Vec::from_iter(present.filter(|&node| node != target));
+    let victim = *mutator.rng.pick(&others).filter(|_| mutator.rng.percent(50)).unwrap_or(&target);
     // A person is more patient than a failure detector, and does harm only on giving up.
     let lasts = match mutator.rng.percent(60) {
         true => mutator.reaction_times(250, 500),
         false => mutator.reaction_times(20, 150),
     };
     let at = moment.at + Span::micros(1);
-    // What was in force goes on as long, so that all the absent nodes return together.
-    mutator.hand_over(at, at, at + lasts);
+    // What was in force goes on as long, so that the absent nodes return together, or the victim first.
+    let later = if mutator.rng.percent(40) { Span::ZERO } else { mutator.reaction_times(5, 100) };
+    mutator.hand_over(at, at, at + lasts + later);
     take_away(&mut mutator, Target::Nodes(vec![victim]), at, lasts)?;
-    Some(mutator.close(at + lasts))
+    Some(mutator.close(at + lasts + later))
 }
 
 /// How many turns a point gets. One that few rehearsals have shown may be an accident.
