@@ -132,6 +132,20 @@ fn held_steps_hold_a_kind_that_is_really_sent_on_every_link() {
 }
 
 #[test]
+fn interrupted_steps_keep_a_node_away_from_within_a_step_until_an_operator_would_give_up() {
+    let is_interrupted = |(plan, _): &(Plan, bool)| {
+        let [.., step, crash] = &plan.faults[..] else { return false };
+        matches!((&step.action, &crash.action), (Action::Operator(_), Action::Crash))
+            && crash.at < step.at + ms(400)
+            && crash.at + ms(1000) < plan.calm_at.min(crash.at + crash.lasts)
+    };
+    let faults = "['operator', 'crash']";
+    let count = |name| search_by(name, faults).take(300).filter(is_interrupted).count();
+    let (forced, by_chance) = (count("interrupted_steps"), count("operators"));
+    assert!(forced > 30 + by_chance, "{forced} and {by_chance}");
+}
+
+#[test]
 fn every_specialist_makes_plans_of_its_own_from_the_faults_that_the_profile_allows() {
     let allowed = ["power_loss", "partition", "loss", "clog", "disk_stall"];
     let plans_of = |specialist: &str| -> Vec<Plan> {
