@@ -45,3 +45,47 @@ The figures are failures in its own CPU time, with every other specialist off. T
 | Every marker during a step; long absences; sizes at either limit | 56 | 0 | 2 |
 | Only the step's own markers, in plans of few faults; many keys and small sizes | 72 | 1 | 0 |
 | Points are weighed by `aim.steps`, and fourfold if the step goes back to saved data | 105 | 9 | 1 |
+
+A last change takes only nodes that are present, and often lets the victim return first. It was not measured alone. The specialist gets 6% of the short runs' CPU.
+
+**A process now warms up only from the corpus that it began with.** Plans from the corpus fell from 20% of the short runs' CPU to 13% in hunts of 600 core-seconds on 4 cores, and from 34% to 13% in hunts of 160.
+Each process then knows less of what the others found. The effect on finds was not measured alone, nor on 32 cores, nor on a farm, where a worker may get its corpus only after it has begun.
+
+## The default hunt
+
+`hunt --first --no-shrink --budget 600 -j 4`, from an empty corpus, with one bug's patch and [one that counts CPU](interrupted-steps/count-cpu.patch). Each find passes on the clean store under its own luck and 16 others.
+
+| Bug | Before | After |
+|---|---|---|
+| `recovery-from-part-of-a-backup` | Missed in the zoo's hunt, and in one of 200 core-seconds | 78, 86, 121, 132, 161, **missed** |
+| `blank-member-returns-to-old-lineage` | 157, 258, 330, missed; and missed in the zoo's hunt | 6, 13, 87, 321, 478 |
+
+`interrupted_steps` made all five finds of the first. **The second was missed by luck:** the old search finds it in most hunts too, by way of any specialist, and these few trials show no certain gain.
+The clean store gave no new finding in a default hunt of 600 core-seconds, or in 450 of `interrupted_steps` alone. The other 52 real bugs and the planted ones were not hunted again.
+
+## Two misses are found, and listed as a declared bug
+
+`one_failure` alone was given 60 core-seconds. These are the recorded failures with a symptom "service stops for too long after blocked messages".
+
+| Build | Failures | Reported as |
+|---|--:|---|
+| `all-wait-for-a-node-that-cannot-copy` | 17 | `node-that-gets-no-long-messages` |
+| `node-that-sends-no-entries-is-kept` | 14 | The same |
+| Clean | 0 | |
+
+That declaration covers seven symptoms and names no probe, so more CPU cannot help. It must be fixed, or told apart by a probe. Neither was done.
+
+## The other misses
+
+These were only read, by comparing their plans with the profile.
+
+- `unread-replies-cut-clients-off` and `rest-of-a-batch-does-not-wait` ask for over 150 MB, and the two of refused pipelines for 24, where a burst has at most 12.
+- `strangers-lock-clients-out` opens 1,100 connections, where a crowd has at most 400. `other-scans-void-a-cursor` sends 12,000 commands, where a burst has at most 4,000.
+- `lookup-has-no-time-limit` has 20,000 keys, and `chunks-are-counted-twice` has load for 55 s, where `comebacks` gives about 30.
+
+The zoo's plan for `starved-node-leaves-late` fails under only 2 of 16 lucks, and the blank member's under 1.
+
+## What failed
+
+- The first count of CPU had the build read and write files, which the simulator forbids, so every run was called nondeterministic. The counts now travel as a run's statistics.
+- Four patches of service in one build hid each other: two plans that fail with their own patch passed.
