@@ -195,6 +195,7 @@ failed. Its figures are those of the day; [the results](audit/results.md) have t
 - [Ordinary names in the driver and the farm](names-in-the-driver-and-farm.md)
 - [Renaming the simulator and the store without changing a run](ordinary-terms-in-the-simulator.md), and fault kinds as an enum
 - [Three changes by a new contributor](first-contributions.md), and what was in the way
+- [A fault, a check and a command, from the documents](second-contributions.md)
 - [Fewer crates, and shorter documents](fewer-crates.md)
 - [A shorter manual](a-shorter-manual.md)
 - [Moving the checks of upgrades into the Rust tests](moving-the-upgrade-checks.md)

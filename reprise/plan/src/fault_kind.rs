@@ -7,8 +7,9 @@
 //! 2. Call `took_effect` wherever the fault changes something, or hunts list it as never reached.
 //! 3. Give it a line under `[faults]` in the simulator's `profile/defaults.toml`. Every system
 //!    inherits that rate, including executables. List the kind in `docs/reprise/reference.md`.
-//! 4. Read the code that the compiler does not point at: the shrinker's `plainer_actions`, and the
-//!    uses of `Action` in `chainkv/sim/src/checks` and `reprise/programs/src/checks`.
+//! 4. Search for both names of the most similar kind, as in `git grep -E 'ReadSlow|read_slow'`.
+//!    The compiler does not point at the code that weakens, mutates or clamps a fault, gives it
+//!    load or blames it for an outage, nor at specialists, checks' excuses or systems' profiles.
 //! 5. Hunt with `only_faults = ["NAME"]` in a profile, and read the kind's count under `--full`.
 //!    Use `cargo reprise`, since an older driver refuses a build that has an unknown kind.
 

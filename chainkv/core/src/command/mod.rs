@@ -3,14 +3,18 @@
 //! To add a command:
 //!
 //! 1. Add a variant to [`Command`], and an unused number to its `layout!`. Old logs hold these
-//!    numbers, so never change one. Older nodes cannot decode the command, so raise `WIRE_VERSION`.
-//!    If it is logged, the disk's format changes too: follow `storage/version.rs`.
-//! 2. Parse it in `gateway/request.rs`, and execute it in `execute.rs`. List a read in `is_read`
-//!    and in `execute::read`. Only reads count against the limits on the size of replies.
+//!    numbers, so never change one. Older nodes cannot decode the command, so raise `WIRE_VERSION`
+//!    in `message.rs` and in the patches of `examples/chainkv/versions`. Even a read is logged in a
+//!    transaction or after a write, so unless it is a scan, follow `storage/version.rs` too.
+//! 2. In `gateway/request.rs`, parse it and list it in `COMMAND_NAMES`. Execute it in `execute.rs`.
+//!    List a read in `is_read` and in `execute::read`. Only reads count against the limits on the
+//!    size of replies.
 //! 3. In `chainkv/sim`, add it to `model/command.rs` and follow the compiler. The compiler does not
-//!    point at `finds` and `leaves` in `model/spec.rs`, or at `interpret` in `checks/replies.rs`.
-//! 4. Make clients send it: name it in `OPERATIONS` in `workload/generator.rs`, and give it a
-//!    weight in `reference.toml`. Then break the command on purpose, and see a hunt fail.
+//!    point at that file's `is_read`, at `finds` and `leaves` in `model/spec.rs`, or at `interpret`
+//!    in `checks/replies.rs`.
+//! 4. Make clients send it: add it to `OPERATIONS` and `command` in `workload/generator.rs`, and
+//!    give it a weight in `reference.toml`. Then break the command on purpose, and see a hunt fail.
+//!    Run `chainkv-sim`'s tests too: many send every operation, so their runs change.
 //! 5. List it in `docs/chainkv/clients.md`.
 
 mod execute;

@@ -5,6 +5,15 @@
 //!
 //! A check states something that a client or an operator was promised. It may read the settings,
 //! but never copies one of the store's constants, nor models what a node has heard.
+//!
+//! To add a check:
+//!
+//! 1. Write it in a file of its own, as `money.rs` is. List a new property in [`PROPERTIES`].
+//! 2. Call it from the method of [`Checks`] that sees its event. Pass a verdict on speed or
+//!    resources to `defer`. If `check_disks` calls it, list its property there too.
+//! 3. In `tests/checks/firing`, break the store with an `InjectedBug`, and give that to `fires`.
+//!    Run `cargo nextest run -p chainkv-sim --test checks`.
+//! 4. List it in `docs/chainkv/checks.md`, and look for false alarms as that page says.
 
 mod agreement;
 mod availability;
