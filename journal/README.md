@@ -84,6 +84,7 @@ failed. Its figures are those of the day; [the results](audit/results.md) have t
 - [The real outages and slowdowns, in the zoo](real-bugs-of-service.md)
 - [Declaring the store's open bugs](declaring-the-stores-bugs.md)
 - [Regroupings, held steps and blackouts](regroupings-and-held-steps.md)
+- [Interrupting each step of a runbook](interrupted-steps.md)
 - [All 92 real bugs of the store, and what it took to bring more back](real-bugs.md)
 - [A bug of one seed in millions](one-seed-in-millions.md)
 - [Bugs planted in merging, the manifest and the copy](planting-bugs-in-the-engine.md)
