@@ -2,9 +2,10 @@
 //! another node fails. It then answers what its own clients have sent, and closes their
 //! connections.
 
+use super::answers::Failure;
 use super::connection::{Eviction, Step};
 use super::lanes::Path;
-use super::{Failure, Gateway, enqueue};
+use super::{Gateway, enqueue};
 use crate::CheckEvent;
 use crate::io::{Io, info, warning};
 use crate::protocol::Protocol;
