@@ -359,8 +359,9 @@ impl Protocol {
 
     /// Whether a client's read may be waiting long for the disk.
     pub(super) fn has_late_read(&self, now: Instant) -> bool {
+        let long = self.health.slow_read().min(TICK);
         !self.reads.scans.is_empty()
-            || self.reads.lookups.iter().any(|it| now.since(it.began) >= TICK)
+            || self.reads.lookups.iter().any(|it| now.since(it.began) >= long)
     }
 
     pub(super) fn tick_reads(&mut self, io: &mut Io<'_>) {

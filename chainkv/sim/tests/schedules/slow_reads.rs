@@ -46,9 +46,7 @@ fn the_chain_stays_if_every_disk_is_as_slow_to_read() {
     slow_down_every_disk(0, &[300, 600, 1_000]);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "reads take")]
 fn the_chain_stays_if_every_read_takes_seconds() {
     slow_down_every_disk(3, &[3_000]);
 }

@@ -356,8 +356,12 @@ impl Health {
 
     /// Whether the latest read was slow, and only the usual time or this node's own lookups excuse it.
     pub(super) fn excuses_read(&self, now: Instant) -> bool {
-        let alone = Span::millis(self.settings.slow_ms) * TIMES_USUAL;
-        (alone..=self.read_max(now)).contains(&self.reads.latency(now))
+        (self.slow_read()..=self.read_max(now)).contains(&self.reads.latency(now))
+    }
+
+    /// No shorter read is ever held against a disk.
+    pub(super) fn slow_read(&self) -> Span {
+        Span::millis(self.settings.slow_ms) * TIMES_USUAL
     }
 
     fn sync_max(&self, now: Instant) -> Span {
