@@ -264,13 +264,12 @@ impl CatchUp {
         let lender = self.snapshot.lender();
         let best = ahead.max_by_key(|&(node, peer)| {
             let is_sound = (!peer.damaged, peer.slow.is_none());
-            (Some(node) == lender, is_sound, Some(node) == present, peer.last_position)
+            (is_sound, Some(node) == present, peer.last_position)
         });
-        match (need, best.map(|(node, _)| node)) {
-            (Need::Best, best) => lender.or(best),
+        match need {
+            Need::Best => lender.or(best.map(|(node, _)| node)),
             // A snapshot holds only what is committed, so anybody's leads towards the awaited log.
-            (Need::Awaited(Some(_)), best @ Some(_)) if best == lender => best,
-            (Need::Awaited(source), _) => source,
+            Need::Awaited(source) => source.map(|source| lender.unwrap_or(source)),
         }
     }
 
