@@ -31,7 +31,7 @@ pub(super) enum Cause {
 impl Cause {
     pub fn of(action: &Action, episode: &Episode) -> Cause {
         use FaultKind::*;
-        let is_one_link = episode.suspects() != episode.faulty();
+        let is_one_link = episode.is_ambiguous();
         let is_inbound = episode.faulty().iter().any(|node| episode.receivers.contains(node));
         let is_erratic = action.pick().is_some_and(|pick| pick.per_million != Chance::CERTAIN)
             || matches!(action, Action::Reorder { by, at_least, .. } if at_least < by);

@@ -39,6 +39,28 @@ pub(super) struct Episode {
     pub receivers: NodeSet,
     /// Each set of few enough nodes without which no fault would be left.
     culprits: Vec<NodeSet>,
+    /// The same for only those faults that either of two ends would explain.
+    link_culprits: Vec<NodeSet>,
+}
+
+/// Those of the sets that have no other within them.
+fn least(sets: &[NodeSet]) -> impl Iterator<Item = NodeSet> {
+    let is_least = |nodes: &NodeSet| {
+        sets.iter().all(|other| other == nodes || other.without(*nodes).len() > 0)
+    };
+    sets.iter().copied().filter(is_least)
+}
+
+/// Each set with each of the sides, as far as those have few enough nodes.
+fn widen(sets: &mut Vec<NodeSet>, sides: &[NodeSet], nodes_max: u32) {
+    for earlier in std::mem::take(sets) {
+        for side in sides {
+            let both: NodeSet = earlier.iter().chain(side.iter()).collect();
+            if both.len() <= nodes_max && !sets.contains(&both) {
+                sets.push(both);
+            }
+        }
+    }
 }
 
 impl Episode {
@@ -47,25 +69,27 @@ impl Episode {
         self.culprits.iter().copied().min_by_key(|nodes| nodes.len()).unwrap_or_default()
     }
 
-    /// Every node that it might rightly do without, such as either end of a bad link.
+    /// Whether other nodes than those would explain the faults as well.
+    pub fn is_ambiguous(&self) -> bool {
+        least(&self.culprits).count() > 1
+    }
+
+    /// Every node that it might rightly do without. That includes either end of a bad link, even if
+    /// one end has had another fault: a system cannot know that the two go together.
     pub fn suspects(&self) -> NodeSet {
-        let is_least = |nodes: &&NodeSet| {
-            self.culprits.iter().all(|other| other == *nodes || other.without(**nodes).len() > 0)
-        };
-        self.culprits.iter().filter(is_least).flat_map(|nodes| nodes.iter()).collect()
+        let can_spare =
+            |ends: &NodeSet| self.culprits.iter().any(|&it| ends.without(it).len() == 0);
+        let sets = least(&self.culprits).chain(least(&self.link_culprits).filter(can_spare));
+        sets.flat_map(|nodes| nodes.iter()).collect()
     }
 
     fn add(&mut self, fault: &Struck, sides: &[NodeSet], nodes_max: u32) {
         self.during.until = self.during.until.max(fault.during.until);
         self.faults.push(fault.index);
         self.receivers = self.receivers.iter().chain(fault.far_side.iter()).collect();
-        for earlier in std::mem::take(&mut self.culprits) {
-            for side in sides {
-                let both: NodeSet = earlier.iter().chain(side.iter()).collect();
-                if both.len() <= nodes_max && !self.culprits.contains(&both) {
-                    self.culprits.push(both);
-                }
-            }
+        widen(&mut self.culprits, sides, nodes_max);
+        if sides.len() > 1 {
+            widen(&mut self.link_culprits, sides, nodes_max);
         }
     }
 }
@@ -130,6 +154,7 @@ pub(super) fn phases(plan: &Plan, struck: &[Struck], service: &Service) -> Vec<P
             faults: Vec::new(),
             receivers: NodeSet::default(),
             culprits: vec![NodeSet::default()],
+            link_culprits: vec![NodeSet::default()],
         });
         episode.add(fault, sides, nodes_max);
         if !goes_on(nth) {
