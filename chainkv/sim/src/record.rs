@@ -241,6 +241,12 @@ impl Record {
         self.effects.push((effect, request));
     }
 
+    /// The operations of the request whose first execution was the last to be learnt, as entry `index`.
+    pub fn just_applied(&self, index: u64) -> impl Iterator<Item = &Details> {
+        let is_in_it = move |it: &&Effect| it.hint.position().is_some_and(|at| at.index == index);
+        self.effects.iter().rev().map(|it| &it.0).take_while(is_in_it).map(|it| self.details(it.op))
+    }
+
     /// An operator has accepted a loss.
     pub fn allow_branches(&mut self) {
         self.executions.get_or_insert_default();

@@ -259,7 +259,7 @@ impl System for ChainKv {
                 let (backlog, now) = (&mut self.workload.backlog, world.now());
                 match (event, self.record.learn(event, now)) {
                     (&CheckEvent::Applied { index, .. }, Some(sent_at)) => {
-                        backlog.applied(index, sent_at, now)
+                        backlog.applied(&self.record, index, sent_at, now)
                     }
                     (&CheckEvent::Checkpointed { index }, _) => backlog.checkpointed(index, now),
                     _ => {}

@@ -5,9 +5,9 @@
 //! Unlike `service.rs`, it holds however many faults came before, since it knows who has a vote.
 //! It does not check time in which nodes copy from each other, and how many of the writes succeed.
 
-use super::View;
 use super::excuses::{Nodes, steadily_untouched, steady_slowness};
-use chainkv_core::{Member, NODES, Settings};
+use super::{Chains, View};
+use chainkv_core::{Epoch, Member, NODES, Settings};
 use reprise::linearizability::OpId;
 use reprise::plan::Violation;
 use reprise::{NodeId, Span};
@@ -33,6 +33,10 @@ pub struct Availability {
     voters: [Option<Member>; NODES],
     /// The creation of the chain that they were last taken from.
     voters_of: Option<Span>,
+    /// By node, the latest epoch whose quorum had a process of a replaced machine.
+    rivals: [Option<Epoch>; NODES],
+    /// By node, the epoch of the last chain in which its voter is known to have served.
+    served_in: [Epoch; NODES],
     /// The longest outage that no fault excused.
     pub longest: Span,
 }
@@ -45,6 +49,8 @@ impl Availability {
             progress_at: Span::ZERO,
             voters: [None; NODES],
             voters_of: None,
+            rivals: [None; NODES],
+            served_in: Default::default(),
             longest: Span::ZERO,
         }
     }
@@ -60,7 +66,18 @@ impl Availability {
             && created.at < view.record.details(op).called.at
         {
             self.voters_of = Some(created.at);
-            chain.members.iter().for_each(|&it| self.voters[it.node.index()] = Some(it));
+            for &member in &chain.members {
+                self.voters[member.node.index()] = Some(member);
+                self.served_in[member.node.index()] = chain.epoch;
+            }
+        }
+    }
+
+    /// A proposer has asked this quorum to confirm.
+    pub fn quorum_named(&mut self, chains: &Chains, epoch: Epoch, quorum: &[Member]) {
+        for rival in quorum.iter().filter(|&&it| chains.machine_of(it) != it.node) {
+            let latest = &mut self.rivals[rival.node.index()];
+            *latest = Some(epoch).max(*latest);
         }
     }
 
@@ -99,10 +116,21 @@ impl Availability {
     }
 
     fn is_quorum(&self, view: &View<'_>, sound: &Nodes) -> bool {
+        let sound: Nodes =
+            std::array::from_fn(|at| sound[at] && !self.is_displaced(view, NodeId(at as u8)));
         let votes = |voter: &&Member| sound[voter.node.index()] && view.chains.is_running(**voter);
         let has_voted = self.voters.iter().any(Option::is_some);
         self.voters.iter().flatten().filter(votes).count() > NODES / 2
-            || (has_voted && *sound == [true; NODES])
+            || (has_voted && sound == [true; NODES])
+    }
+
+    /// Whether the machine that a node's process replaced has been in a quorum since that process
+    /// last served. It may then hold the only current disk, so the node is as good as missing.
+    fn is_displaced(&self, view: &View<'_>, node: NodeId) -> bool {
+        let Some(rival) = self.rivals[node.index()] else { return false };
+        let has_served = self.voters[node.index()].is_some_and(|it| view.chains.is_running(it));
+        let served_in = has_served.then_some(self.served_in[node.index()]);
+        served_in.or_else(|| view.chains.first_with(node)).is_some_and(|own| own < rival)
     }
 }
 

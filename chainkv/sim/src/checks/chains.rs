@@ -85,6 +85,12 @@ impl Chains {
         self.started.iter().rev().find(|(chain, _)| chain.epoch < epoch)
     }
 
+    /// The epoch of the first chain that had the node's running process.
+    pub fn first_with(&self, node: NodeId) -> Option<Epoch> {
+        let process = Member { node, boot: self.machines[node.index()].running? };
+        self.started.iter().find(|(it, _)| it.members.contains(&process)).map(|(it, _)| it.epoch)
+    }
+
     /// When a process last booted or ended.
     pub fn boot_or_exit_at(&self) -> Span {
         self.boot_or_exit_at

@@ -138,7 +138,7 @@ enum Watched {
     /// An answer to a renewal request, which is decoded when it arrives too.
     Renewed,
     Renew,
-    /// An answer to a proposer.
+    /// An answer to a proposer, or its request to confirm.
     Vote,
     ReadDone,
     Heartbeat,
@@ -184,13 +184,13 @@ impl Checks {
         let watched = Message::KINDS.map(|kind| match kind {
             "renewed" => Watched::Renewed,
             "renew" => Watched::Renew,
-            "sealed" | "confirmed" => Watched::Vote,
+            "sealed" | "confirm" | "confirmed" => Watched::Vote,
             "read_done" => Watched::ReadDone,
             "heartbeat" => Watched::Heartbeat,
             "snapshot_offer" | "snapshot_fetch" | "snapshot_keep" => Watched::Snapshot,
             "snapshot_lent" => Watched::Loan,
             "fetched" | "snapshot_chunk" => Watched::Chunk,
-            "seal" | "confirm" | "fetch" => Watched::Control,
+            "seal" | "fetch" => Watched::Control,
             _ => Watched::Nothing,
         });
         Checks {
@@ -491,6 +491,9 @@ impl Checks {
             Some(Message::Sealed { status, .. }) => {
                 self.leases.sealed(from);
                 self.membership.sealed(world, from, status.promised);
+            }
+            Some(Message::Confirm { chain, quorum, .. }) => {
+                self.availability.quorum_named(&self.chains, chain.epoch, &quorum)
             }
             Some(Message::Confirmed { epoch }) => self.membership.confirmed(from, epoch)?,
             _ => {}

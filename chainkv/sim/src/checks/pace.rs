@@ -13,6 +13,9 @@ const READS_PER_KEY: u64 = 10;
 /// A long value may take twice its length on the disk, which is read a page at a time.
 const BYTES_PER_READ: u64 = 2_048;
 
+/// One for a new file, and one for its directory.
+const SYNCS_PER_JOB: u64 = 2;
+
 /// A lease needs proof that clocks are this close, and each round trip blurs that proof.
 const LEASE_SKEW: Span = Span::millis(500);
 
@@ -55,9 +58,11 @@ impl Pace {
     }
 
     /// Whether a pause between two replies is far longer than a command's messages, reads and jobs take.
-    pub fn is_stall(&self, pause: Span) -> bool {
+    /// Writes wait for checkpoints and merges, so the time of the `jobs` that one node ran meanwhile is added.
+    pub fn is_stall(&self, pause: Span, jobs: u32) -> bool {
         let work = self.network * HOPS + self.sync + self.job + self.read * 512;
-        pause > (work * 10 + self.network_worst).max(Span::millis(100))
+        let busy = (self.job + self.sync * SYNCS_PER_JOB) * jobs.into();
+        pause > (work * 10 + self.network_worst).max(Span::millis(100)) + busy
     }
 
     /// Whether round trips are short enough to grant a lease.

@@ -6,10 +6,11 @@
 //!
 //! Commands also wait in their connections, which then take turns long after the load has stopped. A
 //! newcomer may have to wait for one round. So each client's first few turns are progress, but no more.
+//! That goes for a client that has hung up too: its node learns so only after the last of its commands.
 
-use crate::record::FIRST_OWN_CLIENT;
+use crate::record::{Details, FIRST_OWN_CLIENT, Record};
 use reprise::Span;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Each gateway has a round of its own, and some go faster than others by chance.
 const TURNS_MAX: u32 = 4;
@@ -43,8 +44,15 @@ impl Backlog {
 
     /// Some node is the first to apply a request that its gateway sent at `sent_at`, as the
     /// entry `index`.
-    pub fn applied(&mut self, index: u64, sent_at: Span, now: Span) {
+    pub fn applied(&mut self, record: &Record, index: u64, sent_at: Span, now: Span) {
         let is_late = now > sent_at + self.timeout;
+        if !is_late && now > self.calm_at {
+            let has_hung_up = |it: &&Details| it.ended.is_some_and(|end| end.at <= self.calm_at);
+            let unheard = record.just_applied(index).filter(has_hung_up).map(|it| it.client);
+            for client in BTreeSet::from_iter(unheard) {
+                self.answered(client, false, now);
+            }
+        }
         self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
         let known_at = self.late_since.unwrap_or(now).min(self.calm_at + self.timeout);
         if sent_at <= known_at {

@@ -107,6 +107,8 @@ pub struct Connections {
     /// When a pipeline last had a reply, and how often none had one for longer than delays explain.
     pipeline_heard_at: Span,
     stalls: u32,
+    /// How many jobs each node had begun by that reply.
+    jobs_begun: [u32; NODES],
     buffer: Vec<u8>,
     single_use_id: i64,
     calm_at: Span,
@@ -128,6 +130,7 @@ impl Connections {
             late_readers,
             pipeline_heard_at: Span::ZERO,
             stalls: 0,
+            jobs_begun: [0; NODES],
             buffer,
             single_use_id,
             calm_at,
@@ -353,7 +356,11 @@ impl Connections {
             // While other pipelines are answered, it may only be waiting for its turn.
             let since = std::mem::replace(&mut self.pipeline_heard_at, now.at);
             let pause = now.at.saturating_sub(since.max(connection.waiting_since));
-            if pipeline.reads_at_once && self.pace.is_stall(pause) {
+            let jobs = (0..).zip(&mut self.jobs_begun).map(|(node, before)| {
+                let begun = clients.jobs_spawned(NodeId(node));
+                begun.saturating_sub(std::mem::replace(before, begun))
+            });
+            if self.pace.is_stall(pause, jobs.max().unwrap_or(0)) && pipeline.reads_at_once {
                 self.stalls += 1;
                 self.grievances.extend(check_stalls(clients, node, self.stalls).err());
             }
