@@ -47,7 +47,7 @@ The first round of 32 was not measured in this way. Counting a command's timeout
 None was fixed, and two were added. "The chain changes with no fault" was declared for slow reads, with a probe that any scan reaches. It now has a symptom of its own.
 Requiring exact kinds of fault would add nothing, since symptoms name their cause.
 
-These are neither fixed nor declared, since declaring them would hide real bugs of the zoo. Their plans are in [`clean-hunt/`](clean-hunt).
+These were neither fixed nor declared, since declaring them would hide real bugs of the zoo. [They have since been explained](explaining-the-clean-hunts.md).
 
 | Plan | What is known |
 |---|---|

@@ -93,7 +93,7 @@ The last two have one fix, and are one row of the table of 92. With `status` awa
 Today's executable gave no wrong answer in that hunt. It did fail `liveness`, each time by rightly waiting for `recover` with three blank disks: a recovery had left two nodes out, and a fault then struck a third.
 `damaged_disks` could not say so. Keeping the operator at work until all five serve would have hidden operator-1, and withholding the fault operator-2. So such a run may now wait, and must still be right.
 
-The last hunt, of 3,336 short runs and 113 seeds, had no wrong answer either, and one failure: [`recover` never finishes](operated-recover-never-finishes.plan.json). It was not diagnosed.
+The last hunt, of 3,336 short runs and 113 seeds, had no wrong answer either, and one failure: [`recover` never finishes](operated-recover-never-finishes.plan.json). It was [diagnosed later](explaining-the-clean-hunts.md).
 The step's target is wiped meanwhile, so `operate` may keep asking to keep a blank node.
 
 ## What the clean store showed
