@@ -20,6 +20,7 @@ Each was replayed with its trace. None lost data or gave a wrong answer. The pla
 | `dropped-node-keeps-a-slow-link` | One end of a slow link had had a harmless fault, so the check blamed that end alone. The store dropped the other, whose clients then counted. | Either end of a bad link may be dropped, as the manual said, if the limit on faulty nodes allows for both. |
 | `pipeline-waits-for-merges` | Replies paused for 130 to 520 ms, while dozens of merges of 256-byte tables ran one after another. No timer was awaited. | It allows for the jobs that the busiest node began during the pause. `fast-reader-waits-for-ticks` still fails under 16 of 16 lucks. |
 | `abandoned-pipelines-take-turns` | 22 clients hung up at the calm, but the end of a connection comes behind its commands. They went on taking turns, at one in 1.5 s, and nobody saw those successes. The checks' client had its turn after 48 s. | Their first four turns postpone the deadline, like any client's. |
+| `logged-retries-are-answered-at-once` | The tail applied five logged tries of one request in one handler, and answered each. No link was narrow, but "all faults are throttles" also held when there were none. | It needs a throttle. |
 
 Two guesses of the earlier pass were wrong. The late turn had nothing to do with the head's lost slack, and the pauses were not the checkpoints' but the merges'.
 

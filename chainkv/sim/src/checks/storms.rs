@@ -64,12 +64,17 @@ impl Storms {
             matches!(it.action, Action::Throttle(Throttle { queue_bytes: None, .. }))
                 && !(*since..=world.now()).contains(&it.until)
         };
+        // So are retries that waited in the log, which does no harm unless a link is narrow.
+        let is_only_narrow = || {
+            let faults = faults_since(world, *since);
+            !faults.is_empty() && faults.iter().all(only_queues)
+        };
         let kind = Message::kind(bytes).map_or("message", |kind| Message::KINDS[kind]);
         // A probe is meant to fill its link.
         if *copies <= COPIES_MAX
             || kind == "link_probe"
             || ![from, to].iter().all(|&node| chains.has_run_since(node, *since))
-            || !faults_since(world, *since).iter().all(only_queues)
+            || !is_only_narrow()
         {
             return Ok(());
         }
