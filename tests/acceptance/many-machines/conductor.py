@@ -85,13 +85,14 @@ class Conductor:
 def trials(args: Namespace) -> None:
     """Time the first finding of each dear bug, on the whole farm and at each smaller size"""
     conductor, it = Conductor(args, "trials"), Trials(args)
-    for size in [args.cores, *args.sizes]:
+    for size in args.order:
         conductor.mark(f"{args.label}-{size}")
         if size == args.cores:
             it.on_whole_farm(conductor.farm)
         else:
             it.on_small_farms(size)
         conductor.mark(f"{args.label}-{size}-over")
+        it.keep_fittest()
 
 
 def clean(args: Namespace) -> None:

@@ -1,12 +1,13 @@
 """Times the first finding of dear bugs, on farms of several sizes.
 
-The whole farm goes first. For each smaller size, its workers then split into as many farms as they
+For each size below the whole farm's, its workers split into as many farms as they
 fill, which make trials side by side. So every size has the same machines, and none idles. A small
 farm's coordinator runs on the users' machine, with SQLite.
 """
 
 import itertools
 import json
+import math
 import secrets
 import shutil
 import subprocess
@@ -22,10 +23,13 @@ from typing import Any
 import diary
 from farm import Farm, wait_for
 from kit import small_farm, urls
+from waits import held, per_find
 
 Facts = dict[str, Any]
+Verdict = Future[Facts | None]
 # A trial is looked at this often within its cap. Thirty small farms would not bear the whole one's pace.
 POLLS = 400
+POLL_SECONDS_MAX = 0.5
 BRIEF = 'duration = "10s"\nbursts.count = 0'
 
 
@@ -42,7 +46,7 @@ class Trials:
         host, port = args.tap.split(":")
         with self.serve(f"{host}:{int(port) + 99}", self.folder / "model") as farm, ThreadPoolExecutor(4) as pool:
             def submission(build: Path) -> Facts:
-                name = self.hunt(farm, build, "", "--first", "--seconds=100000", *args.options.split())
+                name = self.hunt(farm, build, "", "--seconds=100000", *args.options.split())
                 cancel(farm, name)
                 results = farm.ask(f"/campaigns/{name}/results")
                 return {it: results["status"][it] for it in ["build_id", "goal", "priority"]} | {"catalog": results["catalog"]}
@@ -64,7 +68,7 @@ class Trials:
         """Submits a campaign with the real command, and gives its name."""
         with tempfile.TemporaryDirectory(dir=self.folder) as folder:
             Path(folder, "profile.toml").write_text(f'name = "trial"\n{profile}')
-            words = "--build", build, "--profile=profile.toml", "--properties", self.args.properties, "--farm", urls(farm.addresses)
+            words = "--build", build, "--profile=profile.toml", "--farm", urls(farm.addresses)
             return self.kit.reprise("hunt", "--detach", "--no-shrink", *words, *options, cwd=folder, stderr=subprocess.DEVNULL,
                                     env=farm.access(farm.addresses))["campaign"]
 
@@ -80,51 +84,69 @@ class Trials:
         cancel(farm, name)
         return round(seconds, 2)
 
-    def trial(self, farm: Farm, build: Path, seconds: float) -> tuple[Facts, list[Facts]]:
-        """Hunts from fresh seeds, with no corpus and no earlier findings, until a finding is listed."""
+    def trial(self, farm: Farm, build: Path, seconds: float, judges: ThreadPoolExecutor) -> tuple[Facts, list[Verdict]]:
+        """Hunts from fresh seeds, with no corpus and no earlier findings.
+
+        With `--first`, any finding that is no declared bug ends it. Without, only the planted bug does."""
         model, key, row = self.submissions[build], secrets.token_hex(16), {}
         goal = model["goal"] | {"seeds": f"{secrets.randbits(63)}..{2**64 - 1}", "recheck": False}
-        began = time.time()
-        status = farm.ask("/campaigns", model | {"key": key, "goal": goal, "corpus": f"trial-{key}"})
-        while not status["findings"] and time.time() < began + seconds:
-            time.sleep(seconds / POLLS)
-            status = farm.ask(f"/campaigns/{status['id']}")
-            row["wait_seconds"] = round(time.time() - began, 2)
+        verdicts, listed, began = dict[str, Verdict](), 0, time.time()
+        name = farm.ask("/campaigns", model | {"key": key, "goal": goal, "corpus": f"trial-{key}"})["id"]
+        while not any(goal["first"] or it.done() and it.result() for it in verdicts.values()):
+            time.sleep(min(seconds / POLLS, POLL_SECONDS_MAX))
+            status = farm.ask(f"/campaigns/{name}")
+            row |= {"wait_seconds": round(time.time() - began, 2), "cpu_seconds": status["cpu"]["secs"], "guided_runs": status["guided_runs"]}
             for step in ["leases", "guided_runs", "seeds_checked", "seeds_failed"]:
                 if status[step]:
                     row.setdefault(f"first_{step}", row["wait_seconds"])
-        cancel(farm, status["id"])
-        listed = farm.ask(f"/campaigns/{status['id']}/results")["findings"] if status["findings"] else []
-        row |= {"cpu_seconds": status["cpu"]["secs"], "guided_runs": status["guided_runs"]}
-        return row, [it["finding"] for it in listed if it["campaign"] == status["id"]]
+            if status["findings"] != listed:
+                listed = status["findings"]
+                for it in farm.ask(f"/campaigns/{name}/results")["findings"]:
+                    if it["campaign"] == name and not (finding := it["finding"])["ignored"] and finding["id"] not in verdicts:
+                        verdicts[finding["id"]] = judges.submit(self.judge, build, finding, dict(row))
+            if row["wait_seconds"] >= seconds:
+                break
+        cancel(farm, name)
+        return row, list(verdicts.values())
 
-    def judge(self, build: Path, row: Facts, findings: list[Facts]) -> None:
-        """A plan that fails without the planted bug shows a real one, and is kept."""
-        found = []
-        for finding in findings:
-            plan = self.args.out / f"fails-without-{build.name}-{secrets.token_hex(4)}.json"
-            plan.write_text(json.dumps(finding["plan"]))
-            run = self.kit.reprise("replay", plan, "--build", build.with_suffix(".clean"), cwd=self.folder, stderr=subprocess.DEVNULL)
-            if not run["violation"]:
-                found.append(finding["failure"]["property"])
-                plan.unlink()
-        diary.note(self.args.out / "trials.jsonl", bug=build.name, label=self.args.label, found=bool(found), properties=found, **row)
+    def judge(self, build: Path, finding: Facts, row: Facts) -> Facts | None:
+        """Completes the row of a find. A plan that fails without the planted bug shows a real one, and is kept."""
+        plan = self.args.out / f"fails-without-{build.name}-{secrets.token_hex(4)}.json"
+        plan.write_text(json.dumps(finding["plan"]))
+        run = self.kit.reprise("replay", plan, "--build", build.with_suffix(".clean"), cwd=self.folder, stderr=subprocess.DEVNULL)
+        if run["violation"]:
+            return None
+        plan.rename(plan.with_name(plan.name.replace("fails-without", "finds")))
+        return row | {"found": True, "property": finding["failure"]["property"]}
 
     def on_farms(self, farms: list[Farm], size: int) -> None:
-        turns, verdicts = itertools.cycle(self.builds), list[Future]()
+        turns, notes = itertools.cycle(self.builds), list[Future]()
+
+        def note(build: Path, cores: int, row: Facts, verdicts: list[Verdict]) -> None:
+            row = next(filter(None, (it.result() for it in verdicts)), row | {"found": False})
+            diary.note(self.args.out / "trials.jsonl", bug=build.name, label=self.args.label, size=size, cores=cores, **row)
 
         def work(farm: Farm) -> None:
             cores = farm.gather(size)
             end = time.time() + self.args.seconds
             while (left := end - time.time()) > 1:
                 build = next(turns)
-                row, findings = self.trial(farm, build, min(left, self.args.cap / cores))
-                verdicts.append(judges.submit(self.judge, build, {"size": size, "cores": cores} | row, findings))
+                notes.append(judges.submit(note, build, cores, *self.trial(farm, build, min(left, self.args.cap / cores), judges)))
 
         with ThreadPoolExecutor(1) as judges, ThreadPoolExecutor(len(farms)) as pool:
             list(pool.map(work, farms))
-        for it in verdicts:
+        for it in notes:
             it.result()
+
+    def keep_fittest(self) -> None:
+        """Goes on with the bugs whose cost so far is nearest to --aim. Few can afford to learn that beforehand."""
+        rows = [it for it in diary.read(self.args.out / "trials.jsonl") if it["label"] == self.args.label]
+
+        def misfit(build: Path) -> float:
+            cost = per_find([it for it in rows if it["bug"] == build.name], held)
+            return abs(math.log(max(1, cost) / self.args.aim))
+
+        self.builds = sorted(self.builds, key=misfit)[:self.args.keep]
 
     def on_whole_farm(self, farm: Farm) -> None:
         size = self.args.cores

@@ -23,10 +23,11 @@ def overall(bugs: Trials, amount: Callable[[Trial], float]) -> float:
     return statistics.geometric_mean(per_find(it, amount) or 1e-9 for it in bugs)
 
 
-def share_of_linear(base: Trials, bugs: Trials) -> float:
-    def held(trial: Trial) -> float:
-        return trial["wait_seconds"] * trial["cores"]
+def held(trial: Trial) -> float:
+    return trial["wait_seconds"] * trial["cores"]
 
+
+def share_of_linear(base: Trials, bugs: Trials) -> float:
     return overall(base, held) / overall(bugs, held)
 
 
