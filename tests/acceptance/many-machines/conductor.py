@@ -85,10 +85,11 @@ class Conductor:
 def trials(args: Namespace) -> None:
     """Time the first finding of each dear bug, on the whole farm and at each smaller size"""
     conductor, it = Conductor(args, "trials"), Trials(args)
+    it.deliver_all(conductor.farm)
     for size in args.order:
         conductor.mark(f"{args.label}-{size}")
         if size == args.cores:
-            it.on_whole_farm(conductor.farm)
+            it.on_farms([conductor.farm], size)
         else:
             it.on_small_farms(size)
         conductor.mark(f"{args.label}-{size}-over")

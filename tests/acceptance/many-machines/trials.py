@@ -148,12 +148,12 @@ class Trials:
 
         self.builds = sorted(self.builds, key=misfit)[:self.args.keep]
 
-    def on_whole_farm(self, farm: Farm) -> None:
+    def deliver_all(self, farm: Farm) -> None:
+        """The workers keep these builds when they move to small farms."""
         size = self.args.cores
         farm.gather(size)
         for build in self.builds:
             diary.note(self.args.out / "deliveries.jsonl", bug=build.name, label=self.args.label, size=size, seconds=self.deliver(farm, build))
-        self.on_farms([farm], size)
 
     def on_small_farms(self, size: int) -> None:
         addresses = [small_farm(self.args, size, number * size) for number in range(self.args.cores // size)]
