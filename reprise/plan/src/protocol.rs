@@ -72,6 +72,10 @@ pub enum Request<'a> {
         profile: Option<Cow<'a, str>>,
         /// The shares with which an earlier search ended.
         shares: Shares,
+        /// All cores together have made at least so many runs since this process began. Earlier
+        /// builds ignore it.
+        #[serde(default)]
+        hunt_runs: u32,
         /// Where the plan comes from.
         step: SearchStep,
         /// What the run may use.

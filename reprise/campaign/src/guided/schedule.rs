@@ -95,13 +95,18 @@ impl Schedule {
             return Source::Replay(entry);
         }
         if self.runs < RUNS_OF_A_NEW_PROCESS
-            && corpus.len() > RUNS_OF_A_NEW_PROCESS
+            && inherited > RUNS_OF_A_NEW_PROCESS
             && rng.bool()
             && let Some((_, entry)) = corpus.sample(rng.u64(..))
         {
             return Source::Mutate(entry.clone(), None);
         }
         Source::Propose
+    }
+
+    /// How many runs all cores must have made since the process began, by the plans that they added.
+    pub fn hunt_runs(&self, corpus: &Corpus) -> u32 {
+        self.inherited.map_or(0, |it| corpus.len().saturating_sub(it) as u32)
     }
 
     fn first_replay_percent(&self, corpus: &Corpus) -> usize {
@@ -122,5 +127,42 @@ impl Schedule {
         let drawn = (0..TOURNAMENT).filter_map(|_| corpus.sample(rng.u64(..)));
         let unseen = drawn.filter(|(id, _)| !self.seen.contains(id)).map(|(_, entry)| entry);
         unseen.max_by_key(|entry| corpus.value(entry)).cloned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::guided::corpus::Change;
+    use reprise_driver::runner::BuildId;
+    use reprise_plan::TraceHash;
+
+    /// Of a process's first 200 steps, those that the build proposes, and what it is told of the hunt.
+    fn begin(inherited: u64, from_others: u64) -> (usize, u32) {
+        let build: BuildId = serde_json::from_value("0".repeat(32).into()).unwrap();
+        let entry = |number: u64| Entry {
+            plan: serde_json::value::to_raw_value(&number).unwrap(),
+            features: vec![number],
+            found_after: 0,
+            build: build.clone(),
+            events: 1,
+            trace_hash: TraceHash(0),
+            fingerprint: Default::default(),
+            change: Change::NotCompared,
+            confirmed: true,
+        };
+        let (mut corpus, mut schedule) = (Corpus::new(&build), Schedule::new());
+        let mut rng = Rng::with_seed(0);
+        corpus.merge((0..inherited).map(entry));
+        schedule.next(&mut corpus, &mut rng);
+        corpus.merge((inherited..inherited + from_others).map(entry));
+        let sources = (0..200).map(|_| schedule.next(&mut corpus, &mut rng));
+        (sources.filter(|it| matches!(it, Source::Propose)).count(), schedule.hunt_runs(&corpus))
+    }
+
+    #[test]
+    fn only_a_process_that_began_behind_the_others_spends_its_first_runs_on_their_plans() {
+        assert!(matches!(begin(0, 1000), (170.., 1000)));
+        assert!(matches!(begin(1000, 0), (..80, 0)));
     }
 }

@@ -204,11 +204,12 @@ impl Searcher {
                 )
             }
         };
-        let source = {
+        let (source, hunt_runs) = {
             let mut shared = self.shared.lock().expect("see `shared`");
-            schedule.next(&mut shared.corpus, &mut self.rng)
+            (schedule.next(&mut shared.corpus, &mut self.rng), schedule.hunt_runs(&shared.corpus))
         };
-        let result = self.request(&source).map(|step| runner.search_step(&mut process, step));
+        let result =
+            self.request(&source).map(|step| runner.search_step(&mut process, step, hunt_runs));
         self.process = Some((process, schedule));
         match (result, source) {
             (Some(Ok(result)), source) => self.take_result(runner, result, &source, batch),

@@ -145,7 +145,7 @@ impl Server {
                 let plan = self.plan::<S>(subject)?;
                 self.run::<S>(&plan, tracing, limits, None, &[])
             }
-            Request::Search { seed, profile, shares, step, limits } => {
+            Request::Search { seed, profile, shares, hunt_runs, step, limits } => {
                 if self.search.is_none() {
                     // Second runs are made in other processes, which still fill theirs.
                     sys::stop_filling_blocks();
@@ -154,6 +154,7 @@ impl Server {
                         Ok(Search::new::<S>(profile, seed, &shares))
                     })?);
                 }
+                self.search.iter_mut().for_each(|it| it.set_hunt_runs(hunt_runs));
                 self.search::<S>(step, limits)
             }
             Request::Tell(plan, limits) => {

@@ -92,6 +92,11 @@ impl Search {
         Search { short_calms, rules, catalog, rng, strategy, runs: 0 }
     }
 
+    /// Says that the hunt has made at least so many runs, in this process and in others.
+    pub fn set_hunt_runs(&mut self, runs: u32) {
+        self.strategy.hunt_runs = runs.into();
+    }
+
     /// Makes the plan for a step. It is an error if a saved plan cannot be repaired.
     pub fn prepare(&mut self, step: SearchStep) -> Result<PreparedRun, PlanError> {
         let mut candidate = match step {

@@ -21,7 +21,7 @@ use std::rc::Rc;
 /// not.
 const RUNS_BEFORE_MUTATIONS: u64 = 4;
 /// Random plans find shallow bugs soonest, so they get extra turns early on: half of all turns
-/// after this many runs, and ever fewer later.
+/// after this many runs of the whole hunt, and ever fewer later.
 const RUNS_AT_HALF_RANDOM: u32 = 30;
 
 /// A plan that is about to run. The search loop may change its `calm_for`, and nothing else.
@@ -60,6 +60,8 @@ pub(super) struct Strategy {
     /// A running mean of what a turn costs, in events.
     usual_cost: u64,
     runs: u64,
+    /// The hunt's processes have made at least so many runs between them.
+    pub hunt_runs: u64,
 }
 
 impl Strategy {
@@ -78,6 +80,7 @@ impl Strategy {
             features: FeatureMap::default(),
             leads: Leads::default(),
             runs: 0,
+            hunt_runs: 0,
             rules,
             catalog,
             rng,
@@ -111,12 +114,13 @@ impl Strategy {
     /// If the specialist has nothing to work on, its turn is spent on a random plan, which may give
     /// it something.
     fn take_turn(&mut self) -> (Plan, Turn) {
+        let hunt_runs = self.hunt_runs.max(self.runs);
         let Strategy { rules, catalog, rng, features, families, runs, usual_cost, .. } = self;
         let enabled = (0..families.len()).filter(|&it| families[it].share > 0);
         let place = |&it: &usize| families[it].spent.place(*usual_cost, families[it].share);
         let family = enabled.min_by_key(place).unwrap_or(0);
         let early = u64::from(RUNS_AT_HALF_RANDOM);
-        let is_random = *runs < RUNS_BEFORE_MUTATIONS || rng.below(early + *runs) < early;
+        let is_random = *runs < RUNS_BEFORE_MUTATIONS || rng.below(early + hunt_runs) < early;
         let specialist =
             families[family].specialists.next(*usual_cost).filter(|_| family > 0 || !is_random);
         let (rules, features) = match family.checked_sub(1) {

@@ -208,3 +208,25 @@ fn a_saved_plan_is_unchanged_under_its_own_profile_and_fits_any_other() {
     hostile.calm_at = ms(10_000_000);
     assert_eq!(repaired(own, &hostile), None);
 }
+
+#[test]
+fn the_opening_random_plans_end_sooner_when_other_cores_have_made_runs() {
+    let by_specialist = |hunt_runs| {
+        let share = |name: &String| format!("{name} = {}\n", u8::from(name == "extreme_settings"));
+        let shares: String = specialists().iter().map(share).collect();
+        let size = "settings.width = { range = [16, 64], percent = 100 }";
+        let profile = format!("{size}\nonly_faults = ['crash']\n[guided.shares]\n{shares}");
+        let profile = Profile::parse::<Lab<SyncsTooEarly>>(&profile).unwrap();
+        let mut search = Search::new::<Lab<SyncsTooEarly>>(profile, Seed(0), &Default::default());
+        search.set_hunt_runs(hunt_runs);
+        let is_extreme = |_: &u32| {
+            let prepared = search.prepare(SearchStep::Propose).unwrap();
+            let size = prepared.plan().settings["width"];
+            search.run::<Lab<SyncsTooEarly>>(prepared, &mut ()).unwrap();
+            [16, 64].contains(&size)
+        };
+        (0..30).filter(is_extreme).count()
+    };
+    let (alone, among_many) = (by_specialist(0), by_specialist(4000));
+    assert!(2 * among_many > 3 * alone, "{among_many} and {alone}");
+}

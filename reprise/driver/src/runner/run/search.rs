@@ -68,14 +68,17 @@ impl Runner {
     }
 
     /// Makes one short run. A step that the build refuses is a [`RunError::Invalid`].
+    /// [`Request::Search`] explains `hunt_runs`.
     pub fn search_step(
         &self,
         search: &mut SearchProcess,
         step: SearchStep,
+        hunt_runs: u32,
     ) -> Result<StepResult, RunError> {
         let SearchProcess { process, seed, profile, shares, steps, first_peak_memory } = search;
         let (profile, shares) = (profile.as_deref().map(Cow::Borrowed), std::mem::take(shares));
-        let request = Request::Search { seed: *seed, profile, shares, step, limits: self.limits };
+        let request =
+            Request::Search { seed: *seed, profile, shares, hunt_runs, step, limits: self.limits };
         let mut plan = Vec::new();
         let reply = process.ask(&request, &mut |line| {
             line.clone_into(&mut plan);
