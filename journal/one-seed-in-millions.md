@@ -31,4 +31,19 @@ A product of separate rates can be that far out, and the third stage is such a p
 **Its plan** fails under 11 of 16 lucks with the patch, and under none without. With only clients' checks, the same 11 fail `liveness`.
 
 **The first hunt missed it.** On `036e4825`, with eight cores and only `agreement`, `linearizability`, `durability` and `money`, it made 209,819 short runs in 5,136 core-seconds, and then stopped at a failure that the clean store has too.
-Do not tune the search on this bug before its five trials have been made.
+
+## Where the search loses it
+
+The same counters, over 601 core-seconds of `hunt --guided` on `42e30f8c`, which made 19,471 short runs:
+
+| Stage | Short runs | Reference seeds |
+|---|--:|--:|
+| Boots that join older files on, for a core-second | 0.66 (394) | 0.82 |
+| Files that begin by cutting past a batch | 1.0 × 10⁻⁴ of all (107) | 2.2 × 10⁻⁴ of those at a joint (19) |
+| Joints that a peer copies across | 3.3% (13) | 0.24% (203) |
+| **Core-hours for a find, by the product** | **210** | **1,050** |
+
+So the search gains only at the third stage, and **five trials of a few core-hours should all miss.** It loses the bug between the first two. Each is common enough alone, but the boot must come exactly 16 files after the cut.
+No probe, message or margin marks a cut that begins a file, or the count of files since, so no run looks nearer than another.
+
+Nothing was changed for it. A specialist that restarts a node at every new file after a rare probe would pass through the 16th, but it would have been made for this one bug, and measured on no other.

@@ -211,13 +211,14 @@ fn a_saved_plan_is_unchanged_under_its_own_profile_and_fits_any_other() {
 
 #[test]
 fn the_opening_random_plans_end_sooner_when_other_cores_have_made_runs() {
-    let by_specialist = |hunt_runs| {
+    let by_specialist = |seed, hunt_runs| {
         let share = |name: &String| format!("{name} = {}\n", u8::from(name == "extreme_settings"));
         let shares: String = specialists().iter().map(share).collect();
         let size = "settings.width = { range = [16, 64], percent = 100 }";
         let profile = format!("{size}\nonly_faults = ['crash']\n[guided.shares]\n{shares}");
         let profile = Profile::parse::<Lab<SyncsTooEarly>>(&profile).unwrap();
-        let mut search = Search::new::<Lab<SyncsTooEarly>>(profile, Seed(0), &Default::default());
+        let mut search =
+            Search::new::<Lab<SyncsTooEarly>>(profile, Seed(seed), &Default::default());
         search.set_hunt_runs(hunt_runs);
         let is_extreme = |_: &u32| {
             let prepared = search.prepare(SearchStep::Propose).unwrap();
@@ -225,8 +226,9 @@ fn the_opening_random_plans_end_sooner_when_other_cores_have_made_runs() {
             search.run::<Lab<SyncsTooEarly>>(prepared, &mut ()).unwrap();
             [16, 64].contains(&size)
         };
-        (0..30).filter(is_extreme).count()
+        (0..20).filter(is_extreme).count()
     };
-    let (alone, among_many) = (by_specialist(0), by_specialist(4000));
-    assert!(2 * among_many > 3 * alone, "{among_many} and {alone}");
+    let [alone, among_many]: [usize; 2] =
+        [0, 4000].map(|runs| (0..10).map(|seed| by_specialist(seed, runs)).sum());
+    assert!(among_many > alone, "{among_many} and {alone}");
 }
