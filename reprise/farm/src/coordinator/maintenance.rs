@@ -17,7 +17,7 @@ impl Maintenance {
         let (db, app) = (app.db.clone(), Arc::clone(app));
         let (corpora, news) = (Arc::clone(&app.corpora), Arc::clone(&app.corpora));
         let (loans, lender) = (Arc::clone(&app.loans), db.clone());
-        let [follower, announcer, keeper] = [(); 3].map(|()| db.clone());
+        let [follower, announcer, keeper, rechecker] = [(); 4].map(|()| db.clone());
         let announce = move || webhook.iter().try_for_each(|it| it.deliver(&announcer));
         let mut grouper = Grouper::new(db.clone());
         let sweep = move || {
@@ -33,6 +33,7 @@ impl Maintenance {
             repeat("announce", Duration::from_secs(1), announce),
             repeat("sweep", Duration::from_secs(1), sweep),
             repeat("group", Duration::from_millis(300), move || grouper.step()),
+            repeat("recheck", Duration::from_millis(500), move || rechecker.queue_rechecks()),
             repeat("news", Duration::from_millis(200), move || news.spread()),
             repeat("corpus", Duration::from_millis(300), move || corpora.step()),
             repeat("chunks", Duration::from_secs(1), move || keeper.tend_chunks()),

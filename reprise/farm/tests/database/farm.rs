@@ -90,6 +90,7 @@ impl Farm {
         workers.iter_mut().for_each(|worker| worker.work(u64::MAX));
         self.talk_to_all(workers);
         self.db.sweep().unwrap();
+        self.db.queue_rechecks().unwrap();
         self.grouper.step().unwrap();
     }
 

@@ -10,10 +10,12 @@ use std::time::Duration;
 
 on_both_databases!(
     every_hunt_rechecks_every_open_finding,
+    a_hunt_passes_with_over_a_thousand_open_findings_once_it_has_run_them_all,
+    a_hunt_waits_for_its_postponed_rechecks_and_one_of_them_can_fail_it,
     the_findings_of_another_branch_are_all_rechecked,
     an_operator_may_leave_out_the_old_findings_of_other_branches,
     the_findings_of_a_branch_leave_room_for_those_of_one_that_was_squashed_into_it,
-    a_hunt_that_has_no_room_for_an_open_finding_says_so_although_that_was_rechecked_before,
+    a_submission_with_all_the_rechecks_that_it_may_have_gets_the_farms_too,
 );
 
 const OPEN: usize = 70;
@@ -103,9 +105,7 @@ fn the_findings_of_a_branch_leave_room_for_those_of_one_that_was_squashed_into_i
     assert_eq!(rechecks.iter().filter(|it| it.reproduced_as.is_some()).count(), 1);
 }
 
-fn a_hunt_that_has_no_room_for_an_open_finding_says_so_although_that_was_rechecked_before(
-    database: TestDatabase,
-) {
+fn a_submission_with_all_the_rechecks_that_it_may_have_gets_the_farms_too(database: TestDatabase) {
     let (mut farm, mut workers) = with_open_findings(database);
     farm.finish(hunt(&farm, "edited", |_| {}), &mut workers);
     let second = hunt(&farm, "edited", |_| {});
@@ -126,7 +126,52 @@ fn a_hunt_that_has_no_room_for_an_open_finding_says_so_although_that_was_recheck
     assert!(too_many.check().unwrap_err().contains("1000 earlier findings"));
 
     let id = hunt(&farm, "new", |it| it.rechecks = submitted[1..].to_vec());
-    let rechecks = farm.db.results(id).unwrap().rechecks;
-    let [Recheck { error: Some(why), .. }] = &rechecks[..] else { panic!("{rechecks:?}") };
-    assert!(why.contains("too many findings are open"));
+    farm.finish(id, &mut fake_workers(256, never));
+    assert_eq!(rechecks(&farm, id, |it| it.error.is_none()), 1000 + OPEN);
+}
+
+fn rechecks(farm: &Farm, id: FarmId, counts: fn(&Recheck) -> bool) -> usize {
+    farm.db.export(id).unwrap().rechecks.into_iter().filter(counts).count()
+}
+
+fn a_hunt_passes_with_over_a_thousand_open_findings_once_it_has_run_them_all(
+    database: TestDatabase,
+) {
+    let (mut farm, _) = with_open_findings(database);
+    farm.database.execute(
+        "WITH RECURSIVE copies (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM copies WHERE n < 15)
+         INSERT INTO findings SELECT campaign, id || n, place, system, replace(summary, id, id || n),
+             failure_type, seed, replace(finding, id, id || n), members FROM findings, copies",
+    );
+    let id = hunt(&farm, "edited", |_| {});
+    assert_eq!(
+        farm.database.text("SELECT CAST(count(*) AS TEXT) FROM jobs WHERE campaign = 2"),
+        "64"
+    );
+    assert!(farm.finish(id, &mut fake_workers(64, never)).passed);
+    assert_eq!(rechecks(&farm, id, |it| it.error.is_none()), 16 * OPEN);
+}
+
+fn a_hunt_waits_for_its_postponed_rechecks_and_one_of_them_can_fail_it(database: TestDatabase) {
+    let (mut farm, mut workers) = with_open_findings(database);
+    let [cancelled, id] = ["edited", "new"].map(|build| hunt(&farm, build, |_| {}));
+    for _ in 0..30 {
+        workers.iter_mut().for_each(|it| it.work(u64::MAX));
+        farm.talk_to_all(&mut workers);
+        farm.grouper.step().unwrap();
+    }
+    assert_eq!(rechecks(&farm, id, |it| it.error.is_none()), 64);
+    assert!(farm.status(id).seeds_checked == 1 && !farm.status(id).finished);
+
+    farm.db.cancel(&user("ann"), cancelled).unwrap();
+    std::thread::scope(|scope| {
+        let db = &farm.db;
+        (0..3).for_each(|_| _ = scope.spawn(|| db.queue_rechecks().unwrap()));
+    });
+    assert_eq!(farm.database.text("SELECT CAST(count(*) AS TEXT) FROM jobs"), "6");
+    workers.iter_mut().for_each(|it| it.symptom = |_| Some("still there".into()));
+    let status = farm.finish(id, &mut workers);
+    assert!(status.findings > 0 && !status.passed);
+    assert_eq!(rechecks(&farm, id, |it| !it.remaining.is_empty()), OPEN - 64);
+    assert!(!farm.finish(cancelled, &mut workers).passed);
 }

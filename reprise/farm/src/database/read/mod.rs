@@ -5,7 +5,10 @@ mod overview;
 mod rechecks;
 mod results;
 
-pub(crate) use rechecks::{DueRecheck, catalog, due_rechecks, finding_on_branch};
+pub(crate) use rechecks::{
+    DueRecheck, DueRechecks, RECHECKS_AT_ONCE, catalog, due_rechecks, finding_on_branch,
+    later_recheck,
+};
 
 use crate::api::{FarmId, Status};
 use crate::database::Error;

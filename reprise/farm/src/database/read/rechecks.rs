@@ -6,8 +6,8 @@
 
 use crate::api::{DAY, FarmId, Source, Submission, is_shallow};
 use crate::database::grouper::from_gaps;
-use crate::database::sql::{Json, Packed, Sql, values};
-use crate::database::state::millis;
+use crate::database::sql::{Json, Later, Packed, Sql, values};
+use crate::database::state::{Progress, millis};
 use crate::database::tracking::{lacking_their_fixes, verified_fix};
 use crate::database::{Error, Settings};
 use reprise_campaign::recheck::{Occurrence, RecordedFailures};
@@ -15,18 +15,14 @@ use reprise_campaign::{Finding, Goal, Recheck, RecheckTask};
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FindingId;
 use reprise_plan::{Catalog, Plan, Seed};
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The farm adds so many of its own findings to a campaign, open or closed, whatever their size.
-const ALWAYS_ADDED: usize = 64;
-/// It adds further open ones up to this size. Tasks are written under the lock.
-const ADDED_BYTES_MAX: usize = 16 << 20;
-const TOO_MANY: &str = "too many findings are open for one hunt, so this one was not run, and \
-                        others may not have been; close those that are fixed with `verify`, or \
-                        leave out those of old branches with `farm serve --branch-life`";
+/// The farm makes the tasks of so many findings at a time. A campaign's first may be of closed ones.
+pub(crate) const RECHECKS_AT_ONCE: usize = 64;
 /// A finding's plan and sample come from so many of its latest occurrences.
 const OCCURRENCES_MAX: usize = 20;
+/// Catalogs may be large, so only those of so many occurrences are read together.
+const CATALOGS_AT_ONCE: usize = 256;
 /// A deeper task could not be read within a worker's reply. Earlier versions stored such plans.
 const TASK_DEPTH_MAX: usize = 116;
 
@@ -42,6 +38,13 @@ pub(crate) struct DueRecheck {
     pub task: Result<RecheckTask, &'static str>,
 }
 
+#[derive(Default)]
+pub(crate) struct DueRechecks {
+    pub first: Vec<DueRecheck>,
+    /// The other open findings, each with the last campaign that had it.
+    pub later: Vec<(FindingId, FarmId)>,
+}
+
 /// One of the owner's findings on this farm.
 struct OwnFinding {
     id: FindingId,
@@ -49,11 +52,13 @@ struct OwnFinding {
     campaigns: Vec<FarmId>,
     /// The latest that has rechecked it since, if any has.
     rechecked_in: Option<FarmId>,
+    /// As in that recheck.
+    gone_on: Option<BuildId>,
 }
 
 impl OwnFinding {
     fn new(id: FindingId, campaigns: Vec<FarmId>) -> OwnFinding {
-        OwnFinding { id, campaigns, rechecked_in: None }
+        OwnFinding { id, campaigns, rechecked_in: None, gone_on: None }
     }
 }
 
@@ -62,10 +67,20 @@ pub(crate) fn due_rechecks(
     owner: &str,
     submission: &Submission,
     settings: &Settings,
-) -> Result<Vec<DueRecheck>, Error> {
+) -> Result<DueRechecks, Error> {
     let Submission { goal, catalog, build_id, rechecks, source, .. } = submission;
     let mut submitted = BTreeMap::from_iter(rechecks.iter().map(|it| (it.finding.id.clone(), it)));
-    let (mut due, mut added, mut bytes, mut is_cut_short) = (Vec::new(), 0, 0, false);
+    let query = "SELECT id FROM campaigns WHERE build = $1";
+    let of_this_build = sql.later::<FarmId>(query, values![build_id.as_str()]);
+    let query =
+        r#"SELECT campaign FROM progress WHERE open = 1 AND state LIKE '%"finished":null%'"#;
+    let unfinished = sql.later::<FarmId>(query, values![]);
+    let query = "SELECT id FROM tracked_findings JOIN followed USING (system, branch)
+                 WHERE system = $1 AND closed > 0";
+    let fixed = BTreeSet::<String>::from_iter(sql.rows(query, values![&*catalog.system])?);
+    let [of_this_build, unfinished] =
+        [of_this_build.rows()?, unfinished.rows()?].map(BTreeSet::from_iter);
+
     let mut findings =
         if goal.recheck { own_findings(sql, owner, submission, settings)? } else { Vec::new() };
     if let Some(Source { branch, is_standing: true, .. }) = source {
@@ -77,67 +92,65 @@ pub(crate) fn due_rechecks(
             }
         }
     }
+    let (mut due, mut added) = (DueRechecks::default(), 0);
     for own in findings {
         let (seen_in, finding) = (own.campaigns[0], own.id.clone());
+        let verified_on = match source.as_ref().filter(|_| fixed.contains(&finding.0)) {
+            Some(source) => verified_fix(sql, (catalog, &finding), seen_in, source)?,
+            None => None,
+        };
+        // More failures may come, which `verify` has not run.
+        let may_grow = unfinished.contains(&seen_in);
+        let is_here = own.campaigns.iter().any(|it| of_this_build.contains(it));
+        let fixed_on = own.gone_on.clone().or(verified_on.clone()).filter(|_| !is_here);
         let submitted = submitted.remove(&finding);
-        let is_added = submitted.is_none();
-        if is_added && is_cut_short {
+        if submitted.is_none() && added >= RECHECKS_AT_ONCE {
+            due.later.extend((fixed_on.is_none() || may_grow).then_some((finding, seen_in)));
             continue;
         }
-        let task = match (submitted, task(sql, &own)) {
-            (Some(task), _) if task.gone_on.is_none() => Some(task.clone()),
+        let (mut task, fixed_on) = match (submitted, task_for_workers(sql, &own)?) {
+            (Some(task), _) if task.gone_on.is_none() => {
+                let is_here = task.seen_on.iter().any(|(build, _)| build == build_id);
+                (Ok(task.clone()), verified_on.filter(|_| !is_here))
+            }
             // A finding is closed only if `verify` knew of its latest failures.
-            (Some(task), Ok(Some(ours))) if task.seen_on.contains(&ours.seen_on[0]) => {
-                Some(task.clone())
+            (Some(task), Some(Ok(ours))) if task.seen_on.contains(&ours.seen_on[0]) => {
+                (Ok(task.clone()), None)
             }
-            (_, Ok(Some(mut task))) => {
-                if let Some(fixed_on) = last_recheck(sql, &own)?.and_then(|it| it.gone_on)
-                    && task.seen_on.iter().all(|(build, _)| build != build_id)
-                {
-                    task.close(fixed_on);
-                }
-                Some(task).filter(|it| is_shallow(it, TASK_DEPTH_MAX))
-            }
-            (_, Ok(None)) => continue,
-            (_, Err(Error::Inconsistent(_))) => None,
-            (_, Err(error)) => return Err(error),
+            (_, Some(task)) => (task, fixed_on),
+            (_, None) => continue,
         };
-        let mut task = task.ok_or("its record cannot be read, or is nested too deeply");
-        if let (Ok(task @ RecheckTask { gone_on: None, .. }), Some(source)) = (&mut task, source)
-            && task.seen_on.iter().all(|(build, _)| build != build_id)
-            && let Some(fixed_on) = verified_fix(sql, (catalog, &finding), seen_in, source)?
-        {
-            task.close(fixed_on);
+        match (&mut task, fixed_on) {
+            (Ok(task), _) if may_grow => task.gone_on = None,
+            (Ok(task), Some(fixed_on)) => task.close(fixed_on),
+            _ => {}
         }
-        // More failures may come, which `verify` has not run.
-        if let Ok(task @ RecheckTask { gone_on: Some(_), .. }) = &mut task
-            && super::progress(sql, seen_in)?.finished.is_none()
-        {
-            task.gone_on = None;
-        }
-        if is_added {
-            // Only its task tells whether a finding is closed for this build.
-            if added >= ALWAYS_ADDED && task.as_ref().is_ok_and(|it| it.gone_on.is_some()) {
-                continue;
-            }
-            added += 1;
-            bytes += serde_json::to_vec(&task).expect("a task is plain data").len();
-            let fits =
-                rechecks.len() + added <= Submission::RECHECKS_MAX && bytes <= ADDED_BYTES_MAX;
-            if added > ALWAYS_ADDED && !fits {
-                task = Err(TOO_MANY);
-                // One is enough to keep the hunt from passing, unless the hunt ignores it.
-                is_cut_short = goal.ignore.iter().all(|it| it.id != finding);
-            }
-        }
-        due.push(DueRecheck { seen_in, finding, task });
+        added += usize::from(submitted.is_none());
+        due.first.push(DueRecheck { seen_in, finding, task });
     }
-    let others = submitted.into_iter().map(|(finding, task)| DueRecheck {
+    due.first.extend(submitted.into_iter().map(|(finding, task)| DueRecheck {
         seen_in: FarmId(0),
         finding,
         task: Ok(task.clone()),
-    });
-    Ok(due.into_iter().chain(others).collect())
+    }));
+    Ok(due)
+}
+
+/// The recheck of a finding that a campaign has left for [later](DueRechecks::later), if it is a bug.
+pub(crate) fn later_recheck(
+    sql: &mut Sql,
+    (progress, catalog): (&Progress, &Catalog),
+    (finding, seen_in): (FindingId, FarmId),
+) -> Result<Option<DueRecheck>, Error> {
+    let query = "SELECT id, campaign FROM findings WHERE id = $1 AND campaign <= $2 AND (
+                     SELECT owner = $3 OR (branch = $4 AND branch <> '') FROM campaigns
+                     WHERE campaigns.id = campaign)
+                 ORDER BY campaign DESC LIMIT $5";
+    let branch = progress.source.as_ref().filter(|it| it.is_standing).map_or("", |it| &it.branch);
+    let values = values![&*finding.0, seen_in, &*progress.owner, branch, OCCURRENCES_MAX];
+    let occurrences = sql.rows(query, values)?;
+    let Some(own) = of_system(sql, catalog, &occurrences)?.pop() else { return Ok(None) };
+    Ok(task_for_workers(sql, &own)?.map(|task| DueRecheck { seen_in, finding, task }))
 }
 
 /// Those of this system: the open before the closed, and then the longest without a recheck first.
@@ -154,48 +167,83 @@ fn own_findings(
         }
         None => FarmId(0),
     };
-    let query = "SELECT findings.id, campaign, coalesce((
-                     SELECT max(made.campaign) FROM rechecks AS made
-                     JOIN campaigns AS later ON later.id = made.campaign
-                     WHERE made.finding = findings.id AND seen_in = findings.campaign
-                         AND later.owner = $2 AND recheck LIKE '%\"error\":null}'), 0),
-                     CASE WHEN branch IN ('', $3) OR branch IN (SELECT branch FROM followed)
-                         OR campaign > $4 THEN '' ELSE revision END
-                 FROM findings JOIN campaigns ON campaigns.id = campaign
-                 WHERE findings.system = $1 AND owner = $2 ORDER BY campaign DESC";
+    // These are not joined. Without statistics, PostgreSQL may compare every row of one with the other's.
+    let query = "SELECT id, CASE WHEN branch IN ('', $3) OR branch IN (SELECT branch FROM followed)
+                         OR id > $4 THEN '' ELSE revision END
+                 FROM campaigns WHERE system = $1 AND owner = $2";
     let branch = source.as_ref().map_or("", |it| &it.branch);
-    let rows: Vec<(String, FarmId, FarmId, String)> =
-        sql.rows(query, values![&*catalog.system, owner, branch, last_old])?;
+    let commits = sql.rows(query, values![&*catalog.system, owner, branch, last_old])?;
+    let commits = BTreeMap::<FarmId, String>::from_iter(commits);
+    let query = "SELECT id, campaign FROM findings WHERE campaign = ANY($1) ORDER BY campaign DESC";
+    let mut rows: Vec<(String, FarmId)> = sql.rows(query, values![numbers(commits.keys())])?;
     let history =
         source.as_ref().map(|it| BTreeSet::from_iter(it.ancestors.iter().chain([&it.commit.id])));
     let is_here = |commit: &String| {
         commit.is_empty() || history.as_ref().is_none_or(|it| it.contains(commit))
     };
-    let here = BTreeSet::from_iter(rows.iter().filter(|it| is_here(&it.3)).map(|it| it.0.clone()));
-    let (mut findings, mut is_same_system) = (BTreeMap::<_, OwnFinding>::new(), BTreeMap::new());
-    for (name, campaign, rechecked_in, _) in rows.into_iter().filter(|it| here.contains(&it.0)) {
-        if findings.get(&name).is_some_and(|it| it.campaigns.len() == OCCURRENCES_MAX) {
-            continue;
-        }
-        // A catalog may be large, and many findings share it.
-        if let Entry::Vacant(vacant) = is_same_system.entry(campaign) {
-            vacant.insert(self::catalog(sql, campaign)?.is_of_same_system(catalog));
-        }
-        if is_same_system[&campaign] {
-            let rechecked_in = Some(rechecked_in).filter(|it| it.0 > 0);
-            let new =
-                OwnFinding { rechecked_in, ..OwnFinding::new(FindingId(name.clone()), vec![]) };
-            findings.entry(name).or_insert(new).campaigns.push(campaign);
+    let here = rows.iter().filter(|(_, campaign)| is_here(&commits[campaign]));
+    let here = BTreeSet::from_iter(here.map(|(id, _)| id.clone()));
+    rows.retain(|(id, _)| here.contains(id));
+
+    let mut findings = of_system(sql, catalog, &rows)?;
+    let query = r#"SELECT campaign, CASE still_fails WHEN 0 THEN recheck ELSE '' END FROM rechecks
+                   WHERE finding = $1 AND seen_in = $2 AND recheck LIKE '%"error":null}'
+                       AND (SELECT owner FROM campaigns WHERE id = campaign) = $3
+                   ORDER BY campaign DESC LIMIT 1"#;
+    let ask = |it: &OwnFinding| sql.later(query, values![&*it.id.0, it.campaigns[0], owner]);
+    let latest: Vec<Later<(FarmId, String)>> = findings.iter().map(ask).collect();
+    sql.flush()?;
+    for (own, latest) in findings.iter_mut().zip(latest) {
+        if let Some((campaign, recheck)) = latest.rows()?.pop() {
+            own.rechecked_in = Some(campaign);
+            own.gone_on = serde_json::from_str(&recheck).ok().and_then(|it: Recheck| it.gone_on);
         }
     }
-    let mut findings = Vec::from_iter(findings.into_values());
-    let query =
-        "SELECT campaign, finding FROM rechecks WHERE campaign = ANY($1) AND still_fails = 0";
-    let latest = findings.iter().filter_map(|it| Some(i64::from(it.rechecked_in?.0)));
-    let closed: Vec<(FarmId, String)> = sql.rows(query, values![Vec::from_iter(latest)])?;
-    let closed = BTreeSet::from_iter(closed.iter().map(|(campaign, id)| (Some(*campaign), id)));
-    findings.sort_by_key(|it| (closed.contains(&(it.rechecked_in, &it.id.0)), it.rechecked_in));
+    findings.sort_by_key(|it| (it.gone_on.is_some(), it.rechecked_in));
     Ok(findings)
+}
+
+/// The findings that have these occurrences, the latest first, without those of other systems.
+fn of_system(
+    sql: &mut Sql,
+    catalog: &Catalog,
+    occurrences: &[(String, FarmId)],
+) -> Result<Vec<OwnFinding>, Error> {
+    let (mut findings, mut is_same_system) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+    for some in occurrences.chunks(CATALOGS_AT_ONCE) {
+        let has_room = |id| findings.get(id).is_none_or(|it| it.len() < OCCURRENCES_MAX);
+        let unknown =
+            some.iter().filter(|(id, it)| has_room(id) && !is_same_system.contains_key(it));
+        let unknown = numbers(unknown.map(|(_, campaign)| campaign));
+        let query = "SELECT id, catalog FROM campaigns WHERE id = ANY($1)";
+        for (campaign, Json(other)) in sql.rows::<(FarmId, _)>(query, values![unknown])? {
+            is_same_system.insert(campaign, catalog.is_of_same_system(&other));
+        }
+        for (id, campaign) in some.iter().filter(|(_, it)| is_same_system.get(it) == Some(&true)) {
+            let campaigns = findings.entry(id).or_default();
+            campaigns.extend((campaigns.len() < OCCURRENCES_MAX).then_some(*campaign));
+        }
+    }
+    Ok(findings.into_iter().map(|(id, it)| OwnFinding::new(FindingId(id.clone()), it)).collect())
+}
+
+fn numbers<'a>(campaigns: impl Iterator<Item = &'a FarmId>) -> Vec<i64> {
+    campaigns.map(|id| i64::from(id.0)).collect()
+}
+
+/// As in a [`DueRecheck`], if the finding is a bug.
+fn task_for_workers(
+    sql: &mut Sql,
+    own: &OwnFinding,
+) -> Result<Option<Result<RecheckTask, &'static str>>, Error> {
+    match task(sql, own) {
+        Ok(None) => Ok(None),
+        Ok(Some(task)) if is_shallow(&task, TASK_DEPTH_MAX) => Ok(Some(Ok(task))),
+        Ok(Some(_)) | Err(Error::Inconsistent(_)) => {
+            Ok(Some(Err("its record cannot be read, or is nested too deeply")))
+        }
+        Err(error) => Err(error),
+    }
 }
 
 pub(crate) fn catalog(sql: &mut Sql, campaign: FarmId) -> Result<Catalog, Error> {
@@ -269,11 +317,11 @@ fn task(sql: &mut Sql, own: &OwnFinding) -> Result<Option<RecheckTask>, Error> {
     let query =
         "SELECT build, goal, finding FROM findings JOIN campaigns ON campaigns.id = campaign
                  WHERE campaign = $1 AND findings.id = $2";
-    let mut history = Vec::new();
-    for &campaign in &own.campaigns {
-        let (build, Json(Goal { profile, .. }), Json(finding)): (String, _, _) =
-            sql.one(query, values![campaign, &*own.id.0])?;
-        let build_id = build.parse().map_err(|_| Error::Inconsistent(format!("build {build}")))?;
+    let ask = |&campaign| (campaign, sql.later(query, values![campaign, &*own.id.0]));
+    let (asked, mut history) = (Vec::from_iter(own.campaigns.iter().map(ask)), Vec::new());
+    sql.flush()?;
+    for (campaign, row) in asked {
+        let (build_id, Json(Goal { profile, .. }), Json(finding)) = row.one()?;
         history.push(Occurrence { campaign, build_id, profile, finding });
     }
     RecheckTask::of(&history, |campaign, seeds| with_plans(sql, campaign, seeds))
@@ -289,10 +337,4 @@ fn with_plans(
     let rows: Vec<(Seed, Json<Plan>)> = sql.rows(query, values![keys, campaign])?;
     let mut plans = BTreeMap::from_iter(rows.into_iter().map(|(seed, Json(it))| (seed, it)));
     Ok(seeds.iter().map(|seed| (*seed, plans.remove(seed))).collect())
-}
-
-fn last_recheck(sql: &mut Sql, own: &OwnFinding) -> Result<Option<Recheck>, Error> {
-    let Some(campaign) = own.rechecked_in else { return Ok(None) };
-    let query = "SELECT recheck FROM rechecks WHERE campaign = $1 AND finding = $2";
-    sql.one(query, values![campaign, &*own.id.0]).map(|Json(recheck)| Some(recheck))
 }

@@ -435,6 +435,11 @@ impl Progress {
         }
     }
 
+    /// Whether it cannot finish until more rechecks have been made.
+    pub fn awaits_rechecks(&self) -> bool {
+        self.rechecking > 0 && self.finished.is_none() && !self.is_abandoned()
+    }
+
     /// Notes that a recheck has been made, or given up.
     pub fn end_recheck(&mut self, now: i64) {
         self.rechecking = self.rechecking.saturating_sub(1);

@@ -22,7 +22,7 @@ impl Database {
             sql.flush()?;
             match started.rows()?.is_empty() {
                 true => read::due_rechecks(sql, owner, submission, &self.settings),
-                false => Ok(Vec::new()),
+                false => Ok(read::DueRechecks::default()),
             }
         })?;
         self.transaction_with_queries(None, started, |tx, started| {
@@ -30,7 +30,8 @@ impl Database {
                 return read::status(tx.sql, id);
             }
             let id = tx.start(owner, submission)?;
-            tx.add_rechecks(id, rechecks)?;
+            tx.add_rechecks(id, rechecks.first)?;
+            tx.postpone_rechecks(id, rechecks.later);
             Ok(tx.campaigns[&id].clone().status(id, submission.goal.clone(), tx.now))
         })
     }

@@ -290,6 +290,7 @@ impl Transaction<'_> {
     pub(super) fn is_idle(&self, id: FarmId) -> bool {
         let jobs = || self.jobs.values().filter(|job| job.campaign == id);
         self.campaigns[&id].has_issued_all()
+            && !self.campaigns[&id].awaits_rechecks()
             && !jobs().any(Job::is_awaited)
             && self.campaigns[&id].leases == jobs().filter(|job| job.leased).count()
     }
