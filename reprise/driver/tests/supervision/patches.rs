@@ -229,6 +229,28 @@ fn a_target_folder_that_is_a_link_does_not_make_each_patched_build_start_from_sc
 }
 
 #[test]
+fn a_patched_build_has_its_sources_and_the_same_id_if_the_target_folder_is_a_link() {
+    let [plain, linked] = [false, true].map(|is_link| {
+        let tree = Tree::empty();
+        project(&tree, "program", "program/library");
+        tree.edit(
+            "program/Cargo.toml",
+            &format!("{:?}", tree.path("program/library")),
+            "'library'",
+        );
+        tree.restore("elsewhere/empty", "");
+        if is_link {
+            std::os::unix::fs::symlink(tree.path("elsewhere"), tree.path("program/target"))
+                .unwrap();
+        }
+        let build = tree.build("program", &[tree.patch("src/main.rs", MAIN, PLANTED)]).unwrap();
+        (build.sources(), build.id().clone())
+    });
+    assert_eq!(plain.0["src/main.rs"], PLANTED);
+    assert_eq!(linked, plain);
+}
+
+#[test]
 fn other_builds_that_read_the_real_tree_are_not_taken_for_this_one() {
     let tree = Tree::empty();
     project(&tree, "program", "library");

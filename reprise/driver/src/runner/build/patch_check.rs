@@ -57,13 +57,11 @@ impl<'a> PatchCheck<'a> {
     pub fn run(&mut self, slot: &mut Slot, cargo: &mut Command) -> Result<Output, BuildError> {
         keep_work_in_sight(cargo, &slot.directory).at(&slot.directory)?;
         let (output, uses) = slot.trace(cargo)?;
-        let own = slot.directory.canonicalize().at(&slot.directory)?;
+        let own = &slot.directory;
         for Use { path, is_listing, program } in uses {
             for path in resolutions(&path) {
                 // Resolving a path in the slot passes through the folders around it.
-                // One of those may be a link, as to a target folder on another disk.
-                let is_around = [&own, &slot.directory].iter().any(|it| it.starts_with(&path));
-                let is_own = path.starts_with(&own) || (is_around && !is_listing);
+                let is_own = path.starts_with(own) || (own.starts_with(&path) && !is_listing);
                 if let Ok(path) = path.strip_prefix(&self.copy.original)
                     && !is_own
                     && !path.starts_with(".git")

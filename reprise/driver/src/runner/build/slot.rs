@@ -49,6 +49,8 @@ impl Slot {
             for name in &names {
                 let directory = slots.join(name);
                 fs::create_dir_all(&directory).at(&directory)?;
+                // Cargo knows a copy by its real path, so that is the one to keep out of a build.
+                let directory = directory.canonicalize().at(&directory)?;
                 let lock = File::create(directory.join("lock")).at(&directory)?;
                 match lock.try_lock() {
                     Ok(()) => return Ok(Slot { directory, lock, may_have_orphans: false }),
