@@ -139,8 +139,11 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
         mut source: Source,
     ) -> Result<bool, RunError> {
         self.choose_reports(&mut plan);
-        let mut run = self.run(&plan, source)?;
-        let first = run.as_ref().and_then(|it| it.failure.clone());
+        // Its search has shown that this build fails outside the profile, and a hang is slow to show again.
+        let is_known = self.is_set_aside(profile) && self.fitted(&plan)?.as_ref() != Some(&plan);
+        let mut run = if is_known { None } else { self.run(&plan, source)? };
+        let known = is_known.then(|| self.task.finding.failure.clone());
+        let first = known.or_else(|| run.as_ref()?.failure.clone());
         let has_its_symptom = first.as_ref().is_some_and(|it| self.task.has_its_symptom(it));
         self.recheck.gone_on.take_if(|_| has_its_symptom);
 
@@ -164,8 +167,10 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
             self.recheck.refused += 1;
             return Ok(false);
         }
-        let failure = first.or_else(|| run.as_ref()?.failure.clone());
-        if let Source::Sample(_) = source {
+        let last = run.as_ref().and_then(|it| it.failure.clone());
+        let is_rerun = matches!(source, Source::Sample(_)) && (!is_known || last.is_some());
+        let failure = first.or(last);
+        if is_rerun {
             self.recheck.rerun += 1;
             self.recheck.passed += u64::from(failure.is_none());
         }
