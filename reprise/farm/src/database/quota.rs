@@ -12,15 +12,17 @@ const IN_USE: i64 = 3_600_000;
 const AWAIT_WORKER: i64 = 90 * 24 * 3_600_000;
 
 /// Builds that no open campaign runs and no finding replays on, least lately used first.
+///
+/// PostgreSQL may turn `NOT EXISTS` into a join that reads every campaign for each build, under the lock.
 macro_rules! unneeded {
     ($condition:literal) => {
         concat!(
             "SELECT id, bytes FROM builds WHERE ",
             $condition,
-            " AND NOT EXISTS (
-                SELECT 1 FROM campaigns JOIN progress ON progress.campaign = campaigns.id
-                WHERE build = builds.id AND (open = 1 OR EXISTS (
-                    SELECT 1 FROM findings WHERE campaign = campaigns.id AND system <> '')))
+            " AND (SELECT 1 FROM campaigns WHERE build = builds.id AND (
+                (SELECT open FROM progress WHERE campaign = campaigns.id) = 1
+                OR (SELECT count(*) FROM findings WHERE campaign = campaigns.id AND system <> '') > 0
+            ) LIMIT 1) IS NULL
             ORDER BY used"
         )
     };
@@ -33,9 +35,9 @@ pub(crate) fn collect_expired(tx: &mut Transaction<'_>, settings: &Settings) -> 
     let query = "SELECT id FROM builds WHERE id > $1 ORDER BY id LIMIT 1 OFFSET 127";
     let last: Option<String> = tx.sql.maybe(query, values![&*after])?;
     let query = unneeded!(
-        "id > $3 AND id <= $4 AND used < $1 AND NOT EXISTS (
-            SELECT 1 FROM campaigns JOIN closed_leases ON campaign = campaigns.id
-            WHERE build = builds.id AND system <> '' AND awaited > $2)"
+        "id > $3 AND id <= $4 AND used < $1 AND (
+            SELECT count(*) FROM campaigns WHERE build = builds.id AND system <> ''
+                AND (SELECT max(awaited) FROM closed_leases WHERE campaign = campaigns.id) > $2) = 0"
     );
     let (unused, silent) = (tx.now - millis(settings.keep_builds), tx.now - AWAIT_WORKER);
     let bounds = values![unused, silent, &*after, last.as_deref().unwrap_or("g")];

@@ -167,7 +167,6 @@ fn own_findings(
         }
         None => FarmId(0),
     };
-    // These are not joined. Without statistics, PostgreSQL may compare every row of one with the other's.
     let query = "SELECT id, CASE WHEN branch IN ('', $3) OR branch IN (SELECT branch FROM followed)
                          OR id > $4 THEN '' ELSE revision END
                  FROM campaigns WHERE system = $1 AND owner = $2";
