@@ -15,6 +15,10 @@ use std::time::{Duration, Instant};
 /// How often work is chosen for a worker, while other coordinators keep taking it first.
 const ATTEMPTS_MAX: u32 = 3;
 const LARGE_BATCH: usize = 64;
+/// With more, cores come free so often that no short runs need make way.
+const SMALL_FARM_CORES: u64 = 256;
+/// In milliseconds. Work that waits behind a slow run is handed back, and in the end given up.
+const QUICK_RUN: i64 = 1_000;
 const SLOW: Duration = Duration::from_millis(500);
 const PAUSE_MIN: Duration = Duration::from_millis(200);
 
@@ -28,11 +32,27 @@ struct Call<'a> {
     open: BTreeMap<LeaseId, Lease>,
     /// How many more leases to look for.
     want: u32,
+    /// Whether one of its worker's leases may yet be cut short for other work.
+    may_make_way: bool,
     /// Whether its worker has one of a campaign's first few leases, whose results somebody waits for.
     is_awaited: bool,
     /// The size of the reply's plans and findings.
     bytes: usize,
     reply: ExchangeReply,
+}
+
+impl Call<'_> {
+    /// A lease that can end at once, since it has only short runs left and its latest were quick.
+    fn spare_lease(&self) -> Option<(LeaseId, FarmId)> {
+        let spare = |piece: &Piece| {
+            let (lease, totals) = (self.open.get(&piece.lease)?, &piece.batch.tally.totals);
+            let is_quick = millis(totals.elapsed) / QUICK_RUN < totals.guided.runs.cast_signed();
+            (is_quick && lease.left.is_empty()).then_some((piece.lease, lease.campaign))
+        };
+        // Otherwise the work for which it has made way may be waiting behind it already.
+        let has_room = self.may_make_way && self.open.len() <= self.worker.cores as usize * 5 / 4;
+        self.exchange.pieces.iter().find_map(spare).filter(|_| has_room)
+    }
 }
 
 impl Database {
@@ -46,7 +66,7 @@ impl Database {
         let recorded_ms = millis(start.elapsed());
         // In a large batch nearly always somebody is refused, and the others should not wait for that.
         for _ in 0..if calls.len() < LARGE_BATCH { ATTEMPTS_MAX } else { 1 } {
-            if calls.iter().any(|call| call.want > 0) {
+            if calls.iter().any(|call| call.want > 0 || call.spare_lease().is_some()) {
                 self.supply(&mut calls)?;
             }
         }
@@ -137,6 +157,7 @@ impl Database {
                     concerns: concerns.map(|&(lease, campaign, _)| (lease, campaign)).collect(),
                     open: BTreeMap::new(),
                     want: exchange.want,
+                    may_make_way: exchange.want == 0 && !leaving && tx.cores() <= SMALL_FARM_CORES,
                     is_awaited: false,
                     bytes: 0,
                     reply: ExchangeReply { again_in, ..ExchangeReply::default() },
@@ -208,6 +229,17 @@ impl Database {
             orders
                 .extend(again.chain(new).take(std::mem::take(want) as usize).map(|it| (place, it)));
         }
+        let mut replaced = BTreeMap::new();
+        for (place, call) in calls.iter_mut().enumerate() {
+            let Some((lease, campaign)) = call.spare_lease() else { continue };
+            call.may_make_way = false;
+            let (worker, mut held) =
+                ((&call.worker, &*call.exchange.builds), call.open.values().cloned().collect());
+            if let Some(order) = scheduler.choose_in_place_of(campaign, worker, &mut held) {
+                replaced.insert(orders.len(), lease);
+                orders.push((place, order));
+            }
+        }
         let floors = scheduler.floors;
         let granted = self.in_lanes(orders.iter().map(|(_, it)| it.campaign), |campaigns| {
             let own =
@@ -224,8 +256,11 @@ impl Database {
             let Call { reply, bytes, want, is_awaited, .. } = &mut calls[orders[number].0];
             *is_awaited |= matches!(orders[number].1.choice, Choice::Seeds { is_first: true, .. });
             match lease {
-                Some(lease) => reply.assignments.extend(specs.assign(lease, bytes)?),
-                None => *want += 1,
+                Some(lease) => {
+                    reply.assignments.extend(specs.assign(lease, bytes)?);
+                    reply.drain.extend(replaced.get(&number));
+                }
+                None => *want += u32::from(!replaced.contains_key(&number)),
             }
         }
         Ok(())

@@ -9,7 +9,7 @@
 //!
 //! All of it is charged to the owner, so whoever goes first waits longer afterwards.
 //!
-//! Nothing is pre-empted, and any lease may turn out to take minutes. So a user cannot take every
+//! No run is pre-empted, and any lease may turn out to take minutes. So a user cannot take every
 //! core while another has work, or on the strength of a guess.
 //!
 //! Choices are made from a snapshot, under no lock. What other coordinators choose meanwhile shows in
@@ -144,32 +144,59 @@ impl Scheduler {
         builds: &[BuildId],
         held: &mut Vec<Lease>,
     ) -> Option<Order> {
-        let (place, time, choice) =
-            match (0..2).find_map(|it| self.pick(it, worker, builds, held))? {
-                Pick::Seeds(place) => {
-                    let (target, cores) =
-                        (self.lease_time(), self.farm.cores().div_ceil(self.user_count()));
-                    let campaign = &self.campaigns[place];
-                    let leases_max =
-                        campaign.progress.leases.saturating_add(self.room(campaign, worker));
-                    let offer = self.offer(campaign, worker, held).expect("it was picked");
-                    let Campaign { id, user, available, progress, .. } = &mut self.campaigns[place];
-                    let (work, time) = progress.issue(offer, target, cores);
-                    *available = progress.available();
-                    self.users[*user].untried += u64::from(progress.seeds_checked == 0);
-                    held.push(Lease::new(worker.id, *id, work, self.now, time));
-                    let workers = self.farm.worker_counts.workers;
-                    let is_first = progress.awaits_first_result(work);
-                    (place, time, Choice::Seeds { workers, target, cores, leases_max, is_first })
-                }
-                Pick::Job(place) => {
-                    let allowance = self.allowance(place);
-                    let (id, campaign, job) = &mut self.jobs[place];
-                    (job.leased, job.allowance) = (true, allowance);
-                    (*campaign, job.expected(), Choice::Job { id: *id, allowance })
-                }
-                Pick::Wait => return None,
-            };
+        let pick = (0..2).find_map(|it| self.pick(it, worker, builds, held))?;
+        self.order(pick, worker, held)
+    }
+
+    /// The same, for a core that a `campaign` has for short runs. Only a job or a campaign with no result
+    /// yet may cut those short, and only if its user has fewer cores.
+    pub fn choose_in_place_of(
+        &mut self,
+        campaign: FarmId,
+        (worker, builds): (&Worker, &[BuildId]),
+        held: &mut Vec<Lease>,
+    ) -> Option<Order> {
+        let pick = (0..2).find_map(|it| self.pick(it, worker, builds, held))?;
+        let place = match pick {
+            Pick::Job(job) => self.jobs[job].1,
+            Pick::Seeds(place) if self.campaigns[place].progress.seeds_checked == 0 => place,
+            _ => return None,
+        };
+        let User { tier, leases, .. } = self.users[self.campaigns[place].user];
+        let giver = &mut self.users[self.campaigns.iter().find(|it| it.id == campaign)?.user];
+        if (tier, leases + 1) >= (giver.tier, giver.leases) {
+            return None;
+        }
+        giver.leases = giver.leases.saturating_sub(1);
+        self.order(pick, worker, held)
+    }
+
+    fn order(&mut self, pick: Pick, worker: &Worker, held: &mut Vec<Lease>) -> Option<Order> {
+        let (place, time, choice) = match pick {
+            Pick::Seeds(place) => {
+                let (target, cores) =
+                    (self.lease_time(), self.farm.cores().div_ceil(self.user_count()));
+                let campaign = &self.campaigns[place];
+                let leases_max =
+                    campaign.progress.leases.saturating_add(self.room(campaign, worker));
+                let offer = self.offer(campaign, worker, held).expect("it was picked");
+                let Campaign { id, user, available, progress, .. } = &mut self.campaigns[place];
+                let (work, time) = progress.issue(offer, target, cores);
+                *available = progress.available();
+                self.users[*user].untried += u64::from(progress.seeds_checked == 0);
+                held.push(Lease::new(worker.id, *id, work, self.now, time));
+                let workers = self.farm.worker_counts.workers;
+                let is_first = progress.awaits_first_result(work);
+                (place, time, Choice::Seeds { workers, target, cores, leases_max, is_first })
+            }
+            Pick::Job(place) => {
+                let allowance = self.allowance(place);
+                let (id, campaign, job) = &mut self.jobs[place];
+                (job.leased, job.allowance) = (true, allowance);
+                (*campaign, job.expected(), Choice::Job { id: *id, allowance })
+            }
+            Pick::Wait => return None,
+        };
         let Campaign { id, user, progress, .. } = &mut self.campaigns[place];
         let user = &mut self.users[*user];
         (progress.leases, progress.used) = (progress.leases + 1, progress.used + time);

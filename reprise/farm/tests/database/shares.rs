@@ -2,8 +2,11 @@
 
 use crate::farm::*;
 use reprise_campaign::Mode;
-use reprise_farm::api::{End, Exchange, ExchangeReply, FarmId, Piece, Priority, Task};
+use reprise_farm::api::{
+    End, Exchange, ExchangeReply, FarmId, Key, LoanTerms, Piece, Priority, Task,
+};
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
+use reprise_plan::Seed;
 use std::time::Duration;
 
 on_both_databases!(
@@ -17,6 +20,8 @@ on_both_databases!(
     a_second_campaign_does_not_take_the_last_core,
     nor_does_a_task_of_a_user_whose_runs_are_slow,
     long_runs_are_not_preempted_and_a_newcomer_gets_the_first_core_that_is_free,
+    short_runs_make_way_for_a_newcomers_job_until_it_has_an_equal_share,
+    short_runs_make_way_for_a_newcomers_first_seeds_but_not_for_their_own_users,
     a_core_that_two_users_may_not_have_yet_does_not_go_to_the_background,
     a_newcomer_gets_the_next_core_but_no_credit_for_time_away,
     a_user_who_had_the_farm_alone_is_not_shut_out_for_long_once_others_come,
@@ -229,6 +234,63 @@ fn long_runs_are_not_preempted_and_a_newcomer_gets_the_first_core_that_is_free(
     farm.pass(Duration::from_secs(5));
     assert_eq!(farm.finish(slow, &mut workers).seeds_checked, 300);
     assert_eq!(farm.failing(slow), Vec::from_iter((0..300).step_by(7)));
+}
+
+/// Eight workers, which have checked their seeds of Bob's and go on with short runs.
+fn at_short_runs(farm: &Farm) -> (FarmId, Vec<FakeWorker>) {
+    let id = farm.submit_with("bob", ENDLESS, |it| it.goal.mode = Mode::Mixed);
+    let mut workers = fake_workers(8, never);
+    workers.iter_mut().for_each(|worker| {
+        farm.talk(worker);
+        let Some(Task::Seeds { seeds, .. }) = worker.task() else { panic!("it has no seeds") };
+        let mut piece = Piece::new(worker.leases[0].0.lease);
+        seeds
+            .numbers()
+            .for_each(|it| fake::check(&mut piece.batch, Seed(it), Duration::from_secs(9), None));
+        worker.outbox.push(piece);
+        farm.talk(worker);
+    });
+    (id, workers)
+}
+
+/// How many of Bob's leases are cut short for other work, after a short run of so many `seconds`.
+fn make_way(farm: &Farm, workers: &mut [FakeWorker], seconds: u64) -> usize {
+    let talk = |worker: &mut FakeWorker| {
+        let mut piece = Piece::new(worker.leases[0].0.lease);
+        let totals = &mut piece.batch.tally.totals;
+        (totals.guided.runs, totals.elapsed) = (1, Duration::from_secs(seconds));
+        worker.outbox.push(piece);
+        let reply = farm.hear(worker);
+        let count = reply.drain.len();
+        assert_eq!((reply.assignments.len(), reply.withdrawn.len()), (count, 0));
+        worker.apply(reply);
+        farm.talk(worker);
+        count
+    };
+    workers.iter_mut().filter(|it| campaign_of(it) == FarmId(1)).map(talk).sum()
+}
+
+fn short_runs_make_way_for_a_newcomers_job_until_it_has_an_equal_share(database: TestDatabase) {
+    let farm = Farm::on(database);
+    let (bobs, mut workers) = at_short_runs(&farm);
+    let (key, build) = (Key::random(), fake::build("new").0);
+    farm.db.lend("ann", &LoanTerms { key, build, other_build: None, campaign: None }, 8).unwrap();
+    assert_eq!([10, 0, 0].map(|seconds| make_way(&farm, &mut workers, seconds)), [0, 4, 0]);
+    assert_eq!(farm.status(bobs).leases, 4);
+    assert_eq!(farm.db.audit(bobs).unwrap().problems, [""; 0]);
+}
+
+fn short_runs_make_way_for_a_newcomers_first_seeds_but_not_for_their_own_users(
+    database: TestDatabase,
+) {
+    let farm = Farm::on(database);
+    let (_, mut workers) = at_short_runs(&farm);
+    let second = farm.submit("bob", ENDLESS);
+    farm.submit_with("cy", ENDLESS, |it| it.priority = Priority::Background);
+    assert_eq!(make_way(&farm, &mut workers, 0), 0);
+    farm.db.cancel(&user("bob"), second).unwrap();
+    let anns = farm.submit("ann", ENDLESS);
+    assert_eq!((make_way(&farm, &mut workers, 0), farm.status(anns).leases), (4, 4));
 }
 
 fn a_core_that_two_users_may_not_have_yet_does_not_go_to_the_background(database: TestDatabase) {
