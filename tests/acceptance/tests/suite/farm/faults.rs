@@ -8,20 +8,22 @@ fn killing_workers_the_coordinator_or_the_whole_farm_loses_nothing() {
         let builds = [Build::Two, Build::HalfFixed].map(|it| t.build(it));
         let words = format!("{} --seeds=0..4000", builds[0]);
         let (wanted, mut farm) = (undisturbed(t, &words), Farm::up(t, 3));
-        let hunts = [
-            farm.start(format!("hunt {words} --state=user0")),
-            farm.start(format!("hunt {} --guided --seeds=0..100 --state=user1", builds[1])),
-        ];
-        farm.await_progress();
+        let mut hunts = Hunts::start(&farm, &words);
+        let guided =
+            farm.start(format!("hunt {} --guided --seeds=0..100 --state=guided", builds[1]));
+        hunts.await_progress(&farm);
         let mut rng = fastrand::Rng::with_seed(1);
         for part in ["work", "serve", "child", "all", "work", "serve", "child", "serve"] {
-            assert!(hunts.iter().any(Process::is_running), "the hunts ended before their faults");
+            if !hunts.is_running() && !guided.is_running() {
+                hunts.await_progress(&farm);
+            }
             t.record(&format!("killing: {part}"));
             if part == "all" {
                 kill_tree(&farm.process);
                 farm.restart();
             } else {
                 let victim = wait_for("a process to kill", TIMEOUT, || match part {
+                    "child" if !guided.is_running() && !hunts.keep_going(&farm) => None,
                     "child" => rng.choice(Vec::from_iter(
                         farm.parts("work").into_iter().flat_map(descendants),
                     )),
@@ -31,15 +33,16 @@ fn killing_workers_the_coordinator_or_the_whole_farm_loses_nothing() {
             }
             sleep(rng.u64(500..1500));
         }
-        for (nth, hunt) in hunts.iter().enumerate() {
-            let (answer, state) = (hunt.answer(1), format!("colleague{nth}"));
+        let of_seeds = hunts.all.iter().map(|(hunt, user)| (0, hunt, &**user));
+        for (nth, hunt, user) in of_seeds.chain([(1, &guided, "guided")]) {
+            let (answer, state) = (hunt.answer(1), format!("colleague-of-{user}"));
             assert_fields(&answer, HUNT_FIELDS);
             match farm.copy(&answer["campaign"], &state) {
                 copy if nth == 0 => assert_same(&copy, &wanted),
                 copy => assert_guided_results_agree(t, &copy, &state),
             }
             for found in answer["findings"].list() {
-                let as_finding = fingerprint(t, "", &format!("{} --state=user{nth}", found["id"]));
+                let as_finding = fingerprint(t, "", &format!("{} --state={user}", found["id"]));
                 assert_eq!(
                     as_finding,
                     fingerprint(t, "", &format!("{} {}", found["plan"], builds[nth]))
@@ -61,17 +64,18 @@ fn a_power_cut_loses_no_token_and_no_recorded_result() {
         let words = t.build(Build::Two) + " --seeds=0..4000";
         let (wanted, disk) = (undisturbed(t, &words), Ext4Disk::mount(t, "farm"));
         let mut farm = Farm::up(t, 2);
-        let hunt = farm.start(format!("hunt {words}"));
-        for _ in 0..2 {
-            farm.await_progress();
+        let mut hunts = Hunts::start(&farm, &words);
+        let mut cuts = 0;
+        while cuts < 2 {
+            hunts.await_progress(&farm);
             let recorded = farm.count("seeds_checked");
             kill_tree(&farm.process);
-            assert!(hunt.is_running(), "the hunt ended before the power cut");
+            cuts += u32::from(hunts.is_running());
             disk.lose_power();
             farm.restart();
             assert!(farm.count("seeds_checked") >= recorded, "results were lost");
         }
-        farm.assert_ends_with(&hunt, &wanted);
+        hunts.assert_each_ends_with(&farm, &wanted);
     });
 }
 
@@ -81,18 +85,24 @@ fn while_the_farms_disk_is_full_clients_retry_and_nothing_is_lost() {
         let words = t.build(Build::Two) + " --seeds=0..6000";
         let (wanted, disk) = (undisturbed(t, &words), SmallDisk::mount(t, "farm", 128));
         let farm = Farm::up(t, 2);
-        let hunt = farm.start(format!("hunt {words}"));
-        farm.await_progress();
-        // The farm may give room back, as when SQLite cuts its log after a build's upload.
-        wait_until("it to be unready", 60, || {
-            disk.fill(0);
-            farm.status_of("/readyz", "") == Some(503)
+        let mut hunts = Hunts::start(&farm, &words);
+        wait_until("a hunt to meet a full disk", TIMEOUT, || {
+            hunts.await_progress(&farm);
+            // The farm may give room back, as when SQLite cuts its log after a build's upload.
+            wait_until("it to be unready", 60, || {
+                disk.fill(0);
+                farm.status_of("/readyz", "") == Some(503) || !hunts.is_running()
+            });
+            let is_running = hunts.is_running();
+            if !is_running {
+                disk.free();
+            }
+            is_running
         });
-        assert!(hunt.is_running(), "the hunt ended on a full disk");
         send(farm.parts("work")[0], Signal::KILL);
         sleep(3000);
         disk.free();
-        farm.assert_ends_with(&hunt, &wanted);
+        hunts.assert_each_ends_with(&farm, &wanted);
     });
 }
 
@@ -101,10 +111,10 @@ fn failures_reported_after_their_lease_leave_the_statistics_exact() {
     isolated(|t| {
         let words = t.build(Build::Two) + " --seeds=0..4000";
         let (wanted, farm) = (undisturbed(t, &words), Farm::up(t, 1));
-        let (hunt, worker) = (farm.start(format!("hunt {words}")), farm.parts("work")[0]);
+        let (mut hunts, worker) = (Hunts::start(&farm, &words), farm.parts("work")[0]);
         let mut expiries = 0;
         while expiries < 2 {
-            farm.await_progress();
+            hunts.await_progress(&farm);
             let before = farm.count("leases_expired");
             // So that it has failures which it has not yet reported.
             sleep(100);
@@ -118,7 +128,7 @@ fn failures_reported_after_their_lease_leave_the_statistics_exact() {
             expiries += u32::from(has_expired);
             send(worker, Signal::CONT);
         }
-        farm.assert_ends_with(&hunt, &wanted);
+        hunts.assert_each_ends_with(&farm, &wanted);
     });
 }
 

@@ -14,9 +14,8 @@ fn exchange(farm: &Farm, nth: u32, want: u32, holding: &[&Value]) -> Option<Valu
     serde_json::from_str(&orders).ok().filter(|_| status == 200)
 }
 
-fn take_lease(farm: &Farm, nth: u32) -> Value {
-    let granted = || exchange(farm, nth, 1, &[])?.pointer("/assignments/0/lease").cloned();
-    wait_for("a lease", 60, granted)
+fn take_lease(farm: &Farm, nth: u32) -> Option<Value> {
+    exchange(farm, nth, 1, &[])?.pointer("/assignments/0/lease").cloned()
 }
 
 #[test]
@@ -38,19 +37,33 @@ fn among_550_workers_faults_lose_nothing_and_the_next_call_tells_of_a_cancellati
             let slow = json!({"secs": 2, "nanos": 0});
             let is_slowed = || exchange(farm, 0, 0, &[]).is_some_and(|it| it["again_in"] == slow);
             wait_until("the farm to ask for fewer calls", 60, is_slowed);
-            let hunt = farm.start(format!("hunt {words}"));
-            farm.await_progress();
+            let mut hunts = Hunts::start(farm, &words);
+            hunts.await_progress(farm);
             // Fifty more take leases, and are never heard of again.
-            together(500..550, |nth| take_lease(farm, nth));
+            let mut without = Vec::from_iter(500..550);
+            wait_until("their leases", 60, || {
+                let refused =
+                    together(&without, |&nth| take_lease(farm, nth).is_none().then_some(nth));
+                if refused.iter().all(Option::is_some) {
+                    // No seeds are left.
+                    hunts.start_another(farm);
+                    hunts.await_progress(farm);
+                }
+                without = refused.into_iter().flatten().collect();
+                without.is_empty()
+            });
             for part in ["work", "serve", "work", "serve"] {
-                assert!(hunt.is_running(), "the hunt ended before its faults");
+                if !hunts.is_running() {
+                    hunts.await_progress(farm);
+                }
                 send(wait_for(part, TIMEOUT, || farm.parts(part).first().copied()), Signal::KILL);
-                farm.await_progress();
+                hunts.await_progress(farm);
             }
-            farm.assert_ends_with(&hunt, &wanted);
+            hunts.assert_each_ends_with(farm, &wanted);
 
             let endless = format!("hunt {} --seeds=0..1000000000 --detach", t.build(Build::Clean));
-            let (campaign, lease) = (&farm.ask(0, endless)["campaign"], take_lease(farm, 550));
+            let campaign = &farm.ask(0, endless)["campaign"];
+            let lease = wait_for("a lease", 60, || take_lease(farm, 550));
             farm.ask(0, format!("farm cancel {campaign}"));
             let orders = wait_for("an answer", TIMEOUT, || exchange(farm, 550, 0, &[&lease]));
             assert_eq!(orders["withdrawn"], json!([lease]));

@@ -3,11 +3,13 @@
 mod access;
 mod database;
 mod faults;
+mod hunts;
 mod large;
 mod postgres;
 mod slow;
 
 use crate::support::*;
+use hunts::Hunts;
 
 /// A farm from `reprise farm up`.
 struct Farm<'a> {
@@ -60,11 +62,6 @@ impl<'a> Farm<'a> {
 
     fn count(&self, field: &str) -> u64 {
         self.ask(0, "farm status")[field].count()
-    }
-
-    fn await_progress(&self) {
-        let before = self.count("seeds_checked");
-        wait_until("results", TIMEOUT, || self.count("seeds_checked") > before);
     }
 
     /// Its processes that run `farm work`, or `farm serve`.
