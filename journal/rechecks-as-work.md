@@ -28,6 +28,25 @@ An open finding costs every hunt up to about 9 core-seconds, by those limits, un
 A second bug that is in none of the 32 sampled failures now waits for `verify` or for the search.
 The variations of a closed finding are not run, so a bug that comes back after an edit may wait for the search too.
 
+## Any number of open findings
+
+The limit of 1,000 meant that CI's user, whose pull requests leave findings that nobody verifies, would in time pass no hunt.
+
+| Option | Outcome |
+|---|---|
+| Forget old findings by default | A false pass, if a branch was squashed into this one. |
+| A job for every finding | Not built. Each choice of work reads every job, and a submission would write all their plans under the farm's lock. |
+| Work out the list again for each page | Not built. Whether a finding is closed depends on the commit's ancestors, which are not stored. |
+| **Record the rest as not run, and give them jobs 64 at a time** | Chosen. It needs no new table, and a coordinator that knows nothing of it says `incomplete`. |
+
+A submission now reads 64 tasks, where it read those of all closed findings and of 1,000 open ones. A state directory may still submit only 1,000.
+
+**Wrong guess.** A submission had timed out with 18,750 occurrences on PostgreSQL, and we blamed reading them. `pg_stat_activity` showed it waiting for the farm's lock.
+The search for unused builds held that, in a `NOT EXISTS` over 150,000 campaigns that ran for over 30 s. It now uses scalar subqueries, which the planner cannot turn into joins.
+
+**Another profile's finding, on the same build,** was run as it is, and then fitted to the hunt's profile, though only the second run can count. So were all its variations and samples,
+which for a hang take seconds each. Only the fitted plan is now run.
+
 ## Names, and frozen hunts
 
 A farm's campaign is now `farm-12-09f3a1c2`, with its nonce, so a name means one campaign in any state directory after any restore (review-320). The short
@@ -53,6 +72,6 @@ Anything that needs the build is a task for a worker:
 | Judge | Tell whether another commit has a finding's bug, for a followed branch. |
 | Confirm | Replay each shrunk plan on another machine. |
 | Spot check | Repeat up to one pass in 200 on another machine. A difference is a finding that shows both traces. |
-| Recheck | Run earlier findings on the new build, as a local hunt does: those of the user's state directory, which are submitted with the campaign, and the others that the user has had on this farm. Beyond 64 of those it adds only open ones, up to 1,000 rechecks or 16 MiB. A hunt that leaves out an open finding which it does not ignore says so, and does not pass. Of the findings that have shown only on other branches, which are not followed and are not among the build's first parents, it adds only the latest 64. Only a standing hunt runs anybody else's plans, those of its branch. |
+| Recheck | Run earlier findings on the new build, as a local hunt does: those of the user's state directory, which are submitted with the campaign, and the others that the user has had on this farm. Beyond 64 of those it adds only open ones. Only a standing hunt runs anybody else's plans, those of its branch. |
 | Expand | Get the plan of a failure that came without one. |
 | Draw | Render the page of each of the first 300 findings for the dashboard. |
