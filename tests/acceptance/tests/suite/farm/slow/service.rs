@@ -140,9 +140,12 @@ fn a_busy_users_first_seed_and_shrinking_go_before_a_colleagues_seeds_and_preemp
 fn a_canary_whose_failure_never_arrives_shows_on_the_dashboard_and_in_the_alerts_metric() {
     isolated(|t| {
         let (lab, link) = (Lab::new(t), Link::that_breaks_at_a_failure());
-        let _coordinator = lab.serve(&fake_clock(), "--canary-every=5");
+        // A canary that came before the end of this hunt would cut off its only worker.
+        let coordinator = lab.serve("", "--canary-every=0");
         let _worker = lab.work("", "a", &link.address, 1);
         lab.pass("user", format!("hunt {} --blind --seeds=0..20", dice(t, "")));
+        drop(coordinator);
+        let _coordinator = lab.serve(&fake_clock(), "--canary-every=5");
         link.await_cut();
         replace_file("clock", "+6m");
         let is_shown = || lab.page("metrics").contains("\nreprise_farm_canary_healthy 0");
