@@ -67,3 +67,10 @@ The farm audit's first programs are not kept. Whoever runs them again needs thes
 
 A comparison with the deleted scripts, model-labelled, found that five hunts and a restart had lost their time limits. It also found that giving each defect its own user
 had lightened a test after it failed. All are restored, and none of those tests has been run since. The test of every defect will probably fail until rechecks are quicker.
+
+## Running them
+
+- **The canary's test was wrong.** A canary starts at a build's first result, and the test cuts its only worker off at the canary's failure. So the first hunt passed only if it ended within a second. It now ends before canaries are turned on.
+- **The five tests that strike a finite hunt** start the same hunt again if it has ended, and check every one. A fault counts only while one runs. Holding a lease open was rejected, since the faults might then strike idle workers.
+- **Two `rechecks` tests failed where `target` was a link, and that was the product's fault.** Cargo knows a patched copy by its real path, which was not remapped. The build had no sources, so a panic had no site, and its ID depended on the link.
+- The test of a year's history, and those of every defect, are in [the note on rechecks](rechecks-as-work.md#any-number-of-open-findings).

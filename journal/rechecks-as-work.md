@@ -43,9 +43,12 @@ A submission now reads 64 tasks, where it read those of all closed findings and 
 
 **Wrong guess.** A submission had timed out with 18,750 occurrences on PostgreSQL, and we blamed reading them. `pg_stat_activity` showed it waiting for the farm's lock.
 The search for unused builds held that, in a `NOT EXISTS` over 150,000 campaigns that ran for over 30 s. It now uses scalar subqueries, which the planner cannot turn into joins.
+With both changes the submission took 348, 353 and 340 ms, and on SQLite 1 s, 642 and 371 ms, at a load of 140. Neither was measured alone.
 
 **Another profile's finding, on the same build,** was run as it is, and then fitted to the hunt's profile, though only the second run can count. So were all its variations and samples,
-which for a hang take seconds each. Only the fitted plan is now run.
+which for a hang take seconds each. Only the fitted plan is now run. The test of every leak then passed.
+**That of the other defects still failed,** at its twelfth, on a machine with a load of 130: eleven rechecks had used 13.6 core-seconds, and seven had ended, after 94 s. A fitted plan takes the hunt's setting, so each meets the new hang.
+A deadlock is found by the clock, and costs each recheck 5 s on any machine. `--first` could drop the rechecks that have not begun. That was not built, since findings' names and the gate's rounds depend on them.
 
 ## Names, and frozen hunts
 
