@@ -87,6 +87,7 @@ impl System for ChainKv {
     const VARIANTS: &'static [(&'static str, &'static str)] = &[
         ("bad-clocks", include_str!("../profiles/bad-clocks.toml")),
         ("bad-disks", include_str!("../profiles/bad-disks.toml")),
+        ("crowds", include_str!("../profiles/crowds.toml")),
         ("forced-recovery", include_str!("../profiles/forced-recovery.toml")),
         ("hot-keys", include_str!("../profiles/hot-keys.toml")),
         ("large-data", include_str!("../profiles/large-data.toml")),

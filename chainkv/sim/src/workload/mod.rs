@@ -105,7 +105,7 @@ impl Workload {
                 setup.settings["transaction_ids"],
             )?,
             connections: Connections::new(setup.calm_at, pace, endings, options),
-            shaped: ShapedClients::new(setup.workload, options),
+            shaped: ShapedClients::new(setup.workload, settings, options),
             directed: DirectedClients::new(setup.workload.keys),
             operator: Operator::new(setup.calm_at),
             backlog: Backlog::new(setup.calm_at, pace.timeout),

@@ -5,7 +5,7 @@ use super::connections::{Connections, Lane};
 use super::generator::Generator;
 use crate::model::{Command, Condition, GROUP, Key, Space, Value};
 use crate::record::Record;
-use chainkv_core::{NODES, ReadMode};
+use chainkv_core::{NODES, ReadMode, Settings};
 use reprise::plan::{Shape, Workload};
 use reprise::{Arrival, Clients, NodeId};
 
@@ -22,13 +22,16 @@ pub struct ShapedClients {
     has_password: bool,
     /// What all strangers of a run send, as the machines of one fleet would.
     noise: Option<&'static [u8]>,
+    /// How many more clients may sit idle. A node rightly turns newcomers away once such clients fill it.
+    idle_room: u64,
 }
 
 impl ShapedClients {
-    pub fn new(workload: &Workload, options: ClientOptions) -> ShapedClients {
+    pub fn new(workload: &Workload, settings: &Settings, options: ClientOptions) -> ShapedClients {
         let others = [workload.keys, workload.read_after_write.map_or(0, |it| it.keys)];
         let first_key = others.iter().map(|keys| keys.next_multiple_of(GROUP)).sum();
-        ShapedClients { first_key, has_password: options.password.is_some(), noise: None }
+        let (has_password, idle_room) = (options.password.is_some(), settings.connections_max / 2);
+        ShapedClients { first_key, has_password, noise: None, idle_room }
     }
 
     pub fn issue(
@@ -46,6 +49,9 @@ impl ShapedClients {
             // What it has sent so far may end anywhere in a line.
             let length = (shape.value_bytes as usize).saturating_sub(rng.below(8) as usize);
             return clients.write(conn, &noise.repeat(length / noise.len() + 1)[..length]);
+        } else if shape.depth == 0 {
+            let Some(left) = self.idle_room.checked_sub(1) else { return };
+            self.idle_room = left;
         }
         let lane = Lane { client, second: false, mode: ReadMode::Auto, only: shape.node };
         if connections.busy(record, lane).is_some() {

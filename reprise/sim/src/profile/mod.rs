@@ -137,6 +137,7 @@ pub(crate) struct LoadWindowRules {
 pub(crate) struct ShapeRules {
     pub operations: Range<u32>,
     pub bytes: Range<u32>,
+    pub flood_bytes: u32,
     pub clients: Range<u32>,
     pub idle_clients: Range<u32>,
     pub depth: Range<u32>,
@@ -146,6 +147,11 @@ pub(crate) struct ShapeRules {
 }
 
 impl ShapeRules {
+    /// The most that one burst sends or asks for.
+    pub fn bytes_max(&self) -> u32 {
+        self.bytes.high.max(self.flood_bytes)
+    }
+
     /// Whether a burst has a shape, and asks for no more than these rules allow.
     pub fn allow(&self, burst: &Burst) -> bool {
         burst.shape.is_some_and(|shape| match shape.depth {
@@ -157,7 +163,7 @@ impl ShapeRules {
                     && shape.value_bytes <= self.value_bytes.high
                     && shape.reads_after <= Some(self.reads_after.high)
                     && burst.operations() <= self.operations.high.into()
-                    && burst.operations() * u128::from(shape.value_bytes) <= self.bytes.high.into()
+                    && burst.operations() * u128::from(shape.value_bytes) <= self.bytes_max().into()
             }
         })
     }

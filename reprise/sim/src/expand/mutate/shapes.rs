@@ -4,6 +4,7 @@
 //! length and number each occur, and never all at once, which would make a run very slow.
 
 use super::Mutator;
+use crate::expand::rounded;
 use crate::profile::Range;
 use reprise_plan::{Burst, NodeId, Shape, Span};
 
@@ -122,72 +123,85 @@ impl Mutator<'_> {
     }
 
     /// Clients that each send one deep pipeline, and may be in no hurry to read the replies.
-    pub fn add_pipelines(&mut self, at: Span, shape: Shape, node: NodeId) {
-        let others_percent = *self.rng.pick(&[0, 0, 0, 10, 100]).expect("there are some");
-        let (rules, operations) = (&self.swarm.rules.shapes, self.operations(shape, None));
+    pub fn add_pipelines(&mut self, at: Span, shape: Shape, bytes: Option<u64>) {
+        let (rules, operations) = (&self.swarm.rules.shapes, self.operations(shape, bytes));
         let rng = &mut self.rng;
-        // Commands with no values are cheap.
-        let operations =
-            if others_percent == 100 { rules.operations.uniform(rng).max(1) } else { operations };
-        let clients = if rng.percent(50) { 1 } else { rules.clients.log_uniform(rng) };
-        let clients = clients.min(operations);
         let shape = Shape {
-            clients,
-            depth: (operations / clients).min(rules.depth.high),
             writes_percent: *rng.pick(&[0, 5, 50, 50, 100]).expect("there are some"),
-            others_percent,
-            node: Some(node),
+            others_percent: *rng.pick(&[0, 0, 0, 10]).expect("there are some"),
             reads_after: match rng.below(4) {
                 0 | 1 => None,
                 2 => Some(rules.reads_after.low),
-                _ => Some(super::super::rounded(rules.reads_after.uniform(rng))),
+                _ => Some(rounded(rules.reads_after.uniform(rng))),
             },
             ..shape
         };
-        let shape = self.with_habits(shape, 10);
-        self.add_at_once(at, shape);
+        let clients = self.senders();
+        self.share_out(at, Shape { clients, ..shape }, operations, 10);
     }
 
-    /// One pipeline with as many bytes each way as may be, so that it outruns every buffer. Its client
-    /// reads from the start, or only once it has sent all.
-    pub fn add_flood(&mut self, at: Span, shape: Shape, node: NodeId, reads_at_once: bool) {
+    /// As many commands as there may be that are neither reads nor writes.
+    pub fn add_chatter(&mut self, at: Span, shape: Shape) {
+        let (rules, clients) = (&self.swarm.rules.shapes, self.senders());
+        let reads_after = self.rng.percent(30).then(|| self.wait_to_read());
+        let (value_bytes, others_percent) = (rules.value_bytes.low, 100);
+        let shape = Shape { clients, value_bytes, others_percent, reads_after, ..shape };
+        let operations = self.operations(shape, Some(u64::MAX));
+        self.share_out(at, shape, operations, 10);
+    }
+
+    /// One pipeline with as many bytes each way as may be stored, so that it outruns every buffer. Its
+    /// client reads from the start, or only once it has sent all.
+    pub fn add_long_pipeline(&mut self, at: Span, shape: Shape, reads_at_once: bool) {
         let rules = &self.swarm.rules.shapes;
         let bytes = rules.bytes.high / self.rng.between(1, 2) as u32;
-        let depth = self.operations(shape, Some(bytes.into())).min(rules.depth.high);
+        let operations = self.operations(shape, Some(bytes.into()));
         let reads_after = (!reads_at_once).then_some(rules.reads_after.low);
-        let shape = self.with_habits(shape, 50);
-        self.add_at_once(
-            at,
-            Shape { depth, writes_percent: 50, node: Some(node), reads_after, ..shape },
-        );
+        self.share_out(at, Shape { writes_percent: 50, reads_after, ..shape }, operations, 15);
     }
 
-    /// Perhaps has the clients send slowly, or end their input behind their commands.
-    fn with_habits(&mut self, mut shape: Shape, slow_percent: u32) -> Shape {
-        if self.rng.percent(slow_percent) {
-            shape.sends_for = self.share_of(self.reaction_time(), 100, 300);
-            // Its replies back up slowly too, so only a long wait makes a difference.
-            let waits = self.swarm.rules.shapes.reads_after;
-            let waits = Range { low: waits.low.max(waits.high / 2), ..waits };
-            let wait = super::super::rounded(waits.uniform(&mut self.rng));
-            shape.reads_after = shape.reads_after.and(Some(wait));
-        }
-        Shape { half_closes: self.rng.percent(15), ..shape }
+    /// Clients that read late, and meanwhile send or ask for more than a node will hold. Half of the
+    /// floods are of reads alone, from a few clients, who each stay within any limit of their own.
+    pub fn add_flood(&mut self, at: Span, shape: Shape) {
+        let rules = &self.swarm.rules.shapes;
+        let operations = rules.operations.high.min(rules.bytes_max() / shape.value_bytes.max(1));
+        let (clients, writes_percent) = match self.rng.percent(50) {
+            true => (rules.clients.clamp(self.rng.between(1, 4) as u32), 0),
+            false => (1, *self.rng.pick(&[50, 90]).expect("there are some")),
+        };
+        let reads_after = Some(self.wait_to_read());
+        self.share_out(at, Shape { clients, writes_percent, reads_after, ..shape }, operations, 70);
     }
 
     /// Clients that connect, and send no command.
-    pub fn add_idle_clients(&mut self, at: Span, shape: Shape, node: NodeId) {
+    pub fn add_idle_clients(&mut self, at: Span, shape: Shape) {
         let (rules, rng) = (&self.swarm.rules.shapes, &mut self.rng);
-        // A crowd harms only once it is as large as a node's limits, in number and in bytes.
-        let high_percent = if rng.percent(50) { 100 } else { 0 };
-        let shape = Shape {
-            clients: rules.idle_clients.often_high(high_percent, rng),
-            depth: 0,
-            value_bytes: rules.value_bytes.often_high(high_percent, rng),
-            node: Some(node),
-            are_strangers: rng.percent(60),
-            ..shape
-        };
+        // A crowd harms only once it is as large as a node's limits, in number or in bytes.
+        let value_bytes = if rng.percent(25) { 0 } else { rules.value_bytes.often_high(60, rng) };
+        let most = (rules.bytes_max() / value_bytes.max(1)).max(1);
+        let clients = rules.idle_clients.often_high(75, rng).min(most);
+        let are_strangers = rng.percent(75);
+        self.add_at_once(at, Shape { clients, depth: 0, value_bytes, are_strangers, ..shape });
+    }
+
+    fn senders(&mut self) -> u32 {
+        let clients = self.swarm.rules.shapes.clients;
+        if self.rng.percent(50) { 1 } else { clients.log_uniform(&mut self.rng) }
+    }
+
+    fn wait_to_read(&mut self) -> Span {
+        rounded(self.swarm.rules.shapes.reads_after.uniform(&mut self.rng))
+    }
+
+    /// Gives each of the shape's clients one pipeline of the operations. They may send it slowly, or end
+    /// their input behind it.
+    fn share_out(&mut self, at: Span, mut shape: Shape, operations: u32, slow_percent: u32) {
+        shape.clients = shape.clients.min(operations).max(1);
+        shape.depth = (operations / shape.clients).max(1).min(self.swarm.rules.shapes.depth.high);
+        if self.rng.percent(slow_percent) {
+            shape.sends_for = self.share_of(self.reaction_time(), 100, 350);
+        }
+        shape.half_closes = self.rng.percent(15);
         self.add_at_once(at, shape);
     }
 

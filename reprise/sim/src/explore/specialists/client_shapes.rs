@@ -1,30 +1,53 @@
-//! Sends clients of several shapes to one node of a well cluster: deep pipelines, long values, slow
-//! readers and idle connections. Meanwhile the node may be asked to stop, or be struck by a fault.
+//! Has clients press on one node of a well cluster, in one way and as hard as the profile allows, since
+//! the code that enforces a limit runs only beyond it. Other clients then come to that node. Meanwhile
+//! it may be asked to stop, or be struck by a fault.
 
 use super::Context;
+use Pressure::*;
 use reprise_plan::{Action, Chance, FaultKind::*, Plan, Target};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Pressure {
+    Pipelines,
+    LongPipeline,
+    Flood,
+    Chatter,
+    Crowd,
+}
+
+const PRESSURES: &[Pressure] =
+    &[Pipelines, Pipelines, Pipelines, LongPipeline, Flood, Flood, Chatter, Crowd, Crowd];
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let mut mutator = context.new_plan();
     // Limits on buffers are among the settings, and only small ones are reached.
     mutator.make_well(95);
-    let (shape, node) = (mutator.shape()?, mutator.any_node());
-    let (at, lasts) = (mutator.reaction_times(50, 80), mutator.reaction_times(200, 350));
-    let target = Target::Nodes(vec![node]);
+    let (mut shape, node) = (mutator.shape()?, mutator.any_node());
+    let (at, lasts) = (mutator.reaction_times(50, 80), mutator.reaction_times(280, 380));
+    let (target, rules) = (Target::Nodes(vec![node]), &context.rules.shapes);
+    let pressure = *mutator.rng.pick(PRESSURES)?;
+    if matches!(pressure, Flood | LongPipeline) && mutator.rng.percent(80) {
+        // The cheapest way to move many bytes.
+        (shape.keys, shape.value_bytes) = (rules.keys.low.max(1), rules.value_bytes.high);
+    }
     mutator.add_filling(shape);
-    let (has_slow_readers, has_flood) = (mutator.rng.percent(40), mutator.rng.percent(25));
-    if has_flood {
-        mutator.add_flood(at, shape, node, has_slow_readers);
-    }
-    for _ in u64::from(has_flood)..mutator.rng.log_uniform(1, 3) {
-        let at = at + mutator.reaction_times(1, 50);
-        mutator.add_pipelines(at, shape, node);
-    }
-    if mutator.rng.percent(25) {
-        mutator.add_idle_clients(at, shape, node);
-    }
-    if mutator.rng.percent(20) {
+    if mutator.rng.percent(10) {
         mutator.add_closed_loop((at, lasts), shape, None);
+    }
+    shape.node = Some(node);
+    let has_slow_readers = mutator.rng.percent(if pressure == Flood { 15 } else { 40 });
+    match pressure {
+        Pipelines => mutator.add_pipelines(at, shape, None),
+        LongPipeline => mutator.add_long_pipeline(at, shape, has_slow_readers),
+        Flood => mutator.add_flood(at, shape),
+        Chatter => mutator.add_chatter(at, shape),
+        Crowd => mutator.add_idle_clients(at, shape),
+    }
+    // Those who come later must not suffer for it. Most ask for little, which keeps the run cheap.
+    for _ in 0..mutator.rng.log_uniform((pressure == Crowd).into(), 2) {
+        let at = at + mutator.reaction_times(1, 50);
+        let bytes = mutator.rng.percent(85).then_some(2 * u64::from(rules.bytes.low));
+        mutator.add_pipelines(at, shape, bytes);
     }
     if let Some(mut slow) = mutator.plain(&[ThrottleClients]).filter(|_| has_slow_readers) {
         if let Action::ThrottleClients { per_million, .. } = &mut slow
