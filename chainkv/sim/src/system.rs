@@ -90,12 +90,15 @@ impl System for ChainKv {
         ("crowds", include_str!("../profiles/crowds.toml")),
         ("forced-recovery", include_str!("../profiles/forced-recovery.toml")),
         ("hot-keys", include_str!("../profiles/hot-keys.toml")),
+        ("jitter", include_str!("../profiles/jitter.toml")),
         ("large-data", include_str!("../profiles/large-data.toml")),
         ("long-rebuilds", include_str!("../profiles/long-rebuilds.toml")),
         ("overloaded-disks", include_str!("../profiles/overloaded-disks.toml")),
         ("overloaded-links", include_str!("../profiles/overloaded-links.toml")),
+        ("patient-clients", include_str!("../profiles/patient-clients.toml")),
         ("routine", include_str!("../profiles/routine.toml")),
         ("slow-links", include_str!("../profiles/slow-links.toml")),
+        ("small-disks", include_str!("../profiles/small-disks.toml")),
         ("steady-load", include_str!("../profiles/steady-load.toml")),
     ];
 

@@ -6,7 +6,7 @@
 use super::Mutator;
 use crate::expand::rounded;
 use crate::profile::Range;
-use reprise_plan::{Burst, NodeId, Shape, Span};
+use reprise_plan::{Burst, Shape, Span};
 
 /// Clients that send only once all do so within this time.
 const AT_ONCE: Span = Span::millis(100);
@@ -142,7 +142,8 @@ impl Mutator<'_> {
 
     /// As many commands as there may be that are neither reads nor writes.
     pub fn add_chatter(&mut self, at: Span, shape: Shape) {
-        let (rules, clients) = (&self.swarm.rules.shapes, self.senders());
+        let rules = &self.swarm.rules.shapes;
+        let clients = rules.clients.often_high(50, &mut self.rng);
         let reads_after = self.rng.percent(30).then(|| self.wait_to_read());
         let (value_bytes, others_percent) = (rules.value_bytes.low, 100);
         let shape = Shape { clients, value_bytes, others_percent, reads_after, ..shape };
@@ -160,17 +161,13 @@ impl Mutator<'_> {
         self.share_out(at, Shape { writes_percent: 50, reads_after, ..shape }, operations, 15);
     }
 
-    /// Clients that read late, and meanwhile send or ask for more than a node will hold. Half of the
-    /// floods are of reads alone, from a few clients, who each stay within any limit of their own.
+    /// Clients that read late, and meanwhile send or ask for more than a node will hold.
     pub fn add_flood(&mut self, at: Span, shape: Shape) {
         let rules = &self.swarm.rules.shapes;
         let operations = rules.operations.high.min(rules.bytes_max() / shape.value_bytes.max(1));
-        let (clients, writes_percent) = match self.rng.percent(50) {
-            true => (rules.clients.clamp(self.rng.between(1, 4) as u32), 0),
-            false => (1, *self.rng.pick(&[50, 90]).expect("there are some")),
-        };
-        let reads_after = Some(self.wait_to_read());
-        self.share_out(at, Shape { clients, writes_percent, reads_after, ..shape }, operations, 70);
+        let (clients, reads_after) = (rules.clients.clamp(shape.clients), self.wait_to_read());
+        let shape = Shape { clients, reads_after: Some(reads_after), ..shape };
+        self.share_out(at, shape, operations, 70);
     }
 
     /// Clients that connect, and send no command.
@@ -189,8 +186,10 @@ impl Mutator<'_> {
         if self.rng.percent(50) { 1 } else { clients.log_uniform(&mut self.rng) }
     }
 
+    /// Long enough for replies to back up.
     fn wait_to_read(&mut self) -> Span {
-        rounded(self.swarm.rules.shapes.reads_after.uniform(&mut self.rng))
+        let waits = self.swarm.rules.shapes.reads_after;
+        rounded(Range { low: waits.low.max(waits.high / 4), ..waits }.uniform(&mut self.rng))
     }
 
     /// Gives each of the shape's clients one pipeline of the operations. They may send it slowly, or end

@@ -3,20 +3,25 @@
 //! it may be asked to stop, or be struck by a fault.
 
 use super::Context;
+use super::extreme_settings::move_settings;
 use Pressure::*;
-use reprise_plan::{Action, Chance, FaultKind::*, Plan, Target};
+use reprise_plan::{Action, Chance, FaultKind::*, Plan, Shape, Target};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Pressure {
     Pipelines,
     LongPipeline,
-    Flood,
+    FloodOfCommands,
+    FloodOfReplies,
     Chatter,
     Crowd,
 }
 
-const PRESSURES: &[Pressure] =
-    &[Pipelines, Pipelines, Pipelines, LongPipeline, Flood, Flood, Chatter, Crowd, Crowd];
+#[rustfmt::skip]
+const PRESSURES: &[Pressure] = &[
+    Pipelines, Pipelines, Pipelines, Pipelines, LongPipeline, FloodOfCommands, FloodOfCommands,
+    FloodOfReplies, FloodOfReplies, Chatter, Chatter, Chatter, Crowd, Crowd, Crowd,
+];
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let mut mutator = context.new_plan();
@@ -26,7 +31,8 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let (at, lasts) = (mutator.reaction_times(50, 80), mutator.reaction_times(280, 380));
     let (target, rules) = (Target::Nodes(vec![node]), &context.rules.shapes);
     let pressure = *mutator.rng.pick(PRESSURES)?;
-    if matches!(pressure, Flood | LongPipeline) && mutator.rng.percent(80) {
+    let is_flood = matches!(pressure, FloodOfCommands | FloodOfReplies);
+    if (is_flood || pressure == LongPipeline) && mutator.rng.percent(85) {
         // The cheapest way to move many bytes.
         (shape.keys, shape.value_bytes) = (rules.keys.low.max(1), rules.value_bytes.high);
     }
@@ -35,11 +41,20 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
         mutator.add_closed_loop((at, lasts), shape, None);
     }
     shape.node = Some(node);
-    let has_slow_readers = mutator.rng.percent(if pressure == Flood { 15 } else { 40 });
+    let has_slow_readers = mutator.rng.percent(if is_flood { 15 } else { 40 });
     match pressure {
         Pipelines => mutator.add_pipelines(at, shape, None),
         LongPipeline => mutator.add_long_pipeline(at, shape, has_slow_readers),
-        Flood => mutator.add_flood(at, shape),
+        FloodOfCommands => {
+            // A node with room for the replies would store it all, which is dear.
+            move_settings(&mut mutator, 90, |name, _| name.ends_with("_bytes"));
+            mutator.add_flood(at, Shape { writes_percent: 60, ..shape })
+        }
+        FloodOfReplies => {
+            // Several may each stay within a limit of their own, and together exceed a shared one.
+            let clients = mutator.rng.between(1, 4) as u32;
+            mutator.add_flood(at, Shape { clients, ..shape })
+        }
         Chatter => mutator.add_chatter(at, shape),
         Crowd => mutator.add_idle_clients(at, shape),
     }
