@@ -9,6 +9,7 @@ mod guided;
 mod hints;
 mod injected_bug;
 mod known_bugs;
+mod limits;
 mod lossy;
 mod order;
 mod overload;
