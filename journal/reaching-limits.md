@@ -20,7 +20,7 @@ The variant `crowds` scales the limits down, and takes over the share that `clie
 | `unread-replies-cut-clients-off` | Not run | 1 | A4 | The same. |
 | `refused-pipeline-closes-early` | 0 | 2 | A5 | A pipeline was refused only when little of it was left to send. |
 | `pipeline-is-closed-while-it-is-sent` | 0 | 0 | A6 | The same. |
-| `other-scans-void-a-cursor` | 0 | 1 | A7 | Many clients with one kind of command. |
+| `other-scans-void-a-cursor` | 0 | 1 | A7 | Many such clients at once. |
 | `long-pipeline-deadlocks` | 3 | 6 | A8 | These five were found before. |
 | `slow-reader-is-refused` | 3 | 6 | A9 | |
 | `fast-reader-waits-for-ticks` | 2 | 1 | B1 | |

@@ -22,8 +22,6 @@ pub struct ShapedClients {
     has_password: bool,
     /// What all strangers of a run send, as the machines of one fleet would.
     noise: Option<&'static [u8]>,
-    /// Likewise for clients that neither read nor write, so that together they use up what that takes.
-    chatter: Option<&'static str>,
     /// How many more clients may sit idle. A node rightly turns newcomers away once such clients fill it.
     idle_room: u64,
 }
@@ -33,7 +31,7 @@ impl ShapedClients {
         let others = [workload.keys, workload.read_after_write.map_or(0, |it| it.keys)];
         let first_key = others.iter().map(|keys| keys.next_multiple_of(GROUP)).sum();
         let (has_password, idle_room) = (options.password.is_some(), settings.connections_max / 2);
-        ShapedClients { first_key, has_password, noise: None, chatter: None, idle_room }
+        ShapedClients { first_key, has_password, noise: None, idle_room }
     }
 
     pub fn issue(
@@ -60,9 +58,7 @@ impl ShapedClients {
             return;
         }
         let first = rng.below(shape.keys.into()) as u32;
-        let own = OTHERS[rng.below(OTHERS.len() as u64) as usize];
-        let other =
-            if shape.others_percent == 100 { *self.chatter.get_or_insert(own) } else { own };
+        let other = OTHERS[rng.below(OTHERS.len() as u64) as usize];
         let conn = connections.connect(clients, record, lane);
         for nth in first..first + shape.depth {
             let key = Key::new(Space::Register, self.first_key + nth % shape.keys);
