@@ -14,18 +14,18 @@ The variant `crowds` scales the limits down, and takes over the share that `clie
 
 | Hits in 20 core-seconds | Before | First form | As landed | What was missing |
 |---|--:|--:|--:|---|
-| `strangers-lock-clients-out` | 0 | 3 | A1 | `connections_max` was never varied, and crowds were smaller. |
-| `strangers-evict-clients` | 1 | 2 | A2 | |
-| `rest-of-a-batch-does-not-wait` | 0 | 5 | A3 | `unsent_bytes_max` was either out of reach, or so small that the check excused everything. |
-| `unread-replies-cut-clients-off` | Not run | 1 | A4 | The same. |
-| `refused-pipeline-closes-early` | 0 | 2 | A5 | A pipeline was refused only when little of it was left to send. |
-| `pipeline-is-closed-while-it-is-sent` | 0 | 0 | A6 | The same. |
-| `other-scans-void-a-cursor` | 0 | 1 | A7 | Many such clients at once. |
-| `long-pipeline-deadlocks` | 3 | 6 | A8 | These five were found before. |
-| `slow-reader-is-refused` | 3 | 6 | A9 | |
-| `fast-reader-waits-for-ticks` | 2 | 1 | B1 | |
-| `stop-drops-replies` | 4 | 2 | B2 | |
-| `stop-closes-a-long-pipeline` | 7 | 6 | B3 | |
+| `strangers-lock-clients-out` | 0 | 3 | 1 | `connections_max` was never varied, and crowds were smaller. |
+| `strangers-evict-clients` | 1 | 2 | 0 | |
+| `rest-of-a-batch-does-not-wait` | 0 | 5 | 5 | `unsent_bytes_max` was either out of reach, or so small that the check excused everything. |
+| `unread-replies-cut-clients-off` | Not run | 1 | 5 | The same. |
+| `refused-pipeline-closes-early` | 0 | 2 | 7 | A pipeline was refused only when little of it was left to send. |
+| `pipeline-is-closed-while-it-is-sent` | 0 | 0 | 2 | The same. |
+| `other-scans-void-a-cursor` | 0 | 1 | 3 | Many such clients at once. |
+| `long-pipeline-deadlocks` | 3 | 6 | 3 | These five were found before. |
+| `slow-reader-is-refused` | 3 | 6 | 1 | |
+| `fast-reader-waits-for-ticks` | 2 | 1 | 1 | |
+| `stop-drops-replies` | 4 | 2 | 8 | |
+| `stop-closes-a-long-pipeline` | 7 | 6 | 1 | |
 
 The first form had one kind of flood, of 32 MiB, whatever the settings. Those that a node had room to execute took 30% of the CPU.
 
