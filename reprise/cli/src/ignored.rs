@@ -8,9 +8,9 @@ use anyhow::{Context as _, Result, bail};
 use reprise_campaign::{Declaration, Finding, Goal, IgnoredFinding, SeedRange, StoredFinding};
 use reprise_driver::runner::{Build, RunError, Runner};
 use reprise_driver::triage::{
-    FailureType, FindingId, KnownBug, Oracle, ShrunkFailure, TriageError, analyse, reproduce,
+    FailureType, FindingId, KnownBug, Oracle, ShrunkFailure, Standing, TriageError, analyse,
 };
-use reprise_plan::{DeclaredBug, Failure, IgnoredSymptom, Plan};
+use reprise_plan::{DeclaredBug, IgnoredSymptom, Plan};
 
 /// Those of the findings whose bugs this build has. The symptom of any other would be another bug,
 /// and must not be ignored. It is settled here, since a farm does not know this state directory.
@@ -54,64 +54,36 @@ pub fn ignored_findings(
 /// Tells a goal what has become of each bug that the build declares, and has it ignore those that remain.
 pub fn add_declared_bugs(goal: &mut Goal, build: &Build, jobs: Jobs) -> Result<()> {
     let (oracle, mut present) = (jobs.oracle(build)?, Vec::new());
-    for declared @ DeclaredBug { name, reason, probes, .. } in &oracle.catalog().known_bugs {
+    for declared @ DeclaredBug { name, reason, .. } in &oracle.catalog().known_bugs {
         let _spinner = show::spinner("Rechecking", "the declared bugs".into());
-        let is_probe = |name: &&String| oracle.catalog().probes.iter().any(|it| it.name == **name);
-        if let Some(probe) = probes.iter().find(|it| !is_probe(it)) {
-            bail!("the declared bug `{name}` names the probe `{probe}`, which the system lacks");
-        }
-        let shown = show_declared(&oracle, declared)?;
-        for symptom in declared.symptoms() {
-            let id = FindingId::of_declared(declared, symptom);
-            if let Ok((plan, failure)) = &shown {
-                let failure_type =
-                    FailureType { symptom: symptom.clone(), ..FailureType::of(failure) };
-                let failure = Some(failure).filter(|it| it.symptom == *symptom);
-                let bug = KnownBug::declared(plan, failure, probes);
-                present.push(IgnoredFinding {
-                    bug,
-                    ..IgnoredFinding::by_symptom(id.clone(), failure_type)
-                });
-            } else if *symptom != declared.symptom {
-                break;
+        let mut declare = |symptom: &str, not_reproduced| {
+            let (id, name, reason) =
+                (FindingId::of_declared(declared, symptom), name.clone(), reason.clone());
+            goal.declared.push(Declaration { id: id.clone(), name, reason, not_reproduced });
+            id
+        };
+        match standing(&oracle, declared)? {
+            Standing::Shown(known) => {
+                for (failure_type, bug) in known {
+                    let id = declare(&failure_type.symptom, None);
+                    present.push(IgnoredFinding {
+                        bug,
+                        ..IgnoredFinding::by_symptom(id, failure_type)
+                    });
+                }
             }
-            let (name, reason, not_reproduced) =
-                (name.clone(), reason.clone(), shown.as_ref().err().cloned());
-            goal.declared.push(Declaration { id, name, reason, not_reproduced });
+            Standing::NotShown(why) => _ = declare(&declared.symptom, Some(why)),
+            Standing::Refused(why) => bail!("the declared bug `{name}` {why}"),
         }
     }
     add_to_goal(goal, present)
 }
 
-/// A declared bug's plan and its failure, or why this build does not show that.
-fn show_declared(
-    oracle: &dyn Oracle,
-    declared: &DeclaredBug,
-) -> Result<Result<(Plan, Failure), String>> {
-    let DeclaredBug { name, property, symptom, plan, .. } = declared;
-    let plan =
-        Plan::from_json(plan).with_context(|| format!("the plan of the declared bug `{name}`"))?;
-    let mut plan = Plan { recorded: None, ..plan };
-    // Another of them may come first in the run.
-    for other in &oracle.catalog().known_bugs {
-        let ignored = |symptom: &String| IgnoredSymptom {
-            property: other.property.clone(),
-            symptom: symptom.clone(),
-        };
-        plan.report.ignore.extend(other.symptoms().map(ignored));
-    }
-    declared.symptoms().for_each(|symptom| plan.report.stop_ignoring(property, symptom));
-    let is_its = |it: &Failure| {
-        it.property == *property && declared.symptoms().any(|own| *own == it.symptom)
-    };
-    Ok(match reproduce(oracle, &plan, is_its) {
-        Ok(Some(failure)) => Ok((plan, failure)),
-        Ok(None) => Err(format!("neither its plan nor a variation shows {property} ({symptom})")),
-        Err(TriageError::Run(RunError::Invalid(error))) => {
-            Err(format!("this build refuses its plan ({error})"))
-        }
-        Err(error) => Err(error)?,
-    })
+/// What becomes of a declaration on the oracle's build.
+pub fn standing(oracle: &dyn Oracle, declared: &DeclaredBug) -> Result<Standing> {
+    let plan = Plan::from_json(&declared.plan)
+        .with_context(|| format!("the plan of the declared bug `{}`", declared.name))?;
+    Ok(Standing::of(oracle, declared, plan)?)
 }
 
 /// Has a goal ignore these findings too.

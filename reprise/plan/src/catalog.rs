@@ -85,7 +85,8 @@ pub struct DeclaredBug {
     /// Other symptoms of that property which it sometimes has instead.
     #[serde(default)]
     pub other_symptoms: Vec<String>,
-    /// The probes that mark where it is. A failure that misses most of them is another bug's.
+    /// The probes that mark its cause. A failure that misses most of them is another bug's. A violation
+    /// needs at least one, which its plan reaches only with its faults, unless the system has none.
     #[serde(default)]
     pub probes: Vec<String>,
     /// The JSON text of a shrunk plan that shows it.
@@ -96,6 +97,11 @@ impl DeclaredBug {
     /// All its symptoms.
     pub fn symptoms(&self) -> impl Iterator<Item = &String> {
         [&self.symptom].into_iter().chain(&self.other_symptoms)
+    }
+
+    /// Whether a failure has its property and one of its symptoms.
+    pub fn has_symptom_of(&self, failure: &crate::Failure) -> bool {
+        self.property == failure.property && self.symptoms().any(|it| *it == failure.symptom)
     }
 }
 

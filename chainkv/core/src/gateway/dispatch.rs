@@ -198,6 +198,11 @@ impl Gateway {
         self.tick_stop(io, protocol, now);
         self.throttle.tick();
         self.window.tick();
+        if reprise_host::simulating!() {
+            let in_flight = self.paths.iter().flat_map(|lanes| &lanes.in_flight).flatten();
+            let waited = in_flight.map(|it| now.since(it.first_sent_at)).max();
+            protocol.mark_blind_spots(io, now, waited.unwrap_or_default());
+        }
         for path in Path::ALL {
             self.paths[path.index()].turns.tick(now);
             let is_busy = self.paths[path.index()].in_flight.iter().any(Option::is_some);

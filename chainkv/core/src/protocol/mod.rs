@@ -277,6 +277,13 @@ impl Protocol {
         self.time_a_read(io, now);
     }
 
+    /// Hits the probes that mark the causes of declared bugs. The oldest request has `waited` so long.
+    pub(crate) fn mark_blind_spots(&mut self, io: &mut Io<'_>, now: Instant, waited: Span) {
+        let serving = self.route.map(|it| it.epoch).filter(|_| self.knows_serving_chain(now));
+        self.health.mark_replies(io.host, now, waited, serving);
+        self.health.mark_verdict(io.host, now);
+    }
+
     /// Goes on with a probe whose last step has this answer, or begins the next one.
     fn probe_links(&mut self, io: &mut Io<'_>, answer: Option<(NodeId, u64)>, now: Instant) {
         let Health { capacity, peers, .. } = &mut self.health;

@@ -57,12 +57,12 @@ pub fn analyse(oracle: &dyn Oracle, plan: &Plan) -> Result<ShrunkFailure, Triage
 
 /// Brings back the failure of a plan that was shrunk on an earlier build. Edits since may have shifted
 /// the schedule, so that only some variations of the plan still fail.
-pub fn reproduce(
+pub(super) fn reproduce(
     oracle: &dyn Oracle,
     plan: &Plan,
-    is_sought: impl Fn(&Failure) -> bool + Sync,
+    is_sought: impl Fn(&Run) -> bool + Sync,
 ) -> Result<Option<Failure>, TriageError> {
-    let sought = |run: &Run| run.failure.clone().filter(&is_sought);
+    let sought = |run: &Run| run.failure.clone().filter(|_| is_sought(run));
     let mut found = sought(&oracle.run(plan)?);
     let mut events = 0;
     for round in 0..ROUNDS_MAX {

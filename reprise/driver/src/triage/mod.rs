@@ -16,6 +16,7 @@
 
 mod allowance;
 mod analyse;
+mod declared;
 mod difference;
 mod failed_run;
 mod failure_probability;
@@ -35,13 +36,13 @@ mod verify;
 mod wording;
 
 pub use allowance::Allowance;
-pub use analyse::{ShrunkFailure, analyse, reproduce};
+pub use analyse::{ShrunkFailure, analyse};
+pub use declared::Standing;
 pub use difference::Difference;
 pub use failed_run::FailureType;
 pub use failure_probability::failure_probability;
 pub use finding_id::{FindingId, ParseFindingIdError};
-pub(crate) use harden::with_luck;
-pub use harden::{Hardened, harden, try_lucks};
+pub use harden::{Hardened, harden, try_lucks, with_luck};
 pub use known_bug::{KnownBug, Likeness, Witness};
 pub use oracle::{BuildOracle, Lender, Oracle, TriageError};
 pub use parallel::{Batch, RunMode};

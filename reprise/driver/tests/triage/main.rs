@@ -1,6 +1,7 @@
 //! Triage against a toy whose bugs are a few rules each, so that the right answers are known.
 
 mod analyse;
+mod declared;
 mod origin;
 mod same_bug;
 mod shrink;

@@ -7,6 +7,7 @@
 //! is.
 
 mod blame;
+mod blind_spots;
 mod capacity;
 mod distrust;
 mod gaps;
@@ -25,6 +26,7 @@ use super::timeouts::{
 };
 use crate::chain::{MAJORITY, NodeSet};
 use crate::{Chain, Delays, NODES, Settings, Slowness};
+use blind_spots::BlindSpots;
 use capacity::Capacity;
 use distrust::Distrust;
 use gaps::Gaps;
@@ -125,6 +127,7 @@ pub(super) struct Health {
     probation: Span,
     recovered_at: Option<Instant>,
     watched: Option<Watched>,
+    blind_spots: BlindSpots,
 }
 
 /// The chain that this node is in.
@@ -161,6 +164,7 @@ impl Health {
             probation: PROBATION,
             recovered_at: None,
             watched: None,
+            blind_spots: BlindSpots::default(),
         }
     }
 

@@ -1,14 +1,18 @@
 //! `reprise zoo --check`: every patch must apply, and every bug's plan must fail only with its
-//! patch.
+//! patch, and in a way that no declared bug excuses.
 
 use super::bug::{self, Bug};
 use super::{Args, ROUND};
+use crate::ignored::standing;
 use crate::show::{self, Table, note};
 use crate::{Answer, Context, Exit};
 use anyhow::{Result, bail};
 use console::style;
 use reprise_driver::runner::Source;
-use reprise_driver::triage::{Oracle, try_lucks};
+use reprise_driver::triage::{
+    FailureType, KnownBug, Likeness, Oracle, Standing, try_lucks, with_luck,
+};
+use reprise_plan::{Failure, Plan};
 use serde_json::json;
 
 /// A bug's plan has to keep working after edits, which shift the schedule as other luck does. So it
@@ -62,21 +66,44 @@ fn prove(cx: &Context, args: &Args, bug: &Bug, clean: &dyn Oracle) -> Result<Pro
     let patched = args.jobs.oracle(&args.build(cx, Some(bug))?)?;
     let mut other = None;
     for lucks in (ROUND..=LUCKS_MAX).step_by(ROUND as usize) {
-        let failures = try_lucks(&patched, &plan, lucks - ROUND..lucks)?.into_iter().flatten();
-        let (own, others): (Vec<_>, _) = failures.partition(|it| bug.breaks.contains(&it.property));
-        other = other.or(others.into_iter().next());
-        if own.is_empty() {
+        let (round, mut failed, mut excused) = (lucks - ROUND..lucks, 0, None);
+        for (failure, luck) in try_lucks(&patched, &plan, round.clone())?.into_iter().zip(round) {
+            match failure {
+                Some(it) if !bug.breaks.contains(&it.property) => other = other.or(Some(it)),
+                Some(it) if is_excused(&patched, &with_luck(&plan, luck), &it)? => {
+                    excused = Some(it)
+                }
+                failure => failed += usize::from(failure.is_some()),
+            }
+        }
+        if failed == 0 {
+            if let Some(failure) = &excused {
+                bail!("a hunt would take it for a declared bug: {}", show::headline(failure));
+            }
             continue;
         }
         if let Some(failure) = try_lucks(clean, &plan, 0..lucks)?.into_iter().flatten().next() {
             bail!("the plan fails without the patch too: {}", show::headline(&failure));
         }
-        return Ok(Proof { failed: own.len(), lucks });
+        return Ok(Proof { failed, lucks });
     }
     match other {
         Some(other) => bail!("the plan breaks `{}`, which is not in the header", other.property),
         None => bail!("the plan passes with the patch, under each of {LUCKS_MAX} lucks"),
     }
+}
+
+/// Whether a hunt would put this failure of a plan down to a bug that the build declares.
+fn is_excused(oracle: &dyn Oracle, plan: &Plan, failure: &Failure) -> Result<bool> {
+    let (failure_type, mut known) = (FailureType::of(failure), Vec::new());
+    for declared in oracle.catalog().known_bugs.iter().filter(|it| it.has_symptom_of(failure)) {
+        if let Standing::Shown(shown) = standing(oracle, declared)? {
+            known.extend(shown.into_iter().filter(|it| it.0 == failure_type).map(|it| it.1));
+        }
+    }
+    let (known, case) = (Vec::from_iter(&known), (plan, &failure_type));
+    let examine = || KnownBug::examine(&known, case, oracle.catalog(), |plan| oracle.run(plan));
+    Ok(!known.is_empty() && !matches!(examine()?, Likeness::Other(..)))
 }
 
 fn answer(results: &[(String, Result<Option<Proof>>)]) -> Answer {

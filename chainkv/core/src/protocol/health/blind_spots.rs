@@ -1,0 +1,90 @@
+//! Probes for the trouble that the rules are known to misjudge. Each marks the cause of a bug that
+//! `chainkv/sim/src/known_bugs.rs` declares, so that the declaration excuses no other outage.
+//! Nothing here decides anything, or runs in production.
+
+use super::Health;
+use crate::protocol::timeouts::{QUEUEING, SLOW_FOR_MIN};
+use crate::{Delays, Epoch};
+use reprise_host::{Host, Instant, Span, sometimes};
+
+/// A delay below this holds up no load, however it compares with the others'.
+const NOTICEABLE: Span = Span::millis(10);
+/// A reply that takes this long is late.
+const LATE: Span = Span::millis(100);
+/// Trouble that comes back within this time has not ended.
+const BREAK_MAX: Span = Span::millis(1_500);
+
+#[derive(Default)]
+pub(super) struct BlindSpots {
+    /// Those that have come under one `chain`.
+    late_replies: Streak,
+    chain: Option<Epoch>,
+    own_delays: Streak,
+}
+
+/// The first and the last of a series of ticks with some trouble.
+#[derive(Default)]
+struct Streak(Option<(Instant, Instant)>);
+
+impl Streak {
+    /// Whether the trouble has now lasted as long as a rule would need to act on it.
+    fn has_lasted(&mut self, is_there: bool, now: Instant) -> bool {
+        self.0.take_if(|(_, last)| now.since(*last) > BREAK_MAX);
+        is_there && {
+            let (first, last) = self.0.get_or_insert((now, now));
+            *last = now;
+            now.since(*first) >= SLOW_FOR_MIN
+        }
+    }
+}
+
+impl Health {
+    /// No rule looks at how long a gateway has `waited`, so a link may lose anything but heartbeats.
+    pub(in crate::protocol) fn mark_replies(
+        &mut self,
+        host: &mut dyn Host,
+        now: Instant,
+        waited: Span,
+        serving: Option<Epoch>,
+    ) {
+        let BlindSpots { late_replies, chain, .. } = &mut self.blind_spots;
+        if core::mem::replace(chain, serving) != serving {
+            *late_replies = Streak::default();
+        }
+        let has_lasted = late_replies.has_lasted(serving.is_some() && waited >= LATE, now);
+        sometimes!(host, has_lasted, "health.overlooks_late_replies");
+    }
+
+    /// Marks why this node's chain stands although it serves badly, or falls although no node stands out.
+    pub(in crate::protocol) fn mark_verdict(&mut self, host: &mut dyn Host, now: Instant) {
+        if !self.is_healthy(now) {
+            sometimes!(
+                host,
+                self.watched.is_some() && self.usual(now, |it| it.round_trip_ms) >= NOTICEABLE,
+                "health.blames_one_though_all_are_late"
+            );
+            return;
+        }
+        let Health { peers, capacity, .. } = &*self;
+        let is_excused = |peer| {
+            peers.allowance(peer, now) > Span::ZERO
+                && (peers.on_time(now).all(|(node, _)| node != peer)
+                    || peers.queueing(now, |node| node == peer) >= QUEUEING)
+        };
+        let is_any_excused = peers.heard(now).any(|(peer, _)| is_excused(peer));
+        sometimes!(host, is_any_excused, "health.blames_a_thin_network");
+        sometimes!(host, capacity.rates().limit > 0, "health.keeps_a_full_link");
+
+        let stands_out = |kind: fn(Delays) -> u32, own: Span| {
+            own >= NOTICEABLE && own > self.usual(now, kind) * 2
+        };
+        let is_slower = stands_out(|it| it.sync_ms, self.syncs.latency(now))
+            || stands_out(|it| it.round_trip_ms, peers.round_trip(now));
+        let has_lasted = self.blind_spots.own_delays.has_lasted(is_slower, now);
+        sometimes!(
+            host,
+            has_lasted && self.slowness_now(now).is_none(),
+            "health.tolerates_a_slower_node"
+        );
+    }
+}

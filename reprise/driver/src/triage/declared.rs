@@ -1,0 +1,94 @@
+//! Holds a bug's declaration against a build, before a hunt lets it excuse any failure.
+//!
+//! A violation's symptom says what went wrong, and not why, so many bugs can share it. Its declaration
+//! must therefore name a probe that marks the cause. See journal/evidence-for-declared-bugs.md.
+
+use crate::runner::{Run, RunError};
+use crate::triage::analyse::reproduce;
+use crate::triage::failed_run::probes;
+use crate::triage::{FailureType, KnownBug, Oracle, TriageError};
+use reprise_plan::{DeclaredBug, FailureKind, IgnoredSymptom, Plan};
+
+/// What becomes of a declaration on one build.
+#[derive(Debug)]
+pub enum Standing {
+    /// The build has the bug. This is how to know it, under each of its symptoms.
+    Shown(Vec<(FailureType, KnownBug)>),
+    /// It excuses nothing on this build, for this reason.
+    NotShown(String),
+    /// It is wrong as written. The text follows "the declared bug".
+    Refused(String),
+}
+
+impl Standing {
+    /// Runs a declaration's `plan`, with its faults and without.
+    pub fn of(
+        oracle: &dyn Oracle,
+        declared: &DeclaredBug,
+        plan: Plan,
+    ) -> Result<Standing, TriageError> {
+        let (DeclaredBug { property, symptom, probes: own, .. }, catalog) =
+            (declared, oracle.catalog());
+        if let Some(probe) = own.iter().find(|own| catalog.probes.iter().all(|it| it.name != **own))
+        {
+            return Ok(Standing::Refused(format!(
+                "names the probe `{probe}`, which the system lacks"
+            )));
+        }
+
+        let mut plan = Plan { recorded: None, ..plan };
+        // Another of them may come first in the run.
+        for other in &catalog.known_bugs {
+            let ignored = |symptom: &String| IgnoredSymptom {
+                property: other.property.clone(),
+                symptom: symptom.clone(),
+            };
+            plan.report.ignore.extend(other.symptoms().map(ignored));
+        }
+        declared.symptoms().for_each(|symptom| plan.report.stop_ignoring(property, symptom));
+
+        let is_its = |run: &Run| {
+            run.failure.as_ref().is_some_and(|it| declared.has_symptom_of(it))
+                && (run.outcome.is_none() || own.iter().all(|it| probes(catalog, run).contains(it)))
+        };
+        let failure = match reproduce(oracle, &plan, is_its) {
+            Ok(Some(failure)) => failure,
+            Ok(None) => {
+                let reaching = if own.is_empty() { "" } else { " and reaches its probes" };
+                return Ok(Standing::NotShown(format!(
+                    "neither its plan nor a variation shows {property} ({symptom}){reaching}"
+                )));
+            }
+            Err(TriageError::Run(RunError::Invalid(error))) => {
+                return Ok(Standing::NotShown(format!("this build refuses its plan ({error})")));
+            }
+            Err(error) => return Err(error),
+        };
+
+        // A crash's symptom is its place in the code. A program that cannot be edited has no probes.
+        if own.is_empty() && failure.kind == FailureKind::Violation && !catalog.probes.is_empty() {
+            return Ok(Standing::Refused(
+                "names no probe, so it would excuse any bug with its symptom; put a `sometimes!` \
+                 where its cause is, and list that in `probes`"
+                    .into(),
+            ));
+        }
+        if !own.is_empty() && !plan.faults.is_empty() {
+            let usual = oracle.run(&Plan { faults: Vec::new(), ..plan.clone() })?;
+            let reached = probes(catalog, &usual);
+            if let Some(probe) = own.iter().find(|it| reached.contains(*it) && !is_its(&usual)) {
+                return Ok(Standing::NotShown(format!(
+                    "`{probe}` is no sign of it, since its plan reaches that without the faults too"
+                )));
+            }
+        }
+
+        let known = declared.symptoms().map(|symptom| {
+            let shown = Some(&failure).filter(|it| it.symptom == *symptom);
+            let failure_type =
+                FailureType { symptom: symptom.clone(), ..FailureType::of(&failure) };
+            (failure_type, KnownBug::declared(&plan, shown, own))
+        });
+        Ok(Standing::Shown(known.collect()))
+    }
+}
