@@ -177,7 +177,7 @@ impl Mutator<'_> {
         let value_bytes = if rng.percent(25) { 0 } else { rules.value_bytes.often_high(60, rng) };
         let most = (rules.bytes_max() / value_bytes.max(1)).max(1);
         let clients = rules.idle_clients.often_high(75, rng).min(most);
-        let are_strangers = rng.percent(75);
+        let are_strangers = rng.percent(85);
         self.add_at_once(at, Shape { clients, depth: 0, value_bytes, are_strangers, ..shape });
     }
 

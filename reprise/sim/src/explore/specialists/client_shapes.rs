@@ -19,8 +19,9 @@ enum Pressure {
 
 #[rustfmt::skip]
 const PRESSURES: &[Pressure] = &[
-    Pipelines, Pipelines, Pipelines, Pipelines, LongPipeline, FloodOfCommands, FloodOfCommands,
-    FloodOfReplies, FloodOfReplies, Chatter, Chatter, Chatter, Crowd, Crowd, Crowd,
+    Pipelines, Pipelines, Pipelines, Pipelines, Pipelines, LongPipeline, LongPipeline,
+    FloodOfCommands, FloodOfCommands, FloodOfCommands, FloodOfReplies, FloodOfReplies,
+    Chatter, Chatter, Chatter, Crowd, Crowd, Crowd, Crowd, Crowd,
 ];
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
