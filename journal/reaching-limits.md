@@ -12,7 +12,7 @@ The machine was heavily loaded, and the counts are small. A hunt of 600 core-sec
 Now a plan has one *pressure*, as hard as the profile allows, and then a few small clients. Bytes that a node only holds or drops are cheap, so they have a higher bound, `shapes.flood_bytes`.
 The variant `crowds` scales the limits down, and takes over the share that `client_shapes` had in `service`. It gets about 35 core-seconds of a hunt.
 
-| Hits in 20 core-seconds | Before | First form | As landed | What was missing |
+| Hits in 20 core-seconds | Before | First form | Second form | What was missing |
 |---|--:|--:|--:|---|
 | `strangers-lock-clients-out` | 0 | 3 | 1 | `connections_max` was never varied, and crowds were smaller. |
 | `strangers-evict-clients` | 1 | 2 | 0 | |
@@ -28,6 +28,8 @@ The variant `crowds` scales the limits down, and takes over the share that `clie
 | `stop-closes-a-long-pipeline` | 7 | 6 | 1 | |
 
 The first form had one kind of flood, of 32 MiB, whatever the settings. Those that a node had room to execute took 30% of the CPU.
+Crowds, strangers and long pipelines were then drawn more often. In 40 core-seconds that gave `strangers-lock-clients-out` 7, `strangers-evict-clients` 1, `pipeline-is-closed-while-it-is-sent` 2,
+`slow-reader-is-refused` 7, `fast-reader-waits-for-ticks` 3 and `stop-closes-a-long-pipeline` 6. Floods of commands then got half as much again, which was not measured.
 
 ## Variants
 
