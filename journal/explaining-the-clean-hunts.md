@@ -21,6 +21,8 @@ Each was replayed with its trace. None lost data or gave a wrong answer. The pla
 | `pipeline-waits-for-merges` | Replies paused for 130 to 520 ms, while dozens of merges of 256-byte tables ran one after another. No timer was awaited. | It allows for the jobs that the busiest node began during the pause. `fast-reader-waits-for-ticks` still fails under 16 of 16 lucks. |
 | `abandoned-pipelines-take-turns` | 22 clients hung up at the calm, but the end of a connection comes behind its commands. They went on taking turns, at one in 1.5 s, and nobody saw those successes. The checks' client had its turn after 48 s. | Their first four turns postpone the deadline, like any client's. |
 | `logged-retries-are-answered-at-once` | The tail applied five logged tries of one request in one handler, and answered each. No link was narrow, but "all faults are throttles" also held when there were none. | It needs a throttle. |
+| `lender-lacks-room-for-its-loan` | On disks of 235 KB, the tables that a loan pinned took half of the lender's room, so it ended the loan, and the copy lost them. The other choice is a full disk in the chain. | "Rebuilds resume" is not checked on disks of limited size, which no profile had when it was written. |
+| `one-long-timeout-ends-the-calm` | After many absent keys the tail made its lookups longer, and one timed out. With a timeout of 20.4 s the deadline then came before any retry. | A third of a timeout is left for a retry. That was so already up to the reference profile's longest, 15 s. |
 
 Two guesses of the earlier pass were wrong. The late turn had nothing to do with the head's lost slack, and the pauses were not the checkpoints' but the merges'.
 

@@ -206,7 +206,7 @@ impl Checks {
             churn: Churn::new(&config.settings),
             files: Files::new(&config.settings),
             handlers: Handlers::default(),
-            rebuilds: Rebuilds::default(),
+            rebuilds: Rebuilds::new(setup),
             silence: Silence::new(&config.settings),
             service: ServiceRecord::new(&config.settings),
             storms: Storms::default(),

@@ -3,19 +3,20 @@
 //!
 //! It does not check a rebuild whose disk was damaged, whose messages were lost, or whose lender was
 //! struck too. A lender that restarts may have merged the tables away, and no other node has them.
+//! Nor does it check small disks, where a lender must end a loan before its tables fill the disk.
 
 use super::Chains;
 use super::efficiency::PROPERTY;
 use super::excuses::faults_since;
 use chainkv_core::NODES;
 use reprise::plan::{Action, Violation};
-use reprise::{Inspector, NodeId, Span};
+use reprise::{Inspector, NodeId, Setup, Span};
 
 /// A lender may call itself slow for this long after a fault.
 const AFTERMATH: Span = Span::secs(20);
 
-#[derive(Default)]
 pub struct Rebuilds {
+    are_disks_small: bool,
     under_way: [Option<Rebuild>; NODES],
 }
 
@@ -28,6 +29,10 @@ struct Rebuild {
 }
 
 impl Rebuilds {
+    pub fn new(setup: &Setup<'_>) -> Rebuilds {
+        Rebuilds { are_disks_small: setup.settings["disk_bytes"] > 0, under_way: [None; NODES] }
+    }
+
     /// The node needs its partial snapshot no more, or a fault has damaged it.
     pub fn forget(&mut self, node: NodeId) {
         self.under_way[node.index()] = None;
@@ -45,7 +50,7 @@ impl Rebuilds {
         let began = slot.map_or(now, |it| it.began);
         *slot = Some(Rebuild { lender, began, saved_at: now, bytes });
         slot.take_if(|_| chains.may_be_corrupt(lender));
-        let Some(lost) = lost else { return Ok(()) };
+        let Some(lost) = lost.filter(|_| !self.are_disks_small) else { return Ok(()) };
         let faults = faults_since(world, lost.began.saturating_sub(AFTERMATH));
         let is_lender_struck = faults.iter().any(|fault| fault.nodes.contains(&lost.lender));
         let only_stops = faults

@@ -121,7 +121,8 @@ impl Workload {
             scan_every: Span::millis(setup.settings["scan_every_ms"]),
             calm_at: setup.calm_at,
             pace,
-            overtime: pace.timeout.saturating_sub(setup.ends_at.saturating_sub(setup.calm_at) / 2),
+            overtime: (pace.timeout * 4 / 3)
+                .saturating_sub(setup.ends_at.saturating_sub(setup.calm_at) / 2),
             held: Vec::new(),
             answered: Vec::new(),
         })
@@ -143,7 +144,7 @@ impl Workload {
     }
 
     /// When clients last saw the store move closer to recovery, unless it has recovered. It is put
-    /// later if need be, so that a command sent then is not judged before its timeout.
+    /// later if need be, so that a command sent then may time out once, and be tried again.
     pub fn last_progress(&self) -> Option<Span> {
         let progress_at = self.recovery_client.progress_at.max(self.operator.progress_at);
         let progress_at = progress_at.max(self.backlog.progress_at).max(Some(self.calm_at));
