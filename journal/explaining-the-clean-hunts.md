@@ -23,6 +23,8 @@ Each was replayed with its trace. None lost data or gave a wrong answer. The pla
 | `logged-retries-are-answered-at-once` | The tail applied five logged tries of one request in one handler, and answered each. No link was narrow, but "all faults are throttles" also held when there were none. | It needs a throttle. |
 | `lender-lacks-room-for-its-loan` | On disks of 235 KB, the tables that a loan pinned took half of the lender's room, so it ended the loan, and the copy lost them. The other choice is a full disk in the chain. | "Rebuilds resume" is not checked on disks of limited size, which no profile had when it was written. |
 | `one-long-timeout-ends-the-calm` | After many absent keys the tail made its lookups longer, and one timed out. With a timeout of 20.4 s the deadline then came before any retry. | A third of a timeout is left for a retry. That was so already up to the reference profile's longest, 15 s. |
+| `pipeline-waits-for-long-syncs` | Syncs took up to 800 ms, and each held a pipeline up. | It allows for the longest sync, as it did for the slowest message. |
+| `data-outgrows-small-disks` | The data and a merge did not fit in 251 KB. Three nodes said `full_disk`, as documented, and nobody made room. | On disks of limited size, a node may wait if it says so, and holds no copy beside its data. |
 
 Two guesses of the earlier pass were wrong. The late turn had nothing to do with the head's lost slack, and the pauses were not the checkpoints' but the merges'.
 

@@ -54,13 +54,16 @@ pub fn check_recovered(
     record: &Record,
     chains: &Chains,
     workload: &Workload,
+    are_disks_small: bool,
 ) -> Result<(), Violation> {
     let Some(goal) = workload.recovery_client.unmet() else { return Ok(()) };
     // A copy on a blank disk may be a part of the data, so even `recover` refuses it.
     let has_only_copies = chains.may_lack_all_disks() && workload.operator.sees_only_blank_disks();
     let had_data =
         workload.has_begun() || workload.operator.reported_wait() == Some(Wait::OnlyCopies);
-    if !chains.has_survivor() || (has_only_copies && had_data) {
+    // Nobody makes room on a disk that the data has outgrown.
+    let lacks_room = are_disks_small && workload.operator.sees_full_disk();
+    if !chains.has_survivor() || (has_only_copies && had_data) || lacks_room {
         return check_running(workload);
     }
     let alike = |other: Goal| match (goal, other) {

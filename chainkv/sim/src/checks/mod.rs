@@ -119,6 +119,7 @@ pub struct Checks {
     has_low_latency: bool,
     fits_timeouts: bool,
     read_latency: Span,
+    are_disks_small: bool,
     /// When a node last accepted an order to recover, unless all five have served in one chain since.
     ordered_at: Option<Span>,
     /// Whether any write has succeeded, so that first boot is over.
@@ -193,6 +194,7 @@ impl Checks {
             "seal" | "fetch" => Watched::Control,
             _ => Watched::Nothing,
         });
+        let are_disks_small = setup.settings["disk_bytes"] > 0;
         Checks {
             chains: Chains::default(),
             watches_nodes: true,
@@ -206,13 +208,14 @@ impl Checks {
             churn: Churn::new(&config.settings),
             files: Files::new(&config.settings),
             handlers: Handlers::default(),
-            rebuilds: Rebuilds::new(setup),
+            rebuilds: Rebuilds::new(are_disks_small),
             silence: Silence::new(&config.settings),
             service: ServiceRecord::new(&config.settings),
             storms: Storms::default(),
             has_low_latency: has_low_latency(setup, &config.settings),
             fits_timeouts: excuses::fits_timeouts(setup, &config.settings),
             read_latency: Span::micros(setup.settings["read_latency_us"]),
+            are_disks_small,
             ordered_at: None,
             has_served: false,
             backup: (setup.settings["backup"] == 1).then(|| config.clone()),
@@ -555,7 +558,12 @@ impl Checks {
             decided => world.reported(decided).map(|()| None)?,
         };
         world.reported(self.check_disks(world, record, workload))?;
-        world.reported(liveness::check_recovered(record, &self.chains, workload))?;
+        world.reported(liveness::check_recovered(
+            record,
+            &self.chains,
+            workload,
+            self.are_disks_small,
+        ))?;
         if let Some(rest) = workload.recovery_client.rests_from().filter(|_| self.watches_nodes) {
             world.reported(self.efficiency.check(record, &self.chains, rest))?;
         }

@@ -27,6 +27,7 @@ pub struct Pace {
     /// The longest that any message takes.
     pub network_worst: Span,
     sync: Span,
+    sync_tail: Span,
     read: Span,
     job: Span,
 }
@@ -40,6 +41,7 @@ impl Pace {
             network,
             network_worst: micros("network_tail_us").max(network * 2),
             sync: micros("sync_latency_us"),
+            sync_tail: micros("sync_tail_us"),
             read: micros("read_latency_us"),
             job: micros("job_latency_us"),
         }
@@ -62,7 +64,7 @@ impl Pace {
     pub fn is_stall(&self, pause: Span, jobs: u32) -> bool {
         let work = self.network * HOPS + self.sync + self.job + self.read * 512;
         let busy = (self.job + self.sync * SYNCS_PER_JOB) * jobs.into();
-        pause > (work * 10 + self.network_worst).max(Span::millis(100)) + busy
+        pause > (work * 10 + self.network_worst + self.sync_tail).max(Span::millis(100)) + busy
     }
 
     /// Whether round trips are short enough to grant a lease.

@@ -10,7 +10,7 @@ use super::efficiency::PROPERTY;
 use super::excuses::faults_since;
 use chainkv_core::NODES;
 use reprise::plan::{Action, Violation};
-use reprise::{Inspector, NodeId, Setup, Span};
+use reprise::{Inspector, NodeId, Span};
 
 /// A lender may call itself slow for this long after a fault.
 const AFTERMATH: Span = Span::secs(20);
@@ -29,8 +29,8 @@ struct Rebuild {
 }
 
 impl Rebuilds {
-    pub fn new(setup: &Setup<'_>) -> Rebuilds {
-        Rebuilds { are_disks_small: setup.settings["disk_bytes"] > 0, under_way: [None; NODES] }
+    pub fn new(are_disks_small: bool) -> Rebuilds {
+        Rebuilds { are_disks_small, under_way: [None; NODES] }
     }
 
     /// The node needs its partial snapshot no more, or a fault has damaged it.

@@ -31,8 +31,9 @@ pub struct Operator {
     calm_at: Span,
     /// The nodes that have given their status since faults stopped.
     heard: [bool; NODES],
-    /// Which nodes last said that their disks are blank.
+    /// Which nodes last said that their disks are blank, and which that their own data has no room.
     are_blank: [bool; NODES],
+    are_full: [bool; NODES],
     pub waits: Waits,
     /// What all five nodes last said that they wait for, and since when.
     reported: (Option<Wait>, Span),
@@ -164,6 +165,8 @@ impl Operator {
         self.nodes[at].hear(NodeId(at as u8), bytes)?;
         if let Some(blank) = self.nodes[at].field("blank:") {
             self.are_blank[at] = blank == "1";
+            self.are_full[at] = self.nodes[at].field("wait:") == Some(Wait::FullDisk.name())
+                && self.nodes[at].number("rebuild_bytes:") == Some(0);
             self.heard[at] |= clients.now() >= self.calm_at;
         }
         if is_recovering {
@@ -215,6 +218,11 @@ impl Operator {
         if wait == Some(Wait::BlankDisks) || (keep.is_some() && self.reported.0.is_some()) {
             self.remedy = chains.has_survivor().then_some(Remedy { keep });
         }
+    }
+
+    /// Whether a node says that it has no room for its own data, with no copy beside it.
+    pub fn sees_full_disk(&self) -> bool {
+        self.are_full.contains(&true)
     }
 
     /// A field on which all five nodes agree.
