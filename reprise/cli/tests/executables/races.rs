@@ -164,9 +164,7 @@ mod slow {
         );
     }
 
-    /// A known issue.
     #[test]
-    #[should_panic(expected = "stalls are dear")]
     fn stalling_the_holder_of_a_spin_lock_costs_little() {
         let workdir = super::compiled("spin_lock.c");
         let [stalled, preempted] = ["access_stall", "preempt"].map(|fault| {

@@ -180,7 +180,14 @@ fn leaves_only_on_flags(all: &[Instruction]) -> bool {
             _ => {}
         }
     }
-    has_way_out
+    has_way_out && !pauses_in_each_turn(all.iter())
+}
+
+/// Whether a loop is a spin lock's, with one test and a `pause`. That is a preemption point already,
+/// and another would find no room there, and be a trap.
+fn pauses_in_each_turn<'a>(mut body: impl Iterator<Item = &'a Instruction> + Clone) -> bool {
+    body.clone().filter(|it| it.flow_control() == FlowControl::ConditionalBranch).count() == 1
+        && body.any(|it| it.mnemonic() == Mnemonic::Pause)
 }
 
 /// The loop, if any, whose only way out is the flag that `test` tests. A compiler
@@ -193,7 +200,8 @@ fn loop_left_only_by(code: &[Instruction], test: usize) -> Option<BTreeSet<usize
     let ([Some(body), None] | [None, Some(body)]) = sides.map(|it| paths(code, it, is_test)) else {
         return None;
     };
-    (!body.iter().any(|&it| changes(&code[it], load))).then_some(body)
+    let mut all = body.iter().map(|&it| &code[it]);
+    (!pauses_in_each_turn(all.clone()) && !all.any(|it| changes(it, load))).then_some(body)
 }
 
 /// The indices of the instructions from an address to the ends, if they are few and no path leaves them.
