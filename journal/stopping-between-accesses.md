@@ -90,6 +90,17 @@ Optimised C++ and Go make `n++` one `incq`, which is a load and a store unless i
 Correct programs rely on no interrupt falling inside an instruction. So the load is forgotten if the thread takes a signal, or if any thread calls `membarrier` or changes a mapping, and a thread that is kept to one processor makes none.
 The first version failed the correct twins: a stub begins with its own unlocked `dec`, and the rewriter drops every `lock`. The prefix is now read from the file.
 
+## Its cost, again
+**Spin locks.** One seed of a program with `pthread_spin_lock` had not ended after 20 s. The watching was blamed, wrongly. The rewriter took both jumps of that loop for preemption points,
+found no room for them, and made each a trap, so any stall of the holder cost two signals for each turn of the waiter. A loop with one test and a `pause` now gets no further point.
+Four seeds take 0.26 s, against 0.18 s with `preempt` in place of the fault.
+
+**Python** was measured at 0.56 of aa1cdfea's runs, and this fault was blamed for that too. Three hunts of 15 core-seconds, side by side, made 27 runs with aa1cdfea, 30 with the fault and 31 without.
+Copies and their log were about 7% of the samples. The earlier hunts had run eight minutes apart on an overloaded machine.
+
+**A busy program** does pay: watching was about half of a seed of PostgreSQL that had the fault. The search charged its specialists by events, so it took such a run, and one with many boots, for a cheap one.
+It now also charges an event for each 1,000 turns of loops, preemption points and watched accesses. Those counts are the same on any machine, which CPU time is not.
+
 ## Not done
 A loop in generated code that only computes until another thread ends it is still `unsupported`. Copies could count its turns, but all generated code would then have to run from them in every run.
 While a thread is stalled, the others stay watched, and one that uses up the period's accesses waits for it. So the new stalls do not themselves leave such a loop spinning.

@@ -45,6 +45,9 @@ pub trait Scheduling {
     /// two accesses was a store. So no lock kept them apart.
     fn found_shared_site(&mut self, site: &str, is_contested: bool);
 
+    /// Tells the guided search what an event has cost, in steps of a few real nanoseconds each.
+    fn computed(&mut self, steps: u64);
+
     /// Adds something that the program did to the run's hash.
     fn add_to_hash(&mut self, word: u64);
 

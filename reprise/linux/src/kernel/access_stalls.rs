@@ -273,10 +273,12 @@ impl Running<'_> {
 
     /// Learns from what has been logged since there was room for so many accesses.
     fn read_log(&mut self, room: u64) {
-        let Kernel { watching, arena, threads, processes, current, .. } = &mut *self.kernel;
+        let Kernel { watching, arena, threads, processes, current, scheduler, .. } =
+            &mut *self.kernel;
         let (watching, thread) = (watching.as_mut().expect("it has a log"), &threads[*current]);
         let left = arena.processor.room_in_log();
         watching.accesses_left = watching.accesses_left.saturating_sub(room - left);
+        scheduler.steps += room - left;
         if watching.searched.is_some() || left == room {
             return;
         }

@@ -36,6 +36,8 @@ pub(super) struct Scheduler {
     slice: u64,
     /// How many preemption points come before the next at which a fault strikes.
     until_fault: u64,
+    /// What this event has cost: its turns, preemption points, system calls and watched accesses.
+    pub steps: u64,
     /// The thread that the trace last named during this event.
     pub traced: Option<ThreadId>,
     pub interest: Interest,
@@ -140,6 +142,10 @@ impl Running<'_> {
                 next = next.or_else(|| self.choose());
             }
         }
+        let steps = std::mem::take(&mut self.scheduler.steps);
+        if self.scheduler.interest.features {
+            self.machine().computed(steps);
+        }
         if self.digest != 0 {
             let digest = std::mem::take(&mut self.digest);
             self.machine().add_to_hash(digest);
@@ -177,6 +183,7 @@ impl Running<'_> {
                 self.note_activity();
                 let goes_on = self.system_call();
                 self.charge(SYSTEM_CALL_WORK);
+                self.scheduler.steps += SYSTEM_CALL_WORK;
                 if !goes_on || self.is_halted {
                     return false;
                 }
@@ -272,8 +279,9 @@ impl Running<'_> {
         let thread = &mut threads[*current];
         processes[thread.process].memory.enter();
         let allowed = scheduler.slice.min(scheduler.until_fault);
-        let mut left = allowed;
+        let (mut left, turns) = (allowed, arena.processor.turns_left());
         let exit = arena.processor.run(&mut thread.registers, &mut left);
+        scheduler.steps += allowed - left + turns.saturating_sub(arena.processor.turns_left());
         scheduler.slice -= allowed - left;
         scheduler.until_fault -= allowed - left;
         clock.count_readings(&arena.processor);

@@ -440,6 +440,11 @@ impl Processor {
         store(TURNS, turns);
     }
 
+    #[inline]
+    pub fn turns_left(&self) -> u64 {
+        load(TURNS)
+    }
+
     /// Sends a thread to the entrance of a copy, as another copy would.
     pub fn enter_copy(&self, registers: &mut Registers, entrance: u64, links: u64) {
         store(LINKS, links);

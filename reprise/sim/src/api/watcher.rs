@@ -83,6 +83,9 @@ pub trait Watcher {
     /// and when they are seen to [contest](reprise_host::Scheduling::found_shared_site) it.
     fn shared(&mut self, _node: NodeId, _site: &str, _is_contested: bool) {}
 
+    /// Called with what an executable's event has [cost](reprise_host::Scheduling::computed).
+    fn computed(&mut self, _steps: u64) {}
+
     /// Called with each node's state between handlers: after each fault and boot, and periodically.
     fn sampled(&mut self, _nodes: &[Condition], _survival: Survival) {}
 

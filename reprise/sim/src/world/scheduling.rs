@@ -152,6 +152,10 @@ impl Scheduling for Context<'_, '_> {
         }
     }
 
+    fn computed(&mut self, steps: u64) {
+        self.world.recorder.watcher.computed(steps);
+    }
+
     fn add_to_hash(&mut self, word: u64) {
         if self.settle(Boundary::None) {
             self.world.recorder.digest.add(word);

@@ -17,6 +17,8 @@ const EVENTS_MAX: u64 = 1 << 17;
 /// A sync or a rename for which the caller waits usually ends a large piece of work, such as a
 /// checkpoint, that is only one event.
 const EVENTS_PER_BLOCKING_CALL: u64 = 25;
+/// An executable's events differ widely: a boot, or one under `access_stall`, may cost thousands.
+const STEPS_PER_EVENT: u64 = 1_000;
 /// With more faults than this, little of what happens during a step is due to it.
 const REHEARSAL_FAULTS_MAX: usize = 5;
 
@@ -51,6 +53,7 @@ pub(in crate::explore) struct Extractor<'a> {
     present: Moment,
     events: u64,
     blocking_calls: u64,
+    steps: u64,
     /// When each event was, and on which node.
     history: Vec<(Span, NodeId)>,
     /// The first events of the last idle gap and of this one, and when this one ends.
@@ -96,6 +99,7 @@ impl<'a> Extractor<'a> {
             present: Moment::plain(Span::ZERO, NodeId(0)),
             events: 0,
             blocking_calls: 0,
+            steps: 0,
             history: Vec::new(),
             gaps: (0, 0, Span::ZERO),
             nodes: vec![Node::default(); catalog.nodes.into()],
@@ -113,7 +117,7 @@ impl<'a> Extractor<'a> {
 
     /// What the run has cost so far, in events.
     pub fn cost(&self) -> u64 {
-        self.events + self.blocking_calls * EVENTS_PER_BLOCKING_CALL
+        self.events + self.blocking_calls * EVENTS_PER_BLOCKING_CALL + self.steps / STEPS_PER_EVENT
     }
 
     pub fn finish(self) -> RunFeatures {
@@ -307,6 +311,10 @@ impl Watcher for Extractor<'_> {
         if self.is_node(node) {
             self.seen.sites.push((site.into(), is_contested));
         }
+    }
+
+    fn computed(&mut self, steps: u64) {
+        self.steps += steps;
     }
 
     fn reached(&mut self, node: NodeId, point: DiskPoint) {
