@@ -21,3 +21,17 @@ Packing three nodes, which is nearly all the run without faults, took 126 s of C
 
 That was first done in every process, which was a mistake: Node's seeds cost 1.3 times as much, and a run of ZooKeeper 1.5 times, with the same hash. So it now begins after a process's 300,000th fault.
 That run of ZooKeeper then took 7.7 s, against 9.4 s with no such copies, and packing RabbitMQ took 76 s. Node was not timed again. No test reaches that many faults.
+
+## Linking less often, and more cheaply
+
+RabbitMQ then spent a third of its time making links again. Erlang writes its code through a second mapping, and each store there made the simulator forget all pages of the first.
+Packing three nodes took these seconds of CPU, once each, side by side on an overloaded machine:
+
+| Version | Seconds | Gain by itself |
+|---|--:|--:|
+| Before | 91.5 | |
+| Forget only the pages that were stored to | 86.8 | 1.05 |
+| Also look copies and links up in hash tables, not trees | 82.1 | 1.06 |
+
+The guess that the forgetting was most of that third was wrong. The rest is probably collisions, since a table has only 65,536 links. A larger one was not tried: each forked child fills its own.
+Half of a run is the program's own code, so no such change could make RabbitMQ cheap.

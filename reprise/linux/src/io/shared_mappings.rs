@@ -19,7 +19,7 @@ use crate::kernel::{Answer, GuestProcess, Kernel, ProcessId, Running, fail};
 use crate::memory::{AddressSpace, Purpose};
 use crate::sys::PAGE;
 use crate::sys::pages::Access;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// With more watched pages than this, comparing them costs more than protecting them again.
@@ -42,7 +42,7 @@ pub(crate) struct SharedMapping {
     may_be_writable: bool,
     /// By address, each with the bytes that the file has there.
     watched: BTreeMap<u64, Box<Page>>,
-    has_hidden_pages: bool,
+    hidden: BTreeSet<u64>,
 }
 
 /// What an access to a protected page of a shared mapping comes to, unless it is simply forbidden.
@@ -68,7 +68,7 @@ impl SharedMapping {
             is_private: false,
             may_be_writable: writes,
             watched: BTreeMap::new(),
-            has_hidden_pages: false,
+            hidden: BTreeSet::new(),
         }
     }
 
@@ -89,7 +89,7 @@ impl SharedMapping {
     /// The same file, from the place that is mapped at `address` on.
     fn part(&self, address: u64, range: Range<u64>) -> SharedMapping {
         let file = OpenFile { offset: self.offset_of(address), ..self.file.clone() };
-        SharedMapping { range, file, watched: BTreeMap::new(), ..*self }
+        SharedMapping { range, file, watched: BTreeMap::new(), hidden: BTreeSet::new(), ..*self }
     }
 
     pub fn moved_to(&self, range: Range<u64>) -> SharedMapping {
@@ -127,9 +127,18 @@ impl SharedMapping {
     /// Makes no page watched or hidden. Any changes must have been written back.
     fn protect(&mut self, memory: &mut AddressSpace) {
         self.watched.clear();
-        self.has_hidden_pages = false;
+        self.hidden.clear();
         memory.protect(self.range.start..self.accessible_end(), self.access());
         memory.protect(self.accessible_end()..self.range.end, Access::None);
+    }
+
+    /// The same, but leaves its other pages alone. Code there would have to be searched and copied again.
+    fn protect_pages_in_use(&mut self, memory: &mut AddressSpace) {
+        let pages = std::mem::take(&mut self.watched).into_keys();
+        let pages = pages.chain(std::mem::take(&mut self.hidden));
+        for page in pages.filter(|&it| it < self.accessible_end()) {
+            memory.protect(page..page + PAGE, self.access());
+        }
     }
 
     /// Gives the copy what the file now has at some mapped addresses.
@@ -257,7 +266,7 @@ impl Kernel {
                     is_private: !is_shared,
                     may_be_writable: is_shared && access == libc::O_RDWR,
                     watched: BTreeMap::new(),
-                    has_hidden_pages: false,
+                    hidden: BTreeSet::new(),
                 };
                 return self.share(mapping);
             }
@@ -346,7 +355,7 @@ impl Kernel {
         for other in shared_mappings.iter_mut().filter(|it| it.file.inode == inode) {
             let copy = other.addresses_of(offset..offset + PAGE);
             if !copy.is_empty() && copy.start != page {
-                other.has_hidden_pages = true;
+                other.hidden.insert(copy.start);
                 memory.protect(copy, Access::None);
             }
         }
@@ -394,7 +403,7 @@ impl Kernel {
         let Some(GuestProcess { shared_mappings, memory, .. }) = self.processes.get_mut(id) else {
             return;
         };
-        let has_hidden_pages = shared_mappings.iter().any(|it| it.has_hidden_pages);
+        let has_hidden_pages = shared_mappings.iter().any(|it| !it.hidden.is_empty());
         let mut changes = Vec::new();
         for mapping in shared_mappings {
             for range in mapping.changes(memory) {
@@ -406,8 +415,10 @@ impl Kernel {
                 let OpenFile { handle, inode, .. } = &mapping.file;
                 changes.push((handle.clone(), *inode, mapping.offset_of(range.start), bytes));
             }
-            if has_hidden_pages || mapping.watched.len() > WATCHED_MAX {
+            if mapping.watched.len() > WATCHED_MAX {
                 mapping.protect(memory);
+            } else if has_hidden_pages {
+                mapping.protect_pages_in_use(memory);
             }
         }
         memory.tracked_writes.get_mut().clear();

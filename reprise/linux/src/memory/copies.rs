@@ -21,7 +21,7 @@ use iced_x86::{
     Code, CpuidFeature, Decoder, DecoderOptions, Encoder, EncodingKind, FlowControl, Instruction,
     InstructionInfoFactory, MemoryOperand, Mnemonic, OpAccess, OpKind, Register,
 };
-use std::collections::BTreeMap;
+use rustc_hash::FxHashMap;
 use std::ops::Range;
 
 /// The most code that one copy stands for.
@@ -32,7 +32,7 @@ const COPY_BYTES_MAX: u64 = 128 * SOURCE_BYTES_MAX as u64;
 const HARMLESS_COPIES_MAX: u64 = 1024;
 
 /// What is to be done with the code at an address.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Handling {
     /// It must run from a copy.
     Doubtful,
@@ -76,14 +76,14 @@ pub(super) struct Copies {
     room: Range<u64>,
     end: u64,
     /// By the address and the handling of its source: the bytes of that, and the copy's entrance.
-    known: BTreeMap<(u64, Handling), (Vec<u8>, u64)>,
+    known: FxHashMap<(u64, Handling), (Vec<u8>, u64)>,
     /// By the address of the part, in order.
     origins: Vec<(u64, Origin)>,
 }
 
 impl Copies {
-    pub const fn new(room: Range<u64>) -> Copies {
-        Copies { end: room.end, room, known: BTreeMap::new(), origins: Vec::new() }
+    pub fn new(room: Range<u64>) -> Copies {
+        Copies { end: room.end, room, known: FxHashMap::default(), origins: Vec::new() }
     }
 
     /// Makes room for one more copy. Says whether all earlier ones were thrown away for that.

@@ -5,7 +5,7 @@ use crate::lab::Program;
 use reprise_linux::Report;
 use serde_json::json;
 
-const SUITES: [&str; 40] = [
+const SUITES: [&str; 41] = [
     "symbolic_links",
     "scripts",
     "uring_files",
@@ -44,6 +44,7 @@ const SUITES: [&str; 40] = [
     "static_data",
     "generated_code",
     "doubtful_code",
+    "twice_mapped_code",
     "main_stack",
     "wild_pointers",
 ];

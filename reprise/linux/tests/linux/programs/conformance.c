@@ -1007,6 +1007,23 @@ static void doubtful_code(void) {
     SHOW(run_code((char *)constants + PAGE)), SHOW(run_code((char[]){0xc3}));
 }
 
+// Erlang writes its code through one mapping, and runs it from another.
+static void twice_mapped_code(void) {
+    int fd = memfd_create("code", 0);
+    ftruncate(fd, 64 * PAGE);
+    char *data = mmap(NULL, 64 * PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+    char *code = mmap(NULL, 64 * PAGE, PROT_READ | PROT_EXEC, MAP_SHARED, fd, 0);
+    for (int page = 0; page < 64; page++) PUT(data + page * PAGE + 16, "\xb8\1\0\0\0\xc3");
+    SHOW(run_code(code + 16)), SHOW(run_code(code + 63 * PAGE + 16)), SHOW(touch(code, 1));
+    // The second page is given the opcode of `cpuid`, so it runs from copies.
+    PUT(data + PAGE + 32, "\x0f\xa2"), PUT(data + PAGE - 2, "\xb8\1\0\0\0\xc3");
+    for (int turn = 2; turn < 5; turn++) {
+        SHOW((data[17] = turn, run_code(code + PAGE + 16))), SHOW(run_code(code + 16));
+        SHOW((data[PAGE + 17] = turn, run_code(code + PAGE + 16)));
+        SHOW((data[PAGE] = turn, run_code(code + PAGE - 2)));
+    }
+}
+
 // A JVM puts guard pages on the stack of the thread that starts it, and later takes them away.
 static void main_stack(void) {
     char *pages = (char *)((long)__builtin_frame_address(0) / PAGE * PAGE) - 16 * PAGE;
@@ -1228,7 +1245,7 @@ int main(int count, char **arguments) {
     SUITE(permissions) SUITE(bad_arguments) SUITE(socket_options) SUITE(static_data) SUITE(generated_code)
     SUITE(server_settings) SUITE(doubtful_code) SUITE(main_stack) SUITE(wild_pointers)
     SUITE(passed_descriptors) SUITE(shared_memory) SUITE(system_v_memory) SUITE(files_in_memory)
-    SUITE(multicast) SUITE(approximations) SUITE(uring_files) SUITE(uring_sockets) SUITE(uring_order) SUITE(far_addresses)
+    SUITE(twice_mapped_code) SUITE(multicast) SUITE(approximations) SUITE(uring_files) SUITE(uring_sockets) SUITE(uring_order) SUITE(far_addresses)
     SUITE(symbolic_links) SUITE(scripts) SUITE(users) SUITE(installed_files) SUITE(installed_files_in_a_power_loss)
     for (int at = 0; at < count && !strcmp(arguments[1], "echo"); at++) puts(arguments[at]);
     return 0;
