@@ -103,6 +103,7 @@ impl SimSettings {
                 no_garbage: settings["tears_leave_garbage"] == 0,
                 atomic_length: settings["length_is_atomic"] != 0,
                 blocks_keep_order: settings.get("blocks_keep_order") == Some(&1),
+                names_keep_order: settings.get("names_keep_order") == Some(&1),
             },
             job: latency("job_latency_us", settings["job_latency_us"] * 8),
             skew_bound: settings["skew_bound_ms"] as i64 * 1_000,

@@ -12,9 +12,11 @@ pub fn assumptions(world: &dyn Inspector, settings: &BTreeMap<String, u64>) -> V
         |action| fired_faults.iter().any(|it| *it.action == action && it.last_effect.is_some());
     let mut lines = Vec::new();
     if took_effect(Action::PowerLoss) {
-        lines.push(
-            "a power loss may drop or reorder unsynced writes, creations, renames and removals",
-        );
+        lines.push("a power loss may drop or reorder unsynced writes, and drop unsynced names");
+        lines.push(match is_set("names_keep_order") {
+            true => "names are saved in order, as on ext4 and XFS (names_keep_order = 1)",
+            false => "saving one name saves no earlier one, as on btrfs (names_keep_order = 0)",
+        });
         lines.push(match (settings["tear_bytes"], is_set("tears_leave_garbage")) {
             (2.., _) => {
                 "an unsynced write may tear between sectors, but not within one (tear_bytes)"

@@ -72,6 +72,9 @@ impl System for Programs {
             |name: &str, default, min, max| Setting { name: name.into(), default, min, max };
         let usual_settings = [
             setting(SYNC_KEEPS_NAME, 1, 0, 1),
+            // This rules out findings that ext4 and XFS cannot give, so turn it on if you run only on
+            // those. It is off because btrfs can give them. See journal/real-servers-checked.md.
+            setting("names_keep_order", 0, 0, 1),
             // The profile turns the next two on. They are off here so that a saved plan which names
             // neither keeps its meaning. See journal/whole-sectors.md and journal/readiness.md.
             setting("blocks_keep_order", 0, 0, 1),

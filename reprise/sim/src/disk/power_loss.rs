@@ -34,6 +34,8 @@ pub(crate) struct DiskPromises {
     /// Such a block that gets a write also gets every earlier one, as it does from a page cache.
     /// This is a setting only of a system that declares it.
     pub blocks_keep_order: bool,
+    /// A change of name survives only with all earlier ones, as in a journal. Likewise.
+    pub names_keep_order: bool,
     /// Each byte is afterwards either old or new.
     pub no_garbage: bool,
     /// A write that grows a file either does so whole, data included, or leaves the length alone.
@@ -101,6 +103,19 @@ fn describe_change(path: String, change: &Change) -> (String, String) {
 }
 
 impl FileSystem {
+    /// Keeps the changes of name up to the first that is lost, and any that a synced or a kept one follows.
+    fn keep_names_in_order(&self, fates: &mut [Fate], keeps: &[u32]) {
+        let count = fates.len();
+        let is_lost = |&index: &usize| {
+            fates[index] != Fate::Kept
+                && self.name_changes - self.unsynced[index].number == (count - index) as u64
+                && !keeps.iter().any(|&kept| (index..count).contains(&(kept as usize)))
+        };
+        let (kept, lost) = fates.split_at_mut((0..count).find(is_lost).unwrap_or(count));
+        kept.fill(Fate::Kept);
+        lost.fill(Fate::Dropped);
+    }
+
     /// Drops, reorders and tears unsynced changes, and empties the cache. Returns how many changes
     /// did not survive whole.
     pub fn lose_power(&mut self, cut: &mut PowerCut<'_>, rng: &mut Rng) -> usize {
@@ -114,6 +129,9 @@ impl FileSystem {
         let mut name_fates = fates(self.unsynced.len(), rng);
         for &kept in cut.keeps {
             name_fates.get_mut(kept as usize).into_iter().for_each(|fate| *fate = Fate::Kept);
+        }
+        if promises.names_keep_order {
+            self.keep_names_in_order(&mut name_fates, cut.keeps);
         }
         keep_renames_that_free_names(&self.unsynced, &mut name_fates);
         for (change, fate) in self.unsynced.iter().zip(name_fates) {

@@ -1,4 +1,4 @@
-use super::{Drive, FileSystem, Mount};
+use super::{DiskPromises, Drive, FileSystem, Mount, PowerCut};
 use crate::{InitialEntry, Rng};
 use reprise_host::{DiskError, File, FileTree, PathError};
 use std::collections::BTreeSet;
@@ -27,10 +27,14 @@ fn paths(tree: &dyn FileTree, directory: &str) -> Vec<String> {
 
 /// Every set of files that a power loss can leave.
 fn after_power_loss(mount: &Mount) -> BTreeSet<String> {
+    after_power_loss_with(mount, DiskPromises::default())
+}
+
+fn after_power_loss_with(mount: &Mount, promises: DiskPromises) -> BTreeSet<String> {
     let outcome = |seed| {
         let mut files = mount.drive().files.clone();
         files.close_all();
-        files.lose_power(&mut super::PowerCut::default(), &mut Rng::new(seed));
+        files.lose_power(&mut PowerCut { promises, ..Default::default() }, &mut Rng::new(seed));
         let copy = Mount::new(Drive::holding(files.durable_copy())).tree();
         let found = paths(&*Mount::new(Drive::holding(files)).tree(), "");
         assert_eq!(paths(&*copy, ""), found);
@@ -50,6 +54,19 @@ fn syncing_a_directory_saves_its_own_entries_and_no_others() {
     tree.create("/b/y").unwrap().sync().unwrap();
     tree.open("/a").unwrap().sync().unwrap();
     assert_eq!(after_power_loss(&mount), set(["/a/x", "/a/x /b/y"]));
+}
+
+#[test]
+fn names_that_keep_order_survive_only_with_all_earlier_ones() {
+    let (mount, tree) = disk(true);
+    tree.create("/a/w").unwrap();
+    tree.create("/b/x").unwrap().sync().unwrap();
+    tree.create("/b/y").unwrap();
+    tree.create("/b/z").unwrap();
+    assert_eq!(after_power_loss(&mount).len(), 8);
+    let promises = DiskPromises { names_keep_order: true, ..Default::default() };
+    let prefixes = set(["/a/w /b/x", "/a/w /b/x /b/y", "/a/w /b/x /b/y /b/z"]);
+    assert_eq!(after_power_loss_with(&mount, promises), prefixes);
 }
 
 #[test]
