@@ -106,7 +106,7 @@ impl<'a> Follower<'a> {
                 return Ok(status);
             }
             if unserved.take_if(|since| since.elapsed() > UNSERVED).is_some()
-                && (status.leases, status.seeds_checked) == (0, 0)
+                && (status.leases, status.seeds_checked, status.guided_runs) == (0, 0, 0)
             {
                 let look = self.cx.command(format_args!("farm status --farm {farm}"));
                 view.aside(|| {
