@@ -60,3 +60,26 @@ and then as many rounds as its allowance is likely to reach. It takes them in th
 
 A second run of the whole command was given up. Its state directory still had the finding, so the hunt only rechecked it, and after four minutes `verify` was down to a few runs at a time. A loan asks for all its cores even then.
 Idle helpers leave after 1.5 s and are leased again, within their borrower's share. Asking for fewer would save that, and cost a new wait for cores at each wide batch; it was not tried.
+
+## Where the time goes
+
+On an idle machine of 32 cores an edit gave its finding in 41, 41 and 51 s. `verify` took 17, 16 and 28 s, which was 5.8, 6.3 and 6.2 times faster than one core.
+
+**`verify` waited for its cores,** by our reading of the scheduler. A colleague's mixed hunt holds each for a seed and ten times as long in short runs, or about 14 s, so 16 of 32 come free in 7 s.
+Those short runs can stop at any moment. A lease that has nothing else left now makes way for a job or a new campaign of a user who has fewer cores.
+
+| Option | Outcome |
+|---|---|
+| Shorter leases | A core that turns to another campaign drops its credit, so every busy farm would make fewer short runs. Not built. |
+| Drain such leases while a job waits | Every worker that called before the job was taken would be drained. Not built. |
+| **Give the worker the job and the drain in one reply** | Chosen. Its latest runs must have taken under a second each, since a job that waits behind slow ones is in the end given up. Beyond 256 cores there is no need. |
+
+With six workers, at a load of 130, `verify` had three of them after 14 s before, and after 7 s with this. That is one run each, and the earlier driver was less optimised, so it is no measurement.
+
+**Most of a finding's time is not the farm's.** These are CPU times on that loaded machine, of two compilations and three hunts.
+
+| Step | Core-seconds | On how many cores |
+|---|--:|---|
+| Compiling the patch, and undoing the one before | 47, 55 | Four crates, partly in turn. `farm-triage` runs the 32 busy workers on the same cores. |
+| Replaying the declared bugs, uploading, and explaining | 10, 13, 17 | The declared bugs were replayed one after another. On the clean store, that and the upload cost 3. |
+| The search and shrinking, on the farm | 1.2, 1.9, 3.8 | Each worker also fetches and unpacks 70 MB, which is not counted. |

@@ -86,6 +86,9 @@ All 5,562 failing seeds of 472 campaigns were listed exactly once. One audit wro
 With that, and 10,000 stand-ins and 400 users, the same faults left no problem: 12,991 failing seeds of 1,096 campaigns, with 375 stand-ins lost or frozen.
 An earlier run of that size had ended when the generator ran out of descriptors.
 
+**A user with 20 campaigns seemed to get 40 times an equal share** in the 30 s after 400 users came at once. The load lets that user fill the farm first, and no lease is pre-empted, so three seconds of 10,000 cores make that figure.
+It now says what was leased before anybody else had submitted. With 1,000 stand-ins and 40 users, in one run, that user had 731% of an equal share: 703% from before, and 28% since. The others had 76% to 93%, and in the next minute all had 94% to 107%.
+So the scheduler was left alone. Draining every lease at once would still leave half a seed on each core, which is eight shares among 400.
 
 ## The rules in detail
 

@@ -106,6 +106,7 @@ pub fn run(args: &Args) -> Result<()> {
         }
         println!("{}", patch.display());
         println!("  compiled, found, shrunk and explained in {found}");
+        println!("    of which the farm's campaign took {} s", hunt["elapsed_seconds"]);
         println!("  verified as {} on the farm in {many}", here["verdict"]);
         println!("  and on one core in {one}");
         println!("  speed-up: {:.1} ({:.1})", one.wall / many.wall, one.of_a_core / many.of_a_core);
