@@ -81,5 +81,5 @@ With six workers, at a load of 130, `verify` had three of them after 14 s before
 | Step | Core-seconds | On how many cores |
 |---|--:|---|
 | Compiling the patch, and undoing the one before | 47, 55 | Four crates, partly in turn. `farm-triage` runs the 32 busy workers on the same cores. |
-| Replaying the declared bugs, uploading, and explaining | 10, 13, 17 | The declared bugs were replayed one after another. On the clean store, that and the upload cost 3. |
+| Replaying the declared bugs, uploading, and explaining | 10, 13, 17 | The declared bugs were replayed one after another, and now up to eight at once; that gain is not measured. On the clean store, that and the upload cost 3. |
 | The search and shrinking, on the farm | 1.2, 1.9, 3.8 | Each worker also fetches and unpacks 70 MB, which is not counted. |

@@ -54,15 +54,14 @@ pub fn ignored_findings(
 /// Tells a goal what has become of each bug that the build declares, and has it ignore those that remain.
 pub fn add_declared_bugs(goal: &mut Goal, build: &Build, jobs: Jobs) -> Result<()> {
     let (oracle, mut present) = (jobs.oracle(build)?, Vec::new());
-    for declared @ DeclaredBug { name, reason, .. } in &oracle.catalog().known_bugs {
-        let _spinner = show::spinner("Rechecking", "the declared bugs".into());
+    for (declared @ DeclaredBug { name, reason, .. }, standing) in standings(&oracle) {
         let mut declare = |symptom: &str, not_reproduced| {
             let (id, name, reason) =
                 (FindingId::of_declared(declared, symptom), name.clone(), reason.clone());
             goal.declared.push(Declaration { id: id.clone(), name, reason, not_reproduced });
             id
         };
-        match standing(&oracle, declared)? {
+        match standing? {
             Standing::Shown(known) => {
                 for (failure_type, bug) in known {
                     let id = declare(&failure_type.symptom, None);
@@ -77,6 +76,20 @@ pub fn add_declared_bugs(goal: &mut Goal, build: &Build, jobs: Jobs) -> Result<(
         }
     }
     add_to_goal(goal, present)
+}
+
+/// Every hunt waits for these, so a few are made at once. Each may use all the jobs for its variations.
+fn standings(oracle: &dyn Oracle) -> Vec<(&DeclaredBug, Result<Standing>)> {
+    const AT_ONCE_MAX: usize = 8;
+    let all = &oracle.catalog().known_bugs;
+    let _spinner = all.first().map(|_| show::spinner("Rechecking", "the declared bugs".into()));
+    let shares = all.chunks(all.len().div_ceil(oracle.jobs().min(AT_ONCE_MAX)).max(1));
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(shares.map(|share| {
+            scope.spawn(move || Vec::from_iter(share.iter().map(|it| (it, standing(oracle, it)))))
+        }));
+        threads.into_iter().flat_map(|it| it.join().expect("it does not panic")).collect()
+    })
 }
 
 /// What becomes of a declaration on the oracle's build.
