@@ -37,7 +37,7 @@ One hunt each, of 600 core-seconds, from an empty corpus. Each find passes on th
 
 ## What failed
 
-- **STORE-6** was found in 21 core-seconds with [a variant of small disks](../chainkv/sim/profiles/small-disks.toml). But the clean store failed 4 of its 214 seeds, so it was not shipped [until it lost its wipes and bit rot](reaching-limits.md). Two were read, and both are documented waits for room:
+- **STORE-6** was found in 21 core-seconds with [a variant of small disks](real-bugs/small-disks.toml). But the clean store failed 4 of its 214 seeds, so it is not shipped. Two were read, and both are documented waits for room:
   [for a checkpoint](real-bugs/checkpoint-waits-for-room.plan.json), and [beside damaged files](real-bugs/damaged-files-take-the-room.plan.json) while no chain serves. The simulated operator cannot make room, and one who could would hide the bug too.
   The check of rebuilds also blamed a lender that was short of room. Two earlier sizings failed half of all seeds, since a backlog of requests was as large as the scaled-down data.
 - **rare-drop:** [a variant of long, quiet runs](real-bugs/jitter.toml) found nothing in 107 seeds. The best fixed settings gave 3 failures in 12 runs of 2,400 s.
