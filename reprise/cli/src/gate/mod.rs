@@ -2,9 +2,9 @@
 //!
 //! It hunts in *rounds*, each of which is an ordinary campaign, here or on a farm. A round stops at its
 //! first finding, which is then compared with the base. If the base has that bug, the next round
-//! ignores it, and has what is left of the budget. In the end the failures that were put down to old
-//! bugs are compared with the base too, since a new bug may look just like one of those. See
-//! journal/gate.md.
+//! ignores it. Every round has the whole budget, since one that is cut short has hardly searched. In
+//! the end the failures that were put down to old bugs are compared with the base too, since a new bug
+//! may look just like one of those. See journal/gate.md.
 
 mod base;
 mod judge;
@@ -22,10 +22,9 @@ use reprise_farm::Loan;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// After so many rounds, one more runs to its limit whatever it finds.
+/// After so many rounds, or once they have together used the budget, one more runs to its limit
+/// whatever it finds.
 const ROUNDS_MAX: usize = 24;
-/// However much the earlier rounds have used, the next has this share of the limits.
-const LEAST_SHARE: u32 = 20;
 /// Keeps the seeds of the rounds apart.
 const SEEDS_PER_ROUND: u64 = 1 << 40;
 
@@ -45,13 +44,14 @@ pub fn run(
     };
     let mut judge = Judge::new(state, [base, head], jobs, loan);
     let (mut rounds, mut has_failed) = (Vec::new(), false);
+    let mut left = [wanted.budget, wanted.time_limit];
     let last = loop {
         let round = hunt(&goal)?;
         let report = Report::read(state, round)?;
         if report.status != CampaignStatus::Finished {
             return Ok(round);
         }
-        let is_spent = deduct(&mut goal, wanted, &report.totals);
+        let is_spent = deduct(&mut left, &report.totals);
         let inherited = judge.attribute_findings(&report, is_spent)?;
         let findings = Vec::from_iter(state.findings(round)?.into_iter().map(|it| it.finding));
         has_failed |= findings.iter().any(|it| it.counts() && it.failure.kind.is_bug());
@@ -62,7 +62,7 @@ pub fn run(
         }
         rounds.push(round);
         add_to_goal(&mut goal, inherited)?;
-        goal.first = !has_failed && rounds.len() < ROUNDS_MAX;
+        goal.first = !has_failed && !is_spent && rounds.len() < ROUNDS_MAX;
         goal.recheck &= !has_rechecked_all(state, &report)?;
         goal.shrink &= !is_spent;
         if !goal.named_seeds {
@@ -84,17 +84,13 @@ fn has_rechecked_all(state: &State, Report { campaign, rechecks, .. }: &Report) 
         && rechecks.iter().all(|it| it.error.is_none()))
 }
 
-/// Takes what a round has spent on searching off the limits, and says whether one is used up.
-fn deduct(goal: &mut Goal, wanted: &Goal, totals: &Totals) -> bool {
-    let mut is_spent = false;
+/// Takes what a round has spent on searching off the CPU time and the real time that are `left`, and
+/// says whether one is used up.
+fn deduct(left: &mut [Option<Duration>; 2], totals: &Totals) -> bool {
     let cpu = totals.cpu.saturating_sub(totals.shrink_cpu + totals.recheck_cpu);
     let share = cpu.div_duration_f64(totals.cpu.max(Duration::from_micros(1)));
-    for (left, whole, used) in [
-        (&mut goal.budget, wanted.budget, cpu),
-        (&mut goal.time_limit, wanted.time_limit, totals.elapsed.mul_f64(share)),
-    ] {
-        *left = left.zip(whole).map(|(it, whole)| it.saturating_sub(used).max(whole / LEAST_SHARE));
-        is_spent |= whole.is_some_and(|whole| *left == Some(whole / LEAST_SHARE));
+    for (left, used) in left.iter_mut().zip([cpu, totals.elapsed.mul_f64(share)]) {
+        *left = left.map(|it| it.saturating_sub(used));
     }
-    is_spent
+    left.contains(&Some(Duration::ZERO))
 }

@@ -62,6 +62,17 @@ fn a_new_bug_is_found_among_the_short_runs_of_an_old_one() {
 }
 
 #[test]
+fn a_pass_rests_on_a_whole_search_though_an_old_bug_cut_the_first_short() {
+    let workdir = Workdir::new();
+    let hunt = gate(&workdir, &[OLD]).replace("--seeds 0..60", "--guided --budget 1");
+    assert_ne!(workdir.json(0, &hunt)["campaign"], "hunt-1");
+    let state = reprise_campaign::State::open(&workdir.path(".reprise")).unwrap();
+    for round in state.campaigns().unwrap() {
+        assert_eq!(round.goal.budget, Some(std::time::Duration::from_secs(1)));
+    }
+}
+
+#[test]
 fn a_base_that_does_not_exist_is_an_error() {
     let reply = Workdir::new().run("hunt --build CLEAN --base nowhere");
     reply.text(2);

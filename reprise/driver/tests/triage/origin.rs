@@ -2,11 +2,14 @@
 
 use crate::toy::{Bug, Toy, fault, plan, wipe_then_crash};
 use reprise_driver::runner::{Run, RunError};
-use reprise_driver::triage::{BugOrigin, Change, FailureType, Oracle, TriageError, analyse};
-use reprise_plan::{
-    Action, Catalog, FailureKind, Fault, IgnoredSymptom, Pick, Plan, PlanError, Setting, Target,
-    Trigger,
+use reprise_driver::triage::{
+    BugOrigin, Change, FailureType, Oracle, ShrunkFailure, TriageError, analyse,
 };
+use reprise_plan::{
+    Action, Catalog, FailureKind, Fault, IgnoredSymptom, Pick, Plan, PlanError, Setting, Span,
+    Target, Trigger, Violation,
+};
+use xxhash_rust::xxh3::xxh3_64;
 
 fn edited(edit: u64, bugs: &[Bug]) -> Toy {
     let mut toy = Toy::with(bugs);
@@ -128,6 +131,46 @@ fn moving_an_old_bug_to_another_node_is_not_blamed_but_adding_it_there_is() {
             Change { base: &base, head: &head }.attribute(&known).unwrap().origin
         });
         assert_eq!(origins, [BugOrigin::Inherited, BugOrigin::Introduced], "edit {edit}");
+    }
+}
+
+/// A toy with a bug that depends on how long a fault lasts. An edit changes which lengths meet it.
+struct Timed(Toy);
+
+impl Oracle for Timed {
+    fn catalog(&self) -> &Catalog {
+        self.0.catalog()
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        let meets = |fault: &Fault| {
+            // At the first plan's length it is a matter of luck.
+            let luck = (fault.lasts == Span::secs(5)).then_some(plan.luck);
+            xxh3_64(format!("{} {luck:?} {}", fault.lasts, self.0.edit).as_bytes())
+                .is_multiple_of(32)
+        };
+        let stale = || Violation::new("linearizability", "stale read", "it is old").into();
+        Ok(Run { failure: plan.faults.iter().any(meets).then(stale), ..self.0.run(plan)? })
+    }
+}
+
+#[test]
+fn an_edit_that_moves_an_old_bug_to_other_timings_is_not_blamed() {
+    for edit in 1..=30 {
+        let [base, head] = [0, edit].map(|edit| Timed(edited(edit, &[])));
+        let crash = |luck| Plan { faults: vec![fault(9, 2, Action::Crash)], ..plan(luck, []) };
+        let failing = |plan: Plan| Some((head.run(&plan).unwrap().failure?, plan));
+        let (failure, plan) = (0..).map(crash).find_map(failing).unwrap();
+        let variations = Default::default();
+        let known = ShrunkFailure { plan, failure, variations, faults_before: 1, minimal: true };
+        let origin =
+            |base: &dyn Oracle| Change { base, head: &head }.attribute(&known).unwrap().origin;
+        let sound = Toy::with(&[]);
+        assert_eq!(
+            [origin(&base), origin(&sound)],
+            [BugOrigin::Inherited, BugOrigin::Introduced],
+            "edit {edit}"
+        );
     }
 }
 

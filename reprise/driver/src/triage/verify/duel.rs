@@ -19,7 +19,7 @@ const ROUND: usize = 32;
 /// A failure of the base alone outweighs this many of the change alone. So a change is blamed for an
 /// old bug only if it makes that more than so many times as likely.
 const BASE_WEIGHT: i64 = 4;
-/// Two builds that fail equally often reach this score once in 30,000 tests.
+/// Two builds that fail each plan equally often reach this score once in 30,000 tests.
 const INTRODUCED_AT: i64 = 16;
 const INHERITED_AT: i64 = -12;
 /// So many failures of both builds, and hardly any of the change alone, leave no doubt. It takes four
@@ -78,6 +78,23 @@ impl<'a> Duel<'a> {
         let origin = if hidden_on_base > 0 { BugOrigin::Undecided } else { origin };
         let (failed, failed_on_base) = (head + both, base + both);
         Ok(Attribution { origin, variations, failed, failed_on_base, hidden_on_base })
+    }
+
+    /// Whether the plan's own variations, with no children, clear the change.
+    ///
+    /// An edit that shifts timing helps an old bug in some plans and hinders it in others. Children
+    /// inherit that, so one line of them can run up the score against either build. These variations
+    /// are independent. They may be too tame to show a deep bug, so only the base's failures can clear.
+    pub fn clears_without_breeding(mut self) -> Result<bool, TriageError> {
+        while self.plain_origin().is_none()
+            && self.origin() != BugOrigin::Introduced
+            && self.comparison.variations() < VARIATIONS_MAX / 2
+            && self.cost() < UNDECIDED_FACTOR * EVENTS_MAX
+        {
+            self.population = Population::new(&self.comparison);
+            self.advance(EVENTS_MAX / 2)?;
+        }
+        Ok(self.score() <= INHERITED_AT)
     }
 
     /// The answer if no more variations are run.

@@ -118,7 +118,11 @@ impl Change<'_> {
                 attribution = past;
             }
         }
-        if attribution.origin != BugOrigin::Inherited && self.has_moved(&duel, failure)? {
+        let has_bred = attribution.variations > ROUND;
+        if attribution.origin != BugOrigin::Inherited
+            && (has_bred && Duel::start(self, &plan, failure)?.clears_without_breeding()?
+                || self.has_moved(&duel, failure)?)
+        {
             return Ok(Attribution::without_variations(BugOrigin::Inherited));
         }
         Ok(attribution)
