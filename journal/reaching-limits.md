@@ -1,4 +1,4 @@
-# Reaching a node's limits, and three kinds of load
+# Reaching a node's limits, and four kinds of load
 
 **Problem.** The default hunt [found 33 of 54 real bugs](real-bugs.md#all-of-them-hunted-on-an-idle-machine). Most misses were bugs of service, whose plans lay beyond what the profile drew.
 **The search is now tuned on all that are named here,** five of the set-aside third among them, so none says anything about unseen bugs.
@@ -37,16 +37,16 @@ Crowds, strangers and long pipelines were then drawn more often. In 40 core-seco
 |---|---|---|---|---|
 | `overloaded-disks`, changed | `many-lanes-outlast-the-load` | 0 in 20 s | 15 in 37 s | Mostly writes, and longer values. Late reads are dropped, and leave no backlog. |
 | `long-timeouts` | `lookup-has-no-time-limit` | 0 in 20 s | 22 in 35 s | Its own plan fails only with a calm of 15 s, and a hunt has 40. With long timeouts a lookup outlasts that too. |
+| `small-disks` | `outdated-copy-fills-disk` | No disk stayed small in the calm | 12 in 13 s | It had [failed the clean store](real-bugs.md#what-failed). It now has no wipes or bit rot. |
 | `jitter` | `few-long-syncs-drop-a-member` | 1 in 25 s, at 6 to 13 operations a second | 9 in 24 s, at 20 to 60 | More syncs for the cost of the idle ticks. At 60 to 150 it was 5. |
 
-Each gets 4 to 8 core-seconds of a hunt. The shares now total 174 and not 168, with one more for `operators`. **So the profile's own specialists get 3.5% less CPU.** The effect on finds was not measured.
+Each gets 4 to 8 core-seconds of a hunt. The shares now total 176 and not 168, with one more for `operators`. **So the profile's own specialists get 4.5% less CPU.** The effect on finds was not measured.
 `overloaded-disks` no longer draws reads of 50 to 75 ms, values below 1,500 bytes or checkpoints above 8 KiB. Reference seeds are unchanged.
 
 ## What failed
 
-- **[Small disks](reaching-limits/small-disks.toml)**, [this time](real-bugs.md#what-failed) without wipes and bit rot, hit `outdated-copy-fills-disk` 16 times in 21 s. The clean store passed 394 runs, so it was landed. It then failed 3 of 612, and **was withdrawn**.
-  In each a disk was full: twice [a partial snapshot was discarded](reaching-limits/full-disk-discards-a-rebuild.plan.json), and once [a checkpoint waited for room](reaching-limits/checkpoint-lacks-room.plan.json).
-  The store means to do both, and the checks know of a full disk only as a fault. Only their probes were read. Once the checks allow for `disk_bytes`, the variant can return.
+- **`small-disks` was landed too soon.** The clean store had passed 394 of its runs, and then failed 3 of 612: twice a full disk made a node discard a partial snapshot, and once a checkpoint waited for room.
+  The store means to do both, and the checks knew of a full disk only as a fault. They now allow for `disk_bytes`. With the variant unchanged, those three plans and 865 new runs pass.
 - **`comebacks` with most sizes at a limit** hit `returning-node-stays-out` 2 times in 40 s, against 7 as it is, and `chunks-are-counted-twice` never.
 - **[Slow links while absent nodes return from a step](reaching-limits/slow-return.patch)** gave the two bugs of emptied disks 24 hits in 173 s of `operators`, against 17. That is within the noise, so it was left out.
 - **A long `request_timeout_ms` alone** met the declared `slow-reads-change-the-chain` in 47 of 269 runs. `overloaded-disks` looks there already, so `long-timeouts` has long `stall_ms` and `slow_ms` too.

@@ -37,7 +37,7 @@ One hunt each, of 600 core-seconds, from an empty corpus. Each find passes on th
 
 ## What failed
 
-- **STORE-6** was found in 21 core-seconds with [a variant of small disks](real-bugs/small-disks.toml). But the clean store failed 4 of its 214 seeds, so it is not shipped. Two were read, and both are documented waits for room:
+- **STORE-6** was found in 21 core-seconds with [a variant of small disks](../chainkv/sim/profiles/small-disks.toml). But the clean store failed 4 of its 214 seeds, so it was not shipped [until it lost its wipes and bit rot](reaching-limits.md). Two were read, and both are documented waits for room:
   [for a checkpoint](real-bugs/checkpoint-waits-for-room.plan.json), and [beside damaged files](real-bugs/damaged-files-take-the-room.plan.json) while no chain serves. The simulated operator cannot make room, and one who could would hide the bug too.
   The check of rebuilds also blamed a lender that was short of room. Two earlier sizings failed half of all seeds, since a backlog of requests was as large as the scaled-down data.
 - **rare-drop:** [a variant of long, quiet runs](real-bugs/jitter.toml) found nothing in 107 seeds. The best fixed settings gave 3 failures in 12 runs of 2,400 s.
@@ -176,3 +176,17 @@ Of the nine whose header says "its note was not read, and no hunt was tuned on i
 Found: stray-file-stops-a-boot 2 (durability), half-close-gets-no-reply 6 (replies), rollback-past-a-recovery 6 (liveness), log-files-stay-open 11 (resource_limits), stop-without-a-chain-takes-ten-seconds 17 (availability), old-disk-erases-a-recovery 23 (durability), handler-reads-what-lookups-left 28 (efficiency), rebuild-floods-its-link 43 (efficiency), replaced-process-still-votes 56 (agreement), recovered-chain-loses-a-disk 58 (liveness), backup-trusts-its-lender 60 (runbook), killed-restore-cannot-be-repeated 65 (runbook), unknown-keeps-a-slow-chain-failing 67 (liveness), recovery-must-show-that-it-served 89 (liveness), frozen-tail-trusts-its-lease 100 (lease), stop-drops-replies 113 (replies), one-slow-link-sets-the-pace 125 (availability), count-has-no-time-limit 130 (liveness), fast-reader-waits-for-ticks 140 (efficiency), lost-start-splits-nodes 143 (liveness), lossy-node-pays-nothing 210 (availability), late-order-is-called-refused 212 (runbook), long-pipeline-deadlocks 215 (replies), tail-slow-only-for-reads-stays 220 (availability), slow-reader-is-refused 232 (replies), recovery-skips-the-lease-wait 299 (lease), emptied-disks-serve-nothing 470 (linearizability).
 
 Missed (none loses data or answers wrongly): few-long-syncs-drop-a-member 602, load-hides-a-slow-link 602, node-that-sends-no-entries-is-kept 601, outdated-copy-fills-disk 601, refused-pipeline-closes-early 602, returning-node-stays-out 600, saturated-window-leaves-a-client-out 601, starved-node-leaves-late 602, many-lanes-outlast-the-load 630, other-scans-void-a-cursor 601, pipeline-is-closed-while-it-is-sent 601, strangers-evict-clients 601.
+
+## Why some are still missed
+
+[Interrupted steps](interrupted-steps.md) and [reaching limits](reaching-limits.md) were tuned on the misses above. These are the ones that a hunt is still likely to miss, by their hit rates or their plans. No whole hunt was run for this table.
+
+| Bug | Cause |
+|---|---|
+| `stray-blank-node-is-not-named` | It takes eight faults in order, around a recovery whose START reaches one used disk. `operators` had no hit in 20 core-seconds. |
+| `chunks-are-counted-twice` | It needs 55 s of load, where `comebacks` gives 30, with checkpoints of 1 KiB, jobs near 20 ms and a long log. Its plan passes once any of those changes. |
+| `load-hides-a-slow-link` | Its plan has 38 MB of writes, where a burst has at most 12, and the symptom of the declared `failure-on-a-thin-network`. `under_pressure` had no hit in 20 core-seconds. |
+| `starved-node-leaves-late` | It barely exceeds the limit: its plan fails under 6 of 48 lucks, and 5 of those have the symptom of the declared `slow-link-is-dropped-late`. |
+| `strangers-evict-clients` | About one hit in a hunt. It needs one noise of four, at full length, and then a client with a larger buffer than any stranger's. |
+
+`saturated-window-leaves-a-client-out` and `returning-node-stays-out` needed no change. They had 8 hits in 20 core-seconds of `overloaded-links` and 9 in 60 of `comebacks`, or about three in a hunt.

@@ -98,6 +98,7 @@ impl System for ChainKv {
         ("overloaded-links", include_str!("../profiles/overloaded-links.toml")),
         ("routine", include_str!("../profiles/routine.toml")),
         ("slow-links", include_str!("../profiles/slow-links.toml")),
+        ("small-disks", include_str!("../profiles/small-disks.toml")),
         ("steady-load", include_str!("../profiles/steady-load.toml")),
     ];
 
