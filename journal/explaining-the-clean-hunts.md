@@ -24,7 +24,8 @@ Each was replayed with its trace. None lost data or gave a wrong answer. The pla
 | `lender-lacks-room-for-its-loan` | On disks of 235 KB, the tables that a loan pinned took half of the lender's room, so it ended the loan, and the copy lost them. The other choice is a full disk in the chain. | "Rebuilds resume" is not checked on disks of limited size, which no profile had when it was written. |
 | `one-long-timeout-ends-the-calm` | After many absent keys the tail made its lookups longer, and one timed out. With a timeout of 20.4 s the deadline then came before any retry. | A third of a timeout is left for a retry. That was so already up to the reference profile's longest, 15 s. |
 | `pipeline-waits-for-long-syncs` | Syncs took up to 800 ms, and each held a pipeline up. | It allows for the longest sync, as it did for the slowest message. |
-| `data-outgrows-small-disks` | The data and a merge did not fit in 251 KB. Three nodes said `full_disk`, as documented, and nobody made room. | On disks of limited size, a node may wait if it says so, and holds no copy beside its data. |
+| `data-outgrows-small-disks` | The data and a merge did not fit in 251 KB. Three nodes said `full_disk`, as documented, and nobody made room. | On disks of limited size, a node may wait if it says so, and holds no copy beside its data. `outdated-copy-fills-disk` still fails under 12 of 16 lucks. |
+| `three-long-syncs-in-a-row` | By chance one disk took 800, 1,068 and 568 ms over three syncs in a row, where 50 is usual. Until that ends it looks like a fault, for which a node must be dropped. | It excuses a chain change for 12 s after long syncs in a row add up to 1.5 s. One quick sync between them leaves no excuse. With `few-long-syncs-drop-a-member`, one of 16 lucks changes the chain, and that run still fails. |
 
 Two guesses of the earlier pass were wrong. The late turn had nothing to do with the head's lost slack, and the pauses were not the checkpoints' but the merges'.
 

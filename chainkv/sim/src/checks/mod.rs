@@ -46,6 +46,7 @@ mod service;
 mod silence;
 mod stops;
 mod storms;
+mod unlucky_disks;
 mod waits;
 
 pub use chains::Chains;
@@ -78,6 +79,7 @@ use service::ServiceRecord;
 use silence::Silence;
 use std::collections::BTreeMap;
 use storms::Storms;
+use unlucky_disks::UnluckyDisks;
 
 pub const PROPERTIES: &[(&str, &str)] = &[
     linearizability::PROPERTY,
@@ -116,6 +118,7 @@ pub struct Checks {
     silence: Silence,
     service: ServiceRecord,
     storms: Storms,
+    unlucky_disks: UnluckyDisks,
     has_low_latency: bool,
     fits_timeouts: bool,
     read_latency: Span,
@@ -212,6 +215,7 @@ impl Checks {
             silence: Silence::new(&config.settings),
             service: ServiceRecord::new(&config.settings),
             storms: Storms::default(),
+            unlucky_disks: UnluckyDisks::new(setup, &config.settings),
             has_low_latency: has_low_latency(setup, &config.settings),
             fits_timeouts: excuses::fits_timeouts(setup, &config.settings),
             read_latency: Span::micros(setup.settings["read_latency_us"]),
@@ -368,7 +372,11 @@ impl Checks {
             }
             CheckEvent::ChainStarted(ref chain) => {
                 self.durability.audit_all(context, Occasion::NewChain)?;
-                if self.fits_timeouts && self.ordered_at.is_none() && self.has_served {
+                if self.fits_timeouts
+                    && self.ordered_at.is_none()
+                    && self.has_served
+                    && !self.unlucky_disks.explain_change(world.now())
+                {
                     let view = view!(self, world, record);
                     self.defer(world, churn::check_has_cause(view, self.read_latency));
                 }
@@ -450,6 +458,7 @@ impl Checks {
         bytes: &[u8],
     ) -> Result<(), Violation> {
         let Some(kind) = Message::kind(bytes).filter(|_| self.watches_nodes) else { return Ok(()) };
+        self.unlucky_disks.look_at(world, from);
         let verdict = self.storms.check_copies(world, &self.chains, (from, to), bytes);
         if verdict.is_err() {
             self.defer(world, verdict);
