@@ -1,0 +1,139 @@
+# The final measurements
+
+These are the raw figures behind [the results](../docs/results.md). Nothing was tuned on them.
+All on an otherwise idle virtual EPYC of 32 cores, old and new alternately. Lists of three are in the order run.
+
+## 1. The store, against aa1cdfea
+
+The new version is 42e30f8c.
+
+### p99 and rate, data in memory
+
+`chainkv cluster` with defaults (five nodes, loopback, one disk, no TLS), a new directory for each run. Today's `chainkv-load` drives both: `preload --keys 1000000`, `run --seconds 15` (60,000 a second, 40% writes, Zipf 0.99), `run --seconds 6 --rate 800000`. Every history was linearizable, and no operation failed.
+
+| | aa1cdfea | 42e30f8c |
+|---|--:|--:|
+| p50 at 60,000 a second, ms | 2.9, 3.0, 2.8 | 3.1, 3.4, 3.2 |
+| p99 | 12.3, 16.9, 14.6 | **16.0, 20.4, 18.4** |
+| p99.9 | 27.9, 28.6, 31.0 | 74.2, 47.8, 36.6 |
+| Thousands done a second, of 800 offered | 546, 491, 535 | 544, 513, 553 |
+
+The new p99 is worse in each pair, by 1.26 times at the median. The cause was not sought. The greatest rate is the same.
+
+### Twenty times as much data as memory
+
+`chainkv-at-size DIR --cgroup GROUP --seconds 10 --reads-first --phases steady,steady,kill,rebuild,steady,backup`: 46.3 million keys and 256 MiB for each node, 60,000 a second, all five and the backup on one disk. The data was kept from run to run. Only the new version ran.
+**In the third run the host was contended:** its CPUs waited 982 s for the host's, against 3 s in the others, and an idle sync's p99 was 22 ms.
+
+| Phase | p50, ms | p99, ms | Failed | A sync's p99, ms | Seconds |
+|---|--:|--:|--:|--:|--:|
+| Steady, cold caches | 3.8; 4.0; 3,504 | 56; 19; failed | 0, 0, 4.3% | 2.7, 4.1, 14.8 | 10 |
+| Steady | 3.5; 3.9; 3,394 | 9.0; 15.2; failed | 0.001, 0, 6.1% | 2.5, 4.3, 11.5 | 10 |
+| The tail is killed | 4.4; 4.5; 5,571 | 1,655; 1,612; failed | 0.13, 0.16, 9.5% | 3.8, 5.0, 12.4 | 12 |
+| Rebuild | 71; 65; 1,088 | 1,039; 1,132; 5,628 | 0.11, 0.15, 0% | 27, 29, 20 | 13.5, 11.6, 67 |
+| Steady again | 3.4; 3.2; 46 | 10.2; 8.8; 777 | 0, 0, 0 | 2.9, 3.0, 10.3 | 10 |
+| Backup | 37; 30; 118 | 207; 239; 527 | 0, 0, 0 | 29, 33, 23 | 13.3, 14.6, 50 |
+
+The histories (4.7, 4.7 and 10.8 million operations) were linearizable, and no node ended. The kill stopped writes for 1.61 s each time, and the kill that begins a rebuild for 0.95 to 1.07 s. The third run also began with 3.97 s without a write.
+Before copies gave way, 8 to 24% failed in a rebuild and 6 to 14% in a backup, and each took about 9 s.
+
+Without `--reads-first` (two steady phases from cold caches) the cluster falls behind: 44,800, 45,800 and 24,800 done a second, with a p50 of 4.7 s or more. Of the operations 1.1, 0 and 44% failed. All three were linearizable.
+
+### size-check
+
+`size-check --keys 10000000 --patience 15` (1.16 GB). The earlier measurement waited 60 s for the rebuild under load.
+
+| | aa1cdfea | 42e30f8c | d9d0e4fe, earlier, on another machine |
+|---|--:|--:|--:|
+| Rebuild under 24,000 writes a second, MB/s | 17.7, 14.9, 17.8, over its first fifth | 355, 340, 389 | 568, 529, 341 |
+| Writes a second in the worst five | 24,000; 24,000; 23,800 | 24,000; 24,000; 23,800 | 24,000 |
+| Rebuild when idle, MB/s | 44.7, 44.9, 50.5 | 367, 376, 369 | 742, 805, 443 |
+| `cp` and `sync`, MB/s | | 1,465; 1,941; 1,005 | 1,526; 1,640; 1,346 |
+| File reads for a cold `GET` | 2.66, 2.66, 2.67 | 1.06, 1.06, 1.05 | 1.05 |
+| Bytes written for each byte set | 36.5, 36.4, 36.1 | 11.6, 11.6, 10.5 | 11.6 |
+
+Under load the gain is 20 times over aa1cdfea's first 15 s, and 49 times over its first 60 s as measured earlier (7.3 MB/s), since it slows as it goes. The goal is 30.
+**The idle rebuild is half as fast as it was,** at 0.25, 0.19 and 0.37 of a plain copy (goal 0.5). No client waits then, so giving way should not explain it; the cause was not sought.
+
+## 2. Against the first version, 355af21; triage; checks of histories
+
+The new version is f8a3cb2c.
+
+### The store
+
+The method is that of the first table. Every history was linearizable, and at 60,000 a second no operation failed.
+
+| | 355af21 | f8a3cb2c |
+|---|--:|--:|
+| p50 at 60,000 a second, ms | 20.6, 20.0, 19.2 | 2.9, 3.4, 2.9 |
+| p99 | 95, 102, 117 | 11.5, 19.1, 14.8 |
+| p99.9 | 384, 412, 497 | 30, 47, 43 |
+| Thousands done a second, of 800 offered | 87, 96, 98 | 602, 491, 593 |
+
+### A checked seed
+
+`reprise hunt --build B --seeds A..A+450 --jobs 30 --no-shrink`, with default builds and other fresh seeds each time. None failed. Each version has its own store, faults and checks, so the work is not the same.
+
+| | 355af21 | f8a3cb2c |
+|---|--:|--:|
+| CPU seconds for a seed | 0.57, 0.57, 0.53 | 1.63, 1.78, 1.82 |
+| The slowest run, seconds | 0.67, 0.98, 0.66 | 3.1, 3.6, 4.6 |
+
+f8a3cb2c's compiler counts were out of date, and were trained again before the freeze. 355af21 cannot run executables, so their cost has no comparison.
+
+### A find
+
+Every third, by name, of the 31 zoo bugs that 355af21, aa1cdfea and f8a3cb2c all have. Each version hunts its own patch of its own store, with all its checks.
+Three rounds of `cargo xtask search-cost run --trials 3 --cap 50 --cores 30`, where a miss scores 100. 355af21 got `--guided`, its best search; f8a3cb2c ran its default hunt.
+
+| Geometric mean of nine trials, core-seconds (found) | 355af21 | f8a3cb2c |
+|---|--:|--:|
+| `boot-keeps-longer-stale-log` | 87.4 (1) | 100.0 (0) |
+| `confirm-ignores-boot-id` | 0.2 (9) | 1.3 (9) |
+| `copying-clears-blank` | 40.4 (6) | 13.7 (8) |
+| `lost-probe-never-repeated` | 0.7 (9) | 1.8 (9) |
+| `other-boot-means-tail-left` | 47.2 (5) | 6.4 (9) |
+| `read-matched-by-number` | 13.6 (8) | 0.8 (9) |
+| `resend-acked-by-middle` | 0.5 (9) | 0.6 (9) |
+| `session-named-by-boot` | 47.7 (3) | 5.6 (9) |
+| `snapshot-keeps-recent-changes` | 0.3 (9) | 1.3 (9) |
+| `start-on-majority` | 0.1 (9) | 0.3 (9) |
+| All, in each round | 3.3, 3.6, 3.5 (68 of 90) | 2.6, 3.5, 2.4 (80 of 90) |
+
+Four of the five dearer bugs became 3 to 17 times cheaper. The five that take about a second became up to six times dearer.
+A hunt's `cpu_seconds` is the figure, so the replay of declared bugs before each hunt is not counted.
+Three trials of `boot-keeps-longer-stale-log` listed a failure that the clean store has too. Their plans were not kept. `search-cost` says that of declared bugs as well, so they may have been those.
+
+### Triage on 32 cores
+
+`reprise hunt --first --no-shrink` from fresh seeds gave a failure. Then `reprise shrink PLAN -o P` and `reprise explain P --no-shrink` were timed by the wall clock, starting the programs included. One other process used one core. Only the new version ran.
+
+chainkv, with the ten bugs above: 16 failures in three rounds, each round stopping after 65 s. In seconds, shrinking + explaining:
+1.4+4.3, 1.5+4.4, 10.2+6.1, 0.6+3.7, 0.5+4.5; 0.6+3.4, 0.3+4.4, 4.3+6.2, 0.3+2.2, 5.0+5.6, 0.7+4.7; 0.3+3.0, 7.5+6.1, 1.2+7.0, 0.6+5.0, 4.1+4.3.
+**The median is 5.65 s, against a goal of 5,** and the worst 16.3. Shrinking's median is 0.95 s and explaining's 4.45, so `explain` is the cause of the miss. Plans of up to 57 faults shrank to between 1 and 4.
+
+etcd 3.4.23, as `examples/etcd/reprise.toml` with `--unsafe-no-fsync`: three violations of linearizability.
+
+| | 1 | 2 | 3 |
+|---|--:|--:|--:|
+| Faults, before and after | 11, 2 | 11, 2 | 6, 1 |
+| Shrinking, seconds (core-seconds) | 45.0 (180) | 22.1 (95) | 34.5 (156) |
+| Explaining, seconds | Cut off at 20 | 19.8 | Cut off at 20 |
+
+**The median is at least 54 s, against a goal of 30.** Shrinking kept only four to five cores busy.
+
+### Checks of histories
+
+`cargo run --release -p reprise-history --example speed`, three times, beside the triage above. CPU seconds to parse and check, from the best case and run to the worst:
+
+| Check | 100,000 calls | A million |
+|---|--:|--:|
+| Transactions over lists, four levels | 0.43 to 0.55 | 6.2 to 7.9 |
+| Transactions over registers, two levels | 0.37 to 0.71 | 6.9 to 9.5 |
+| Weak registers | 0.25 to 0.32 | 4.8 to 5.0 |
+| Sets | 0.26 to 0.53 | 4.8 to 6.9 |
+| Queues | 0.11 to 0.14 | 1.4 to 2.2 |
+| Logs | 0.19 to 0.26 | 3.0 to 3.4 |
+| A ledger | 0.19 to 0.20 | 2.5 to 2.9 |
+
+Each is under the goal of a second for 100,000, and under ten seconds for a million. Ten times the calls cost 12 to 27 times as much.
