@@ -59,10 +59,16 @@ pub fn connect(address: SocketAddr, timeout: Duration) -> io::Result<TcpStream> 
     Ok(stream)
 }
 
+impl From<TcpStream> for Connection {
+    fn from(stream: TcpStream) -> Connection {
+        Connection(BufReader::new(Box::new(stream)))
+    }
+}
+
 impl Connection {
     /// Connects without TLS.
     pub fn open(address: SocketAddr, timeout: Duration) -> io::Result<Connection> {
-        Ok(Connection(BufReader::new(Box::new(connect(address, timeout)?))))
+        connect(address, timeout).map(Connection::from)
     }
 
     /// Speaks TLS to the node whose certificate names `host`.

@@ -126,13 +126,17 @@ fn nothing_is_open_without_tls_and_a_secret_and_a_wrong_directory_is_refused() {
             ["password", "metrics-token"].map(|it| read(format!("orders/client/{it}")));
         let (password, token, mut idle) = (password.trim(), token.trim(), stranger());
         idle.connection.send_bytes(b"").unwrap();
-        for line in ["GET a", "SET a 1", "INFO", "MULTI", "HELLO 3"] {
+        for line in ["GET a", "SET a 1", "INFO", "MULTI", "HELLO 3", "CHAINKV RESTART"] {
             assert_eq!(stranger().ask(line), "NOAUTH", "{line}");
         }
         for guess in ["", &password[..password.len() - 1], &format!("{password}x"), token] {
             let mut client = stranger();
             assert_eq!(client.ask(format!("AUTH {guess}")), "WRONGPASS");
             assert!(["NOAUTH", CLOSED].contains(&&*client.ask("GET a")));
+        }
+        assert_eq!(stranger().ask(format!("AUTH operator {password}")), "WRONGPASS");
+        for order in ["CHAINKV RESTART", "CHAINKV RECOVER 1 2 3"] {
+            assert_eq!(five.client(0).ask(order), "NOPERM");
         }
         let mut persistent = stranger();
         assert_eq!([(); 18].map(|()| persistent.ask("GET a"))[17], CLOSED);
@@ -144,15 +148,20 @@ fn nothing_is_open_without_tls_and_a_secret_and_a_wrong_directory_is_refused() {
             assert!(openssl.wait_within(60) != 0 && openssl.stderr().contains("alert"), "{weak}");
         }
 
-        let metrics = |secret: &str| {
+        let metrics = |header: &str| {
             let mut client = stranger();
-            let headers =
-                format!("host: node\r\nconnection: close\r\nauthorization: Bearer {secret}");
-            client.send(format!("GET /metrics HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes());
+            let headers = format!("host: node\r\nconnection: close\r\n{header}");
+            client.send(format!("GET /metrics HTTP/1.1\r\n{headers}\r\n").as_bytes());
             client.rest()
         };
-        assert_eq!(metrics(&token[..token.len() - 1]).split(' ').nth(1), Some("401"));
-        let page = metrics(token);
+        let bearer = |secret: &str| format!("authorization: Bearer {secret}\r\n");
+        for header in ["", &bearer(&token[..token.len() - 1])] {
+            let page = metrics(header);
+            assert!(page.split(' ').nth(1) == Some("401") && !page.contains("chainkv_"), "{page}");
+        }
+        let page = wait_for("the metrics to count five members", 180, || {
+            Some(metrics(&bearer(token))).filter(|it| it.contains("chainkv_chain_members 5"))
+        });
         for name in
             t.run(r#"grep -rhoP '\bchainkv_\w+' --include='*operating.md'  "$ROOT/docs""#).lines()
         {

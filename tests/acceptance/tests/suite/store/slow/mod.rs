@@ -2,6 +2,7 @@
 
 mod nodes;
 mod power_cuts;
+mod rack;
 mod upgrades;
 
 use super::*;
