@@ -57,7 +57,7 @@ All 196 of the audit's reproductions were run too. 186 held at once, and nine mo
 
 The checks ran side by side on a shared machine of 32 cores, whose load average was mostly between 100 and 250.
 
-Some checks have corrected copies, because fixes made the originals wrong. [`tests/audit`](../../tests/audit/README.md) lists each correction.
+Some checks have corrected copies, because fixes made the originals wrong. They have since moved into the acceptance suite, [the store's](../moving-the-store-audit.md) last.
 The copies were run in place of the store's check, the checks of power cuts and of upgrades, and every defect on a farm (F24).
 The original check of executables still fails E9, E12 and E33, and its copy holds.
 

@@ -1,6 +1,6 @@
 # The store's promises
 
-[The audit](README.md) checked these from outside, on five real processes under load and faults. The program is [`tests/audit/store/check`](../../tests/audit/store/check).
+[The audit](README.md) checked these from outside, on five real processes under load and faults. The program was `tests/audit/store/check`, which has [moved into the acceptance suite](../moving-the-store-audit.md).
 
 The sources are the brief, the README, `docs/promises.md` (*promises*) and `docs/chainkv/{clients,operating,protocol,checks}.md`, as they stood at 3b9bb35.
 **(original)** marks a promise that was later weakened or given an exception; the commit that did so is named.

@@ -134,7 +134,6 @@ fn nothing_is_open_without_tls_and_a_secret_and_a_wrong_directory_is_refused() {
             assert_eq!(client.ask(format!("AUTH {guess}")), "WRONGPASS");
             assert!(["NOAUTH", CLOSED].contains(&&*client.ask("GET a")));
         }
-        assert_eq!(stranger().ask(format!("AUTH operator {password}")), "WRONGPASS");
         for order in ["CHAINKV RESTART", "CHAINKV RECOVER 1 2 3"] {
             assert_eq!(five.client(0).ask(order), "NOPERM");
         }

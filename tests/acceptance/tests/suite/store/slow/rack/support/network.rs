@@ -58,9 +58,9 @@ pub fn links_of(node: Node) -> Vec<Link> {
 }
 
 fn add_rules(rules: impl Iterator<Item = String>) -> Undo {
-    let (table, rules) = (format!("table ip fault{}", serial()), Vec::from_iter(rules).join("; "));
+    let (table, rules) = (format!("table ip fault{}", serial()), Vec::from_iter(rules).join("\n"));
     sh(format!(
-        "nft '{table} {{ chain it {{ type filter hook forward priority 0; {rules}; }}; }}'"
+        "nft '{table} {{ chain it {{ type filter hook forward priority 0\n{rules}\n}}\n}}'"
     ));
     Box::new(move || drop(sh(format!("nft delete {table}"))))
 }
