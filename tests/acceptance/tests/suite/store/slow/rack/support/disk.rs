@@ -112,15 +112,14 @@ impl Machine {
         sh(format!("cp -a {}.old {}", self.disk, self.data));
     }
 
-    /// Its files that are called `KIND` or `KIND.NUMBER`, oldest first.
+    /// Its files that are called `KIND`, or begin with `KIND.NUMBER`, oldest first.
     pub fn files(&self, kind: &str) -> Vec<String> {
         let entries = fs::read_dir(&self.data).into_iter().flatten().flatten();
         let numbered = entries.filter_map(|entry| {
-            let name = entry.file_name().into_string().ok()?;
-            let number = name.strip_prefix(kind)?;
-            Some((if number.is_empty() { 0_u64 } else { number[1..].parse().ok()? }, name))
+            let name = entry.file_name().into_string().ok().filter(|it| it.starts_with(kind))?;
+            Some((name.split('.').nth(1).unwrap_or("0").parse::<u64>().ok()?, name))
         });
-        BTreeMap::from_iter(numbered).into_values().collect()
+        BTreeSet::from_iter(numbered).into_iter().map(|(_, name)| name).collect()
     }
 
     pub fn damage_any_file(&self) {

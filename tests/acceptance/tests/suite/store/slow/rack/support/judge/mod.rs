@@ -37,7 +37,9 @@ impl Complaints<'_> {
     fn add(&mut self, kind: Kind, text: impl std::fmt::Display, places: &[usize]) {
         let is_final = self.ops.get(places[0]).is_some_and(|op| op.is_final);
         let kind = if kind == Kind::Stale && is_final { Kind::Lost } else { kind };
-        let shown = places.iter().filter_map(|it| self.ops.get(*it)).take(6);
+        // One read of a whole backup can earn a hundred thousand complaints.
+        let room = if self.all.len() < 10 { 6 } else { 0 };
+        let shown = places.iter().filter_map(|it| self.ops.get(*it)).take(room);
         self.all.push((
             kind,
             format!("{text}:{}", String::from_iter(shown.map(|it| format!(" {it}")))),
