@@ -94,14 +94,16 @@ impl Symbols {
     /// As [`Symbols::frames`], with a list for each address.
     pub fn frames_at_each(&self, addresses: &[u64]) -> Vec<Vec<Frame>> {
         let mut known = self.known.lock().unwrap_or_else(PoisonError::into_inner);
-        let new = Vec::from_iter(addresses.iter().copied().filter(|it| !known.contains_key(it)));
+        // A stack ends with a null address. That is before the file, by another amount in each process.
+        let in_file = addresses.iter().copied().filter(|it| it.cast_signed() >= 0);
+        let new = Vec::from_iter(in_file.filter(|it| !known.contains_key(it)));
         if !new.is_empty() {
             let found = look_up_all(&self.executable, &new).unwrap_or_default();
             known.extend(
                 new.into_iter().zip(found.into_iter().chain(std::iter::repeat(Vec::new()))),
             );
         }
-        addresses.iter().map(|address| known[address].clone()).collect()
+        addresses.iter().map(|address| known.get(address).cloned().unwrap_or_default()).collect()
     }
 }
 
@@ -221,4 +223,13 @@ fn no_file_that_a_build_names_is_opened() {
     std::thread::spawn(move || sender.send(Symbols::new(&executable).frames(&[main])));
     let frames = frames.recv_timeout(std::time::Duration::from_secs(120)).expect("it is waiting");
     assert_eq!((&*frames[0].function, frames[0].line), ("main", 1));
+}
+
+#[test]
+fn the_end_of_a_stack_is_not_looked_up_wherever_the_build_was_loaded() {
+    let symbols = Symbols::new("missing".as_ref());
+    for load_address in [0x7f00_0000_1000, 0x7f00_0000_2000] {
+        assert_eq!(symbols.frames_at_each(&[0x1234, u64::MAX - load_address]).len(), 2);
+    }
+    assert_eq!(symbols.known.lock().unwrap().len(), 1);
 }
