@@ -39,6 +39,17 @@ fn a_failed_start_is_named_by_its_first_error_that_a_good_start_lacks() {
 }
 
 #[test]
+fn if_no_line_looks_like_an_error_its_explanation_begins_with_the_last() {
+    let script = "if test -e started; then for n in 1 2 3 4 5 6 7 8; do echo loading; done
+        echo 'make a backup'; exit 1; fi; : >started; exec guest server -1";
+    let machines = format!("[[node]]\nprogram = \"/bin/sh\"\nargs = {}\n", json!(["-c", script]));
+    let crashes = POWER_LOSSES.replace("power_loss", "crash");
+    let workdir = system(&(machines + &machine("node", "member", "")), &crashes);
+    let evidence = run(&workdir, 1, "replay 1")["violation"]["evidence"][0].take();
+    assert_eq!(evidence, "n0's last line: make a backup");
+}
+
+#[test]
 fn a_command_sees_a_node_as_it_is_at_an_event() {
     let machines = format!("tools = [\"/usr/bin/ls\"]\n{}", machine("node", "member", "n1"));
     let workdir = system(&machines, "only_faults = []");

@@ -490,7 +490,9 @@ impl Exits {
         let summary = format!("{node} {how} each time that it was started with no fault in force.");
         let violation = Violation::new(Violation::FAILED_START, &symptom, summary);
         let error = error.map(|line| format!("{node}'s first error: {line}"));
-        let evidence = error.into_iter().chain(self.quote(node, QUOTED_LINES)).collect();
+        let last = || Some(format!("{node}'s last line: {}", lines.clone().next_back()?));
+        let evidence =
+            error.or_else(last).into_iter().chain(self.quote(node, QUOTED_LINES)).collect();
         self.failed_start = Some(violation_on(world, node, Violation { evidence, ..violation }));
         self.failed_start.take_if(|_| is_persistent).map_or(Ok(()), Err)
     }
