@@ -6,6 +6,8 @@ use std::fs;
 
 const FOLDER: &str = "target/archive";
 const NAME: &str = concat!("reprise-", env!("CARGO_PKG_VERSION"), "-x86_64-linux");
+/// `reprise init` hands the lock file on. The examples' counts are large, and serve only a checkout.
+const FILES: &str = "README.md CHANGELOG.md LICENSE Cargo.lock docs deploy examples :!*.profdata";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,7 +37,8 @@ pub fn run(args: &Args) -> Result<()> {
     run_words(&format!(
         "install --strip {FOLDER}/release/reprise {FOLDER}/release/chainkv {contents}"
     ))?;
-    run_words(&format!("cp -r README.md CHANGELOG.md LICENSE docs {contents}"))?;
+    run_words(&format!("git archive --output {FOLDER}/files.tar HEAD {FILES}"))?;
+    run_words(&format!("tar --extract --file {FOLDER}/files.tar --directory {contents}"))?;
     run_words(&format!(
         "tar --create --gzip --owner=0 --group=0 --file {contents}.tar.gz --directory {FOLDER} {NAME}"
     ))?;

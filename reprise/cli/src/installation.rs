@@ -52,6 +52,11 @@ pub fn released_runtime() -> Option<PathBuf> {
     Some(std::env::current_exe().ok()?.with_file_name("reprise-runtime")).filter(|it| it.is_file())
 }
 
+/// A file of the repository that a release has too, such as a page of the manual.
+pub fn released_file(name: &str) -> Option<PathBuf> {
+    Some(released_runtime()?.with_file_name(name)).filter(|it| it.is_file())
+}
+
 #[test]
 fn a_source_loses_its_secrets_and_its_branch() {
     for (source, expected) in [

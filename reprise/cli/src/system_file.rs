@@ -44,8 +44,9 @@ pub fn runtime(cx: &Context) -> Result<PathBuf> {
     }
     let checkout = installation::checkout(given.as_deref()).ok().with_context(|| {
         format!(
-            "--system needs reprise's source to compile its runtime; set REPRISE_CHECKOUT to a \
-             checkout, or {RUNTIME_VARIABLE} to what `reprise build --package {RUNTIME}` made in one"
+            "--system needs a release's `reprise-runtime` beside this program. Or else set \
+             REPRISE_CHECKOUT to a checkout of reprise, or {RUNTIME_VARIABLE} to what \
+             `reprise build --package {RUNTIME}` made in one"
         )
     })?;
     // It is compiled once, however often the programs change, so it may as well be fast.

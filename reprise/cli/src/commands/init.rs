@@ -26,6 +26,7 @@ const PACKAGE: [(&str, &str); 9] = [
 /// This one belongs at the root of the workspace.
 const WORKFLOW: (&str, &str) =
     (".github/workflows/simulation.yml", include_str!("../../template/workflow.yml"));
+const TUTORIAL: &str = "docs/reprise/tutorial.md";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -96,11 +97,13 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     }
     // The lock file holds the versions that reprise was tested with. Cargo drops the unused ones.
     let checkout = match origin {
+        // The folder in which a release was compiled may hold any commit by now.
+        Origin::Commit(_) if installation::released_runtime().is_some() => None,
         Origin::Commit(_) => installation::checkout(None).ok(),
         Origin::Checkout(checkout) => Some(checkout),
     };
-    let lock = checkout.as_ref().and_then(|it| fs::read_to_string(it.join("Cargo.lock")).ok());
-    let lock = lock.map(|text| ("Cargo.lock", text));
+    let lock = own_file("Cargo.lock", checkout.as_deref());
+    let lock = lock.and_then(|it| Some(("Cargo.lock", fs::read_to_string(it).ok()?)));
     for (file, text) in lock.into_iter().chain([(WORKFLOW.0, fill(WORKFLOW.1))]) {
         if !root.join(file).exists() {
             write(&root.join(file), text)?;
@@ -117,6 +120,10 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     Ok(answer(cx, &name, &package, checkout.as_deref()))
 }
 
+fn own_file(name: &str, checkout: Option<&Path>) -> Option<PathBuf> {
+    checkout.map(|it| it.join(name)).or_else(|| installation::released_file(name))
+}
+
 fn answer(cx: &Context, name: &str, package: &Path, checkout: Option<&Path>) -> Answer {
     let mut text = format!("Created {name}, a small service that hands out IDs. Try:\n\n");
     if std::env::current_dir().is_ok_and(|here| here != package) {
@@ -125,7 +132,7 @@ fn answer(cx: &Context, name: &str, package: &Path, checkout: Option<&Path>) -> 
     text += &format!(
         "  {}\n  cargo test\n\nThen put your own in src/, and its stories in tests/, or follow {}\n",
         cx.command("hunt --seconds 5"),
-        quoted(&checkout.unwrap_or(Path::new("")).join("docs/reprise/tutorial.md"))
+        quoted(&own_file(TUTORIAL, checkout).unwrap_or(TUTORIAL.into()))
     );
     let (path, checkout) = (package.to_string_lossy(), checkout.map(Path::to_string_lossy));
     Answer {

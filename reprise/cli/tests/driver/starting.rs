@@ -1,6 +1,6 @@
 //! `init` and `completions`. `cargo xtask tutorial` compiles and runs what `init` writes.
 
-use crate::workdir::{Reply, Running, Workdir};
+use crate::workdir::{REPRISE, Reply, Running, Workdir};
 use std::fs;
 
 /// Unlike the other commands here, this needs cargo.
@@ -30,6 +30,33 @@ fn in_a_workspace_the_package_joins_it_and_nothing_is_lost() {
     let kit = &manifest["dependencies"]["reprise"]["path"];
     assert_eq!(kit.as_str(), Some("../../vendor/reprise/reprise/sim"));
     assert!(workdir.read(".github/workflows/simulation.yml").contains("directory: \"crates/sim\""));
+}
+
+#[test]
+fn a_release_hands_on_its_commit_its_lock_file_and_its_tutorial() {
+    let (workdir, home) =
+        (Workdir::new(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+    let release = home.path().canonicalize().unwrap().join("release");
+    fs::create_dir_all(release.join("docs/reprise")).unwrap();
+    fs::hard_link(REPRISE, release.join("reprise")).unwrap();
+    for name in ["reprise-runtime", "Cargo.lock", "docs/reprise/tutorial.md"] {
+        fs::write(release.join(name), "# released").unwrap();
+    }
+    // A real release has its commit compiled in.
+    let source =
+        concat!("reprise-cli ", env!("CARGO_PKG_VERSION"), " (git+file:///srv/reprise#1a2b)");
+    let record = serde_json::json!({ "installs": { source: {} } });
+    fs::write(home.path().join(".crates2.json"), record.to_string()).unwrap();
+
+    let mut init = std::process::Command::new(release.join("reprise"));
+    let init =
+        init.args(["init", "ids"]).current_dir(workdir.path("")).env_remove("REPRISE_CHECKOUT");
+    let said = String::from_utf8(init.output().unwrap().stdout).unwrap();
+    assert!(said.contains("/release/docs/reprise/tutorial.md"), "{said}");
+    assert_eq!(workdir.read("ids/Cargo.lock"), "# released");
+    assert!(
+        workdir.read("ids/Cargo.toml").contains(r#"git = "file:///srv/reprise", rev = "1a2b""#)
+    );
 }
 
 #[test]

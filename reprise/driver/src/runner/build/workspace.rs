@@ -91,7 +91,8 @@ fn metadata(directory: &Path, mut options: Vec<String>) -> Result<Metadata, Buil
     options.extend(["--filter-platform".into(), TARGET.into()]);
     MetadataCommand::new().current_dir(directory).other_options(options).exec().map_err(|error| {
         let problem = error.to_string();
-        let advice = "run this inside the cargo workspace of the system under test";
+        let advice = "run this inside the cargo workspace of the system under test, or name a \
+                      description of executables with --system";
         BuildError::Workspace(format!("{advice}\n{}", problem.trim_end()))
     })
 }
