@@ -190,3 +190,19 @@ fn rot_a_cold_table(node: Node) {
     node.damage(Damage::Flip, &pick(&names), Some(fastrand::usize(..2000)));
     resume();
 }
+
+#[test]
+fn two_that_overlap_for_one_node_are_both_made() {
+    in_a_rack(|| {
+        let cluster = Options::with(&[]).found();
+        Ballast { keys: 100_000, bytes: 1000 }.write(cluster);
+        for node in cluster.nodes {
+            node.set_disk(DiskFault { read: 100_000, ..DiskFault::default() });
+        }
+        let file = &cluster.nodes[2].file;
+        let back_up = move |name: &str| succeeds(&format!("backup {file} files/{name} --wait 6"));
+        assert!(back_up("alone"));
+        let both = ["first", "second"].map(|name| spawn(move || back_up(name)));
+        assert_eq!(both.map(|it| it.join().unwrap()), [true; 2]);
+    });
+}
