@@ -188,3 +188,24 @@ No planted bug was caught under an inherited symptom. So 11 of 14 harmless edits
 | Planted bugs that passed | No finding of `snapshot-rename-unsynced` had its symptom. Its fourteen rounds checked 17 seeds. A plain hunt of that build for its properties also missed it, in 60 core-seconds. We stopped a gate with a budget of 120 before its verdict. We did not find out whether `lease-wait-by-applied-chain`, planted at 3 seeds in 1,381, was met. | Nothing. |
 
 We considered shuffling the nodes of every variation. That would dilute a twin, while the old bug struck as often as before. The two mended cases were not gated again in full.
+
+## The two wrong verdicts that remained
+
+Both came again at the first try, with a budget of 40.
+
+**`lease-wait-by-applied-chain` was never searched for.** That gate passed after 66 short runs and 8 seeds, where a plain hunt needs [tens or hundreds of core-seconds](regroupings-and-held-steps.md) of them.
+Five rounds ended at an old bug after 3 to 16 runs each, and were charged for starting afresh and for checking those failures. One was charged 24 core-seconds. The last round had 2.9 left.
+Now every round has the whole budget. Once the rounds have together used it, one more runs to its limit, so the search costs at most three budgets. Charging only the longest round would still have left this gate 16.
+
+**`checkpoint-on-new-chain` was blamed by the breeding, and our earlier guess was wrong.** Its variations failed 23 times against 6, with no failure of the base alone.
+But under 96 plain lucks and loads the same plan failed 14 times against 9: 8 on the change alone, and 3 on the base alone. Every failure installed a snapshot, on both builds.
+The edit moves checkpoints, so some timings need a snapshot on one build and others on the other. A child inherits its parent's timing, and only failures of one build have children. So the trials were not independent, as the 1 in 30,000 assumes.
+
+| Option | Outcome |
+|---|---|
+| Excuse a failure whose run on the base misses a probe of the old bug | Not built. A twin outage reaches a timeout's probe only where it fails, and would pass. |
+| Breed a line that tells as much against the base | Not built. It would pass a change that fixes one bug and brings its twin. |
+| Breed nothing | Not built. Deep bugs would be undecided. |
+| **Before blame that needed children, try up to 1,024 variations of the plan itself** | Chosen. They can only clear, and only at the usual score, which takes at least three failures of the base alone. |
+
+RESULTS

@@ -34,11 +34,11 @@ pub fn all() -> Vec<DeclaredBug> {
             "a failure, with throttle everywhere": [STOPS, SLOW, LATE]; "health.blames_a_thin_network"),
         // A narrow link with a short queue drops packets, and never seems full.
         bug!("erratic-link-stays", "availability",
-            "a node's erratic links": [SLOW, STOPS, LATE], "one erratic link": [SLOW, STOPS, LATE],
+            "a node's erratic links": [SLOW, LATE], "one erratic link": [SLOW, LATE],
             "a narrow link": [SLOW, STOPS, LATE]; "health.overlooks_late_replies"),
         bug!("head-that-gets-no-long-requests", "availability",
             "blocked messages to a node": [SLOW, STOPS, LATE],
-            "blocked messages on one link": [SLOW, LATE]; "health.overlooks_late_replies"),
+            "blocked messages on one link": [SLOW, LATE]; "health.overlooks_lost_requests"),
         bug!("mute-sender-is-blamed-late", "availability",
             "blocked messages from a node": [LATE], "blocked messages to a node": [LATE],
             "blocked messages on one link": [LATE]; "proposal.after_stall"),
@@ -53,8 +53,7 @@ pub fn all() -> Vec<DeclaredBug> {
             "a slow processor": [SLOW, LATE]; "health.tolerates_a_slower_node"),
         bug!("node-catches-up-slowly", "availability",
             "throttle everywhere": [STAYS_OUT], "disk_slow everywhere": [STAYS_OUT],
-            "reorder everywhere": [STAYS_OUT], "a failure, with throttle everywhere": [SLOW];
-            "pace.slows_writes"),
+            "reorder everywhere": [STAYS_OUT]; "pace.slows_writes"),
         bug!("proposers-compete-on-slow-disks", "availability",
             "disk_slow everywhere": [STAYS_OUT]; "proposal.overtaken"),
         bug!("merge-on-slow-disks-stops-service", "availability",

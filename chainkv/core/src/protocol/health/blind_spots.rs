@@ -19,6 +19,8 @@ pub(super) struct BlindSpots {
     /// Those that have come under one `chain`.
     late_replies: Streak,
     chain: Option<Epoch>,
+    lost_requests: Streak,
+    queueing: Streak,
     own_delays: Streak,
 }
 
@@ -53,6 +55,15 @@ impl Health {
         }
         let has_lasted = late_replies.has_lasted(serving.is_some() && waited >= LATE, now);
         sometimes!(host, has_lasted, "health.overlooks_late_replies");
+
+        // If the requests were in the log, some member would find the chain stalled.
+        let is_late = waited >= LATE;
+        let is_doubted = is_late
+            && !(self.is_healthy(now) && self.peers.heard(now).all(|(_, peer)| peer.healthy));
+        let lost_requests = &mut self.blind_spots.lost_requests;
+        lost_requests.0.take_if(|_| is_doubted);
+        let has_lasted = lost_requests.has_lasted(is_late && !is_doubted, now) && has_lasted;
+        sometimes!(host, has_lasted, "health.overlooks_lost_requests");
     }
 
     /// Marks why this node's chain stands although it serves badly, or falls although no node stands out.
@@ -65,14 +76,15 @@ impl Health {
             );
             return;
         }
-        let Health { peers, capacity, .. } = &*self;
-        let is_excused = |peer| {
-            peers.allowance(peer, now) > Span::ZERO
-                && (peers.on_time(now).all(|(node, _)| node != peer)
-                    || peers.queueing(now, |node| node == peer) >= QUEUEING)
+        let (peers, capacity) = (&self.peers, &self.capacity);
+        let excused = || {
+            let heard = peers.heard(now).map(|(peer, _)| peer);
+            heard.filter(|&peer| peers.allowance(peer, now) > Span::ZERO)
         };
-        let is_any_excused = peers.heard(now).any(|(peer, _)| is_excused(peer));
-        sometimes!(host, is_any_excused, "health.blames_a_thin_network");
+        let is_silent = excused().any(|peer| peers.on_time(now).all(|(node, _)| node != peer));
+        let is_far = excused().any(|peer| peers.queueing(now, |node| node == peer) >= QUEUEING);
+        let stays_far = self.blind_spots.queueing.has_lasted(is_far, now);
+        sometimes!(host, is_silent || stays_far, "health.blames_a_thin_network");
         sometimes!(host, capacity.rates().limit > 0, "health.keeps_a_full_link");
 
         let stands_out = |kind: fn(Delays) -> u32, own: Span| {
