@@ -54,7 +54,7 @@ pub fn ignored_findings(
 /// Tells a goal what has become of each bug that the build declares, and has it ignore those that remain.
 pub fn add_declared_bugs(goal: &mut Goal, build: &Build, jobs: Jobs) -> Result<()> {
     let (oracle, mut present) = (jobs.oracle(build)?, Vec::new());
-    for (declared @ DeclaredBug { name, reason, .. }, standing) in standings(&oracle) {
+    for (declared @ DeclaredBug { name, reason, .. }, standing) in standings(&oracle, build) {
         let mut declare = |symptom: &str, not_reproduced| {
             let (id, name, reason) =
                 (FindingId::of_declared(declared, symptom), name.clone(), reason.clone());
@@ -79,24 +79,29 @@ pub fn add_declared_bugs(goal: &mut Goal, build: &Build, jobs: Jobs) -> Result<(
 }
 
 /// Every hunt waits for these, so a few are made at once. Each may use all the jobs for its variations.
-fn standings(oracle: &dyn Oracle) -> Vec<(&DeclaredBug, Result<Standing>)> {
+fn standings<'a>(
+    oracle: &'a dyn Oracle,
+    build: &Build,
+) -> Vec<(&'a DeclaredBug, Result<Standing>)> {
     const AT_ONCE_MAX: usize = 8;
     let all = &oracle.catalog().known_bugs;
     let _spinner = all.first().map(|_| show::spinner("Rechecking", "the declared bugs".into()));
     let shares = all.chunks(all.len().div_ceil(oracle.jobs().min(AT_ONCE_MAX)).max(1));
     std::thread::scope(|scope| {
         let threads = Vec::from_iter(shares.map(|share| {
-            scope.spawn(move || Vec::from_iter(share.iter().map(|it| (it, standing(oracle, it)))))
+            scope.spawn(move || {
+                Vec::from_iter(share.iter().map(|it| (it, standing(oracle, build, it))))
+            })
         }));
         threads.into_iter().flat_map(|it| it.join().expect("it does not panic")).collect()
     })
 }
 
 /// What becomes of a declaration on the oracle's build.
-pub fn standing(oracle: &dyn Oracle, declared: &DeclaredBug) -> Result<Standing> {
+pub fn standing(oracle: &dyn Oracle, build: &Build, declared: &DeclaredBug) -> Result<Standing> {
     let plan = Plan::from_json(&declared.plan)
         .with_context(|| format!("the plan of the declared bug `{}`", declared.name))?;
-    Ok(Standing::of(oracle, declared, plan)?)
+    Ok(Standing::of(oracle, declared, plan, build.holds_executables())?)
 }
 
 /// Has a goal ignore these findings too.

@@ -86,7 +86,7 @@ pub struct DeclaredBug {
     #[serde(default)]
     pub other_symptoms: Vec<String>,
     /// The probes that mark its cause. A failure that misses most of them is another bug's. A violation
-    /// needs at least one, which its plan reaches only with its faults, unless the system has none.
+    /// needs at least one, which its plan reaches only with its faults, except in executables.
     #[serde(default)]
     pub probes: Vec<String>,
     /// The JSON text of a shrunk plan that shows it.

@@ -21,11 +21,13 @@ pub enum Standing {
 }
 
 impl Standing {
-    /// Runs a declaration's `plan`, with its faults and without.
+    /// Runs a declaration's `plan`, with its faults and without. It may name no probe only for a crash,
+    /// whose symptom is its place in the code, or for `executables`, which may be someone else's.
     pub fn of(
         oracle: &dyn Oracle,
         declared: &DeclaredBug,
         plan: Plan,
+        executables: bool,
     ) -> Result<Standing, TriageError> {
         let (DeclaredBug { property, symptom, probes: own, .. }, catalog) =
             (declared, oracle.catalog());
@@ -65,8 +67,7 @@ impl Standing {
             Err(error) => return Err(error),
         };
 
-        // A crash's symptom is its place in the code. A program that cannot be edited has no probes.
-        if own.is_empty() && failure.kind == FailureKind::Violation && !catalog.probes.is_empty() {
+        if own.is_empty() && failure.kind == FailureKind::Violation && !executables {
             return Ok(Standing::Refused(
                 "names no probe, so it would excuse any bug with its symptom; put a `sometimes!` \
                  where its cause is, and list that in `probes`"

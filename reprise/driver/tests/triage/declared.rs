@@ -17,7 +17,7 @@ fn declare(toy: &Toy, plan: &Plan, probes: &[&str]) -> Standing {
         probes: probes.iter().map(|&it| it.into()).collect(),
         ..DeclaredBug::default()
     };
-    Standing::of(toy, &declared, plan.clone()).unwrap()
+    Standing::of(toy, &declared, plan.clone(), false).unwrap()
 }
 
 #[test]

@@ -8,7 +8,7 @@ use crate::show::{self, Table, note};
 use crate::{Answer, Context, Exit};
 use anyhow::{Result, bail};
 use console::style;
-use reprise_driver::runner::Source;
+use reprise_driver::runner::{Build, Source};
 use reprise_driver::triage::{
     FailureType, KnownBug, Likeness, Oracle, Standing, try_lucks, with_luck,
 };
@@ -63,14 +63,15 @@ pub fn run(cx: &Context, args: &Args, bugs: &[Bug], chosen: &[&Bug]) -> Result<A
 fn prove(cx: &Context, args: &Args, bug: &Bug, clean: &dyn Oracle) -> Result<Proof> {
     note(format_args!("{:>12} {}", style("Checking").green().bold().for_stderr(), bug.name));
     let plan = bug.directed_plan()?;
-    let patched = args.jobs.oracle(&args.build(cx, Some(bug))?)?;
+    let build = args.build(cx, Some(bug))?;
+    let patched = args.jobs.oracle(&build)?;
     let mut other = None;
     for lucks in (ROUND..=LUCKS_MAX).step_by(ROUND as usize) {
         let (round, mut failed, mut excused) = (lucks - ROUND..lucks, 0, None);
         for (failure, luck) in try_lucks(&patched, &plan, round.clone())?.into_iter().zip(round) {
             match failure {
                 Some(it) if !bug.breaks.contains(&it.property) => other = other.or(Some(it)),
-                Some(it) if is_excused(&patched, &with_luck(&plan, luck), &it)? => {
+                Some(it) if is_excused(&patched, &build, &with_luck(&plan, luck), &it)? => {
                     excused = Some(it)
                 }
                 failure => failed += usize::from(failure.is_some()),
@@ -94,10 +95,10 @@ fn prove(cx: &Context, args: &Args, bug: &Bug, clean: &dyn Oracle) -> Result<Pro
 }
 
 /// Whether a hunt would put this failure of a plan down to a bug that the build declares.
-fn is_excused(oracle: &dyn Oracle, plan: &Plan, failure: &Failure) -> Result<bool> {
+fn is_excused(oracle: &dyn Oracle, build: &Build, plan: &Plan, failure: &Failure) -> Result<bool> {
     let (failure_type, mut known) = (FailureType::of(failure), Vec::new());
     for declared in oracle.catalog().known_bugs.iter().filter(|it| it.has_symptom_of(failure)) {
-        if let Standing::Shown(shown) = standing(oracle, declared)? {
+        if let Standing::Shown(shown) = standing(oracle, build, declared)? {
             known.extend(shown.into_iter().filter(|it| it.0 == failure_type).map(|it| it.1));
         }
     }

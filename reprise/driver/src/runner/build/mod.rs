@@ -148,7 +148,7 @@ impl Build {
     }
 
     /// Whether it runs unmodified executables, and not handlers.
-    pub(crate) fn holds_executables(&self) -> bool {
+    pub fn holds_executables(&self) -> bool {
         let mut end = [0; EXECUTABLES_MARK.len()];
         let read = std::fs::File::open(&self.path).and_then(|mut file| {
             file.seek(SeekFrom::End(-(end.len() as i64)))?;
