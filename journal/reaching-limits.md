@@ -43,6 +43,11 @@ Crowds, strangers and long pipelines were then drawn more often. In 40 core-seco
 Each gets 4 to 8 core-seconds of a hunt. The shares now total 176 and not 168, with one more for `operators`. **So the profile's own specialists get 4.5% less CPU.** The effect on finds was not measured.
 `overloaded-disks` no longer draws reads of 50 to 75 ms, values below 1,500 bytes or checkpoints above 8 KiB. Reference seeds are unchanged.
 
+## The clean store
+
+A guided hunt of 700 core-seconds, with the five variants' shares raised to two thirds or so, found only declared bugs. In the loop, `crowds` gave no undeclared symptom in 350 core-seconds, `jitter` in 80, and `long-timeouts` in 60.
+`overloaded-disks` has the symptom of the declared `slow-reads-change-the-chain` in 12 of 969 runs, against 1 of 425 before.
+
 ## What failed
 
 - **`small-disks` was landed too soon.** The clean store had passed 394 of its runs, and then failed 3 of 612: twice a full disk made a node discard a partial snapshot, and once a checkpoint waited for room.

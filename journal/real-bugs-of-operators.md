@@ -96,6 +96,10 @@ Today's executable gave no wrong answer in that hunt. It did fail `liveness`, ea
 The last hunt, of 3,336 short runs and 113 seeds, had no wrong answer either, and one failure: [`recover` never finishes](operated-recover-never-finishes.plan.json). It was [diagnosed later](explaining-the-clean-hunts.md).
 The step's target is wiped meanwhile, so `operate` may keep asking to keep a blank node.
 
+**A later hunt of 3b9bb35 showed no fifth bug.** It was guided, with `interrupted_steps`, and made 1,447 short runs in 1,638 core-seconds on a loaded machine. Ten had stale reads, one a lost write after a restore, and one stuck writes after a recovery.
+They were not shrunk, so another bug may be among them. The other 22 failures, "step restore_early never finishes", are the description's fault: `operate is-restored` looks for a file that 3b9bb35 never writes.
+Eight of those were tried with `restore` in its place, and passed. That step came after the first hunt. It wastes its runs on this version, and hides whatever follows it. It was not mended.
+
 ## What the clean store showed
 
 | Finding | Whose fault |
