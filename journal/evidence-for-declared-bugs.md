@@ -18,12 +18,12 @@ Nothing had made anyone find the cause before declaring the bug.
 | Learn the probes from the plan's variations | [Tried before](declaring-the-stores-bugs.md#the-options): on the hunted build it learns the second bug's. |
 | **A declared violation must name a probe, which its plan reaches with its faults and not without** | Chosen. It costs one more run for each declaration. |
 
-A crash needs no probe, since its symptom is its place. Nor does a system that has none, such as someone else's executable: its user could otherwise only ignore the whole symptom.
+A crash needs no probe, since its symptom is its place. Nor do executables, which may be someone else's: their user could otherwise only ignore the whole symptom.
 `zoo --check` now fails for a bug whose own plan a declaration would excuse.
 
 ## The store's probes
 
-Most causes are a rule that does not fire, so five probes in `health/blind_spots.rs` say why a chain stood. They were fitted to about 180 failures of the clean store, from hunts for one kind of fault and from variations of the declared plans.
+Most causes are a rule that does not fire, so six probes in `health/blind_spots.rs` say why a chain stood. They were fitted to about 180 failures of the clean store, from hunts for one kind of fault and from variations of the declared plans.
 
 | Form | What became of it |
 |---|---|
@@ -34,11 +34,25 @@ Most causes are a rule that does not fire, so five probes in `health/blind_spots
 | A chain on a thin network commits nothing | It missed all 12. The chain commits, and it is a silent peer that is excused. |
 
 Fitting them showed causes that other declarations had been hiding: a narrow link with a short queue never seems full (13 of 39), a mute sender is blamed late, and writes are slowed for a copier on a thin network.
-Each is now declared with its own probe.
+The first two are now declared. The third was seen once and is not, since that would excuse `load-hides-a-slow-link`.
 
 ## Results
 
-RESULTS
+Each bug's own plan was run under 8 or 16 lucks. The first probes were not enough for four. All changes were made with these bugs in view.
+
+| Bug | With the first probes | Now |
+|---|---|---|
+| `all-wait-for-a-node-that-cannot-copy` | 11 of 14 failures are reported, and a hunt of `one_failure` for 40 core-seconds fails | Not run again |
+| `node-that-sends-no-entries-is-kept` | 0 of 16, though a hunt failed | 8 of 8, and a hunt fails. The head's probe asks that no member doubts the chain. |
+| `proposer-that-cannot-copy-keeps-proposing` | 4 of 4 | Not run again |
+| `lossy-node-pays-nothing` | 0 of 16 | 9 of those 16, since a long stop is no longer declared for erratic links. None of the clean store's 57 was one. |
+| `load-hides-a-slow-link` | 0 of 4 | 4 of 4. A thin network must excuse a round trip for 2 s. |
+| `slow-link-stays-in-chain` | 0 of 8 | **Still 0 with that plan,** whose delay is erratic: see below. The zoo's plan now has a steady delay, and 32 of 32 are reported. |
+
+Nine more had no failure excused: `starved-node-leaves-late`, `tail-slow-only-for-reads-stays`, `reads-within-a-tick-are-never-doubted`, `one-slow-link-sets-the-pace`, `stuck-proposer-holds-off-its-rivals`,
+`rebuild-floods-its-link`, `full-links-change-the-chain`, `returning-node-stays-out` and `long-lookup-taken-for-stall`. The rest were not built, since their plans lack the faults that declared symptoms name.
+
+The price is that the clean store's other causes are now reported. In 7,991 fresh runs of `one_failure`, on the build with `load-hides-a-slow-link`, 34 failed, and one finding was not excused: service was back late after a slow processor.
 
 ## What no tool can tell
 

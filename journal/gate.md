@@ -209,3 +209,26 @@ The edit moves checkpoints, so some timings need a snapshot on one build and oth
 | **Before blame that needed children, try up to 1,024 variations of the plan itself** | Chosen. They can only clear, and only at the usual score, which takes at least three failures of the base alone. |
 
 RESULTS
+
+## The two wrong verdicts that remained
+
+Both came again at the first try, with a budget of 40. Neither gate was run again in full after the changes.
+
+**`lease-wait-by-applied-chain` was hardly searched for.** That gate passed after 66 short runs and 8 seeds, where a plain hunt needs [tens or hundreds of core-seconds](regroupings-and-held-steps.md) of short runs.
+Five rounds ended at an old bug after 3 to 16 runs each, and all were charged to the budget, one with 24 core-seconds. The last round had 2.9 left. The base repeated the one finding about leases.
+Now every round has the whole budget. Once the rounds have together used it, one more runs to its limit, so the search costs at most about three budgets. Charging only the longest round would still have left this gate 16.
+
+**`checkpoint-on-new-chain` is still blamed.** Its variations failed 23 times against 6. Under 96 plain lucks and loads the same plan failed 14 times against 9, so we first blamed the breeding.
+A child inherits its parent's timing, and only failures of one build have children, so the trials are not independent, as the 1 in 30,000 assumes. That flaw is real: a toy whose edit only moves a bug to other timings was blamed.
+So before blame that needed children, up to 1,024 variations of the plan itself may now clear the change, at the usual score.
+
+But that was not this case's cause. Shrunk again, its plan gave 256 independent variations, of which 42 failed on the change alone, 3 on the base alone, and 22 on both.
+The edit keeps every promise on a sound store, but on this base it makes `snapshot-keeps-recent-changes` corrupt data 2.6 times as often under those faults and settings.
+
+| Option | Why it was not built |
+|---|---|
+| Excuse a failure whose run on the base misses a probe of the old bug | Where both builds installed a snapshot, it was still 5 against 1. And a twin outage, which reaches a timeout's probe only where it fails, would pass. |
+| Demand four times as many failures in all | It passes a twin of any common bug. |
+| Breed a line that tells as much against the base | It passes a change that fixes one bug and brings its twin. |
+
+A second bug in installing snapshots would give the same counts, words and probes. Only the base's fix tells the two apart, and the gate has no build with that.
