@@ -137,3 +137,37 @@ etcd 3.4.23, as `examples/etcd/reprise.toml` with `--unsafe-no-fsync`: three vio
 | A ledger | 0.19 to 0.20 | 2.5 to 2.9 |
 
 Each is under the goal of a second for 100,000, and under ten seconds for a million. Ten times the calls cost 12 to 27 times as much.
+
+## 3. Real bugs that the default hunt finds
+
+The new version is a6fa9295, the frozen commit.
+
+`reprise zoo --real --only NAME --no-shrink --budget 600 -j 4 --state NEW --json`, once for each bug, from an empty corpus, 15 side by side. The figure is `search_cpu_seconds`. A find's plan passes on the clean store under 16 lucks.
+
+**48 of the 54 were found (89%; goal 80%),** against 33 on f9d8e37d. **One miss loses data,** `blank-member-returns-to-old-lineage`, so the goal of finding every such bug is missed.
+A 55th patch, `reads-within-a-tick-are-never-doubted`, is newer than the list of 92, and was missed too. With it the count is 48 of 55.
+The third that was set aside is no longer unseen: its misses on f9d8e37d were known while the search was improved. The patches in `examples/chainkv/versions` were not hunted.
+
+### Set aside: 13 of 15 found, in a median of 75 core-seconds
+
+Found: spare-ends-the-lease-wait 3, lookup-has-no-time-limit 20, strangers-lock-clients-out 47, abandoned-write-lands-late 57, stop-closes-a-long-pipeline 70, uncommitted-start-supersedes-a-lineage 72, full-links-change-the-chain 75, stray-blank-node-is-not-named 91, unread-replies-cut-clients-off 120, all-wait-for-a-node-that-cannot-copy 121, rest-of-a-batch-does-not-wait 153, recovery-from-part-of-a-backup 233, emptied-disks-serve-an-earlier-state 292.
+
+Missed: blank-member-returns-to-old-lineage, chunks-are-counted-twice.
+
+### The rest: 36 of 39 found, in a median of 30 core-seconds
+
+Found: rollback-past-a-recovery 3, stray-file-stops-a-boot 3, stop-without-a-chain-takes-ten-seconds 4, unknown-keeps-a-slow-chain-failing 4, handler-reads-what-lookups-left 6, recovery-skips-the-lease-wait 6, log-files-stay-open 8, old-disk-erases-a-recovery 10, other-scans-void-a-cursor 10, recovery-must-show-that-it-served 13, lost-start-splits-nodes 16, outdated-copy-fills-disk 16, refused-pipeline-closes-early 16, half-close-gets-no-reply 17, rebuild-floods-its-link 21, stop-drops-replies 23, lossy-node-pays-nothing 25, frozen-tail-trusts-its-lease 29, pipeline-is-closed-while-it-is-sent 31, emptied-disks-serve-nothing 32, few-long-syncs-drop-a-member 40, tail-slow-only-for-reads-stays 40, long-pipeline-deadlocks 41, backup-trusts-its-lender 42, returning-node-stays-out 46, killed-restore-cannot-be-repeated 60, recovered-chain-loses-a-disk 62, replaced-process-still-votes 68, late-order-is-called-refused 74, count-has-no-time-limit 85, node-that-sends-no-entries-is-kept 88, many-lanes-outlast-the-load 121, slow-reader-is-refused 129, one-slow-link-sets-the-pace 138, strangers-evict-clients 280, saturated-window-leaves-a-client-out 375.
+
+Missed: fast-reader-waits-for-ticks, load-hides-a-slow-link, starved-node-leaves-late.
+
+### The clean store
+
+Every other undeclared finding of these hunts was replayed on the clean build, 3dfa18e04ded. **Three fail there too.** The measuring script cut their plans short, so only this is known:
+
+| Failure | Met while hunting | Luck, and settings of note |
+|---|---|---|
+| runbook: recovery drops what its disks held | rest-of-a-batch-does-not-wait | 16586823224117254434 |
+| liveness: writes fail through every node of a whole chain | starved-node-leaves-late | 11047336676821148500; reads and syncs of 100 ms, a network of 30 ms with a tail of 300, `request_timeout_ms` 1000, `retry_ms` 2000, `checkpoint_bytes` 1024 |
+| availability: service stops for too long after a failure, with throttle everywhere | stop-closes-a-long-pipeline | 9143736806486351393; `request_timeout_ms` 7061 |
+
+A fourth, "unsupported: history too hard", passes there.
