@@ -144,8 +144,8 @@ The new version is a6fa9295, the frozen commit.
 
 `reprise zoo --real --only NAME --no-shrink --budget 600 -j 4 --state NEW --json`, once for each bug, from an empty corpus, 15 side by side. The figure is `search_cpu_seconds`. A find's plan passes on the clean store under 16 lucks.
 
-**48 of the 54 were found (89%; goal 80%),** against 33 on f9d8e37d. **One miss loses data,** `blank-member-returns-to-old-lineage`, so the goal of finding every such bug is missed.
-A 55th patch, `reads-within-a-tick-are-never-doubted`, is newer than the list of 92, and was missed too. With it the count is 48 of 55.
+**49 of the 54 were found (91%; goal 80%),** against 33 on f9d8e37d. **One miss loses data,** `blank-member-returns-to-old-lineage`, so the goal of finding every such bug is missed.
+A 55th patch, `reads-within-a-tick-are-never-doubted`, is newer than the list of 92, and was missed too. With it the count is 49 of 55.
 The third that was set aside is no longer unseen: its misses on f9d8e37d were known while the search was improved. The patches in `examples/chainkv/versions` were not hunted.
 
 ### Set aside: 13 of 15 found, in a median of 75 core-seconds
