@@ -2,7 +2,7 @@
 """Two ways in which MariaDB never starts again. Both run on a disk whose syncs are slow.
 
 - `shutdown`: it is killed during a shutdown, once it has marked its binary log as closed.
-- `checkpoint`: its recovery is traced. Pages that were written before a checkpoint, and that no later sync covers,
+- `checkpoint`: its writes and syncs are traced. Pages that were written before a checkpoint, and that no later sync covers,
   are then torn, as a drive's cache may leave them.
 """
 
@@ -65,9 +65,11 @@ def unsynced_before_checkpoint() -> set[int]:
     return checkpointed - synced
 
 
-def tear_unsynced_pages() -> None:
+def tear_unsynced_pages(writes: list[str]) -> None:
     before = pages.read_bytes()
-    live([*STRACE, *SLOW])
+    # New undo pages skip the doublewrite buffer, so two threads then sync the file at once.
+    update = "update test.kv set v = repeat(md5(rand()), 125) limit 20"
+    live([*STRACE, *SLOW], *writes, update, "set global innodb_max_dirty_pages_pct = 0", "do sleep(2)")
     with pages.open("r+b") as file:
         for offset in unsynced_before_checkpoint():
             print("tearing page", offset // PAGE)
@@ -79,12 +81,11 @@ subprocess.run(["cc", "-shared", "-fpic", "-o", home / "slow_sync.so", Path(__fi
 subprocess.run(["mariadb-install-db", *OPTIONS], check=True, capture_output=True)
 live([], "create table test.kv (k int primary key, v text)")
 for number in range(1, 41):
-    writes = [f"replace into test.kv values ({it % 4}, '{number} {it}')" for it in range(30)]
+    writes = [f"insert into test.kv values ({number * 10 + it}, repeat('x', 4000))" for it in range(10)]
     if sys.argv[1] == "shutdown":
         live(SLOW, *writes, shuts_down=True)
     else:
-        live([], *writes)
-        tear_unsynced_pages()
+        tear_unsynced_pages(writes)
     if not live([]):
         sys.exit(f"round {number}: " + next(line for line in log.read_text().splitlines() if "[ERROR]" in line))
 print("it survived")
