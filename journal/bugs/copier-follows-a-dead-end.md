@@ -24,7 +24,7 @@ Not built: a copier that commits nothing until it holds the committing START. No
 ## What stays open
 `Protocol::fits` also compares by rank. If an operator recovers from the dead end while such a copier is away, the copier follows with entries that the recovery dropped.
 Its log never equals a chain's, so it cannot become a member or answer from them, but it stays out. By reading, it takes a snapshot once the others have trimmed their logs,
-and a `recover` that names both it and the dead end cannot finish.
+and a `recover` that names both it and the dead end cannot finish. That was taken for harmless, but [a backup could copy such a node](backup-copies-a-dropped-history.md).
 
 ## Tests
 `chainkv/sim/tests/schedules/dead_ends.rs`, the three `*dead-end*` plans in `chainkv/sim/regressions`, and the zoo's `copier-follows-a-dead-end`.

@@ -7,7 +7,7 @@ use super::health::Verdict;
 use crate::chain::{MAJORITY, all_nodes};
 use crate::engine::StorageError;
 use crate::io::{Io, info, warning};
-use crate::{CheckEvent, Epoch, Lineage, LineageId, NODES, Status};
+use crate::{CheckEvent, Epoch, Lineage, LineageId, NODES, Position, Status};
 use alloc::format;
 use reprise_host::{Instant, NodeId, Span, emit, sometimes};
 
@@ -235,7 +235,10 @@ impl Protocol {
     /// Whether this node's log and route are just as true in `other`.
     fn fits(&self, other: &Lineage) -> bool {
         let last = self.store.log.last();
-        let is_before_fork = other.kept_of(self.lineage()).is_some_and(|kept| last <= kept)
+        // A START that never committed ranks above committed entries that go further than it does.
+        let holds_ours =
+            |kept: Position| last == kept || (last < kept && self.store.committed() < kept.index);
+        let is_before_fork = other.kept_of(self.lineage()).is_some_and(holds_ours)
             && self.route.is_none_or(|route| route.epoch < other.epoch);
         is_before_fork || (last.index == 0 && self.route.is_none())
     }

@@ -1,7 +1,7 @@
 //! A proposer is cut off with a START that never commits, and the next chain commits older entries in
 //! its place. A node that has copied those, but not yet that chain's START, ranks below the proposer.
 
-use crate::lab::Lab;
+use crate::lab::{ALL, Lab};
 use reprise::test::{Action, Pick, Span};
 
 fn index(lab: &Lab, machine: usize, name: &str) -> u64 {
@@ -12,18 +12,21 @@ fn value() -> String {
     "v".repeat(300)
 }
 
-/// Gives the serving chain, the proposer and the copier. The last two hear only each other.
-fn stranded(seed: u64) -> (Lab, [usize; 3], usize, usize) {
-    let mut lab = Lab::founded(seed);
+/// Gives the serving chain, the proposer and the copier, which has committed so many `writes` that the
+/// proposer lacks. The last two hear only each other.
+fn stranded(mut lab: Lab, writes: u64) -> (Lab, [usize; 3], usize, usize) {
     let [head, copier, quorum @ ..] = lab.order_of_chain();
     lab.set(head, "key", "old");
     lab.wait(Span::secs(1));
     let shared = index(&lab, head, "last_index");
 
-    // Only the head logs this write, which fills a chunk. Only the proposer logs the next START.
+    // Only the head logs these writes, which each fill a chunk. Only the proposer logs the next START.
     lab.split(&[&[head], &[copier], &quorum]);
     lab.lose(|_, _, kind| ["append", "fetched"].contains(&kind));
-    lab.send(head, &format!("SET key {}", value()));
+    for nth in 0..writes {
+        lab.until(|lab| index(lab, head, "last_index") >= shared + nth);
+        lab.send(head, &format!("SET key {}", value()));
+    }
     let has_started = |lab: &Lab, it: usize| index(lab, it, "last_index") > shared;
     lab.until(|lab| quorum.iter().any(|&it| has_started(lab, it)));
     let mut quorum = quorum;
@@ -41,19 +44,19 @@ fn stranded(seed: u64) -> (Lab, [usize; 3], usize, usize) {
 
     let others = [chain[0], chain[1], chain[2], copier];
     lab.split(&[&others, &[proposer]]);
-    lab.until(|lab| index(lab, copier, "committed_index") > shared);
+    lab.until(|lab| index(lab, copier, "committed_index") >= shared + writes);
     lab.split(&[&chain, &[proposer, copier]]);
     lab.wait(by);
     lab.story().end(lag);
     lab.wait(Span::secs(3));
-    assert_eq!(index(&lab, copier, "last_index"), shared + 1, "with seed {seed}");
+    assert_eq!(index(&lab, copier, "last_index"), shared + writes);
     (lab, chain, proposer, copier)
 }
 
 #[test]
 fn a_copier_keeps_committed_entries_and_leaves_a_source_that_contradicts_them() {
     for seed in 0..8 {
-        let (mut lab, chain, proposer, copier) = stranded(seed);
+        let (mut lab, chain, proposer, copier) = stranded(Lab::founded(seed), 1);
         let stranded_at = index(&lab, copier, "committed_index");
         // The proposer goes on answering, and hears of no better log until the copier has one.
         lab.split(&[&[chain[0], chain[1], chain[2], copier], &[proposer, copier]]);
@@ -63,16 +66,66 @@ fn a_copier_keeps_committed_entries_and_leaves_a_source_that_contradicts_them() 
     }
 }
 
+/// The chain's disks are lost, and the copier returns after the recovery. Gives the nodes that run.
+fn recover_from(lab: &mut Lab, chain: [usize; 3], proposer: usize, copier: usize) -> [usize; 4] {
+    let all = [proposer, chain[1], chain[2], copier];
+    lab.wipe(&chain);
+    lab.start(&chain[1..]);
+    lab.split(&[&all[..3], &[copier]]);
+    lab.recover(&all[..3]);
+    lab.split(&[&all]);
+    all
+}
+
+#[test]
+fn after_a_recovery_from_a_dead_end_the_copier_gives_its_data_up() {
+    let (mut lab, chain, proposer, copier) = stranded(Lab::founded(0), 1);
+    let all = recover_from(&mut lab, chain, proposer, copier);
+    lab.await_chain(&all);
+    assert_eq!(lab.get(copier, "key"), "old");
+    assert!(lab.disk(copier).files().into_iter().any(|(name, _)| name.starts_with("superseded.")));
+}
+
+/// As [`stranded`], but a write follows the dead end's START. Only a gateway with an old route sends
+/// one there, so this gives nothing unless the first head happens to be the proposer.
+fn stranded_behind(seed: u64) -> Option<(Lab, [usize; 3], usize, usize)> {
+    let mut lab = Lab::founded(seed);
+    let [proposer, copier, mut chain @ ..] = lab.order_of_chain();
+    lab.set(copier, "key", "old");
+    for members in [&chain[..], &[&chain[..], &[proposer]].concat()] {
+        lab.split(&[members]);
+        lab.await_chain(members);
+    }
+    chain.sort_by_key(|&it| lab.field(it, "role") != "head");
+    let shared = index(&lab, proposer, "last_index");
+
+    let quorum = [proposer, chain[1], chain[2]];
+    lab.split(&[&chain[..1], &quorum, &[proposer, copier]]);
+    lab.lose(|from, to, kind| {
+        kind == "append" || ([from, to].contains(&copier) && kind != "submit")
+    });
+    lab.send(chain[0], &format!("SET key {}", value()));
+    lab.until(|lab| quorum.iter().any(|&it| index(lab, it, "last_index") > shared));
+    (index(&lab, proposer, "last_index") > shared).then_some(())?;
+    lab.split(&[&chain, &[proposer, copier]]);
+    lab.send(copier, "SET other value");
+    lab.until(|lab| index(lab, proposer, "last_index") > shared + 1);
+
+    lab.split(&[&chain]);
+    lab.lose(|_, _, _| false);
+    lab.await_chain(&chain);
+    lab.split(&[&[&chain[..], &[copier]].concat()]);
+    lab.until(|lab| index(lab, copier, "committed_index") > shared);
+    lab.split(&[&chain, &[proposer, copier]]);
+    lab.wait(Span::secs(3));
+    Some((lab, chain, proposer, copier))
+}
+
 /// This pins a known issue. The copier should give its data up by itself.
 #[test]
-fn after_a_recovery_from_a_dead_end_the_copier_stays_out_until_it_is_wiped() {
-    let (mut lab, [head, first, second], proposer, copier) = stranded(0);
-    lab.wipe(&[head, first, second]);
-    lab.start(&[first, second]);
-    lab.split(&[&[proposer, first, second], &[copier]]);
-    lab.recover(&[proposer, first, second]);
-    let all = [proposer, first, second, copier];
-    lab.split(&[&all]);
+fn if_the_dead_end_is_the_longer_log_the_copier_stays_out_until_it_is_wiped() {
+    let (mut lab, chain, proposer, copier) = (0..32).find_map(stranded_behind).unwrap();
+    let all = recover_from(&mut lab, chain, proposer, copier);
     lab.wait(Span::secs(20));
     assert!(!lab.is_chain(&all));
     assert_eq!(lab.get(copier, "key"), "old");
@@ -80,4 +133,32 @@ fn after_a_recovery_from_a_dead_end_the_copier_stays_out_until_it_is_wiped() {
     lab.wipe(&[copier]);
     lab.start(&[copier]);
     lab.await_chain(&all);
+}
+
+#[test]
+fn a_backup_after_a_recovery_from_a_dead_end_has_none_of_the_copiers_data() {
+    let mut lab = Lab::new(0);
+    (lab.settings.log_retain_bytes, lab.settings.lanes) = (1 << 20, 16);
+    lab.start(&ALL);
+    lab.recover(&ALL);
+    let (mut lab, chain, proposer, copier) = stranded(lab, 12);
+    recover_from(&mut lab, chain, proposer, copier);
+    lab.set(proposer, "key", "new");
+    lab.split(&[&ALL]);
+    lab.start(&chain[..1]);
+    lab.wait(Span::secs(5));
+
+    // A backup asks the next node first.
+    let owner = (copier + ALL.len() - 1) % ALL.len();
+    let target = lab.target(owner);
+    lab.story().inject(target.clone(), Action::Operator("backup".into()));
+    lab.wait(Span::secs(20));
+    lab.story().inject(target, Action::Operator("restore".into()));
+    lab.until(|lab| lab.field(proposer, "blank") == "1");
+
+    let mut restored = Lab::new(0);
+    restored.put_disk(owner, &lab.disk(owner));
+    restored.start(&ALL);
+    restored.recover(&ALL);
+    assert_eq!(restored.get(owner, "key"), "new");
 }
