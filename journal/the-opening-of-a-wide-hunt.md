@@ -12,12 +12,12 @@ The build had nine planted bugs of the zoo and the tuning set, and reported ever
 
 | Hunt | Each | All | Failures | Against long lives |
 |---|--:|--:|--:|--:|
-| Two processes of 180 s | 177 | 177 | 64 | |
-| 48 of 5 s | 80, 105, 57 | 81 | 61 | 46% |
-| With the first rule only for an inherited corpus | 135, 88, 127 | 116 | 87 | 66% |
-| And with hardly any early random turns | 165, 124, 117 | 135 | 103 | 76% |
+| Two processes of 180 s | 177, 246 | 212 | 153 | |
+| 48 of 5 s | 80, 105, 57 | 81 | 61 | 38% |
+| With the first rule only for an inherited corpus | 135, 88, 127 | 116 | 87 | 55% |
+| And with hardly any early random turns | 165, 124, 117 | 135 | 103 | 64% |
 
-The counts leave each figure uncertain by 10 to 13%, so the second change's gain alone is within the noise.
+The counts leave each figure uncertain by 8 to 13%, so the second change's gain alone is within the noise.
 
 **Choice.** Both. The driver now tells a process how many plans the hunt has added since it began, and the random turns fade by that count or by its own runs, whichever is more.
 So a hunt on one core keeps its random opening. The table's last row used a switch instead. [The large runs](the-large-runs.md) measure the change as it is.
