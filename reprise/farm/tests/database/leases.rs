@@ -16,6 +16,7 @@ on_both_databases!(
     a_worker_that_wakes_after_its_lease_is_fenced_off,
     a_worker_cannot_report_on_a_lease_of_another,
     a_lease_whose_announcement_was_lost_is_announced_again,
+    a_lease_that_is_announced_again_has_a_whole_life_but_not_for_ever,
     leases_are_sized_by_measured_speed,
     a_repeated_submission_is_one_campaign,
     a_hunt_stops_at_its_budget_its_time_or_its_first_failure,
@@ -184,6 +185,18 @@ fn a_lease_whose_announcement_was_lost_is_announced_again(database: TestDatabase
     let worker = FakeWorker::new("deaf", never);
     let [first, second] = [(); 2].map(|()| farm.hear(&worker).assignments[0].lease);
     assert_eq!((first, farm.status(id).leases), (second, 1));
+}
+
+fn a_lease_that_is_announced_again_has_a_whole_life_but_not_for_ever(database: TestDatabase) {
+    let farm = Farm::on(database);
+    farm.submit("ann", "0..10");
+    let worker = FakeWorker::new("deaf", never);
+    let expired = [(); 3].map(|()| {
+        farm.hear(&worker);
+        farm.pass(LEASE_LIFE * 3 / 5);
+        farm.db.overview().unwrap().leases_expired
+    });
+    assert_eq!(expired, [0, 0, 1]);
 }
 
 fn leases_are_sized_by_measured_speed(database: TestDatabase) {

@@ -5,7 +5,7 @@ use super::task_specs::TaskSpecs;
 use crate::api::{FarmId, LeaseId};
 use crate::database::schedule::{Choice, Order};
 use crate::database::sql::{Json, Sql, values};
-use crate::database::state::{Lease, Work};
+use crate::database::state::{Lease, Work, millis};
 use crate::database::{Database, Error};
 
 impl Database {
@@ -37,7 +37,13 @@ impl Transaction<'_> {
         // The snapshot may have had a campaign that a failover or a restore has taken back.
         let progress = self.campaigns.get_mut(&campaign)?;
         match choice {
-            Choice::Again(lease) => self.leases.contains_key(&lease).then_some(lease),
+            Choice::Again(id) => {
+                // It is renewed only in its first life, or a deaf worker would keep it for ever.
+                let life = millis(self.settings.lease_life);
+                let lease = self.leases.get_mut(&id).filter(|it| self.now - it.granted < life)?;
+                lease.renewed = self.now;
+                Some(id)
+            }
             Choice::Seeds { target, cores, workers, leases_max, .. } => {
                 progress.settle(self.now);
                 if progress.available() == 0 || progress.leases >= leases_max {
