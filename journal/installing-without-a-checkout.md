@@ -1,0 +1,24 @@
+# Installing without a checkout
+
+**The problem.** Both ways of installing had been built, and neither had been tried as a new user would.
+
+Each trial ran as an ordinary user with an empty home, who could not read the folder in which the release was compiled. The repository's URL was that of a bare clone, with `file://`.
+Times are CPU seconds on a machine with a load of over 100.
+
+| Way | What was done | Result |
+|---|---|---|
+| Release archive, 40 MB, made in 2,020 s | With no Rust on the path: unpack, and hunt the README's Redis. | In 46 s, a server that does not start after a torn write. It shrank from 32 faults to 1, and was explained and replayed. |
+| `cargo install --git`, 1,230 s | `reprise init ids`, and a commit. A second user cloned that, ran `cargo test` (420 s), removed a sync, and hunted with the archive's driver. | A repeated ID, explained by one power cut and the rename that it lost |
+
+## What we stumbled on
+
+| Stumble | Change |
+|---|---|
+| The explanation of Redis's failed start quoted six harmless lines, and had no room for the last, which named the error. | With no line that looks like an error, the last one comes first. |
+| A release's `init` wrote no lock file, so the package got versions that nobody had tested. It also named a tutorial that was not there. | The archive has `Cargo.lock`, and `init` takes both from beside the program. |
+| The manual sends its reader to `examples/` and `deploy/`, which the archive lacked. | It has them. |
+| With `reprise` alone copied to another folder, `--system` asked for a checkout. | It first names `reprise-runtime`. |
+| `reprise hunt` beside `reprise.toml` asked for a cargo workspace. | It also names `--system`. |
+| `cargo test --locked` fails in a package that was committed before its first build. | None: the first build adds five entries to the lock file, and keeps every other version. |
+
+Not tried: `hunt --system` after `cargo install --git`, a real remote, and another C library.
