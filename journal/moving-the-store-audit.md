@@ -42,3 +42,10 @@ It is now `tests/acceptance/tests/suite/store/slow/rack`, which `scripts/test --
 - `relocate` is tried with another port in the suite, and no longer with another namespace.
 - `--scale` and the table by promise are gone. `STORE_SEED` replaces `--seed`.
 
+## The first run
+
+All 36 tests passed, two at a time, on a machine with a load of about 130. Five first failed in their own set-up, by two mistakes of the port: a semicolon in a rule of nftables, and table files that it did not recognise.
+The storms were run again after the second was mended, since they had damaged no table. The full load reached 29,752 operations a second there, so 60,000 is unchecked.
+
+They can fail. Of ten that were run on the program of 3b9bb35, nine did: stale reads at a frozen tail, a voided cursor, a copy sent seven times, a half-full disk, slow links, slow reads, a narrow node, and both planned stops.
+The node that is short of CPU passed there. The other 26 have not been seen to fail on a broken store, apart from the judge's 18 lies.

@@ -29,3 +29,21 @@ nextest's set-up scripts are experimental, and would compile the driver again wi
 - A farm stayed ready on a disk that its test had filled once, and recorded 3,000 more seeds, so room had come back. The likely source is SQLite's log. The test now keeps the disk full.
 - Four acceptance tests of building took over their 400 s for one compilation, at a load of 140. Those now have the fixtures' limit.
 - Plain `cargo nextest run` covers only the default members. The simulator's crates cannot be among them, since their feature would put `buggify!` into the real store.
+
+## The first tier, without root
+As an ordinary user with an empty home, all 1,305 tests passed. At a load of about 130, compiling took 2,400 s of CPU, the fixtures 2,565 s, and the tests 1,632 s.
+That is 51 s on 32 cores, but 14 minutes on two. **It has not been timed on an idle machine.**
+
+The longest test took 361 s there, and 243 s in CI, so two minutes were out of reach on any machine. It makes 400 runs that panic, and the driver read the whole build again after each.
+The null address that ends a stack is reported relative to where the build was loaded, so it differed in each process, and always missed the cache of source lines.
+With that alone mended, 200 such runs cost 10.6 s of CPU and not 75.9. Every hunt that meets a common crash gains as much.
+
+## CI's last hundred seconds
+In two logs of 1,065 and 1,089 s, the tests ended 88 and 87 s before the script did. Two steps ran on.
+
+| Step | Why it was late | Now |
+|---|---|---|
+| The database's check, 81 to 88 s | It began after the tests, to have the machine to itself. | It runs beside the compilers, at a higher priority. Its disks are in memory. At a load of 120 it passed in 96 s. |
+| Six of the store's zoo bugs, 293 to 355 s | It began after the acceptance tests, and compiles one bug after another. | It begins with them, at a lower priority. |
+
+We did not give the tests more threads, or run both groups at once: either would make time limits likelier to fail. The 22,300 s of CPU alone are 700 s on 32 cores.
