@@ -72,9 +72,9 @@ impl Backup {
         })
     }
 
-    /// Whether a chain has said what the copy must hold.
-    pub fn has_target(&self) -> bool {
-        self.target.is_some()
+    /// The lineage of the chain that has said what the copy must hold, once one has.
+    pub fn lineage(&self) -> Option<LineageId> {
+        self.target.map(|(lineage, _)| lineage)
     }
 
     /// Whether it needs no more events.

@@ -25,6 +25,9 @@ pub struct Losses {
     settled_at: Option<Span>,
     /// The end of what has been acknowledged since then.
     acknowledged: Position,
+    /// The same in each lineage, whatever may be lost, and that as the latest backup began.
+    acknowledged_in: BTreeMap<LineageId, Position>,
+    before_backup: BTreeMap<LineageId, Position>,
     /// When each backup began, and what had been acknowledged by then.
     backups: Vec<(Span, Position)>,
     /// The nodes that each recovery has shown, and how much of a backup's log it must keep.
@@ -81,6 +84,12 @@ impl Losses {
 
     pub fn acknowledged(&mut self, position: Position) {
         self.acknowledged = self.acknowledged.max(position);
+    }
+
+    /// Even if the lineage is given up later, a backup of it must hold the write.
+    pub fn acknowledged_in(&mut self, lineage: LineageId, position: Position) {
+        let end = self.acknowledged_in.entry(lineage).or_default();
+        *end = position.max(*end);
     }
 
     /// Whether a person would recover from these disks: not with no data, and after a restore only from
@@ -156,12 +165,14 @@ impl Losses {
         let broken = match *event {
             ToolEvent::BackupBegun => {
                 self.backups.push((world.now(), self.acknowledged));
+                self.before_backup = self.acknowledged_in.clone();
                 None
             }
             ToolEvent::BackupUnanswered => None,
-            ToolEvent::BackupMade(found) => {
+            ToolEvent::BackupMade(lineage, found) => {
                 let (_, owed) = *self.backups.last().expect("it has begun");
-                lacks("backup lacks an acknowledged write", found, owed)
+                let own = self.before_backup.get(&lineage).copied().unwrap_or_default();
+                lacks("backup lacks an acknowledged write", found, owed.max(own))
             }
             ToolEvent::Restored(found) => {
                 lacks("restore lacks an acknowledged write", found, self.owed_by_restore(world))

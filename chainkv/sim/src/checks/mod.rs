@@ -281,12 +281,14 @@ impl Checks {
             if record.details(op).client >= RESTING_CLIENTS {
                 self.efficiency.answered(world, record, op);
             }
+            let position = record.details(op).hint.and_then(Hint::position).unwrap_or_default();
+            let lineage = self.chains.lineage_of(position.epoch);
+            self.chains.losses.acknowledged_in(lineage, position);
             if self.chains.losses.may_lose(record.details(op).called.at) {
                 self.availability.note_progress(world.now());
                 return Ok(());
             }
-            let position = record.details(op).hint.and_then(Hint::position);
-            self.chains.losses.acknowledged(position.unwrap_or_default());
+            self.chains.losses.acknowledged(position);
             self.durability.acknowledged(&Context { world, record, chains: &self.chains }, op)?;
             self.has_served = true;
             self.availability.acknowledged(view!(self, world, record), op);

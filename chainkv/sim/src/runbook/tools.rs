@@ -1,6 +1,6 @@
 //! `chainkv backup`, `chainkv restore` and an untidy person, as processes of the simulator.
 
-use chainkv_core::{Backup, BackupError, Config, Position};
+use chainkv_core::{Backup, BackupError, Config, LineageId, Position};
 use reprise::{Disk, DiskError, Errand, Event, Finished, Host, Instant, Node, Span, Tool};
 
 /// The default of `backup --wait`.
@@ -15,7 +15,7 @@ pub enum ToolEvent {
     /// No chain has answered it within [`ANSWER_WAIT_MAX`].
     BackupUnanswered,
     /// The copy's log ends here.
-    BackupMade(Position),
+    BackupMade(LineageId, Position),
     Restored(Position),
     /// `restore` found the directory in use.
     NotEmpty,
@@ -77,12 +77,14 @@ impl Node for BackupTool {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
         if let Some(backup) = &mut self.backup {
             backup.handle(host, event);
-            if !backup.has_target() && self.due.take_if(|due| host.now() >= *due).is_some() {
+            if backup.lineage().is_none() && self.due.take_if(|due| host.now() >= *due).is_some() {
                 host.emit(&ToolEvent::BackupUnanswered);
             }
         }
         if let Some(backup) = self.backup.take_if(|it| it.is_over()) {
-            self.has_succeeded = exit(host, backup.finish().map(ToolEvent::BackupMade));
+            let lineage = backup.lineage().unwrap_or_default();
+            let made = backup.finish().map(|end| ToolEvent::BackupMade(lineage, end));
+            self.has_succeeded = exit(host, made);
         }
     }
 }
