@@ -6,12 +6,15 @@ use reprise_driver::triage::FindingId;
 use reprise_farm::api::{Commit, FarmId, Source, Submission, Task};
 use reprise_farm::database::Settings;
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
+use reprise_plan::Seed;
 use std::time::Duration;
 
 on_both_databases!(
     every_hunt_rechecks_every_open_finding,
     a_hunt_passes_with_over_a_thousand_open_findings_once_it_has_run_them_all,
     a_hunt_waits_for_its_postponed_rechecks_and_one_of_them_can_fail_it,
+    a_postponed_recheck_is_made_although_its_finding_has_been_renamed,
+    a_hunt_does_not_pass_if_the_finding_of_a_postponed_recheck_is_missing,
     the_findings_of_another_branch_are_all_rechecked,
     an_operator_may_leave_out_the_old_findings_of_other_branches,
     the_findings_of_a_branch_leave_room_for_those_of_one_that_was_squashed_into_it,
@@ -174,4 +177,47 @@ fn a_hunt_waits_for_its_postponed_rechecks_and_one_of_them_can_fail_it(database:
     assert!(status.findings > 0 && !status.passed);
     assert_eq!(rechecks(&farm, id, |it| !it.remaining.is_empty()), OPEN - 64);
     assert!(!farm.finish(cancelled, &mut workers).passed);
+}
+
+/// A running campaign lists a failure under a new name, until its recheck recognises the finding.
+fn a_postponed_recheck_is_made_although_its_finding_has_been_renamed(database: TestDatabase) {
+    const STILL_FAILS: Seed = Seed(200);
+    let (mut farm, _) = with_open_findings(database);
+    let running = hunt(&farm, "edited", |it| it.goal.seeds = "200..270".parse().unwrap());
+    let mut workers = fake_workers(128, |seed| Some(format!("symptom {}", seed.0 % 100)));
+    let is_rechecking = |it: &FakeWorker| matches!(it.task(), Some(Task::Recheck(_)));
+    for _ in 0..10 {
+        workers.iter_mut().filter(|it| !is_rechecking(it)).for_each(|it| it.work(u64::MAX));
+        farm.talk_to_all(&mut workers);
+        farm.db.queue_rechecks().unwrap();
+    }
+    assert_eq!(workers.iter().filter(|it| is_rechecking(it)).count(), OPEN);
+    let name = |farm: &mut Farm| {
+        farm.grouper.step().unwrap();
+        let findings = farm.db.export(running).unwrap().findings;
+        findings.into_iter().find(|it| it.1 == [STILL_FAILS]).unwrap().0.id
+    };
+    let (first_name, id) = (name(&mut farm), hunt(&farm, "new", |_| {}));
+    assert!(farm.db.export(id).unwrap().rechecks.iter().any(|it| it.id == first_name));
+
+    workers.iter_mut().for_each(|it| it.work(u64::MAX));
+    farm.talk_to_all(&mut workers);
+    assert_ne!(name(&mut farm), first_name);
+    farm.db.cancel(&user("ann"), running).unwrap();
+    workers.iter_mut().for_each(|worker| {
+        farm.talk(worker);
+        worker.symptom = |seed| (seed == STILL_FAILS).then(|| "symptom 0".into());
+    });
+    let status = farm.finish(id, &mut workers);
+    assert_eq!((status.passed, status.findings), (false, 1));
+    assert_eq!(rechecks(&farm, id, |it| it.error.is_none()), 2 * OPEN);
+}
+
+/// A long list of findings is written a page at a time, so one that moves is missing for a moment.
+fn a_hunt_does_not_pass_if_the_finding_of_a_postponed_recheck_is_missing(database: TestDatabase) {
+    let (mut farm, mut workers) = with_open_findings(database);
+    let id = hunt(&farm, "edited", |_| {});
+    farm.database.execute("DELETE FROM findings WHERE id = (SELECT min(finding) FROM rechecks)");
+    assert!(!farm.finish(id, &mut workers).passed);
+    assert_eq!(rechecks(&farm, id, |it| it.error.is_some()), 1);
 }

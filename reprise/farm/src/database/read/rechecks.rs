@@ -142,15 +142,36 @@ pub(crate) fn later_recheck(
     (progress, catalog): (&Progress, &Catalog),
     (finding, seen_in): (FindingId, FarmId),
 ) -> Result<Option<DueRecheck>, Error> {
+    let Some(name) = present_name(sql, &finding, seen_in)? else {
+        let task = Err("the campaign that had it is being regrouped; hunt again");
+        return Ok(Some(DueRecheck { seen_in, finding, task }));
+    };
     let query = "SELECT id, campaign FROM findings WHERE id = $1 AND campaign <= $2 AND (
                      SELECT owner = $3 OR (branch = $4 AND branch <> '') FROM campaigns
                      WHERE campaigns.id = campaign)
                  ORDER BY campaign DESC LIMIT $5";
     let branch = progress.source.as_ref().filter(|it| it.is_standing).map_or("", |it| &it.branch);
-    let values = values![&*finding.0, seen_in, &*progress.owner, branch, OCCURRENCES_MAX];
+    let values = values![&*name, seen_in, &*progress.owner, branch, OCCURRENCES_MAX];
     let occurrences = sql.rows(query, values)?;
     let Some(own) = of_system(sql, catalog, &occurrences)?.pop() else { return Ok(None) };
-    Ok(task_for_workers(sql, &own)?.map(|task| DueRecheck { seen_in, finding, task }))
+    let Some(mut task) = task_for_workers(sql, &own)? else { return Ok(None) };
+    // The campaign may have another recheck under the present name, with only the earlier failures.
+    if let Ok(task) = &mut task {
+        task.finding.id = finding.clone();
+    }
+    Ok(Some(DueRecheck { seen_in, finding, task }))
+}
+
+/// A campaign renames a finding once it recognises it, and keeps the first name among its aliases.
+fn present_name(sql: &mut Sql, id: &FindingId, campaign: FarmId) -> Result<Option<String>, Error> {
+    let query = "SELECT id FROM findings WHERE campaign = $1 AND id = $2";
+    if let Some(name) = sql.maybe(query, values![campaign, &*id.0])? {
+        return Ok(Some(name));
+    }
+    // A finding may be large, or nested too deeply to be read. Its aliases come first.
+    let query =
+        "SELECT id FROM findings WHERE campaign = $1 AND substr(finding, 1, 4096) LIKE $2 LIMIT 1";
+    sql.maybe(query, values![campaign, &*format!(r#"%"aliases":[%"{id}"%],"label":%"#)])
 }
 
 /// Those of this system: the open before the closed, and then the longest without a recheck first.
