@@ -171,3 +171,66 @@ Every other undeclared finding of these hunts was replayed on the clean build, 3
 | availability: service stops for too long after a failure, with throttle everywhere | stop-closes-a-long-pipeline | 9143736806486351393; `request_timeout_ms` 7061 |
 
 A fourth, "unsupported: history too hard", passes there.
+
+## 4. The held-out bugs, and a checked seed
+
+The new version is a6fa9295, the frozen commit.
+
+### The cost of a find
+
+The 14 bugs of `zoo/benchmark/held-out/bugs.txt`, with default builds. Each trial was `cargo xtask search-cost run --only BUG --trials 1 --cap 400 --properties linearizability,liveness --with-crashes`: one core, fresh seeds and an empty corpus.
+There were four for each bug and version, in one queue in which old and new alternated, 30 at a time. A miss scores 800.
+
+| Geometric means, in core-seconds | Bugs | aa1cdfea | a6fa9295 | Gain | Median trial: old, new | Found: old, new |
+|---|--:|--:|--:|--:|--:|--:|
+| **All** | 14 | 130.4 | 35.3 | 3.7 | 109, 35 | 35, 42 of 56 |
+| Without disk error, which gained most | 13 | 140.4 | 42.6 | 3.3 | 128, 44 | 31, 38 of 52 |
+| Without stale message, the largest kind | 10 | 130.4 | 42.1 | 3.1 | 109, 44 | 25, 29 of 40 |
+| Without the two bugs that had errors | 12 | 110.3 | 27.2 | 4.0 | 87, 26 | 33, 39 of 48 |
+| chainkv alone | 9 | 260.9 | 75.1 | 3.5 | 800, 95 | 15, 22 of 36 |
+| Disk error | 1 | 50.2 | 3.1 | 16.2 | 52, 3 | 4, 4 of 4 |
+| Quorum rule | 2 | 153.8 | 41.7 | 3.7 | 454, 70 | 4, 6 of 8 |
+| Recovery | 1 | 160.7 | 79.0 | 2.0 | 128, 62 | 3, 4 of 4 |
+| Repeated request | 2 | 69.4 | 41.5 | 1.7 | 41, 37 | 6, 7 of 8 |
+| Request order | 1 | 800.0 | 800.0 | 1.0 | 800, 800 | 0, 0 of 4 |
+| Stale message | 4 | 130.6 | 22.8 | 5.7 | 113, 9 | 10, 13 of 16 |
+| State transfer | 1 | 17.4 | 2.4 | 7.3 | 26, 2 | 4, 4 of 4 |
+| Stuck state | 1 | 138.3 | 15.6 | 8.8 | 151, 15 | 4, 4 of 4 |
+| Unbounded wait | 1 | 800.0 | 800.0 | 1.0 | 800, 800 | 0, 0 of 4 |
+
+| Each trial (m is a miss) | aa1cdfea | a6fa9295 |
+|---|--:|--:|
+| `any-answer-frees-the-lane` | m, E, m, m | E, E, E, E |
+| `boot-drops-the-spare-lane` | 74.2, E, 13.7, E | 16.7, 9.8, 11.7, U |
+| `boot-forgets-blank` | 115.9, 139.4, m, 51.6 | 56.0, 61.4, 63.4, 178.9 |
+| `confirming-makes-a-voter` | m, m, m, m | m, m, 13.0, 127.0 |
+| `earlier-round-answer-counts` | m, m, m, m | m, 313.9, m, m |
+| `probation-doubles-without-end` | m, m, m, m | m, m, m, m |
+| `registered-ignores-boot` | 40.8, m, m, 11.1 | 3.8, 3.9, 0.8, 3.2 |
+| `rest-lasts-until-a-chain` | 241.1, 79.3, 212.2, 90.1 | 19.1, 49.7, 6.1, 10.3 |
+| `trimmed-quorum-not-recounted` | 6.6, 28.2, 38.1, 107.8 | 7.3, 3.7, 127.4, 2.5 |
+| `omnipaxos/candidate-repeats-forwarded-requests` | 16.8, 39.9, 42.1, 29.3 | 58.7, 71.3, 36.6, 37.3 |
+| `omnipaxos/earlier-process-mail-accepted` | 49.6, 14.0, 48.5, 22.1 | 2.9, 59.6, 5.7, 83.2 |
+| `raft/early-reads-ride-first-commit` | 142.6, 43.3, 83.6, 156.5 | 6.5, 4.1, 33.0, 12.2 |
+| `raft/full-disk-skips-hard-state` | 109.8, 21.7, 54.2, 49.2 | 0.7, 12.1, 3.2, 3.4 |
+| `raft/snapshot-pieces-mixed` | 27.3, 4.0, 25.1, 33.8 | 0.9, 3.4, 8.0, 1.3 |
+
+**Both goals are missed:** ten times cheaper, and 95% of trials. No kind became dearer.
+E is a trial that `search-cost` ended with an error, and U one that ended at an `unsupported` run after 47.3 core-seconds, which `search-cost` took for a find. Both are scored as misses here.
+A hunt's `cpu_seconds` leaves out some work, chiefly the replay of declared bugs. For chainkv the whole trial took a median of 0.5 core-seconds more in the old version, and 4.8 in the new.
+
+### A checked seed
+
+`reprise hunt --build B --seeds A..A+1700 --jobs 30 --no-shrink`, with default builds, a new state and other fresh seeds each time.
+
+| Version | First seed | CPU s for a seed | Slowest run, and its seed | Failed | Waits for the host's CPUs, s |
+|---|--:|--:|--:|--:|--:|
+| aa1cdfea | 17994399710000 | 1.75 | 3.70 s, 17994399710460 | 0 | 228 |
+| a6fa9295 | 17994400860000 | 1.59 | 4.85 s, 17994400860867 | 1 | 238 |
+| aa1cdfea | 17994401910000 | 1.79 | 5.16 s, 17994401910895 | 0 | 155 |
+| a6fa9295 | 17994403030000 | 1.58 | 3.91 s, 17994403030999 | 0 | 86 |
+| aa1cdfea | 17994404020000 | 1.79 | 3.13 s, 17994404020303 | 0 | 70 |
+| a6fa9295 | 17994405100000 | 1.67 | 6.29 s, 17994405101252 | 0 | 76 |
+
+**A seed costs 0.89 of what it did (goal 0.4), and the slowest run of 5,100 seeds took 6.3 s (goal 1).** This host was somewhat contended, and slower than earlier ones, where aa1cdfea took 1.3 to 1.7 s.
+One seed of the clean store failed, and it is not declared: 17994400861082, "availability: writes stop though a quorum is well".
