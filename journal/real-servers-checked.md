@@ -17,10 +17,24 @@ The failover's clients read only at the end. A primary that restarts shows commi
 
 A program that waits 8 s before it serves failed 302 of 969 short runs, and with no wait 373.
 
+### Again, with default hunts
+
+One hunt each, on an overloaded machine. A run is a checked seed or a short run.
+
+| Promise | As it should be | With a planted mistake |
+|---|---|---|
+| PostgreSQL is serializable | 217 runs pass | Write skew in 3 runs, and a lost update in 2. Each shrinks to two transactions, in about 50 core-seconds |
+| Its failover loses no row | SYNC2 | Asynchronous: `lost item` in 3 runs |
+| MariaDB is serializable | 123 runs pass | No sync: `incompatible order` in 3 runs |
+| etcd's watches | 98 runs pass | `lost item` in 2 runs |
+| beanstalkd | One of 595 runs loses jobs: see below | `lost item` in 3 runs |
+
+The program that waits 8 s failed 628 of 1,955 short runs, and with no wait 743 of 1,971. That is 15% fewer.
+
 ## Fourteen systems with no workaround
 
 The descriptions are in `examples/servers`. Each passed its run without faults at its first build. Seeds 0 to 49 had 5 s of faults and 6 s of calm, and each ran twice. No checked seed was a mismatch or `unsupported`.
-Most ran before compiled code [was copied](linked-copies.md), and all on an overloaded machine. No system was hunted for a core-hour.
+Most ran before compiled code [was copied](linked-copies.md), and all on an overloaded machine.
 
 | System | Seeds checked | Failed | Core-seconds |
 |---|--:|--:|--:|
@@ -39,13 +53,33 @@ Most ran before compiled code [was copied](linked-copies.md), and all on an over
 | ZooKeeper, three nodes | **17**, then stopped | 10 | Not taken |
 | RabbitMQ, three nodes | **0**, then stopped | | Over 80 for each of three runs |
 
-None of these findings was reproduced outside the simulator, so none is claimed as a defect. The verdicts are model-labelled.
+### Default hunts, and what they found
 
-| Finding | What is known | Verdict |
-|---|---|---|
-| MariaDB refuses a corrupted page after power losses | The plan that first showed it now passes, since luck has shifted. With 60 other values of `luck` it fails 9 times, with whole sectors and no garbage. | Probably real |
-| MariaDB hangs at its start | Its plan passes too, with a lengthened calm. So do 60 other values of `luck`. | Not seen again; cause unknown |
-| ZooKeeper's `failed_start` | A node refuses to start with `No snapshot found, but there are log entries`. That fits a power loss which takes a snapshot that was never synced, and keeps the log that was. | Probably real |
-| MinIO's `stale read`, in 23 seeds | In the one that was read, an object is read and then is gone. | Not sorted |
-| MinIO's `no calls`, in 2 | For four minutes, each node waits for the others to format the drives. | Not sorted |
-| Valkey Sentinel's `stale read`, in a short run | It was not examined. A failover may lose writes. | Probably allowed |
+The goal was a core-hour for each system. MariaDB, PostgreSQL, etcd, MongoDB and Valkey Sentinel had up to ten core-minutes, and Node, Python, SQLite, io_uring and the farm five.
+MinIO, ZooKeeper and RabbitMQ had only their seeds. No run was a mismatch or `unsupported`, and no finding was traced to the simulator. The verdicts are model-labelled.
+
+The scripts in [`real-servers`](real-servers) use no simulator. They cut the power by copying a real file system's device after a kill.
+
+| Finding | Cause | Verdict | Outside the simulator |
+|---|---|---|---|
+| MinIO loses a confirmed PUT | It syncs no directory after a rename. | Real | `minio.py`, on ext4, XFS and btrfs |
+| MinIO denies an object, after crashes alone or just after its first start | Undoing a refused PUT deletes another node's part of the earlier object. | Real | `minio_undo.py` |
+| The same, through a node that has just restarted | It reaches two drives, they lack a quorum, and it answers 404. | Probably real | Not tried |
+| MinIO waits for ever to format its drives | Power losses on all nodes, seconds after the first start. Neither seed shows it with `names_keep_order`. | POSIX allows it | Not reproduced on ext4 or btrfs |
+| ZooKeeper: `No snapshot found` | A follower never syncs its first snapshot. | Real | `zookeeper.py`, on ext4 and XFS |
+| beanstalkd loses confirmed jobs | It removes a log before it syncs the jobs that it moved. | Real | `beanstalkd.py`, on ext4 and XFS |
+| MariaDB: `Found 1 prepared transactions` | A shutdown marks the binary log as closed before InnoDB has written its commits. One kill then does it. | Real | `mariadb.py shutdown` |
+| MariaDB refuses a corrupted page, under 2 of 16 lucks of the old plan | Pages are written while a sync is under way, and a checkpoint follows with no further sync. It shrinks to two power losses. | Probably real | Not reproduced: `mariadb.py checkpoint` never saw that order in 40 rounds |
+| MariaDB hangs at its start | Its plan passes under 60 other lucks, and 857 runs of a hunt did not show it. | Unknown | |
+| PostgreSQL: `lock file is empty` | A fault during its start. Its own hint says so. Two examples now remove the file. | Allowed | |
+| PostgreSQL's standby never reconnects | The primary loses power while it connects, and it has no timeout. The examples now set keepalives. | Our description's mistake | |
+| SQLite's `stale read` | After a kill it shows a commit that was never synced or confirmed, and a power loss undoes that. | Allowed | |
+| Valkey Sentinel's `stale read` | A partition of two sentinels, long enough for a failover. Its replication is asynchronous. | Allowed | |
+
+For SQLite and Valkey one plan each was shrunk and read.
+
+**A wrong guess.** Once MinIO's lost PUT had been reproduced, all 19 stale reads seemed explained. But six of those seeds cut the power of at most one node. Their traces showed the
+other two causes, in four seeds and in two. The other 13 cut the power of two nodes or more, and were not read one by one. One finding may stand for several bugs until it has been shrunk.
+
+**Is the disk too harsh?** It may lose a rename although a later file was synced. `names.py` shows that ext4 and XFS keep such a rename, and that btrfs loses it.
+So the default stays, and `names_keep_order = 1` gives the kinder disk. With it, 8 of 15 of MinIO's failing seeds still fail.
