@@ -24,7 +24,7 @@ One hunt each, on an overloaded machine. A run is a checked seed or a short run.
 | Promise | As it should be | With a planted mistake |
 |---|---|---|
 | PostgreSQL is serializable | 217 runs pass | Write skew in 3 runs, and a lost update in 2. Each shrinks to two transactions, in about 50 core-seconds |
-| Its failover loses no row | SYNC2 | Asynchronous: `lost item` in 3 runs |
+| Its failover loses no row | 171 runs pass, once the standby has keepalives | Asynchronous: `lost item` in 3 runs |
 | MariaDB is serializable | 123 runs pass | No sync: `incompatible order` in 3 runs |
 | etcd's watches | 98 runs pass | `lost item` in 2 runs |
 | beanstalkd | One of 595 runs loses jobs: see below | `lost item` in 3 runs |
@@ -56,7 +56,15 @@ Most ran before compiled code [was copied](linked-copies.md), and all on an over
 ### Default hunts, and what they found
 
 The goal was a core-hour for each system. MariaDB, PostgreSQL, etcd, MongoDB and Valkey Sentinel had up to ten core-minutes, and Node, Python, SQLite, io_uring and the farm five.
-MinIO, ZooKeeper and RabbitMQ had only their seeds. No run was a mismatch or `unsupported`, and no finding was traced to the simulator. The verdicts are model-labelled.
+MinIO, ZooKeeper and RabbitMQ had only their seeds. No run was a mismatch or `unsupported`. The verdicts are model-labelled.
+
+| Short seeds, again | Checked | Failed | Core-seconds for each |
+|---|--:|--:|--:|
+| MinIO | 50 | 21 | 27 |
+| ZooKeeper | **44**, then stopped | 31, all with one symptom | About 100 |
+| RabbitMQ | **5**, then stopped | 1 | 210 or more |
+
+Cost stopped the last two, and no missing call. Their own code is two thirds and a half of it. A first seed is three runs, and one of RabbitMQ takes 70 s.
 
 The scripts in [`real-servers`](real-servers) use no simulator. They cut the power by copying a real file system's device after a kill.
 
@@ -65,12 +73,13 @@ The scripts in [`real-servers`](real-servers) use no simulator. They cut the pow
 | MinIO loses a confirmed PUT | It syncs no directory after a rename. | Real | `minio.py`, on ext4, XFS and btrfs |
 | MinIO denies an object, after crashes alone or just after its first start | Undoing a refused PUT deletes another node's part of the earlier object. | Real | `minio_undo.py` |
 | The same, through a node that has just restarted | It reaches two drives, they lack a quorum, and it answers 404. | Probably real | Not tried |
-| MinIO waits for ever to format its drives | Power losses on all nodes, seconds after the first start. Neither seed shows it with `names_keep_order`. | POSIX allows it | Not reproduced on ext4 or btrfs |
+| MinIO waits for ever to format its drives | Power losses on all nodes, seconds after the first start. Neither seed shows it with `names_keep_order`, on a later build. | POSIX allows it | Not reproduced on ext4 or btrfs |
 | ZooKeeper: `No snapshot found` | A follower never syncs its first snapshot. | Real | `zookeeper.py`, on ext4 and XFS |
 | beanstalkd loses confirmed jobs | It removes a log before it syncs the jobs that it moved. | Real | `beanstalkd.py`, on ext4 and XFS |
 | MariaDB: `Found 1 prepared transactions` | A shutdown marks the binary log as closed before InnoDB has written its commits. One kill then does it. | Real | `mariadb.py shutdown` |
 | MariaDB refuses a corrupted page, under 2 of 16 lucks of the old plan | Pages are written while a sync is under way, and a checkpoint follows with no further sync. It shrinks to two power losses. | Probably real | Not reproduced: `mariadb.py checkpoint` never saw that order in 40 rounds |
 | MariaDB hangs at its start | Its plan passes under 60 other lucks, and 857 runs of a hunt did not show it. | Unknown | |
+| RabbitMQ: `allocated more than 1024 MiB` | The simulator's own heap fills, in a run of 32 s with two restarts. What holds it was not traced. | **Our mistake, not mended** | |
 | PostgreSQL: `lock file is empty` | A fault during its start. Its own hint says so. Two examples now remove the file. | Allowed | |
 | PostgreSQL's standby never reconnects | The primary loses power while it connects, and it has no timeout. The examples now set keepalives. | Our description's mistake | |
 | SQLite's `stale read` | After a kill it shows a commit that was never synced or confirmed, and a power loss undoes that. | Allowed | |

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 
 /// The others take minutes of CPU each.
 const CHEAP: [&str; 6] = ["chainkv", "compose", "etcd", "grpc", "redis", "rocksdb"];
-const EXAMPLES: [&str; 12] = [
+const EXAMPLES: [&str; 13] = [
     "beanstalkd",
     "chainkv",
     "compose",
@@ -21,6 +21,7 @@ const EXAMPLES: [&str; 12] = [
     "mariadb",
     "postgresql",
     "postgresql/failover",
+    "postgresql/transactions",
     "redis",
     "rocksdb",
     "zookeeper",
