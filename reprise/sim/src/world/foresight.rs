@@ -121,7 +121,7 @@ impl World<'_> {
     }
 
     /// Returns whether a job that is due must wait for a kill. The faults that it would have set
-    /// off still fire on time.
+    /// off still fire on time, or at once if holding an earlier job has made this one later than that.
     pub fn hold_back(&mut self, node: NodeId, job: u32) -> bool {
         let is_first = |it: &&mut ForeseenKill| {
             it.basis == Basis::Guess && it.node == node && it.jobs[0].id == job
@@ -135,7 +135,7 @@ impl World<'_> {
         let Some(set_off) = held.map(|held| held.set_off.clone()) else { return false };
         for TriggeredFault { fault, fires_at, .. } in set_off {
             self.disarm(fault, node);
-            self.schedule(fires_at, Due::Fire { fault });
+            self.schedule(fires_at.max(self.now), Due::Fire { fault });
         }
         true
     }
