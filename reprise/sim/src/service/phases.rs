@@ -37,6 +37,8 @@ pub(super) struct Episode {
     pub faults: Vec<usize>,
     /// The nodes at which the links end that they affect.
     pub receivers: NodeSet,
+    /// The few nodes that were parted from others which lost their clients too.
+    cut_off: NodeSet,
     /// Each set of few enough nodes without which no fault would be left.
     culprits: Vec<NodeSet>,
     /// The same for only those faults that either of two ends would explain.
@@ -80,7 +82,7 @@ impl Episode {
         let can_spare =
             |ends: &NodeSet| self.culprits.iter().any(|&it| ends.without(it).len() == 0);
         let sets = least(&self.culprits).chain(least(&self.link_culprits).filter(can_spare));
-        sets.flat_map(|nodes| nodes.iter()).collect()
+        sets.chain([self.cut_off]).flat_map(|nodes| nodes.iter()).collect()
     }
 
     fn add(&mut self, fault: &Struck, sides: &[NodeSet], nodes_max: u32) {
@@ -95,6 +97,14 @@ impl Episode {
 }
 
 impl Struck {
+    /// Its nodes, and its far side. A node has no link to itself, so a lone one is not at both ends.
+    fn ends(&self) -> [NodeSet; 2] {
+        let end = |own: NodeSet, other: NodeSet| {
+            if other.len() == 1 && own != other { own.without(other) } else { own }
+        };
+        [end(self.nodes, self.far_side), end(self.far_side, self.nodes)]
+    }
+
     /// The time in which it may have held something up, if it did.
     fn disturbs(&self, action: &Action) -> Option<Window> {
         let Window { from, until } = self.during;
@@ -115,16 +125,19 @@ pub(super) fn phases(plan: &Plan, struck: &[Struck], service: &Service) -> Vec<P
     for fault in struck {
         let action = &plan.faults[fault.index].action;
         let Some(during) = fault.disturbs(action) else { continue };
-        let mut sides = vec![fault.nodes, fault.far_side];
+        let is_few = |side: &NodeSet| (1..=nodes_max).contains(&side.len());
+        let mut sides = fault.ends().to_vec();
+        let mut cut_off = NodeSet::default();
         if let Action::Partition { clients: true, .. } = action {
-            // Doing without the far side would not give the target its clients back.
-            sides.pop();
+            // Doing without the far side would not give the target its clients back, but no system can know.
+            cut_off = sides.pop().filter(is_few).unwrap_or_default();
+            sides[0] = fault.nodes;
         }
-        sides.retain(|side| (1..=nodes_max).contains(&side.len()));
+        sides.retain(is_few);
         match ((service.tolerance)(action), sides.is_empty()) {
             (Tolerance::Harmless, _) => {}
             (Tolerance::Failure | Tolerance::Shortage, false) => {
-                failures.push((Struck { during, ..*fault }, sides))
+                failures.push((Struck { during, ..*fault }, sides, cut_off))
             }
             (Tolerance::Shortage, true) => {
                 // One that follows another of its kind at once only makes that longer.
@@ -141,22 +154,26 @@ pub(super) fn phases(plan: &Plan, struck: &[Struck], service: &Service) -> Vec<P
 
     // A fault that comes back within a moment has left the system no time to take its node back.
     let goes_on = |nth: usize| {
-        let Some([(last, _), (next, _)]) = failures.get(nth.max(1) - 1..=nth) else { return false };
+        let Some([(last, ..), (next, ..)]) = failures.get(nth.max(1) - 1..=nth) else {
+            return false;
+        };
         let what = |it: &Struck| (it.nodes, it.far_side, &plan.faults[it.index].action);
         what(last) == what(next) && next.during.from < last.during.until + service.limits.slow_by
     };
 
     let (mut phases, mut latest, mut from) = (Vec::new(), None::<Episode>, Span::ZERO);
-    for (nth, (fault, sides)) in failures.iter().enumerate() {
+    for (nth, (fault, sides, cut_off)) in failures.iter().enumerate() {
         latest.take_if(|episode| episode.during.until + recovery <= fault.during.from);
         let episode = latest.get_or_insert_with(|| Episode {
             during: fault.during,
             faults: Vec::new(),
             receivers: NodeSet::default(),
+            cut_off: NodeSet::default(),
             culprits: vec![NodeSet::default()],
             link_culprits: vec![NodeSet::default()],
         });
         episode.add(fault, sides, nodes_max);
+        episode.cut_off = episode.cut_off.iter().chain(cut_off.iter()).collect();
         if !goes_on(nth) {
             from = fault.during.from;
         }
