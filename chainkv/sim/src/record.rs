@@ -33,8 +33,11 @@ pub struct Record {
     /// Where and when each request was first executed. Two lineages may each give a request the same ID.
     firsts: Vec<(RequestKey, Position, Span)>,
     /// Once an operator has accepted a loss, a request may be executed in several lineages. This then has
-    /// the first execution in each: its position, its time, and how many commands it covered.
-    executions: Option<BTreeMap<(RequestKey, LineageId), Execution>>,
+    /// the first execution in each: its position, its time, and how many commands it covered. Until then it
+    /// has only those of nodes that are not in the `latest_lineage`, in case a loss is accepted later.
+    executions: BTreeMap<(RequestKey, LineageId), Execution>,
+    latest_lineage: LineageId,
+    may_branch: bool,
     /// How many of the workload's operations have not ended.
     pub in_flight: u32,
     /// How many of them were called, and how many refused.
@@ -125,7 +128,9 @@ impl Record {
             requests: FxHashMap::default(),
             effects: Vec::with_capacity(USUAL_OPERATIONS),
             firsts: Vec::with_capacity(USUAL_ENTRIES),
-            executions: None,
+            executions: BTreeMap::new(),
+            latest_lineage: LineageId::default(),
+            may_branch: false,
             in_flight: 0,
             called: 0,
             refused: 0,
@@ -149,6 +154,12 @@ impl Record {
     pub fn logged(&self, op: OpId) -> Command {
         let command = *self.history.input(op);
         if self.details(op).is_transaction { command.parts()[0] } else { command }
+    }
+
+    /// Whether it is a write, or a read that was logged behind one.
+    pub fn goes_through_log(&self, op: OpId) -> bool {
+        !self.history.input(op).is_read()
+            || self.details(op).hint.and_then(Hint::position).is_some()
     }
 
     /// The commands sent on a connection.
@@ -209,9 +220,9 @@ impl Record {
                 ops.extend(placed);
             }
             CheckEvent::Applied { request, index, executed, epoch, lineage, .. } => {
-                if let Some(executions) = &mut self.executions {
+                if self.may_branch || lineage != self.latest_lineage {
                     let execution = (Position { epoch, index }, now, executed);
-                    executions.entry((request_key(request), lineage)).or_insert(execution);
+                    self.executions.entry((request_key(request), lineage)).or_insert(execution);
                 }
                 let (sent_at, ops) = self.requests.remove(&request_key(request))?;
                 self.firsts.push((request_key(request), Position { epoch, index }, now));
@@ -221,6 +232,7 @@ impl Record {
                 }
                 return Some(sent_at);
             }
+            CheckEvent::LineageBegun(ref lineage) => self.latest_lineage = lineage.id,
             CheckEvent::ReadAnswered { conn, first_command, count, index, leased, lineage } => {
                 for nth in (first_command as usize..self.commands(conn).len()).take(count as usize)
                 {
@@ -249,11 +261,11 @@ impl Record {
 
     /// An operator has accepted a loss.
     pub fn allow_branches(&mut self) {
-        self.executions.get_or_insert_default();
+        self.may_branch = true;
     }
 
     pub fn may_branch(&self) -> bool {
-        self.executions.is_some()
+        self.may_branch
     }
 
     /// By operation, where it took effect.
@@ -271,12 +283,11 @@ impl Record {
         };
         for &(first, request) in &self.effects {
             effects[first.op.0 as usize].push(first);
-            let (Some(request), Some(executions), Hint::Written { offset, .. }) =
-                (request, &self.executions, first.hint)
-            else {
+            let (Some(request), Hint::Written { offset, .. }) = (request, first.hint) else {
                 continue;
             };
-            let all = executions.range((request, LineageId(0))..=(request, LineageId(u64::MAX)));
+            let all =
+                self.executions.range((request, LineageId(0))..=(request, LineageId(u64::MAX)));
             for (&(_, lineage), &(position, at, executed)) in all {
                 let is_own = origin(request, position, at) == first.hint.position();
                 if is_own && lineage != first.lineage && offset < executed && at >= first.at {

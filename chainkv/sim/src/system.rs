@@ -301,6 +301,8 @@ impl System for ChainKv {
             Observation::Down { node, crashed } => {
                 if crashed {
                     self.stats.crashed(&self.record);
+                } else {
+                    self.checks.exited(world.now());
                 }
                 self.workload.operator.waits.heard(node, None);
                 self.checks.down(world, &self.record, node)

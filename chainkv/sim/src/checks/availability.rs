@@ -7,7 +7,7 @@
 
 use super::excuses::{Nodes, steadily_untouched, steady_slowness};
 use super::{Chains, View};
-use chainkv_core::{Epoch, Member, NODES, Settings};
+use chainkv_core::{Epoch, LineageId, Member, Message, NODES, Settings};
 use reprise::linearizability::OpId;
 use reprise::plan::Violation;
 use reprise::{NodeId, Span};
@@ -37,6 +37,8 @@ pub struct Availability {
     rivals: [Option<Epoch>; NODES],
     /// By node, the epoch of the last chain in which its voter is known to have served.
     served_in: [Epoch; NODES],
+    /// By node, the lineage in its last heartbeat while some disk was old.
+    lineages: [LineageId; NODES],
     /// The longest outage that no fault excused.
     pub longest: Span,
 }
@@ -51,6 +53,7 @@ impl Availability {
             voters_of: None,
             rivals: [None; NODES],
             served_in: Default::default(),
+            lineages: Default::default(),
             longest: Span::ZERO,
         }
     }
@@ -70,6 +73,14 @@ impl Availability {
                 self.voters[member.node.index()] = Some(member);
                 self.served_in[member.node.index()] = chain.epoch;
             }
+        }
+    }
+
+    pub fn heartbeat(&mut self, chains: &Chains, from: NodeId, bytes: &[u8]) {
+        if chains.has_old_disk()
+            && let Some(Message::Heartbeat(status)) = Message::decode(bytes)
+        {
+            self.lineages[from.index()] = status.lineage.id;
         }
     }
 
@@ -119,9 +130,11 @@ impl Availability {
         let sound: Nodes =
             std::array::from_fn(|at| sound[at] && !self.is_displaced(view, NodeId(at as u8)));
         let votes = |voter: &&Member| sound[voter.node.index()] && view.chains.is_running(**voter);
+        // A disk has gone back past a recovery.
+        let is_split = view.chains.has_old_disk() && self.lineages != [self.lineages[0]; NODES];
         let has_voted = self.voters.iter().any(Option::is_some);
         self.voters.iter().flatten().filter(votes).count() > NODES / 2
-            || (has_voted && sound == [true; NODES])
+            || (has_voted && sound == [true; NODES] && !is_split)
     }
 
     /// Whether the machine that a node's process replaced has been in a quorum since that process

@@ -339,6 +339,8 @@ impl Chains {
             machine.sound_boots.clear();
         }
         (machine.ever_harmed, machine.may_be_blank) = (true, true);
+        // It exits at once, even if a planned stop is under way.
+        machine.stop = None;
     }
 
     /// A write that was sent at `called` has been acknowledged. If that was after the current chain

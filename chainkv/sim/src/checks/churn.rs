@@ -99,6 +99,7 @@ impl Churn {
 pub fn check_has_cause(
     View { world, chains, .. }: &View<'_>,
     read_latency: Span,
+    has_unlucky_disk: bool,
 ) -> Result<(), Violation> {
     let is_everywhere =
         |it: &FiredFault<'_>| it.nodes.len() == NODES && [0, NODES].contains(&it.far_side.len());
@@ -109,6 +110,7 @@ pub fn check_has_cause(
     let cause = match &faults_since(*world, Span::ZERO)[..] {
         _ if chains.has_had_planned_stop => return Ok(()),
         [] if read_latency >= SLOW_READ => format!("only {ReadSlow} everywhere"),
+        [] if has_unlucky_disk => return Ok(()),
         [] => "no fault".into(),
         [only] if is_everywhere(only) && is_shortage(only.action) => {
             format!("only {} everywhere", only.action.kind())

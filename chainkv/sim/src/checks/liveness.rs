@@ -61,8 +61,9 @@ pub fn check_recovered(
     let has_only_copies = chains.may_lack_all_disks() && workload.operator.sees_only_blank_disks();
     let had_data =
         workload.has_begun() || workload.operator.reported_wait() == Some(Wait::OnlyCopies);
-    // Nobody makes room on a disk that the data has outgrown.
-    let lacks_room = are_disks_small && workload.operator.sees_full_disk();
+    // Nobody makes room on a disk that the data has outgrown, but a majority of others must serve.
+    let full = if are_disks_small { workload.operator.full_disks() } else { 0 };
+    let lacks_room = full > NODES / 2 || (full > 0 && goal == Goal::WholeChain);
     if !chains.has_survivor() || (has_only_copies && had_data) || lacks_room {
         return check_running(workload);
     }

@@ -7,7 +7,7 @@
 use super::lineages::{Fork, Lineages};
 use crate::runbook::tools::ToolEvent;
 use chainkv_admin::Status;
-use chainkv_core::{Chain, Lineage, LineageId, Position};
+use chainkv_core::{Chain, Lineage, LineageId, Member, Position};
 use reprise::plan::{Action, Violation};
 use reprise::{DamageKind, Inspector, NodeId, Span};
 use std::collections::BTreeMap;
@@ -128,10 +128,11 @@ impl Losses {
     pub fn check_recovery(&self, lineage: LineageId, chain: &Chain) -> Result<(), Violation> {
         let fork = self.lineages.forks.get(&lineage).filter(|it| it.epoch == chain.epoch);
         let Some(Fork { parent, kept, .. }) = fork else { return Ok(()) };
-        let is_member = |node: &&Status| {
+        let is_among = |members: &[Member], node: &Status| {
             let boot = u64::from_str_radix(node.field("boot_id"), 16);
-            chain.members.iter().any(|it| Ok(it.boot.0) == boot)
+            members.iter().any(|it| Ok(it.boot.0) == boot)
         };
+        let is_member = |node: &&Status| is_among(&chain.members, node);
         let ordered = self.shown.iter().filter(|(nodes, _)| nodes.iter().all(|it| is_member(&it)));
         if let Some(owed) = ordered.map(|&(_, owed)| owed).find(|&owed| owed > kept.index) {
             let summary = format!("the backup reaches #{owed}, but {chain} goes on from {kept:?}");
@@ -139,7 +140,11 @@ impl Losses {
         }
         let took_part =
             |node: &&Status| is_member(node) && node.field("lineage") == parent.to_string();
-        let shown = self.shown.iter().flat_map(|(nodes, _)| nodes).filter(took_part);
+        // The head obeys only an order that names it.
+        let has_head =
+            |nodes: &&Vec<Status>| nodes.iter().any(|it| is_among(&chain.members[..1], it));
+        let shown =
+            self.shown.iter().map(|(nodes, _)| nodes).filter(has_head).flatten().filter(took_part);
         let committed = shown.map(|it| it.number("committed_index")).max().unwrap_or(0);
         if committed <= kept.index {
             return Ok(());

@@ -152,7 +152,8 @@ enum Watched {
     Loan,
     /// Data for a node that is catching up.
     Chunk,
-    /// Any other part of catching up or of a chain change.
+    Fetch,
+    /// Any other part of a chain change.
     Control,
     Nothing,
 }
@@ -194,7 +195,8 @@ impl Checks {
             "snapshot_offer" | "snapshot_fetch" | "snapshot_keep" => Watched::Snapshot,
             "snapshot_lent" => Watched::Loan,
             "fetched" | "snapshot_chunk" => Watched::Chunk,
-            "seal" | "fetch" => Watched::Control,
+            "fetch" => Watched::Fetch,
+            "seal" => Watched::Control,
             _ => Watched::Nothing,
         });
         let are_disks_small = setup.settings["disk_bytes"] > 0;
@@ -374,13 +376,10 @@ impl Checks {
             }
             CheckEvent::ChainStarted(ref chain) => {
                 self.durability.audit_all(context, Occasion::NewChain)?;
-                if self.fits_timeouts
-                    && self.ordered_at.is_none()
-                    && self.has_served
-                    && !self.unlucky_disks.explain_change(world.now())
-                {
+                if self.fits_timeouts && self.ordered_at.is_none() && self.has_served {
+                    let is_unlucky = self.unlucky_disks.explain_change(world.now());
                     let view = view!(self, world, record);
-                    self.defer(world, churn::check_has_cause(view, self.read_latency));
+                    self.defer(world, churn::check_has_cause(view, self.read_latency, is_unlucky));
                 }
                 if self.has_time_limits() && self.has_served {
                     let verdict = self.churn.chain_started(view!(self, world, record), chain);
@@ -469,10 +468,11 @@ impl Checks {
             Watched::Nothing => return Ok(()),
             Watched::Renewed | Watched::Renew => return self.decode_sent(world, from, bytes),
             Watched::ReadDone => return self.leases.answer_sent(from),
-            Watched::Vote => self.decode_sent(world, from, bytes)?,
+            Watched::Vote | Watched::Fetch => self.decode_sent(world, from, bytes)?,
             // Each heartbeat goes to every peer, and is read once.
             Watched::Heartbeat if to.0 == u8::from(from.0 == 0) => {
                 self.leases.heartbeat(from, bytes);
+                self.availability.heartbeat(&self.chains, from, bytes);
                 self.handlers.heartbeat(world, from);
                 let verdict = self.silence.heartbeat(world, from);
                 self.defer(world, verdict);
@@ -506,6 +506,7 @@ impl Checks {
                 self.leases.sealed(from);
                 self.membership.sealed(world, from, status.promised);
             }
+            Some(Message::Fetch { last, .. }) => self.rebuilds.fetches_after(from, last.index),
             Some(Message::Confirm { chain, quorum, .. }) => {
                 self.availability.quorum_named(&self.chains, chain.epoch, &quorum)
             }
@@ -524,6 +525,13 @@ impl Checks {
             && let Some(Message::Renewed { epoch, round, .. }) = Message::decode(bytes)
         {
             self.leases.answered(world, &self.chains, (from, to), epoch, round);
+        }
+    }
+
+    /// A process has ended by itself. A full disk is then one more failure, though no fault shows it.
+    pub fn exited(&mut self, now: Span) {
+        if self.are_disks_small {
+            self.service.excuse_moment(now);
         }
     }
 
@@ -597,7 +605,9 @@ impl Checks {
             self.durability.recover_all(&Context { world, record, chains: &self.chains })?;
         let rest = workload.recovery_client.rests_from();
         let is_at_rest = rest.is_some() && self.has_low_latency;
-        for (node, disk) in disks.iter().filter(|_| is_at_rest) {
+        // On a small disk, a checkpoint may not fit.
+        let has_room = !self.are_disks_small;
+        for (node, disk) in disks.iter().filter(|_| is_at_rest && has_room) {
             self.defer(world, self.files.check_at_rest(*node, disk));
         }
         if let Some((node, contents)) = agreement::check_contents(&self.chains, disks)? {

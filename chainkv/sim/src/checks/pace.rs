@@ -61,10 +61,12 @@ impl Pace {
 
     /// Whether a pause between two replies is far longer than a command's messages, reads and jobs take.
     /// Writes wait for checkpoints and merges, so the time of the `jobs` that one node ran meanwhile is added.
-    pub fn is_stall(&self, pause: Span, jobs: u32) -> bool {
+    /// So is the longest sync, if the awaited command `is_logged`.
+    pub fn is_stall(&self, pause: Span, jobs: u32, is_logged: bool) -> bool {
+        let sync_tail = if is_logged { self.sync_tail } else { Span::ZERO };
         let work = self.network * HOPS + self.sync + self.job + self.read * 512;
         let busy = (self.job + self.sync * SYNCS_PER_JOB) * jobs.into();
-        pause > (work * 10 + self.network_worst + self.sync_tail).max(Span::millis(100)) + busy
+        pause > (work * 10 + self.network_worst + sync_tail).max(Span::millis(100)) + busy
     }
 
     /// Whether round trips are short enough to grant a lease.

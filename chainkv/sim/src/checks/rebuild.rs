@@ -18,6 +18,8 @@ const AFTERMATH: Span = Span::secs(20);
 pub struct Rebuilds {
     are_disks_small: bool,
     under_way: [Option<Rebuild>; NODES],
+    /// Where each node's log ended when it last asked for more.
+    log_ends: [u64; NODES],
 }
 
 #[derive(Clone, Copy)]
@@ -30,12 +32,23 @@ struct Rebuild {
 
 impl Rebuilds {
     pub fn new(are_disks_small: bool) -> Rebuilds {
-        Rebuilds { are_disks_small, under_way: [None; NODES] }
+        Rebuilds { are_disks_small, under_way: [None; NODES], log_ends: [0; NODES] }
     }
 
     /// The node needs its partial snapshot no more, or a fault has damaged it.
     pub fn forget(&mut self, node: NodeId) {
         self.under_way[node.index()] = None;
+    }
+
+    /// A log that has moved on shows that a copy is over, even if a crash kept the node from saying so.
+    pub fn fetches_after(&mut self, machine: NodeId, index: u64) {
+        if self
+            .log_ends
+            .get_mut(machine.index())
+            .is_some_and(|end| std::mem::replace(end, index) < index)
+        {
+            self.forget(machine);
+        }
     }
 
     pub fn saved(

@@ -104,6 +104,8 @@ pub fn tolerance(action: &Action) -> Tolerance {
             && ["append", "fetched", "heartbeat", "seal", "sealed"].contains(&kind)
     });
     match action {
+        // Reads that need a round wait a tick for each renewal that is lost.
+        Action::Buggify { site, .. } if site == "member.ignore_probe" => Tolerance::Excuse,
         _ if is_harmless(action) => Tolerance::Harmless,
         Action::Throttle(Throttle {
             bytes_per_second: BYTES_PER_SECOND_MIN..,

@@ -4,8 +4,8 @@
 use chainkv_core::{NODES, Settings};
 use reprise::{Inspector, NodeId, Setup, Span};
 
-/// Time to drop the node, and to take it back.
-const AFTERMATH: Span = Span::secs(12);
+/// Time to drop the node.
+const AFTERMATH: Span = Span::secs(5);
 
 pub struct UnluckyDisks {
     /// A sync is long beyond this, and a disk seems slow once such syncs in a row add up to `spell_min`.
@@ -16,6 +16,7 @@ pub struct UnluckyDisks {
     /// By node, when its last sync ended, and when its disk was last quick or idle.
     spells: [(Span, Span); NODES],
     seen_at: Option<Span>,
+    has_struck: bool,
 }
 
 impl UnluckyDisks {
@@ -28,6 +29,7 @@ impl UnluckyDisks {
             is_possible: Span::micros(tail) * 4 > spell_min,
             spells: Default::default(),
             seen_at: None,
+            has_struck: false,
         }
     }
 
@@ -53,8 +55,10 @@ impl UnluckyDisks {
         }
     }
 
-    /// Whether such a disk may be the cause of a chain change now.
-    pub fn explain_change(&self, now: Span) -> bool {
-        self.seen_at.is_some_and(|at| now < at + AFTERMATH)
+    /// Whether such a disk may be the cause of a chain change now. If so it counts as a fault, after which
+    /// later changes are held to the limits of `churn.rs`.
+    pub fn explain_change(&mut self, now: Span) -> bool {
+        self.has_struck |= self.seen_at.is_some_and(|at| now < at + AFTERMATH);
+        self.has_struck
     }
 }

@@ -20,6 +20,7 @@ pub struct Backlog {
     timeout: Span,
     /// When the first of the latest run of late requests was applied.
     late_since: Option<Span>,
+    applied_at: Span,
     /// The last entry that counted.
     index: u64,
     /// By client, and whether they were reads: how many of the load's commands have succeeded in the calm.
@@ -30,7 +31,15 @@ pub struct Backlog {
 impl Backlog {
     pub(super) fn new(calm_at: Span, timeout: Span) -> Backlog {
         let served = BTreeMap::new();
-        Backlog { calm_at, timeout, late_since: None, index: 0, served, progress_at: None }
+        Backlog {
+            calm_at,
+            timeout,
+            late_since: None,
+            applied_at: Span::ZERO,
+            index: 0,
+            served,
+            progress_at: None,
+        }
     }
 
     /// A client's command has succeeded. The load's wait for first boot, so some are sent only in the calm.
@@ -53,6 +62,7 @@ impl Backlog {
                 self.answered(client, false, now);
             }
         }
+        self.applied_at = now;
         self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
         let known_at = self.late_since.unwrap_or(now).min(self.calm_at + self.timeout);
         if sent_at <= known_at {
@@ -60,9 +70,14 @@ impl Backlog {
         }
     }
 
-    /// A node has saved the log up to `index`, which makes room for the next entries.
+    /// A node has saved the log up to `index`, which makes room for the next entries. If the last was in
+    /// time and none has followed, they have been waiting for that.
     pub fn checkpointed(&mut self, index: u64, now: Span) {
-        if index <= self.index && self.late_since.is_some() {
+        let is_progress = match self.late_since {
+            Some(_) => index <= self.index,
+            None => now > self.applied_at + self.timeout,
+        };
+        if is_progress {
             self.progress_at = Some(now);
         }
     }

@@ -220,9 +220,9 @@ impl Operator {
         }
     }
 
-    /// Whether a node says that it has no room for its own data, with no copy beside it.
-    pub fn sees_full_disk(&self) -> bool {
-        self.are_full.contains(&true)
+    /// How many nodes say that they have no room for their own data, with no copy beside it.
+    pub fn full_disks(&self) -> usize {
+        self.are_full.iter().filter(|&&is_full| is_full).count()
     }
 
     /// A field on which all five nodes agree.

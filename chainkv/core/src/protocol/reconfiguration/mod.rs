@@ -10,7 +10,7 @@ mod selection;
 use super::Protocol;
 use super::catch_up::Need;
 use super::health::{EvictionReason, Verdict, are_linked};
-use super::timeouts::{BACKOFF, FORCE_STANDS, SETTLING};
+use super::timeouts::{BACKOFF, FORCE_STANDS, PROPOSAL_TIMEOUT, SETTLING};
 use crate::chain::MAJORITY;
 use crate::io::{Io, Timer, warning};
 use crate::{BootId, CheckEvent, NODES, Position, Slowness, Status};
@@ -70,6 +70,8 @@ impl Reconfiguration {
         let waits = |proposal: &&mut Proposal| peer.is_none_or(|peer| proposal.awaits(peer));
         if let Some(proposal) = self.proposal.as_mut().filter(waits) {
             proposal.note_progress(io.host.now());
+            let waited = proposal.progress_at.since(proposal.waiting_since);
+            sometimes!(io.host, waited >= PROPOSAL_TIMEOUT, "proposal.awaits_a_long_copy");
         }
     }
 

@@ -334,8 +334,9 @@ impl Protocol {
         (self.reconfiguration.proposal, self.reconfiguration.force) = (None, None);
         if let Some(fork) = fork {
             let lineage = self.lineage().child(io.host.random(), chain.epoch, fork);
-            self.enter_lineage(io, lineage);
+            // This comes first, since peers may hear of the lineage just before a crash.
             emit!(io.host, CheckEvent::LineageBegun(lineage.into()));
+            self.enter_lineage(io, lineage);
         }
         sometimes!(io.host, chain.members.len() == MAJORITY, "start.shortest_chain");
         info!(io.host, "starting chain {chain} of {:?}", chain.epoch);

@@ -360,7 +360,10 @@ impl Connections {
                 let begun = clients.jobs_spawned(NodeId(node));
                 begun.saturating_sub(std::mem::replace(before, begun))
             });
-            if self.pace.is_stall(pause, jobs.max().unwrap_or(0)) && pipeline.reads_at_once {
+            let jobs = jobs.max().unwrap_or(0);
+            let awaited = record.commands(conn)[connection.answered..].iter().flatten().next();
+            let is_logged = awaited.is_some_and(|&op| record.goes_through_log(op));
+            if pipeline.reads_at_once && self.pace.is_stall(pause, jobs, is_logged) {
                 self.stalls += 1;
                 self.grievances.extend(check_stalls(clients, node, self.stalls).err());
             }
@@ -415,7 +418,10 @@ impl Connections {
         }
         connection.partial = frames.0.into();
         let is_done = connection.answered == record.commands(conn).len();
-        let was_deadlocked = connection.pipeline.as_ref().is_some_and(|it| it.was_deadlocked);
+        // If the chain changed meanwhile, it was waiting for that.
+        let deadlock = connection.pipeline.as_ref().and_then(|it| it.deadlock);
+        let was_deadlocked = deadlock
+            .is_some_and(|it| chains.created_since(it.from).all(|chain| chain.at > it.until));
         if failed {
             self.blame(conn);
         } else if is_done && was_deadlocked && !connection.blamed {

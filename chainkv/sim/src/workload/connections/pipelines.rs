@@ -5,7 +5,7 @@ use super::Connections;
 use crate::checks::may_silence;
 use crate::record::Record;
 use crate::workload::{SENDING, TRICKLE};
-use reprise::plan::Shape;
+use reprise::plan::{Shape, Window};
 use reprise::{Clients, ConnId, Span};
 
 const POLL_EVERY: Span = Span::millis(100);
@@ -16,8 +16,8 @@ const TRICKLE_EVERY: Span = Span::millis(40);
 const TRICKLE_BYTES_MIN: usize = 16 << 10;
 
 pub(super) struct Pipeline {
-    /// Whether it stood still until its client gave in, and read.
-    pub was_deadlocked: bool,
+    /// When it stood still, if it did so until its client gave in and read.
+    pub deadlock: Option<Window>,
     pub reads_at_once: bool,
     pub sending: Option<Sending>,
     pub half_closes: bool,
@@ -72,7 +72,7 @@ impl Connections {
         });
         let reads_at_once = sending.is_none() && !is_slow;
         self.connection(conn).pipeline =
-            Some(Pipeline { was_deadlocked: false, reads_at_once, sending, half_closes });
+            Some(Pipeline { deadlock: None, reads_at_once, sending, half_closes });
     }
 
     /// Sends the next part of each slow sender's pipeline.
@@ -104,8 +104,7 @@ impl Connections {
             PATIENCE.max(self.pace.timeout + Span::secs(1)) + self.pace.network_worst * 2;
         self.sending.retain(|&conn| {
             let Some(connection) = &mut self.open[conn.0 as usize] else { return false };
-            let Some(Pipeline { was_deadlocked, sending: Some(sending), .. }) =
-                &mut connection.pipeline
+            let Some(Pipeline { deadlock, sending: Some(sending), .. }) = &mut connection.pipeline
             else {
                 return false;
             };
@@ -123,7 +122,8 @@ impl Connections {
             if now < since + if is_blocked { patience } else { sending.reads_after } {
                 return true;
             }
-            *was_deadlocked = is_blocked && !may_silence(clients, connection.node, since);
+            *deadlock = (is_blocked && !may_silence(clients, connection.node, since))
+                .then_some(Window { from: since, until: now });
             connection.pipeline.iter_mut().for_each(|it| it.sending = None);
             connection.hear(now);
             clients.set_reading(conn, true);
