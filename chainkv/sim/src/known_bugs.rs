@@ -43,17 +43,19 @@ pub fn all() -> Vec<DeclaredBug> {
             "blocked messages from a node": [LATE], "blocked messages to a node": [LATE],
             "blocked messages on one link": [LATE]; "proposal.after_stall"),
         bug!("slow-link-is-dropped-late", "availability",
-            "a slow link": [LATE], "repeated pauses": [LATE],
+            "a slow link": [LATE], "repeated pauses": [LATE], "blocked messages from a node": [LATE],
             "a failure, with throttle everywhere": [LATE]; "proposal.to_drop_slow_link"),
         bug!("throttled-disk-sets-the-pace", "availability",
             "a throttled disk": [SLOW, LATE]; "health.tolerates_a_slower_node"),
         bug!("busy-tail-excuses-its-slow-reads", "availability",
-            "slow reads": [SLOW, STOPS, LATE]; "health.excuses_a_slow_read"),
+            "slow reads": [SLOW, STOPS, LATE], "a failure, with throttle everywhere": [SLOW];
+            "health.excuses_a_slow_read"),
         bug!("slow-processor-sets-the-pace", "availability",
-            "a slow processor": [SLOW, LATE]; "health.tolerates_a_slower_node"),
+            "a slow processor": [SLOW, STOPS, LATE]; "health.tolerates_a_slower_node"),
         bug!("node-catches-up-slowly", "availability",
             "throttle everywhere": [STAYS_OUT], "disk_slow everywhere": [STAYS_OUT],
-            "reorder everywhere": [STAYS_OUT]; "pace.slows_writes"),
+            "reorder everywhere": [STAYS_OUT], "repeated pauses": ["load keeps a node out after"];
+            "pace.slows_writes"),
         bug!("proposers-compete-on-slow-disks", "availability",
             "disk_slow everywhere": [STAYS_OUT]; "proposal.overtaken"),
         bug!("merge-on-slow-disks-stops-service", "availability",
@@ -67,5 +69,7 @@ pub fn all() -> Vec<DeclaredBug> {
             "only read_slow everywhere": ["the chain changes with"]; "proposal.to_drop_straggler"),
         bug!("slow-merges-stay-under-the-limit", "availability",
             "slow reads": [LATE]; "merge.held_up_writes"),
+        bug!("chain-awaits-a-long-copy", "availability",
+            "a failure, with throttle everywhere": [STOPS, LATE]; "proposal.awaits_a_long_copy"),
     ]
 }

@@ -22,6 +22,17 @@ fn each_declared_bug_still_shows_and_reaches_its_probes() {
     }
 }
 
+/// A hunt reports these, since declaring them would hide other bugs.
+#[test]
+fn each_undeclared_bug_still_shows() {
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/known-bugs/undeclared");
+    for path in std::fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()) {
+        let plan = Plan::from_json(&std::fs::read_to_string(&path).unwrap()).unwrap();
+        let shown = run::<ChainKv>(&plan).violation.map(|it| it.property).unwrap_or_default();
+        assert!(["availability", "efficiency", "liveness"].contains(&&*shown), "{path:?}: {shown}");
+    }
+}
+
 #[test]
 fn the_reference_profile_ignores_no_symptom() {
     assert_eq!(expand::<ChainKv>(&Profile::reference::<ChainKv>(), Seed(0)).report.ignore, []);
