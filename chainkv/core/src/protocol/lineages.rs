@@ -14,9 +14,17 @@ use reprise_host::{Instant, NodeId, Span, emit, sometimes};
 /// By this many ticks after its boot, a node has heard every peer that it can.
 pub(super) const TICKS_TO_LISTEN: u64 = 4;
 
-/// Each peer's latest heartbeat, whatever its lineage, and when it came.
+/// Late heartbeats can send blank nodes to and fro. If each change were announced to all, they would
+/// multiply. So any beyond this many wait for the next tick's heartbeat.
+const ANNOUNCEMENTS_MAX: u32 = 4;
+
 #[derive(Default)]
-pub(super) struct Lineages([Option<(Status, Instant)>; NODES]);
+pub(super) struct Lineages {
+    /// Each peer's latest heartbeat, whatever its lineage, and when it came.
+    heard: [Option<(Status, Instant)>; NODES],
+    /// The tick after which this node last changed its lineage, and how often it did.
+    changes: (u64, u32),
+}
 
 /// How good a lineage's claim on a blank disk is. The fields are in order of importance.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,7 +51,7 @@ impl Protocol {
     ) -> impl Iterator<Item = (NodeId, &Status)> {
         let silence = Span::millis(self.settings.silence_ms);
         all_nodes().filter_map(move |node| {
-            let (status, at) = self.lineages.0[node.index()].as_ref()?;
+            let (status, at) = self.lineages.heard[node.index()].as_ref()?;
             (now.since(*at) < silence).then_some((node, status))
         })
     }
@@ -64,7 +72,7 @@ impl Protocol {
         status: Status,
     ) -> Result<(), StorageError> {
         let now = io.host.now();
-        self.lineages.0[from.index()] = Some((status, now));
+        self.lineages.heard[from.index()] = Some((status, now));
         if status.lineage.id != self.lineage().id {
             self.consider_following(io, &status.lineage, now)?;
         }
@@ -264,7 +272,12 @@ impl Protocol {
         self.store.log.set_lineage(lineage);
         io.outbox.lineage = lineage.id;
         (self.voted_in, self.keep) = (None, None);
-        self.heartbeat(io);
+        let (tick, earlier) = self.lineages.changes;
+        let changes = if tick == self.ticks { earlier + 1 } else { 1 };
+        self.lineages.changes = (self.ticks, changes);
+        if changes <= ANNOUNCEMENTS_MAX {
+            self.heartbeat(io);
+        }
     }
 }
 
