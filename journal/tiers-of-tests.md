@@ -47,3 +47,16 @@ In two logs of 1,065 and 1,089 s, the tests ended 88 and 87 s before the script 
 | Six of the store's zoo bugs, 293 to 355 s | It began after the acceptance tests, and compiles one bug after another. | It begins with them, at a lower priority. |
 
 We did not give the tests more threads, or run both groups at once: either would make time limits likelier to fail. The 22,300 s of CPU alone are 700 s on 32 cores.
+
+## The slow tier, in pieces
+`scripts/test --all` has still not run as one command. Its pieces, other than the farm's, ran at a load of about 130.
+
+| Piece | Result | CPU |
+|---|---|--:|
+| The store's 51 slow acceptance tests, with five earlier programs to compile | Passed | about 3,000 s |
+| The other 12 slow tests | Nine passed. Three, of endless loops in executables, were stopped before they ended. | Not measured |
+| The zoos: 147 bugs of the store, 4 of Raft and 11 of OmniPaxos | All but two were proven. | over 9,200 s |
+
+- `count-has-no-time-limit`: the clean store met a declared bug under its plan. With quicker reads and a shorter time limit, it fails under 16 of 16 lucks, and only with the patch.
+- **`retries-swamp-a-slow-chain` is not proven.** With only its own two properties reported, its plan passes under 512 lucks. It breaks `efficiency` under 1 of 144, for a reason that we did not read. Ten harsher plans passed under three lucks each.
+- Three proofs hang by a thread: `backlog-is-sent-too-late` (1 of 224 lucks), `boot-keeps-longer-stale-log` (1 of 240) and `damaged-copy-fills-disk` (1 of 368). The limit is 512.
