@@ -86,7 +86,11 @@ impl Goal {
         let mut examined = Examined::default();
         for failure_type in failure_types.into_iter().filter(|it| may_show(it)) {
             let ignored = self.ignore.iter().filter(|it| it.failure_type == *failure_type);
-            let known = Vec::from_iter(ignored.clone().map(|it| &it.bug));
+            let known = Vec::from_iter(ignored.clone().map(|it| match self.declaration(&it.id) {
+                Some(_) => it.bug.clone().into_declared(),
+                None => it.bug.clone(),
+            }));
+            let known = Vec::from_iter(&known);
             if failure_type.kind != FailureKind::Violation && known.contains(&&KnownBug::default())
             {
                 totals.ignored_undecided += 1;

@@ -223,8 +223,8 @@ fn overview(state: &State, Report { campaign, totals, coverage, findings, .. }: 
 pub(super) fn stale_declarations(goal: &Goal) -> impl Iterator<Item = String> {
     goal.declared.iter().filter_map(|Declaration { name, not_reproduced, .. }| {
         Some(format!(
-            "the declared bug {name} no longer reproduces, and is not ignored: {}; delete the \
-             declaration, or give it a new plan",
+            "the declared bug {name} no longer reproduces as declared, and is not ignored: {}; \
+             delete the declaration, or give it a new plan or probe",
             not_reproduced.as_ref()?
         ))
     })

@@ -54,3 +54,69 @@ fn a_declaration_may_have_other_symptoms_and_must_name_probes_that_exist() {
     workdir.write("reprise.toml", &(workdir.read("reprise.toml") + "probes = ['nowhere']\n"));
     assert!(run(&workdir, 2, HUNT)["error"].to_string().contains("the probe `nowhere`"));
 }
+
+/// A node with two bugs that break one assertion after any restart. The first, which is declared with
+/// these probes, reaches `forgets` so many seconds earlier.
+fn with_a_twin(probes: &str, seconds: &str) -> Workdir {
+    let script = r#"say() {
+            printf '{"antithesis_assert": {"assert_type": "%s", "message": "%s", "must_hit": true, "hit": %s, "condition": %s}}\n' \
+                "$@" >>$ANTITHESIS_SDK_LOCAL_OUTPUT
+        }
+        say sometimes restarts false false; say sometimes forgets false false
+        if [ -e started ]; then
+            say sometimes restarts true true
+            [ $1 = 1 ] || say sometimes forgets true true
+            [ $2 = 0 ] || sleep $2
+            say always remembers true false
+        fi
+        : >started; exec sleep 999"#;
+    let plan = r#"{"luck": "0", "calm_at": "1s", "calm_for": "15s",
+        "workload": {"clients": 1, "mix": {}, "keys": 1, "key_skew": 1, "value_bytes_min": 8, "value_bytes_max": 8, "rate": 0},
+        "faults": [{"at": "300ms", "lasts": "1ms", "target": {"nodes": [0]}, "do": "crash"}]}"#;
+    let description = format!(
+        "tools = ['/usr/bin/sleep']
+        settings.bug = {{ default = 0, range = [0, 1], percent = 100 }}
+        [[node]]
+        program = '/bin/sh'
+        args = ['/node.sh', '{{bug}}', '{seconds}']
+        [read_only]
+        '/node.sh' = 'node.sh'
+        [profile]
+        duration = '2s'
+        only_faults = ['crash']
+        faults.crash = {{ every = '300ms', lasts = '1ms' }}
+        [[known_bug]]
+        name = 'forgets'
+        reason = 'Not yet.'
+        plan = 'plan.json'
+        property = 'remembers'
+        symptom = 'invariant broken'
+        probes = {probes}"
+    );
+    let workdir = Workdir::new();
+    workdir.write("node.sh", script);
+    workdir.write("plan.json", plan);
+    workdir.write("reprise.toml", &description);
+    workdir
+}
+
+/// Whether each finding is ignored.
+fn ignored(workdir: &Workdir) -> Vec<bool> {
+    let hunt = run(workdir, 1, "hunt --seeds 0..16 --jobs 1 --no-shrink");
+    list(&hunt["findings"]).iter().map(|it| it["ignored"] == true).collect()
+}
+
+#[test]
+fn a_failure_that_misses_any_of_the_declared_probes_is_reported() {
+    for probes in ["['forgets']", "['restarts', 'forgets']"] {
+        assert_eq!(ignored(&with_a_twin(probes, "0.01")), [false, true], "{probes}");
+    }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the declaration excuses nothing")]
+fn a_probe_counts_if_the_run_fails_straight_after_it() {
+    let ignored = ignored(&with_a_twin("['forgets']", "0"));
+    assert!(ignored.contains(&true), "the declaration excuses nothing");
+}

@@ -70,7 +70,8 @@ impl Standing {
         if own.is_empty() && failure.kind == FailureKind::Violation && !executables {
             return Ok(Standing::Refused(
                 "names no probe, so it would excuse any bug with its symptom; put a `sometimes!` \
-                 where its cause is, and list that in `probes`"
+                 at a sign of its cause that its plan reaches only with its faults, and list that in \
+                 `probes`"
                     .into(),
             ));
         }

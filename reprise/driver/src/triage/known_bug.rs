@@ -43,6 +43,10 @@ pub struct KnownBug {
     special_faults: BTreeSet<FaultFamily>,
     /// The probes that it always reaches, and that a run without faults does not.
     probes: BTreeSet<String>,
+    /// Whether someone chose the probes. Learnt ones may be incidental, so a failure may miss a few.
+    /// It is not stored, since a goal lists its declarations anyway.
+    #[serde(skip)]
+    needs_every_probe: bool,
 }
 
 /// What [`KnownBug::examine`] makes of a plan.
@@ -75,7 +79,12 @@ impl KnownBug {
         let (faults, special_faults) = families(plan);
         let (wordings, probes) =
             (failure.map(Wording::of).into_iter().collect(), probes.iter().cloned().collect());
-        KnownBug { wordings, faults, special_faults, probes }
+        KnownBug { wordings, faults, special_faults, probes, ..Default::default() }.into_declared()
+    }
+
+    /// Marks a bug as declared, which one that has been stored no longer shows.
+    pub fn into_declared(self) -> KnownBug {
+        KnownBug { needs_every_probe: !self.probes.is_empty(), ..self }
     }
 
     /// Runs a finding's plan and variations, to learn what its bug looks like on the oracle's build.
@@ -232,13 +241,14 @@ impl KnownBug {
         special.chain(Some(self.faults.clone()).filter(|it| !it.is_empty()))
     }
 
-    /// Its probes that a run missed, if it missed most of them. An edit may have removed a
+    /// Its probes that a run missed, if it missed too many. An edit may have removed a
     /// probe, and that says nothing.
     fn missed_probes(&self, catalog: &Catalog, run: &Run) -> Option<BTreeSet<String>> {
         let declared = catalog.probes.iter().map(|it| &it.name);
         let own = BTreeSet::from_iter(declared.filter(|it| self.probes.contains(*it)).cloned());
         let missed = &own - &probes(catalog, run);
-        (run.outcome.is_some() && 2 * missed.len() > own.len()).then_some(missed)
+        let allowed = if self.needs_every_probe { 0 } else { own.len() / 2 };
+        (run.outcome.is_some() && missed.len() > allowed).then_some(missed)
     }
 
     /// Whether a failing run has its wording, and reaches all its probes, of which there are some.
