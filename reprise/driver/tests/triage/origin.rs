@@ -9,6 +9,7 @@ use reprise_plan::{
     Action, Catalog, FailureKind, Fault, IgnoredSymptom, Pick, Plan, PlanError, Setting, Span,
     Target, Trigger, Violation,
 };
+use std::ops::RangeInclusive;
 use xxhash_rust::xxh3::xxh3_64;
 
 fn edited(edit: u64, bugs: &[Bug]) -> Toy {
@@ -172,6 +173,49 @@ fn an_edit_that_moves_an_old_bug_to_other_timings_is_not_blamed() {
             "edit {edit}"
         );
     }
+}
+
+/// A toy with a bug that needs a crash so many calls after a probe.
+struct Counted(Toy, RangeInclusive<u32>);
+
+impl Oracle for Counted {
+    fn catalog(&self) -> &Catalog {
+        self.0.catalog()
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        let meets =
+            |fault: &Fault| fault.on.as_ref().is_some_and(|it| self.1.contains(&it.after_calls));
+        let stale = || Violation::new("linearizability", "stale read", "it is old").into();
+        Ok(Run { failure: plan.faults.iter().any(meets).then(stale), ..self.0.run(plan)? })
+    }
+}
+
+/// The origin of a failure six calls after the probe, on a change that fails after these `calls`.
+fn origin_of_counted(base: &dyn Oracle, calls: RangeInclusive<u32>) -> BugOrigin {
+    let head = Counted(Toy::with(&[]), calls);
+    let on = Some(Trigger { probe: "checkpoint".into(), after_calls: 6, ..Trigger::default() });
+    let plan = Plan { faults: vec![Fault { on, ..fault(9, 2, Action::Crash) }], ..plan(0, []) };
+    let (failure, variations) = (head.run(&plan).unwrap().failure.unwrap(), Default::default());
+    let known = ShrunkFailure { plan, failure, variations, faults_before: 1, minimal: true };
+    Change { base, head: &head }.attribute(&known).unwrap().origin
+}
+
+#[test]
+fn an_edit_that_adds_or_removes_calls_before_an_old_bug_is_not_blamed() {
+    for calls in [3, 5, 7, 9] {
+        let base = Counted(Toy::with(&[]), calls..=calls);
+        assert_eq!(origin_of_counted(&base, 6..=6), BugOrigin::Inherited, "{calls}");
+    }
+    assert_eq!(origin_of_counted(&Toy::with(&[]), 6..=6), BugOrigin::Introduced);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it is blamed")]
+fn an_edit_that_adds_calls_within_an_old_bugs_window_is_not_blamed() {
+    let origin = origin_of_counted(&Counted(Toy::with(&[]), 3..=5), 3..=6);
+    assert_eq!(origin, BugOrigin::Inherited, "it is blamed");
 }
 
 /// A toy with its own names for things. Like a real build, it refuses a plan that has any other.

@@ -50,11 +50,16 @@ impl<'a> Duel<'a> {
 
     /// Runs a round of variations, or fewer if that would take more than about so many events.
     pub fn advance(&mut self, events: u64) -> Result<(), TriageError> {
+        self.advance_with(events, |_| ())
+    }
+
+    fn advance_with(&mut self, events: u64, edit: fn(&mut Plan)) -> Result<(), TriageError> {
         let (tried, each) =
             (self.comparison.variations(), self.cost_of(&self.comparison.trials[0]));
         let count = ((events / each.max(1)) as usize).clamp(1, ROUND);
-        let round =
+        let mut round =
             self.population.next_round(self.comparison.after.catalog(), tried..tried + count);
+        round.iter_mut().for_each(edit);
         self.population.learn(self.comparison.run(round)?, |trial| {
             let [head, base] = sides(&self.failure, trial);
             head != base
@@ -80,19 +85,19 @@ impl<'a> Duel<'a> {
         Ok(Attribution { origin, variations, failed, failed_on_base, hidden_on_base })
     }
 
-    /// Whether the plan's own variations, with no children, clear the change.
+    /// Whether the plan's own variations, with this `edit` and no children, clear the change.
     ///
     /// An edit that shifts timing helps an old bug in some plans and hinders it in others. Children
     /// inherit that, so one line of them can run up the score against either build. These variations
     /// are independent. They may be too tame to show a deep bug, so only the base's failures can clear.
-    pub fn clears_without_breeding(mut self) -> Result<bool, TriageError> {
+    pub fn clears_without_breeding(mut self, edit: fn(&mut Plan)) -> Result<bool, TriageError> {
         while self.plain_origin().is_none()
             && self.origin() != BugOrigin::Introduced
             && self.comparison.variations() < VARIATIONS_MAX / 2
             && self.cost() < UNDECIDED_FACTOR * EVENTS_MAX
         {
             self.population = Population::new(&self.comparison);
-            self.advance(EVENTS_MAX / 2)?;
+            self.advance_with(EVENTS_MAX / 2, edit)?;
         }
         Ok(self.score() <= INHERITED_AT)
     }

@@ -8,7 +8,7 @@ use crate::triage::known_bug::has_symptom;
 use crate::triage::oracle::Checking;
 use crate::triage::parallel::run_all;
 use crate::triage::shrink::{is_runaway, shrink_roughly};
-use crate::triage::vary::{KeyedRng, renumber};
+use crate::triage::vary::{KeyedRng, call_counts, recount_calls, renumber};
 use crate::triage::{FailureType, Oracle, ShrunkFailure, TriageError, Variations, analyse};
 use reprise_plan::{Catalog, Failure, FailureKind, NodeId, Plan};
 use serde::{Deserialize, Serialize};
@@ -119,8 +119,11 @@ impl Change<'_> {
             }
         }
         let has_bred = attribution.variations > ROUND;
+        let counts_calls = call_counts(&mut plan).next().is_some();
+        let clears = |edit| Duel::start(self, &plan, failure)?.clears_without_breeding(edit);
         if attribution.origin != BugOrigin::Inherited
-            && (has_bred && Duel::start(self, &plan, failure)?.clears_without_breeding()?
+            && (has_bred && clears(|_| ())?
+                || counts_calls && clears(recount_calls)?
                 || self.has_moved(&duel, failure)?)
         {
             return Ok(Attribution::without_variations(BugOrigin::Inherited));
