@@ -31,7 +31,7 @@ assert store.mget("a", "nobody", "b") == [b"6", None, b"4"] and store.exists("a"
 # By default a pipeline is a transaction.
 assert store.pipeline().set("a", 1).incr("a").get("a").execute() == [True, 2, b"2"]
 assert fails("unknown command", store.pipeline().set("a", 9).lpush("list", 1).execute)
-assert store.get("a") == b"2"
+assert store.get("a") == b"2" and {b"a", b"b", b"k", b"n"} <= set(store.scan_iter())
 
 pipeline = store.pipeline(transaction=False)
 for _ in range(20_000):
