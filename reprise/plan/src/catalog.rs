@@ -85,7 +85,7 @@ pub struct DeclaredBug {
     /// Other symptoms of that property which it sometimes has instead.
     #[serde(default)]
     pub other_symptoms: Vec<String>,
-    /// The probes that mark its cause. A failure that misses most of them is another bug's. A violation
+    /// The probes that mark its cause. A failure that misses any of them is another bug's. A violation
     /// needs at least one, which its plan reaches only with its faults, except in executables.
     #[serde(default)]
     pub probes: Vec<String>,

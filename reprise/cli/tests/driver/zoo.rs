@@ -42,3 +42,25 @@ fn a_planted_bug_is_found_and_its_directed_plan_is_checked() {
     workdir.write("late-copy.patch", &PATCH.replace("-        if self", "-        if not_there"));
     assert_eq!(zoo(&workdir, 1, "--apply-only")["ok"], false);
 }
+
+mod slow {
+    use crate::workdir::{REPRISE, Workdir};
+    use std::path::Path;
+    use std::process::Command;
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "a hunt would take it for a declared bug")]
+    fn no_declaration_excuses_a_slow_link_that_stays_if_its_delay_is_erratic() {
+        let (workdir, root) = (Workdir::new(), Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."));
+        for (from, to) in [("patch", "bug.patch"), ("erratic.json", "bug.plan.json")] {
+            let from = root.join(format!("zoo/slow-link-stays-in-chain.{from}"));
+            std::fs::copy(from, workdir.path(to)).unwrap();
+        }
+        let mut check = Command::new(REPRISE);
+        check.args(["zoo", "--check", "--json", "--jobs", "2", "--dir"]).arg(workdir.path(""));
+        check.arg("--state").arg(workdir.path(".reprise")).current_dir(root);
+        let output = check.output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+}
