@@ -38,7 +38,10 @@ fn killing_workers_the_coordinator_or_the_whole_farm_loses_nothing() {
             let (answer, state) = (hunt.answer(1), format!("colleague-of-{user}"));
             assert_fields(&answer, HUNT_FIELDS);
             match farm.copy(&answer["campaign"], &state) {
-                copy if nth == 0 => assert_same(&copy, &wanted),
+                copy if nth == 0 => {
+                    assert_is_whole(&answer, &wanted);
+                    assert_same(&copy, &wanted);
+                }
                 copy => assert_guided_results_agree(t, &copy, &state),
             }
             for found in answer["findings"].list() {

@@ -82,7 +82,17 @@ impl<'a> Farm<'a> {
 
     /// The hunt ends with the results of an undisturbed one, and the farm's own audit agrees.
     fn assert_ends_with(&self, hunt: &Process, wanted: &Value) {
-        assert_same(&self.copy(&hunt.answer(1)["campaign"], "colleague"), wanted);
+        let answer = hunt.answer(1);
+        assert_is_whole(&answer, wanted);
+        assert_same(&self.copy(&answer["campaign"], "colleague"), wanted);
         self.ask(0, "farm audit");
+    }
+}
+
+/// A campaign goes on if its hunt gives up during a fault, so a later copy would not show that.
+#[track_caller]
+fn assert_is_whole(answer: &Value, wanted: &Value) {
+    for field in ["seeds_checked", "seeds_failed"] {
+        assert_eq!(answer[field], wanted[field], "the hunt's own `{field}`");
     }
 }
