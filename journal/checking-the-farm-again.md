@@ -63,5 +63,7 @@ Of 3b9bb35's fixtures, the killed farm kept its 24 failures and gained its spool
 | `Farm::round` | Yes. It adds a step that every coordinator takes. |
 | The load's range of shares | It is printed, and was never asserted. The user who is left out is printed beside it. |
 
+Those five and the canary's then passed. The first start of one had timed out while compiling its build, before it had a farm. The new assertion was not seen to fail.
+
 `so_is_each_of_its_other_defects` had failed at a load of 130. Run once at `nice -n -10`, at a load of 117 to 140, it passed unchanged. So it was short of a processor, and gave no wrong verdict.
 Its slowest pair of hunts of a hang still took 68 s, so the known issue stays.
