@@ -43,7 +43,7 @@ The same counters, over 601 core-seconds of `hunt --guided` on `42e30f8c`, which
 | Joints that a peer copies across | 3.3% (13) | 0.24% (203) |
 | **Core-hours for a find, by the product** | **210** | **1,050** |
 
-So the search gains only at the third stage, and **five trials of a few core-hours should all miss.** It loses the bug between the first two. Each is common enough alone, but the boot must come exactly 16 files after the cut.
+So the search gains only at the third stage, and **five trials of a few core-hours should all miss.** [They did](the-large-runs.md). It loses the bug between the first two. Each is common enough alone, but the boot must come exactly 16 files after the cut.
 No probe, message or margin marks a cut that begins a file, or the count of files since, so no run looks nearer than another.
 
 Nothing was changed for it. A specialist that restarts a node at every new file after a rare probe would pass through the 16th, but it would have been made for this one bug, and measured on no other.

@@ -81,6 +81,8 @@ A node that knows those entries to be committed then copies from that proposer, 
 
 ## The large runs
 
+This was the plan. [The runs themselves](the-large-runs.md) had another order, and the options of today.
+
 ```sh
 cargo xtask search-cost suite --bugs DEAR_BUGS.txt --into ../trials
 run pack --kit KIT --hosts USERS,FARM_A,FARM_B --trials ../trials    # tests/acceptance/many-machines/run

@@ -20,6 +20,7 @@ The build had nine planted bugs of the zoo and the tuning set, and reported ever
 The counts leave each figure uncertain by 8 to 13%, so the second change's gain alone is within the noise.
 
 **Choice.** Both. The driver now tells a process how many plans the hunt has added since it began, and the random turns fade by that count or by its own runs, whichever is more.
-So a hunt on one core keeps its random opening. The table's last row used a switch instead. [The large runs](the-large-runs.md) measure the change as it is.
+So a hunt on one core keeps its random opening. The table's last row used a switch instead, and the final form was not measured alone.
+[The large runs](the-large-runs.md) had it, and scaled better than the rehearsal. But their dear bug was Raft's, whose runs are so short that the opening matters less.
 
 **What is left.** A process still learns cues and crash points for itself, and one that finds a lead follows it alone, which takes seconds however many cores there are.

@@ -102,7 +102,9 @@ class Trials:
             if status["findings"] != listed:
                 listed = status["findings"]
                 for it in farm.ask(f"/campaigns/{name}/results")["findings"]:
-                    if it["campaign"] == name and not (finding := it["finding"])["ignored"] and finding["id"] not in verdicts:
+                    finding = it["finding"]
+                    is_bug = not finding["ignored"] and finding["failure"]["property"] != "unsupported"
+                    if it["campaign"] == name and is_bug and finding["id"] not in verdicts:
                         verdicts[finding["id"]] = judges.submit(self.judge, build, finding, dict(row))
             if row["wait_seconds"] >= seconds:
                 break
