@@ -98,7 +98,7 @@ The step's target is wiped meanwhile, so `operate` may keep asking to keep a bla
 
 **A later hunt of 3b9bb35 showed no fifth bug.** It was guided, with `interrupted_steps`, and made 1,447 short runs in 1,638 core-seconds on a loaded machine. Ten had stale reads, one a lost write after a restore, and one stuck writes after a recovery.
 They were not shrunk, so another bug may be among them. The other 22 failures, "step restore_early never finishes", are the description's fault: `operate is-restored` looks for a file that 3b9bb35 never writes.
-Eight of those were tried with `restore` in its place, and passed. That step came after the first hunt. It wastes its runs on this version, and hides whatever follows it. It was not mended.
+Eight of those were tried with `restore` in its place, and passed. That step came after the first hunt. It wastes its runs on this version, and hides whatever follows it. It was [mended later](checking-the-finished-store.md), and that hunt showed a fifth.
 
 ## What the clean store showed
 
