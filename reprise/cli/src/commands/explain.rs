@@ -17,6 +17,8 @@ use std::path::PathBuf;
 
 /// A plan file with more faults than this is taken not to have been shrunk.
 const FEW_FAULTS: usize = 10;
+/// Each takes a process of its own, and more than these are seldom needed.
+const EXPERIMENTS_AT_ONCE: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -94,7 +96,8 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     }
 
     let catalog = runner.catalog()?;
-    let usual = runner.usual_runs(&run);
+    let jobs = args.effort.jobs.count().min(EXPERIMENTS_AT_ONCE);
+    let usual = runner.usual_runs(&run, jobs);
     let case = Case {
         catalog: &catalog,
         plan: &subject.plan,
@@ -107,6 +110,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let mut options = Options { follow: args.follow, ..Options::default() };
     options.steps = args.steps.unwrap_or(options.steps);
     let mut replayer = BuildReplayer::new(&mut runner);
+    replayer.jobs = jobs;
     if !subject.build.is_untrusted() {
         replayer.folders = source_folders();
     }

@@ -57,24 +57,30 @@ impl Experiments {
         let runs = (EVENT_BUDGET / events.max(1)).clamp(RUNS_MIN, RUNS_MAX);
 
         let mut nearest = None;
-        for (index, change, plan) in with_a_change_kept(case.plan, summary).take(runs / 2) {
-            let Some(result) = unless_refused::<R, _>(replayer.run(&plan))? else { break };
+        let kept: Vec<_> = with_a_change_kept(case.plan, summary).take(runs / 2).collect();
+        let plans = kept.iter().map(|(.., plan)| plan).collect();
+        for ((index, change, plan), result) in kept.iter().zip(results(replayer, plans)) {
+            let Some(result) = unless_refused::<R, _>(result)? else { break };
             let is_same = |it: &Failure| it.property == failure.property;
-            found.needed.insert(index, !result.as_ref().is_some_and(is_same));
+            found.needed.insert(*index, !result.as_ref().is_some_and(is_same));
             nearest = nearest.or(result.is_none().then_some((change, plan)));
         }
-        for (change, plan) in with_less_harm(case.plan, summary).into_iter().take(runs / 2) {
-            if nearest.is_none() && unless_refused::<R, _>(replayer.run(&plan))? == Some(None) {
+        let mut milder = with_less_harm(case.plan, summary);
+        milder.truncate(if nearest.is_none() { runs / 2 } else { 0 });
+        let plans = milder.iter().map(|(_, plan)| plan).collect();
+        for ((change, plan), result) in milder.iter().zip(results(replayer, plans)) {
+            if unless_refused::<R, _>(result)? == Some(None) {
                 nearest = Some((change, plan));
+                break;
             }
         }
         if let Some((change, plan)) = nearest {
-            let case = Case { plan: &plan, failure: None, outcome: None, ..*case };
+            let case = Case { plan, failure: None, outcome: None, ..*case };
             let window = Window { from: Span::ZERO, until: summary.failure.1 + AFTERWARDS };
             let options = TraceOptions { states: true, window: Some(window), ..Default::default() };
             let mut passing = Summary::new(&case, &[]);
             gather::read(&case, &options, replayer, |seen| passing.add(&seen))?;
-            found.passing = Some(PassingRun { change, summary: passing });
+            found.passing = Some(PassingRun { change: change.clone(), summary: passing });
         }
         if failure.kind == FailureKind::Violation {
             let lines = logged_afterwards(case.plan, failure, summary, replayer);
@@ -82,6 +88,19 @@ impl Experiments {
         }
         Ok(found)
     }
+}
+
+/// How each plan fails, in order. The next few are run only once a result of theirs is wanted.
+fn results<R: Replayer>(
+    replayer: &mut R,
+    mut plans: Vec<&Plan>,
+) -> impl Iterator<Item = Result<Option<Failure>, R::Error>> {
+    let next_few = move || {
+        let results = (!plans.is_empty()).then(|| replayer.run_some(&plans))?;
+        plans.drain(..results.len());
+        Some(results)
+    };
+    std::iter::from_fn(next_few).flatten()
 }
 
 /// An experiment that the build refuses is left out of the report.

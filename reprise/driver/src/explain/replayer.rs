@@ -19,8 +19,8 @@ pub trait Replayer {
         each: &mut dyn FnMut(TraceEvent),
     ) -> Result<(), Self::Error>;
 
-    /// Runs a plan, and says how it failed.
-    fn run(&mut self, plan: &Plan) -> Result<Option<Failure>, Self::Error>;
+    /// Runs as many of the first plans as it can at once, and says how each failed.
+    fn run_some(&mut self, plans: &[&Plan]) -> Vec<Result<Option<Failure>, Self::Error>>;
 
     /// Whether the build refused the plan, as an old build does with a field that it does not know.
     fn is_refusal(_error: &Self::Error) -> bool {
@@ -47,6 +47,8 @@ pub struct BuildReplayer<'a> {
     /// Where to look for source files that the build does not carry, such as its dependencies'.
     /// Leave this empty for a build that is not trusted.
     pub folders: Vec<PathBuf>,
+    /// How many plans it runs at once.
+    pub jobs: usize,
     /// What the runs have cost so far.
     pub cpu: Duration,
     /// How the first traced run ended, which shows whether tracing changed it.
@@ -63,6 +65,7 @@ impl<'a> BuildReplayer<'a> {
             build,
             sources,
             folders: Vec::new(),
+            jobs: 1,
             cpu: Duration::ZERO,
             first_trace: None,
         }
@@ -84,10 +87,11 @@ impl Replayer for BuildReplayer<'_> {
         Ok(())
     }
 
-    fn run(&mut self, plan: &Plan) -> Result<Option<Failure>, RunError> {
-        let run = self.runner.run(&Input::Plan(plan))?;
-        self.cpu += run.cpu;
-        Ok(run.failure)
+    fn run_some(&mut self, plans: &[&Plan]) -> Vec<Result<Option<Failure>, RunError>> {
+        let inputs: Vec<_> = plans.iter().take(self.jobs).map(|plan| Input::Plan(plan)).collect();
+        let runs = self.runner.run_each(&inputs, self.jobs);
+        self.cpu += runs.iter().flatten().map(|run| run.cpu).sum();
+        runs.into_iter().map(|run| Ok(run?.failure)).collect()
     }
 
     fn is_refusal(error: &RunError) -> bool {

@@ -290,7 +290,7 @@ fn describe_failure(
         plan: &plan,
         failure: run.failure.as_ref(),
         outcome: run.outcome.as_ref(),
-        usual: &runner.usual_runs(&run),
+        usual: &runner.usual_runs(&run, 1),
         origin: &origin,
         replay: &project.replay_command(&path),
     };

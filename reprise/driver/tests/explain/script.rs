@@ -175,8 +175,8 @@ impl Replayer for &Script {
         Ok(())
     }
 
-    fn run(&mut self, plan: &Plan) -> Result<Option<Failure>, Infallible> {
-        Ok(self.failure.clone().filter(|_| !keeps_rename(plan)))
+    fn run_some(&mut self, plans: &[&Plan]) -> Vec<Result<Option<Failure>, Infallible>> {
+        vec![Ok(self.failure.clone().filter(|_| !keeps_rename(plans[0])))]
     }
 
     fn source(&self, file: &str) -> Option<String> {

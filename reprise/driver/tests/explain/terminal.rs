@@ -138,8 +138,8 @@ impl Replayer for OldBuild<'_> {
         OldBuild::parse(plan).map(|()| self.0.trace(plan, options, each).unwrap())
     }
 
-    fn run(&mut self, plan: &Plan) -> Result<Option<Failure>, &'static str> {
-        OldBuild::parse(plan).map(|()| self.0.run(plan).unwrap())
+    fn run_some(&mut self, plans: &[&Plan]) -> Vec<Result<Option<Failure>, &'static str>> {
+        vec![OldBuild::parse(plans[0]).map(|()| self.0.run_some(plans).remove(0).unwrap())]
     }
 
     fn is_refusal(_: &&'static str) -> bool {

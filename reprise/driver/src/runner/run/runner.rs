@@ -140,15 +140,37 @@ impl Runner {
         Ok(self.attempt(0, input, Tracing::Off, &mut |_| Ok(()))?.run)
     }
 
+    /// Runs each input once, on at most `jobs` cores.
+    pub fn run_each(&mut self, inputs: &[Input<'_>], jobs: usize) -> Vec<Result<Run, RunError>> {
+        let run_all = |runner: &mut Runner, inputs: &[Input<'_>]| -> Vec<_> {
+            inputs.iter().map(|input| runner.run(input)).collect()
+        };
+        let mut shares = inputs.chunks(inputs.len().div_ceil(jobs).max(1));
+        let own = shares.next().unwrap_or_default();
+        std::thread::scope(|scope| {
+            let start = |share| {
+                let (program, limits) = (self.program.clone(), self.limits);
+                let mut runner = Runner { program, limits, ..Runner::new(&self.build) };
+                scope.spawn(move || run_all(&mut runner, share))
+            };
+            let others: Vec<_> = shares.map(start).collect();
+            let mut runs = run_all(self, own);
+            for other in others {
+                runs.extend(other.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+            }
+            runs
+        })
+    }
+
     /// Some ordinary runs, to set beside one that is to be explained. A shrunk run is so short that
     /// all in it is rare, and these show what really is.
-    pub fn usual_runs(&mut self, explained: &Run) -> Vec<Outcome> {
+    pub fn usual_runs(&mut self, explained: &Run, jobs: usize) -> Vec<Outcome> {
         // Each run that hangs would cost the watchdog's whole timeout.
         if explained.failure.as_ref().is_some_and(|failure| failure.kind == FailureKind::Hang) {
             return Vec::new();
         }
-        let outcome = |seed| self.run(&Input::seed(Seed(seed), None)).ok()?.outcome;
-        (0..USUAL_RUNS).filter_map(outcome).collect()
+        let seeds: Vec<_> = (0..USUAL_RUNS).map(|seed| Input::seed(Seed(seed), None)).collect();
+        self.run_each(&seeds, jobs).into_iter().filter_map(|run| run.ok()?.outcome).collect()
     }
 
     /// As [`Runner::run`], with a fraction of the memory, CPU time and events. It shows early which

@@ -145,7 +145,7 @@ fn draw(
         plan: &finding.plan,
         failure: run.failure.as_ref(),
         outcome: run.outcome.as_ref(),
-        usual: &runner.usual_runs(&run),
+        usual: &runner.usual_runs(&run, 1),
         origin: &format!("finding {} of {campaign}, on build {}", finding.id, build_id.short()),
         replay: &format!("reprise replay {} --farm URL", finding.id),
     };
