@@ -163,6 +163,7 @@ fn a_power_cut_lists_its_unsynced_changes_and_says_which_the_failure_needs() {
         "{needed}"
     );
     assert!(text(&report["comparison"]["heading"]).contains("survives"), "{report}");
+    assert_eq!(&workdir.json(1, &explain.replace("-j2", "-j1"))["report"], report);
 
     let screen = workdir.run(&explain).text(1);
     assert!(screen.lines().count() <= 50 && screen.contains("the failure needs this"), "{screen}");

@@ -79,6 +79,9 @@ impl Excerpt {
 
     /// Turns the addresses of stacks into the system's own calls.
     pub fn find_callers(&mut self, look_up: impl Fn(&[u64]) -> Vec<Frame>) {
+        // Each call with a new address parses the build's debugging information, so one has them all.
+        let notes = self.events.values().flat_map(|seen| seen.notes.values());
+        look_up(&Vec::from_iter(notes.flat_map(|notes| notes.stack.iter().copied())));
         let notes = self.events.values_mut().flat_map(|seen| seen.notes.values_mut());
         for notes in notes.filter(|notes| !notes.stack.is_empty()) {
             notes.callers = look_up(&notes.stack);
