@@ -3,7 +3,7 @@
 Entries are history, and are not updated. In older ones, paths, words and links to `docs/` are those of 355af21.
 
 Why things are as they are. Each entry gives a problem, the options with their numbers, and what
-failed. Its figures are those of the day; [the results](audit/results.md) have the present ones.
+failed. Its figures are those of the day; [the results](../docs/results.md) have the present ones.
 
 ## The simulator
 
@@ -85,6 +85,9 @@ failed. Its figures are those of the day; [the results](audit/results.md) have t
 - [Declaring the store's open bugs](declaring-the-stores-bugs.md)
 - [Regroupings, held steps and blackouts](regroupings-and-held-steps.md)
 - [Interrupting each step of a runbook](interrupted-steps.md)
+- [Reaching a system's limits](reaching-limits.md)
+- [The opening of a wide hunt](the-opening-of-a-wide-hunt.md)
+- [Evidence for declared bugs](evidence-for-declared-bugs.md)
 - [All 92 real bugs of the store, and what it took to bring more back](real-bugs.md)
 - [A bug of one seed in millions](one-seed-in-millions.md)
 - [Bugs planted in merging, the manifest and the copy](planting-bugs-in-the-engine.md)
@@ -104,6 +107,7 @@ failed. Its figures are those of the day; [the results](audit/results.md) have t
 - [Naming the function around a line](naming-functions.md)
 - [Looking inside a failed system of executables](looking-inside-executables.md)
 - [Explanations that follow the data](following-the-data.md)
+- [Explaining sooner](explaining-sooner.md)
 
 ## Checks, and whether they can fail
 
@@ -123,6 +127,7 @@ failed. Its figures are those of the day; [the results](audit/results.md) have t
 - [Steps that never succeed](steps-that-never-succeed.md)
 - [Making the history checks exact](exact-history-checks.md)
 - [Why the clean store failed hunts](cleaning-the-store.md)
+- [What a million seeds found in it](explaining-the-clean-hunts.md)
 
 ## Other teams' systems
 
@@ -150,6 +155,7 @@ failed. Its figures are those of the day; [the results](audit/results.md) have t
 - [One row for each finding on each branch](following-branches.md)
 - [Two copies of a database, and one store](copies-of-a-database.md)
 - [Rehearsing the large runs](rehearsing-the-large-runs.md)
+- [The large runs](the-large-runs.md)
 
 ## The store's design
 
@@ -200,6 +206,9 @@ failed. Its figures are those of the day; [the results](audit/results.md) have t
 - [Fewer crates, and shorter documents](fewer-crates.md)
 - [A shorter manual](a-shorter-manual.md)
 - [Moving the checks of upgrades into the Rust tests](moving-the-upgrade-checks.md)
+- [Moving the store's audit there too](moving-the-store-audit.md)
+- [Installing without a checkout](installing-without-a-checkout.md)
+- [Lines and words, before and after](lines-and-words.md)
 
 ## Audits
 
@@ -215,6 +224,8 @@ Their reviewers and readers were models, so their judgements are model-labelled.
 - [Checking rebuilds, backups and the scrub from outside](checking-copies.md)
 - [Checking the redesigned farm](checking-the-redesigned-farm.md)
 - [Checking the store, and its changed checks, from outside](checking-the-store-again.md)
+- The last checks of [the store](checking-the-finished-store.md), [the farm](checking-the-farm-again.md) and [the tester](checking-declarations-and-the-gate.md)
+- [The final measurements](final-measurements.md)
 
 ## Single bugs
 
