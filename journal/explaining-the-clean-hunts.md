@@ -96,3 +96,14 @@ Guided failures that share a symptom were replayed, but not all were traced. The
 
 Seed 12000973053 panicked with "nothing can be scheduled in the past". A job was held back for a foreseen kill, and was due later than a fault that it had set off in the attempt before. That fault now fires at once.
 [Its plan](held-job-is-too-late-for-its-fault.plan.json) passes, but takes tens of seconds on a busy machine, so no test runs it. Giving the kill up as mistaken was tried too, and had not ended after 25 s.
+
+## Hunts on one machine
+
+| System | Budget | Runs | Findings that no declaration covers |
+|---|--:|---|---|
+| chainkv at `a6fa9295`, guided | 7,220 core-s | 259,614 short runs | Two: writes stop for 11.5 s after losses on a thin network, and `lender-is-itself-rebuilt`. The goal is none. |
+| Raft | 400 | 1,043 seeds, 93,116 short runs | None |
+| omnipaxos | 400 | 709 seeds, 95,765 short runs | None |
+
+The zoo's plans nearest to the changed checks still prove their bugs. Three fail under only one of 16 lucks, and were not measured before: `many-lanes-outlast-the-load`, `unknown-keeps-a-slow-chain-failing` and `returning-node-stays-out`.
+`node-that-sends-no-entries-is-kept` fell from 16 lucks to 13 meanwhile. Taking back the symptom that was added for blocked messages did not restore them, and the cause was not found.
