@@ -60,5 +60,5 @@ We did not give the tests more threads, or run both groups at once: either would
 - `count-has-no-time-limit`: the clean store met a declared bug under its plan. With quicker reads and a shorter time limit, it fails under 16 of 16 lucks, and only with the patch.
 - **`retries-swamp-a-slow-chain` is not proven.** With only its own two properties reported, its plan passes under 512 lucks. It breaks `efficiency` under 1 of 144, for a reason that we did not read. Ten harsher plans passed under three lucks each.
   So did 300 random ones with a retry every 100 ms and slow jobs, syncs, disks or links. [The head's deadlines and small window](deadlines-at-the-head.md) probably bound the harm now, though we did not take them out to see.
-  A patch that breaks no promise proves nothing, so it has left the zoo for [`real-bugs/`](real-bugs). The rule that it removes stays in the store.
+  A patch that breaks no promise proves nothing, so it has left the zoo for [`real-bugs/`](real-bugs). The rule that it removes stays in the store, and a story now checks it.
 - Three proofs hang by a thread: `backlog-is-sent-too-late` (1 of 224 lucks), `boot-keeps-longer-stale-log` (1 of 240) and `damaged-copy-fills-disk` (1 of 368). The limit is 512.

@@ -115,3 +115,12 @@ fn turns_end_in_time_where_writes_take_most_of_the_timeout() {
     // Each run has about 40, and had about 17.
     assert!(acknowledged > 8 * 28, "{acknowledged}");
 }
+
+#[test]
+fn the_head_drops_the_retry_of_a_write_that_is_still_under_way() {
+    let story = Story::new().wait("3s").inject("tail", Action::Pause).wait("2s");
+    let profile = QUICK.replace("retry_ms = 500", "retry_ms = 100") + "workload.rate = 200";
+    Simulation::new()
+        .profile(&profile)
+        .check_story(&story.reaches("write.already_under_way"), 0..8);
+}
