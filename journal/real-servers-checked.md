@@ -79,7 +79,7 @@ The scripts in [`real-servers`](real-servers) use no simulator. They cut the pow
 | MariaDB: `Found 1 prepared transactions` | A shutdown marks the binary log as closed before InnoDB has written its commits. One kill then does it. | Real | `mariadb.py shutdown` |
 | MariaDB refuses a corrupted page, under 2 of 16 lucks of the old plan | Pages are written while a sync is under way, and a checkpoint follows with no further sync. It shrinks to two power losses. | Probably real | Not reproduced: `mariadb.py checkpoint` never saw that order in 40 rounds |
 | MariaDB hangs at its start | Its plan passes under 60 other lucks, and 857 runs of a hunt did not show it. | Unknown | |
-| RabbitMQ: `allocated more than 1024 MiB` | The simulator's own heap fills, in a run of 32 s with two restarts. What holds it was not traced. | **Our mistake, not mended** | |
+| RabbitMQ: `allocated more than 1024 MiB` | The simulator's own heap fills, in a run of 32 s with two restarts. What holds it was not traced. | Our mistake. Such a run is now `unsupported`. | |
 | PostgreSQL: `lock file is empty` | A fault during its start. Its own hint says so. Two examples now remove the file. | Allowed | |
 | PostgreSQL's standby never reconnects | The primary loses power while it connects, and it has no timeout. The examples now set keepalives. | Our description's mistake | |
 | SQLite's `stale read` | After a kill it shows a commit that was never synced or confirmed, and a power loss undoes that. | Allowed | |
@@ -92,3 +92,9 @@ other two causes, in four seeds and in two. The other 13 cut the power of two no
 
 **Is the disk too harsh?** It may lose a rename although a later file was synced. `names.py` shows that ext4 and XFS keep such a rename, and that btrfs loses it.
 So the default stays, and `names_keep_order = 1` gives the kinder disk. With it, 8 of 15 of MinIO's failing seeds still fail.
+
+**A full heap blames no program.** An executable's own memory is counted apart, against its machine's 8 GiB. The build's heap of 1 GiB holds only what the simulator keeps, such as files.
+So the driver now calls a run of executables that fills it `unsupported`, and the trial run gives the same advice. The driver decides this, since the allocator could only learn that it runs
+executables when the first one starts. Tracing uses that heap too, so the two runs of a seed may stop at different events. As for `memory`, that is no mismatch.
+It was tested with a C program that writes 1,100 MiB. RabbitMQ's plan (`real-servers/rabbitmq-memory.plan.json`) was not run again, and what fills the heap there is still unknown.
+The cost: a program that writes files without end is now `unsupported` too, and no longer a finding.

@@ -164,6 +164,8 @@ pub enum Tracing {
 pub const RAISED_AT: &str = "\nraised at ";
 /// Comes just before [`RAISED_AT`], with the column. Earlier builds leave it out.
 pub const IN_COLUMN: &str = "\nin column ";
+/// Begins the [`CrashReport::detail`] of a run that filled the build's heap. The limit follows.
+pub const ALLOCATED_OVER: &str = "allocated more than ";
 /// Ends the [`CrashReport::detail`] of an allocation that is too large whatever else is live.
 pub const AT_ONCE: &str = "\nat once";
 
@@ -322,6 +324,21 @@ pub struct CrashReport<'a> {
     pub output: Cow<'a, [u8]>,
     /// The process's CPU time since it started.
     pub cpu_micros: u64,
+}
+
+impl CrashReport<'_> {
+    /// What to tell the user if a run of executables filled the build's heap. Their own memory is
+    /// not in that heap, so they are not to blame.
+    pub fn full_heap_advice(&self) -> Option<String> {
+        let limit = self.detail.strip_prefix(ALLOCATED_OVER)?.trim_end_matches(AT_ONCE);
+        (self.cause == Cause::Memory).then(|| {
+            format!(
+                "The run filled the simulator's own heap of {limit}, which holds all machines' \
+                 files and the data in transit. This is not a bug in the program. Try a shorter \
+                 run, less load, smaller files or fewer machines."
+            )
+        })
+    }
 }
 
 /// What ends a run early.

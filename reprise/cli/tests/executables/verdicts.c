@@ -174,6 +174,15 @@ static void use_memory(long mib) {
     for (int piece = 0; piece < mib / 100; piece++) if (!pieces[piece][4096]) abort();
 }
 
+// The last steps are small, so what else the simulator holds decides which of them is one too many.
+static void write_large_file(void) {
+    static char piece[1 << 20];
+    int file = open("large", O_WRONLY | O_CREAT | O_APPEND, 0600);
+    memset(piece, 1, sizeof piece);
+    while (lseek(file, 0, SEEK_END) < 1000 << 20) write(file, piece, sizeof piece);
+    while (lseek(file, 0, SEEK_END) < 1100 << 20) write(file, piece, 4096), usleep(1);
+}
+
 static void run_child(void) {
     int child = fork();
     if (child == 0) {
@@ -230,6 +239,7 @@ int main(int count, char **arguments) {
     if (IS("announce")) after_waiting = read_answer, announce();
     if (IS("loop_by_jumps")) loop_by_jumps();
     if (IS("use_memory")) use_memory(atol(arguments[2]));
+    if (IS("large_file") || is_restart && IS("large_file_after_restart")) write_large_file();
     if (IS("write_once")) write_once();
     if (IS("gives_up")) return puts("history: 1 read k"), 0;
     if (IS("late_client")) sleep(2), patient_client();

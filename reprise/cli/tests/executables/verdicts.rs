@@ -329,3 +329,15 @@ fn a_program_that_uses_less_memory_than_its_machine_has_is_not_blamed() {
     let error = refusal(&machine("node", &["use_memory", "3500"]));
     assert!(error.contains("more than 3 GiB of memory in use"), "{error}");
 }
+
+#[test]
+fn a_run_that_fills_the_simulators_own_heap_blames_no_program() {
+    let error = refusal(&machine("node", &["large_file"]));
+    assert!(error.contains("the simulator's own heap of 1024 MiB"), "{error}");
+    let crashes = "only_faults = [\"crash\"]\nfaults.crash = { percent = 100, every = \"1s\" }";
+    let workdir = system(&machine("node", &["large_file_after_restart"]), crashes);
+    let hunt = run(&workdir, 2, "hunt --seeds 0..1 --jobs 1 --no-shrink");
+    let [found] = list(&hunt["findings"]) else { panic!("{hunt:#}") };
+    assert_eq!(found["kind"], "unsupported");
+    assert_eq!(found["symptom"], "more than the simulator's own heap holds");
+}

@@ -192,7 +192,7 @@ fn crash_report(stderr: &[u8]) -> Option<String> {
     let reply =
         stderr.split(|&byte| byte == b'\n').find_map(|it| it.strip_prefix(&[REPLY_MARK]))?;
     let Reply::Died(report) = serde_json::from_slice(reply).ok()? else { return None };
-    Some(report.detail.into())
+    Some(report.full_heap_advice().unwrap_or_else(|| report.detail.into()))
 }
 
 fn run_trial(build: &Path, request: Request) -> Result<Findings, PackError> {

@@ -3,7 +3,7 @@
 //! The two processes differ in environment, memory layout and history, so that a run which depends
 //! on any of those gives a mismatch.
 
-use super::crash::{MEMORY, SPIN};
+use super::crash::{MEMORY, SPIN, ran_out_of_memory};
 use super::process::Sink;
 use super::runner::{Attempt, FIRST, FRESH, SECOND, keep_being_killed};
 use super::{Input, Run, RunError, Runner};
@@ -179,14 +179,16 @@ fn is_trapped(run: &Run) -> bool {
 
 /// Whether a run that fails like this must have the same trace each time, word for word.
 fn has_fixed_trace(failure: &reprise_plan::Failure) -> bool {
-    failure.kind != FailureKind::Nondeterminism && failure.property != MEMORY
+    failure.kind != FailureKind::Nondeterminism && !ran_out_of_memory(failure)
 }
 
 fn agree(first: &Run, second: &Run) -> bool {
     match (&first.outcome, &second.outcome, &first.failure, &second.failure) {
         (None, None, Some(one), Some(other)) => {
             let same_place = (first.trace_hash, first.events) == (second.trace_hash, second.events);
-            crashes_agree([&one.property, &other.property], same_place)
+            // Tracing needs memory too, so a slow memory leak may reach the limit a few events sooner.
+            ran_out_of_memory(one) && ran_out_of_memory(other)
+                || crashes_agree([&one.property, &other.property], same_place)
         }
         (Some(one), Some(other), ..) => one == other,
         _ => false,
@@ -195,8 +197,6 @@ fn agree(first: &Run, second: &Run) -> bool {
 
 fn crashes_agree(properties: [&str; 2], same_place: bool) -> bool {
     match properties {
-        // Tracing needs memory too, so a slow memory leak may reach the limit a few events sooner.
-        [MEMORY, MEMORY] => true,
         // Which limit stops a loop that allocates depends on the machine's speed.
         [MEMORY, SPIN] | [SPIN, MEMORY] => same_place,
         [one, other] => one == other && same_place,

@@ -1,7 +1,7 @@
 //! Turns a build's report of a panic, signal, hang or forbidden OS call into a [`Failure`].
 
 use super::recording::Recording;
-use crate::runner::build::{Frame, Symbols, is_of_tester, unportable};
+use crate::runner::build::{Build, Frame, Symbols, is_of_tester, unportable};
 use reprise_plan::protocol::{AT_ONCE, Cause, CrashReport, IN_COLUMN, Leak, RAISED_AT};
 use reprise_plan::{Actor, Failure, FailureKind, HandlerInfo};
 use std::collections::BTreeMap;
@@ -14,6 +14,8 @@ pub const SPIN: &str = "spin";
 /// Comes last in a symptom, before the hash that stands for the failure's place in its function.
 pub const SITE: &str = ", site ";
 
+/// The symptom of a run of executables that filled the build's heap, which holds none of their memory.
+const HEAP_IS_FULL: &str = "more than the simulator's own heap holds";
 /// What the paths of other crates' sources start with, in a build.
 const DEPENDENCIES: &str = "/deps/";
 /// Where Linux puts a process's code, heap and stacks.
@@ -21,12 +23,22 @@ const ADDRESSES: std::ops::Range<u64> = 0x5000_0000_0000..0x8000_0000_0000;
 const BACKTRACE_LINES_MAX: usize = 16;
 const SYMPTOM_CHARS_MAX: usize = 100;
 
-pub fn explained(crash: &CrashReport<'_>, recording: &Recording, symbols: &Symbols) -> Failure {
+/// Such a run does not end at a fixed event, since tracing uses memory too.
+pub fn ran_out_of_memory(failure: &Failure) -> bool {
+    failure.property == MEMORY || failure.symptom == HEAP_IS_FULL
+}
+
+pub fn explained(crash: &CrashReport<'_>, recording: &Recording, build: &Build) -> Failure {
     let CrashReport { cause, detail, .. } = crash;
+    let symbols = &build.symbols;
     let (detail, raised_at) = detail.rsplit_once(RAISED_AT).unwrap_or((detail, "/"));
     let (detail, column) = detail.rsplit_once(IN_COLUMN).unwrap_or((detail, ""));
     let (detail, at_once) = detail.strip_suffix(AT_ONCE).map_or((detail, false), |it| (it, true));
     let handler = recording.last();
+    if let Some(summary) = crash.full_heap_advice().filter(|_| build.holds_executables()) {
+        let (kind, property) = classify(Cause::Capacity);
+        return failure(kind, property, HEAP_IS_FULL.into(), summary, handler);
+    }
     let frames =
         backtrace([around(&crash.looping, symbols), symbols.frames(&crash.frames)].concat());
     let site = match cause {

@@ -3,7 +3,7 @@
 //! The two runs of a check share a machine, so they cannot show that a run depends on the
 //! processor. A hash that travels with the plan can.
 
-use super::crash::{MEMORY, SPIN};
+use super::crash::{SPIN, ran_out_of_memory};
 use super::{Input, Run, Runner};
 use crate::runner::BuildId;
 use reprise_plan::{Ending, FailureKind, Plan, RecordedRun, TraceHash, Violation};
@@ -50,7 +50,7 @@ impl Run {
     /// What every replay of this run must give. There is no such thing for a nondeterministic run,
     /// nor for one that ran out of memory, since tracing uses memory too.
     pub fn hash(&self) -> Option<RunHash> {
-        let ran_out = self.failure.as_ref().is_some_and(|failure| failure.property == MEMORY);
+        let ran_out = self.failure.as_ref().is_some_and(ran_out_of_memory);
         let hash = RunHash(self.trace_hash, self.events, Some(self.ending()));
         (!ran_out && !is_nondeterministic(self)).then_some(hash)
     }

@@ -292,7 +292,7 @@ impl Runner {
                 (finished(outcome), leaked_statics, cpu_micros)
             }
             Ok(Reply::Died(crash)) => {
-                let failure = crash::explained(&crash, &process.recording, &self.build.symbols);
+                let failure = crash::explained(&crash, &process.recording, &self.build);
                 (cut_short(failure, &process.recording), false, crash.cpu_micros)
             }
             Err(failure) => (cut_short(*failure, &process.recording), false, 0),
@@ -314,9 +314,7 @@ impl Runner {
     /// Asks something that is not a run, so that a crash is an error and not a result.
     pub(super) fn query(&mut self, request: &Request<'_>) -> Result<Reply<'static>, RunError> {
         let failure = match self.ask(0, request, &mut |_| Ok(()))? {
-            Ok(Reply::Died(crash)) => {
-                crash::explained(&crash, self.recording(0), &self.build.symbols)
-            }
+            Ok(Reply::Died(crash)) => crash::explained(&crash, self.recording(0), &self.build),
             Ok(reply) => return Ok(reply),
             Err(failure) => *failure,
         };

@@ -87,7 +87,7 @@ impl Runner {
         let (end, cpu_micros) = match reply {
             Some(Reply::Searched { run, cpu_micros }) => (StepEnd::Finished(run), Some(cpu_micros)),
             Some(Reply::Died(crash)) => {
-                let failure = crash::explained(&crash, &process.recording, &self.build.symbols);
+                let failure = crash::explained(&crash, &process.recording, &self.build);
                 (StepEnd::Died(Box::new(failure)), Some(crash.cpu_micros))
             }
             None => (StepEnd::Vanished, None),

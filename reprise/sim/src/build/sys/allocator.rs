@@ -13,7 +13,7 @@
 use super::arena::{Arena, CHUNK_ALIGN, CHUNK_BYTES, is_in_arena, lone_chunk};
 use super::c_heap::from_c_library;
 use crate::build::crash_report::{die, end_trial};
-use reprise_plan::protocol::{AT_ONCE, Cause, Limits, Trial};
+use reprise_plan::protocol::{ALLOCATED_OVER, AT_ONCE, Cause, Limits, Trial};
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::cell::Cell;
@@ -221,7 +221,7 @@ impl Heap {
         let limit = self.limit.get();
         let is_too_large = bytes > limit.max(Limits::default().memory_bytes as isize);
         let how = if is_too_large { AT_ONCE } else { "" };
-        die(Cause::Memory, format_args!("allocated more than {} MiB{how}", limit >> 20))
+        die(Cause::Memory, format_args!("{ALLOCATED_OVER}{} MiB{how}", limit >> 20))
     }
 
     /// # Safety
