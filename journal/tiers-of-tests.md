@@ -62,3 +62,5 @@ We did not give the tests more threads, or run both groups at once: either would
   So did 300 random ones with a retry every 100 ms and slow jobs, syncs, disks or links. [The head's deadlines and small window](deadlines-at-the-head.md) probably bound the harm now, though we did not take them out to see.
   A patch that breaks no promise proves nothing, so it has left the zoo for [`real-bugs/`](real-bugs). The rule that it removes stays in the store, and a story now checks it.
 - Three proofs hang by a thread: `backlog-is-sent-too-late` (1 of 224 lucks), `boot-keeps-longer-stale-log` (1 of 240) and `damaged-copy-fills-disk` (1 of 368). The limit is 512.
+
+On d795caee all 147 of the store's zoo bugs were proven, in twelve lanes and eight minutes. With its steps in the new order, `scripts/test` took 936 s from a fresh clone of 18332c70, beside two compilations.
