@@ -217,6 +217,7 @@ There were four for each bug and version, in one queue in which old and new alte
 
 **Both goals are missed:** ten times cheaper, and 95% of trials. No kind became dearer.
 E is a trial that `search-cost` ended with an error, and U one that ended at an `unsupported` run after 47.3 core-seconds, which `search-cost` took for a find. Both are scored as misses here.
+The errors were not kept. They were probably hunts that met only "history too hard", and so ended incomplete. Two later hunts of `any-answer-frees-the-lane` both met that, and then found the bug, after 243 and 108 core-seconds. They are not counted.
 A hunt's `cpu_seconds` leaves out some work, chiefly the replay of declared bugs. For chainkv the whole trial took a median of 0.5 core-seconds more in the old version, and 4.8 in the new.
 
 ### A checked seed
