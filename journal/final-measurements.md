@@ -235,3 +235,69 @@ A hunt's `cpu_seconds` leaves out some work, chiefly the replay of declared bugs
 
 **A seed costs 0.89 of what it did (goal 0.4), and the slowest run of 5,100 seeds took 6.3 s (goal 1).** This host was somewhat contended, and slower than earlier ones, where aa1cdfea took 1.3 to 1.7 s.
 One seed of the clean store failed, and it is not declared: 17994400861082, "availability: writes stop though a quorum is well".
+
+## 5. Executables, the gate and the farm
+
+The new version is d35ac606.
+
+### Executables
+
+`scripts/hunt-cost DESCRIPTION -- --budget 90`, with default settings, eleven systems at once on a core each. Both versions got aa1cdfea's descriptions and programs, except that the new one needs `may_fail` on chainkv's `recover` client.
+
+| Runs for a core-second | aa1cdfea | d35ac606 | Gain, by medians | Kernel's share: old, new |
+|---|--:|--:|--:|--:|
+| SQLite | 1.24, 1.02, 1.23 | 13.76, 13.94, 12.35 | 11.23 | 86%, 9% |
+| etcd, a second description | 0.24, 0.30, 0.20 | 0.99, 0.96, 0.82 | 3.94 | 63%, 14% |
+| etcd, the example | 0.35, 0.31, 0.35 | 1.20, 1.14, 1.18 | 3.37 | 63%, 9% |
+| Node | 0.66, 0.66, 0.65 | 1.71, 1.73, 1.58 | 2.60 | 39%, 22% |
+| Redis | 4.79, 3.82, 4.34 | 7.60, 8.00, 7.29 | 1.75 | 27%, 11% |
+| The farm | 3.86, 3.48, 3.65 | 4.57, 4.61, 4.07 | 1.25 | 7%, 5% |
+| Valkey with Sentinel | 1.33, 1.57, 1.01 | 1.47, 1.82, 1.55 | 1.17 | 11%, 8% |
+| chainkv | 4.29, 4.09, 4.00 | 3.81, 3.71, 3.50 | 0.91 | 24%, 19% |
+| Python | 2.79, 2.40, 2.56 | 2.12, 2.38, 2.03 | 0.83 | 8%, 6% |
+| RocksDB | 8.10, 6.81, 7.04 | 5.25, 5.22, 4.57 | 0.74 | 7%, 5% |
+| gRPC | 17.04, 15.69, 16.46 | 11.46, 11.77, 10.47 | 0.70 | 5%, 3% |
+
+**The geometric mean of the gains is 1.72, against a goal of 5. Four systems are slower,** and for two the kernel has over 15%. The cause was not sought here.
+
+### The gate: not finished
+
+`cargo xtask gate --jobs 8 --budget 40 --only NAME`, eight side by side, once each. All were cut off after 870 s and 21,900 core-seconds in all. The cases that finished are therefore the cheaper ones. Figures are core-seconds.
+
+| Cases | Outcome |
+|---|---|
+| **2 harmless edits were blamed** | heartbeat-at-every-tick 74, checkpoint-on-new-chain 1,210; each for a symptom that the base has too |
+| 5 passed | longer-memory-of-delays 356, fresh-request-goes-last 877, apply-before-passing-on-syncs 1,270, epochs-skip-numbers 1,569, acknowledge-at-every-tick 2,354 |
+| 7 have no verdict | Cut off: few-entries-in-a-message, higher-slow-threshold, last-free-lane, proposer-prefers-own-log, shorter-grace, shorter-lease. Not begun: ties-go-to-higher-nodes |
+| 11 planted bugs failed, and none passed | tail-commits-on-own-sync 5, start-on-majority 30, boot-commits-whole-log 37, resend-acked-by-middle 53, boot-trusts-page-cache 62, silent-tail-not-waited-for 73, confirm-ignores-boot-id 88, copier-commits-past-match 236, snapshot-rename-unsynced 321 (only as `undecided`), lost-probe-never-repeated 334, copying-clears-blank 637 |
+| 3 have no verdict | Cut off: lease-wait-by-applied-chain, which had all 870 s, and rank-by-length. Not begun: stale-append-accepted |
+
+Six then had three minutes at the default budget of 120. stale-append-accepted failed (556), and checkpoint-on-new-chain was blamed again (165).
+lease-wait-by-applied-chain, rank-by-length, acknowledge-at-every-tick and ties-go-to-higher-nodes were cut off. A plain hunt finds those two bugs, in 51 and 39.
+
+### A finding on a busy farm
+
+`cargo xtask farm-triage zoo/start-on-majority.patch`, with 32 workers and one colleague, three times.
+
+| Seconds | 1 | 2 | 3 | Goal |
+|---|--:|--:|--:|--:|
+| Compiled, found, shrunk and explained | 45.0 | 42.4 | 42.6 | 30 |
+| Of that, the farm's campaign | 7.7 | 4.0 | 3.8 | |
+| Verified as fixed on the farm | 19.8 | 15.5 | 14.9 | |
+| On one core | 115.5 | 103.9 | 112.7 | |
+| Speed-up | 5.8 | 6.7 | 7.6 | 10 |
+
+Both goals are missed. About 38 s pass outside the campaign, in compiling, uploading and explaining.
+
+### The farm under load
+
+`cargo run --release -p reprise-farm --example load`, once, with its defaults: 10,000 stand-ins, 400 users, three coordinators, and a round trip of 1.6 ms. It compared 1,404 failing seeds, and had no problem.
+
+| Phase | Cores busy | Others' shares of equal | The user with 20 campaigns | First result: median, p95, p99, worst (s) |
+|---|--:|--:|--:|--:|
+| Stand-ins join, 15 s | 68.9% | | Alone | 1.6, 2.7, 2.7, 3.1 |
+| All users at once, 30 s | 95.7% | 80 to 162% | 3,665% | 3.3, 4.9, 5.8, 7.7 |
+| Steady, 60 s | 99.8% | 86 to 109% | 100% | 2.5, 3.7, 3.8, 4.1 |
+| A coordinator is killed, 20 s | 99.8% | 85 to 115% | 98% | 2.5, 3.8, 3.8, 3.8 |
+
+Of the 3,665%, 3,515 were leased while that user was alone. The goals for busy cores, first results and the kill are met. Steady shares are within 14% of equal, but the extremes differ by 27%, against a goal of 20%.
