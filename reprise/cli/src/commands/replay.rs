@@ -29,6 +29,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     subject.named.check_output("--trace", args.trace.as_deref())?;
     let (mut runner, input) = (Runner::new(&subject.build), Input::Plan(&subject.plan));
     let options = args.view.options(&mut runner)?;
+    runner.begin_second_run(&subject.plan)?;
     let run = subject.check(&mut runner)?;
     if let Some(visit) = args.view.visit(&run)? {
         return crate::visit::run(&subject, &mut runner, visit);

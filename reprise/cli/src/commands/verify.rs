@@ -106,7 +106,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let history = stored.as_ref().map_or(Ok(Vec::new()), |it| state.history(&it.finding.id))?;
     let forerunners = |it: &StoredFinding| state.history_with_forerunners(&it.finding.id);
     let all = stored.as_ref().map_or(Ok(Vec::new()), forerunners)?;
-    let mut recorded = RecordedFailures::read(&state, &all, &after)?;
+    let mut recorded = RecordedFailures::read(cx, &state, &all, plan, &after)?;
     let failures = recorded.total();
     // A recheck shows a finding even under a profile whose seeds cannot meet it.
     let searched = stored.iter().chain(&all).find(|it| it.finding.seeds > 0);
@@ -139,7 +139,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     drop(triage);
 
     let not_rerun = (failures - seen.rerun) as u64;
-    // While a fix stands, only those that the build refuses are left out.
+    // While a fix stands, only those that cannot be run are left out.
     let refused = if seen.verdict == Verdict::Fixed { not_rerun } else { 0 };
     if refused > 0 {
         seen.verdict = Verdict::Inconclusive;
@@ -289,7 +289,7 @@ fn answer(
     Answer { exit, text, json }
 }
 
-/// `refused` counts the recorded failures that the new build would not run.
+/// `refused` counts the recorded failures that could not be run.
 fn conclusion(seen: &Verification, refused: u64) -> String {
     let verdict = match seen.verdict {
         Verdict::Fixed => style("Fixed.").green(),
@@ -343,7 +343,8 @@ fn conclusion(seen: &Verification, refused: u64) -> String {
         }
         (None, _) if refused > 0 => format!(
             "The bug does not show, but this build refuses the plan or the profile of {}, which \
-             may still fail. Verify the fix apart from the edit that makes it refuse them.",
+             may still fail, or the build that failed is missing. Verify the fix apart from the \
+             edit that makes it refuse them, or make that build again.",
             counted(refused, "recorded failure")
         ),
         (None, Some(before)) if seen.verdict == Verdict::Fixed => format!(

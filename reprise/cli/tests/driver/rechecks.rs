@@ -119,6 +119,46 @@ fn verify_runs_more_recorded_failures_than_it_would_fresh_seeds() {
 }
 
 #[test]
+fn verify_runs_the_plan_that_a_seed_had_when_it_failed() {
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &[ALWAYS]);
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..20 -j2")));
+    let shift = "# draws a spare setting, which shifts the lot";
+    let rest = workdir.plant("rest", &[shift, &only(&workdir, 15)]);
+    workdir.json(0, &format!("replay 15 {rest}"));
+    assert!(!verify(&workdir, &id, "rest"));
+    workdir.plant("clean", &[shift]);
+    assert!(verify(&workdir, &id, "clean"));
+}
+
+#[test]
+fn verify_runs_the_earlier_plans_of_a_finding() {
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &[ALWAYS]);
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1")));
+    // Shrinking has set the lot to 0.
+    let first = ALWAYS.replace("0..10000", "0..1");
+    let both = workdir.plant("both", &[&first, &only(&workdir, 1)]);
+    assert_eq!(first_id(&workdir.json(1, &format!("hunt {both} --seeds 1..2 -j1"))), id);
+    workdir.plant("rest", &[&first]);
+    assert!(!verify(&workdir, &id, "rest"));
+    workdir.plant("clean", &[]);
+    assert!(verify(&workdir, &id, "clean"));
+}
+
+#[test]
+#[should_panic(expected = "the hunt passed")]
+fn known_issue_a_recheck_runs_another_plan_for_a_recorded_seed() {
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &[ALWAYS]);
+    workdir.json(1, &format!("hunt {old} --seeds 0..20 -j2"));
+    let shift = "# draws a spare setting, which shifts the lot";
+    let rest = workdir.plant("rest", &[shift, &only(&workdir, 15)]);
+    let hunt = workdir.run(&format!("hunt {rest} --seeds 0..1 -j1"));
+    assert!(!hunt.succeeded(), "the hunt passed");
+}
+
+#[test]
 fn a_fix_that_makes_some_seeds_nondeterministic_is_no_fix() {
     let workdir = Workdir::new();
     let old = workdir.plant("old", &[&only(&workdir, 0)]);

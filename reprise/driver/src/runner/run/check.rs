@@ -7,8 +7,8 @@ use super::crash::{MEMORY, SPIN, ran_out_of_memory};
 use super::process::Sink;
 use super::runner::{Attempt, FIRST, FRESH, SECOND, keep_being_killed};
 use super::{Input, Run, RunError, Runner};
-use reprise_plan::FailureKind;
-use reprise_plan::protocol::Tracing;
+use reprise_plan::protocol::{Request, Tracing};
+use reprise_plan::{FailureKind, Plan};
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -30,6 +30,19 @@ impl Runner {
         let run = check.look_past_ignored_mismatch(run)?;
         let Cost { cpu, slowest, peak_memory } = check.cost;
         Ok(Run { cpu, slowest, peak_memory, ..run })
+    }
+
+    /// Begins the second run of this plan's check on another core, for a caller that has only one
+    /// plan to check. The check then takes the time of one run.
+    pub fn begin_second_run(&mut self, plan: &Plan) -> Result<(), RunError> {
+        // A supervisor watches only the process whose reply is awaited.
+        if self.build.supervisor.is_none() {
+            let mut process = self.start(SECOND)?;
+            let subject = Input::Plan(plan).subject();
+            process.begin(&Request::Run(subject, Tracing::Off, self.first_limits()))?;
+            self.processes[SECOND] = Some(process);
+        }
+        Ok(())
     }
 }
 

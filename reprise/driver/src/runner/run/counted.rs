@@ -22,6 +22,14 @@ const REMEMBERED_MAX: usize = 4;
 pub(super) struct CountedRuns(VecDeque<(blake3::Hash, Run)>);
 
 impl Runner {
+    /// The limits of a run whose work has not been counted.
+    pub(super) fn first_limits(&self) -> Limits {
+        match self.has_handlers {
+            true => Limits { counting: Counting::OnDemand, ..self.limits },
+            false => self.limits,
+        }
+    }
+
     /// Makes a run of handlers, whose `spin`, or lack of one, goes by the count.
     pub(super) fn attempt_counted(
         &mut self,
@@ -35,7 +43,7 @@ impl Runner {
         let counted = match known.find(|(key, _)| *key == self.key(input)) {
             Some((_, counted)) => counted.clone(),
             None => {
-                let limits = Limits { counting: Counting::OnDemand, ..self.limits };
+                let limits = self.first_limits();
                 let first =
                     self.attempt_within(limits, slot, input, tracing.clone(), &mut |line| {
                         delivered += 1;

@@ -32,6 +32,8 @@ pub struct Process {
     /// The CPU time that has been charged to runs.
     charged: Duration,
     stopped_ticks: StoppedTicks,
+    /// The request that it is working on, if nobody has asked for the reply yet.
+    begun: Option<Vec<u8>>,
     /// Whether it has ended, or must not be asked anything more.
     pub retired: bool,
 }
@@ -97,6 +99,7 @@ impl Process {
             recording,
             charged,
             stopped_ticks,
+            begun: None,
             retired: false,
         };
         let watch = supervisor.map(|supervisor| Watch::new(Arc::clone(supervisor), &process.child));
@@ -110,15 +113,27 @@ impl Process {
         request: &Request<'_>,
         sink: Sink<'_>,
     ) -> Result<Option<Reply<'static>>, RunError> {
-        let reply = self.send(request).and_then(|()| self.receive(sink));
+        assert!(self.is_free_for(request));
+        let sent = if self.begun.take().is_some() { Ok(()) } else { self.send(request) };
+        let reply = sent.and_then(|()| self.receive(sink));
         self.retired |=
             matches!(reply, Err(_) | Ok(None | Some(Reply::Died(_) | Reply::Stopped { .. })));
         reply
     }
 
+    /// Sets it to work on what [`Process::ask`] will be asked next.
+    pub fn begin(&mut self, request: &Request<'_>) -> Result<(), RunError> {
+        self.begun = Some(line_of(request));
+        self.send(request)
+    }
+
+    /// Whether it has begun nothing else.
+    pub fn is_free_for(&self, request: &Request<'_>) -> bool {
+        self.begun.as_ref().is_none_or(|begun| *begun == line_of(request))
+    }
+
     fn send(&mut self, request: &Request<'_>) -> Result<(), RunError> {
-        let mut line = serde_json::to_vec(request).expect("a request is plain data");
-        line.push(b'\n');
+        let line = line_of(request);
         self.watch.iter_mut().for_each(Watch::begin_request);
         let mut rest = &line[..];
         while !rest.is_empty() {
@@ -211,6 +226,12 @@ impl Drop for Process {
     fn drop(&mut self) {
         self.end();
     }
+}
+
+fn line_of(request: &Request<'_>) -> Vec<u8> {
+    let mut line = serde_json::to_vec(request).expect("a request is plain data");
+    line.push(b'\n');
+    line
 }
 
 fn spawn_with_retries(mut command: Command) -> io::Result<Child> {

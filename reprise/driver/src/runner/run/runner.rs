@@ -38,7 +38,8 @@ const USUAL_RUNS: u64 = 3;
 /// Runs a build on one core. Make one for each thread, and keep it.
 ///
 /// It starts processes when they are needed, replaces those that die, and kills them when dropped.
-/// Only one is busy at a time. Ctrl-C does not reach them, and they exit if the driver does.
+/// Only one is busy at a time, but for [`Runner::begin_second_run`]. Ctrl-C does not reach them, and
+/// they exit if the driver does.
 #[derive(Debug)]
 pub struct Runner {
     pub(super) build: Build,
@@ -329,6 +330,7 @@ impl Runner {
         request: &Request<'_>,
         sink: Sink<'_>,
     ) -> Result<Result<Reply<'static>, Box<Failure>>, RunError> {
+        self.processes[slot].take_if(|process| !process.is_free_for(request));
         let (mut delivered, mut suspicion, mut deaths) = (0u64, None, 0);
         for _ in 0..ATTEMPTS_MAX {
             let is_fresh = self.needs_process(slot);
