@@ -14,7 +14,8 @@ thread_local! {
 #[derive(Default)]
 pub struct Memory(Mutex<BTreeMap<String, Arc<Contents>>>, Arc<Mutex<Limits>>);
 
-struct Contents(Mutex<Vec<u8>>, Arc<Mutex<Limits>>);
+/// The last field is what the device holds, if the cache hides that.
+struct Contents(Mutex<Vec<u8>>, Arc<Mutex<Limits>>, Mutex<Option<Vec<u8>>>);
 
 /// What is left, of whatever is limited.
 #[derive(Default)]
@@ -51,8 +52,15 @@ impl Memory {
 
     /// Makes or replaces a file.
     pub fn put(&self, name: &str, bytes: Vec<u8>) {
-        let contents = Contents(bytes.into(), self.1.clone());
+        let contents = Contents(bytes.into(), self.1.clone(), Mutex::default());
         self.0.lock().unwrap().insert(name.into(), Arc::new(contents));
+    }
+
+    /// Changes a byte on the device. Reads show that only once the file's cache has been dropped.
+    pub fn rot_beneath_cache(&self, name: &str, at: usize) {
+        let mut bytes = self.get(name);
+        bytes[at] ^= 1;
+        *self.0.lock().unwrap()[name].2.lock().unwrap() = Some(bytes);
     }
 
     /// After this many more changes of any kind, each one fails, as if the process had been killed.
@@ -145,6 +153,9 @@ impl File for Contents {
     }
 
     fn drop_cache(&self) -> Result<(), DiskError> {
+        if let Some(stored) = self.2.lock().unwrap().take() {
+            *self.0.lock().unwrap() = stored;
+        }
         Ok(())
     }
 }

@@ -10,5 +10,5 @@ mod rig;
 pub mod targets;
 
 pub use disk::{Memory, READS};
-pub use fixtures::unpack;
+pub use fixtures::{unpack, unpack_folder};
 pub use rig::{PASSWORD, Rig, TOKEN, config};

@@ -9,6 +9,7 @@
 mod layouts;
 mod log;
 mod pages;
+mod planned_stop;
 mod replica;
 mod segment;
 mod state;

@@ -20,6 +20,8 @@ pub(crate) struct Log {
     pub(crate) unapplied: Vec<Entry>,
     /// Where reading stopped, if durable batches may follow.
     pub(crate) damage: Option<String>,
+    /// Where it stopped otherwise, if bytes follow.
+    pub(crate) torn_end: Option<String>,
 }
 
 impl Log {
@@ -33,8 +35,9 @@ impl Log {
             let is_torn = || {
                 Some(number) == numbers.last() && !segment.may_go_on_after(end, log.batch_number)
             };
-            if !segment.ends_at(end) && !is_torn() {
-                log.damage = Some(format!("{} has no valid batch at byte {end}", segment.name));
+            if !segment.ends_at(end) {
+                let flaw = if is_torn() { &mut log.torn_end } else { &mut log.damage };
+                *flaw = Some(format!("{} has no valid batch at byte {end}", segment.name));
                 break;
             }
         }

@@ -3,7 +3,7 @@
 use crate::layouts::{self, Lane1, Lane2, Owner};
 use crate::log::Log;
 use crate::state::{self, OldState};
-use crate::unknown;
+use crate::{planned_stop, unknown};
 use chainkv_core::engine::StorageError;
 use chainkv_core::{BackupError, Chain, Config, Contents, Position, Provenance, Summary};
 use reprise_host::{Disk, DiskError, NodeId};
@@ -77,7 +77,16 @@ impl<'a> OldReplica<'a> {
             return Err(StorageError::Damaged(format!("the directory is marked as `{mark}`")));
         }
         let (Owner { format, cluster, node }, summary, keys) = read_checkpoint(disk)?;
-        let (log, node) = (Log::read(disk, summary.applied)?, NodeId(node));
+        let (mut log, node) = (Log::read(disk, summary.applied)?, NodeId(node));
+        // Later formats did not keep the record up to date.
+        if format == 1
+            && let Some(reached) = planned_stop::read(disk)?.filter(|&it| log.last < it)
+        {
+            let last = log.last;
+            log.damage.get_or_insert(format!(
+                "the log ends at {last:?}, but had reached {reached:?} when the node stopped"
+            ));
+        }
         Ok(OldReplica { format, cluster, node, disk, summary, log, keys })
     }
 
@@ -90,6 +99,11 @@ impl<'a> OldReplica<'a> {
     /// Where the log breaks off, if acknowledged writes may have followed.
     pub fn damage(&self) -> Option<&str> {
         self.log.damage.as_deref()
+    }
+
+    /// What was left out at the log's end, because it looks like one write that was never synced.
+    pub fn torn_end(&self) -> Option<&str> {
+        self.log.torn_end.as_deref()
     }
 
     /// The chains that it knows of, oldest first.

@@ -80,6 +80,12 @@ impl Segment {
     /// Whether a batch may follow the bad one at `end`, which comes after the one numbered `last`.
     /// It may as well be a client's value within a torn write, so doubt counts as yes.
     pub(crate) fn may_go_on_after(&self, end: usize, last: Option<u64>) -> bool {
+        // One write does not make the file longer than its own frame.
+        let is_followed = |(body, next): (&[u8], usize)| !body.is_empty() && !self.ends_at(next);
+        if self.bytes[end..].starts_with(&MARKER) && self.claimed_body(end).is_some_and(is_followed)
+        {
+            return true;
+        }
         let mut effort = 0;
         (end + 1..self.bytes.len()).any(|at| {
             // The damage may reach into the next marker.

@@ -4,11 +4,13 @@
 //! itself runs beside those. If merging falls behind, the next checkpoint waits for it.
 //! Memory then fills, and the node takes entries only as fast as merges end.
 //! A job that finds the disk full is tried again, since an exit would cost the node its vote.
+//! After a merge has met damage there are no more, and checkpoints pile up until the node is rebuilt.
 
 use crate::engine::{Change, Engine, Merged, StorageError, View};
 use crate::io::warning;
 use crate::job::{self, JobOutput};
 use alloc::boxed::Box;
+use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use reprise_host::{DiskError, Host, Instant, Span, sometimes};
@@ -31,6 +33,8 @@ pub(super) struct Checkpoints {
     is_back: bool,
     /// Whether a snapshot is waiting for the jobs to end.
     is_held: bool,
+    /// Whether a merge has met damage. To merge around that table could revive what it hides.
+    pub(super) cannot_merge: bool,
     /// Counts the jobs that writes may have to wait for, and says when the latest began.
     pub(super) step: (u64, Instant),
 }
@@ -65,6 +69,7 @@ impl Checkpoints {
             merging: Merging::Idle,
             is_back: false,
             is_held: false,
+            cannot_merge: false,
             step,
         }
     }
@@ -127,15 +132,21 @@ impl Checkpoints {
         self.advance(host);
     }
 
+    /// Gives the damage that the merge met, if any.
     pub(super) fn merged(
         &mut self,
         host: &mut dyn Host,
         merged: Result<Merged, StorageError>,
-    ) -> Result<(), StorageError> {
+    ) -> Result<Option<String>, StorageError> {
         sometimes!(host, self.engine.is_none(), "merge.ends_during_checkpoint");
-        self.merging = self.unless_full(host, merged)?.map_or(Merging::Idle, Merging::Uncommitted);
+        let (merged, damage) = match self.unless_full(host, merged) {
+            Err(StorageError::Damaged(what)) => (None, Some(what)),
+            merged => (merged?, None),
+        };
+        self.cannot_merge = damage.is_some();
+        self.merging = merged.map_or(Merging::Idle, Merging::Uncommitted);
         self.advance(host);
-        Ok(())
+        Ok(damage)
     }
 
     /// For a job, which must see that it gets to [`Checkpoints::give_back`].
@@ -168,9 +179,10 @@ impl Checkpoints {
 
     fn advance(&mut self, host: &mut dyn Host) {
         let (Some(engine), None | Some(0)) = (&self.engine, self.rest) else { return };
-        let is_behind = engine.is_behind();
+        let is_behind = engine.is_behind() && !self.cannot_merge;
         if matches!(self.merging, Merging::Idle)
             && !self.is_held
+            && !self.cannot_merge
             && let Some(merge) = engine.next_merge()
         {
             self.merging = Merging::Running;

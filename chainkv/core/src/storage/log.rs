@@ -1,7 +1,7 @@
 //! The replicated log and the node's promise, with what is known about their durability.
 
 use super::batch::{Batch, ReadBatch};
-use super::segments::{self, Follows, LogRange, Place, ReadError, Segment, Segments};
+use super::segments::{self, Follows, LogFiles, LogRange, Place, ReadError, Segment, Segments};
 use super::version;
 use crate::engine::StorageError;
 use crate::io::warning;
@@ -12,7 +12,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 use reprise_host::{Disk, File, Host, Instruments, JobHost, buggify, sometimes};
 
-/// A boot reads this many segments, or as many more as it takes to reach the checkpoint.
+/// A boot first tries this many segments, so that peers that are a little behind can fetch at once.
 const BOOT_SEGMENTS: usize = 16;
 
 /// Changes are made in memory, and reach the disk through [`Log::flush`], one batch at a time.
@@ -172,6 +172,35 @@ impl Log {
         self.unread = None;
     }
 
+    /// Reads enough of the newest segments to reach the checkpoint, and says how many it left out.
+    /// Damage is an error only in a segment that cannot be left out.
+    fn read_newest(
+        disk: &Arc<dyn Disk>,
+        instruments: &mut dyn Instruments,
+        numbers: &[u64],
+        checkpoint: u64,
+    ) -> Result<(Log, usize), StorageError> {
+        // To begin before these meets damage, and to begin after them falls short.
+        let mut untried = 0..numbers.len();
+        let (mut first, mut damage) = (numbers.len().saturating_sub(BOOT_SEGMENTS), None);
+        let reaches = |log: &Log| log.segments.base().is_some_and(|base| base.index <= checkpoint);
+        loop {
+            match Log::read(disk, instruments, &numbers[first..], checkpoint) {
+                Ok(log) if first == 0 || reaches(&log) => return Ok((log, first)),
+                Ok(_) => untried.end = first,
+                Err(StorageError::Damaged(what)) => {
+                    (untried.start, damage) = (first + 1, Some(what))
+                }
+                Err(error) => return Err(error),
+            }
+            first = match damage {
+                None => first.saturating_sub(numbers.len() - first),
+                Some(what) if untried.is_empty() => return Err(StorageError::Damaged(what)),
+                Some(_) => untried.start.midpoint(untried.end),
+            };
+        }
+    }
+
     /// Reads the log that continues from `checkpoint`.
     pub(super) fn recover(
         disk: Arc<dyn Disk>,
@@ -179,15 +208,7 @@ impl Log {
         checkpoint: Position,
     ) -> Result<Log, StorageError> {
         let (leftovers, mut numbers) = segments::list(&*disk)?;
-        let mut first = numbers.len().saturating_sub(BOOT_SEGMENTS);
-        let mut log = loop {
-            let log = Log::read(&disk, instruments, &numbers[first..], checkpoint.index)?;
-            if first == 0 || log.segments.base().is_some_and(|base| base.index <= checkpoint.index)
-            {
-                break log;
-            }
-            first = first.saturating_sub(numbers.len() - first);
-        };
+        let (mut log, first) = Log::read_newest(&disk, instruments, &numbers, checkpoint.index)?;
         numbers.truncate(first);
         log.unread = (first > 0).then_some(numbers);
         let contents = &log.contents;
@@ -277,6 +298,11 @@ impl Log {
     /// The durable entries after index `after`, up to about `limit` bytes.
     pub(crate) fn range(&self, after: u64, limit: u64) -> LogRange {
         self.segments.range(after, self.durable, limit)
+    }
+
+    /// The files that a boot needs, beside a checkpoint at this index.
+    pub(super) fn files_after(&self, checkpoint: u64) -> LogFiles {
+        self.segments.files_after(checkpoint)
     }
 
     /// What came of reading a range, or `None` if the log was trimmed meanwhile.

@@ -115,7 +115,15 @@ impl Store {
         host: &mut dyn Host,
         merged: Result<Merged, StorageError>,
     ) -> Result<(), StorageError> {
-        self.table.checkpoints.merged(host, merged)
+        if let Some(damage) = self.table.checkpoints.merged(host, merged)? {
+            self.scrub.note_damage(host, damage);
+        }
+        Ok(())
+    }
+
+    /// Whether damage keeps the tables from being merged, so that they take ever more room.
+    pub(crate) fn cannot_merge(&self) -> bool {
+        self.table.checkpoints.cannot_merge
     }
 
     pub(crate) fn merge_committed(&mut self, host: &mut dyn Host, view: Arc<dyn View>) {

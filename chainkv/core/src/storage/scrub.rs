@@ -3,20 +3,21 @@
 
 use super::Store;
 use super::directory::STATE;
-use super::segments::{LogRange, ReadError};
+use super::segments::{LogFiles, ReadError};
 use crate::constants::TICK;
-use crate::engine::{StorageError, View};
+use crate::engine::{FileId, StorageError, View};
 use crate::io::warning;
 use crate::job::{self, JobOutput};
 use alloc::string::String;
 use reprise_host::{Disk, DiskError, Host, sometimes};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The most that is read for each tick, whatever `scrub_ms` says. 12 TB then take about four days.
 const TICK_BYTES_MAX: u64 = 8 << 20;
 
 #[derive(Default)]
 pub(crate) struct Scrub {
-    /// Files are read in the order of their checksums, from this one on. That is a random order, and
+    /// Files are read in the order of their [`rank`], from this one on. That is a random order, and
     /// each process starts at a random place, so no file is passed over for ever.
     next: u64,
     /// How many bytes may be read now, in thousandths. A long file overdraws it.
@@ -57,8 +58,7 @@ impl Store {
         let (next, budget, ends_pass) = (scrub.next, scrub.credit.max(0) as u64, scrub.ticks == 0);
         if budget > 0 || ends_pass {
             scrub.is_reading = true;
-            let unsaved_max = 8 * self.config.settings.checkpoint_bytes;
-            let log = ends_pass.then(|| self.log.range(self.checkpoint.index, unsaved_max));
+            let log = ends_pass.then(|| self.log.files_after(self.checkpoint.index));
             let view = self.acquire_view();
             job::spawn_io(host, move |host| {
                 JobOutput::Scrubbed(read(&*host.disk(), &*view, log, next, budget.div_ceil(1_000)))
@@ -88,10 +88,15 @@ impl Store {
     }
 }
 
+/// It goes by the name, since several tables may have the same bytes.
+fn rank(file: FileId) -> u64 {
+    xxh3_64(file.name().as_bytes())
+}
+
 fn read(
     disk: &dyn Disk,
     view: &dyn View,
-    log: Option<LogRange>,
+    log: Option<LogFiles>,
     mut next: u64,
     budget: u64,
 ) -> Result<Scrubbed, ReadError> {
@@ -101,16 +106,16 @@ fn read(
         file => file?.drop_cache(),
     };
     if let Some(log) = log {
-        log.file_names().iter().map(String::as_str).chain([STATE]).try_for_each(uncache)?;
+        uncache(STATE)?;
         view.verify_manifest(STATE)?;
-        log.read(disk)?;
+        log.verify(disk)?;
     }
     let (mut files, mut bytes) = (view.files(), 0);
-    files.sort_by_key(|file| !file.checksum.wrapping_sub(next));
+    files.sort_by_key(|file| !rank(file.id).wrapping_sub(next));
     while let Some(file) = files.pop_if(|_| bytes < budget) {
         uncache(&file.id.name())?;
         file.verify(disk)?;
-        (bytes, next) = (bytes + file.bytes, file.checksum.wrapping_add(1));
+        (bytes, next) = (bytes + file.bytes, rank(file.id).wrapping_add(1));
     }
     Ok((bytes, next))
 }

@@ -13,8 +13,9 @@ pub(super) fn write(file: &dyn File, value: &impl Encode) -> Result<(), DiskErro
     file.write(0, &bytes)
 }
 
-/// The value, or `None` if the file is damaged.
+/// The value, or `None` if the file is damaged on its device.
 pub(super) fn read<T: for<'a> Decode<'a>>(file: &dyn File) -> Result<Option<T>, DiskError> {
+    file.drop_cache()?;
     let mut bytes = vec![0; file.size()? as usize];
     file.read(0, &mut bytes)?;
     let body = bytes.split_last_chunk().filter(|(body, sum)| xxh3_64(body).to_le_bytes() == **sum);

@@ -12,7 +12,6 @@ use crate::engine::StorageError;
 use crate::job::{self, JobOutput};
 use crate::{Entry, Position};
 use alloc::collections::VecDeque;
-use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use alloc::{format, vec};
@@ -231,6 +230,19 @@ impl Segments {
         LogRange { after, limit, batches }
     }
 
+    /// The segments without which a boot cannot go on from a checkpoint at this index.
+    pub(super) fn files_after(&self, checkpoint: u64) -> LogFiles {
+        let later = self.places.partition_point(|place| place.after.index <= checkpoint);
+        let ends = self.places.get(later.saturating_sub(1)).zip(self.places.back());
+        let Some((first, last)) = ends else { return LogFiles(Vec::new()) };
+        let durable = |number| {
+            let segment = &self.segments[(number - self.segments[0].format.number) as usize];
+            let is_last = number == last.segment;
+            (segment.format, if is_last { last.offset + last.size as u64 } else { segment.size })
+        };
+        LogFiles((first.segment..=last.segment).map(durable).collect())
+    }
+
     /// A segment that could not be opened is damage, unless it has been given up.
     pub(super) fn check_trimmed(&self, number: u64) -> Result<(), StorageError> {
         if self.segments.front().is_some_and(|oldest| number < oldest.format.number) {
@@ -275,7 +287,7 @@ pub(crate) struct LogRange {
     batches: Vec<(SegmentFormat, Place, u64)>,
 }
 
-/// Why a [`LogRange`] was not read.
+/// Why a part of the log was not read.
 pub(crate) enum ReadError {
     /// The segment with this number has no file.
     Missing(u64),
@@ -288,12 +300,38 @@ impl<E: Into<StorageError>> From<E> for ReadError {
     }
 }
 
-impl LogRange {
-    pub(super) fn file_names(&self) -> Vec<String> {
-        let files = self.batches.chunk_by(|a, b| a.1.segment == b.1.segment);
-        files.map(|batches| segment_name(batches[0].1.segment)).collect()
+fn open_segment(disk: &dyn Disk, number: u64) -> Result<Arc<dyn File>, ReadError> {
+    match disk.open(&segment_name(number)) {
+        Err(DiskError::NotFound) => Err(ReadError::Missing(number)),
+        opened => Ok(opened?),
     }
+}
 
+/// Segments, each with how many of its bytes are durable. They may be removed before they are read.
+pub(super) struct LogFiles(Vec<(SegmentFormat, u64)>);
+
+impl LogFiles {
+    /// Checks on the device all that a boot does, so headers and void batches too.
+    pub(super) fn verify(self, disk: &dyn Disk) -> Result<(), ReadError> {
+        for (format, durable) in self.0 {
+            let file = open_segment(disk, format.number)?;
+            file.drop_cache()?;
+            let mut bytes = vec![0; durable.min(file.size()?) as usize];
+            file.read(0, &mut bytes)?;
+            if SegmentFormat::from_header(&bytes, format.number)?.is_none() {
+                return Err(damaged(format.number, 0).into());
+            }
+            let mut end = format.first_offset() as u64;
+            while end < durable {
+                let frame = format.body(&bytes[end as usize..], end);
+                end += frame.ok_or_else(|| damaged(format.number, end))?.1 as u64;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl LogRange {
     pub(crate) fn read(self, disk: &dyn Disk) -> Result<Vec<Entry>, ReadError> {
         let LogRange { mut after, limit, batches } = self;
         let (mut entries, mut weight, mut bytes) = (Vec::new(), 0, Vec::new());
@@ -301,10 +339,7 @@ impl LogRange {
         for (format, place, end) in batches {
             let file = match open.take().filter(|(number, _)| *number == place.segment) {
                 Some((_, file)) => file,
-                None => match disk.open(&segment_name(place.segment)) {
-                    Err(DiskError::NotFound) => return Err(ReadError::Missing(place.segment)),
-                    opened => opened?,
-                },
+                None => open_segment(disk, place.segment)?,
             };
             bytes.resize(place.size, 0);
             file.read(place.offset, &mut bytes)?;

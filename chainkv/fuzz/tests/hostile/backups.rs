@@ -1,7 +1,7 @@
 //! Unusual backups.
 
 use chainkv_core::engine::FileId;
-use chainkv_core::{LineageId, Message, Settings, restore, salvage, segment_number};
+use chainkv_core::{LineageId, Message, Settings, restore, salvage, segment_number, verify_backup};
 use chainkv_fuzz::{Memory, Rig, config};
 use reprise_host::{ConnId, NodeId, Span};
 use std::sync::Arc;
@@ -22,6 +22,19 @@ fn a_backup_of_very_many_log_files_can_be_restored() {
     let position = salvage(&*Memory::of(files), backup.clone(), &config).unwrap();
     for _ in 0..2 {
         assert_eq!(restore(&*backup, data.clone(), &config, true).unwrap().0, position);
+    }
+}
+
+#[test]
+fn a_backup_is_verified_as_its_device_holds_it() {
+    let ([data, ..], sound) =
+        (Rig::serving(Settings::default()).disks(), Arc::new(Memory::default()));
+    salvage(&*data, sound.clone(), &config(0, Settings::default())).unwrap();
+    for name in sound.files().into_keys() {
+        let backup = Memory::of(sound.files());
+        verify_backup(&*backup).unwrap();
+        backup.rot_beneath_cache(&name, 10);
+        assert!(verify_backup(&*backup).is_err(), "{name}");
     }
 }
 

@@ -8,6 +8,7 @@ mod mutations;
 mod old_formats;
 mod peers;
 mod retries;
+mod rot;
 mod scans;
 mod stopping;
 mod transfer_ids;

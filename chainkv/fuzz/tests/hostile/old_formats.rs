@@ -4,7 +4,7 @@ use chainkv_core::engine::{Keys, StorageError};
 use chainkv_core::{
     BackupError, Contents, NODES, Position, Settings, is_half_restored, segment_number,
 };
-use chainkv_fuzz::{Memory, Rig, config, unpack};
+use chainkv_fuzz::{Memory, Rig, config, unpack, unpack_folder};
 use chainkv_old_formats::{OldReplica, Relation};
 use reprise_host::Disk;
 use std::cmp::Ordering;
@@ -187,6 +187,30 @@ fn a_damaged_log_is_converted_only_when_that_is_asked_for() {
     files.values_mut().nth_back(1).unwrap()[20] ^= 1;
     assert_refused_unharmed(&files, "--salvage");
     assert!(convert(&files, &Arc::default(), true).unwrap() < end_of(&FORMAT_1[0]).unwrap());
+}
+
+fn last_log(files: &mut Files) -> &mut Vec<u8> {
+    files.iter_mut().rfind(|(name, _)| segment_number(name).is_some()).unwrap().1
+}
+
+#[test]
+fn a_log_that_ends_before_its_planned_stop_is_damaged() {
+    let mut stopped = unpack_folder("format-1.tar.gz", "backup");
+    stopped.remove("manifest");
+    end_of(&stopped).unwrap();
+    let length = last_log(&mut stopped).len();
+    for kept in [0, length / 2, length - 1] {
+        let mut files = stopped.clone();
+        last_log(&mut files).truncate(kept);
+        assert!(matches!(end_of(&files), Err(StorageError::Damaged(_))), "{kept} bytes");
+    }
+}
+
+#[test]
+fn a_killed_nodes_log_that_has_lost_more_than_one_write_is_damaged() {
+    let (mut files, offsets) = (FORMAT_1[0].clone(), batch_offsets());
+    last_log(&mut files)[offsets[offsets.len() - 2] + 17..].fill(0);
+    assert_refused_unharmed(&files, "--salvage");
 }
 
 #[test]

@@ -12,6 +12,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 const CHAINS_SHOWN: usize = 6;
+const TORN_ADVICE: &str = "A crash leaves such an end, but so may damage; prefer a member whose log ends later, if there is one.";
 
 /// Show what stopped nodes' directories or backups of disk format 1 hold, to choose one to convert
 ///
@@ -86,6 +87,8 @@ fn describe(folder: &Path, replica: &OldReplica<'_>) -> Result<()> {
     }
     if let Some(damage) = replica.damage() {
         println!("  DAMAGED: {damage}, and later writes may be missing");
+    } else if let Some(end) = replica.torn_end() {
+        println!("  TORN: {end}. {TORN_ADVICE}");
     }
     Ok(())
 }
@@ -132,6 +135,8 @@ pub fn convert(ConvertArguments { file, old, salvage }: &ConvertArguments) -> Re
     );
     if let Some(damage) = replica.damage() {
         eprintln!("warning: {damage}, so the data MAY LACK acknowledged writes.");
+    } else if let Some(end) = replica.torn_end() {
+        eprintln!("warning: {end}. {TORN_ADVICE}");
     }
     Ok(ExitCode::SUCCESS)
 }

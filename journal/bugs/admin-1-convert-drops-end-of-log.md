@@ -1,0 +1,15 @@
+# `convert` silently dropped the end of a damaged log
+
+**Found by** the outside check of the operator's tools, at 38dd6d1f.
+
+**How it showed.** After a planned stop, the last 4 KiB of a log of format 1 were zeroed. `convert` exited with 0, and 44 of 328 acknowledged `INCR`s were gone.
+
+**Cause.** Any bad end passed for one torn write, and nothing read format 1's `planned-stop`, which says where the log ended.
+
+**Fix.** A log that ends before that record is damaged, for `convert` and `inspect`. A killed node has no record, but one write cannot make the file longer than its own frame, so bytes beyond a bad frame are damage too. Both commands report any other bad end.
+
+**Left.** If a killed node's log is cut at a batch's boundary, or zeroed from one on, its directory cannot show that. Only comparing members with `inspect` does.
+
+**Cost.** A torn write whose length field is itself torn may need `--salvage`.
+
+**Tests.** `a_log_that_ends_before_its_planned_stop_is_damaged` and `a_killed_nodes_log_that_has_lost_more_than_one_write_is_damaged`, in `chainkv/fuzz/tests/hostile/old_formats.rs`.
