@@ -92,7 +92,7 @@ fn a_hunt_carries_on_through_another_coordinator(database: TestDatabase) {
     let id = submit(&user, "0..200");
     work_until(&user, id, &mut fake_workers, |status| status.seeds_checked > 30);
 
-    first.stop();
+    first.stop().unwrap();
     let _second = Coordinator::start(Config { listen: second, ..config(&database) }).unwrap();
     work_until(&user, id, &mut fake_workers, |status| status.finished);
     let status = user.status(id).unwrap();
@@ -445,4 +445,37 @@ fn a_coordinator_without_tls_refuses_an_address_beyond_this_machine_before_it_li
     let (database, listen) = (TestDatabase::sqlite(), "192.0.2.1:7700".parse().unwrap());
     let refusal = Coordinator::start(Config { listen, ..config(&database) }).err().unwrap();
     assert!(refusal.to_string().contains("--tls-certificate"), "{refusal}");
+}
+
+#[test]
+fn after_a_stop_the_sqlite_file_alone_has_all_that_was_acknowledged() {
+    let [database, backup] = [(); 2].map(|()| TestDatabase::sqlite());
+    let coordinator = Coordinator::start(config(&database)).unwrap();
+    // SQLite empties its log by itself only when the last connection closes.
+    let _other = Database::open(&database.location()).unwrap();
+    let user = Client::new(coordinator.url(), &token(&database, "ann", Role::User), None).unwrap();
+    let id = submit(&user, "0..10");
+    coordinator.stop().unwrap();
+    std::fs::copy(database.location(), backup.location()).unwrap();
+    Database::open(&backup.location()).unwrap().status(id).unwrap();
+}
+
+#[test]
+fn a_loan_ends_when_the_token_that_opened_it_is_revoked() {
+    let database = TestDatabase::sqlite();
+    let coordinator = Coordinator::start(config(&database)).unwrap();
+    let [revoked, kept] = ["a", "b"].map(|letter| {
+        let key = letter.repeat(32);
+        let terms = serde_json::json!({ "key": key, "build": fake::build("old").0 }).to_string();
+        let token = token(&database, "eve", Role::User);
+        assert_eq!(send(&coordinator, &token, "POST /v1/loans", &terms).0, 200);
+        key
+    });
+    let is_open = |key| send(&coordinator, key, "POST /v1/loan", r#"{"want":1}"#).0 == 200;
+    assert!(is_open(&revoked));
+    Database::open(&database.location()).unwrap().revoke_token(1).unwrap();
+    until(|| {
+        assert!(is_open(&kept));
+        !is_open(&revoked)
+    });
 }

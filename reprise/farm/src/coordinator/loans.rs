@@ -32,6 +32,7 @@ pub(crate) struct Loans(Mutex<HashMap<String, Arc<Relay>>>);
 pub(crate) struct Relay {
     /// The name of the token that opened it.
     pub opener: String,
+    token: u32,
     terms: LoanTerms,
     state: Mutex<State>,
     ordered: Notify,
@@ -74,20 +75,32 @@ impl Loans {
                 "a worker, and only a worker, borrows for a campaign".into(),
             ));
         }
-        let (mut all, opener) = (self.all(), opener.name.clone());
+        let (mut all, token, opener) = (self.all(), opener.id, opener.name.clone());
         let own = all.values().filter(|it| it.terms.campaign.is_none() && it.opener == opener);
         if terms.campaign.is_none() && own.count() >= LOANS_OF_A_USER_MAX {
             return Err(Error::Invalid(format!("{opener} has {LOANS_OF_A_USER_MAX} loans open")));
         }
         let (is_closed, wanted, queued, helpers, orders) = Default::default();
         let state = State { heard: Instant::now(), is_closed, wanted, queued, helpers, orders };
-        let relay = Relay { opener, terms, state: Mutex::new(state), ordered: Notify::new() };
+        let relay =
+            Relay { opener, token, terms, state: Mutex::new(state), ordered: Notify::new() };
         all.entry(relay.terms.key.0.clone()).or_insert_with(|| Arc::new(relay));
         Ok(())
     }
 
     pub fn find(&self, key: &str) -> Option<Arc<Relay>> {
         self.all().get(key).cloned().filter(|it| !it.state().is_closed)
+    }
+
+    /// Closes the loans whose openers' tokens have been revoked.
+    pub fn close_revoked(&self, db: &Database) -> Result<(), Error> {
+        let relays = Vec::from_iter(self.all().values().cloned());
+        if !relays.is_empty() {
+            for token in db.tokens()?.iter().filter(|it| it.revoked) {
+                relays.iter().filter(|it| it.token == token.id).for_each(|it| it.close());
+            }
+        }
+        Ok(())
     }
 
     /// Gives each loan a job for each core that it wants, and forgets the loans that have ended.
@@ -117,6 +130,11 @@ impl Relay {
         state
     }
 
+    fn close(&self) {
+        self.state().is_closed = true;
+        self.ordered.notify_waiters();
+    }
+
     /// How many jobs it should have, if that needs seeing to.
     fn jobs_due(&self) -> Option<u32> {
         let mut state = self.state();
@@ -137,10 +155,7 @@ impl Relay {
                 return LoanReply::Cores(state.helpers.len() as u32);
             }
             LoanRequest::Order(order) => return self.order(order).await,
-            LoanRequest::Close => {
-                self.state().is_closed = true;
-                self.ordered.notify_waiters();
-            }
+            LoanRequest::Close => self.close(),
             LoanRequest::Next(helper, run) => {
                 self.state().end_order(helper, run);
                 return timeout(LOAN_BEAT, self.next(helper)).await.unwrap_or(LoanReply::Later);

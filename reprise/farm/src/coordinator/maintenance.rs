@@ -17,6 +17,7 @@ impl Maintenance {
         let (db, app) = (app.db.clone(), Arc::clone(app));
         let (corpora, news) = (Arc::clone(&app.corpora), Arc::clone(&app.corpora));
         let (loans, lender) = (Arc::clone(&app.loans), db.clone());
+        let (open_loans, tokens) = (Arc::clone(&app.loans), db.clone());
         let [follower, announcer, keeper, rechecker] = [(); 4].map(|()| db.clone());
         let announce = move || webhook.iter().try_for_each(|it| it.deliver(&announcer));
         let mut grouper = Grouper::new(db.clone());
@@ -29,6 +30,7 @@ impl Maintenance {
         };
         Maintenance(vec![
             repeat("lend", Duration::from_millis(50), move || loans.step(&lender)),
+            repeat("revoke", Duration::from_secs(1), move || open_loans.close_revoked(&tokens)),
             repeat("follow", Duration::from_secs(1), move || follower.follow_branches()),
             repeat("announce", Duration::from_secs(1), announce),
             repeat("sweep", Duration::from_secs(1), sweep),

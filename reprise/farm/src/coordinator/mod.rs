@@ -102,6 +102,7 @@ pub struct Coordinator {
     url: String,
     runtime: Runtime,
     maintenance: Maintenance,
+    db: Database,
 }
 
 impl Coordinator {
@@ -132,11 +133,11 @@ impl Coordinator {
         if webhook.is_some() {
             db.expect_webhook()?;
         }
-        let app = App::new(db);
+        let app = App::new(db.clone());
         let maintenance = Maintenance::start(&app, webhook);
         runtime.spawn(listener::serve(socket, tls, routes::router(app)));
         tracing::info!(url, "serving");
-        Ok(Coordinator { url, runtime, maintenance })
+        Ok(Coordinator { url, runtime, maintenance, db })
     }
 
     /// Where it is serving.
@@ -145,9 +146,11 @@ impl Coordinator {
     }
 
     /// Stops at once. Requests under way get no answer, and their senders repeat them elsewhere.
-    pub fn stop(self) {
+    /// It [closes](Database::close) the database.
+    pub fn stop(self) -> Result<(), Error> {
         self.runtime.shutdown_background();
         drop(self.maintenance);
+        Ok(self.db.close()?)
     }
 }
 

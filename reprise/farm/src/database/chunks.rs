@@ -39,7 +39,7 @@ pub(super) struct Chunk {
 type StoredRow = (i64, String, u64, u64);
 
 impl Stored {
-    fn read((id, hash, bytes, data_bytes): StoredRow) -> Result<Stored, Error> {
+    pub fn read((id, hash, bytes, data_bytes): StoredRow) -> Result<Stored, Error> {
         let hash = hash.try_into().map_err(|why: &str| Error::Inconsistent(why.into()))?;
         Ok(Stored { id, hash, bytes, is_in_store: data_bytes == 0 })
     }

@@ -24,6 +24,7 @@ mod sql;
 mod stamps;
 mod state;
 mod store;
+mod store_copy;
 mod tokens;
 mod tracking;
 mod transaction;
@@ -90,6 +91,12 @@ impl Database {
             settings,
             transaction_stats,
         })
+    }
+
+    /// Makes a SQLite file whole without its write-ahead log, so that it can be copied. No clone
+    /// writes to it afterwards. PostgreSQL needs nothing.
+    pub fn close(&self) -> Result<(), Error> {
+        self.pool.close()
     }
 
     /// Makes one round trip. It is for tests.

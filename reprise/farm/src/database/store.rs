@@ -26,7 +26,7 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 pub(super) struct Store {
     objects: Arc<dyn ObjectStore>,
     /// Of the farm's own folder, for messages.
-    path: String,
+    pub path: String,
     /// The farm's count of campaigns, and the minute, when this coordinator last left a stamp.
     pub stamped: Mutex<(u32, i64)>,
 }
@@ -55,12 +55,15 @@ impl Database {
         }
         let (folder, known) = self.recorded_store()?.expect("it has been recorded");
         if known != *location {
-            if !Store::open(location, &folder, self.network)?.has_mark()? {
+            let copy = Store::open(location, &folder, self.network)?;
+            if !copy.has_mark()? {
                 return Err(Error::Setup(format!(
                     "its builds are in {known}, and {location} is another store; copy the folder \
                      {folder} there first"
                 )));
             }
+            let original = Store::open(&known, &folder, self.network).ok();
+            self.check_copy(&copy, original.filter(|it| it.check().is_ok()).as_ref(), &known)?;
             self.transaction(|tx| {
                 tx.sql.change("UPDATE store SET location = $1", values![&**location]);
                 Ok(())
@@ -153,7 +156,12 @@ impl Store {
     }
 
     fn has_mark(&self) -> Result<bool, Error> {
-        Ok(self.call(self.objects.head(&Path::from(MARK)))?.is_some())
+        Ok(self.size(MARK)?.is_some())
+    }
+
+    /// `None` if there is no such object.
+    pub fn size(&self, name: &str) -> Result<Option<u64>, Error> {
+        Ok(self.call(self.objects.head(&Path::from(name)))?.map(|it| it.size))
     }
 
     pub fn delete(&self, name: &str) -> Result<(), Error> {

@@ -274,7 +274,7 @@ mod tests {
         let id = client.upload(b"slow to come").unwrap();
         let builds = Builds::new(client, None, Path::new("/dev/null"));
         builds.get(&id).unwrap();
-        coordinator.stop();
+        coordinator.stop().unwrap();
         builds.get(&id).unwrap();
     }
 }

@@ -164,3 +164,48 @@ fn a_coordinator_that_runs_through_a_restore_groups_what_the_database_now_holds(
     let seeds = findings.iter().map(|(_, seeds)| Vec::from_iter(seeds.iter().map(|it| it.0)));
     assert_eq!(Vec::from_iter(seeds), [Vec::from_iter((0..400).step_by(7))]);
 }
+
+#[test]
+fn a_commit_that_only_a_logical_subscriber_has_confirmed_is_not_acknowledged() {
+    let (mut primary, subscriber) = (Postgres::start(), Postgres::start());
+    primary.sql("ALTER SYSTEM SET wal_level = logical");
+    primary.restart();
+    primary.sql("CREATE ROLE plain LOGIN; CREATE SCHEMA AUTHORIZATION plain");
+    primary.sql("CREATE PUBLICATION news");
+    let mut standby = primary.standby();
+    primary.wait_for_standbys();
+    let source = primary.url();
+    subscriber.sql(&format!("CREATE SUBSCRIPTION news CONNECTION '{source}' PUBLICATION news"));
+    primary.until("SELECT count(*) FROM pg_stat_replication WHERE state = 'streaming'", "2");
+    let db = Database::open(&(Postgres::url_of(&[&primary, &standby]) + "?user=plain")).unwrap();
+    let worker = with_one_result_in_hand(&db);
+
+    standby.crash();
+    assert!(!is_acknowledged(&db, &worker));
+    standby.restart();
+    let end = primary.sql("SELECT pg_current_wal_flush_lsn()");
+    standby.until(&format!("SELECT pg_last_wal_receive_lsn() >= '{end}'"), "t");
+    assert!(is_acknowledged(&db, &worker));
+}
+
+#[test]
+fn an_old_primary_that_returns_is_not_used() {
+    let mut old = Postgres::start();
+    let mut new = old.standby();
+    old.wait_for_standbys();
+    let urls = [[&old, &new], [&new, &old]].map(|it| Postgres::url_of(&it));
+    Database::open(&urls[0]).unwrap();
+    old.crash();
+    new.sql("SELECT pg_promote()");
+    let db = Database::open(&urls[0]).unwrap();
+    with_one_result_in_hand(&db);
+
+    old.restart();
+    for url in urls.iter().cycle().take(10) {
+        assert_eq!(Database::open(url).unwrap().campaigns().unwrap().len(), 1);
+    }
+    new.crash();
+    for _ in 0..3 {
+        assert!(matches!(db.campaigns(), Err(Error::Unavailable(_))));
+    }
+}

@@ -299,3 +299,45 @@ fn a_late_deletion_cannot_hit_a_chunk_that_lost_its_row_while_it_was_uploaded_ag
     bucket.objects().remove(&condemned);
     assert_eq!(executable_of(db, &build), b"again");
 }
+
+#[test]
+fn a_lost_build_shows_in_the_audit_of_a_campaign_that_still_runs() {
+    let (mut farm, store) = with_store(TestDatabase::sqlite());
+    let buggy = upload(&farm.db, &["lost"]);
+    let id = farm.submit_with("ann", "0..1000000", |it| it.build_id = buggy.clone());
+    let mut workers = fake_workers(2, sevenths);
+    while farm.db.export(id).unwrap().findings.is_empty() {
+        farm.round(&mut workers);
+    }
+    fs::remove_file(file_of(store.path(), "lost").unwrap()).unwrap();
+    assert_eq!(farm.db.audit(id).unwrap().problems, ["the build that its findings need is gone"]);
+}
+
+#[test]
+fn an_outdated_or_partial_copy_of_the_store_is_refused() {
+    let ((farm, store), copy) = (with_store(TestDatabase::sqlite()), TempDir::new().unwrap());
+    let make_copy = || {
+        let mut cp = std::process::Command::new("cp");
+        assert!(cp.arg("-rT").args([store.path(), copy.path()]).status().unwrap().success());
+    };
+    let use_copy =
+        || Database::open(&farm.database.location())?.use_store(copy.path().to_str().unwrap());
+    upload(&farm.db, &["lost"]);
+    fs::remove_file(file_of(store.path(), "lost").unwrap()).unwrap();
+    make_copy();
+    upload(&farm.db, &["later"]);
+    assert!(matches!(use_copy(), Err(Error::Setup(_))));
+
+    let away = TempDir::new().unwrap();
+    fs::rename(store.path(), away.path()).unwrap();
+    assert!(matches!(use_copy(), Err(Error::Setup(_))));
+    fs::rename(away.path(), store.path()).unwrap();
+
+    make_copy();
+    fs::write(file_of(copy.path(), "later").unwrap(), "cut").unwrap();
+    assert!(matches!(use_copy(), Err(Error::Setup(_))));
+
+    // What the store itself has lost does not keep it from moving.
+    make_copy();
+    use_copy().unwrap();
+}

@@ -1,15 +1,17 @@
 //! `reprise farm audit`
 
-use crate::farm::FarmChoice;
+use crate::farm::{Farm, FarmChoice};
 use crate::show::{Table, grouped};
 use crate::{Answer, Exit};
 use console::style;
-use reprise_farm::api::Client;
+use reprise_farm::api::{Client, Error, FarmId, Status};
 use serde_json::json;
+use std::collections::BTreeSet;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The campaigns [default: all that `campaigns --farm` lists]
+    /// The campaigns [default: all that `campaigns --farm` lists, and every earlier one that has a
+    /// failure or a finding]
     campaigns: Vec<String>,
     #[command(flatten)]
     farm: FarmChoice,
@@ -18,7 +20,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<Answer> {
     let farm = args.farm.require()?;
     let campaigns: Vec<_> = match &args.campaigns[..] {
-        [] => farm.ask(Client::campaigns)?.into_iter().rev().collect(),
+        [] => listed_or_failed(&farm)?,
         names => names.iter().map(|it| farm.campaign(Some(it))).collect::<Result<_, _>>()?,
     };
     let mut table = Table::new(["campaign", "", ">passed", ">failed", ">leased", ">not issued"]);
@@ -43,4 +45,22 @@ pub fn run(args: Args) -> anyhow::Result<Answer> {
         text: format!("{table}\n{}\n", verdict.bold()),
         json: json!({ "sound": problems.is_empty(), "problems": problems, "campaigns": audits }),
     })
+}
+
+/// The earliest first. The farm lists only its latest campaigns, so the others are asked for by number.
+fn listed_or_failed(farm: &Farm) -> Result<Vec<Status>, Error> {
+    let mut campaigns = farm.ask(Client::campaigns)?;
+    let listed = BTreeSet::from_iter(campaigns.iter().map(|it| it.id.0));
+    for number in (1..listed.last().copied().unwrap_or(0)).filter(|it| !listed.contains(it)) {
+        match farm.ask(|client| client.status(FarmId(number))) {
+            // A canary has no system.
+            Ok(it) if !it.system.is_empty() && (it.findings > 0 || it.seeds_failed > 0) => {
+                campaigns.push(it);
+            }
+            Ok(_) | Err(Error::Refused { status: 404, .. }) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    campaigns.sort_by_key(|it| it.id);
+    Ok(campaigns)
 }

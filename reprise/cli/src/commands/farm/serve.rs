@@ -153,6 +153,6 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     };
     let given = ready.print_now(cx);
     wait_for(&stop);
-    coordinator.stop();
+    coordinator.stop()?;
     Ok(given)
 }

@@ -83,7 +83,13 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     service::stop(&mut workers);
     service::stop(&mut [coordinator]);
     soon(has_no_children);
-    answer
+    // The coordinator may have died before it could do this.
+    let closed = open_database(&folder).and_then(|db| Ok(db.close()?));
+    answer.and_then(|answer| closed.map(|()| answer))
+}
+
+fn open_database(folder: &Path) -> Result<Database> {
+    Ok(Database::open(&folder.join(DATABASE_FILE).display().to_string())?)
 }
 
 /// Collects those that have ended.
@@ -110,8 +116,7 @@ fn soon(mut condition: impl FnMut() -> bool) -> bool {
 
 /// The token in `file`, which is made anew if it is missing or has been revoked.
 fn keep_token(folder: &Path, file: &str, name: &str, role: Role) -> Result<String> {
-    let (db, path) =
-        (Database::open(&folder.join(DATABASE_FILE).display().to_string())?, folder.join(file));
+    let (db, path) = (open_database(folder)?, folder.join(file));
     let kept = fs::read_to_string(&path).unwrap_or_default();
     if db.tokens_by_hash()?.find(&Tokens::fingerprint(kept.trim())).is_some() {
         return Ok(kept.trim().into());

@@ -19,7 +19,7 @@ impl Database {
     /// Checks that each of a campaign's seeds is in exactly one place: checked, leased or unissued,
     /// and that each failure is in one finding.
     pub fn audit(&self, id: FarmId) -> Result<Audit, Error> {
-        let (progress, (checked, leased), failing, totals, guided, mut listing) =
+        let (progress, (checked, leased), failing, totals, guided, listing) =
             self.pool.read(|sql| {
                 let guided = sql.rows("SELECT seed FROM plans WHERE campaign = $1", values![id])?;
                 let (guided, totals) =
@@ -61,10 +61,13 @@ impl Database {
             problems
                 .push(format!("it is complete, but {} seeds have no result", leased + unissued));
         }
+        if !listing.members.is_empty()
+            && !progress.system.is_empty()
+            && (listing.lacks_build || !self.read_parts(progress.build.as_str(), drop)?)
+        {
+            problems.push("the build that its findings need is gone".into());
+        }
         if progress.finished.is_some() {
-            if !listing.members.is_empty() && !progress.system.is_empty() {
-                listing.lacks_build |= !self.read_parts(progress.build.as_str(), drop)?;
-            }
             problems.extend(listing.problems(&failing));
             problems.extend(skipped(&progress, &checked, listing.lost_until));
         }
@@ -127,13 +130,11 @@ impl Listing {
             Vec::from_iter(missing.take(PROBLEMS_MAX).map(|seed| format!("seed {seed} {what}")))
         };
         let twice = self.members.windows(2).filter(|pair| pair[0] == pair[1]).take(PROBLEMS_MAX);
-        let lacks_build = self.lacks_build && !self.members.is_empty();
         [
             missing(failing, &self.members, "has failed, but is in no finding"),
             missing(&self.members, failing, "is in a finding, but has no failure on record"),
             missing(&self.examples, failing, "was seen to fail, but has no failure on record"),
             twice.map(|pair| format!("seed {} is in two findings", pair[0])).collect(),
-            Vec::from_iter(lacks_build.then(|| "the build that its findings need is gone".into())),
         ]
         .concat()
     }

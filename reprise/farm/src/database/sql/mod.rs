@@ -14,7 +14,7 @@ use crate::database::{Error, Trust};
 use std::cell::Cell;
 use std::marker::PhantomData;
 use std::rc::Rc;
-use std::sync::{Condvar, Mutex, PoisonError};
+use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 /// Three coordinators fit in the hundred that PostgreSQL allows by default.
@@ -58,6 +58,11 @@ trait Connection: Send {
     fn long_script(&mut self, text: &str) -> Result<(), Error> {
         self.script(text)
     }
+
+    /// Moves every commit into the database's own file, where it has one.
+    fn checkpoint(&mut self) -> Result<(), Error> {
+        Ok(())
+    }
 }
 
 /// What differs between the databases, beyond the wording of statements.
@@ -87,7 +92,8 @@ pub(crate) struct Pool {
     busy: Mutex<usize>,
     freed: Condvar,
     /// SQLite runs one writer at a time anyway. This keeps a process's other threads from polling it.
-    writing: Mutex<()>,
+    /// It holds whether the pool has been closed.
+    writing: Mutex<bool>,
 }
 
 /// A transaction.
@@ -142,8 +148,22 @@ impl Pool {
     }
 
     pub fn write<T>(&self, work: impl FnOnce(&mut Sql) -> Result<T, Error>) -> Result<T, Error> {
-        let _writing = (!self.has_row_locks()).then(|| self.writing.lock());
+        let is_closed = self.turn_to_write();
+        if is_closed.as_deref() == Some(&true) {
+            return Err(Error::Unavailable("it has been closed".into()));
+        }
         self.transact(self.backend.dialect().begin_writing, work)
+    }
+
+    /// Ends writing to a SQLite file, and leaves every commit in that file itself.
+    pub fn close(&self) -> Result<(), Error> {
+        let Some(mut is_closed) = self.turn_to_write() else { return Ok(()) };
+        *is_closed = true;
+        self.backend.connect()?.checkpoint()
+    }
+
+    fn turn_to_write(&self) -> Option<MutexGuard<'_, bool>> {
+        (!self.has_row_locks()).then(|| self.writing.lock().unwrap_or_else(PoisonError::into_inner))
     }
 
     pub fn has_row_locks(&self) -> bool {

@@ -85,6 +85,17 @@ impl Connection for Open {
     fn script(&mut self, text: &str) -> Result<(), Error> {
         Ok(self.database.execute_batch(&translate(text))?)
     }
+
+    fn checkpoint(&mut self) -> Result<(), Error> {
+        let (is_blocked, logged, moved): (bool, i64, i64) =
+            self.database.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.try_into())?;
+        if is_blocked && (logged < 0 || moved < logged) {
+            return Err(Error::Unavailable(
+                "it is still in use, so a backup needs the -wal file beside it too".into(),
+            ));
+        }
+        Ok(())
+    }
 }
 
 fn column(row: &rusqlite::Row<'_>, index: usize) -> rusqlite::Result<Value> {

@@ -5,8 +5,10 @@
 
 mod keepalive;
 mod options;
+mod primary;
 mod servers;
 mod settings;
+mod standbys;
 mod tls;
 mod verifier;
 
@@ -16,18 +18,17 @@ use bytes::BytesMut;
 use futures_util::FutureExt;
 use futures_util::future::maybe_done;
 use keepalive::Keepalive;
+use primary::{Primary, Search};
 use servers::Servers;
+use standbys::Standbys;
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
-use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::{Poll, ready};
 use std::time::Duration;
 use tokio::runtime::Runtime;
-use tokio_postgres::error::SqlState;
+use tokio_postgres::Client;
 use tokio_postgres::types::{IsNull, ToSql, Type, to_sql_checked};
-use tokio_postgres::{AsyncMessage, Client};
 
 /// The longest wait for a connection, or for one statement.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,7 +38,8 @@ const BEGIN_READING: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 const BEGIN_WRITING: &str = "BEGIN ISOLATION LEVEL READ COMMITTED";
 
 pub(super) struct Postgres {
-    servers: Servers,
+    servers: Arc<Servers>,
+    search: Search,
     trust: Trust,
 }
 
@@ -49,7 +51,14 @@ struct Open {
     /// [`settings::WRITING`], with its parameters.
     settings: Arc<Statement>,
     in_transaction: bool,
+    /// Whether the latest transaction is one that writes.
+    is_writing: bool,
     keepalive: Keepalive,
+    servers: Arc<Servers>,
+    /// Which of them it leads to.
+    host: usize,
+    /// `None` if the farm would follow no failover, or the operator vouches for the database.
+    standbys: Option<Standbys>,
 }
 
 struct Session {
@@ -71,7 +80,7 @@ impl Session {
 impl Postgres {
     pub fn new(url: &str, trust: Trust) -> Result<Postgres, Error> {
         let servers = Servers::new(url, |name| std::env::var(name).ok(), trust.network)?;
-        Ok(Postgres { servers, trust })
+        Ok(Postgres { servers: Arc::new(servers), search: Search::default(), trust })
     }
 }
 
@@ -79,18 +88,8 @@ impl Backend for Postgres {
     fn connect(&self) -> Result<Box<dyn Connection>, Error> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(|error| Error::Unavailable(error.to_string()))?;
-        let (client, mut connection) = runtime.block_on(self.servers.connect())?;
-        let unreplicated = Arc::new(AtomicBool::new(false));
-        let warned = Arc::clone(&unreplicated);
-        runtime.spawn(poll_fn(move |context| {
-            while let Some(Ok(message)) = ready!(connection.poll_message(context)) {
-                // Nothing else makes a commit warn, and the wording depends on the locale.
-                let is_warning =
-                    matches!(message, AsyncMessage::Notice(it) if *it.code() == SqlState::WARNING);
-                warned.fetch_or(is_warning, Ordering::Relaxed);
-            }
-            Poll::Ready(())
-        }));
+        let Primary { host, client, warned: unreplicated, .. } =
+            runtime.block_on(self.search.find(&self.servers))?;
         let session = Arc::new(Session { runtime: Some(runtime), client });
         session.script(settings::SESSION)?;
         let pinged = Arc::downgrade(&session);
@@ -98,8 +97,21 @@ impl Backend for Postgres {
         let keepalive = Keepalive::start(move || drop(pinged.upgrade().map(|it| it.script(""))));
         let values = values![self.trust.durability, self.servers.are_several()];
         let settings = Arc::new(Statement { text: settings::WRITING, rows: 1, values });
-        let (prepared, in_transaction) = Default::default();
-        Ok(Box::new(Open { session, prepared, unreplicated, settings, in_transaction, keepalive }))
+        let (prepared, in_transaction, is_writing) = Default::default();
+        let servers = Arc::clone(&self.servers);
+        let standbys = (servers.are_several() && !self.trust.durability).then(Standbys::default);
+        Ok(Box::new(Open {
+            session,
+            prepared,
+            unreplicated,
+            settings,
+            in_transaction,
+            is_writing,
+            keepalive,
+            servers,
+            host,
+            standbys,
+        }))
     }
 
     fn dialect(&self) -> &'static Dialect {
@@ -164,7 +176,10 @@ impl Connection for Open {
     fn run(&mut self, statements: &[Statement]) -> Result<Vec<Vec<Row>>, Error> {
         for statement in statements {
             match statement.text {
-                BEGIN_READING | BEGIN_WRITING => self.in_transaction = true,
+                BEGIN_READING | BEGIN_WRITING => {
+                    (self.in_transaction, self.is_writing) =
+                        (true, statement.text == BEGIN_WRITING);
+                }
                 COMMIT | ROLLBACK => self.in_transaction = false,
                 _ => {}
             }
@@ -175,12 +190,23 @@ impl Connection for Open {
         if begins_writing {
             statements.insert(1, &settings);
         }
+        let in_doubt = Statement { text: standbys::IN_DOUBT, rows: 1, values: values![] };
+        let commits = self.is_writing && statements.last().is_some_and(|it| it.text == COMMIT);
+        if commits && self.standbys.is_some() {
+            statements.push(&in_doubt);
+        }
         self.keepalive.set(true);
         let answers = self.pipeline(&statements);
         self.keepalive.set(self.in_transaction);
         let mut answers = answers?;
         if begins_writing && let Value::Text(risk) = &answers.remove(1)[0][0] {
             settings::judge(risk)?;
+        }
+        if commits
+            && let Some(standbys) = &mut self.standbys
+            && let Some(Value::Text(place)) = answers.pop().iter().flatten().flatten().next()
+        {
+            self.session.block_on(standbys.confirm(&self.servers, self.host, place))?;
         }
         Ok(answers)
     }

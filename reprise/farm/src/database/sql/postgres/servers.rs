@@ -4,8 +4,6 @@ use super::options::Options;
 use super::tls::{self, Mode};
 use crate::api::{Network, UNLESS_ENCRYPTED};
 use crate::database::Error;
-use futures_util::future::select_ok;
-use std::cell::RefCell;
 use tokio_postgres::config::{SslMode, TargetSessionAttrs};
 use tokio_postgres::tls::MakeTlsConnect;
 use tokio_postgres::{Client, Config, Socket};
@@ -38,8 +36,7 @@ impl Servers {
         let [hosts, addresses, ports] =
             ["host", "hostaddr", "port"].map(|keyword| options.take_list(keyword));
         let (mode, tls) = tls::configure(&mut options, variable("HOME"))?;
-        let mut common = options.into_config()?;
-        common.target_session_attrs(TargetSessionAttrs::ReadWrite);
+        let common = options.into_config()?;
 
         let count = hosts.len().max(addresses.len());
         if count == 0 {
@@ -60,23 +57,21 @@ impl Servers {
         self.servers.len() > 1
     }
 
-    /// Connects to the primary. All are asked at once, so that a dead one costs no time.
-    pub async fn connect(&self) -> Result<Connected, Error> {
-        let troubles = RefCell::new(Vec::new());
-        let attempts = self.servers.iter().map(|server| {
-            Box::pin(async {
-                server.connect(&self.tls).await.map_err(|why| troubles.borrow_mut().push(why))
-            })
-        });
-        match tokio::time::timeout(super::TIMEOUT, select_ok(attempts)).await {
-            Ok(Ok((connected, _))) => return Ok(connected),
-            Ok(Err(())) => {}
-            Err(_) => troubles.borrow_mut().push(format!("no answer in {:?}", super::TIMEOUT)),
-        }
-        // In a fixed order, since an outage is logged again whenever its message changes.
-        let mut troubles = troubles.take();
-        troubles.sort();
-        Err(Error::Unavailable(troubles.join("; ")))
+    pub fn count(&self) -> usize {
+        self.servers.len()
+    }
+
+    /// Connects to a host, if it takes writes.
+    pub async fn connect_to_write(&self, host: usize) -> Result<Connected, String> {
+        self.servers[host].connect(&self.tls, TargetSessionAttrs::ReadWrite).await
+    }
+
+    /// Connects to a host, which may be a standby.
+    pub async fn connect_to(&self, host: usize) -> Option<Client> {
+        let connected = self.servers[host].connect(&self.tls, TargetSessionAttrs::Any).await;
+        let (client, connection) = connected.ok()?;
+        tokio::spawn(connection);
+        Some(client)
     }
 }
 
@@ -115,10 +110,15 @@ impl Server {
         Ok(Server { name: format!("{host}:{port}"), config, attempts, is_denied_clear_text })
     }
 
-    async fn connect(&self, tls: &MakeRustlsConnect) -> Result<Connected, String> {
+    async fn connect(
+        &self,
+        tls: &MakeRustlsConnect,
+        target: TargetSessionAttrs,
+    ) -> Result<Connected, String> {
         let mut reasons = Vec::new();
         for &mode in self.attempts {
-            match self.config.clone().ssl_mode(mode).connect(tls.clone()).await {
+            let mut config = self.config.clone();
+            match config.target_session_attrs(target).ssl_mode(mode).connect(tls.clone()).await {
                 Ok(connected) => return Ok(connected),
                 Err(error) => reasons.push(super::describe(&error)),
             }
