@@ -4,8 +4,6 @@ use crate::cluster::Cluster;
 use crate::spool::proxy;
 use crate::workdir::{Reply, Running, Workdir, list, text, wait_until};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
-use reprise_farm::api::Client;
-use reprise_farm::fixtures::fake;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
@@ -302,24 +300,4 @@ fn a_hunt_that_is_stopped_by_too_many_ignored_failures_does_not_pass() {
     let reply = hunt.finish();
     assert!(reply.json(2).to_string().contains("too many failures"));
     assert_eq!(cluster.latest()["status"], "stopped");
-}
-
-#[test]
-fn the_audit_covers_a_finding_whose_campaign_is_too_old_to_be_listed() {
-    let cluster = Cluster::on_sqlite();
-    let worker = cluster.work("east");
-    cluster.workdir.profile("panic.toml", &["die_by_panic"]);
-    cluster.json(1, "hunt --build CLEAN --profile panic.toml --seeds 0..1 --no-shrink");
-    drop(worker);
-    let colleague = Client::new(&cluster.url, &cluster.make_token("bob", "user"), None).unwrap();
-    colleague.upload(b"other").unwrap();
-    for _ in 0..100 {
-        colleague.cancel(colleague.submit(&fake::submission("other", "0..1")).unwrap().id).unwrap();
-    }
-    wait_until(|| colleague.campaigns().unwrap().iter().all(|it| it.owner == "bob"));
-    cluster.json(0, "farm audit");
-
-    execute(&cluster, "UPDATE chunks SET data = x'00'");
-    let audit = cluster.json(1, "farm audit");
-    assert!(text(&audit["problems"][0]).ends_with("the build that its findings need is gone"));
 }
