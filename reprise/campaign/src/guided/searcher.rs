@@ -85,6 +85,8 @@ pub struct Searcher {
     advance: f64,
     steps: u64,
     false_starts: u32,
+    /// The JSON of the plan that the latest step was about. It is empty if none began.
+    latest_plan: Vec<u8>,
     /// The entries that this searcher has confirmed or run on a new build, for a farm to share.
     unshared: VecDeque<Arc<Entry>>,
 }
@@ -104,6 +106,7 @@ impl Searcher {
             advance: 0.0,
             steps: 0,
             false_starts: 0,
+            latest_plan: Vec::new(),
             unshared: VecDeque::new(),
         }
     }
@@ -125,6 +128,11 @@ impl Searcher {
     /// short runs less than a single reference seed.
     pub fn advance_credit_by(&mut self, cpu: Duration) {
         (self.credit, self.advance) = (cpu.as_secs_f64(), cpu.as_secs_f64());
+    }
+
+    /// Gives the search the credit that another searcher could not spend.
+    pub fn take_over_credit(&mut self, cpu: Duration) {
+        self.credit = cpu.as_secs_f64();
     }
 
     /// Whether it may make another short run before the next seed.
@@ -154,12 +162,25 @@ impl Searcher {
     pub fn step(&mut self, runner: &mut Runner) -> Result<Batch, RunError> {
         let mut results = Batch::default();
         self.steps += 1;
+        self.latest_plan.clear();
         let may_confirm = self.steps.is_multiple_of(STEPS_PER_CONFIRMATION);
         match may_confirm.then(|| self.shared().corpus.next_to_confirm()).flatten() {
             Some(entry) => self.confirm(runner, &entry, &mut results)?,
             None => self.explore(runner, &mut results)?,
         }
         self.credit -= f64::from(self.mode != Mode::Mixed);
+        Ok(self.account(results))
+    }
+
+    /// After an error of [`Searcher::step`], the plan that has no verdict, if a run had begun.
+    pub fn unfinished_plan(&self) -> Option<Plan> {
+        parse(&self.latest_plan).ok()
+    }
+
+    /// Checks the plan of a short run that did not come to its end.
+    pub fn finish(&mut self, runner: &mut Runner, plan: Plan) -> Result<Batch, RunError> {
+        let mut results = Batch::default();
+        self.check_with_whole_calm(runner, plan, &mut results)?;
         Ok(self.account(results))
     }
 
@@ -210,6 +231,11 @@ impl Searcher {
         };
         let result =
             self.request(&source).map(|step| runner.search_step(&mut process, step, hunt_runs));
+        match &result {
+            Some(Ok(result)) => self.latest_plan.clone_from(&result.plan),
+            Some(Err(_)) => process.unfinished_plan().clone_into(&mut self.latest_plan),
+            None => {}
+        }
         self.process = Some((process, schedule));
         match (result, source) {
             (Some(Ok(result)), source) => self.take_result(runner, result, &source, batch),
@@ -262,12 +288,8 @@ impl Searcher {
                 return plan
                     .map_or(Ok(()), |plan| self.check_failure(runner, plan, *failure, batch));
             }
-            // Only a failure that other processes repeat is the system's fault, and a system need
-            // not recover within a shortened calm.
-            StepEnd::Vanished => {
-                let calm_for = self.reference_plan(runner)?.calm_for;
-                return self.check(runner, Plan { calm_for, ..parse(&plan)? }, None, batch);
-            }
+            // Only a failure that other processes repeat is the system's fault.
+            StepEnd::Vanished => return self.check_with_whole_calm(runner, parse(&plan)?, batch),
         };
         batch.tally.add_guided_coverage(&run);
         if let Some(shares) = run.shares.take() {
@@ -363,6 +385,7 @@ impl Searcher {
         entry: &Entry,
         batch: &mut Batch,
     ) -> Result<(), RunError> {
+        entry.plan.get().as_bytes().clone_into(&mut self.latest_plan);
         // An earlier hunt may have made the plan, and asked for other properties than this one.
         let reports = self.reference_plan(runner)?.report.clone();
         let agrees = match plan_of(entry) {
@@ -485,6 +508,17 @@ impl Searcher {
     fn is_sampled(&mut self, failure_type: &FailureType) -> bool {
         let earlier = self.shared().failures.get(failure_type).copied().unwrap_or(0);
         self.rng.u64(0..=earlier) < self.shared().checked_per_failure_type
+    }
+
+    /// A system need not recover within a shortened calm.
+    fn check_with_whole_calm(
+        &mut self,
+        runner: &mut Runner,
+        plan: Plan,
+        batch: &mut Batch,
+    ) -> Result<(), RunError> {
+        let calm_for = self.reference_plan(runner)?.calm_for;
+        self.check(runner, Plan { calm_for, ..plan }, None, batch)
     }
 
     /// Checks a plan as a reference seed is checked, and records its failure. If it passes, the

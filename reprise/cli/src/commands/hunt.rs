@@ -137,7 +137,7 @@ pub fn run(cx: &Context, mut args: Args) -> Result<Answer> {
 }
 
 fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
-    let (state, farm) = (cx.state()?, args.farm.connect()?);
+    let (state, farm) = (cx.state()?, args.farm.connect()?.map(|farm| farm.remembered_by(cx)));
     let summary = |id| show::summary(cx, &state, (&Report::read(&state, id)?, None), &args.detail);
     match (&args.resume, &farm) {
         (Some(name), None) => {

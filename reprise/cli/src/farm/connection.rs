@@ -13,6 +13,7 @@ use reprise_farm::{Cores, Loan};
 use reprise_plan::Seed;
 use std::cell::OnceCell;
 use std::io::Seek;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -36,12 +37,33 @@ pub struct Farm {
     /// It tries each coordinator once.
     pub client: Client,
     interrupted: OnceCell<Arc<AtomicBool>>,
+    /// A file that exists if it has answered a command of this state directory.
+    answered: Option<PathBuf>,
 }
 
 impl Farm {
     pub fn new(url: &str, client: Client) -> Farm {
         let client = client.with_timeout(Duration::ZERO);
-        Farm { url: url.into(), client, interrupted: OnceCell::new() }
+        Farm { url: url.into(), client, interrupted: OnceCell::new(), answered: None }
+    }
+
+    /// Waits out an outage from the first request on, if the farm has answered this state directory
+    /// before.
+    pub fn remembered_by(self, cx: &Context) -> Farm {
+        let name = format!("{:016x}", xxhash_rust::xxh3::xxh3_64(self.url.as_bytes()));
+        Farm { answered: Some(cx.directory().join("farms").join(name)), ..self }
+    }
+
+    fn has_answered(&self) -> bool {
+        self.client.has_been_answered() || self.answered.as_deref().is_some_and(Path::exists)
+    }
+
+    fn remember_answer(&self) {
+        if let Some(file) = self.answered.as_deref().filter(|file| !file.exists()) {
+            // Without the file, a later command only gives up sooner.
+            let _ = std::fs::create_dir_all(file.with_file_name(""))
+                .and_then(|()| std::fs::write(file, ""));
+        }
     }
 
     /// From now on, Ctrl-C does not end the process. It only shortens the time for which requests
@@ -70,8 +92,10 @@ impl Farm {
         let (began, mut tell) = (Instant::now(), Some(tell));
         loop {
             let answer = request(&self.client);
-            let Err(error @ Error::Unreachable(_)) = &answer else { return answer };
-            let timeout = match (self.is_interrupted(), self.client.has_been_answered()) {
+            let Err(error @ Error::Unreachable(_)) = &answer else {
+                return answer.inspect(|_| self.remember_answer());
+            };
+            let timeout = match (self.is_interrupted(), self.has_answered()) {
                 (true, _) => TIMEOUT_AFTER_CTRL_C,
                 (false, true) => TIMEOUT,
                 (false, false) => TIMEOUT_AT_FIRST,

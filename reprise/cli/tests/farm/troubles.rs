@@ -301,3 +301,26 @@ fn a_hunt_that_is_stopped_by_too_many_ignored_failures_does_not_pass() {
     assert!(reply.json(2).to_string().contains("too many failures"));
     assert_eq!(cluster.latest()["status"], "stopped");
 }
+
+#[test]
+fn a_hunt_waits_out_an_outage_of_a_farm_that_has_answered_its_state_directory() {
+    let mut cluster = Cluster::on_sqlite();
+    let name = cluster.detach("--build CLEAN --seeds 0..1");
+    cluster.coordinator = None;
+    for (state, wait) in [(".reprise", "30 minutes"), ("elsewhere", "30 seconds")] {
+        let mut hunt = cluster.start(&format!("hunt --resume {name} --state {state}"));
+        let note = await_note(&mut hunt, "trying again");
+        assert!(note.contains(wait), "{note}");
+    }
+}
+
+#[test]
+fn a_short_run_that_the_system_refuses_is_no_pass() {
+    let cluster = Cluster::on_sqlite();
+    let _workers = ["a", "b", "c"].map(|name| cluster.work(name));
+    let build = cluster.workdir.plant("picky", &["# refuses short runs of every tenth lot"]);
+    cluster.workdir.write("lots.toml", &cluster.workdir.read("lots.toml").replace("1s", "30s"));
+    let summary = cluster.json(2, &format!("hunt {build} --budget 4 --no-shrink"));
+    assert_eq!(summary["verdict"], "unsupported", "{summary}");
+    assert!(summary["findings"].to_string().contains("this lot needs a long run"), "{summary}");
+}

@@ -194,6 +194,9 @@ impl Exchange {
     }
 }
 
+/// Of all the names in a tally. One may be long, since it may hold the message of an assertion.
+const NAME_BYTES_MAX: usize = 1 << 20;
+
 impl Piece {
     /// Says what is wrong with it, if anything. One such piece gets a whole exchange refused, so a
     /// worker asks first, and ends the lease as failed instead.
@@ -205,7 +208,9 @@ impl Piece {
         require(self.batch.rechecks.len() <= 1, "a piece may have one recheck")?;
         self.batch.analyses.iter().try_for_each(|it| within(1 << 20, "a shrunk plan", it))?;
         self.batch.rechecks.iter().try_for_each(|it| within(4 << 20, "a recheck", it))?;
-        let mut plans = self.plans.values().chain(self.batch.plans.values());
+        require(self.short_runs_left <= TIME_MAX, "a piece leaves too many short runs")?;
+        let plans = self.plans.values().chain(self.batch.plans.values());
+        let mut plans = plans.chain(self.unfinished.as_deref());
         plans.try_for_each(|plan| within(PLAN_BYTES_MAX, "a plan", plan))?;
         match &self.end {
             Some(End::Failed(why)) => within(16 << 10, "the reason for failing", why),
@@ -227,6 +232,7 @@ impl Piece {
             && sum(|it| it.totals.stats.len()).max(sum(|it| it.totals.faults.len())) <= NAMES_MAX
             && sum(|it| it.histograms.len()).max(sum(|it| it.totals.also_ignored.len()))
                 <= NAMES_MAX
+            && sum(name_bytes) <= NAME_BYTES_MAX
             && !other.failures.iter().any(is_repeat)
     }
 }
@@ -292,12 +298,6 @@ fn check_tally(tally: &Tally) -> Result<(), String> {
     let is_counted =
         |(name, seeds): (_, &Vec<_>)| totals.also_ignored.get(name) >= Some(&(seeds.len() as u64));
     require(totals.also_ignored_seeds.iter().all(is_counted), "a tally names too many seeds")?;
-    let mut names = totals
-        .stats
-        .keys()
-        .chain(totals.faults.keys())
-        .chain(tally.histograms.keys())
-        .chain(totals.also_ignored.keys());
     let sizes = [
         totals.stats.len(),
         totals.faults.len(),
@@ -306,7 +306,24 @@ fn check_tally(tally: &Tally) -> Result<(), String> {
         totals.also_ignored.len(),
     ];
     require(
-        sizes.iter().all(|&size| size <= NAMES_MAX) && names.all(|name| name.len() <= 256),
-        "a tally may have 4096 stats, faults and probes, with names of 256 bytes",
+        sizes.iter().all(|&size| size <= NAMES_MAX) && name_bytes(tally) <= NAME_BYTES_MAX,
+        "a tally may have 4096 stats, faults and probes, whose names take 1 MiB in all",
     )
+}
+
+fn name_bytes(Tally { totals, histograms, .. }: &Tally) -> usize {
+    let names = totals.stats.keys().chain(totals.faults.keys()).chain(totals.also_ignored.keys());
+    let histograms = histograms.keys().filter(|name| !totals.stats.contains_key(*name));
+    names.chain(histograms).map(String::len).sum()
+}
+
+#[test]
+fn a_stat_may_be_named_by_a_long_assertion() {
+    let with_name_of = |bytes| {
+        let mut tally = Tally::default();
+        tally.totals.stats.insert("x".repeat(bytes), Default::default());
+        check_tally(&tally)
+    };
+    assert_eq!(with_name_of(10_000), Ok(()));
+    assert!(with_name_of(2 * NAME_BYTES_MAX).is_err());
 }

@@ -190,6 +190,10 @@ pub enum Task {
         /// The failure types for which [`Piece::plans`] need have nothing.
         known: Vec<FailureType>,
     },
+    /// Make short runs for this much CPU time, which an earlier lease has left unspent.
+    ShortRuns(Duration),
+    /// Check this plan, which is another lease's [`Piece::unfinished`].
+    Finish(Box<Plan>),
     /// Shrink this seed. The answer is one of [`Batch::analyses`], with [`Piece::spot_check`]
     /// from the check of the shrunk plan.
     Shrink(Seed),
@@ -237,6 +241,11 @@ impl Task {
         }
     }
 
+    /// The CPU time of the short runs that it is owed from the start.
+    pub fn short_runs(&self) -> Duration {
+        if let Task::ShortRuns(cpu) = self { *cpu } else { Duration::ZERO }
+    }
+
     /// Whether it has use for more cores than its own.
     pub fn borrows(&self) -> bool {
         matches!(self, Task::Shrink(_) | Task::Judge(_))
@@ -261,7 +270,8 @@ pub struct Piece {
     /// What the lease's search has to add to the farm's corpus. It may be lost.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub corpus: Option<CorpusPart>,
-    /// How long the short runs that follow it will take, so that its worker asks for more work in time.
+    /// The CPU time of the short runs that its lease has yet to make. What is left when the lease
+    /// closes is leased again.
     #[serde(default, skip_serializing_if = "Duration::is_zero")]
     pub short_runs_left: Duration,
     /// How the lease ends, if this is its last piece.
@@ -270,6 +280,13 @@ pub struct Piece {
     /// be to blame.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stopped_at: Option<Seed>,
+    /// With [`End::Failed`], the plan of the short run that was under way.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unfinished: Option<Box<Plan>>,
+    /// With [`End::Failed`], whether the worker could not even start the build, so that the task is
+    /// not to blame.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub never_began: bool,
 }
 
 impl Piece {
@@ -306,6 +323,8 @@ impl Piece {
             short_runs_left,
             end,
             stopped_at,
+            unfinished: None,
+            never_began: false,
         }
     }
 }

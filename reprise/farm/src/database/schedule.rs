@@ -3,8 +3,9 @@
 //! Background campaigns get only what normal ones leave. Within each of the two, in this order:
 //!
 //! 1. The first seed of a campaign, so that its owner soon sees a result.
-//! 2. A job, while jobs hold less than a quarter of the cores.
-//! 3. Seeds or a short job, for the user who has had least.
+//! 2. A job, while jobs hold less than a quarter of the cores. A long one, such as shrinking, counts
+//!    only other long ones, since it has no turn in the next step.
+//! 3. A short job, short runs that are owed, or else seeds, for the user who has had least.
 //! 4. Shrinking, on cores that would idle, with a quarter kept free for newcomers.
 //!
 //! All of it is charged to the owner, so whoever goes first waits longer afterwards.
@@ -158,7 +159,7 @@ impl Scheduler {
     ) -> Option<Order> {
         let pick = (0..2).find_map(|it| self.pick(it, worker, builds, held))?;
         let place = match pick {
-            Pick::Job(job) => self.jobs[job].1,
+            Pick::Job(job) if !self.jobs[job].2.is_search() => self.jobs[job].1,
             Pick::Seeds(place) if self.campaigns[place].progress.seeds_checked == 0 => place,
             _ => return None,
         };
@@ -249,15 +250,18 @@ impl Scheduler {
         let jobs = self.jobs.iter().enumerate().filter(can_do);
         let jobs = Vec::from_iter(jobs.map(|(number, (_, place, job))| (number, *place, job)));
         // Where seeds are quick, their cores soon come free and make up for the one that a job takes.
-        let unstuck =
-            jobs.iter().filter(|(_, place, _)| !user(*place).has_slow_runs || has_room(place));
+        let unstuck = jobs.iter().filter(|(_, place, job)| {
+            !job.is_search() && (!user(*place).has_slow_runs || has_room(place))
+        });
         let first_job =
             unstuck.min_by_key(|(_, place, job)| (!job.is_long(), user(*place).used, job.since));
+        let is_long = first_job.is_some_and(|(.., job)| job.is_long());
         let first_job = first_job.map(|it| Pick::Job(it.0));
-        let running =
-            self.jobs.iter().filter(|(_, place, job)| job.leased && user(*place).tier <= tier);
+        let running = (self.jobs.iter())
+            .filter(|(_, place, job)| job.leased && !job.is_search() && user(*place).tier <= tier);
+        let rivals = running.clone().filter(|(.., job)| job.is_long() || !is_long).count() as u64;
         let running = running.count() as u64;
-        if first_job.is_some() && running < (cores / 4).max(1) {
+        if first_job.is_some() && rivals < (cores / 4).max(1) {
             return first_job;
         }
 
@@ -276,8 +280,8 @@ impl Scheduler {
         let Some(place) = candidates.into_iter().filter(has_room).min_by_key(claim) else {
             return Some(Pick::Wait);
         };
-        let pick =
-            short_jobs().find(|it| it.1 == place).map_or(Pick::Seeds(place), |it| Pick::Job(it.0));
+        let job = short_jobs().filter(|it| it.1 == place).min_by_key(|(.., job)| job.is_search());
+        let pick = job.map_or(Pick::Seeds(place), |it| Pick::Job(it.0));
         self.floors[tier] =
             self.floors[tier].max(self.farm.shares[tier].floor_under(least, self.cores_each()));
         Some(pick)
@@ -310,7 +314,7 @@ impl Scheduler {
         let promised = leased.iter().filter_map(|it| it.allowance).sum();
         let cpu = progress.cpu_left_to_shrink().map(|left| left.saturating_sub(promised));
         let share = cpu.map(|cpu| cpu / waiting.len().max(2) as u32);
-        share.into_iter().chain(progress.time_left(self.now)).chain([SHRINKING_MAX]).min()
+        share.into_iter().chain(progress.time_left()).chain([SHRINKING_MAX]).min()
     }
 
     /// How many more leases of seeds a campaign may have.

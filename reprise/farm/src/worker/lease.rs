@@ -49,11 +49,13 @@ pub struct Lease {
     open: Option<SizedPiece>,
     seeds_checked: u64,
     time_spent: Duration,
+    short_runs_left: Duration,
 }
 
 impl Lease {
     pub fn new(assignment: Assignment) -> Lease {
         Lease {
+            short_runs_left: assignment.task.short_runs(),
             assignment,
             stage: Stage::Waiting,
             heard: Instant::now(),
@@ -75,7 +77,7 @@ impl Lease {
     pub fn run(&mut self, executor: Executor) {
         (self.stage, self.heard) = (Stage::Running(executor), Instant::now());
         self.has_run = true;
-        self.estimate(self.assignment.search.head_start);
+        self.estimate(self.assignment.search.head_start + self.short_runs_left);
     }
 
     /// Takes its executor back, alive, if it has one.
@@ -97,7 +99,8 @@ impl Lease {
         (self.heard, self.silence) = (Instant::now(), Duration::ZERO);
         self.seeds_checked += more.piece.batch.tally.totals.seeds_done();
         self.time_spent += more.piece.batch.tally.totals.elapsed;
-        self.estimate(more.piece.short_runs_left);
+        self.short_runs_left = more.piece.short_runs_left;
+        self.estimate(self.short_runs_left);
         if more.piece.end.is_some() {
             (self.stage, self.due) = (Stage::Ended, None);
         }
@@ -125,10 +128,14 @@ impl Lease {
     }
 
     fn last_piece(&self, end: End, stopped_at: Option<Seed>) -> SizedPiece {
-        SizedPiece::new(
-            Piece { end: Some(end), stopped_at, ..Piece::new(self.assignment.lease) },
-            16 << 10,
-        )
+        let piece = Piece {
+            end: Some(end),
+            stopped_at,
+            short_runs_left: self.short_runs_left,
+            never_began: !self.has_run,
+            ..Piece::new(self.assignment.lease)
+        };
+        SizedPiece::new(piece, 16 << 10)
     }
 
     /// Ends it in place of its pieces, the first of which is refused for this reason. Gives the
@@ -156,7 +163,7 @@ impl Lease {
     /// Ends it once the seed under way, if any, has its result.
     pub fn drain(&mut self) {
         match (&mut self.stage, &self.assignment.task) {
-            (Stage::Running(executor), Task::Seeds { .. }) => executor.drain(),
+            (Stage::Running(executor), Task::Seeds { .. } | Task::ShortRuns(_)) => executor.drain(),
             _ => self.end(End::Done),
         }
     }
@@ -183,13 +190,14 @@ impl Lease {
     }
 
     fn estimate(&mut self, short_runs: Duration) {
-        let Task::Seeds { seeds, .. } = &self.assignment.task else { return };
-        let left = match self.seeds_checked {
-            0 => Some(self.assignment.expected),
-            checked => {
+        let left = match (&self.assignment.task, self.seeds_checked) {
+            (Task::ShortRuns(_), _) => Some(Duration::ZERO),
+            (Task::Seeds { .. }, 0) => Some(self.assignment.expected),
+            (Task::Seeds { seeds, .. }, checked) => {
                 let to_go = seeds.count().saturating_sub(checked) as f64 / checked as f64;
                 Duration::try_from_secs_f64(self.time_spent.as_secs_f64() * to_go).ok()
             }
+            _ => return,
         };
         self.due =
             left.and_then(|left| Instant::now().checked_add(left.saturating_add(short_runs)));
@@ -217,6 +225,8 @@ impl SizedPiece {
             self.piece.corpus = Some(corpus);
         }
         (self.piece.end, self.piece.stopped_at) = (more.end, more.stopped_at);
+        (self.piece.unfinished, self.piece.never_began) = (more.unfinished, more.never_began);
+        self.piece.short_runs_left = more.short_runs_left;
         self.bytes += bytes;
         self.files.extend(files);
     }

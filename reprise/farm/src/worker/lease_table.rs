@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 
 /// A lease that no core has taken by then is given back, since another worker may be idle.
 const WAITING_MAX: Duration = Duration::from_secs(6);
+/// The same for one whose build has not come, as when the disk stalls. The core goes on fetching it.
+const STARTING_MAX: Duration = Duration::from_secs(120);
 /// More would keep short jobs from workers that are idle.
 const LEASES_PER_CORE_MAX: u32 = 6;
 /// How long a lease may be passed over for those of a build that a core has warmed up.
@@ -78,6 +80,7 @@ impl LeaseTable {
             match lease.stage {
                 Stage::Running(_) if lease.is_backed_up() => lease.end(End::Done),
                 Stage::Waiting if lease.heard.elapsed() > WAITING_MAX => lease.end(End::Done),
+                Stage::Starting if lease.silence > STARTING_MAX => lease.end(End::Done),
                 Stage::Running(_) if lease.silence > SILENCE_MAX => {
                     lease.end(End::Failed("there was no result for half an hour".into()));
                 }

@@ -57,8 +57,12 @@ fn the_seeds_of_a_lease_that_is_cut_short_are_checked_although_the_time_is_up(
 
 fn a_hunt_whose_time_is_up_does_not_end_on_a_seed_that_no_worker_began(database: TestDatabase) {
     let mut farm = Farm::on(database);
-    let id = farm.submit_with("ann", "0..1000", |it| it.goal.time_limit = Some(LEASE_LIFE));
-    farm.talk(&mut FakeWorker::new("dead", never));
+    let id = farm.submit_with("ann", "0..1000", |it| it.goal.time_limit = Some(LEASE_LIFE / 4));
+    let mut dead = FakeWorker::new("dead", never);
+    farm.talk(&mut dead);
+    farm.pass(LEASE_LIFE / 4);
+    farm.hear(&dead);
+    assert_eq!(farm.status(id).ending, Some(Ending::Limit));
     farm.pass(2 * LEASE_LIFE);
     (0..3).for_each(|_| farm.round(&mut []));
     assert!(!farm.status(id).finished);

@@ -21,4 +21,5 @@ mod server_settings;
 mod shares;
 mod store;
 mod tls;
+mod undone;
 mod upgrade;

@@ -23,6 +23,8 @@ pub struct SearchProcess {
     shares: Shares,
     steps: u64,
     first_peak_memory: Option<u64>,
+    /// The JSON of the plan of a step that has not come to its end.
+    plan: Vec<u8>,
 }
 
 /// What came of one step.
@@ -64,6 +66,7 @@ impl Runner {
             shares,
             steps: 0,
             first_peak_memory: None,
+            plan: Vec::new(),
         })
     }
 
@@ -75,13 +78,14 @@ impl Runner {
         step: SearchStep,
         hunt_runs: u32,
     ) -> Result<StepResult, RunError> {
-        let SearchProcess { process, seed, profile, shares, steps, first_peak_memory } = search;
+        let SearchProcess { process, seed, profile, shares, steps, first_peak_memory, plan } =
+            search;
         let (profile, shares) = (profile.as_deref().map(Cow::Borrowed), std::mem::take(shares));
         let request =
             Request::Search { seed: *seed, profile, shares, hunt_runs, step, limits: self.limits };
-        let mut plan = Vec::new();
+        plan.clear();
         let reply = process.ask(&request, &mut |line| {
-            line.clone_into(&mut plan);
+            line.clone_into(plan);
             Ok(())
         })?;
         let (end, cpu_micros) = match reply {
@@ -105,11 +109,16 @@ impl Runner {
             process.retired |= peak > *first_peak_memory.get_or_insert(peak) + GROWTH_BYTES_MAX;
         }
         let cpu = cpu_micros.map_or(Duration::ZERO, |micros| process.charge(micros));
-        Ok(StepResult { plan, end, cpu })
+        Ok(StepResult { plan: std::mem::take(plan), end, cpu })
     }
 }
 
 impl SearchProcess {
+    /// The JSON of the plan that it had begun when a step gave an error. It is empty if there was none.
+    pub fn unfinished_plan(&self) -> &[u8] {
+        &self.plan
+    }
+
     /// Whether it has ended or grown too large, and must be replaced.
     pub fn is_retired(&self) -> bool {
         self.process.retired

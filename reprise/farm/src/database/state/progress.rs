@@ -104,11 +104,16 @@ pub struct Progress {
     /// The part of `cpu` that went on rechecks.
     #[serde(default)]
     pub recheck_cpu: Duration,
-    /// How many rechecks are waiting or under way, and how long it had run when the last one ended.
+    /// How many rechecks are waiting or under way.
     #[serde(default)]
     pub rechecking: usize,
+    /// The real time that counts against its time limit: that since its rechecks in which a worker was
+    /// [serving](Progress::note_service) it.
     #[serde(default)]
-    pub recheck_elapsed: Duration,
+    pub served: Duration,
+    /// Until when that has been counted.
+    #[serde(default)]
+    pub served_until: i64,
     /// The CPU time of the checked seeds alone, and the time for which they held cores.
     pub seeds_cpu: Duration,
     pub seeds_held: Duration,
@@ -199,7 +204,8 @@ impl Progress {
             shrink_cpu: Duration::ZERO,
             recheck_cpu: Duration::ZERO,
             rechecking: 0,
-            recheck_elapsed: Duration::ZERO,
+            served: Duration::ZERO,
+            served_until: now,
             seeds_cpu: Duration::ZERO,
             seeds_held: Duration::ZERO,
             used: 0,
@@ -268,8 +274,7 @@ impl Progress {
         self.declined.retain(|_, at| now - *at < SKIP_AFTER_DECLINING);
         let reported = self.seeds_failed.saturating_sub(self.seeds_ignored);
         let cpu = self.search_cpu() + self.reserve();
-        let at_limit = self.goal.is_spent(cpu, self.search_elapsed(now))
-            || (self.goal.first && self.has_found);
+        let at_limit = self.goal.is_spent(cpu, self.served) || (self.goal.first && self.has_found);
         let reached = if self.seeds_checked == self.goal.seeds.count() {
             Some(Ending::Complete)
         } else if reported >= FAILURES_MAX
@@ -423,15 +428,15 @@ impl Progress {
     }
 
     /// What is left of its time limit, if it has one.
-    pub fn time_left(&self, now: i64) -> Option<Duration> {
-        Some(self.goal.time_limit?.saturating_sub(self.search_elapsed(now)))
+    pub fn time_left(&self) -> Option<Duration> {
+        Some(self.goal.time_limit?.saturating_sub(self.served))
     }
 
-    /// The real time that counts against the time limit.
-    fn search_elapsed(&self, now: i64) -> Duration {
-        match self.rechecking {
-            0 => self.elapsed(now).saturating_sub(self.recheck_elapsed),
-            _ => Duration::ZERO,
+    /// Notes that a worker has held one of its leases, and been in touch, from `since` until `now`.
+    pub fn note_service(&mut self, since: i64, now: i64) {
+        if self.rechecking == 0 && self.goal.time_limit.is_some() && self.finished.is_none() {
+            self.served += span((now - since.max(self.served_until)).max(0));
+            self.served_until = self.served_until.max(now);
         }
     }
 
@@ -443,17 +448,21 @@ impl Progress {
     /// Notes that a recheck has been made, or given up.
     pub fn end_recheck(&mut self, now: i64) {
         self.rechecking = self.rechecking.saturating_sub(1);
-        self.recheck_elapsed = self.elapsed(now);
+        (self.served, self.served_until) = (Duration::ZERO, now);
     }
 
     /// `goal` is the whole goal, with its profile.
     pub fn status(self, id: FarmId, goal: Goal, now: i64) -> Status {
         let elapsed = self.elapsed(now);
+        let done = match self.ending {
+            Some(Ending::Limit) if !(goal.first && self.has_found) => 1.0,
+            _ => goal.done(self.seeds_checked, self.search_cpu(), self.served),
+        };
         Status {
             version: Version,
             id,
             nonce: self.nonce,
-            done: goal.done(self.seeds_checked, self.search_cpu(), self.search_elapsed(now)),
+            done,
             owner: self.owner,
             system: self.system,
             build_id: self.build,

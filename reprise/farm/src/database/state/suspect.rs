@@ -34,7 +34,7 @@ impl Suspect {
     }
 }
 
-/// The result of a seed that was given up.
+/// The result of a seed or a short run that was given up.
 pub fn unfinished_run(seed: Seed, why: &str) -> Failure {
     let summary = format!(
         "Seed {seed} has no verdict: {why}. Replay it on your own machine, or give workers more \

@@ -1,6 +1,6 @@
 //! Workers, their leases, and jobs. A job is any work other than checking seeds, such as a shrink.
 
-use super::WorkerCounts;
+use super::{WorkerCounts, millis};
 use crate::api::{FarmId, Piece, Repetition, SpotCheck};
 use crate::database::sql::{Row, values};
 use rangemap::RangeSet;
@@ -8,6 +8,7 @@ use reprise_driver::runner::{BisectStep, BuildId};
 use reprise_driver::triage::FindingId;
 use reprise_plan::{Failure, Plan, Seed, TraceHash};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -44,6 +45,9 @@ pub struct Lease {
     pub left: RangeSet<u64>,
     /// Whether it has had a failure, which its worker may send again.
     pub has_failures: bool,
+    /// As in its latest piece.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub short_runs_left: Option<Duration>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -63,6 +67,9 @@ pub struct Job {
     pub leased: bool,
     /// Where it had better not run: where its subject came from, or where it failed.
     pub avoid: Option<Origin>,
+    /// The workers that have failed at it.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub failed_on: BTreeSet<i64>,
     /// Grows with each failed attempt, until the job is given up.
     pub penalty: u32,
     /// If it is leased for shrinking, what it may use of its campaign's limits.
@@ -74,6 +81,10 @@ pub struct Job {
 #[serde(rename_all = "snake_case")]
 pub enum JobKind {
     Shrink(Seed),
+    /// Make the short runs that a closed lease has left, for this much CPU time.
+    ShortRuns(Duration),
+    /// Check the short run with this ID, which a worker could not finish.
+    Finish(Seed),
     /// Repeat a shrunk plan, which failed with this trace on this machine.
     Confirm(SpotCheck, String),
     /// Repeat a seed, which passed with this trace on this machine.
@@ -129,8 +140,20 @@ impl Work {
 impl Lease {
     pub fn new(worker: i64, campaign: FarmId, work: Work, now: i64, prepaid: i64) -> Lease {
         let left = RangeSet::from_iter(Some(work.seeds()).filter(|it| !it.is_empty()));
-        let (granted, renewed, (pieces, has_failures)) = (now, now, Default::default());
-        Lease { worker, campaign, granted, renewed, pieces, prepaid, work, left, has_failures }
+        let (granted, renewed, (pieces, has_failures, short_runs_left)) =
+            (now, now, Default::default());
+        Lease {
+            worker,
+            campaign,
+            granted,
+            renewed,
+            pieces,
+            prepaid,
+            work,
+            left,
+            has_failures,
+            short_runs_left,
+        }
     }
 
     /// The seed that is likely to be under way.
@@ -147,7 +170,10 @@ impl Lease {
     pub fn note(&mut self, piece: &Piece) -> bool {
         self.has_failures |= piece.has_failure();
         let is_new = !self.pieces.contains(&piece.id);
-        self.pieces.extend(is_new.then_some(piece.id));
+        if is_new {
+            self.pieces.push(piece.id);
+            self.short_runs_left = Some(piece.short_runs_left);
+        }
         self.pieces.drain(..self.pieces.len().saturating_sub(PIECES_KEPT));
         is_new
     }
@@ -191,9 +217,18 @@ impl Job {
         matches!(self.kind, JobKind::Shrink(_) | JobKind::Judge)
     }
 
+    /// Whether it is a part of its campaign's search, and so is served as seeds are.
+    pub fn is_search(&self) -> bool {
+        matches!(self.kind, JobKind::ShortRuns(_))
+    }
+
     /// What it is taken to cost, until it has been done.
     pub fn expected(&self) -> i64 {
-        if self.is_long() { 10_000 } else { 1_000 }
+        match self.kind {
+            JobKind::ShortRuns(cpu) => millis(cpu).min(10_000),
+            _ if self.is_long() => 10_000,
+            _ => 1_000,
+        }
     }
 
     /// Whether its campaign's results may depend on it.
@@ -205,11 +240,18 @@ impl Job {
         now - self.since >= PLACEMENT_TIMEOUT
     }
 
+    pub fn has_failed_on_all(&self, worker_counts: WorkerCounts) -> bool {
+        self.failed_on.len() as u64 >= worker_counts.workers
+    }
+
     /// Whether a worker is on the machine that it needs, or as far from what it avoids as this
     /// farm allows.
     pub fn suits(&self, worker: &Worker, worker_counts: WorkerCounts) -> bool {
         if let JobKind::Locate(mismatch) = &self.kind {
             return mismatch.sides[0].machine == worker.machine;
+        }
+        if !self.has_failed_on_all(worker_counts) && self.failed_on.contains(&worker.id) {
+            return false;
         }
         self.avoid.as_ref().is_none_or(|avoid| match worker_counts {
             WorkerCounts { machines: 2.., .. } => avoid.machine != worker.machine,

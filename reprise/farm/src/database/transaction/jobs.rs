@@ -1,7 +1,7 @@
 //! Adds jobs, records their results, and retries or gives up those that fail.
 
 use super::Transaction;
-use crate::api::{Confirmation, End, FarmId, Piece, Repetition, SpotCheck};
+use crate::api::{Confirmation, End, Ending, FarmId, Piece, Repetition, SpotCheck};
 use crate::database::Error;
 use crate::database::sql::{Json, Packed, values};
 use crate::database::state::{
@@ -19,8 +19,9 @@ impl Transaction<'_> {
         subject: &impl Serialize,
     ) {
         let id = self.next_serial(campaign);
-        let (since, allowance) = (self.now, None);
-        let job = Job { campaign, kind, since, leased: false, avoid, penalty: 0, allowance };
+        let (since, (failed_on, allowance)) = (self.now, Default::default());
+        let job =
+            Job { campaign, kind, since, leased: false, avoid, failed_on, penalty: 0, allowance };
         let row = values![id, Json(&job), Json(subject), campaign];
         self.sql.change("INSERT INTO jobs VALUES ($1, $2, $3, $4)", row);
         self.jobs.load([(id, job)]);
@@ -78,6 +79,8 @@ impl Transaction<'_> {
                 values![campaign, Json(presence)],
             ),
             (JobKind::Run(..), End::Yielded, _) => return self.requeue(id, 0, "it had its turn"),
+            (JobKind::ShortRuns(_), ..) => return self.requeue(id, 0, "it had its turn"),
+            (JobKind::Finish(_), ..) if batch.tally.totals.guided.second_runs > 0 => {}
             (JobKind::Run(..), ..) => {}
             _ => {
                 self.jobs.row(id).avoid.get_or_insert(worker.origin());
@@ -110,8 +113,25 @@ impl Transaction<'_> {
     }
 
     pub(super) fn job_failed(&mut self, id: u64, worker: &Worker, why: &str) -> Result<(), Error> {
-        self.jobs.row(id).avoid = Some(worker.origin());
+        let job = self.jobs.row(id);
+        job.avoid = Some(worker.origin());
+        job.failed_on.insert(worker.id);
         self.requeue(id, FAILURE_PENALTY, why)
+    }
+
+    /// A worker that cannot start the build has not tried the job. It counts only once no other is left.
+    pub(super) fn job_not_begun(
+        &mut self,
+        id: u64,
+        worker: &Worker,
+        why: &str,
+    ) -> Result<(), Error> {
+        let job = self.jobs.row(id);
+        job.failed_on.insert(worker.id);
+        match job.has_failed_on_all(self.farm.worker_counts) {
+            true => self.job_failed(id, worker, why),
+            false => self.requeue(id, 0, why),
+        }
     }
 
     /// Puts a job back in the queue, unless it has failed too often.
@@ -126,6 +146,8 @@ impl Transaction<'_> {
                     self.add_analysis(campaign, &Analysis::given_up(seed, why))
                 }
                 JobKind::Locate(mismatch) => self.record_mismatch(campaign, &mismatch),
+                JobKind::Finish(_) => self.give_up_short_run(campaign, id, why)?,
+                JobKind::ShortRuns(_) => self.abandon(campaign, Ending::Broken(why.into()))?,
                 JobKind::Recheck(seen_in, finding) => {
                     self.end_recheck(campaign, seen_in, &Recheck::given_up(finding, why))?
                 }

@@ -65,6 +65,7 @@ impl Transaction<'_> {
         if let Work::Job(job) = lease.work {
             self.jobs.row(job).leased = false;
         }
+        self.owe_short_runs(&lease);
         self.charge(lease.campaign, -lease.prepaid);
         lease
     }

@@ -22,6 +22,7 @@ mod named_failures;
 mod rechecks;
 mod reports;
 mod results;
+mod short_runs;
 mod suspects;
 mod sweep;
 mod table;
@@ -305,6 +306,7 @@ impl Transaction<'_> {
     pub(super) fn save(mut self) -> Result<(), Error> {
         self.record_reports()?;
         self.settle_campaigns();
+        self.drop_spent_short_runs();
         self.save_tallies();
         self.save_campaigns();
         let Transaction { sql, leases, workers, jobs, ledger, checked, now, .. } = self;

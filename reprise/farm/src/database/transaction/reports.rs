@@ -47,6 +47,7 @@ impl Database {
                 tx.closed_leases.insert(id, Grant { worker, campaign, seeds: start..until, job });
             }
             tx.note_mentions(callers);
+            tx.note_service(callers);
             // All results come first, since they may end a campaign.
             let recorded = callers.iter().map(|(worker, it)| tx.take_pieces(worker, it));
             let recorded = recorded.collect::<Result<Vec<_>, _>>()?;
@@ -74,6 +75,20 @@ impl Transaction<'_> {
         self.stop_awaiting(heard.map(|(&id, _)| id).collect());
         for name in exchanges().flat_map(|it| &it.failures) {
             self.leases.entry(name.lease).and_modify(|lease| lease.has_failures = true);
+        }
+    }
+
+    /// Advances the clocks of the campaigns that these workers are serving. An outage does not count,
+    /// nor does more of a worker's silence than the longest pause between its exchanges.
+    fn note_service(&mut self, callers: &[(&Worker, &Exchange)]) {
+        let earliest = self.farm.resumed.max(self.now - millis(self.settings.lease_life) / 4);
+        for (worker, exchange) in callers {
+            let held = exchange.holding.iter().chain(exchange.pieces.iter().map(|it| &it.lease));
+            let held = held.filter_map(|id| self.leases.get(id));
+            for lease in held.filter(|lease| lease.worker == worker.id) {
+                let since = lease.granted.max(earliest);
+                self.campaigns.row(lease.campaign).note_service(since, self.now);
+            }
         }
     }
 
@@ -136,14 +151,19 @@ impl Transaction<'_> {
     }
 
     fn should_drain(&self, lease: &Lease) -> bool {
-        let Work::Seeds { start, until } = lease.work else { return false };
-        let (progress, next) =
-            (&self.campaigns[&lease.campaign], lease.next_seed().unwrap_or(until));
+        let (progress, is_overdue) =
+            (&self.campaigns[&lease.campaign], self.now - lease.granted > OVERDUE);
+        let (start, next) = match lease.work {
+            Work::Seeds { start, until } => (start, lease.next_seed().unwrap_or(until)),
+            Work::Job(id) => {
+                return self.jobs[&id].is_search() && (is_overdue || progress.ending.is_some());
+            }
+        };
         // A drain cuts a guided seed short, and it would be begun again for ever.
         let would_be_in_vain = progress.goal.mode == Mode::Guided && next == start;
         // A limit may leave seeds that are owed, but no short runs.
         (lease.left.is_empty() && progress.ending == Some(Ending::Limit))
             || next >= progress.wanted_until()
-            || (self.now - lease.granted > OVERDUE && !would_be_in_vain)
+            || (is_overdue && !would_be_in_vain)
     }
 }

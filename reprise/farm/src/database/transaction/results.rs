@@ -176,7 +176,9 @@ impl Transaction<'_> {
             self.campaigns.row(campaign).owe(seeds.end);
         }
         match (end, lease.work, lease.seeds_counted()) {
-            (End::Failed(why), ..) => self.note_worker_error(&lease, worker, stopped_at, why)?,
+            (End::Failed(why), ..) => {
+                self.note_worker_error((&lease, piece), worker, stopped_at, why)?
+            }
             (_, Work::Job(job), _) => self.take_answer(job, worker, piece)?,
             (.., 0) => drop(self.campaigns.row(campaign).declined.insert(worker.id, self.now)),
             (.., counted) => {
@@ -254,7 +256,7 @@ impl Transaction<'_> {
     /// shows when others try.
     fn note_worker_error(
         &mut self,
-        lease: &Lease,
+        (lease, piece): (&Lease, &Piece),
         worker: &mut Worker,
         seed: Option<Seed>,
         why: &str,
@@ -264,8 +266,16 @@ impl Transaction<'_> {
         let why: String = why.chars().take(1000).collect();
         worker.trouble = format!("{campaign}: {why}");
         let why = format!("{why} (on worker {})", worker.name);
+        if let Some(plan) = &piece.unfinished {
+            self.retry_short_run(campaign, plan, worker, &why)?;
+            // A guided seed stands for its short runs, and might never get through them.
+            if seed.is_none_or(|seed| !lease.left.contains(&seed.0)) {
+                return Ok(());
+            }
+        }
         let progress = self.campaigns.row(campaign);
         match (lease.work, seed) {
+            (Work::Job(job), _) if piece.never_began => self.job_not_begun(job, worker, &why)?,
             (Work::Job(job), _) => self.job_failed(job, worker, &why)?,
             (_, Some(seed)) => {
                 // A machine at which every seed fails must not get through them at full speed.

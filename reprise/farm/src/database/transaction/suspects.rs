@@ -23,18 +23,18 @@ impl Transaction<'_> {
         let campaign = lease.campaign;
         let progress = self.campaigns.row(campaign);
         progress.owe(seed.0 + 1);
-        // A seed that has its result is to blame for a short run that came after it. That cannot be
-        // tried again.
-        if lease.left.contains(&seed.0) {
-            let suspect = progress.suspects.entry(seed.0).or_default();
-            suspect.penalty += if worker.is_some() { FAILURE_PENALTY } else { 1 };
-            suspect.failed_on.extend(worker);
-            if suspect.penalty < PENALTY_MAX {
-                return Ok(());
-            }
-            progress.seeds_given_up += 1;
-            self.count_as_checked(campaign, seed.0..seed.0 + 1);
+        // The seed has its result, so this is a short run that left no plan to try again.
+        if !lease.left.contains(&seed.0) {
+            return self.abandon(campaign, Ending::Broken(why.into()));
         }
+        let suspect = progress.suspects.entry(seed.0).or_default();
+        suspect.penalty += if worker.is_some() { FAILURE_PENALTY } else { 1 };
+        suspect.failed_on.extend(worker);
+        if suspect.penalty < PENALTY_MAX {
+            return Ok(());
+        }
+        progress.seeds_given_up += 1;
+        self.count_as_checked(campaign, seed.0..seed.0 + 1);
         tracing::warn!(%campaign, %seed, why, "seed given up");
         self.report(campaign, Report::of(seed, unfinished_run(seed, why), None, Source::First));
         let progress = self.campaigns.row(campaign);

@@ -17,8 +17,8 @@ const BROKEN_FOR_SOME: i64 = 30_000;
 const CANARY_TIMEOUT: i64 = 300_000;
 
 impl Database {
-    /// Expires the leases of silent workers, ends campaigns whose time is up or whose builds cannot
-    /// run, and starts or judges the canary. Every coordinator calls it each second.
+    /// Expires the leases of silent workers, ends campaigns whose builds cannot run, and starts or
+    /// judges the canary. Every coordinator calls it each second.
     pub fn sweep(&self) -> Result<(), Error> {
         let life = millis(self.settings.lease_life);
         let (open, silent, (workers, machines, cores)) = self.pool.read(|sql| {
@@ -38,12 +38,8 @@ impl Database {
             tx.start_canary()?;
             Ok((tx.now, tx.farm.resumed))
         })?;
-        let is_due = |(id, mut progress): (FarmId, Progress)| {
-            let was_searching = progress.ending.is_none();
-            progress.settle(now);
-            let has_ended = was_searching && progress.ending.is_some();
-            (has_ended || progress.trouble.is_some() || progress.awaiting_since.is_some())
-                .then_some(id)
+        let is_due = |(id, progress): (FarmId, Progress)| {
+            (progress.trouble.is_some() || progress.awaiting_since.is_some()).then_some(id)
         };
         let sweep = |campaigns: &[FarmId]| {
             self.transaction_on(campaigns, |tx| {

@@ -110,16 +110,19 @@ impl Transaction<'_> {
     /// A hunt for the first failure starts on all cores at once. Their first seeds are spread out, so
     /// that short runs have their usual share from the start.
     fn search(&self, progress: &Progress, work: Work) -> Search {
-        let (goal, Work::Seeds { start, .. }) = (&progress.goal, work) else {
-            return Search::default();
+        let goal = &progress.goal;
+        let place = match work {
+            Work::Seeds { start, .. } => Some(start - goal.seeds.numbers().start),
+            Work::Job(id) if self.jobs[&id].is_search() => None,
+            Work::Job(_) => return Search::default(),
         };
         let limits =
             goal.budget.map(|it| it / self.cores() as u32).into_iter().chain(goal.time_limit);
         let latest = limits.map(|it| it / 4).fold(HEAD_START_MAX, Duration::min);
-        let head_start = match start - goal.seeds.numbers().start {
-            _ if !goal.first || goal.mode != Mode::Mixed => Duration::ZERO,
-            0..4 => HEAD_START_MIN,
-            _ => latest.mul_f64(fastrand::f64()),
+        let head_start = match place.filter(|_| goal.first && goal.mode == Mode::Mixed) {
+            None => Duration::ZERO,
+            Some(0..4) => HEAD_START_MIN,
+            Some(_) => latest.mul_f64(fastrand::f64()),
         };
         Search {
             corpus: progress.corpus.clone(),
@@ -178,6 +181,8 @@ impl TaskSpecs {
             }
             Work::Job(job) => match *kind.as_ref().expect("a job has one") {
                 JobKind::Shrink(seed) => Task::Shrink(seed),
+                JobKind::ShortRuns(cpu) => Task::ShortRuns(cpu),
+                JobKind::Finish(_) => Task::Finish(self.subject(job)?),
                 JobKind::Compare(spot_check, _) => Task::Repeat { spot_check, plan: None },
                 JobKind::Confirm(spot_check, _) => {
                     Task::Repeat { spot_check, plan: self.subject(job)? }
@@ -198,7 +203,7 @@ impl TaskSpecs {
         };
         // A coordinator never parses a profile. One that is nested deeply would overflow its stack.
         let mut search = search.clone();
-        if goal.profile.is_none() && matches!(task, Task::Seeds { .. }) {
+        if goal.profile.is_none() && matches!(task, Task::Seeds { .. } | Task::ShortRuns(_)) {
             search.corpus = goal.corpus_name(system);
         }
         let (build_id, goal) = (build_id.clone(), goal.clone());

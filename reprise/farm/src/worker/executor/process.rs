@@ -99,12 +99,16 @@ pub struct Report {
     pub piece: Piece,
     /// The seed that is to blame if the lease fails now.
     pub suspect: Option<Seed>,
+    /// Whether the build has answered during this lease.
+    pub has_begun: bool,
     since: Instant,
 }
 
 impl Report {
     fn new(assignment: &Assignment) -> Report {
-        Report { piece: Piece::new(assignment.lease), suspect: None, since: Instant::now() }
+        let short_runs_left = assignment.task.short_runs();
+        let piece = Piece { short_runs_left, ..Piece::new(assignment.lease) };
+        Report { piece, suspect: None, has_begun: false, since: Instant::now() }
     }
 
     /// Counts CPU time that belongs to no seed's check.
@@ -126,7 +130,7 @@ impl Report {
 
     fn finish(&mut self, end: End) -> Result<(), LeaseError> {
         self.piece.stopped_at = self.suspect.filter(|_| matches!(end, End::Failed(_)));
-        self.piece.end = Some(end);
+        (self.piece.end, self.piece.never_began) = (Some(end), !self.has_begun);
         self.send()
     }
 
@@ -135,7 +139,8 @@ impl Report {
     }
 
     fn take_line(&mut self) -> Result<Vec<u8>, LeaseError> {
-        let next = Piece::new(self.piece.lease);
+        let Piece { lease, short_runs_left, .. } = self.piece;
+        let next = Piece { short_runs_left, ..Piece::new(lease) };
         let mut piece = std::mem::replace(&mut self.piece, next);
         piece.batch.tally.totals.elapsed =
             std::mem::replace(&mut self.since, Instant::now()).elapsed();
@@ -156,6 +161,7 @@ fn a_failure_that_is_larger_than_a_farm_keeps_is_sent_all_the_same() {
     let mut piece = Piece::new(crate::api::LeaseId(1));
     let symptom = "x".repeat(1 << 20);
     crate::fixtures::fake::check(&mut piece.batch, Seed(7), Duration::ZERO, Some(&symptom));
-    let line = Report { piece, suspect: None, since: Instant::now() }.take_line().unwrap();
+    let mut report = Report { piece, suspect: None, has_begun: true, since: Instant::now() };
+    let line = report.take_line().unwrap();
     assert!(serde_json::from_slice::<Piece>(&line).unwrap().has_failure());
 }

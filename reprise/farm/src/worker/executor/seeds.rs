@@ -2,12 +2,12 @@
 
 use super::corpus::CorpusLink;
 use super::process::{LeaseError, Report, is_draining};
-use crate::api::{Assignment, FarmId, SpotCheck};
+use crate::api::{Assignment, FarmId, SpotCheck, Task};
 use reprise_campaign::guided::{Searcher, Shared};
 use reprise_campaign::{Goal, Mode, SeedRange};
 use reprise_driver::runner::{RunError, Runner};
 use reprise_driver::triage::FailureType;
-use reprise_plan::{Catalog, Seed};
+use reprise_plan::{Catalog, Plan, Seed};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -24,68 +24,116 @@ pub struct CampaignSearch {
     is_new: bool,
 }
 
-pub fn check(
-    runner: &mut Runner,
-    (assignment, corpus): (&Assignment, Option<&Path>),
-    seeds: SeedRange,
-    known: &[FailureType],
-    search: &mut Option<CampaignSearch>,
-    report: &mut Report,
-) -> Result<(), LeaseError> {
-    let (Assignment { campaign, build_id, goal, search: terms, .. }, catalog) =
-        (assignment, runner.catalog()?);
-    search.take_if(|search| search.campaign != *campaign);
-    let search = search.get_or_insert_with(|| {
-        let shared = Arc::new(Mutex::new(Shared::new(build_id, CHECKED_PER_FAILURE_TYPE)));
-        let mut searcher =
-            Searcher::new(shared, catalog.clone(), goal, Seed(seeds.numbers().start));
-        searcher.advance_credit_by(terms.head_start);
-        CampaignSearch { campaign: *campaign, searcher, corpus: CorpusLink::new(), is_new: true }
-    });
-    search.searcher.shared().corpus.replays_one_in = terms.replays_one_in;
-    search.corpus.open(corpus);
-    for seed in seeds.numbers().map(Seed).take_while(|_| !is_draining()) {
-        report.suspect = Some(seed);
-        let blame = |error: LeaseError| format!("seed {seed}: {error}");
-        if std::mem::take(&mut search.is_new) {
-            search.make_short_runs(runner, assignment, seed, report).map_err(blame)?;
-            if is_draining() {
-                break;
+impl CampaignSearch {
+    /// The search for a lease: the `kept` one, if that is of the same campaign.
+    pub fn for_lease<'a>(
+        kept: &'a mut Option<CampaignSearch>,
+        assignment: &Assignment,
+        catalog: &Catalog,
+        corpus: Option<&Path>,
+    ) -> &'a mut CampaignSearch {
+        let Assignment { lease, campaign, build_id, goal, task, search: terms, .. } = assignment;
+        kept.take_if(|search| search.campaign != *campaign);
+        let search = kept.get_or_insert_with(|| {
+            let shared = Arc::new(Mutex::new(Shared::new(build_id, CHECKED_PER_FAILURE_TYPE)));
+            let luck =
+                if let Task::Seeds { seeds, .. } = task { seeds.numbers().start } else { lease.0 };
+            let searcher = Searcher::new(shared, catalog.clone(), goal, Seed(luck));
+            CampaignSearch {
+                campaign: *campaign,
+                searcher,
+                corpus: CorpusLink::new(),
+                is_new: true,
+            }
+        });
+        search.searcher.shared().corpus.replays_one_in = terms.replays_one_in;
+        search.corpus.open(corpus);
+        search
+    }
+
+    /// Does a [`Task::Seeds`].
+    pub fn check_seeds(
+        &mut self,
+        runner: &mut Runner,
+        (assignment, catalog): (&Assignment, &Catalog),
+        seeds: SeedRange,
+        known: &[FailureType],
+        report: &mut Report,
+    ) -> Result<(), LeaseError> {
+        let Assignment { goal, search: terms, .. } = assignment;
+        for seed in seeds.numbers().map(Seed).take_while(|_| !is_draining()) {
+            report.suspect = Some(seed);
+            let blame = |error: LeaseError| format!("seed {seed}: {error}");
+            if std::mem::take(&mut self.is_new) {
+                self.searcher.advance_credit_by(terms.head_start);
+                self.make_short_runs(runner, assignment, Some(seed), report).map_err(blame)?;
+                if is_draining() {
+                    break;
+                }
+            }
+            let cpu = match goal.mode {
+                Mode::Guided => Duration::ZERO,
+                _ => check_reference(runner, goal, catalog, seed, known, report).map_err(blame)?,
+            };
+            self.searcher.add_credit(cpu);
+            report.piece.short_runs_left = self.searcher.time_left();
+            report.send_if_due().map_err(blame)?;
+            self.make_short_runs(runner, assignment, Some(seed), report).map_err(blame)?;
+            // A guided seed gets its result last, so that the result stands for its short runs too.
+            if goal.mode == Mode::Guided && goal.checks_seeds() && !self.searcher.has_credit() {
+                check_reference(runner, goal, catalog, seed, known, report).map_err(blame)?;
+                report.send_if_due().map_err(blame)?;
             }
         }
-        let cpu = match goal.mode {
-            Mode::Guided => Duration::ZERO,
-            _ => check_reference(runner, goal, &catalog, seed, known, report).map_err(blame)?,
-        };
-        search.searcher.add_credit(cpu);
-        search.make_short_runs(runner, assignment, seed, report).map_err(blame)?;
-        // A guided seed gets its result last, so that the result stands for its short runs too.
-        if goal.mode == Mode::Guided && goal.checks_seeds() && !search.searcher.has_credit() {
-            check_reference(runner, goal, &catalog, seed, known, report).map_err(blame)?;
-        }
+        report.suspect = None;
+        self.corpus.offer(&mut self.searcher, terms, &mut report.piece, true);
+        Ok(())
     }
-    report.suspect = None;
-    search.corpus.offer(&mut search.searcher, terms, &mut report.piece, true);
-    Ok(())
-}
 
-impl CampaignSearch {
-    /// For as long as the search has credit.
+    /// Does a [`Task::ShortRuns`].
+    pub fn spend(
+        &mut self,
+        runner: &mut Runner,
+        assignment: &Assignment,
+        cpu: Duration,
+        report: &mut Report,
+    ) -> Result<(), LeaseError> {
+        self.searcher.take_over_credit(cpu);
+        self.make_short_runs(runner, assignment, None, report)?;
+        self.corpus.offer(&mut self.searcher, &assignment.search, &mut report.piece, true);
+        Ok(())
+    }
+
+    /// Does a [`Task::Finish`].
+    pub fn finish(
+        &mut self,
+        runner: &mut Runner,
+        plan: &Plan,
+        report: &mut Report,
+    ) -> Result<(), LeaseError> {
+        report.piece.batch.append(self.searcher.finish(runner, plan.clone())?);
+        Ok(())
+    }
+
+    /// For as long as the search has credit. They may go with a `seed`.
     fn make_short_runs(
         &mut self,
         runner: &mut Runner,
         Assignment { goal, search: terms, .. }: &Assignment,
-        seed: Seed,
+        seed: Option<Seed>,
         report: &mut Report,
     ) -> Result<(), LeaseError> {
         let CampaignSearch { searcher, corpus, .. } = self;
         while searcher.has_credit() && !is_draining() {
             corpus.read_on(searcher);
             let mut results = searcher.step(runner).inspect_err(|error| {
-                // Only a limit is held against the seed that a short run follows.
-                report.suspect.take_if(|_| !matches!(error, RunError::Ended(_)));
+                report.piece.unfinished = searcher.unfinished_plan().map(Box::new);
+                // An error before any run says nothing about a seed, unless it is a limit.
+                let has_run =
+                    report.piece.unfinished.is_some() || matches!(error, RunError::Ended(_));
+                report.suspect.take_if(|_| !has_run);
             })?;
-            if !goal.checks_seeds() && !searcher.has_credit() {
+            if let Some(seed) = seed.filter(|_| !goal.checks_seeds() && !searcher.has_credit()) {
                 results.add_guided_seed(seed);
             }
             report.piece.batch.append(results);
@@ -121,8 +169,5 @@ fn check_reference(
     }
     let cpu = run.cpu;
     report.piece.batch.append(goal.results_of(runner, catalog, seed, run)?);
-    // It is not known yet how many short runs follow, but they take longer than it did.
-    report.piece.short_runs_left = if goal.mode == Mode::Mixed { 2 * cpu } else { Duration::ZERO };
-    report.send_if_due()?;
     Ok(cpu)
 }

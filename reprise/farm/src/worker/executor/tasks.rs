@@ -4,7 +4,7 @@ use super::Equipment;
 use super::abridge::abridge;
 use super::lending::{self, Limit};
 use super::process::{LeaseError, Report};
-use super::seeds::{self, CampaignSearch};
+use super::seeds::CampaignSearch;
 use crate::api::{Assignment, End, Repetition, SHRINKING_MAX, SpotCheck, Task};
 use reprise_campaign::{Analysis, Finding, Goal, RecheckTask};
 use reprise_driver::explain::{BuildReplayer, Case, Options, explain};
@@ -22,16 +22,16 @@ pub fn perform(
     search: &mut Option<CampaignSearch>,
     report: &mut Report,
 ) -> Result<End, LeaseError> {
-    let goal = &assignment.goal;
+    let (goal, catalog) = (&assignment.goal, runner.catalog()?);
+    report.has_begun = true;
+    let corpus = equipment.corpus.as_deref();
+    let search_of = |kept| CampaignSearch::for_lease(kept, assignment, &catalog, corpus);
     match &assignment.task {
-        Task::Seeds { seeds, known } => seeds::check(
-            runner,
-            (assignment, equipment.corpus.as_deref()),
-            *seeds,
-            known,
-            search,
-            report,
-        )?,
+        Task::Seeds { seeds, known } => {
+            search_of(search).check_seeds(runner, (assignment, &catalog), *seeds, known, report)?
+        }
+        Task::ShortRuns(cpu) => search_of(search).spend(runner, assignment, *cpu, report)?,
+        Task::Finish(plan) => search_of(search).finish(runner, plan, report)?,
         Task::Shrink(seed) => shrink(runner, assignment, equipment, *seed, report)?,
         Task::Repeat { spot_check, plan } => {
             return repeat(runner, goal, *spot_check, plan.as_deref(), report);

@@ -1,5 +1,6 @@
 //! Writes and syncs a spool's files, and finds those that dead workers have left.
 
+use super::stall::StallGuard;
 use super::{Contents, Entry, Spool};
 use reprise_campaign::Lock;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,7 @@ pub struct Disk {
     pub folder: PathBuf,
     state: Mutex<State>,
     written: Condvar,
+    guard: StallGuard,
 }
 
 #[derive(Default)]
@@ -36,7 +38,8 @@ struct State {
 
 impl Disk {
     pub fn new(work_dir: &Path) -> Disk {
-        Disk { folder: work_dir.join(FOLDER), state: Mutex::default(), written: Condvar::new() }
+        let (state, written, guard) = Default::default();
+        Disk { folder: work_dir.join(FOLDER), state, written, guard }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -45,18 +48,25 @@ impl Disk {
 
     /// The file outlasts a kill at once. Another thread syncs it, or else the next failures would wait
     /// in their pipe meanwhile, where a kill would lose them.
-    pub fn write(&self, file: &Path, text: &[u8]) {
-        let draft = file.with_extension(DRAFT);
-        let write = || {
-            if !self.folder.is_dir() {
-                fs::create_dir_all(&self.folder)?;
-                self.folder.ancestors().skip(1).take(3).for_each(|it| drop(sync(it)));
+    pub fn write(&self, file: &Path, text: Vec<u8>) {
+        let (folder, draft, whole) =
+            (self.folder.clone(), file.with_extension(DRAFT), file.to_owned());
+        self.note(self.guard.call(move || {
+            if !folder.is_dir() {
+                fs::create_dir_all(&folder)?;
+                folder.ancestors().skip(1).take(3).for_each(|it| drop(sync(it)));
             }
-            fs::write(&draft, text)?;
-            fs::rename(&draft, file)
-        };
-        self.note(write().inspect_err(|_| drop(fs::remove_file(&draft))));
+            let written = fs::write(&draft, text).and_then(|()| fs::rename(&draft, whole));
+            written.inspect_err(|_| drop(fs::remove_file(&draft)))
+        }));
         self.sync_soon(file);
+    }
+
+    /// Does something to a file, which another worker may have delivered and deleted meanwhile.
+    fn unless_gone(&self, file: &Path, act: fn(&Path) -> io::Result<()>) -> io::Result<()> {
+        let file = file.to_owned();
+        self.guard
+            .call(move || act(&file).or_else(|it| if file.exists() { Err(it) } else { Ok(()) }))
     }
 
     fn sync_soon(&self, file: &Path) {
@@ -70,9 +80,7 @@ impl Disk {
     }
 
     fn sync(&self, path: &Path) {
-        if let error @ Err(_) = sync(path)
-            && path.exists()
-        {
+        if let error @ Err(_) = self.unless_gone(path, sync) {
             self.note(error);
         }
     }
@@ -90,14 +98,20 @@ impl Disk {
     }
 
     pub fn remove(&self, file: &Path) {
-        if let Err(error) = fs::remove_file(file) {
-            self.leave(file, &error.to_string());
+        if let Err(error) = self.unless_gone(file, |file| fs::remove_file(file)) {
+            self.note_trouble(file, &error.to_string());
         }
     }
 
     /// Another worker may have delivered the file meanwhile.
     fn leave(&self, file: &Path, why: &str) {
-        if file.exists() && self.state().troubled.insert(file.into(), Instant::now()).is_none() {
+        if file.exists() {
+            self.note_trouble(file, why);
+        }
+    }
+
+    fn note_trouble(&self, file: &Path, why: &str) {
+        if self.state().troubled.insert(file.into(), Instant::now()).is_none() {
             tracing::warn!(file = %file.display(), why, "cannot use a spool file; it is kept");
         }
     }

@@ -5,6 +5,7 @@
 
 mod disk;
 mod file;
+mod stall;
 #[cfg(test)]
 mod tests;
 
@@ -63,7 +64,7 @@ impl Spool {
         let (text, number) = (contents.encode(), self.count.fetch_add(1, Relaxed));
         let file = self.disk.folder.join(format!("{}-{number:012}.json", self.prefix));
         self.entries().insert(file.clone(), Entry::new(contents, text.len(), false));
-        self.disk.write(&file, &text);
+        self.disk.write(&file, text);
         file
     }
 

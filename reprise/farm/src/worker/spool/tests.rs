@@ -78,3 +78,24 @@ fn the_courier_syncs_a_dead_workers_failure_before_sending_it() {
         Courier::new(client, identity, spool, None).work()
     });
 }
+
+#[test]
+fn a_failure_is_kept_in_memory_while_the_disk_stalls() {
+    let folder = tempfile::tempdir().unwrap();
+    let spool = Spool::new(folder.path(), Key::random());
+    // Opening a pipe that nobody reads never returns.
+    std::fs::create_dir(&spool.disk.folder).unwrap();
+    let draft = spool.disk.folder.join(format!("{}-{:012}.draft", spool.prefix, 0));
+    assert!(std::process::Command::new("mkfifo").arg(draft).status().unwrap().success());
+    let (sender, kept) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let goal = crate::fixtures::fake::submission("old", "0..9").goal;
+        for seed in (0..9).map(reprise_plan::Seed) {
+            let mut piece = Piece::new(crate::api::LeaseId(1));
+            crate::fixtures::fake::check(&mut piece.batch, seed, Default::default(), Some("stale"));
+            spool.sync([&spool.keep(piece, &goal)]);
+        }
+        sender.send(spool.entries().len())
+    });
+    assert_eq!(kept.recv_timeout(std::time::Duration::from_secs(30)), Ok(9));
+}
