@@ -30,7 +30,17 @@ pub enum DiskError {
     Io(String),
 }
 
-/// One flat directory of files.
+/// Refuses what is not the name of a file in one directory. Every host applies this.
+pub fn check_file_name(name: &str) -> Result<(), DiskError> {
+    const BYTES_MAX: usize = 255;
+    if matches!(name, "" | "." | "..") || name.len() > BYTES_MAX || name.contains(['/', '\0']) {
+        let rule = "it must have 1 to 255 bytes, and no slash or zero byte";
+        return Err(DiskError::Io(alloc::format!("{name:?} is no name for a file; {rule}")));
+    }
+    Ok(())
+}
+
+/// One flat directory of files, whose names must pass [`check_file_name`].
 pub trait Disk: Send + Sync {
     /// Creates an empty file. A file that had the name is removed first.
     fn create(&self, name: &str) -> Result<Arc<dyn File>, DiskError>;
@@ -121,7 +131,8 @@ pub trait File: Send + Sync {
     fn resize(&self, size: u64) -> Result<(), DiskError>;
 
     /// Makes the data and length durable. After an error the unsynced writes may be gone for
-    /// good, even if a later sync succeeds and reads still show them.
+    /// good, even if reads still show them. Every later sync through this handle fails too, and one
+    /// through another handle may succeed without saving them.
     fn sync(&self) -> Result<(), DiskError>;
 
     /// Forgets cached pages that have no write pending, so that reads show what the device holds.

@@ -108,7 +108,9 @@ pub trait Host: Instruments {
     fn sync(&mut self, file: &Arc<dyn File>, token: u64);
 
     /// Writes `bytes` at `offset` and then syncs, both in the background. The answer is that of
-    /// [`Host::sync`], with the error of either. Leave that part of the file alone until then.
+    /// [`Host::sync`], with the error of either. Until then the write may not have been made:
+    /// the file's size, reads and other syncs may lack it, later writes may overtake it, and a crash
+    /// of the process may lose it.
     fn write_and_sync(&mut self, file: &Arc<dyn File>, offset: u64, bytes: &[u8], token: u64);
 
     /// Runs `job` off the event loop and answers with [`Event::JobDone`](crate::Event::JobDone).
@@ -122,8 +124,9 @@ pub trait Host: Instruments {
     /// Sockets and nested directories, which only the simulator offers.
     fn machine(&mut self) -> Option<&mut dyn Machine>;
 
-    /// Ends the process on purpose, to be restarted by its supervisor. The handler runs on, but
-    /// nothing that it does from here has any effect.
+    /// Ends the process on purpose, to be restarted by its supervisor. On a real host it never
+    /// returns. The simulator leaves a node's handler by unwinding. A tool's runs on, but nothing that
+    /// it does from here has any effect.
     fn exit(&mut self, reason: fmt::Arguments<'_>);
 }
 

@@ -24,7 +24,7 @@ mod time;
 mod unportable;
 pub mod wire;
 
-pub use disk::{Disk, DiskError, File};
+pub use disk::{Disk, DiskError, File, check_file_name};
 pub use host::{
     HALF_CLOSE_WITHIN, Host, Instruments, Job, JobHost, Level, MESSAGE_BYTES_MAX, UNREAD_TIMEOUT,
     UNSENT_BYTES_MAX,

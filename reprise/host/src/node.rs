@@ -71,7 +71,8 @@ pub enum Event<'a> {
     JobDone(Box<dyn Any + Send>),
 }
 
-/// One process of the system under test. A crash drops it; a restart makes a new one.
+/// One process of the system under test. A restart makes a new one. A real host runs none of its
+/// destructors; the simulator does, to free its memory, and ignores a panic in one.
 pub trait Node {
     /// Handles one event. Handlers run one at a time, and a fault may fall between any two calls
     /// to `host`.

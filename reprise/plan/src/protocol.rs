@@ -306,6 +306,9 @@ pub enum Reply<'a> {
     Died(CrashReport<'a>),
 }
 
+/// The detail of a [`Cause::Capacity`] if the machine refused memory that the run was allowed.
+pub const REFUSED_MEMORY: &str = "more memory than this machine gives it";
+
 /// Why a process is about to exit. The fields borrow, because a crashing process cannot trust its
 /// heap.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -357,7 +360,7 @@ pub enum Cause {
     Exit,
     /// It passed [`Limits::memory_bytes`].
     Memory,
-    /// Its executables needed more memory than the simulator can hold, which is no bug of theirs.
+    /// It needed more memory than the simulator or the machine can hold, which is no bug.
     Capacity,
     /// It passed [`Limits::output_bytes`].
     Output,

@@ -1,6 +1,6 @@
 //! A node's two clocks, as functions of true time in microseconds.
 
-use reprise_host::WallTime;
+use reprise_host::{Span, WallTime};
 
 const MILLION: i64 = 1_000_000;
 
@@ -14,11 +14,48 @@ pub(crate) fn true_wall_time(now: u64) -> WallTime {
 
 #[derive(Clone, Default)]
 pub(crate) struct MonotonicClock {
-    /// It reads `base` until `from`, and runs on from there, `drift` parts per million fast.
+    pace: Pace,
+    stops: Vec<Stop>,
+}
+
+/// A clock reads `base` until `from`, and runs on from there, `drift` parts per million fast.
+#[derive(Clone, Copy, Default)]
+struct Pace {
     base: u64,
     from: u64,
     drift: i64,
-    stops: Vec<Stop>,
+}
+
+impl Pace {
+    #[inline]
+    fn read(self, now: u64) -> u64 {
+        let elapsed = now.saturating_sub(self.from);
+        match self.drift {
+            0 => self.base + elapsed,
+            drift => self.base + elapsed * (MILLION + drift) as u64 / MILLION as u64,
+        }
+    }
+}
+
+/// What both clocks will read from some moment on, unless a fault sets them.
+#[derive(Clone, Copy)]
+pub(crate) struct Dials {
+    pace: Pace,
+    /// The wall clock's present stretch, and its last.
+    stretches: [Stretch; 2],
+}
+
+impl Dials {
+    pub fn of(monotonic: &MonotonicClock, wall: &WallClock, now: u64) -> Dials {
+        Dials { pace: monotonic.pace, stretches: [now, u64::MAX].map(|at| wall.stretch_at(at)) }
+    }
+
+    pub fn read(&self, now: u64) -> (Span, WallTime) {
+        let [present, last] = self.stretches;
+        let stretch = if last.from <= now { last } else { present };
+        let error = stretch.error_at(now.max(stretch.from));
+        (Span::micros(self.pace.read(now)), WallTime(EPOCH + now as i64 + error))
+    }
 }
 
 /// A time for which a clock stood still.
@@ -39,44 +76,44 @@ impl Stop {
 impl MonotonicClock {
     #[inline]
     pub fn read(&self, now: u64) -> u64 {
-        let elapsed = now.saturating_sub(self.from);
-        match self.drift {
-            0 => self.base + elapsed,
-            drift => self.base + elapsed * (MILLION + drift) as u64 / MILLION as u64,
-        }
+        self.pace.read(now)
+    }
+
+    pub fn drifts(&self) -> bool {
+        self.pace.drift != 0
     }
 
     /// The first true time at which it reads `reading`, unless that has long passed.
     #[inline]
     pub fn reaches(&self, reading: u64) -> u64 {
-        let ahead = reading.saturating_sub(self.base);
-        match self.drift {
-            0 => self.from + ahead,
-            drift => self.from + (ahead * MILLION as u64).div_ceil((MILLION + drift) as u64),
+        let ahead = reading.saturating_sub(self.pace.base);
+        match self.pace.drift {
+            0 => self.pace.from + ahead,
+            drift => self.pace.from + (ahead * MILLION as u64).div_ceil((MILLION + drift) as u64),
         }
     }
 
     pub fn restart(&mut self, now: u64, reading: u64) {
-        (self.base, self.from) = (reading, now);
+        (self.pace.base, self.pace.from) = (reading, now);
     }
 
     /// Returns whether that is a change.
     pub fn set_drift(&mut self, now: u64, drift: i64) -> bool {
-        (self.base, self.from) = (self.read(now), self.from.max(now));
-        std::mem::replace(&mut self.drift, drift) != drift
+        (self.pace.base, self.pace.from) = (self.read(now), self.pace.from.max(now));
+        std::mem::replace(&mut self.pace.drift, drift) != drift
     }
 
     pub fn stop(&mut self, from: u64, until: u64, is_known: bool) {
-        let from = from.max(self.from);
+        let from = from.max(self.pace.from);
         if from < until {
-            (self.base, self.from) = (self.read(from), until);
+            (self.pace.base, self.pace.from) = (self.read(from), until);
             self.stops.push(Stop { from, until, is_known });
         }
     }
 
     /// Cuts any suspension short.
     pub fn resume(&mut self, now: u64) {
-        self.from = self.from.min(now);
+        self.pace.from = self.pace.from.min(now);
         self.stops.iter_mut().for_each(|stop| stop.until = now.min(stop.until));
     }
 

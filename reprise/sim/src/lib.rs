@@ -27,6 +27,7 @@
 // A few modules keep thread-local state, and clippy takes this only for a whole crate.
 #![allow(clippy::disallowed_macros)]
 
+mod afterlife;
 mod annotate;
 mod api;
 mod arrivals;

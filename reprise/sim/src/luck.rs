@@ -30,6 +30,7 @@ pub(crate) enum Purpose {
     Expansion,
     Entropy,
     IoTask,
+    LateWrite,
     Directed = 64,
     Tcp = 96,
     Scheduling = 128,

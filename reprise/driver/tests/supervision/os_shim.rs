@@ -122,3 +122,47 @@ fn every_other_nondeterminism_is_still_found() {
     assert!(failure("leak_static_counter").unwrap().symptom.ends_with("NEXT"));
     assert!(failure("keep_own_generator").unwrap().symptom.ends_with("OWN"));
 }
+
+fn failure_of(runner: &mut Runner, switch: &str) -> Option<reprise_plan::Failure> {
+    let plan = quiet_plan(runner, switch);
+    runner.check(&Input::Plan(&plan)).unwrap().failure
+}
+
+#[test]
+fn the_clocks_move_while_a_disk_call_waits() {
+    assert_eq!(failure_of(&mut runner(&ANSWERED), "read_clocks_first"), None);
+}
+
+#[test]
+fn a_wait_with_a_deadline_is_a_sleep() {
+    let failure = failure_of(&mut runner(&ANSWERED), "park_briefly");
+    assert_eq!(failure.map(|it| it.property).as_deref(), Some("sleep"));
+}
+
+#[test]
+fn a_run_cannot_tell_where_its_build_is_kept() {
+    let mut runner = runner(&ANSWERED);
+    let plan = quiet_plan(&mut runner, "read_own_name");
+    assert_eq!(numbers(&mut runner, &plan)[0].1, "build".len() as u64);
+}
+
+#[test]
+fn nothing_runs_after_a_node_exits() {
+    let failure = failure_of(&mut runner(&ANSWERED), "go_on_after_exit");
+    assert_eq!(failure.filter(|it| it.kind != reprise_plan::FailureKind::Violation), None);
+}
+
+#[test]
+fn memory_that_the_machine_refuses_is_no_bug() {
+    let mut limited = Runner::new(&ANSWERED).under("prlimit --as=500000000");
+    let failure = failure_of(&mut limited, "take_600_mib").unwrap();
+    assert_eq!(failure.kind, reprise_plan::FailureKind::Unsupported, "{failure:?}");
+    assert_eq!(failure_of(&mut Runner::new(&ANSWERED), "take_600_mib"), None);
+}
+
+#[test]
+#[should_panic(expected = "a constant table is called a leak")]
+fn known_issue_a_lazy_table_changes_the_order_of_later_hash_maps() {
+    let failure = failure_of(&mut runner(&ANSWERED), "draw_after_filling_a_table");
+    assert_eq!(failure, None, "a constant table is called a leak");
+}

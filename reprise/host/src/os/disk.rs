@@ -1,7 +1,7 @@
 //! The data directory and its files.
 
 use crate::os::{HostError, once_released};
-use crate::{Disk, DiskError, File};
+use crate::{Disk, DiskError, File, check_file_name};
 use nix::dir::{Dir, Entry, Type};
 use nix::errno::Errno;
 use nix::fcntl::{AtFlags, OFlag, openat, renameat};
@@ -44,6 +44,7 @@ impl Directory {
     }
 
     fn open_file(&self, name: &str, flags: OFlag) -> Result<Arc<dyn File>, DiskError> {
+        check_file_name(name)?;
         let flags = flags | self.access | OFlag::O_CLOEXEC;
         let file = loop {
             match openat(&self.handle, name, flags, Mode::S_IRUSR | Mode::S_IWUSR) {
@@ -116,10 +117,12 @@ impl Disk for Directory {
     }
 
     fn rename(&self, from: &str, to: &str) -> Result<(), DiskError> {
+        check_file_name(from).and(check_file_name(to))?;
         renameat(&self.handle, from, &self.handle, to).map_err(disk_error)
     }
 
     fn remove(&self, name: &str) -> Result<(), DiskError> {
+        check_file_name(name)?;
         unlinkat(&self.handle, name, UnlinkatFlags::NoRemoveDir).map_err(disk_error)
     }
 

@@ -25,6 +25,9 @@ pub fn set_armed(armed: bool) {
 
 pub fn catch_panics() {
     std::panic::set_hook(Box::new(|panic| {
+        if crate::afterlife::ignores_panics() {
+            return;
+        }
         let message = panic.payload_as_str().unwrap_or("a value that is not text");
         let (file, line) = panic.location().map_or(("/", 0), |it| (it.file(), it.line()));
         let column = panic.location().map_or(0, |it| it.column());

@@ -10,8 +10,7 @@ use seccompiler::{
 };
 use std::os::fd::RawFd;
 
-/// Memory, signal handling and locks. The watchdog detects a wait for a lock that is never
-/// released.
+/// Memory and signal handling.
 const HARMLESS: &[i64] = &[
     libc::SYS_brk,
     libc::SYS_mmap,
@@ -25,7 +24,6 @@ const HARMLESS: &[i64] = &[
     libc::SYS_rt_sigreturn,
     libc::SYS_sigaltstack,
     libc::SYS_restart_syscall,
-    libc::SYS_futex,
     libc::SYS_sched_yield,
     // For running executables: their thread pointers, and a further filter for their addresses.
     libc::SYS_arch_prctl,
@@ -69,10 +67,24 @@ fn filter(socket: RawFd) -> Result<BpfProgram, seccompiler::BackendError> {
         (libc::SYS_clock_gettime, with_first_argument(&[libc::CLOCK_PROCESS_CPUTIME_ID])?),
         (libc::SYS_prctl, with_first_argument(&[libc::PR_SET_NO_NEW_PRIVS])?),
         (libc::SYS_exit_group, with_first_argument(&[sys::EXIT_STATUS])?),
+        (libc::SYS_futex, without_a_deadline()?),
     ];
     let allowed = HARMLESS.iter().map(|&call| (call, Vec::new())).chain(our_own).collect();
     let architecture = std::env::consts::ARCH.try_into()?;
     SeccompFilter::new(allowed, SeccompAction::Trap, SeccompAction::Allow, architecture)?.try_into()
+}
+
+/// The uses of a lock in which the kernel reads no clock. The watchdog detects a wait that never ends.
+fn without_a_deadline() -> Result<Vec<SeccompRule>, seccompiler::BackendError> {
+    use libc::{
+        FUTEX_CMD_MASK, FUTEX_CMP_REQUEUE, FUTEX_REQUEUE, FUTEX_WAKE, FUTEX_WAKE_BITSET,
+        FUTEX_WAKE_OP,
+    };
+    let is_command = SeccompCmpOp::MaskedEq(FUTEX_CMD_MASK.cast_unsigned().into());
+    let wakes = [FUTEX_WAKE, FUTEX_WAKE_BITSET, FUTEX_WAKE_OP, FUTEX_REQUEUE, FUTEX_CMP_REQUEUE]
+        .map(|it| SeccompCondition::new(1, SeccompCmpArgLen::Dword, is_command.clone(), it as u64));
+    let has_none = SeccompCondition::new(3, SeccompCmpArgLen::Qword, SeccompCmpOp::Eq, 0);
+    wakes.into_iter().chain([has_none]).map(|it| SeccompRule::new(vec![it?])).collect()
 }
 
 /// Reports the call that the filter stopped.
@@ -103,6 +115,6 @@ pub fn trapped(number: i64) -> ! {
         Cause::Leak(Leak::Process) => SYS_getpid SYS_getppid SYS_gettid SYS_fork SYS_vfork
             SYS_execve SYS_pipe2;
         Cause::Leak(Leak::Sleep) => SYS_nanosleep SYS_clock_nanosleep SYS_poll SYS_ppoll
-            SYS_pselect6 SYS_pause;
+            SYS_pselect6 SYS_pause SYS_futex;
     }
 }

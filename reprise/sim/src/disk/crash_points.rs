@@ -32,14 +32,16 @@ impl Drive {
     /// anything to report.
     #[inline]
     pub(super) fn reach_call(&mut self, describe: &dyn Fn() -> String) -> bool {
-        let is_wanted =
-            self.device_faults.reports_points || self.instructions.awaited_call.is_some();
+        let is_wanted = self.device_faults.reports_points
+            || self.instructions.awaited_call.is_some()
+            || !self.device_faults.aimed_kills.is_empty();
         is_wanted && !self.is_cut() && self.reach_named_call(without_numbers(&describe()))
     }
 
     fn reach_named_call(&mut self, call: String) -> bool {
-        if let Some(awaited) = self.instructions.awaited_call.take_if(|it| it.is_reached_by(&call))
-        {
+        let is_reached = |it: &mut AwaitedCall| it.is_reached_by(&call);
+        let aimed = || self.device_faults.aimed_kills.extract_if(.., is_reached).next();
+        if let Some(awaited) = self.instructions.awaited_call.take_if(is_reached).or_else(aimed) {
             self.report.reached_crash_point = Some(awaited.fault);
             self.cut();
             return true;

@@ -8,11 +8,14 @@ use super::image::PAGE;
 use super::inode::InodeKind;
 use super::page_cache::PageCache;
 use super::{FileSystem, StrayWrite};
+use crate::OsShim;
 use crate::annotate::Annotator;
+use crate::clock::Dials;
 use crate::limits::Limit;
 use crate::luck::{Draws, Latency, mix};
 use reprise_host::DiskError;
 use reprise_plan::Effect;
+use std::num::NonZeroU32;
 use std::ops::Range;
 
 /// No file may be longer, so that a wild offset is an error and not an allocation.
@@ -29,6 +32,9 @@ pub(crate) struct Drive {
     pub first_dead_wait: Option<u64>,
     /// When the latest change or sync was done.
     pub last_change: u64,
+    /// How many handles that remember a failed sync the process has opened, and those that have had one.
+    pub(super) handles_opened: u32,
+    failed_handles: Vec<NonZeroU32>,
     pub device_faults: DeviceFaults,
     pub instructions: Instructions,
     pub report: Report,
@@ -58,6 +64,8 @@ pub(crate) struct DeviceFaults {
     pub failing_write: Option<usize>,
     /// The I/O errors that wait for particular calls.
     pub aimed_errors: Vec<(reprise_plan::FaultKind, super::AwaitedCall)>,
+    /// The kills that do.
+    pub aimed_kills: Vec<super::AwaitedCall>,
     pub misdirecting: Option<usize>,
     /// Whether a watcher wants [`Report::points`].
     pub reports_points: bool,
@@ -76,7 +84,10 @@ pub(crate) struct Instructions {
     pub killed_at: Option<u64>,
     /// The same for the job that is running, if one is.
     pub job_killed_at: Option<u64>,
+    /// A kill that waits for a call of this process alone, which is a tool.
     pub awaited_call: Option<super::crash_points::AwaitedCall>,
+    /// Present if the process can read its clocks without a host call, and so must see them move in a wait.
+    pub clocks: Option<(&'static dyn OsShim, Dials)>,
 }
 
 #[derive(Default)]
@@ -108,6 +119,8 @@ pub(crate) struct SyncPoint {
     pub(super) ino: Ino,
     pub(super) changes: u64,
     pub(super) pages: Pages,
+    /// Its handle's number, if that fails every sync after one has failed, as those of the real host do.
+    pub(super) handle: Option<NonZeroU32>,
 }
 
 /// The first of some pages of a file, and the one after the last.
@@ -140,6 +153,7 @@ impl Drive {
 
     /// From here on, nothing that the process does reaches the real disk.
     pub fn cut(&mut self) {
+        crate::afterlife::note_death();
         self.scratch_copy.get_or_insert_with(|| self.files.clone());
     }
 
@@ -256,8 +270,13 @@ impl Drive {
 
     /// Ends a sync, and lets go of the handle that it held.
     pub fn finish_sync(&mut self, point: SyncPoint) -> Result<(), DiskError> {
+        if point.handle.is_some_and(|handle| self.failed_handles.contains(&handle)) {
+            self.view().close(point.ino);
+            return Err(sync_error());
+        }
         let failure = if self.is_cut() { None } else { self.device_faults.failing_sync.take() };
         self.report.effects.extend(failure.map(|fault| (fault, "a sync failed")));
+        self.failed_handles.extend(failure.and(point.handle));
         let keeps_name = self.device_faults.sync_keeps_name;
         let files = self.view();
         let is_this = |it: &SyncPoint| {

@@ -11,10 +11,11 @@ use super::tree_mount::TreeMount;
 use super::{Drive, Impact, SyncPoint};
 use crate::digest::{Digest, hash_bytes};
 use fragile::Fragile;
-use reprise_host::{Disk, DiskError, File, FileTree};
+use reprise_host::{Disk, DiskError, File, FileTree, check_file_name};
 use reprise_plan::Effect;
 use std::cell::{RefCell, RefMut};
 use std::fmt::Display;
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -36,8 +37,9 @@ pub(crate) struct Mount {
     asking: AtomicBool,
     /// Set during [`Mount::unstalled`].
     unstalled: AtomicBool,
-    /// The answer: an inode's number, its count of changes, and the bounds of the pages to sync.
-    answer: [AtomicU64; 4],
+    /// The answer: an inode's number, its count of changes, the bounds of the pages to sync, and the
+    /// handle's number.
+    answer: [AtomicU64; 5],
 }
 
 impl Mount {
@@ -69,9 +71,7 @@ impl Mount {
         ino: Ino,
         name: &str,
     ) -> Arc<dyn File> {
-        drive.view().inode(ino).handles += 1;
-        let key = hash_bytes(name.as_bytes());
-        Arc::new(Handle { mount: self.clone(), ino, name: name.into(), key, pages: Pages::ALL })
+        Arc::new(Handle::new(self, drive, ino, name))
     }
 
     pub fn drive(&self) -> RefMut<'_, Drive> {
@@ -122,8 +122,14 @@ impl Mount {
         self.asking.store(true, Relaxed);
         let answered = file.sync().is_ok() && !self.asking.load(Relaxed);
         assert!(answered, "a process can only sync files that it opened on its own disk");
-        let [ino, changes, first, end] = self.answer.each_ref().map(|word| word.load(Relaxed));
-        SyncPoint { ino: ino as Ino, changes, pages: Pages([first as u32, end as u32]) }
+        let [ino, changes, first, end, handle] =
+            self.answer.each_ref().map(|word| word.load(Relaxed));
+        SyncPoint {
+            ino: ino as Ino,
+            changes,
+            pages: Pages([first as u32, end as u32]),
+            handle: NonZeroU32::new(handle as u32),
+        }
     }
 
     /// Runs `calls` as background IO, whose disk calls are not blocked by a stall.
@@ -189,6 +195,12 @@ impl Mount {
             }
         }
         self.digest.store(digest.0 | 1, Relaxed);
+        if self.now() != before
+            && let Some((os_shim, dials)) = &drive.instructions.clocks
+        {
+            let (monotonic, wall) = dials.read(self.now());
+            os_shim.set_clocks(monotonic, wall);
+        }
         let report = &drive.report;
         if drive.is_cut() || self.now() != before || result.is_err() || report.stray_write.is_some()
         {
@@ -200,8 +212,18 @@ impl Mount {
 
 struct Directory(Arc<Mount>);
 
+impl Directory {
+    fn handle(&self, drive: &mut Drive, ino: Ino, name: &str) -> Arc<dyn File> {
+        let mut handle = Handle::new(&self.0, drive, ino, name);
+        drive.handles_opened += 1;
+        handle.number = NonZeroU32::new(drive.handles_opened);
+        Arc::new(handle)
+    }
+}
+
 impl Disk for Directory {
     fn create(&self, name: &str) -> Result<Arc<dyn File>, DiskError> {
+        check_file_name(name)?;
         self.0.call(
             Impact::SyncOrRename,
             || format!("create {name}"),
@@ -210,12 +232,13 @@ impl Disk for Directory {
                 drive.take_descriptor(self.0.now())?;
                 drive.make_room(1, self.0.now())?;
                 let ino = drive.view().create(name);
-                Ok(self.0.handle(drive, ino, name))
+                Ok(self.handle(drive, ino, name))
             },
         )
     }
 
     fn open(&self, name: &str) -> Result<Arc<dyn File>, DiskError> {
+        check_file_name(name)?;
         self.0.call(
             Impact::Read,
             || format!("open {name}"),
@@ -223,7 +246,7 @@ impl Disk for Directory {
                 content.add(hash_bytes(name.as_bytes()));
                 drive.take_descriptor(self.0.now())?;
                 let ino = drive.view().find(name)?;
-                Ok(self.0.handle(drive, ino, name))
+                Ok(self.handle(drive, ino, name))
             },
         )
     }
@@ -241,6 +264,7 @@ impl Disk for Directory {
     }
 
     fn rename(&self, from: &str, to: &str) -> Result<(), DiskError> {
+        check_file_name(from).and(check_file_name(to))?;
         self.0.call(
             Impact::SyncOrRename,
             || format!("rename {from} to {to}"),
@@ -254,6 +278,7 @@ impl Disk for Directory {
     }
 
     fn remove(&self, name: &str) -> Result<(), DiskError> {
+        check_file_name(name)?;
         self.0.call(
             Impact::SyncOrRename,
             || format!("remove {name}"),
@@ -292,9 +317,17 @@ struct Handle {
     key: u64,
     /// What a sync through it saves.
     pages: Pages,
+    /// See [`SyncPoint::handle`].
+    number: Option<NonZeroU32>,
 }
 
 impl Handle {
+    fn new(mount: &Arc<Mount>, drive: &mut Drive, ino: Ino, name: &str) -> Handle {
+        drive.view().inode(ino).handles += 1;
+        let (mount, key) = (mount.clone(), hash_bytes(name.as_bytes()));
+        Handle { mount, ino, name: name.into(), key, pages: Pages::ALL, number: None }
+    }
+
     fn sync_point(&self, drive: &mut Drive) -> SyncPoint {
         let name_changes = drive.view().name_changes;
         let inode = drive.view().inode(self.ino);
@@ -304,6 +337,7 @@ impl Handle {
             ino: self.ino,
             changes: if is_directory { name_changes } else { inode.changes() },
             pages: self.pages,
+            handle: self.number,
         }
     }
 }
@@ -374,7 +408,7 @@ impl File for Handle {
         if !drive.is_cut() {
             let (ino, changes) = (self.ino, drive.files.inode(self.ino).changes());
             let pages = Pages::holding(offset..offset + count as u64);
-            drive.files.owed_syncs.push(SyncPoint { ino, changes, pages });
+            drive.files.owed_syncs.push(SyncPoint { ino, changes, pages, handle: None });
         }
         Ok(count)
     }

@@ -1,6 +1,7 @@
 //! A [`System`] behind trait objects, so that the event loop is not generic. It is split into the
 //! checks and the processes, because checks observe a node while its handler runs.
 
+use crate::afterlife;
 use crate::{ClientEvent, Clients, Damage, Errand, Inspector, Observation, Survival, System, Tool};
 use reprise_host::{Host, Node, NodeId, Span};
 use reprise_plan::Violation;
@@ -125,6 +126,13 @@ impl<S: System, B> ProcessTable<S, B> {
     }
 }
 
+impl<S: System, B> Drop for ProcessTable<S, B> {
+    fn drop(&mut self) {
+        afterlife::bury(self.tool.take());
+        self.processes.drain(..).for_each(afterlife::bury);
+    }
+}
+
 impl<S: System, B: Fn(NodeId, &mut dyn Host) -> Option<S::Node>> Processes for ProcessTable<S, B> {
     fn swap(&mut self, one: NodeId, other: NodeId) {
         self.processes.swap(one.index(), other.index());
@@ -151,8 +159,8 @@ impl<S: System, B: Fn(NodeId, &mut dyn Host) -> Option<S::Node>> Processes for P
     }
 
     fn kill(&mut self, node: NodeId) {
-        self.processes[node.index()] = None;
-        self.tool.take_if(|(machine, _)| *machine == node);
+        afterlife::bury(self.processes[node.index()].take());
+        afterlife::bury(self.tool.take_if(|(machine, _)| *machine == node));
     }
 
     fn is_never_frozen(&self, node: NodeId) -> bool {

@@ -7,7 +7,7 @@ use crate::disk::sync_error;
 use crate::world::{
     Context, Due, Flow, Input, NEVER, Power, QueuedEvent, Step, Task, UnfinishedJob,
 };
-use crate::{Arrival, ClientEvent, Directed, Observation};
+use crate::{Arrival, ClientEvent, Directed, Observation, afterlife};
 use reprise_host::{ConnId, DiskError, Event, NodeId, Span};
 use reprise_plan::{Actor, Effect, EventKind};
 use std::ops::Range;
@@ -37,6 +37,7 @@ impl Simulation<'_, '_> {
             Input::Upstream { conn, flow, .. } => flow != Flow::Open || self.world.accept(conn),
             Input::Synced { life, .. }
             | Input::Unwritten { life, .. }
+            | Input::LateWrite { life, .. }
             | Input::Terminate { life, .. }
             | Input::Job { life, .. }
             | Input::JobDone { life, .. } => life == self.world.machine(node).life,
@@ -110,7 +111,7 @@ impl Simulation<'_, '_> {
     fn deliver_to_process(&mut self, node: NodeId, input: Input, queued: &mut QueuedEvent) {
         let events = self.world.recorder.events;
         self.handle_input(node, input, queued);
-        if self.world.recorder.events > events {
+        if self.world.recorder.events > events && !matches!(input, Input::LateWrite { .. }) {
             self.world.charge_for_event(node, queued.bytes.len());
         }
     }
@@ -196,11 +197,17 @@ impl Simulation<'_, '_> {
                 self.begin(actor, EventKind::Synced, "write_failed", !token, cause);
                 self.handle(node, || Event::Synced { token, result: Err(error) });
             }
+            Input::LateWrite { write, .. } => {
+                self.begin(actor, EventKind::Job, "background_write", write.into(), cause);
+                let mut host = Context::enter(&mut self.world, self.checks, node, Task::Job);
+                host.make_late_write(write);
+                host.leave();
+            }
             Input::Terminate { life, fault } => {
                 self.begin_fault(actor, fault as usize, cause);
                 self.world.took_effect(fault as usize, || format!("{node} was sent SIGTERM"));
                 let mut host = Context::enter(&mut self.world, self.checks, node, Task::Handler);
-                self.processes.running(node).terminate(&mut host);
+                afterlife::run(|| self.processes.running(node).terminate(&mut host));
                 host.leave();
                 self.trace_state(node);
                 if let Some(patience) = self.world.hooks.machines.kill_after {
@@ -224,7 +231,7 @@ impl Simulation<'_, '_> {
     #[inline]
     pub(super) fn handle<'e>(&mut self, node: NodeId, event: impl FnOnce() -> Event<'e>) {
         let mut host = Context::enter(&mut self.world, self.checks, node, Task::Handler);
-        self.processes.running(node).handle(&mut host, event());
+        afterlife::run(|| self.processes.running(node).handle(&mut host, event()));
         host.leave();
         self.watch_roles(node, false);
         self.compare_state(node);
@@ -262,7 +269,7 @@ impl Simulation<'_, '_> {
         self.begin(Actor::Node(node), EventKind::Job, label, id.into(), Some(job.cause));
         let mut host = Context::enter(&mut self.world, self.checks, node, Task::Job);
         mount.set_now(alive.start);
-        let output = (job.work)(&mut host);
+        let output = afterlife::run(|| (job.work)(&mut host));
         host.leave();
 
         let (began, machine) = (self.world.now, &mut self.world.machines[node.index()]);
@@ -276,7 +283,7 @@ impl Simulation<'_, '_> {
             self.world.recorder.hold_trace(last_change);
         }
         machine.job_calls += machine.mount.calls() - calls;
-        machine.outputs.push((id, job.is_io_task, output));
+        machine.outputs.extend(output.map(|output| (id, job.is_io_task, output)));
         let (at, life) = (machine.mount.now().max(began) + job.remaining, machine.life);
         self.world.schedule(at, Due::Inbound(node, Input::JobDone { life, job: id }));
     }

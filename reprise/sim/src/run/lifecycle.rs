@@ -4,7 +4,7 @@ use super::Simulation;
 use crate::disk::{Impact, PowerCut};
 use crate::luck::{Purpose, mix};
 use crate::world::{Context, Due, NEVER, Power, Task, UnfinishedJob};
-use crate::{Damage, DamageKind, Observation, Rng, Survival};
+use crate::{Damage, DamageKind, Observation, Rng, Survival, afterlife};
 use reprise_host::{Host, NodeId};
 use reprise_plan::{Action, Actor, Effect, EventKind, UnsyncedChange};
 
@@ -46,7 +46,7 @@ impl Simulation<'_, '_> {
         }
         let identity = self.world.identity(node);
         let mut host = Context::enter(&mut self.world, self.checks, node, Task::Handler);
-        if !self.processes.boot(node, identity, &mut host) {
+        if afterlife::run(|| self.processes.boot(node, identity, &mut host)) != Some(true) {
             host.exit(format_args!("it did not start"));
         }
         host.leave();

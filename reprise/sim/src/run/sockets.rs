@@ -2,6 +2,7 @@
 
 use super::Simulation;
 use crate::ClientEvent;
+use crate::afterlife;
 use crate::digest::hash_bytes;
 use crate::world::{Context, Delivery, Due, Flow, Input, QueuedEvent, Task, conn_of};
 use reprise_host::{ConnId, Event, NodeId, SocketId};
@@ -58,7 +59,7 @@ impl Simulation<'_, '_> {
         if self.world.is_open(socket) && self.world.is_polled(socket) {
             self.begin_socket_event(Actor::Node(node), socket, flow, queued);
             let mut host = Context::enter(&mut self.world, self.checks, node, Task::Handler);
-            self.processes.running(node).socket_ready(&mut host, socket);
+            afterlife::run(|| self.processes.running(node).socket_ready(&mut host, socket));
             host.leave();
             self.trace_state(node);
         } else if let Some(flow) = self.world.next_socket_event(socket, &mut queued.bytes) {
@@ -77,7 +78,7 @@ impl Simulation<'_, '_> {
 
     pub(super) fn tell_drained(&mut self, node: NodeId, conn: ConnId) {
         let mut host = Context::enter(&mut self.world, self.checks, node, Task::Handler);
-        self.processes.running(node).drained(&mut host, conn);
+        afterlife::run(|| self.processes.running(node).drained(&mut host, conn));
         host.leave();
         self.watch_roles(node, false);
         self.trace_state(node);

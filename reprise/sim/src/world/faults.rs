@@ -277,7 +277,7 @@ impl World<'_> {
                     let call = CrashPoint::ANY_CALL.into();
                     return self.operator.awaited_calls.push((node, AwaitedCall { call, ..it }));
                 }
-                Some(_) if kills => return mount.drive().instructions.awaited_call = awaited,
+                Some(call) if kills => return mount.drive().device_faults.aimed_kills.push(call),
                 None if kills => return self.land(index, node),
                 Some(call) if kind.is_io_error() => return mount.drive().fail_call(kind, call),
                 _ => {}
@@ -465,6 +465,7 @@ impl World<'_> {
             drive.instructions.calls_left = None;
             drive.instructions.awaited_call = None;
             drive.device_faults.aimed_errors.clear();
+            drive.device_faults.aimed_kills.clear();
             (drive.device_faults.failing_sync, drive.device_faults.misdirecting) = (None, None);
             (drive.device_faults.failing_read, drive.device_faults.failing_write) = (None, None);
         }

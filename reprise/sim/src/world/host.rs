@@ -9,10 +9,10 @@ use super::{Due, Flow, Input, Outgoing, Power, QueuedEvent, Task, World};
 use crate::digest::hash_bytes;
 use crate::luck::{Latency, Purpose};
 use crate::run::Checks;
-use crate::{Observation, Rng};
+use crate::{Observation, Rng, afterlife};
 use reprise_host::{
-    ConnId, Disk, DiskError, File, Host, Instant, Instruments, Job, JobHost, Level, Machine,
-    NodeId, Party, Site, SocketId, Span, TimerId, WallTime,
+    ConnId, Disk, File, Host, Instant, Instruments, Job, JobHost, Level, Machine, NodeId, Party,
+    Site, SocketId, Span, TimerId, WallTime,
 };
 use reprise_plan::{Actor, Effect, Note, Violation};
 use std::any::Any;
@@ -96,7 +96,7 @@ impl<'c, 'a> Context<'c, 'a> {
     }
 
     #[inline]
-    fn local_time(&self) -> u64 {
+    pub(super) fn local_time(&self) -> u64 {
         self.world.machines[self.node.index()].local_time
     }
 
@@ -118,25 +118,6 @@ impl<'c, 'a> Context<'c, 'a> {
             world.queue.push_bytes(at, due, world.recorder.current(), digest, bytes);
         }
         at > world.now
-    }
-
-    fn begin_sync(&mut self, file: &Arc<dyn File>, token: u64) {
-        let (node, now, world) = (self.node, self.local_time(), &mut *self.world);
-        let key = !world.key(Purpose::Sync, node.0.into());
-        let machine = &mut world.machines[node.index()];
-        let (point, life) = (machine.mount.begin_sync(&**file), machine.life);
-        let mut ends = now + world.sim_settings.sync.draw(machine.sync_draws.next(key, now));
-        machine.disk_work.syncing_since = Some(Span::micros(now));
-        let sync_slowdown = machine.mount.inspect().device_faults.limits.begin_sync(now);
-        world.recorder.digest.add(token ^ point.digest());
-        world.recorder.note(|| {
-            Effect::Disk(format!("begin to sync {}", machine.mount.drive().name_of(point)))
-        });
-        if let Some((longer, fault)) = sync_slowdown {
-            ends += longer;
-            world.took_effect(fault, || "a sync was slow".into());
-        }
-        world.schedule(ends, Due::SyncEnds { node, life, token, point });
     }
 
     /// It runs once `before` has passed, and its own share of the time is `duration`.
@@ -232,9 +213,7 @@ impl<'c, 'a> Context<'c, 'a> {
         self.world.suspend_hostless();
         self.world.machine(self.node).power = Power::Dying;
         self.world.machine(self.node).mount.drive().cut();
-        if cfg!(panic = "unwind") {
-            std::panic::resume_unwind(Box::new(()));
-        }
+        afterlife::leave_run();
     }
 }
 
@@ -382,6 +361,7 @@ impl Host for Context<'_, '_> {
     }
 
     fn machine(&mut self) -> Option<&mut dyn Machine> {
+        self.world.machine(self.node).runs_a_kernel = true;
         Some(self)
     }
 
@@ -440,23 +420,12 @@ impl Host for Context<'_, '_> {
 
     fn sync(&mut self, file: &Arc<dyn File>, token: u64) {
         if self.step() {
-            self.begin_sync(file, token);
+            self.begin_sync(file, token, None);
         }
     }
 
-    /// The write is made at once, and is volatile until the sync ends. A stall holds up only that.
     fn write_and_sync(&mut self, file: &Arc<dyn File>, offset: u64, bytes: &[u8], token: u64) {
-        let written = self.world.machine(self.node).mount.unstalled(|| file.write(offset, bytes));
-        if !self.step() {
-            return;
-        }
-        let Err(error) = written else { return self.begin_sync(file, token) };
-        let is_full = error == DiskError::Full;
-        let (node, life) = (self.node, self.world.machine(self.node).life);
-        self.world.schedule(
-            self.local_time(),
-            Due::Inbound(node, Input::Unwritten { life, token, is_full }),
-        );
+        self.begin_write(file, offset, bytes, token);
     }
 
     fn spawn(&mut self, work: Job) {
@@ -485,6 +454,11 @@ impl Host for Context<'_, '_> {
             self.world.machine(self.node).has_exited = true;
             self.world.mark_dying(self.node, || format!("exit: {reason}"));
             self.world.schedule(self.local_time(), Due::Kill { node: self.node, fault: None });
+        }
+        // An emulated kernel has its own stacks to leave, and a tool is asked afterwards how it did.
+        let machine = self.world.machine(self.node);
+        if !machine.runs_a_kernel && machine.tool_for.is_none() {
+            afterlife::leave();
         }
     }
 }

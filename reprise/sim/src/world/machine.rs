@@ -10,6 +10,7 @@ use super::foresight::TriggeredFault;
 use super::timers::Timer;
 use super::triggers::Countdown;
 use super::{Due, Input, NEVER, QueuedEvent, UnfinishedJob, World};
+use crate::afterlife;
 use crate::clock::{MonotonicClock, WallClock};
 use crate::disk::{Drive, Mount, StrayWrite};
 use crate::luck::{Draws, Purpose, mix};
@@ -86,6 +87,9 @@ pub(crate) struct Machine {
     pub directory: Arc<dyn Disk>,
     pub stray_write: Option<StrayWrite>,
     pub jobs: Vec<PendingJob>,
+    pub late_writes: Vec<super::background_io::LateWrite>,
+    /// Whether it has asked for [`Host::machine`](reprise_host::Host::machine), as the emulated kernel does.
+    pub runs_a_kernel: bool,
     pub unfinished_jobs: Vec<UnfinishedJob>,
     /// How long the latest job of each [kind](PendingJob::kind) took to make its last change.
     pub job_waits: BTreeMap<usize, u64>,
@@ -171,6 +175,8 @@ impl Machine {
             mount,
             stray_write: None,
             jobs: Vec::new(),
+            late_writes: Vec::new(),
+            runs_a_kernel: false,
             unfinished_jobs: Vec::new(),
             job_waits: BTreeMap::new(),
             set_off_by_job: Vec::new(),
@@ -209,11 +215,12 @@ impl Machine {
         (self.blocked, self.was_paused, self.held_until) = (false, false, 0);
         self.held.clear();
         self.timers.clear();
-        self.jobs.clear();
+        self.jobs.drain(..).for_each(afterlife::bury);
+        self.late_writes.clear();
         self.unfinished_jobs.clear();
         self.dead_connections.clear();
         self.dead_backlog = 0;
-        self.outputs.clear();
+        self.outputs.drain(..).for_each(afterlife::bury);
         (self.disk_work, self.job_calls) = (DiskWork::default(), 0);
         self.monotonic.resume(now);
         self.wall.resume(now);

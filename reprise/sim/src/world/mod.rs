@@ -3,6 +3,7 @@
 //!
 //! Nothing here is generic, so an edit to a system does not recompile this module.
 
+mod background_io;
 mod bandwidth;
 mod choices;
 mod clients;

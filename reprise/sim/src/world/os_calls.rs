@@ -6,7 +6,7 @@
 //! differ.
 
 use super::World;
-use crate::clock::true_wall_time;
+use crate::clock::{Dials, true_wall_time};
 use crate::luck::{Draws, Purpose};
 use crate::{EntropyUsed, OsShim};
 use reprise_host::{NodeId, Span, WallTime};
@@ -63,16 +63,21 @@ impl World<'_> {
         }
     }
 
-    /// Moves the clocks on, for a handler that may have waited.
+    /// Moves the clocks on, for a handler or job that may have waited.
     pub(super) fn offer_clocks(&self, node: NodeId) {
         if let Some(os_calls) = &self.recorder.os_calls {
-            let (monotonic, wall) = self.clocks(node, self.machines[node.index()].local_time);
+            let machine = &self.machines[node.index()];
+            let (monotonic, wall) = self.clocks(node, machine.local_time.max(machine.mount.now()));
             os_calls.os_shim.set_clocks(monotonic, wall);
         }
     }
 
+    /// Reads a node's clocks, and lets its drive move them on while a disk call waits.
     fn clocks(&self, node: NodeId, at: u64) -> (Span, WallTime) {
         let machine = &self.machines[node.index()];
-        (Span::micros(machine.monotonic.read(at)), machine.wall.read(at))
+        let dials = Dials::of(&machine.monotonic, &machine.wall, at);
+        let os_shim = self.recorder.os_calls.as_ref().map(|it| it.os_shim);
+        machine.mount.inspect().instructions.clocks = os_shim.zip(Some(dials));
+        dials.read(at)
     }
 }

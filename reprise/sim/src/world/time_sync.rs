@@ -85,10 +85,14 @@ impl World<'_> {
         }
     }
 
-    /// Stops a node's monotonic clock for a while, unless its wall clock has only just stepped.
+    /// Stops a node's monotonic clock for a while, unless its wall clock has only just stepped, or
+    /// the calm will soon have to set it right.
     pub fn suspend_clock(&mut self, node: NodeId, from: u64, until: u64) -> bool {
-        let machine = self.machine(node);
-        if machine.time_sync.stepped_at.is_some_and(|at| from < at + STEADY_MARGIN) {
+        let (is_calm_near, machine) = (self.calm_at < until + STEADY_MARGIN, self.machine(node));
+        let is_wrong = machine.wall.error(from) != 0 || machine.monotonic.drifts();
+        if (is_wrong && is_calm_near)
+            || machine.time_sync.stepped_at.is_some_and(|at| from < at + STEADY_MARGIN)
+        {
             return false;
         }
         machine.time_sync.steady_until = machine.time_sync.steady_until.max(until + STEADY_MARGIN);
@@ -99,9 +103,10 @@ impl World<'_> {
     }
 
     /// Stops both of a node's clocks for a while. Its wall clock then stays behind until time
-    /// synchronisation notices.
+    /// synchronisation notices, or the calm begins.
     pub fn freeze_clocks(&mut self, node: NodeId, from: u64, until: u64) {
-        let (machine, noticed_at) = (self.machine(node), until + STEADY_MARGIN);
+        let noticed_at = self.calm_at.clamp(until, until + STEADY_MARGIN);
+        let machine = self.machine(node);
         machine.time_sync.steady_until = machine.time_sync.steady_until.max(noticed_at);
         machine.monotonic.stop(from, until, false);
         machine.wall.suspend(from, until);

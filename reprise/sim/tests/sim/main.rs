@@ -15,6 +15,7 @@ mod operators;
 mod processes;
 mod rates;
 mod reads;
+mod real_host;
 mod reporting;
 mod service;
 mod shortages;

@@ -102,6 +102,9 @@ pub fn explained(crash: &CrashReport<'_>, recording: &Recording, build: &Build) 
         Cause::StackOverflow | Cause::Memory | Cause::Output | Cause::Blocked => {
             (format!("{detail} in {place}"), format!("The run {detail}{line}, {during}."))
         }
+        Cause::Capacity if detail == reprise_plan::protocol::REFUSED_MEMORY => {
+            (detail.into(), format!("The run needs {detail}. Look at `ulimit -v` and `ulimit -d`."))
+        }
         Cause::Capacity => (
             detail.into(),
             format!(

@@ -15,6 +15,7 @@ use reprise_plan::{
     Catalog, Failure, FailureKind, Outcome, Plan, Seed, Span, TraceEvent, TraceOptions,
 };
 use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::time::Duration;
 
@@ -238,6 +239,10 @@ impl Runner {
             None => {
                 let mut command = Command::new(&self.program[0]);
                 command.args(&self.program[1..]);
+                if self.program.len() == 1 {
+                    // A run can read this, so it is the same in every directory, and in the sandbox.
+                    command.arg0("build");
+                }
                 command
             }
         };

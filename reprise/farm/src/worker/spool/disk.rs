@@ -38,7 +38,7 @@ struct State {
 
 impl Disk {
     pub fn new(work_dir: &Path) -> Disk {
-        let (state, written, guard) = Default::default();
+        let ((state, written), guard) = (Default::default(), StallGuard::new());
         Disk { folder: work_dir.join(FOLDER), state, written, guard }
     }
 

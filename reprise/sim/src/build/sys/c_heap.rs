@@ -5,8 +5,9 @@
 //! may be freed outside a run, or inside one that it is older than, so each says whose it is.
 
 use super::Allocator;
-use crate::build::crash_report::armed;
+use crate::build::crash_report::{armed, die};
 use libc::c_int;
+use reprise_plan::protocol::{Cause, REFUSED_MEMORY};
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr::null_mut;
@@ -49,6 +50,10 @@ pub fn from_c_library(allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
     IS_BYPASSED.with(|it| _ = std::hint::black_box(it));
     let block = std::hint::black_box(allocate());
     IS_BYPASSED.set(false);
+    // The run's own limit has been applied already, so this is the machine's.
+    if block.is_null() && armed() {
+        die(Cause::Capacity, format_args!("{REFUSED_MEMORY}"));
+    }
     block
 }
 

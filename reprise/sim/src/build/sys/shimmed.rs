@@ -2,7 +2,7 @@
 
 use super::generators::{Destructor, adopt_destructor};
 use crate::build::crash_report::{armed, die};
-use crate::build::os_shim;
+use crate::build::{os_shim, system_calls};
 use libc::{CLOCK_REALTIME, c_char, c_int, c_long, c_uint, c_void, time_t, timespec, timeval};
 use reprise_plan::protocol::{Cause, Leak};
 use std::ffi::CStr;
@@ -88,6 +88,11 @@ answer! {
 
     // Whatever is not answered here meets the kernel's trap.
     fn syscall(number: c_long, a: usize, b: usize, c: usize, d: usize, e: usize, f: usize) -> c_long {
+        let command = b as c_int & libc::FUTEX_CMD_MASK;
+        let waits = number == libc::SYS_futex && matches!(command, libc::FUTEX_WAIT | libc::FUTEX_WAIT_BITSET);
+        if waits && d != 0 && armed() {
+            system_calls::trapped(number);
+        }
         system_call(number, [a, b, c])
     }
 

@@ -1,0 +1,64 @@
+//! What a process's code does after the process has died: the rest of a killed handler, and its
+//! destructors. None of that runs on a real host, so a panic in it is no failure.
+
+use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Code {
+    /// That of the simulator, the clients or the checks.
+    Ours,
+    OfTheLiving,
+    OfTheDead,
+}
+
+thread_local! {
+    static RUNNING: Cell<Code> = const { Cell::new(Code::Ours) };
+}
+
+/// Runs some of a process's code. Gives `None` if that died, and then unwound.
+#[inline]
+pub(crate) fn run<T>(code: impl FnOnce() -> T) -> Option<T> {
+    RUNNING.set(Code::OfTheLiving);
+    let result = catch_unwind(AssertUnwindSafe(code));
+    match (result, RUNNING.replace(Code::Ours)) {
+        (Ok(output), _) => Some(output),
+        (Err(_), Code::OfTheDead) => None,
+        (Err(panic), _) => resume_unwind(panic),
+    }
+}
+
+/// Drops what a dead process owned.
+pub(crate) fn bury<T>(remains: T) {
+    run(|| {
+        note_death();
+        drop(remains);
+    });
+}
+
+/// Notes that the process whose code is running, if any is, has died.
+pub(crate) fn note_death() {
+    if RUNNING.get() == Code::OfTheLiving {
+        RUNNING.set(Code::OfTheDead);
+    }
+}
+
+/// Whether a panic now would be caught by [`run`].
+pub(crate) fn ignores_panics() -> bool {
+    cfg!(panic = "unwind") && RUNNING.get() == Code::OfTheDead
+}
+
+/// Leaves the code of a process that has died, if that can be done.
+pub(crate) fn leave() {
+    if ignores_panics() && !std::thread::panicking() {
+        resume_unwind(Box::new(()));
+    }
+}
+
+/// Leaves the whole run, if that can be done.
+pub(crate) fn leave_run() {
+    RUNNING.set(Code::Ours);
+    if cfg!(panic = "unwind") {
+        resume_unwind(Box::new(()));
+    }
+}
