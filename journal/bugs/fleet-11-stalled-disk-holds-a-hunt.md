@@ -17,4 +17,4 @@ A queue to a writing thread was rejected, since a kill would lose the failures i
 `a_failure_is_kept_in_memory_while_the_disk_stalls` in `reprise/farm/src/worker/spool/tests.rs`.
 
 ## Cost, and what is left
-A short-lived thread for each call to the spool's disk. A log that is written to the stalled disk can still block the worker.
+Each call to the spool's disk is handed to another thread. The first version started one for each call, which the outside check's `strace` did not follow, and which a machine that is out of threads would refuse. A log that is written to the stalled disk can still block the worker.

@@ -156,6 +156,7 @@ fn after_a_failed_sync_the_cache_shows_bytes_that_only_rewriting_can_save() {
     file.write(0, b"newnew").unwrap();
     mount.drive().device_faults.failing_sync = Some(0);
     assert!(file.sync().is_err());
+    let file = mount.directory().open("data").unwrap();
     file.write(0, b"NEW").unwrap();
     file.sync().unwrap();
     assert_eq!(possible(&mount, data), [b"NEWold".to_vec()].into());
