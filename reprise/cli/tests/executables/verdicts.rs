@@ -341,3 +341,18 @@ fn a_run_that_fills_the_simulators_own_heap_blames_no_program() {
     assert_eq!(found["kind"], "unsupported");
     assert_eq!(found["symptom"], "more than the simulator's own heap holds");
 }
+
+#[test]
+fn a_seed_keeps_its_trace_with_no_limit_on_the_stack() {
+    let workdir =
+        system(&(machine("node", &["server"]) + &machine("client", &["patient_client"])), "");
+    let usual = workdir.command("replay 1 --system reprise.toml --json");
+    let mut unlimited = std::process::Command::new("prlimit");
+    unlimited.arg("--stack=unlimited").arg(usual.get_program()).args(usual.get_args());
+    unlimited.envs(usual.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    unlimited.env("REPRISE_RUNTIME", &*crate::RUNTIME).env("PATH", "/usr/bin");
+    let output = unlimited.current_dir(workdir.path("")).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let answer: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(answer["trace_hash"], run(&workdir, 0, "replay 1")["trace_hash"]);
+}

@@ -116,6 +116,11 @@ impl Kernel {
         let inode = self.io.inode_of(id);
         let is_exclusive = operation & libc::LOCK_EX != 0;
         let lock = Lock { inode, owner: Owner::WholeFile(id), bytes: 0..u64::MAX, is_exclusive };
+        // Unlike `fcntl`, it gives up a lock of the other kind before it asks for this one.
+        if self.io.locks.iter().any(|it| it.owner == lock.owner && it.is_exclusive != is_exclusive)
+        {
+            self.change_lock(Lock { bytes: lock.bytes.clone(), ..lock }, false, false)?;
+        }
         self.change_lock(lock, operation & libc::LOCK_UN == 0, operation & libc::LOCK_NB == 0)
     }
 

@@ -89,7 +89,11 @@ impl Kernel {
             }
             (None, Some(file)) => (file.attributes.mode? & S_IFMT == S_IFLNK)
                 .then(|| from_bytes(&self.io.tree.peek_contents(&place.path))),
-            (None, None) if place.path == "/dev/fd" => Some("/proc/self/fd".into()),
+            (None, None) if let Some(device) = place.path.strip_prefix("/dev/") => {
+                let links = [("fd", ""), ("stdin", "/0"), ("stdout", "/1"), ("stderr", "/2")];
+                let (_, number) = links.into_iter().find(|&(name, _)| name == device)?;
+                Some(format!("/proc/self/fd{number}"))
+            }
             (None, None) => match self.within_own_process(&place.path)? {
                 "/exe" => Some(self.process().program.clone()),
                 "/cwd" => Some(self.process().directory.clone()),

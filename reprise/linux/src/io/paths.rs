@@ -80,7 +80,11 @@ impl Kernel {
         if let Some(descriptor) = self.descriptor_at(&path) {
             return match &self.io.objects[self.object_of(descriptor)?].kind {
                 Kind::File(it) => {
-                    self.open_object(Kind::File(OpenFile { offset: 0, ..it.clone() }), flags)
+                    let file = OpenFile { offset: 0, ..it.clone() };
+                    if flags & O_TRUNC != 0 {
+                        self.resize(&*file.handle, 0)?;
+                    }
+                    self.open_object(Kind::File(file), flags)
                 }
                 _ => self.duplicate(descriptor, 0, flags & O_CLOEXEC != 0),
             };

@@ -75,11 +75,9 @@ impl Kernel {
         let alias = self.within_own_process(path).map(|rest| format!("/proc/self{rest}"));
         let path = alias.as_deref().unwrap_or(path);
         Some(match path {
-            "/dev/null" | "/dev/stdin" => Synthetic::Device(Kind::Null),
+            "/dev/null" => Synthetic::Device(Kind::Null),
             "/dev/zero" => Synthetic::Device(Kind::Zero),
             "/dev/random" | "/dev/urandom" => Synthetic::Device(Kind::Random),
-            "/dev/stdout" => Synthetic::Device(Kind::Output(Stream::Stdout)),
-            "/dev/stderr" => Synthetic::Device(Kind::Output(Stream::Stderr)),
             "/dev/choice" => Synthetic::Device(Kind::Choices),
             "/dev/antithesis" | "/tmp/sdk.jsonl" => Synthetic::Device(Kind::Output(Stream::Sdk)),
             "/dev" | "/proc" | "/proc/self" | "/proc/self/fd" | "/proc/self/task" => {

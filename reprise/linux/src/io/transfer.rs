@@ -13,7 +13,7 @@ use std::ops::Range;
 
 /// Linux, too, moves no more than about this in one call.
 const BYTES_MAX: u64 = 1 << 30;
-/// No stream or device gives more than this at once.
+/// No more than this goes from one descriptor to another at once.
 const STREAM_BYTES_MAX: usize = 1 << 20;
 
 /// Where a program keeps the bytes of a transfer.
@@ -221,11 +221,11 @@ impl Running<'_> {
             Kind::ReadOnly(file) => file.read(transfer.offset, most, bytes),
             Kind::Directory(_) => return Err(EISDIR),
             Kind::Null | Kind::Output(_) => {}
-            Kind::Zero => bytes.resize(most.min(STREAM_BYTES_MAX), 0),
+            Kind::Zero => bytes.resize(most, 0),
             // One choice for each read, so that a buffered reader takes none in advance.
             Kind::Choices => bytes.extend(&self.take_choice()?.to_le_bytes()[..most.min(8)]),
             Kind::Random => {
-                bytes.resize(most.min(STREAM_BYTES_MAX), 0);
+                bytes.resize(most, 0);
                 self.fill_with_random(bytes);
             }
             _ if transfer.offset.is_some() => return Err(ESPIPE),
@@ -292,13 +292,14 @@ impl Running<'_> {
             Err(EAGAIN) => self.would_block(id, transfer.flags, true),
             Err(_) if done > 0 => Ok(done as u64),
             Err(error) if matches!(self.io.kind(id), Kind::Udp(_)) => fail(error),
-            Err(error) => self.fail_to_write(error, transfer.flags),
+            Err(error) => self.fail_to_write(id, error, transfer.flags),
         }
     }
 
-    fn fail_to_write(&mut self, error: Errno, flags: i32) -> Answer {
+    fn fail_to_write(&mut self, id: ObjectId, error: Errno, flags: i32) -> Answer {
         if error == EPIPE && flags & MSG_NOSIGNAL == 0 {
-            self.kernel.signal_thread(self.kernel.current, libc::SIGPIPE);
+            let is_tcp = matches!(self.io.kind(id), Kind::Tcp(_));
+            self.kernel.raise_broken_pipe(is_tcp);
         }
         fail(error)
     }
@@ -387,7 +388,7 @@ impl Running<'_> {
             _ => match self.write_object(target, &bytes, &transfer) {
                 Ok(count) => 0..count as u64,
                 Err(EAGAIN) => return self.would_block(target, 0, true),
-                Err(error) => return self.fail_to_write(error, 0),
+                Err(error) => return self.fail_to_write(target, error, 0),
             },
         };
         let count = written.end - written.start;

@@ -24,7 +24,7 @@ const QUEUED: Set = !0 << 33;
 /// The signals by which an operator asks something of a process.
 const REQUESTS: [i32; 6] =
     [SIGTERM, libc::SIGINT, libc::SIGHUP, libc::SIGQUIT, libc::SIGUSR1, libc::SIGUSR2];
-/// The signals of faults and of `abort`. Others, such as SIGPIPE, are ordinary ways for a child to end.
+/// The signals of faults and of `abort`. Others, such as a pipe's SIGPIPE, are ordinary ways for a child to end.
 const CRASHES: Set = bit(SIGABRT)
     | bit(libc::SIGBUS)
     | bit(libc::SIGFPE)
@@ -45,6 +45,8 @@ pub(super) struct ProcessSignals {
     pub origin: Option<(i32, Stack)>,
     /// The signals that other processes have sent it.
     pub from_others: Set,
+    /// Whether its latest SIGPIPE came from a TCP connection, whose peer may go away at any time.
+    has_lost_a_peer: bool,
     /// The `siginfo_t` of the latest SIGCHLD that a child's end raised.
     child_info: Option<[u64; 16]>,
     /// Its timers, by their IDs.
@@ -70,6 +72,7 @@ impl Default for ProcessSignals {
             pending: 0,
             origin: None,
             from_others: 0,
+            has_lost_a_peer: false,
             child_info: None,
             timers: Vec::new(),
             timer_infos: BTreeMap::new(),
@@ -88,7 +91,8 @@ impl ProcessSignals {
 
     /// Whether dying of this signal is the process's own doing, and a bug.
     pub fn is_crash(&self, signal: i32) -> bool {
-        CRASHES & !self.from_others & bit(signal) != 0
+        let crashes = CRASHES | if self.has_lost_a_peer { bit(libc::SIGPIPE) } else { 0 };
+        crashes & !self.from_others & bit(signal) != 0
     }
 
     /// Whether it has a handler for a signal that may come from outside at any time.
@@ -141,6 +145,12 @@ pub(super) fn signal_name(signal: i32) -> &'static str {
 }
 
 impl Kernel {
+    /// Signals the thread that has written to a broken pipe or connection.
+    pub fn raise_broken_pipe(&mut self, is_tcp: bool) {
+        self.processes[self.current_process].signals.has_lost_a_peer = is_tcp;
+        self.signal_thread(self.current, libc::SIGPIPE);
+    }
+
     /// The signals that a thread could take now.
     #[inline]
     fn deliverable(&self, id: ThreadId) -> Set {

@@ -5,7 +5,9 @@ use crate::lab::Program;
 use reprise_linux::Report;
 use serde_json::json;
 
-const SUITES: [&str; 41] = [
+const SUITES: [&str; 43] = [
+    "redirection",
+    "lock_upgrades",
     "symbolic_links",
     "scripts",
     "uring_files",

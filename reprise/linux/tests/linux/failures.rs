@@ -313,3 +313,10 @@ fn a_read_only_file_stays_so_after_a_restart() {
         assert_eq!(run.lines, ["1", "0"], "{action}");
     }
 }
+
+#[test]
+fn a_child_that_dies_of_sigpipe_has_crashed_if_that_came_from_a_connection() {
+    assert_eq!(plainly(&C, "broken_pipe").reports, [SUCCESS]);
+    let reports = plainly(&C, "broken_connection").reports;
+    assert!(matches!(reports[0], Report::ChildCrashed { signal: "SIGPIPE", .. }), "{reports:?}");
+}

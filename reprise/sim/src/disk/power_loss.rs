@@ -1,9 +1,10 @@
 //! What a power loss does to unsynced changes: each is kept, dropped or torn.
 
 use super::FileSystem;
-use super::image::Image;
+use super::image::{Image, PAGE};
 use super::inode::{Change, Inode};
 use super::names::{NameChange, Names};
+use super::tree::split_entry;
 use crate::Rng;
 use reprise_plan::Fate;
 use std::rc::Rc;
@@ -81,6 +82,22 @@ fn keep_renames_that_free_names(changes: &[NameChange], fates: &mut [Fate]) {
     }
 }
 
+/// A write to a page that a truncation has freed goes to a new block. It cannot land in the old file.
+fn keep_truncations_that_free_pages(changes: &[Change], fates: &mut [Fate]) {
+    let mut written_until = 0;
+    for (change, fate) in changes.iter().zip(fates).rev() {
+        match change {
+            Change::Write { offset, bytes, .. } if *fate != Fate::Dropped => {
+                written_until = written_until.max(offset + bytes.len());
+            }
+            Change::Resize(size) if size.next_multiple_of(PAGE) < written_until => {
+                *fate = Fate::Kept
+            }
+            _ => {}
+        }
+    }
+}
+
 fn describe_name_change(names: &Names, change: &NameChange) -> (String, String) {
     let path = |name: &Option<Rc<str>>| name.as_deref().map(|name| names.path_of(name));
     match (path(&change.old_name), path(&change.name)) {
@@ -116,6 +133,36 @@ impl FileSystem {
         lost.fill(Fate::Dropped);
     }
 
+    /// A file that had a durable path, and still has a path, must be left with one. So a move may need
+    /// the directory that it went into, and the removal of a directory needs the moves out of it.
+    pub(super) fn keep_moved_files_reachable(&self, fates: &mut [Fate]) {
+        let directory = |name: &Option<Rc<str>>| Some(split_entry(name.as_ref()?)?.0);
+        let mut moves =
+            self.unsynced.iter().filter_map(|it| directory(&it.old_name).zip(directory(&it.name)));
+        if moves.all(|(from, to)| from == to) {
+            return;
+        }
+        let owed = &self.durable_names.reachable() & &self.names.reachable();
+        loop {
+            let mut names = self.durable_names.clone();
+            let kept = self.unsynced.iter().zip(&*fates).filter(|(_, fate)| **fate == Fate::Kept);
+            kept.for_each(|(change, _)| _ = names.apply(change));
+            let stranded = &owed - &names.reachable();
+            let mut needed = stranded.clone();
+            let mut unvisited = Vec::from_iter(stranded);
+            while let Some(ino) = unvisited.pop() {
+                let parent = names.name(ino).and_then(split_entry).map(|it| it.0);
+                unvisited.extend(parent.filter(|&it| needed.insert(it)));
+            }
+            let is_wanted = |&index: &usize| {
+                fates[index] != Fate::Kept && needed.contains(&self.unsynced[index].ino)
+            };
+            let Some(index) = (0..fates.len()).find(is_wanted) else { return };
+            fates[index] = Fate::Kept;
+            keep_renames_that_free_names(&self.unsynced, fates);
+        }
+    }
+
     /// Drops, reorders and tears unsynced changes, and empties the cache. Returns how many changes
     /// did not survive whole.
     pub fn lose_power(&mut self, cut: &mut PowerCut<'_>, rng: &mut Rng) -> usize {
@@ -134,6 +181,7 @@ impl FileSystem {
             self.keep_names_in_order(&mut name_fates, cut.keeps);
         }
         keep_renames_that_free_names(&self.unsynced, &mut name_fates);
+        self.keep_moved_files_reachable(&mut name_fates);
         for (change, fate) in self.unsynced.iter().zip(name_fates) {
             let fate = if fate == Fate::Torn { Fate::Dropped } else { fate };
             match cut.settle(fate, || describe_name_change(&self.names, change)) {
@@ -156,7 +204,11 @@ impl FileSystem {
             let (durable_len, mut has_lost_growth) = (device.len(), false);
             let is_ordered = promises.blocks_keep_order && promises.tear_bytes > 1;
             let mut cache = (is_ordered && !changes.is_empty()).then(|| device.clone());
-            for (change, fate) in changes.iter().zip(fates(changes.len(), rng)) {
+            let mut fates = fates(changes.len(), rng);
+            if is_ordered {
+                keep_truncations_that_free_pages(&changes, &mut fates);
+            }
+            for (change, fate) in changes.iter().zip(fates) {
                 let drawn = match change {
                     // Nor may a later write leave a hole where an earlier one was dropped.
                     Change::Write { offset, bytes, .. }
@@ -233,8 +285,11 @@ impl FileSystem {
 fn whole_blocks(change: &Change, cache: &Image, len: usize, block: usize) -> Option<Change> {
     let &Change::Write { offset, ref bytes, is_mapped } = change else { return None };
     let (start, end) = (offset - offset % block, offset + bytes.len());
-    let end = end.next_multiple_of(block).min(len.max(end)).min(cache.len());
-    Some(Change::Write { offset: start, bytes: cache.to_vec(start..end), is_mapped })
+    let end = end.next_multiple_of(block).min(len.max(end));
+    // Beyond the end of a file that was cut short, its last block holds zeros.
+    let mut bytes = cache.to_vec(start..end.min(cache.len()));
+    bytes.resize(end - start, 0);
+    Some(Change::Write { offset: start, bytes, is_mapped })
 }
 
 /// Classifies a write that did not survive whole. Writes near the start of a file, where headers

@@ -8,8 +8,9 @@ use super::FileSystem;
 use super::filesystem::Ino;
 use super::image::Image;
 use super::inode::{Inode, InodeKind};
-use super::names::Names;
+use super::names::{NameChange, Names};
 use reprise_host::{Attributes, Metadata, PathError};
+use reprise_plan::Fate;
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -48,15 +49,21 @@ impl Names {
         self.starting_with(&entry_name(directory, ""))
     }
 
-    /// Forgets the entries that cannot be reached from the root, because a power loss took the
-    /// name of a directory above them.
-    pub(super) fn prune(&mut self) {
-        let Some(root) = self.file(ROOT) else { return };
-        let (mut reachable, mut unvisited) = (BTreeSet::from([root]), vec![root]);
+    /// The inodes that have a path from the root.
+    pub(super) fn reachable(&self) -> BTreeSet<Ino> {
+        let root = self.file(ROOT);
+        let (mut reachable, mut unvisited) = (BTreeSet::from_iter(root), Vec::from_iter(root));
         while let Some(directory) = unvisited.pop() {
             let children = self.children(directory).into_iter().map(|(_, ino)| ino);
             unvisited.extend(children.filter(|&ino| reachable.insert(ino)));
         }
+        reachable
+    }
+
+    /// Forgets the entries that cannot be reached from the root, because a power loss took the
+    /// name of a directory above them.
+    pub(super) fn prune(&mut self) {
+        let reachable = self.reachable();
         for (name, ino) in self.entries() {
             if split_entry(&name).is_some() && !reachable.contains(&ino) {
                 self.forget(ino);
@@ -115,7 +122,7 @@ impl FileSystem {
         self.inodes[ino].as_ref().expect("an inode lives while it is named or open").kind
     }
 
-    fn is_directory(&self, ino: Ino) -> bool {
+    pub(super) fn is_directory(&self, ino: Ino) -> bool {
         self.kind(ino) == InodeKind::Directory
     }
 
@@ -260,6 +267,12 @@ impl FileSystem {
                 names.extend(touched());
             }
         }
+        let fate =
+            |it: &NameChange| if covered.contains(&it.number) { Fate::Kept } else { Fate::Dropped };
+        let mut fates = Vec::from_iter(self.unsynced.iter().map(fate));
+        self.keep_moved_files_reachable(&mut fates);
+        let kept = self.unsynced.iter().zip(fates).filter(|(_, fate)| *fate == Fate::Kept);
+        covered.extend(kept.map(|(change, _)| change.number));
         self.sync_names_where(|change| covered.contains(&change.number));
     }
 }

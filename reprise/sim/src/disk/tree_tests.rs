@@ -193,3 +193,42 @@ fn on_a_full_disk_a_write_says_how_much_it_stored() {
     assert_eq!(file.write_some(4_096, &[4; 1_000]), Err(DiskError::Full));
     assert_eq!(file.size(), Ok(4_096));
 }
+
+#[test]
+fn a_synced_file_keeps_a_name_however_it_is_moved_between_new_and_removed_directories() {
+    for seed in 0..150 {
+        let ((mount, tree), mut rng) = (disk(seed % 2 == 0), Rng::new(seed));
+        tree.create("/a/x").unwrap();
+        tree.open("/a").unwrap().sync().unwrap();
+        for _ in 0..12 {
+            let [one, other] = [(); 2].map(|()| *rng.pick(&["/a", "/b", "/c", "/c/d"]).unwrap());
+            // Many of these are refused, as for a directory that is not empty.
+            match rng.below(8) {
+                0 | 1 => drop(tree.make_directory(one)),
+                2 => drop(tree.remove_directory(one)),
+                3 => drop(tree.rename(one, other)),
+                4 => drop(tree.open(one).map(|it| it.sync())),
+                _ => drop(tree.rename(&paths(&*tree, "")[0], &format!("{one}/x"))),
+            }
+        }
+        assert!(!after_power_loss(&mount).contains(""), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_file_that_is_cut_and_written_anew_never_mixes_old_and_new_bytes_in_a_sector() {
+    let promises = DiskPromises { tear_bytes: 512, blocks_keep_order: true, ..Default::default() };
+    for kept in [0, 3] {
+        let (mount, tree) = disk(true);
+        let file = tree.create("/a/x").unwrap();
+        file.write(0, b"follower-of-n2").and_then(|()| file.sync()).unwrap();
+        file.resize(kept).and_then(|()| file.write(kept, b"LEADER")).unwrap();
+        for seed in 0..200 {
+            let mut files = mount.drive().files.clone();
+            files.close_all();
+            files.lose_power(&mut PowerCut { promises, ..Default::default() }, &mut Rng::new(seed));
+            let found = contents(&*Mount::new(Drive::holding(files)).tree().open("/a/x").unwrap());
+            assert!(!(found.contains(&b'L') && found.ends_with(b"n2")), "{found:?}");
+        }
+    }
+}

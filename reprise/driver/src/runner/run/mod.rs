@@ -35,6 +35,7 @@ pub(crate) use crash::SITE;
 pub use crash::SPIN;
 pub(crate) use crash::backtrace;
 pub use mismatch::MISMATCH;
+pub use process::bound_the_stack;
 pub use recorded::{ReplayDiffers, RunHash};
 pub use runner::Runner;
 pub use search::{SearchProcess, StepEnd, StepResult, unrepeated_in_search};

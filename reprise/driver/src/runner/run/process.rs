@@ -76,6 +76,7 @@ impl Process {
         supervisor: Option<&Arc<dyn Supervisor>>,
         variant: u8,
     ) -> io::Result<Process> {
+        bound_the_stack();
         let (ours, theirs) = UnixStream::pair()?;
         let (recording, recorder) = Recording::new()?;
         command.arg("serve").arg(variant.to_string());
@@ -232,6 +233,17 @@ fn line_of(request: &Request<'_>) -> Vec<u8> {
     let mut line = serde_json::to_vec(request).expect("a request is plain data");
     line.push(b'\n');
     line
+}
+
+/// Gives the processes that start from now on a bounded stack. With no bound, Linux maps their libraries
+/// low, among the addresses that a build keeps for simulated executables.
+pub fn bound_the_stack() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let limit = getrlimit(Resource::Stack);
+    if limit.current.is_none_or(|bytes| bytes > 1 << 30) {
+        let lowered = setrlimit(Resource::Stack, Rlimit { current: Some(64 << 20), ..limit });
+        lowered.expect("a process may lower its own limit");
+    }
 }
 
 fn spawn_with_retries(mut command: Command) -> io::Result<Child> {

@@ -1,6 +1,7 @@
 // Failures that need C: a wild pointer, a deadlock on glibc's mutexes, loops, and the handling of SIGTERM.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
+#include <arpa/inet.h>
 #include <dirent.h>
 #include <fcntl.h>
 #include <pthread.h>
@@ -257,6 +258,20 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "inversion")) {
         for (long first = 0; first < 2; first++) pthread_create(&thread, NULL, take_both, (void *)first);
         sleep(9);
+    }
+    if (!strncmp(arguments[1], "broken_", 7)) {
+        int ends[2];
+        pipe(ends);
+        if (!strcmp(arguments[1], "broken_connection")) {
+            struct sockaddr_in address = {AF_INET, htons(7000), {htonl(INADDR_LOOPBACK)}};
+            int listener = socket(AF_INET, SOCK_STREAM, 0);
+            bind(listener, (void *)&address, sizeof address), listen(listener, 1);
+            connect(ends[1] = socket(AF_INET, SOCK_STREAM, 0), (void *)&address, sizeof address);
+            ends[0] = accept(listener, NULL, NULL);
+        }
+        close(ends[0]);
+        if (!fork()) for (;;) write(ends[1], "x", 1), usleep(100000);
+        sleep(2);
     }
     if (!strcmp(arguments[1], "graceful")) {
         signal(SIGTERM, note);

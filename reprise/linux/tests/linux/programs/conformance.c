@@ -1229,6 +1229,32 @@ static void server_settings(void) {
 #include "conformance_rings.h"
 #include "conformance_roots.h"
 
+static void redirection(void) {
+    int ends[2], file = open("errors", O_RDWR | O_CREAT, 0600);
+    SHOW(pipe(ends));
+    SHOW(dup2(ends[0], 0));
+    SHOW(write(ends[1], "piped", 5));
+    TEXT(read(open("/dev/stdin", O_RDONLY), buffer, 9));
+    SHOW(dup2(file, 2));
+    SHOW(write(open("/dev/stderr", O_WRONLY), "failed", 6));
+    TEXT(read(file, buffer, 9));
+    TEXT(readlink("/dev/stdout", buffer, 99));
+    SHOW(read(open("/dev/zero", O_RDONLY), malloc(4 << 20), 4 << 20));
+    SHOW(unlink("errors"));
+    SHOW(lseek(open("/proc/self/fd/2", O_WRONLY | O_TRUNC), 0, SEEK_END));
+}
+
+static void lock_upgrades(void) {
+    int one = open("lock", O_RDWR | O_CREAT, 0600), other = open("lock", O_RDWR);
+    for (int round = 0; round < 2; round++) {
+        SHOW(flock(one, LOCK_SH));
+        SHOW(flock(other, LOCK_SH));
+        SHOW(flock(one, LOCK_EX | LOCK_NB));
+        SHOW(flock(other, LOCK_EX | LOCK_NB));
+        SHOW(flock(other, LOCK_UN));
+    }
+}
+
 static void child(void) {
     printf("%s", getenv("GREETING"));
     exit(5);
@@ -1246,6 +1272,7 @@ int main(int count, char **arguments) {
     SUITE(server_settings) SUITE(doubtful_code) SUITE(main_stack) SUITE(wild_pointers)
     SUITE(passed_descriptors) SUITE(shared_memory) SUITE(system_v_memory) SUITE(files_in_memory)
     SUITE(twice_mapped_code) SUITE(multicast) SUITE(approximations) SUITE(uring_files) SUITE(uring_sockets) SUITE(uring_order) SUITE(far_addresses)
+    SUITE(redirection) SUITE(lock_upgrades)
     SUITE(symbolic_links) SUITE(scripts) SUITE(users) SUITE(installed_files) SUITE(installed_files_in_a_power_loss)
     for (int at = 0; at < count && !strcmp(arguments[1], "echo"); at++) puts(arguments[at]);
     return 0;
