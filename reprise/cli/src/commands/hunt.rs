@@ -237,13 +237,12 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
         // The change may be the one that adds the simulation, or that mends the build.
         Err(error) => {
             note(format_args!("note: any finding will fail this hunt, because of {error:#}"));
-            let id = hunt(&goal)?;
-            let answer = conclude(id, None)?;
-            if answer.exit == Exit::Clean {
-                return Ok(answer);
+            let mut answer = conclude(hunt(&goal)?, None)?;
+            answer.json["base_error"] = format!("{error:#}").into();
+            if answer.exit != Exit::Clean {
+                answer.text += &format!("Nothing was compared, because of {error:#}\n");
             }
-            let report = cx.command(format_args!("report {id}"));
-            return Err(error.context(format!("the hunt did not pass, as `{report}` shows")));
+            return Ok(answer);
         }
     };
     let of_base = Catalog { package: base.package(), ..Runner::new(&base).catalog()? };

@@ -4,7 +4,6 @@ use crate::build_choice::BuildChoice;
 use anyhow::{Result, ensure};
 use reprise_farm::api::{Commit, Source};
 use std::path::Path;
-use std::process::Command;
 use std::time::SystemTime;
 
 /// Where CI names the branch, since it checks out none.
@@ -101,8 +100,7 @@ fn unknown(name: &str) -> Result<Vec<Commit>> {
 }
 
 fn git(directory: &Path, words: &[&str]) -> Option<String> {
-    let mut git = Command::new("git");
-    let output = git.current_dir(directory).arg("--no-optional-locks").args(words).output().ok()?;
+    let output = reprise_driver::runner::git(directory).args(words).output().ok()?;
     output.status.success().then(|| String::from_utf8_lossy(&output.stdout).trim_end().into())
 }
 

@@ -7,6 +7,7 @@
 //! may look just like one of those. See journal/gate.md.
 
 mod base;
+mod checkout;
 mod judge;
 mod outside;
 

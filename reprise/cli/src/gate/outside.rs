@@ -1,19 +1,33 @@
 //! Inputs of a base that lie outside its copy. A revision is built with these as they are today, so it
 //! would share a bug that an edit to one of them brought.
 
-use super::base::{git, output};
+use super::base::names;
 use anyhow::{Result, ensure};
-use reprise_driver::runner::Use;
+use reprise_driver::runner::{Access, Use, git};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 /// Where tools and packages are installed. On a fresh machine these are newer than any commit.
-const INSTALLED: [&str; 9] =
-    ["/etc", "/nix", "/proc", "/run", "/snap", "/sys", "/usr", "/var/cache", "/var/lib/dpkg"];
+const INSTALLED: [&str; 10] = [
+    "/etc",
+    "/nix",
+    "/proc",
+    "/run",
+    "/snap",
+    "/sys",
+    "/usr",
+    "/usr/local",
+    "/var/cache",
+    "/var/lib/dpkg",
+];
+/// Packing also takes what a program needs from these.
+const PACKED: [&str; 4] = ["/opt", "/var/lib", "/var/log", "/var/spool"];
 const INSTALLED_VARIABLES: [&str; 5] =
     ["CARGO_HOME", "GOCACHE", "GOPATH", "RUSTUP_HOME", "XDG_CACHE_HOME"];
+/// The names that the main line of a repository may have, the likeliest first.
+const TRUNKS: [&str; 5] = ["origin/HEAD", "origin/main", "origin/master", "main", "master"];
 
 pub struct Inputs<'a> {
     pub working_tree: &'a Path,
@@ -21,23 +35,32 @@ pub struct Inputs<'a> {
     pub own: &'a [PathBuf],
     /// What is tested, wherever that is installed.
     pub programs: Vec<PathBuf>,
+    /// The working tree's tracked files and submodules that differ from the base's.
+    pub edited: Vec<PathBuf>,
+    /// Its files that are neither tracked nor ignored.
+    pub added: Vec<PathBuf>,
     /// From the base's commit until its compilation began.
     pub since: Range<SystemTime>,
 }
 
 impl Inputs<'_> {
     /// Refuses a compilation that used the change's files, or one that was edited. That is one with
-    /// edits that its own repository lacks, or if none tracks it, one that is newer than the commit.
+    /// edits that its own repository has not taken in, or if none tracks it, one that is newer than the commit.
     pub fn check(&self, uses: &BTreeSet<Use>) -> Result<()> {
-        let tools = BTreeSet::from_iter(uses.iter().map(|it| it.program.as_path()));
+        let tools = BTreeSet::from_iter(uses.iter().map(|it| it.process.program.as_path()));
         let (installed, mut repositories) = (self.installed(&tools), BTreeMap::new());
-        let paths = BTreeSet::from_iter(uses.iter().filter_map(|it| it.path.canonicalize().ok()));
+        // Packing asks about much that it does not take.
+        let counts = |it: &&Use| {
+            !self.own.contains(&it.process.program)
+                || (it.access == Access::Read && !PACKED.iter().any(|top| it.path.starts_with(top)))
+        };
+        let paths = BTreeSet::from_iter(
+            uses.iter().filter(counts).filter_map(|it| it.path.canonicalize().ok()),
+        );
         for file in
             paths.iter().chain(&self.programs).filter(|it| it.is_file() && !is_under(it, self.own))
         {
-            let is_cached = || file.ancestors().any(|it| it.join("CACHEDIR.TAG").exists());
-            let is_installed =
-                !self.programs.contains(file) && (is_under(file, &installed) || is_cached());
+            let is_installed = self.is_installed(file, &installed);
             ensure!(
                 is_installed || !file.starts_with(self.working_tree),
                 "it uses {}, which is the change's program or source; use a relative path, or name \
@@ -45,19 +68,42 @@ impl Inputs<'_> {
                 file.display()
             );
             let root = file.ancestors().find(|it| it.join(".git").exists());
-            let tracked = root.map(|it| repositories.entry(it).or_insert_with(|| tracked_by(it)));
+            let tracked = root.map(|it| {
+                repositories.entry(it).or_insert_with(|| tracked_by(it, self.since.start))
+            });
             let is_edited = tracked.and_then(|it| it.get(file).copied()).unwrap_or_else(|| {
                 let written = file.metadata().and_then(|it| it.modified());
                 !is_installed && written.is_ok_and(|it| self.since.contains(&it))
             });
             ensure!(
                 !is_edited || file.iter().any(|it| it == ".git"),
-                "{} is outside the repository and was edited; commit that edit in a repository of \
-                 its own, or name the base by its build",
+                "{} is outside the repository and was edited; commit that edit to the main branch \
+                 of a repository of its own, or name the base by its build",
                 file.display()
             );
         }
         Ok(())
+    }
+
+    fn is_installed(&self, file: &Path, installed: &[PathBuf]) -> bool {
+        // A project in `/usr/src` is not installed, and nor are its neighbours.
+        let around = self.working_tree.parent().unwrap_or(self.working_tree);
+        let mut folders =
+            file.ancestors().take_while(|it| match file.starts_with(self.working_tree) {
+                true => *it != self.working_tree,
+                false => it.starts_with(around) || !file.starts_with(around),
+            });
+        let is_hidden = |it: &Path| it.as_os_str().as_encoded_bytes().starts_with(b".");
+        // Tools keep their packages in such folders as `.venv`.
+        let is_kept_by_a_tool = || {
+            file.strip_prefix(self.working_tree).is_ok_and(is_hidden)
+                && !is_under(file, &self.added)
+        };
+        !is_under(file, &self.programs)
+            && !is_under(file, &self.edited)
+            && (folders.any(|folder| {
+                installed.iter().any(|it| it == folder) || folder.join("CACHEDIR.TAG").exists()
+            }) || is_kept_by_a_tool())
     }
 
     /// Also has the tools, the folder around the `bin` of each, and the hidden folders in which they
@@ -70,8 +116,8 @@ impl Inputs<'_> {
             let prefix = prefix.filter(|it| !self.working_tree.starts_with(it));
             folders.extend(prefix.into_iter().chain([*tool]).map(PathBuf::from));
         }
-        let homes = std::env::home_dir().into_iter().chain([self.working_tree.into()]);
-        let entries = homes.filter_map(|it| it.read_dir().ok()).flatten().flatten();
+        let entries =
+            std::env::home_dir().and_then(|it| it.read_dir().ok()).into_iter().flatten().flatten();
         let hidden = entries.filter(|it| it.file_name().as_encoded_bytes().starts_with(b"."));
         folders.extend(hidden.map(|it| it.path()));
         folders.iter().filter_map(|it| it.canonicalize().ok()).collect()
@@ -91,13 +137,23 @@ pub fn programs(description: &Path) -> Vec<PathBuf> {
     names.filter_map(|it| description.with_file_name("").join(it).canonicalize().ok()).collect()
 }
 
-/// Each file of a repository, and whether it has edits that are not committed.
-fn tracked_by(root: &Path) -> BTreeMap<PathBuf, bool> {
-    let status = ["--no-optional-locks", "status", "--porcelain", "-z", "-uno", "--no-renames"];
-    let [all, edited] = [&["ls-files", "-z"][..], &status].map(|it| output(git(root).args(it)));
-    let (Ok(all), Ok(edited)) = (all, edited) else { return BTreeMap::new() };
-    let edited = edited.split('\0').filter_map(|it| Some((root.join(it.get(3..)?), true)));
-    all.split('\0').map(|it| (root.join(it), false)).chain(edited).collect()
+/// Each file of a repository, and whether it has edits that are not committed, or that were committed
+/// `since` a time and are not on its main line. Those may be the other half of the change.
+fn tracked_by(root: &Path, since: SystemTime) -> BTreeMap<PathBuf, bool> {
+    let list = |words: &[&str]| names(git(root).args(words).arg("-z"));
+    let status = list(&["status", "--porcelain", "-uno", "--no-renames"]);
+    let (Ok(all), Ok(status)) = (list(&["ls-files"]), status) else { return BTreeMap::new() };
+    let seconds = since.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+    let unmerged = TRUNKS.iter().find_map(|trunk| {
+        let (since, range) = (format!("--max-age={seconds}"), format!("{trunk}..HEAD"));
+        list(&["log", "--no-show-signature", "--format=", "--name-only", &since, &range]).ok()
+    });
+    let edited = status.iter().filter_map(|it| it.get(3..));
+    let edited = edited.chain(unmerged.iter().flatten().map(String::as_str));
+    all.iter()
+        .map(|it| (root.join(it), false))
+        .chain(edited.map(|it| (root.join(it), true)))
+        .collect()
 }
 
 fn is_under(file: &Path, folders: &[PathBuf]) -> bool {

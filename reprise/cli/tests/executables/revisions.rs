@@ -3,6 +3,7 @@
 use crate::workdir::{Running, Workdir, text};
 use crate::{RUNTIME, workdir_with};
 use serde_json::{Value, json};
+use std::path::PathBuf;
 use std::process::Command;
 use tempfile::TempDir;
 
@@ -14,13 +15,19 @@ struct Repository {
     workdir: Workdir,
     cache: TempDir,
     sound: String,
+    variables: Vec<(&'static str, PathBuf)>,
 }
 
 impl Repository {
     fn new() -> Repository {
         let workdir = workdir_with("env.BUG = 'none'");
         let sound = format!("build = '{BUILD}'\n{}", workdir.read("reprise.toml"));
-        let repository = Repository { workdir, cache: tempfile::tempdir().unwrap(), sound };
+        let repository = Repository {
+            workdir,
+            cache: tempfile::tempdir().unwrap(),
+            sound,
+            variables: Vec::new(),
+        };
         repository.git("init");
         repository.git("add store.c reprise.toml");
         repository.commit(&repository.sound);
@@ -50,7 +57,17 @@ impl Repository {
         let hunt = format!("hunt --system reprise.toml --seeds 0..40 -j2 --json --base {base}");
         let mut hunt = self.workdir.command(&hunt);
         hunt.env("REPRISE_RUNTIME", &*RUNTIME).env("PATH", std::env::var_os("PATH").unwrap());
-        Running::start(hunt.env("XDG_CACHE_HOME", self.cache.path())).finish().json(status)
+        hunt.env("XDG_CACHE_HOME", self.cache.path()).envs(self.variables.clone());
+        Running::start(&mut hunt).finish().json(status)
+    }
+
+    /// Why there is no base, in a hunt that therefore fails for the bug that it lists.
+    #[track_caller]
+    fn refusal(&self, base: &str) -> String {
+        let answer = self.hunt(1, base);
+        let finding = &answer["findings"][0];
+        assert!(finding["id"].is_string() && finding["origin"].is_null(), "{answer}");
+        text(&answer["base_error"]).into()
     }
 
     #[track_caller]
@@ -76,19 +93,26 @@ fn a_base_that_names_the_changes_program_is_refused() {
     let program = repository.workdir.path("").canonicalize().unwrap().join("store");
     let line = repository.sound.lines().find(|it| it.starts_with("program")).unwrap();
     repository.commit(&repository.buggy().replace(line, &format!("program = {program:?}")));
-    assert!(text(&repository.hunt(2, "HEAD")["error"]).contains("the change's program"));
+    assert!(repository.refusal("HEAD").contains("the change's program"));
 }
 
 /// Cargo, rustup and many other tools read settings from every directory above the source.
 #[test]
 fn the_base_is_not_built_with_settings_that_the_change_has_added() {
-    let repository = Repository::new();
+    let mut repository = Repository::new();
     let inherit = "d=$PWD; while [ $d != / ]; do ! [ -e $d/settings.h ] || s=$d/settings.h; \
                    d=$(dirname $d); done";
     let build = format!("{inherit}; {BUILD} -include ${{s:-/dev/null}}");
     repository.commit(&repository.sound.replace(BUILD, &build));
     repository.workdir.write("settings.h", NO_SYNCS);
     assert_eq!(repository.origin(1, "HEAD"), "introduced");
+
+    // Some CI systems keep caches, or even the home directory, only within the checkout.
+    for home in [repository.cache.path().into(), repository.workdir.path("")] {
+        repository.variables =
+            vec![("XDG_CACHE_HOME", repository.workdir.path(".cache")), ("HOME", home)];
+        assert_eq!(repository.origin(1, "HEAD"), "introduced");
+    }
 }
 
 /// CI uploads the state directory, and follows links as it does so.
@@ -109,7 +133,7 @@ fn a_change_to_a_base_that_does_not_build_passes_only_if_it_has_no_bug() {
     repository.commit(&repository.sound);
     assert_eq!(repository.hunt(0, "HEAD^1")["verdict"], "passed");
     repository.commit(&repository.buggy());
-    assert!(text(&repository.hunt(2, "HEAD~2")["error"]).contains("cannot build commit"));
+    assert!(repository.refusal("HEAD~2").contains("cannot build commit"));
 }
 
 #[test]
@@ -133,7 +157,7 @@ fn a_bug_that_an_edit_outside_the_repository_brought_is_no_pass() {
     let build = format!("{BUILD} -include {}", library.path("settings.h").display());
     repository.commit(&repository.sound.replace(BUILD, &build));
     library.write("settings.h", NO_SYNCS);
-    assert!(text(&repository.hunt(2, "HEAD")["error"]).contains("settings.h is outside"));
+    assert!(repository.refusal("HEAD").contains("settings.h is outside"));
 }
 
 #[test]
@@ -143,7 +167,7 @@ fn a_bug_in_another_repository_is_inherited_only_once_it_is_committed() {
     repository.commit(&repository.sound.replace(BUILD, &build));
     library.workdir.write("settings.h", NO_SYNCS);
     library.git("add settings.h");
-    assert!(text(&repository.hunt(2, "HEAD")["error"]).contains("is outside"));
+    assert!(repository.refusal("HEAD").contains("is outside"));
     library.git("commit -m edit");
     assert_eq!(repository.origin(0, "HEAD"), "inherited");
 }
@@ -160,7 +184,7 @@ fn an_outside_edit_that_only_a_script_names_is_no_pass_however_often_it_is_hunte
     repository.commit(&repository.sound.replace(BUILD, "sh make.sh"));
     library.write("settings.h", NO_SYNCS);
     for _ in 0..2 {
-        assert!(text(&repository.hunt(2, "HEAD")["error"]).contains("settings.h is outside"));
+        assert!(repository.refusal("HEAD").contains("settings.h is outside"));
     }
 }
 
@@ -180,7 +204,120 @@ fn a_base_that_compiles_the_changes_source_is_refused() {
     let build = format!("{BUILD} -include {}", repository.workdir.path("settings.h").display());
     repository.commit(&repository.sound.replace(BUILD, &build));
     repository.workdir.write("settings.h", NO_SYNCS);
-    assert!(
-        text(&repository.hunt(2, "HEAD")["error"]).contains("settings.h, which is the change's")
-    );
+    assert!(repository.refusal("HEAD").contains("settings.h, which is the change's"));
+}
+
+#[test]
+fn a_hidden_file_of_the_change_is_not_taken_for_an_installed_one() {
+    let repository = Repository::new();
+    let build = format!("{BUILD} -include {}", repository.workdir.path(".settings.h").display());
+    repository.commit(&repository.sound.replace(BUILD, &build));
+    repository.workdir.write(".settings.h", NO_SYNCS);
+    assert!(repository.refusal("HEAD").contains("settings.h, which is the change's"));
+    repository.git("add .settings.h");
+    repository.git("commit -m settings");
+    assert!(repository.refusal("HEAD^").contains("settings.h, which is the change's"));
+}
+
+#[test]
+fn a_base_is_not_judged_by_the_program_of_an_earlier_one() {
+    let repository = Repository::new();
+    let once = format!("[ -e store ] || {BUILD} -include settings.h");
+    for settings in [NO_SYNCS, "", NO_SYNCS] {
+        repository.workdir.write("settings.h", settings);
+        repository.git("add settings.h");
+        repository.commit(&repository.sound.replace(BUILD, &once));
+    }
+    std::fs::remove_file(repository.workdir.path("store")).unwrap();
+    assert_eq!(repository.origin(0, "HEAD~2"), "inherited");
+    assert_eq!(repository.origin(1, "HEAD~1"), "introduced");
+    assert_eq!(repository.origin(0, "HEAD"), "inherited");
+}
+
+#[test]
+fn a_branch_is_judged_against_where_it_left_its_base() {
+    let repository = Repository::new();
+    repository.commit(&repository.buggy());
+    repository.git("checkout -b trunk");
+    repository.commit(&repository.sound);
+    repository.git("checkout -b change HEAD^");
+    repository.git("commit --allow-empty -m harmless");
+    repository.workdir.write("trunk", "A file with the branch's name.");
+    assert_eq!(repository.origin(0, "trunk"), "inherited");
+
+    // A merge that throws the fix away brings the bug back, even before it is committed.
+    repository.git("merge --no-commit --strategy=ours trunk");
+    assert_eq!(repository.origin(1, "trunk"), "introduced");
+}
+
+#[test]
+fn a_shallow_clone_blames_nobody_unless_it_shows_where_the_change_began() {
+    let repository = Repository::new();
+    repository.commit(&repository.buggy());
+    repository.git("branch parent");
+    repository.git("checkout -b trunk");
+    repository.commit(&repository.sound);
+    repository.git("checkout -b change parent");
+    repository.git("commit --allow-empty -m harmless");
+    repository.workdir.write(".git/shallow", &repository.git("rev-parse change parent trunk"));
+    assert!(repository.refusal("trunk").contains("--unshallow"));
+    assert_eq!(repository.origin(0, "parent"), "inherited");
+}
+
+#[test]
+fn the_base_is_not_compiled_into_the_changes_target_folder() {
+    let mut repository = Repository::new();
+    let build = "o=$CARGO_TARGET_DIR; mkdir -p $o; cc store.c -o $o/store; cp $o/store store";
+    repository.commit(&repository.buggy().replace(BUILD, build));
+    repository.variables.push(("CARGO_TARGET_DIR", repository.workdir.path("target")));
+    assert_eq!(repository.origin(0, "HEAD"), "inherited");
+}
+
+#[test]
+fn a_submodule_is_found_from_a_hook_and_after_a_move() {
+    let (mut repository, library) = (Repository::new(), Repository::new());
+    let add = "-c protocol.file.allow=always submodule add";
+    repository.git(&format!("{add} {} lib", library.workdir.path("").display()));
+    repository.git("-C lib commit --allow-empty -m own");
+    repository.commit(&repository.buggy().replace(BUILD, "cc lib*/store.c -o store"));
+    let hook = [("GIT_DIR", ".git"), ("GIT_INDEX_FILE", ".git/index")];
+    repository.variables = hook.map(|(name, path)| (name, repository.workdir.path(path))).into();
+    assert_eq!(repository.origin(0, "HEAD"), "inherited");
+    repository.git("mv lib library");
+    assert_eq!(repository.origin(0, "HEAD"), "inherited");
+}
+
+#[test]
+fn a_bug_on_a_branch_of_another_repository_is_inherited_only_once_it_is_merged() {
+    let (repository, library) = (Repository::new(), Repository::new());
+    let build = format!("{BUILD} -include {}", library.workdir.path("settings.h").display());
+    repository.commit(&repository.sound.replace(BUILD, &build));
+    library.workdir.write("settings.h", NO_SYNCS);
+    for words in ["branch -M main", "checkout -b change", "add settings.h", "commit -m edit"] {
+        library.git(words);
+    }
+    assert!(repository.refusal("HEAD").contains("settings.h is outside"));
+    library.git("branch -f main");
+    assert_eq!(repository.origin(0, "HEAD"), "inherited");
+}
+
+#[test]
+fn an_outside_edit_that_only_the_running_system_reads_is_no_pass() {
+    let (repository, library) = (Repository::new(), Workdir::new());
+    let files = format!("files.settings = {:?}\nenv.BUG", library.path("settings"));
+    repository.commit(&repository.buggy().replace("env.BUG", &files));
+    library.write("settings", "edited");
+    assert!(repository.refusal("HEAD").contains("settings is outside"));
+}
+
+/// On a fresh machine all that is installed is newer than the base, so its date says nothing.
+#[test]
+#[should_panic(expected = "inherited")]
+fn known_issue_a_bug_that_was_installed_with_the_change_is_no_pass() {
+    let (mut repository, packages) = (Repository::new(), Workdir::new());
+    let build = format!("{BUILD} -include {}", packages.path("settings.h").display());
+    repository.commit(&repository.sound.replace(BUILD, &build));
+    packages.write("settings.h", NO_SYNCS);
+    repository.variables.push(("GOPATH", packages.path("")));
+    repository.hunt(1, "HEAD");
 }

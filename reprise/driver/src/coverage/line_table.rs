@@ -9,9 +9,10 @@ use std::sync::Arc;
 /// A source file, as the debug information names it, and a line of it.
 pub type Line = (Arc<str>, u32);
 
-/// Parts of the paths of toolchains and of downloaded packages.
-const FOREIGN: [&str; 7] =
-    ["/usr/include/", "/usr/lib/", "/rustc/", "/rust/deps/", "/registry/src/", "/pkg/mod/", "<"];
+/// Parts of the paths of toolchains.
+const TOOLCHAINS: [&str; 2] = ["/usr/include/", "/usr/lib/"];
+/// What a compiler is told to call the folders of its library and of other people's packages.
+const RENAMED: [&str; 3] = ["/deps/", "/rust/deps/", "/rustc/"];
 
 /// Code that belongs to the same lines throughout: its own, and those of the calls that it was
 /// inlined at.
@@ -63,6 +64,35 @@ pub fn read(bytes: &[u8]) -> Vec<Row> {
 }
 
 fn own_name(file: &str) -> Option<Arc<str>> {
-    let is_foreign = file.starts_with("/deps/") || FOREIGN.iter().any(|part| file.contains(part));
+    // The workspace's files have relative names.
+    let is_installed = file.starts_with('/')
+        && (TOOLCHAINS.iter().any(|part| file.contains(part)) || is_downloaded(file));
+    let is_foreign =
+        is_installed || file.contains('<') || RENAMED.iter().any(|it| file.starts_with(it));
     (!is_foreign && !is_of_tester(file)).then(|| file.trim_start_matches("./").into())
+}
+
+/// Cargo's folder for a registry ends in a hash, and Go's for a module in a version.
+fn is_downloaded(file: &str) -> bool {
+    let is_hash = |it: &str| it.len() == 16 && it.bytes().all(|it| it.is_ascii_hexdigit());
+    let mut registries = file.split("/registry/src/").skip(1).filter_map(|it| it.split_once('/'));
+    registries.any(|(name, _)| name.rsplit('-').next().is_some_and(is_hash))
+        || file.split_once("/pkg/mod/").is_some_and(|(_, module)| module.contains("@v"))
+}
+
+#[test]
+fn a_folder_of_the_system_may_be_named_like_one_for_downloads() {
+    for own in
+        ["./registry/src/lib.rs", "./rustc/a.rs", "/app/registry/src/a/b.c", "/app/pkg/mod/a.go"]
+    {
+        assert!(own_name(own).is_some(), "{own}");
+    }
+    for foreign in [
+        "/home/a/.cargo/registry/src/index.crates.io-1949cf8c6b5b557f/log-0.4.1/src/lib.rs",
+        "/home/a/go/pkg/mod/golang.org/x/net@v0.1.0/a.go",
+        "/usr/include/stdio.h",
+        "/deps/log-0.4.1/src/lib.rs",
+    ] {
+        assert_eq!(own_name(foreign), None);
+    }
 }

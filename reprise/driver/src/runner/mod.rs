@@ -18,8 +18,8 @@ mod build;
 mod run;
 
 pub use build::{
-    Build, BuildCache, BuildError, BuildId, DEFAULT_STATE, Frame, Mode, Provenance, Source, Use,
-    enclosing_function, trace,
+    Access, Build, BuildCache, BuildError, BuildId, DEFAULT_STATE, Frame, Mode, Process,
+    Provenance, Source, Traced, Use, enclosing_function, forget_repository, git, trace,
 };
 pub(crate) use build::{is_of_tester, with_debug_information};
 pub use reprise_plan::protocol::Limits;

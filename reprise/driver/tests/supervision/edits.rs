@@ -164,3 +164,38 @@ fn what_outlives_a_killed_compilation_keeps_others_out_of_its_directory() {
     std::fs::remove_file(tree.path("acted")).unwrap();
     lock.lock().unwrap();
 }
+
+/// A program whose build script prints `condition`, and has a child read `file`, as for a C compiler.
+fn reading(condition: &str, file: &str) -> Tree {
+    Tree::new(&format!(
+        r#"fn main() {{
+            let word = std::process::Command::new("cat").arg("{file}").output().unwrap().stdout;
+            println!("{condition}\ncargo::rustc-env=WORD={{}}", String::from_utf8(word).unwrap());
+        }}"#
+    ))
+}
+
+#[test]
+fn an_edit_of_a_file_that_a_build_script_reads_and_does_not_name_is_compiled() {
+    for (condition, file) in [
+        ("cargo:rerun-if-env-changed=CFLAGS", "src/rule.c"),
+        ("cargo:rerun-if-env-changed=CFLAGS", "../common/rule.c"),
+        ("cargo::rerun-if-changed=build.rs", "src/rule.h"),
+        ("", "ignored.h"),
+    ] {
+        let tree = reading(condition, file);
+        tree.restore("program/.gitignore", "ignored.h");
+        for word in ["three", "THREE"] {
+            tree.restore(format!("program/{file}"), word);
+            assert_eq!(tree.prints().unwrap(), format!("one two {word}"), "{file}");
+        }
+    }
+}
+
+#[test]
+fn a_file_that_a_build_script_looked_for_in_vain_is_compiled_once_it_exists() {
+    let tree = reading("cargo::rerun-if-changed=build.rs", "optional");
+    assert_eq!(tree.prints().unwrap(), "one two ");
+    tree.restore("program/optional", "three");
+    assert_eq!(tree.prints().unwrap(), "one two three");
+}

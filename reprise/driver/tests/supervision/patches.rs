@@ -413,3 +413,134 @@ fn a_build_script_cannot_miss_an_added_file_by_asking_whether_it_exists() {
     let result = tree.run("program", &[tree.path("add.patch")]);
     assert!(matches!(result, Err(BuildError::Unpatched { .. })), "{result:?}");
 }
+
+/// A method that prints `synced`, with the same three lines around that whatever its name.
+fn method(name: &str) -> String {
+    format!(
+        "  fn {name}() {{\n    print!(\"{name} \");\n    print!(\"renamed \");\n    \
+         print!(\"synced \");\n    print!(\"done \");\n  }}\n"
+    )
+}
+
+#[test]
+fn a_hunk_outlasts_nearby_edits_but_never_lands_in_another_function() {
+    let tree = Tree::empty();
+    project(&tree, "program", "library");
+    let (save, export) = (method("save"), method("export"));
+    let main =
+        format!("fn main() {{ A::save(); A::export() }}\nstruct A;\nimpl A {{\n{save}{export}}}\n");
+    let hunk = "@@ -4,6 +4,5 @@ impl A {\n   fn save() {\n     print!(\"save \");\n     \
+                print!(\"renamed \");\n-    print!(\"synced \");\n     print!(\"done \");\n   }\n";
+    tree.restore("sync.patch", &format!("--- a/src/main.rs\n+++ b/src/main.rs\n{hunk}"));
+    let after_editing = |old: &str, new: &str| {
+        tree.restore("program/src/main.rs", &main.replacen(old, new, 1));
+        tree.run("program", &[tree.path("sync.patch")])
+    };
+    let printed = after_editing("fn save", "pub fn save").unwrap();
+    assert_eq!(printed, "save renamed done export renamed synced done ");
+    for (old, new) in [("renamed \");", "renamed \");\n// A comment."), ("synced", "flushed")] {
+        let result = after_editing(old, new);
+        assert!(matches!(result, Err(BuildError::Patch { .. })), "{new}: {result:?}");
+    }
+}
+
+#[test]
+fn a_patch_with_a_part_that_git_would_skip_is_refused() {
+    let tree = Tree::empty();
+    project(&tree, "program", "library");
+    tree.restore("program/rules/lib.rs", "one\n");
+    let [old, new] = ["1", "2"].map(|it| it.repeat(40));
+    for patch in [
+        &format!(
+            "diff --git a/rules b/rules\nindex 1111111..2222222 160000\n--- a/rules\n+++ b/rules\n\
+             @@ -1 +1 @@\n-Subproject commit {old}\n+Subproject commit {new}\n"
+        ),
+        "Submodule rules 1111111..2222222:\n  > wrong\n",
+        "Submodule rules contains modified content\n",
+        "Only in b/rules: more.rs\n",
+        "Binary files a/rules/table and b/rules/table differ\n",
+        "--- a/rules/lib.rs\n+++ b/rules/lib.rs\n@@ -1 +1 @@\n-one\n+two\n+more rules\n",
+    ] {
+        let first = fs::read_to_string(tree.patch("src/main.rs", MAIN, PLANTED)).unwrap();
+        tree.restore("both.patch", &(first + patch));
+        let error = tree.run("program", &[tree.path("both.patch")]).expect_err(patch);
+        assert!(error.to_string().contains("rules"), "{error}");
+    }
+}
+
+#[test]
+fn a_patch_may_have_the_edits_within_a_submodule() {
+    let tree = Tree::empty();
+    project(&tree, "program", "library");
+    let edit = fs::read_to_string(tree.patch("src/main.rs", MAIN, PLANTED)).unwrap();
+    tree.restore("inner.patch", &format!("Submodule src 1111111..2222222:\n{edit}"));
+    assert_eq!(tree.run("program", &[tree.path("inner.patch")]).unwrap(), "planted one");
+}
+
+#[test]
+fn a_patched_build_has_the_ignored_files_that_it_uses_and_no_others() {
+    let tree = Tree::empty();
+    project(&tree, "program", "library");
+    let script = r#"fn main() {
+        let word = std::fs::read_to_string("local/deep/word").unwrap_or_default();
+        let parts = std::fs::read_dir("parts").unwrap().count();
+        println!("cargo::rerun-if-changed=build.rs\ncargo::rustc-env=WORD={word} {parts}");
+    }"#;
+    tree.restore("program/build.rs", script);
+    tree.restore("program/src/main.rs", r#"fn main() { print!("{:?}", option_env!("WORD")) }"#);
+    tree.restore("program/.gitignore", "/target\nsecret\nbuild*\nlocal\n*.part");
+    tree.restore("program/parts/first", "a");
+    let patch = [tree.patch("parts/first", "a", "b")];
+    assert_eq!(tree.run("program", &patch).unwrap(), r#"Some(" 1")"#);
+    tree.restore("program/parts/second.part", "");
+    assert_eq!(tree.run("program", &patch).unwrap(), r#"Some(" 2")"#);
+    for word in ["one", "two"] {
+        tree.restore("program/local/deep/word", word);
+        assert_eq!(tree.run("program", &patch).unwrap(), format!("Some(\"{word} 2\")"));
+    }
+    let mirror = tree.path("program/target/reprise/patched-0/mirror");
+    let copy = mirror.join(tree.path("program").strip_prefix("/").unwrap());
+    assert!(copy.join("build.rs").exists() && !copy.join("secret").exists());
+}
+
+#[test]
+fn an_ignored_output_of_the_real_tree_does_not_replace_the_patched_one() {
+    let tree = Tree::empty();
+    project(&tree, "program", "library");
+    let script = "test -e secret || cp src/main.rs secret; grep planted secret";
+    assert_eq!(run_with_script(&tree, script).unwrap(), "planted one");
+}
+
+#[test]
+fn a_running_daemon_may_compile_the_copy_but_not_the_original() {
+    use std::io::{BufRead, BufReader, Write};
+    let tree = Tree::empty();
+    project(&tree, "program", "library");
+    let daemon = std::os::unix::net::UnixListener::bind(tree.path("daemon")).unwrap();
+    std::thread::spawn(move || {
+        for mut client in daemon.incoming().flatten() {
+            let file = BufReader::new(&client).lines().next().unwrap().unwrap();
+            client.write_all(&fs::read(file).unwrap()).unwrap();
+        }
+    });
+    tree.restore("program/src/main.rs", "fn main() { print!(env!(\"WORD\")) }");
+    tree.restore("program/word", "one");
+    let compile = |file: &std::path::Path| {
+        let script = format!(
+            r#"use std::io::Write;
+            fn main() {{
+                let mut daemon = std::os::unix::net::UnixStream::connect({:?}).unwrap();
+                writeln!(daemon, "{{}}", std::path::absolute({file:?}).unwrap().display()).unwrap();
+                println!("cargo::rustc-env=WORD={{}}", std::io::read_to_string(daemon).unwrap());
+            }}"#,
+            tree.path("daemon")
+        );
+        tree.restore("program/build.rs", &script);
+        tree.run("program", &[tree.patch("word", "one", "two")])
+    };
+    assert_eq!(compile("word".as_ref()).unwrap(), "two");
+    for _ in 0..2 {
+        let result = compile(&tree.path("program/word"));
+        assert!(matches!(result, Err(BuildError::Unpatched { .. })), "{result:?}");
+    }
+}

@@ -2,27 +2,21 @@
 //! crash report.
 
 use crate::build::crash_report::die;
-use crate::build::watchdog;
 use reprise_plan::protocol::Cause;
 use std::cell::RefCell;
 
 const TAIL_BYTES: usize = 512;
-/// One handler may print only this fraction of the limit. An endless loop of small writes then
-/// always fails for its output, instead of failing as a hang on slower machines.
-const HANDLER_SHARE: u64 = 64;
 
 struct Output {
     limit: u64,
     written: u64,
-    /// The watchdog's count in the latest handler that printed, and `written` when it began.
-    handler: (u64, u64),
     /// The latest bytes, pushed in from the right.
     tail: [u8; TAIL_BYTES],
 }
 
 thread_local! {
     static OUTPUT: RefCell<Output> =
-        const { RefCell::new(Output { limit: 0, written: 0, handler: (0, 0), tail: [0; TAIL_BYTES] }) };
+        const { RefCell::new(Output { limit: 0, written: 0, tail: [0; TAIL_BYTES] }) };
 }
 
 /// Starts counting afresh.
@@ -40,14 +34,10 @@ pub fn absorb(bytes: &[u8]) {
         let kept = &bytes[bytes.len().saturating_sub(TAIL_BYTES)..];
         output.tail.copy_within(kept.len().., 0);
         output.tail[TAIL_BYTES - kept.len()..].copy_from_slice(kept);
-        if output.handler.0 != watchdog::progress() {
-            output.handler = (watchdog::progress(), output.written);
-        }
         output.written += bytes.len() as u64;
-        let in_handler = (output.written - output.handler.1, output.limit / HANDLER_SHARE);
-        [(output.written, output.limit), in_handler].into_iter().find(|(used, limit)| used > limit)
+        (output.written > output.limit).then_some(output.limit)
     });
-    if let Some((_, limit)) = passed_limit {
+    if let Some(limit) = passed_limit {
         die(Cause::Output, format_args!("printed more than {} KiB", limit >> 10));
     }
 }
@@ -58,4 +48,11 @@ pub fn with_tail(read: impl FnOnce(&[u8])) {
         // A signal interrupted `absorb`.
         Err(_) => read(&[]),
     });
+}
+
+#[test]
+fn one_handler_may_print_all_that_a_run_may() {
+    allow(2 << 20);
+    absorb(&vec![b'x'; 2 << 20]);
+    with_tail(|tail| assert_eq!(tail, [b'x'; TAIL_BYTES]));
 }

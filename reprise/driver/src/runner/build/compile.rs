@@ -4,7 +4,9 @@ use super::error::At;
 use super::freshness::{Edit, Watch};
 use super::patch_check::PatchCheck;
 use super::patched::PatchedCopy;
+use super::script_reads::ScriptReads;
 use super::slot::Slot;
+use super::tracer::{self, Traced};
 use super::training::{COUNTS, Counts};
 use super::workspace::{TARGET, Workspace};
 use super::{BuildError, Mode, Source, cpuid, functions, generators, patched, sources, unportable};
@@ -76,7 +78,9 @@ fn compile_with(source: &Source, is_counting: bool) -> Result<Vec<u8>, BuildErro
             .flat_map(Counts::flags)
             .chain(is_counting.then(|| "-Cprofile-generate".into())),
     );
-    let mut cargo = cargo(source, &config, &workspace, &flags, &output_directory);
+    let scripts = ScriptReads { workspace: &workspace, output_directory: &output_directory };
+    let is_traced = copy.is_some() || (scripts.has_scripts() && tracer::is_possible());
+    let mut cargo = cargo(source, &config, &workspace, &flags, &output_directory, is_traced);
     let Profile(profile, _) = Profile::of(source.mode);
     let path = output_directory.join(TARGET).join(profile).join(&workspace.binary);
     let begin_check = |copy| PatchCheck::begin(copy, &workspace, &output_directory);
@@ -86,9 +90,23 @@ fn compile_with(source: &Source, is_counting: bool) -> Result<Vec<u8>, BuildErro
     let mut executable = loop {
         attempt += 1;
         let watch = Watch::begin(&workspace, &output_directory)?;
-        let output = match &mut check {
-            Some(check) => check.run(&mut slot, &mut cargo)?,
-            None => slot.run(&mut cargo)?,
+        let output = if is_traced {
+            scripts.delete_stale()?;
+            let Traced { output, uses, .. } = match &mut check {
+                Some(check) => check.run(&mut slot, &mut cargo)?,
+                None => slot.trace(&mut cargo, |it| scripts.follows(it), &[])?,
+            };
+            scripts.record(&uses, watch.began)?;
+            if let Some(check) = check.as_mut().filter(|_| output.status.code().is_some())
+                && check.adds_missing(&uses, &scripts)?
+            {
+                watch.end()?;
+                attempt = 0;
+                continue;
+            }
+            output
+        } else {
+            slot.run(&mut cargo)?
         };
         if !output.status.success() {
             // If cargo was killed, its compilers may still be at work.
@@ -153,10 +171,11 @@ fn cargo(
     workspace: &Workspace,
     flags: &[String],
     output_directory: &Path,
+    is_traced: bool,
 ) -> Command {
     let Profile(profile, settings) = Profile::of(source.mode);
     let program = std::env::var_os("CARGO").unwrap_or("cargo".into());
-    let mut cargo = Slot::command(program, !source.patches.is_empty());
+    let mut cargo = Slot::command(program, is_traced);
     cargo.current_dir(&workspace.root);
     // The user's configuration may send intermediate files to where no `Watch` would see them.
     // Cargo takes braces in this setting for variables, so such a path must rely on the default.

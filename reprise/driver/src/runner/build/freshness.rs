@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 /// that is missing here may have had any.
 type Digests = BTreeMap<String, String>;
 /// When a file was last written, renamed or given a date. Unlike that date, it cannot be set back.
-type ChangeTime = (i64, i64);
+pub type ChangeTime = (i64, i64);
 
 const NEVER: ChangeTime = (i64::MAX, 0);
 
@@ -24,7 +24,7 @@ const NEVER: ChangeTime = (i64::MAX, 0);
 pub struct Watch<'a> {
     workspace: &'a Workspace,
     output_directory: &'a Path,
-    began: ChangeTime,
+    pub began: ChangeTime,
     /// The inputs that were known at the start, as they were then.
     at_start: Digests,
 }
@@ -137,6 +137,6 @@ fn name(path: &Path) -> String {
     path.display().to_string()
 }
 
-fn change_time(file: &fs::Metadata) -> ChangeTime {
+pub fn change_time(file: &fs::Metadata) -> ChangeTime {
     (file.ctime(), file.ctime_nsec())
 }

@@ -3,15 +3,19 @@
 mod cache;
 mod compile;
 mod cpuid;
+mod daemons;
 mod enclosing;
 mod error;
 mod freshness;
 mod functions;
 mod generators;
+mod git;
 mod id;
+mod patch;
 mod patch_check;
 mod patched;
 mod repository;
+mod script_reads;
 mod site;
 mod slot;
 mod sources;
@@ -25,11 +29,12 @@ mod workspace;
 pub use cache::{BuildCache, DEFAULT_STATE, Provenance};
 pub use enclosing::enclosing_function;
 pub use error::BuildError;
+pub use git::{forget_repository, git};
 pub use id::BuildId;
 pub(crate) use sources::is_of_tester;
 pub use symbols::Frame;
 pub(crate) use symbols::{Static, Symbols, with_debug_information};
-pub use tracer::{Use, trace};
+pub use tracer::{Access, Process, Traced, Use, trace};
 
 use crate::runner::Supervisor;
 use reprise_plan::protocol::EXECUTABLES_MARK;
@@ -101,7 +106,7 @@ impl Source {
     /// Whether each patch on its own applies to the workspace. Nothing is copied or changed.
     pub fn check_patches(&self) -> Result<Vec<Result<(), BuildError>>, BuildError> {
         let root = self.workspace_root()?;
-        Ok(self.patches.iter().map(|patch| patched::apply(patch, &root, &["--check"])).collect())
+        Ok(self.patches.iter().map(|patch| patch::check(patch, &root)).collect())
     }
 }
 

@@ -6,17 +6,19 @@
 //! compilation that used the real tree at all, the next one in that slot starts from scratch.
 
 use super::error::At;
+use super::git::forget_repository;
 use super::patched::PatchedCopy;
+use super::script_reads::ScriptReads;
 use super::slot::Slot;
 use super::steps::{Kind, Step, steps};
-use super::tracer::Use;
+use super::tracer::{Access, Process, Traced, Use};
 use super::workspace::Workspace;
 use super::{BuildError, is_of_tester};
 use std::collections::BTreeSet;
 use std::fs;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Output};
+use std::process::Command;
 
 /// The check of one patched build, over however many runs of cargo that takes.
 pub struct PatchCheck<'a> {
@@ -29,6 +31,9 @@ pub struct PatchCheck<'a> {
     is_from_scratch: bool,
     /// What the compilation used of the real tree, by paths from its root.
     real_uses: Vec<Use>,
+    has_used_daemon: bool,
+    /// What the copy was given because the compilation looked for it.
+    added: BTreeSet<PathBuf>,
 }
 
 impl<'a> PatchCheck<'a> {
@@ -44,6 +49,8 @@ impl<'a> PatchCheck<'a> {
             marker: output_directory.with_file_name("unchecked"),
             is_from_scratch: false,
             real_uses: Vec::new(),
+            has_used_daemon: false,
+            added: BTreeSet::new(),
         };
         if check.marker.exists() {
             check.start_from_scratch()?;
@@ -54,29 +61,34 @@ impl<'a> PatchCheck<'a> {
     }
 
     /// Runs cargo, and refuses the build if it has used the original of anything that is patched.
-    pub fn run(&mut self, slot: &mut Slot, cargo: &mut Command) -> Result<Output, BuildError> {
+    pub fn run(&mut self, slot: &mut Slot, cargo: &mut Command) -> Result<Traced, BuildError> {
         keep_work_in_sight(cargo, &slot.directory).at(&slot.directory)?;
-        let (output, uses) = slot.trace(cargo)?;
+        forget_repository(cargo);
+        // Cargo looks for workspaces and configuration in all the folders around a package, and lists
+        // what it has used.
+        let follows =
+            |it: &Process| !["cargo", "rustup"].iter().any(|name| it.program.ends_with(name));
+        let originals = Vec::from_iter(self.copy.changed().map(|it| self.copy.original.join(it)));
+        let traced = slot.trace(cargo, follows, &originals)?;
+        self.has_used_daemon |= traced.has_used_daemon;
         let own = &slot.directory;
-        for Use { path, is_listing, program } in uses {
-            for path in resolutions(&path) {
+        for used in &traced.uses {
+            let is_listing = used.access == Access::Listing;
+            for path in resolutions(&used.path) {
                 // Resolving a path in the slot passes through the folders around it.
                 let is_own = path.starts_with(own) || (own.starts_with(&path) && !is_listing);
                 if let Ok(path) = path.strip_prefix(&self.copy.original)
                     && !is_own
                     && !path.starts_with(".git")
                 {
-                    self.real_uses.push(Use {
-                        path: path.into(),
-                        is_listing,
-                        program: program.clone(),
-                    });
+                    self.real_uses.push(Use { path: path.into(), ..used.clone() });
                 }
             }
         }
         for real_use in &self.real_uses {
             if let Some(file) = self.copy.changed().find(|file| self.is_misled(real_use, file)) {
-                let (program, path) = (&real_use.program, self.copy.original.join(&real_use.path));
+                let (program, path) =
+                    (&real_use.process.program, self.copy.original.join(&real_use.path));
                 let reason = format!(
                     "{} uses {} in the real tree; have the build script or macro name it by a path \
                      relative to its package",
@@ -86,7 +98,32 @@ impl<'a> PatchCheck<'a> {
                 return Err(BuildError::Unpatched { file: file.into(), reason });
             }
         }
-        Ok(output)
+        Ok(traced)
+    }
+
+    /// Gives the copy what the compilation has looked for in vain, and would have found in the real
+    /// tree. If there is any such thing, cargo must run again.
+    pub fn adds_missing(
+        &mut self,
+        uses: &BTreeSet<Use>,
+        scripts: &ScriptReads<'_>,
+    ) -> Result<bool, BuildError> {
+        // Git looks at ignored files only to ignore them.
+        let uses = uses.iter().filter(|it| !it.process.is_git());
+        let paths = uses.map(|it| (it.path.clone(), it.access == Access::Listing));
+        let mut missing = BTreeSet::new();
+        for (path, is_listing) in BTreeSet::from_iter(paths.chain(scripts.paths())) {
+            missing
+                .extend(resolutions(&path).iter().flat_map(|it| self.copy.lacks(it, is_listing)));
+        }
+        missing.retain(|it| self.added.insert(it.clone()));
+        for real in &missing {
+            self.copy.add(real).at(real)?;
+        }
+        if !missing.is_empty() {
+            self.start_from_scratch()?;
+        }
+        Ok(!missing.is_empty())
     }
 
     /// Whether this use would have had another result in the copy, because `file` is patched.
@@ -94,7 +131,7 @@ impl<'a> PatchCheck<'a> {
         let exists = |root: &Path, path: &Path| root.join(path).symlink_metadata().is_ok();
         let is_in_one_tree =
             |path: &&Path| exists(&self.copy.original, path) != exists(&self.copy.root, path);
-        let is_asked_about = |path: &&Path| match real_use.is_listing {
+        let is_asked_about = |path: &&Path| match real_use.access == Access::Listing {
             true => path.parent() == Some(&real_use.path),
             false => *path == real_use.path,
         };
@@ -110,7 +147,9 @@ impl<'a> PatchCheck<'a> {
             self.start_from_scratch()?;
             return Ok(false);
         }
-        if unlisted.is_empty() && self.real_uses.is_empty() {
+        let is_self_contained =
+            self.real_uses.is_empty() && self.added.is_empty() && !self.has_used_daemon;
+        if unlisted.is_empty() && is_self_contained {
             fs::remove_file(&self.marker).at(&self.marker)?;
         }
         Ok(true)

@@ -2,14 +2,13 @@
 
 use super::error::At;
 use super::workspace::Workspace;
-use super::{BuildError, repository};
+use super::{BuildError, DEFAULT_STATE, git, patch, repository};
 use ignore::WalkBuilder;
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 /// Cargo also reads these from the folders around the copy, which are the real ones.
 const CONFIGURATION: [&str; 4] =
@@ -24,6 +23,9 @@ pub struct PatchedCopy {
     pub original: PathBuf,
     /// The files that the patches add, change or delete, from either root.
     changed: Vec<PathBuf>,
+    slot: PathBuf,
+    /// The real tree's.
+    target_directory: PathBuf,
 }
 
 impl PatchedCopy {
@@ -40,16 +42,22 @@ impl PatchedCopy {
         let (scratch, root) = (slot.join("scratch"), mirror(slot, &workspace.root));
         make_folder(&scratch).at(&scratch)?;
         clear_the_way(&slot.join("mirror"), &root).at(&root)?;
-        synchronise(&workspace.root, &sources(workspace), &scratch)?;
+        synchronise(&workspace.root, &sources(workspace, !slot.starts_with(&original)), &scratch)?;
         let unpatched = digests(&scratch);
         for patch in patches {
-            apply(patch, &scratch, &[])?;
+            patch::apply(patch, &scratch)?;
         }
         let patched = digests(&scratch);
         let changes = Vec::from_iter(unpatched.symmetric_difference(&patched));
         fs::write(slot.join(CHANGES), format!("{changes:?}")).at(slot)?;
         let changed = changes.into_iter().map(|(file, _)| file.clone());
-        let copy = PatchedCopy { root, original, changed: changed.collect() };
+        let copy = PatchedCopy {
+            root,
+            original,
+            changed: changed.collect(),
+            slot: slot.into(),
+            target_directory: workspace.target_directory.clone(),
+        };
         let is_configuration =
             |file: &&PathBuf| CONFIGURATION.iter().any(|it| *file == Path::new(it));
         if let Some(file) = copy.changed.iter().find(is_configuration) {
@@ -85,6 +93,54 @@ impl PatchedCopy {
     /// The files that the patches add, change or delete.
     pub fn changed(&self) -> impl Iterator<Item = &Path> {
         self.changed.iter().map(PathBuf::as_path)
+    }
+
+    /// The real files and folders that a use of `path` in the copy would have found, had they not been
+    /// left out as ignored, as empty or as no part of the workspace.
+    pub fn lacks(&self, path: &Path, is_listing: bool) -> Vec<PathBuf> {
+        let Ok(rest) = path.strip_prefix(self.slot.join("mirror")) else { return Vec::new() };
+        let mut sought = vec![Path::new("/").join(rest)];
+        if is_listing && path.starts_with(&self.root) {
+            sought.extend(
+                fs::read_dir(&sought[0]).into_iter().flatten().flatten().map(|it| it.path()),
+            );
+        }
+        sought.retain(|it| it.symlink_metadata().is_ok() && self.may_add(it));
+        let is_missing =
+            |it: &&Path| mirror(&self.slot, it).symlink_metadata().is_err() && self.may_add(it);
+        sought
+            .iter()
+            .filter_map(|it| Some(it.ancestors().take_while(is_missing).last()?.into()))
+            .collect()
+    }
+
+    /// Adds one of those. Its files keep their dates, so that make takes none for newer than a patch.
+    pub fn add(&self, real: &Path) -> io::Result<()> {
+        let (copy, found) = (mirror(&self.slot, real), real.symlink_metadata()?);
+        if !copy.starts_with(&self.root) {
+            symlink(real, copy)?;
+        } else if found.is_dir() {
+            fs::create_dir_all(copy)?;
+            let entries = fs::read_dir(real)?.flatten().map(|it| it.path());
+            entries.filter(|it| self.may_add(it)).try_for_each(|it| self.add(&it))?;
+        } else if found.is_symlink() {
+            update(real, &copy)?;
+        } else if found.is_file() {
+            update(real, &copy)?;
+            fs::File::open(copy)?.set_modified(found.modified()?)?;
+        }
+        Ok(())
+    }
+
+    /// Not what a patch has deleted, nor what belongs to git, cargo or the driver.
+    fn may_add(&self, real: &Path) -> bool {
+        let copy = mirror(&self.slot, real);
+        let mut own_folders = real.ancestors().take_while(|it| !self.original.starts_with(it));
+        !self.changed.iter().any(|file| self.root.join(file).starts_with(&copy))
+            && !own_folders.any(|it| {
+                it == self.target_directory
+                    || [".git", ".cargo", DEFAULT_STATE].iter().any(|name| it.ends_with(name))
+            })
     }
 
     /// Makes links that lead into the real tree lead into the copy.
@@ -144,12 +200,16 @@ fn remove(path: &Path) -> io::Result<()> {
 
 /// Each file under `root`, with a digest of its contents or of where it leads.
 fn digests(root: &Path) -> BTreeSet<(PathBuf, u64)> {
-    let contents = |path: PathBuf| match fs::read_link(&path) {
+    let digest = |file: &Path| xxhash_rust::xxh3::xxh3_64(&contents(&root.join(file)));
+    all_files(root).iter().map(|file| (file.clone(), digest(file))).collect()
+}
+
+/// What a file holds, or where a link leads.
+pub fn contents(path: &Path) -> Vec<u8> {
+    match fs::read_link(path) {
         Ok(target) => target.into_os_string().into_encoded_bytes(),
         Err(_) => fs::read(path).unwrap_or_default(),
-    };
-    let digest = |file: &Path| xxhash_rust::xxh3::xxh3_64(&contents(root.join(file)));
-    all_files(root).iter().map(|file| (file.clone(), digest(file))).collect()
+    }
 }
 
 /// Where a slot keeps its counterpart of an absolute path. The whole path is repeated, so that a
@@ -158,14 +218,25 @@ pub fn mirror(slot: &Path, path: &Path) -> PathBuf {
     slot.join("mirror").join(path.strip_prefix("/").unwrap_or(path))
 }
 
-/// Every file that git would not ignore, whether or not there is a repository.
-fn sources(workspace: &Workspace) -> BTreeSet<PathBuf> {
+/// Every file that git tracks or would not ignore, whether or not there is a repository, and those that
+/// cargo looks for. A copy that `is_outside` the workspace has none of its configuration above it.
+fn sources(workspace: &Workspace, is_outside: bool) -> BTreeSet<PathBuf> {
     let output = workspace.target_directory.clone();
     let mut walk = WalkBuilder::new(&workspace.root);
     walk.hidden(false).parents(false).require_git(false).ignore(false).git_global(false);
     walk.filter_entry(move |entry| entry.file_name() != ".git" && entry.path() != output);
     let mut files = files(&walk, &workspace.root);
+    files.extend(git::tracked(&workspace.root));
+    let roots = workspace.package_roots.iter().filter_map(|it| it.canonicalize().ok());
+    files.extend(roots.filter_map(|it| Some(it.strip_prefix(&workspace.root).ok()?.into())));
+    files.extend(CONFIGURATION.iter().filter(|_| is_outside).map(PathBuf::from));
+    // A link to a folder is copied as a link, and nothing may be written through it.
+    let is_linked = |file: &Path| {
+        let mut folders = file.ancestors().skip(1).filter(|it| *it != Path::new(""));
+        folders.any(|it| workspace.root.join(it).is_symlink())
+    };
     files.insert("Cargo.lock".into());
+    files.retain(|it| workspace.root.join(it).symlink_metadata().is_ok() && !is_linked(it));
     files
 }
 
@@ -220,22 +291,6 @@ fn update(from: &Path, to: &Path) -> io::Result<()> {
         Some(link) => symlink(link, to),
         None => fs::copy(from, to).map(drop),
     }
-}
-
-pub(super) fn apply(patch: &Path, tree: &Path, options: &[&str]) -> Result<(), BuildError> {
-    let file = fs::canonicalize(patch).at(patch)?;
-    let mut git = Command::new("git");
-    // One line of context on each side is enough, so that a patch outlasts nearby edits.
-    git.args(["apply", "-C1", "--whitespace=nowarn"]).args(options).arg(file).current_dir(tree);
-    // If git found the repository around the copy, it would skip every file without a word.
-    git.env("GIT_CEILING_DIRECTORIES", tree.with_file_name(""));
-    git.env_remove("GIT_DIR").env_remove("GIT_WORK_TREE");
-    let output = git.output().at("git")?;
-    if output.status.success() {
-        return Ok(());
-    }
-    let problem = String::from_utf8_lossy(&output.stderr).trim_end().into();
-    Err(BuildError::Patch { patch: patch.into(), problem })
 }
 
 /// Links in the outermost folder that holds `neighbour` but not the workspace.

@@ -3,6 +3,7 @@
 //! The copy usually lies inside the user's repository. A build script that asked git for the root,
 //! or for a diff, would be led to the unpatched files.
 
+use super::git::git;
 use super::patched::mirror;
 use std::ffi::OsStr;
 use std::fs;
@@ -10,14 +11,13 @@ use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::symlink;
 use std::path::Path;
-use std::process::Command;
 
 /// If the workspace at `root` is in a repository, gives its copy in `slot` the same history, and
 /// links to the rest of the working tree. The repository itself is only read.
 pub fn imitate(root: &Path, slot: &Path) -> io::Result<()> {
-    let mut git = Command::new("git");
+    let mut git = git(root);
     git.args(["rev-parse", "--show-toplevel", "--git-dir", "--git-common-dir"]);
-    let answer = git.current_dir(root).output()?;
+    let answer = git.output()?;
     let lines = answer.stdout.trim_ascii_end().split(|byte| *byte == b'\n');
     let folders = Vec::from_iter(lines.map(|line| root.join(OsStr::from_bytes(line))));
     let (true, [top, private, common]) = (answer.status.success(), &folders[..]) else {

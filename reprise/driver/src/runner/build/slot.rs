@@ -2,14 +2,13 @@
 //! compiled dependencies: some for the working tree, and a few for patched copies.
 
 use super::error::At;
-use super::tracer::{Use, trace};
+use super::tracer::{Process, Traced, trace};
 use super::training::COUNTS;
 use super::workspace::Workspace;
 use super::{BuildError, Mode, Source};
-use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
@@ -83,15 +82,17 @@ impl Slot {
         Ok(output)
     }
 
-    /// The same, and lists the paths that it uses.
-    pub fn trace(&mut self, command: &mut Command) -> Result<(Output, BTreeSet<Use>), BuildError> {
+    /// The same, under [`trace`].
+    pub fn trace(
+        &mut self,
+        command: &mut Command,
+        follows: impl Fn(&Process) -> bool + Send,
+        watched: &[PathBuf],
+    ) -> Result<Traced, BuildError> {
         command.stdin(self.lock.try_clone().at(&self.directory)?);
-        // Cargo looks for workspaces and configuration in all the folders around a package, and lists
-        // what it has used.
-        let trusted = ["cargo", "rustup"].map(Path::new);
-        let (output, uses) = trace(command, &trusted).map_err(BuildError::Untraceable)?;
-        self.may_have_orphans = output.status.code().is_none();
-        Ok((output, uses))
+        let traced = trace(command, follows, watched).map_err(BuildError::Untraceable)?;
+        self.may_have_orphans = traced.output.status.code().is_none();
+        Ok(traced)
     }
 }
 

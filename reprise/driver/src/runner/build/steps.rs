@@ -24,7 +24,7 @@ pub enum Kind {
     Compilation,
     /// A build script that names its inputs.
     Script,
-    /// One that names none, and so depends on its whole package.
+    /// One that names no file, and so depends on its whole package.
     PackageScript,
 }
 
@@ -79,15 +79,20 @@ fn compilation(list: &Path, tree: &Path) -> Option<Step> {
 /// Any script may read a patched file that it does not name, and so depends on the patches'
 /// `changes`.
 fn script_run(printed: &Path, workspace: &Workspace, changes: &Path) -> Option<Step> {
-    let (package, _hash) = printed.parent()?.file_name()?.to_str()?.rsplit_once('-')?;
-    let folder = workspace.scripted.get(package)?;
+    let folder = workspace.scripted.get(package_of_script(printed.parent()?)?)?;
     let text = String::from_utf8_lossy(&fs::read(printed).ok()?).into_owned();
     let directives = text.lines().filter_map(|line| line.strip_prefix("cargo:"));
-    let conditions: Vec<&str> =
-        directives.filter_map(|it| it.trim_start_matches(':').strip_prefix("rerun-if-")).collect();
-    let named = conditions.iter().filter_map(|it| Some(folder.join(it.strip_prefix("changed=")?)));
-    let mut inputs = if conditions.is_empty() { vec![folder.clone()] } else { named.collect() };
+    let named =
+        directives.filter_map(|it| it.trim_start_matches(':').strip_prefix("rerun-if-changed="));
+    let (kind, mut inputs) = match Vec::from_iter(named.map(|it| folder.join(it))) {
+        named if named.is_empty() => (Kind::PackageScript, vec![folder.clone()]),
+        named => (Kind::Script, named),
+    };
     inputs.push(changes.into());
-    let kind = if conditions.is_empty() { Kind::PackageScript } else { Kind::Script };
     Some(Step { kind, inputs, outputs: vec![printed.into()] })
+}
+
+/// From the folder that has what a script printed and made.
+pub fn package_of_script(folder: &Path) -> Option<&str> {
+    Some(folder.file_name()?.to_str()?.rsplit_once('-')?.0)
 }

@@ -4,13 +4,14 @@
 //! an `open`, and leaves no mark on a daemon that outlives the compilation. inotify, Landlock and
 //! mount namespaces each lack one of those: see journal/tracing-patched-builds.md.
 
+use super::daemons::{Address, Openings, Sockets};
 use libc::{c_int, c_long, c_uint, pid_t};
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::{CStr, OsStr};
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Output};
@@ -20,17 +21,106 @@ use std::process::{Command, ExitStatus, Output};
 pub struct Use {
     /// As the program named it.
     pub path: PathBuf,
-    /// Whether it is a folder that was opened for its entries.
-    pub is_listing: bool,
-    /// The executable that did so.
-    pub program: PathBuf,
+    /// What was done with it.
+    pub access: Access,
+    /// Who did so.
+    pub process: Process,
 }
 
-/// Runs a command that begins by stopping itself with `SIGSTOP`, and lists what it and its
-/// descendants use. Only its standard error is captured, if that is piped.
-///
-/// Executables with the `trusted` names are left out, though their children are not.
-pub fn trace(command: &mut Command, trusted: &[&Path]) -> io::Result<(Output, BTreeSet<Use>)> {
+/// What a program does with a path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Access {
+    /// It asks about it, enters it or runs it.
+    Question,
+    /// It opens it to read.
+    Read,
+    /// It opens it to write it anew.
+    Write,
+    /// It opens a folder for its entries.
+    Listing,
+}
+
+/// A process of a compilation.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Process {
+    /// Its executable.
+    pub program: PathBuf,
+    /// If it works for a build script, the folder around that script's `OUT_DIR`.
+    pub script: Option<PathBuf>,
+}
+
+impl Process {
+    fn of(thread: pid_t, root: pid_t) -> Process {
+        let program = fs::read_link(format!("/proc/{thread}/exe")).unwrap_or_default();
+        let line = std::iter::successors(Some(thread), |it| status_field(&it.to_string(), "PPid:"));
+        let script = line.take_while(|it| *it != root).find_map(|process| {
+            let variables = fs::read(format!("/proc/{process}/environ")).ok()?;
+            let value = |name: &[u8]| {
+                variables.split(|byte| *byte == 0).find_map(|it| it.strip_prefix(name))
+            };
+            // The compiler gets `OUT_DIR` too, but not the other.
+            let made = value(b"NUM_JOBS=").and(value(b"OUT_DIR="))?;
+            Some(Path::new(OsStr::from_bytes(made)).parent()?.into())
+        });
+        Process { program, script }
+    }
+
+    pub(super) fn is_git(&self) -> bool {
+        self.program.ends_with("git")
+    }
+}
+
+/// What a traced command did.
+pub struct Traced {
+    /// Only its standard error is captured, if that is piped.
+    pub output: Output,
+    /// What it and its descendants used.
+    pub uses: BTreeSet<Use>,
+    /// Whether it called on a process that was running already, and whose uses are therefore unknown.
+    pub has_used_daemon: bool,
+}
+
+/// Runs a command that begins by stopping itself with `SIGSTOP`, and lists what is used by those of its
+/// processes that `follows` accepts. Of a daemon's uses, only those of the `watched` files are seen.
+pub fn trace(
+    command: &mut Command,
+    follows: impl Fn(&Process) -> bool + Send,
+    watched: &[PathBuf],
+) -> io::Result<Traced> {
+    let openings = Openings::watch(watched);
+    let (output, Seen { mut uses, sockets }) = run(command, follows)?;
+    let is_pipe = |it: &Use| it.path.symlink_metadata().is_ok_and(|it| it.file_type().is_fifo());
+    let has_used_daemon =
+        sockets.lead_outside() || uses.iter().any(|it| it.access == Access::Write && is_pipe(it));
+    for path in openings.end().filter(|_| has_used_daemon) {
+        let process = Process { program: "a running daemon".into(), script: None };
+        uses.insert(Use { path: path.clone(), access: Access::Read, process });
+    }
+    Ok(Traced { output, uses, has_used_daemon })
+}
+
+/// It is not if `ptrace` is forbidden, or under another tracer.
+pub fn is_possible() -> bool {
+    let mut trial = Command::new("sh");
+    status_field("self", "TracerPid:") == Some(0)
+        && run(trial.args(["-c", "kill -STOP $$"]), |_| false).is_ok()
+}
+
+fn status_field(process: &str, name: &str) -> Option<pid_t> {
+    let status = fs::read_to_string(format!("/proc/{process}/status")).ok()?;
+    status.lines().find_map(|line| line.strip_prefix(name))?.trim().parse().ok()
+}
+
+#[derive(Default)]
+struct Seen {
+    uses: BTreeSet<Use>,
+    sockets: Sockets,
+}
+
+fn run(
+    command: &mut Command,
+    follows: impl Fn(&Process) -> bool + Send,
+) -> io::Result<(Output, Seen)> {
     // The thread has no other children to wait for, and its end releases any tracee that is left.
     std::thread::scope(|scope| {
         let tracer = scope.spawn(move || {
@@ -41,19 +131,19 @@ pub fn trace(command: &mut Command, trusted: &[&Path]) -> io::Result<(Output, BT
                     pipe.read_to_end(&mut text).map(|_| text)
                 })
             });
-            let followed = follow(child.id() as pid_t, trusted);
+            let followed = follow(child.id() as pid_t, follows);
             if followed.is_err() {
                 child.kill().and_then(|()| child.wait())?;
             }
-            followed.map(|(status, uses)| (status, uses, messages))
+            followed.map(|(status, seen)| (status, seen, messages))
         });
-        let (status, uses, messages) = tracer.join().expect("the tracer does not panic")?;
+        let (status, seen, messages) = tracer.join().expect("the tracer does not panic")?;
         let stderr = messages.map(|it| it.join().expect("reading does not panic")).transpose()?;
-        Ok((Output { status, stdout: Vec::new(), stderr: stderr.unwrap_or_default() }, uses))
+        Ok((Output { status, stdout: Vec::new(), stderr: stderr.unwrap_or_default() }, seen))
     })
 }
 
-fn follow(root: pid_t, trusted: &[&Path]) -> io::Result<(ExitStatus, BTreeSet<Use>)> {
+fn follow(root: pid_t, follows: impl Fn(&Process) -> bool) -> io::Result<(ExitStatus, Seen)> {
     const OPTIONS: c_int = libc::PTRACE_O_TRACESYSGOOD
         | libc::PTRACE_O_TRACECLONE
         | libc::PTRACE_O_TRACEFORK
@@ -64,45 +154,54 @@ fn follow(root: pid_t, trusted: &[&Path]) -> io::Result<(ExitStatus, BTreeSet<Us
     let pid = rustix::process::Pid::from_raw(root).expect("a child's ID is positive");
     rustix::process::kill_process(pid, rustix::process::Signal::CONT)?;
 
-    let (mut uses, mut programs) = (BTreeSet::new(), HashMap::<pid_t, PathBuf>::new());
+    let (mut seen, mut processes) = (Seen::default(), HashMap::new());
     loop {
         let (thread, status) = wait(0)?;
         let (signal, event) = (libc::WSTOPSIG(status), status >> 16);
         if !libc::WIFSTOPPED(status) || event == libc::PTRACE_EVENT_EXEC {
-            programs.remove(&thread);
+            processes.remove(&thread);
         }
         if !libc::WIFSTOPPED(status) {
             if thread == root {
-                return Ok((ExitStatus::from_raw(status), uses));
+                return Ok((ExitStatus::from_raw(status), seen));
             }
             continue;
         }
-        let program = programs
-            .entry(thread)
-            .or_insert_with(|| fs::read_link(format!("/proc/{thread}/exe")).unwrap_or_default());
+        let process = processes.entry(thread).or_insert_with(|| Process::of(thread, root));
         let is_call = signal == libc::SIGTRAP | 0x80;
-        if is_call && let Some((path, is_listing)) = path_of_call(thread) {
-            uses.insert(Use { path, is_listing, program: program.clone() });
+        let is_entry = |it: &libc::user_regs_struct| it.rax as i64 == -i64::from(libc::ENOSYS);
+        if is_call && let Some(call) = registers(thread).filter(is_entry) {
+            let used = |(path, access)| Use { path, access, process: process.clone() };
+            match call.orig_rax as c_long {
+                libc::SYS_bind => seen.sockets.bound.extend(address_of_call(thread, &call)),
+                libc::SYS_connect => seen.sockets.called.extend(address_of_call(thread, &call)),
+                _ => seen.uses.extend(path_of_call(thread, &call).map(used)),
+            }
         }
-        let is_trusted = trusted.iter().any(|name| program.ends_with(name));
-        let resume = if is_trusted { libc::PTRACE_CONT } else { libc::PTRACE_SYSCALL };
+        let resume = if follows(process) { libc::PTRACE_SYSCALL } else { libc::PTRACE_CONT };
         // This fails only if the thread has been killed, which the next wait reports.
         let _ = request(resume, thread, if is_call || event != 0 { 0 } else { signal });
     }
 }
 
-/// The path that a stopped thread is about to learn something from, and whether it lists it.
-fn path_of_call(thread: pid_t) -> Option<(PathBuf, bool)> {
+fn address_of_call(thread: pid_t, registers: &libc::user_regs_struct) -> Option<Address> {
+    let mut bytes = vec![0; size_of::<libc::sockaddr_storage>().min(registers.rdx as u32 as usize)];
+    File::open(format!("/proc/{thread}/mem")).ok()?.read_at(&mut bytes, registers.rsi).ok()?;
+    Address::parse(&bytes)
+}
+
+/// The path that a stopped thread is about to use.
+fn path_of_call(thread: pid_t, registers: &libc::user_regs_struct) -> Option<(PathBuf, Access)> {
     use libc::*;
-    let registers = registers(thread)?;
-    let is_entry = registers.rax as i64 == -i64::from(ENOSYS);
     let descriptor = |number: c_int| match number {
         AT_FDCWD => fs::read_link(format!("/proc/{thread}/cwd")).ok(),
         _ => fs::read_link(format!("/proc/{thread}/fd/{number}")).ok(),
     };
     #[expect(non_upper_case_globals, reason = "they are libc's")]
-    let (base, address) = match is_entry.then_some(registers.orig_rax as c_long)? {
-        SYS_getdents | SYS_getdents64 => return Some((descriptor(registers.rdi as c_int)?, true)),
+    let (base, address) = match registers.orig_rax as c_long {
+        SYS_getdents | SYS_getdents64 => {
+            return Some((descriptor(registers.rdi as c_int)?, Access::Listing));
+        }
         SYS_open | SYS_stat | SYS_lstat | SYS_access | SYS_readlink | SYS_execve | SYS_chdir
         | SYS_link => (AT_FDCWD, registers.rdi),
         SYS_openat | SYS_openat2 | SYS_newfstatat | SYS_statx | SYS_faccessat | SYS_faccessat2
@@ -112,9 +211,20 @@ fn path_of_call(thread: pid_t) -> Option<(PathBuf, bool)> {
     let mut text = [0; PATH_MAX as usize];
     File::open(format!("/proc/{thread}/mem")).ok()?.read_at(&mut text, address).ok()?;
     let path = Path::new(OsStr::from_bytes(CStr::from_bytes_until_nul(&text).ok()?.to_bytes()));
-    let is_opendir = registers.orig_rax as c_long == SYS_openat
-        && registers.rdx as c_int & (O_DIRECTORY | O_PATH) == O_DIRECTORY;
-    Some((if path.is_absolute() { path.into() } else { descriptor(base)?.join(path) }, is_opendir))
+    let opening = |flags: c_int| match flags {
+        _ if flags & O_PATH != 0 => Access::Question,
+        _ if flags & O_DIRECTORY != 0 => Access::Listing,
+        _ if flags & (O_WRONLY | O_TRUNC | O_EXCL) != 0 => Access::Write,
+        _ => Access::Read,
+    };
+    #[expect(non_upper_case_globals, reason = "they are libc's")]
+    let access = match registers.orig_rax as c_long {
+        SYS_open => opening(registers.rsi as c_int),
+        SYS_openat => opening(registers.rdx as c_int),
+        SYS_openat2 => Access::Read,
+        _ => Access::Question,
+    };
+    Some((if path.is_absolute() { path.into() } else { descriptor(base)?.join(path) }, access))
 }
 
 /// The next of this thread's children and tracees to stop or end, and its status.

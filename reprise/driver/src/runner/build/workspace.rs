@@ -29,6 +29,8 @@ pub struct Workspace {
     pub neighbours: Vec<PathBuf>,
     /// The folders of all the packages that are not downloaded.
     pub local: Vec<PathBuf>,
+    /// Their manifests, and the first file of each of their targets.
+    pub package_roots: Vec<PathBuf>,
     /// The folders of the local packages that have a build script, by name.
     pub scripted: BTreeMap<String, PathBuf>,
 }
@@ -58,7 +60,11 @@ impl Workspace {
         let home = config.as_ref().and_then(|config| config.cargo_home());
         let cached = downloads.iter().filter(|it| home.is_some_and(|home| it.starts_with(home)));
         let scripted = local.iter().filter(|p| p.targets.iter().any(Target::is_custom_build));
+        let roots = local
+            .iter()
+            .flat_map(|p| p.targets.iter().map(|it| &it.src_path).chain([&p.manifest_path]));
         Ok(Workspace {
+            package_roots: roots.map(PathBuf::from).collect(),
             scripted: scripted.map(|p| (p.name.to_string(), folder(p))).collect(),
             target_directory: metadata.target_directory.clone().into(),
             package: package.name.to_string(),
