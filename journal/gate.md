@@ -140,7 +140,7 @@ That also finds an absolute path into the working tree anywhere in a build, wher
 - **On a fresh machine everything is newer than the commit.** So dates count only for untracked files that are not installed: outside the system's folders, caches, hidden folders of the home, and the prefix of each tool that ran.
   That is a guess, and no smaller than the code it replaced. A `program` counts wherever it is. Our first versions refused the driver itself, and a file in `/var/lib` that packing had looked at. Only trials outside `target/`, with a commit dated 2001, showed that. Packing is no longer traced.
 
-An edit that is committed or installed remains a limit, as does a file that only a running build daemon reads.
+An edit that is committed or installed remains a limit, as does a file that only a running build daemon reads. [KT-12](bugs/kt-12-outside-edits.md) later narrowed that.
 
 ## All 28 cases
 

@@ -23,7 +23,7 @@ would have had another result in the copy. Cargo and rustup are not stopped, sin
 Git was the ordinary way to reach the real tree, and `git status` asks about every file. So the copy is now a linked working tree with its own `HEAD` and index.
 
 Work that a running daemon does is out of sight. So a patched build uses no `rustc-wrapper`, and gives sccache a port of its own. That was not tried with a real sccache.
-A C compiler behind another such daemon is still unseen.
+For other daemons, see [KT-28](bugs/kt-28-daemon-reads-the-original.md).
 
 Three expected failures became ordinary tests: the macro that reads both files, the script that asks whether a file exists, and `git diff`.
 
