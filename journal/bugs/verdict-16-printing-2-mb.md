@@ -8,15 +8,19 @@ A correct system failed every seed with "printed more than 1024 KiB".
 
 ## Cause
 
-One event could print only a 64th of the limit, so that a loop that prints would not be a hang on slow machines. Hangs are now judged by counted work, which is the same on every machine.
+One event could print only a 64th of the limit, so that a loop that prints would not be a hang on slow machines.
 
 ## Fix
 
-The lower limit is gone.
+The lower limit ends only a handler that has also nearly used up its counted work. An endless loop keeps its symptom.
+
+## Other options
+
+We first removed the lower limit. Under a test's smaller limit on work, a loop that prints then became a `spin`.
 
 ## Cost
 
-An endless loop that prints runs up to 64 times as long. Its symptom says 65536 KiB, or is a `spin`, so a declaration of such a bug needs the new words.
+An endless loop that prints runs up to 64 times as long, though no longer than a `spin`.
 
 ## Test
 

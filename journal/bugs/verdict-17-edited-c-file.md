@@ -24,4 +24,4 @@ The user's scripts stop at each system call. One that names no file runs after a
 
 ## Test
 
-`driver/tests/supervision/edits.rs`: its last two tests.
+`driver/tests/supervision/edits.rs`: its last three tests.

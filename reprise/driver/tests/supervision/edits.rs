@@ -199,3 +199,10 @@ fn a_file_that_a_build_script_looked_for_in_vain_is_compiled_once_it_exists() {
     tree.restore("program/optional", "three");
     assert_eq!(tree.prints().unwrap(), "one two three");
 }
+
+#[test]
+fn a_build_script_is_not_repeated_while_what_it_reads_stays_the_same() {
+    let tree = reading("cargo::rerun-if-changed=build.rs", "words/last");
+    tree.edit("program/build.rs", ".output()", r#".arg("/proc/sys/kernel/random/uuid").output()"#);
+    assert_eq!(tree.prints().unwrap(), tree.prints().unwrap());
+}

@@ -2,21 +2,27 @@
 //! crash report.
 
 use crate::build::crash_report::die;
+use crate::build::{sys, watchdog};
 use reprise_plan::protocol::Cause;
 use std::cell::RefCell;
 
 const TAIL_BYTES: usize = 512;
+/// A handler that has printed this fraction of the limit, and still prints when its work is nearly used
+/// up, is an endless loop of small writes. It fails for its output, and not as a hang.
+const HANDLER_SHARE: u64 = 64;
 
 struct Output {
     limit: u64,
     written: u64,
+    /// The watchdog's count in the latest handler that printed, and `written` when it began.
+    handler: (u64, u64),
     /// The latest bytes, pushed in from the right.
     tail: [u8; TAIL_BYTES],
 }
 
 thread_local! {
     static OUTPUT: RefCell<Output> =
-        const { RefCell::new(Output { limit: 0, written: 0, tail: [0; TAIL_BYTES] }) };
+        const { RefCell::new(Output { limit: 0, written: 0, handler: (0, 0), tail: [0; TAIL_BYTES] }) };
 }
 
 /// Starts counting afresh.
@@ -34,8 +40,15 @@ pub fn absorb(bytes: &[u8]) {
         let kept = &bytes[bytes.len().saturating_sub(TAIL_BYTES)..];
         output.tail.copy_within(kept.len().., 0);
         output.tail[TAIL_BYTES - kept.len()..].copy_from_slice(kept);
+        if output.handler.0 != watchdog::progress() {
+            output.handler = (watchdog::progress(), output.written);
+        }
         output.written += bytes.len() as u64;
-        (output.written > output.limit).then_some(output.limit)
+        let share = output.limit / HANDLER_SHARE;
+        let is_flood = output.written - output.handler.1 > share;
+        let must_end = output.written > output.limit || (is_flood && sys::is_short_of_work());
+        // A loop has one symptom, whichever of the two ends it.
+        must_end.then_some(if is_flood { share } else { output.limit })
     });
     if let Some(limit) = passed_limit {
         die(Cause::Output, format_args!("printed more than {} KiB", limit >> 10));

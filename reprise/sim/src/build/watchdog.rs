@@ -61,7 +61,7 @@ pub fn note_event(number: u64) {
 }
 
 #[inline]
-fn progress() -> u64 {
+pub fn progress() -> u64 {
     PROGRESS.load(Relaxed)
 }
 

@@ -66,11 +66,12 @@ impl ScriptReads<'_> {
             let is_edited = |it: fs::Metadata| it.is_file() && change_time(&it) > began;
             let answer = match path.metadata().is_ok_and(is_edited) {
                 true => "unknown".into(),
-                false => answer(path, is_listing),
+                false => answer(&self.workspace.root.join(name), is_listing),
             };
             record.push((name.into(), is_listing, answer));
         }
-        records.into_iter().try_for_each(|(script, record)| {
+        records.into_iter().try_for_each(|(script, mut record)| {
+            record.dedup();
             let json = serde_json::to_vec(&record).expect("its paths are text");
             fs::write(script.join(RECORD), json).at(script)
         })
