@@ -28,7 +28,7 @@ use std::time::Duration;
 use turns::{TIMEOUT, Turn, wait_for_turn};
 
 /// Raise this with any change to the schema, or to the JSON that is stored in it.
-const LAYOUT: u32 = 4;
+const LAYOUT: u32 = 5;
 
 /// An open state directory.
 #[derive(Debug)]
@@ -65,21 +65,27 @@ impl State {
         database.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL")?;
         let state = State { directory, database, interrupted };
         let (plans, findings) = (include_str!("plans.sql"), include_str!("upgrade_findings.sql"));
-        let scripts =
-            match state.database.pragma_query_value(None, "user_version", |row| row.get(0))? {
-                LAYOUT => return Ok(state),
-                0 => vec![include_str!("schema.sql"), plans],
-                1 => vec![plans, findings],
-                2 => vec![findings],
-                3 => vec![],
-                other => return Err(Error::Layout(path, other)),
-            };
+        let layout = state.database.pragma_query_value(None, "user_version", |row| row.get(0))?;
+        let scripts = match layout {
+            LAYOUT => return Ok(state),
+            0 => vec![include_str!("schema.sql"), plans],
+            1 => vec![plans, findings],
+            2 => vec![findings],
+            3 | 4 => vec![],
+            other => return Err(Error::Layout(path, other)),
+        };
         // It has its turn already.
         let transaction =
             Transaction::new_unchecked(&state.database, TransactionBehavior::Immediate)?;
         scripts.into_iter().try_for_each(|script| transaction.execute_batch(script))?;
-        transaction.execute_batch(include_str!("fixes.sql"))?;
-        state.upgrade_to_layout_4()?;
+        if layout < 4 {
+            transaction.execute_batch(include_str!("fixes.sql"))?;
+        }
+        // The tables come first, since the later steps use the ordinary code.
+        transaction.execute_batch(include_str!("to_5.sql"))?;
+        if layout < 4 {
+            state.upgrade_to_layout_4()?;
+        }
         transaction.pragma_update(None, "user_version", LAYOUT)?;
         transaction.commit()?;
         Ok(state)

@@ -96,7 +96,7 @@ impl State {
     ) -> Result<(), Error> {
         let Some((id, campaign, failures)) = extent(history) else { return Ok(()) };
         let row = (id, campaign, failures, Json(fixed_on), Json(others));
-        self.change("INSERT OR REPLACE INTO fixes VALUES (?, ?, ?, ?, ?)", row)
+        self.change("INSERT OR REPLACE INTO fixes VALUES (?, ?, ?, ?, ?, '{}')", row)
     }
 
     /// The build on which `verify` found a finding fixed, unless it has failed since.

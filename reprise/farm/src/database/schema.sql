@@ -330,6 +330,7 @@ CREATE TABLE followed (
 );
 
 -- Whether a commit has a finding's bug. `presence` is `null` until the job of `campaign` has answered.
+-- `covered` names the recorded failures that the job was given.
 CREATE TABLE comparisons (
     campaign BIGINT PRIMARY KEY,
     system   TEXT NOT NULL,
@@ -338,7 +339,8 @@ CREATE TABLE comparisons (
     revision TEXT NOT NULL,
     time     BIGINT NOT NULL,
     is_later BIGINT NOT NULL,
-    presence TEXT NOT NULL
+    presence TEXT NOT NULL,
+    covered  TEXT NOT NULL DEFAULT '{}'
 );
 CREATE INDEX comparisons_by_finding ON comparisons (finding, system, branch);
 

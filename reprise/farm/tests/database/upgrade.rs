@@ -177,7 +177,7 @@ fn an_upgrade_that_is_cut_short_changes_nothing_and_is_made_again(database: Test
 
 fn a_database_of_an_unknown_layout_is_refused_unharmed(database: TestDatabase) {
     restore(&database, layout_7);
-    for layout in [6, 11] {
+    for layout in [6, 12] {
         database.execute(&format!("UPDATE farm SET layout = {layout}"));
         let before = contents(&database);
         assert!(matches!(Database::open(&database.location()), Err(Error::Setup(_))));

@@ -128,7 +128,7 @@ impl Database {
             let build = task.as_ref().map_or(&other_build, |(build, _)| build);
             let campaign = tx.hidden_campaign(branch.owner(), &key, build)?;
             let is_new: Option<FarmId> = tx.sql.maybe(
-                "INSERT INTO comparisons VALUES ($1, $2, $3, $4, $5, $6, $7, 'null')
+                "INSERT INTO comparisons VALUES ($1, $2, $3, $4, $5, $6, $7, 'null', '{}')
                  ON CONFLICT DO NOTHING RETURNING campaign",
                 values![campaign, &**system, &**name, &*id.0, &*commit.id, commit.time, is_later],
             )?;
