@@ -3,7 +3,7 @@
 use crate::show::quoted;
 use anyhow::Context as _;
 use reprise_campaign::State;
-use reprise_driver::runner::{Build, BuildCache, DEFAULT_STATE, Provenance};
+use reprise_driver::runner::{Build, BuildCache, BuildId, DEFAULT_STATE, Provenance};
 use reprise_farm::sandbox::{Sandbox, Timeouts};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -54,6 +54,11 @@ impl Context {
     /// The build whose ID starts with `prefix`, ready to run.
     pub fn find_build(&self, prefix: &str) -> anyhow::Result<Build> {
         self.confined(self.builds().find(prefix)?)
+    }
+
+    /// A build whose failing seeds a hunt is to recheck, unless it is missing.
+    pub fn earlier_build(&self, id: &BuildId) -> Option<Build> {
+        self.find_build(id.as_str()).inspect_err(|error| note_missing_build(id, error)).ok()
     }
 
     /// Completes the findings of hunts that were killed, so that all their failures are run again.
@@ -113,4 +118,12 @@ impl Context {
         }
         command
     }
+}
+
+/// Says that a recheck has to expand a build's failing seeds on another.
+pub fn note_missing_build(id: &BuildId, why: &anyhow::Error) {
+    crate::show::note(format_args!(
+        "note: the seeds that failed on build {} may now mean other plans: {why:#}",
+        id.short()
+    ));
 }

@@ -13,9 +13,10 @@ use corpus::HuntCorpus;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use pool::ThreadPool;
-use reprise_driver::runner::{Build, Runner};
+use reprise_driver::runner::{Build, BuildId, Runner};
 use reprise_plan::{Plan, Seed};
 use search::Search;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -56,7 +57,7 @@ pub struct Progress<'a> {
 }
 
 /// What a hunt may use on this machine.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 pub struct Resources<'a> {
     /// The number of cores.
     pub jobs: usize,
@@ -64,6 +65,8 @@ pub struct Resources<'a> {
     pub corpus: &'a Path,
     /// Whether to add what the hunt learns to that directory.
     pub saves_corpus: bool,
+    /// Gives the build of an earlier campaign, unless it is missing.
+    pub builds: &'a dyn Fn(&BuildId) -> Option<Build>,
 }
 
 /// Starts or resumes a campaign, until its goal is reached or `interrupted` is set.
@@ -89,6 +92,7 @@ pub fn hunt(
     let grouping = grouping_of(state, &campaign)?;
     search.has_found = grouping.has_found_any();
     let to_recheck = rechecks_left(state, &campaign)?;
+    let earlier_builds = builds_needed(&to_recheck, resources);
     let corpus = HuntCorpus::load(&campaign, resources, &state.failing_seeds(campaign.id)?);
     let mut hunt = Hunt {
         state,
@@ -96,7 +100,7 @@ pub fn hunt(
             campaign,
             build.clone(),
             search,
-            to_recheck,
+            (to_recheck, earlier_builds),
             corpus.for_each_core(),
         ),
         corpus,
@@ -130,6 +134,12 @@ fn rechecks_left(state: &State, campaign: &Campaign) -> Result<Vec<RecheckTask>,
     let (tasks, done) = (state.recheck_tasks(build_id, catalog, Some(*id))?, state.rechecks(*id)?);
     let is_left = |task: &RecheckTask| done.iter().all(|it| it.id != task.finding.id);
     Ok(tasks.into_iter().rev().filter(is_left).collect())
+}
+
+/// The builds that have failed the seeds in these tasks' samples.
+fn builds_needed(tasks: &[RecheckTask], resources: Resources<'_>) -> BTreeMap<BuildId, Build> {
+    let ids = BTreeSet::from_iter(tasks.iter().flat_map(RecheckTask::builds_needed));
+    ids.into_iter().filter_map(|id| Some((id.clone(), (resources.builds)(id)?))).collect()
 }
 
 /// The grouping of all that is on record.

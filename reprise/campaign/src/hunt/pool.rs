@@ -5,9 +5,10 @@ use super::cores::{Core, Cores};
 use super::search::Search;
 use crate::guided::{Searcher, Shared};
 use crate::{Analysis, Batch, Campaign, Error, Mode, RecheckTask};
-use reprise_driver::runner::{Build, Input, Run, Runner};
+use reprise_driver::runner::{Build, BuildId, Input, Run, Runner};
 use reprise_driver::triage::{BuildOracle, Oracle, TriageError, analyse};
 use reprise_plan::{Catalog, Plan, Seed};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, Thread};
@@ -25,6 +26,8 @@ const ADVANCE_MAX: Duration = Duration::from_secs(20);
 pub(super) struct ThreadPool {
     pub campaign: Campaign,
     pub build: Build,
+    /// Those that have failed the seeds which are to be rechecked.
+    earlier_builds: BTreeMap<BuildId, Build>,
     cores: Cores,
     pool_state: Mutex<PoolState>,
     stop: AtomicBool,
@@ -93,7 +96,7 @@ impl ThreadPool {
         campaign: Campaign,
         build: Build,
         search: Search,
-        to_recheck: Vec<RecheckTask>,
+        (to_recheck, earlier_builds): (Vec<RecheckTask>, BTreeMap<BuildId, Build>),
         shared: Vec<Arc<Mutex<Shared>>>,
     ) -> Arc<ThreadPool> {
         let (batch, jobs, rechecking) = (Batch::default(), shared.len(), to_recheck.len());
@@ -109,6 +112,7 @@ impl ThreadPool {
         let pool = Arc::new(ThreadPool {
             campaign,
             build,
+            earlier_builds,
             cores: Cores::new(jobs),
             pool_state: Mutex::new(pool_state),
             stop: AtomicBool::new(false),
@@ -186,7 +190,7 @@ impl ThreadPool {
             }
             let earlier = self.pool_state().to_recheck.pop();
             if let Some(task) = earlier {
-                self.recheck(&mut runner, &task)?;
+                self.recheck(&mut runner, task)?;
                 continue;
             }
             let Some(shared) = &shared else { return Ok(()) };
@@ -269,7 +273,15 @@ impl ThreadPool {
         Ok(())
     }
 
-    fn recheck(&self, runner: &mut Runner, task: &RecheckTask) -> Result<(), Error> {
+    fn recheck(&self, runner: &mut Runner, mut task: RecheckTask) -> Result<(), Error> {
+        for failures in &mut task.sample {
+            if let Some(build) = failures.build_needed().and_then(|it| self.earlier_builds.get(it))
+            {
+                let mut origin = Runner::new(build);
+                // A build that no longer runs is as good as missing.
+                let _ = failures.expand(|seed, profile| origin.expand(seed, profile));
+            }
+        }
         let recheck = task.run(&self.campaign.goal, runner, |cpu| {
             self.pool_state().charge_rechecking(cpu);
             !self.is_stopped()

@@ -5,11 +5,19 @@
 //! nothing of other campaigns. A finding whose plans pass is *not reproduced*, which proves little.
 //! Only `verify` runs all its recorded failures, and only that makes it *gone*.
 
+mod evidence;
+mod fix;
+mod recorded_plans;
 mod run;
 mod task;
 mod upgrade;
 
-pub use task::{Occurrence, RecheckTask, RecordedFailures};
+pub use evidence::{
+    Covered, Evidence, Exhibit, Occurrence, RecordedFailures, Records, occurrence_name,
+};
+pub use fix::{Conclusion, FixCheck, nondeterminism};
+pub use recorded_plans::{PlanSource, RecordedPlans};
+pub use task::RecheckTask;
 pub use upgrade::{MANY_SYMPTOMS, OldRecheck};
 
 use crate::numbers::{counted, grouped};
@@ -42,6 +50,12 @@ pub struct Recheck {
     pub outside: Option<FailureType>,
     /// The build on which `verify` found it fixed, unless its symptom is back.
     pub gone_on: Option<BuildId>,
+    /// Whether that `verify` was the user's own. A farm's holds only for builds that have its commit.
+    #[serde(default)]
+    pub is_verified_by_user: bool,
+    /// How many failures of the finding a farm had chosen its sample from.
+    #[serde(default)]
+    pub failures_on_farm: u64,
     /// Why a farm's workers could not make it, if they could not.
     pub error: Option<String>,
 }
@@ -79,8 +93,25 @@ impl Recheck {
             remaining: Vec::new(),
             outside: None,
             gone_on: None,
+            is_verified_by_user: false,
+            failures_on_farm: 0,
             error: None,
         }
+    }
+
+    /// That of this task, before any run.
+    pub fn of(task: &RecheckTask) -> Recheck {
+        Recheck {
+            gone_on: task.gone_on.clone(),
+            is_verified_by_user: task.verified.is_some(),
+            failures_on_farm: task.failures_on_farm,
+            ..Recheck::new(task.finding.id.clone())
+        }
+    }
+
+    /// Whether the user has closed its finding, and no run has shown that again.
+    pub fn is_closed_by_user(&self) -> bool {
+        self.gone_on.is_some() && self.is_verified_by_user
     }
 
     /// A recheck that could not be made.
@@ -104,9 +135,10 @@ impl Recheck {
         graver
     }
 
-    /// The failure types as which some of the finding's recorded failures have remained.
-    pub fn remained_as(&self) -> impl Iterator<Item = FailureType> {
-        self.remaining.iter().filter(|it| it.count > 0).map(|it| FailureType::of(&it.failure))
+    /// Whether some of its recorded failures have remained as this finding of its campaign.
+    pub fn has_remained_as(&self, finding: &Finding) -> bool {
+        let recorded = self.remaining.iter().filter(|it| it.count > 0);
+        recorded.map(|it| FailureType::of(&it.failure)).any(|it| it == finding.recorded_type())
     }
 
     /// Whether a user needs to hear of it. A finding that is gone is not listed until it is back.

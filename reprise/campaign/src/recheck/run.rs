@@ -3,12 +3,14 @@
 //! Two bugs can have one symptom, so the symptom alone does not show that a finding's bug is still
 //! there. Its shrunk plan, or enough of its variations, must fail in the same way.
 
-use super::{Recheck, RecheckTask, Remaining};
+use super::evidence::run_id;
+use super::{Recheck, RecheckTask, RecordedFailures, Remaining};
 use crate::guided::failure_id;
 use crate::{Finding, Goal, Profile, Totals, plain_type};
 use reprise_driver::runner::{Input, Run, RunError, Runner};
 use reprise_driver::triage::{Difference, FailureType, ShrunkFailure};
 use reprise_plan::{Catalog, Failure, FailureKind, Plan, Seed};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// No more of the sample is begun after so many simulated events, which take some seconds. Unlike CPU
@@ -24,7 +26,6 @@ impl RecheckTask {
         runner: &mut Runner,
         charge: impl FnMut(Duration) -> bool,
     ) -> Result<Recheck, RunError> {
-        let (id, gone_on) = (self.finding.id.clone(), self.gone_on.clone());
         let mut runs = Runs {
             task: self,
             goal,
@@ -33,10 +34,10 @@ impl RecheckTask {
             charge,
             events: 0,
             stopped: false,
-            recheck: Recheck { gone_on, ..Recheck::new(id) },
+            recheck: Recheck::of(self),
             recurred_as: None,
         };
-        let mut is_there = runs.run_its_plan()? || runs.run_variations()?;
+        let mut is_there = runs.run_its_plans()? || runs.run_variations()?;
         // Those of an ignored finding may be where a second bug has been hiding.
         if !is_there || goal.ignore.iter().any(|it| it.id == self.finding.id) {
             // Where the variations cannot tell, as for a hang, the failures themselves decide.
@@ -73,9 +74,17 @@ enum Source {
 }
 
 impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
-    /// Says whether it shows the bug.
-    fn run_its_plan(&mut self) -> Result<bool, RunError> {
+    /// Runs its plan and then its earlier ones, and says whether one shows the bug.
+    fn run_its_plans(&mut self) -> Result<bool, RunError> {
         self.try_plan(self.task.finding.plan.clone(), &self.task.profile, Source::Own)?;
+        for RecordedFailures { plan, profile, .. } in &self.task.sample {
+            if let Some(plan) = plan
+                .as_ref()
+                .filter(|_| self.recurred_as.is_none() && !self.has_hung() && !self.stopped)
+            {
+                self.try_plan(plan.clone(), profile, Source::Variation)?;
+            }
+        }
         Ok(self.recurred_as.is_some())
     }
 
@@ -99,23 +108,42 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
     /// Says whether most of it has the finding's symptom.
     fn run_sample(&mut self) -> Result<bool, RunError> {
         let (limit, mut alike) = (self.events.saturating_add(SAMPLE_EVENTS_MAX), 0);
+        let mut seen = BTreeSet::new();
         for (seed, plan, profile) in self.task.failures() {
-            // A hang takes long but has few events.
-            let hangs =
-                self.recheck.remaining.iter().any(|it| it.failure.kind == FailureKind::Hang);
-            if self.stopped || self.events >= limit || hangs {
+            if self.stopped || self.events >= limit || self.has_hung() {
                 break;
             }
-            let expand = || self.runner.expand(seed, Profile::text(profile));
-            match plan.cloned().map_or_else(expand, Ok) {
-                Err(RunError::Invalid(_)) => self.recheck.refused += 1,
-                expanded => {
-                    let seed = Some(seed).filter(|_| plan.is_none() && self.is_own(profile));
-                    alike += u64::from(self.try_plan(expanded?, profile, Source::Sample(seed))?);
-                }
+            let is_short_run = plan.is_some_and(|it| failure_id(it) == seed);
+            let here = if is_short_run { None } else { self.plan_here(seed, profile)? };
+            // If the build that failed is missing, the seed's plan on this one is the nearest there is.
+            let Some(plan) = plan.or(here.as_ref()) else {
+                self.recheck.refused += 1;
+                continue;
+            };
+            if seen.insert(run_id(plan)) {
+                let seed =
+                    Some(seed).filter(|_| here.as_ref() == Some(plan) && self.is_own(profile));
+                alike += u64::from(self.try_plan(plan.clone(), profile, Source::Sample(seed))?);
             }
         }
         Ok(2 * alike > self.recheck.rerun)
+    }
+
+    /// A hang takes long but has few events.
+    fn has_hung(&self) -> bool {
+        self.recheck.remaining.iter().any(|it| it.failure.kind == FailureKind::Hang)
+    }
+
+    /// A seed's plan on this build, unless that refuses the profile.
+    fn plan_here(
+        &mut self,
+        seed: Seed,
+        profile: &Option<Profile>,
+    ) -> Result<Option<Plan>, RunError> {
+        match self.runner.expand(seed, Profile::text(profile)) {
+            Err(RunError::Invalid(_)) => Ok(None),
+            plan => plan.map(Some),
+        }
     }
 
     fn is_own(&self, profile: &Option<Profile>) -> bool {

@@ -1,12 +1,14 @@
 //! The plans that a finding keeps for later hunts.
 
+use super::evidence::{Covered, Occurrence, RecordedFailures, run_id};
 use crate::{Finding, Profile};
 use reprise_driver::runner::BuildId;
-use reprise_plan::{Plan, Seed};
+use reprise_plan::{Plan, Reporting, Seed};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
-/// The most recorded failures that a recheck runs.
-const SAMPLE_MAX: usize = 32;
+/// The most earlier plans of its finding that a recheck runs.
+const EARLIER_PLANS_MAX: usize = 32;
 /// A task is sent to a farm, so its sample takes no more plans once it has this much of them.
 const PLAN_BYTES_MAX: usize = 256 << 10;
 
@@ -17,90 +19,170 @@ pub struct RecheckTask {
     pub finding: Finding,
     /// The profile under which that plan was made.
     pub profile: Option<Profile>,
-    /// Some of its recorded failures, the latest campaign's and unusual ones first.
+    /// Some of its earlier plans and recorded failures, the latest campaign's and unusual ones first.
     pub sample: Vec<RecordedFailures>,
     /// The build and the number of failures of each occurrence, the latest first.
     pub seen_on: Vec<(BuildId, u64)>,
-    /// The build on which `verify` found all of those fixed, if it did.
+    /// The build on which it was found fixed, if it was.
     pub gone_on: Option<BuildId>,
+    /// What that verdict has covered, if it was the user's own `verify`, and not a farm's.
+    #[serde(default)]
+    pub verified: Option<Covered>,
+    /// As in [`Recheck::failures_on_farm`](super::Recheck::failures_on_farm).
+    #[serde(default)]
+    pub failures_on_farm: u64,
 }
 
-/// Failures that were recorded under one profile.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RecordedFailures {
-    /// The profile.
-    pub profile: Option<Profile>,
-    /// The failures. A reference seed needs no plan.
-    pub failures: Vec<(Seed, Option<Plan>)>,
-}
-
-/// A finding as one campaign had it.
-pub struct Occurrence<Campaign> {
-    /// The campaign's name.
-    pub campaign: Campaign,
-    /// Its build.
-    pub build_id: BuildId,
-    /// Its profile.
-    pub profile: Option<Profile>,
-    /// The finding.
-    pub finding: Finding,
+/// The lower, the better a finding's plan stands for its bug. A hunt that ignores a finding must not
+/// change which bug that is.
+fn rank(finding: &Finding) -> (bool, bool) {
+    (finding.ignored, !finding.shrunk)
 }
 
 impl RecheckTask {
-    /// The recheck of a finding with this history, the latest first, if that is a bug's.
-    /// `with_plans` gives some of a campaign's failures the plans that they need.
-    pub fn of<Campaign: Copy, E>(
-        history: &[Occurrence<Campaign>],
-        mut with_plans: impl FnMut(Campaign, &[Seed]) -> Result<Vec<(Seed, Option<Plan>)>, E>,
-    ) -> Result<Option<RecheckTask>, E> {
-        // A hunt that ignores a finding must not change which bug that stands for.
-        let rank = |it: &&Occurrence<Campaign>| (it.finding.ignored, !it.finding.shrunk);
-        let best = history.iter().min_by_key(rank);
-        let Some(best) = best.filter(|it| it.finding.failure.kind.is_bug()) else {
-            return Ok(None);
-        };
+    /// The most recorded failures that a recheck runs.
+    pub const SAMPLE_MAX: usize = 32;
+
+    /// The recheck of a finding with this history, the latest first, if that is a bug's. It has no
+    /// sample yet.
+    pub fn of<Campaign>(history: &[Occurrence<Campaign>]) -> Option<RecheckTask> {
+        let best = history.iter().min_by_key(|it| rank(&it.finding));
+        let best = best.filter(|it| it.finding.failure.kind.is_bug())?;
         // A recheck shows a finding even under a profile that cannot lead to it.
-        let searched = history.iter().filter(|it| it.finding.seeds > 0).min_by_key(rank);
-        let mut task = RecheckTask {
+        let searched =
+            history.iter().filter(|it| it.finding.seeds > 0).min_by_key(|it| rank(&it.finding));
+        Some(RecheckTask {
             finding: best.finding.clone(),
             profile: searched.unwrap_or(best).profile.clone(),
             sample: Vec::new(),
             seen_on: history.iter().map(|it| (it.build_id.clone(), it.finding.seeds)).collect(),
             gone_on: None,
-        };
-        let mut bytes = 0;
-        for Occurrence { campaign, profile, finding, .. } in history {
-            let is_new = |seed: &Seed| {
-                let mut taken = task.failures().map(|(seed, _, it)| (seed, Profile::text(it)));
-                !taken.any(|it| it == (*seed, Profile::text(profile)))
+            verified: None,
+            failures_on_farm: 0,
+        })
+    }
+
+    /// Takes its sample from these occurrences, the latest first. `with_plans` gives some of a
+    /// campaign's failures the plans that they need.
+    pub fn take_sample<Campaign: Copy, E>(
+        &mut self,
+        history: &[Occurrence<Campaign>],
+        mut with_plans: impl FnMut(Campaign, &[Seed]) -> Result<Vec<(Seed, Option<Plan>)>, E>,
+    ) -> Result<(), E> {
+        let (plans, mut bytes) = (self.choose_earlier_plans(history), 0);
+        for (place, seeds) in choose_seeds(history).into_iter().enumerate() {
+            let (occurrence, has_plan) = (&history[place], plans.contains(&place));
+            let mut failures = match seeds.is_empty() {
+                true => Vec::new(),
+                false => with_plans(occurrence.campaign, &seeds)?,
             };
-            let room = SAMPLE_MAX - task.failures().count();
-            let seeds = Vec::from_iter(finding.sample.iter().copied().filter(is_new).take(room));
-            if seeds.is_empty() {
-                continue;
-            }
-            let mut failures = with_plans(*campaign, &seeds)?;
-            failures.retain(|(_, plan)| {
-                let has_room = bytes < PLAN_BYTES_MAX;
-                bytes += serde_json::to_vec(plan).expect("a plan is plain data").len();
-                has_room || plan.is_none()
-            });
-            if !failures.is_empty() {
-                task.sample.push(RecordedFailures { profile: profile.clone(), failures });
+            failures.retain(|(_, plan)| plan.as_ref().is_none_or(|it| has_room(&mut bytes, it)));
+            if has_plan || !failures.is_empty() {
+                self.sample.push(occurrence.recorded(has_plan, failures));
             }
         }
-        Ok(Some(task))
+        Ok(())
+    }
+
+    /// The places in `history` of its other shrunk plans. The oldest come first, since a later one may
+    /// be of a commoner bug with the same symptom.
+    fn choose_earlier_plans<Campaign>(&self, history: &[Occurrence<Campaign>]) -> BTreeSet<usize> {
+        // A recheck chooses what its runs report.
+        let id = |it: &Finding| run_id(&Plan { report: Reporting::default(), ..it.plan.clone() });
+        let (mut seen, mut bytes) = (BTreeSet::from([id(&self.finding)]), 0);
+        let is_wanted = |&place: &usize| {
+            let finding = &history[place].finding;
+            finding.shrunk
+                && !finding.ignored
+                && seen.insert(id(finding))
+                && has_room(&mut bytes, &finding.plan)
+        };
+        (0..history.len()).rev().filter(is_wanted).take(EARLIER_PLANS_MAX).collect()
     }
 
     /// From now on only the shrunk plan is run, which costs little and shows if the bug comes back.
-    pub fn close(&mut self, fixed_on: BuildId) {
-        (self.sample, self.gone_on) = (Vec::new(), Some(fixed_on));
+    pub fn close(&mut self, fixed_on: BuildId, covered: Covered) {
+        (self.sample, self.gone_on, self.verified) = (Vec::new(), Some(fixed_on), Some(covered));
+    }
+
+    /// Takes in what another database has of the same finding. Each gets half of the sample, unless
+    /// the other has no use for its own half.
+    pub fn merge(&mut self, mut other: RecheckTask) {
+        if rank(&other.finding) < rank(&self.finding) {
+            std::mem::swap(&mut self.finding, &mut other.finding);
+            std::mem::swap(&mut self.profile, &mut other.profile);
+        }
+        if !other.finding.ignored {
+            let (profile, plan) = (other.profile, Some(other.finding.plan));
+            other.sample.push(RecordedFailures { profile, plan, ..RecordedFailures::default() });
+        }
+        let plans = self.sample.iter().flat_map(|it| &it.plan).chain([&self.finding.plan]);
+        let mut plans = BTreeSet::from_iter(plans.map(run_id));
+        for RecordedFailures { build_id, profile, plan, failures, .. } in &mut other.sample {
+            plan.take_if(|plan| !plans.insert(run_id(plan)));
+            let alike = self.sample.iter().filter(|it| {
+                it.build_id == *build_id && Profile::text(&it.profile) == Profile::text(profile)
+            });
+            let taken = BTreeSet::from_iter(alike.flat_map(|it| &it.failures).map(|it| it.0));
+            failures.retain(|(seed, _)| !taken.contains(seed));
+        }
+        let own = self.failures().count().min(Self::SAMPLE_MAX / 2);
+        let added = truncate(&mut other.sample, Self::SAMPLE_MAX - own);
+        truncate(&mut self.sample, Self::SAMPLE_MAX - added);
+        self.sample.extend(other.sample);
+
+        let known = BTreeSet::from_iter(self.seen_on.clone());
+        self.seen_on.extend(other.seen_on.into_iter().filter(|it| !known.contains(it)));
+    }
+
+    /// The builds that have yet to expand the seeds in its sample.
+    pub fn builds_needed(&self) -> impl Iterator<Item = &BuildId> {
+        self.sample.iter().filter_map(RecordedFailures::build_needed)
     }
 
     /// The failures of its sample, each with its profile.
     pub fn failures(&self) -> impl Iterator<Item = (Seed, Option<&Plan>, &Option<Profile>)> {
-        self.sample.iter().flat_map(|RecordedFailures { profile, failures }| {
+        self.sample.iter().flat_map(|RecordedFailures { profile, failures, .. }| {
             failures.iter().map(move |(seed, plan)| (*seed, plan.as_ref(), profile))
         })
     }
+}
+
+/// The seeds to take from each occurrence. One that has failed on many builds must not crowd out the
+/// others, so it is taken from the latest, and then from the first if there is room.
+fn choose_seeds<Campaign>(history: &[Occurrence<Campaign>]) -> Vec<Vec<Seed>> {
+    let (mut chosen, mut room) = (vec![Vec::new(); history.len()], RecheckTask::SAMPLE_MAX);
+    let mut taken = BTreeSet::new();
+    for places in [Vec::from_iter(0..history.len()), (0..history.len()).rev().collect()] {
+        let mut seen = BTreeSet::new();
+        for place in places {
+            let Occurrence { build_id, profile, finding, .. } = &history[place];
+            for &seed in &finding.sample {
+                let failure = (seed, Profile::text(profile));
+                if room > 0 && seen.insert(failure) && taken.insert((failure, build_id)) {
+                    chosen[place].push(seed);
+                    room -= 1;
+                }
+            }
+        }
+    }
+    chosen
+}
+
+/// Whether a task that has so many `bytes` of plans takes this one, which is then counted.
+fn has_room(bytes: &mut usize, plan: &Plan) -> bool {
+    let has_room = *bytes < PLAN_BYTES_MAX;
+    *bytes += serde_json::to_vec(plan).expect("a plan is plain data").len();
+    has_room
+}
+
+/// Keeps the first so many failures, and says how many there are.
+fn truncate(sample: &mut Vec<RecordedFailures>, failures_max: usize) -> usize {
+    let mut kept = 0;
+    sample.retain_mut(|it| {
+        it.failures.truncate(failures_max - kept);
+        kept += it.failures.len();
+        it.plan.is_some() || !it.failures.is_empty()
+    });
+    kept
 }

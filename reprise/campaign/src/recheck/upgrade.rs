@@ -80,6 +80,7 @@ impl OldRecheck {
             passed: self.passed,
             remaining: old.into_iter().map(upgrade).collect(),
             gone_on: is_gone.then(|| build.clone()).or(was_gone),
+            is_verified_by_user: true,
             error: self.error,
             ..Recheck::new(self.id)
         }

@@ -86,6 +86,7 @@ impl State {
         if layout < 4 {
             state.upgrade_to_layout_4()?;
         }
+        state.upgrade_fixes_to_layout_5()?;
         transaction.pragma_update(None, "user_version", LAYOUT)?;
         transaction.commit()?;
         Ok(state)

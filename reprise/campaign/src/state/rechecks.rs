@@ -1,14 +1,22 @@
 //! Which findings are open, and what their rechecks have shown.
 
 use super::State;
-use super::column::{Json, Wide, json};
+use super::column::{Json, json};
 use crate::guided::failure_id;
-use crate::recheck::{Occurrence, RecordedFailures};
-use crate::{CampaignId, Error, Recheck, RecheckTask, StoredFinding};
+use crate::recheck::{Covered, Evidence, Occurrence, RecordedFailures, Records, occurrence_name};
+use crate::{CampaignId, Error, Origin, Recheck, RecheckTask, StoredFinding};
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FindingId;
 use reprise_plan::{Catalog, Plan, Seed};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A verdict of `fixed`.
+struct Fix {
+    build: BuildId,
+    covered: Covered,
+    /// Plans that still fail there, for other bugs.
+    others: Vec<Plan>,
+}
 
 impl State {
     /// What a campaign learnt of earlier findings by running their plans.
@@ -34,12 +42,16 @@ impl State {
             history.retain(|it| earlier.contains(&it.campaign));
             let Some(mut task) = self.recheck_task(&history)? else { continue };
             // A fix on another build does nothing for one that has shown the bug.
-            if let Some((fixed_on, others)) = fix
+            if let Some(Fix { build: fixed_on, covered, others }) = fix
                 && history.iter().all(|it| it.build_id != *build)
             {
-                task.close(fixed_on);
+                task.close(fixed_on, covered);
                 let failures = others.into_iter().map(|it| (failure_id(&it), Some(it))).collect();
-                task.sample.push(RecordedFailures { profile: latest.profile, failures });
+                task.sample.push(RecordedFailures {
+                    profile: latest.profile,
+                    failures,
+                    ..Default::default()
+                });
             }
             tasks.push(task);
         }
@@ -48,20 +60,106 @@ impl State {
 
     /// The recheck of an open finding with this history, if that is a bug's.
     pub fn recheck_task(&self, history: &[StoredFinding]) -> Result<Option<RecheckTask>, Error> {
-        let occurrence = |StoredFinding { campaign, build_id, profile, finding, .. }| Occurrence {
-            campaign,
-            build_id,
-            profile,
-            finding,
-        };
-        let history = Vec::from_iter(history.iter().cloned().map(occurrence));
-        RecheckTask::of(&history, |campaign, seeds| self.with_plans(campaign, seeds))
+        let history = self.as_occurrences(history);
+        let Some(mut task) = RecheckTask::of(&history) else { return Ok(None) };
+        let mut records = self;
+        task.take_sample(&history, |campaign, seeds| records.with_plans(campaign, seeds))?;
+        Ok(Some(task))
     }
 
-    /// The copy of a farm's campaign may lack a short run's plan. That run is left out, since its ID,
-    /// taken for a seed, would give another plan.
-    fn with_plans(
+    pub(super) fn as_occurrences(&self, history: &[StoredFinding]) -> Vec<Occurrence<CampaignId>> {
+        let occurrence = |StoredFinding { campaign, build_id, profile, finding, .. }| {
+            let name = self.origin(campaign).map_or(campaign.to_string(), |origin| origin.name);
+            let name = occurrence_name(&name, &finding.id);
+            Occurrence { campaign, name, build_id, profile, finding }
+        };
+        history.iter().cloned().map(occurrence).collect()
+    }
+
+    /// Records that the `covered` failures of a finding are fixed on a build. `others` are plans
+    /// that still fail there for other bugs, and that the next hunt will make findings of their own.
+    pub fn close_finding(
         &self,
+        id: &FindingId,
+        fixed_on: &BuildId,
+        covered: &Covered,
+        others: &[Plan],
+    ) -> Result<(), Error> {
+        let turn = self.write()?;
+        let row = (Json(id), Json(fixed_on), Json(others), Json(covered));
+        self.change("INSERT OR REPLACE INTO fixes VALUES (?, ?, ?, ?)", row)?;
+        Ok(turn.lock.commit()?)
+    }
+
+    /// The build on which `verify` found a finding fixed, unless it has failed since.
+    pub fn gone_on(&self, id: &FindingId) -> Result<Option<BuildId>, Error> {
+        Ok(self.fix_of(&self.history(id)?)?.map(|fix| fix.build))
+    }
+
+    /// The fix that covers all of a finding's history, if there is one.
+    fn fix_of(&self, history: &[StoredFinding]) -> Result<Option<Fix>, Error> {
+        let Some(latest) = history.first() else { return Ok(None) };
+        let query = "SELECT build, covered, others FROM fixes WHERE finding = ?";
+        let mut fixes: Vec<_> = self.rows(query, [Json(&latest.finding.id)], |row| {
+            Ok(Fix { build: json(row, 0)?, covered: json(row, 1)?, others: json(row, 2)? })
+        })?;
+        Ok(fixes.pop().filter(|fix| {
+            let history = self.as_occurrences(history);
+            history.iter().all(|it| fix.covered.includes(&it.name, it.finding.seeds))
+        }))
+    }
+
+    /// How many failures of a finding, at least, a farm has recorded in campaigns of which there is no
+    /// copy here. The rechecks in the copies that are here tell that.
+    pub fn failures_only_on_farm(&self, evidence: &Evidence<CampaignId>) -> Result<u64, Error> {
+        let (mut copies, mut missing) = (BTreeMap::new(), 0);
+        for Occurrence { campaign, finding, .. } in evidence.occurrences() {
+            let Some(origin) = self.origin(*campaign) else { continue };
+            let mut rechecks = self.rechecks(*campaign)?;
+            rechecks.retain(|it| finding.is_called(&it.id) || it.has_remained_as(finding));
+            for Recheck { id, failures_on_farm, .. } in rechecks {
+                if !copies.contains_key(&id) {
+                    copies.insert(id.clone(), self.copied_failures(&id)?);
+                }
+                let earlier = copies[&id].iter().filter(|(other, _)| {
+                    other.name != origin.name && other.submitted <= origin.submitted
+                });
+                missing =
+                    missing.max(failures_on_farm.saturating_sub(earlier.map(|it| it.1).sum()));
+            }
+        }
+        Ok(missing)
+    }
+
+    /// How many failures of a finding each copy of a farm's campaign has.
+    fn copied_failures(&self, id: &FindingId) -> Result<Vec<(Origin, u64)>, Error> {
+        let copied = |it: StoredFinding| Some((self.origin(it.campaign)?, it.finding.seeds));
+        Ok(self.history(id)?.into_iter().filter_map(copied).collect())
+    }
+}
+
+impl Records for &State {
+    type Campaign = CampaignId;
+    type Error = Error;
+
+    fn occurrences(&mut self, id: &FindingId) -> Result<Vec<Occurrence<CampaignId>>, Error> {
+        Ok(self.as_occurrences(&self.history(id)?))
+    }
+
+    fn failed_rechecks(&mut self, campaign: CampaignId) -> Result<Vec<Recheck>, Error> {
+        let query =
+            "SELECT recheck FROM rechecks WHERE campaign = ? AND recheck -> 'remaining' <> '[]'";
+        self.rows(query, [campaign], |row| json(row, 0))
+    }
+
+    fn seeds(&mut self, of: &Occurrence<CampaignId>) -> Result<Vec<Seed>, Error> {
+        let mut seeds = self.seeds_of(of.campaign, &of.finding.id)?;
+        seeds.extend(self.totals(of.campaign)?.also_showing(&of.finding.recorded_type()).1);
+        Ok(seeds)
+    }
+
+    fn with_plans(
+        &mut self,
         campaign: CampaignId,
         seeds: &[Seed],
     ) -> Result<Vec<(Seed, Option<Plan>)>, Error> {
@@ -74,70 +172,4 @@ impl State {
         }
         Ok(failures)
     }
-
-    /// Records that every failure in a finding's `history` is fixed on a build. `others` are plans
-    /// that still fail there for other bugs, and that the next hunt will make findings of their own.
-    pub fn close_finding(
-        &self,
-        history: &[StoredFinding],
-        fixed_on: &BuildId,
-        others: &[Plan],
-    ) -> Result<(), Error> {
-        let turn = self.write()?;
-        self.insert_fix(history, fixed_on, others)?;
-        Ok(turn.lock.commit()?)
-    }
-
-    pub(super) fn insert_fix(
-        &self,
-        history: &[StoredFinding],
-        fixed_on: &BuildId,
-        others: &[Plan],
-    ) -> Result<(), Error> {
-        let Some((id, campaign, failures)) = extent(history) else { return Ok(()) };
-        let row = (id, campaign, failures, Json(fixed_on), Json(others));
-        self.change("INSERT OR REPLACE INTO fixes VALUES (?, ?, ?, ?, ?, '{}')", row)
-    }
-
-    /// The build on which `verify` found a finding fixed, unless it has failed since.
-    pub fn gone_on(&self, id: &FindingId) -> Result<Option<BuildId>, Error> {
-        Ok(self.fix_of(&self.history(id)?)?.map(|(build, _)| build))
-    }
-
-    fn fix_of(&self, history: &[StoredFinding]) -> Result<Option<(BuildId, Vec<Plan>)>, Error> {
-        let Some(extent) = extent(history) else { return Ok(None) };
-        let query =
-            "SELECT build, others FROM fixes WHERE finding = ? AND campaign = ? AND failures = ?";
-        let mut fixes: Vec<_> = self.rows(query, extent, |it| Ok((json(it, 0)?, json(it, 1)?)))?;
-        Ok(fixes.pop())
-    }
-
-    /// A finding's history, and that of each earlier finding whose failures it has taken over: by
-    /// taking its name as an alias, or because they remained with this one's symptom after a fix.
-    pub fn history_with_forerunners(&self, id: &FindingId) -> Result<Vec<StoredFinding>, Error> {
-        let (mut all, mut next) = (self.history(id)?, 0);
-        while let Some(StoredFinding { campaign, finding, .. }) = all.get(next).cloned() {
-            next += 1;
-            let query = "SELECT recheck FROM rechecks WHERE campaign = ? AND finding <> ?
-                         AND recheck -> 'remaining' <> '[]'";
-            let mut rechecks: Vec<Recheck> =
-                self.rows(query, (campaign, Json(&finding.id)), |row| json(row, 0))?;
-            rechecks.retain(|it| it.remained_as().any(|it| it == finding.recorded_type()));
-            for id in rechecks.iter().map(|it| &it.id).chain(&finding.aliases) {
-                for earlier in self.history(id)?.into_iter().filter(|it| it.campaign < campaign) {
-                    let key = |it: &StoredFinding| (it.campaign, it.finding.id.clone());
-                    if all.iter().all(|it| key(it) != key(&earlier)) {
-                        all.push(earlier);
-                    }
-                }
-            }
-        }
-        Ok(all)
-    }
-}
-
-/// A finding's name, latest campaign and number of failures. Any further failure changes those.
-fn extent(history: &[StoredFinding]) -> Option<(Json<&FindingId>, CampaignId, Wide)> {
-    let (latest, failures) = (history.first()?, history.iter().map(|it| it.finding.seeds).sum());
-    Some((Json(&latest.finding.id), latest.campaign, Wide(failures)))
 }

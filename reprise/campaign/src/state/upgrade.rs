@@ -1,10 +1,10 @@
-//! Brings the rechecks of layout 3 up to date, so that every campaign keeps its verdict, and every
-//! finding that was gone stays so.
+//! Brings the rechecks of layout 3 and the fixes of layout 4 up to date, so that every campaign keeps
+//! its verdict, and every finding that was gone stays so.
 
-use super::column::{Json, json};
+use super::column::{Json, Wide, json};
 use super::{State, replace_file};
-use crate::recheck::{MANY_SYMPTOMS, OldRecheck};
-use crate::{Campaign, CampaignStatus, Error, Origin, Profile, StoredFinding};
+use crate::recheck::{Covered, MANY_SYMPTOMS, OldRecheck};
+use crate::{Campaign, CampaignId, CampaignStatus, Error, Origin, Profile, StoredFinding};
 use reprise_driver::triage::FindingId;
 use std::collections::BTreeSet;
 
@@ -23,6 +23,24 @@ impl State {
         Ok(())
     }
 
+    /// A fix that still counted covers its finding's history. Any other covers nothing.
+    pub(super) fn upgrade_fixes_to_layout_5(&self) -> Result<(), Error> {
+        let fixed: Vec<FindingId> =
+            self.rows("SELECT finding FROM fixes", [], |row| json(row, 0))?;
+        for id in fixed {
+            let (history, mut covered) = (self.history(&id)?, Covered::default());
+            let Some((id, campaign, failures)) = extent(&history) else { continue };
+            covered.add(&self.as_occurrences(&history));
+            self.change(
+                "UPDATE fixes SET covered = ? WHERE finding = ? AND campaign = ? AND failures = ?",
+                (Json(covered), id, campaign, failures),
+            )?;
+        }
+        Ok(self.database.execute_batch(
+            "ALTER TABLE fixes DROP COLUMN campaign; ALTER TABLE fixes DROP COLUMN failures",
+        )?)
+    }
+
     fn upgrade_recheck(
         &self,
         Campaign { id: campaign, build_id, goal, .. }: &Campaign,
@@ -38,8 +56,11 @@ impl State {
         let earlier = history.iter().find(|it| it.finding.shrunk).or(history.first());
         let mut recheck = old.upgrade(build_id, earlier.map(|it| &it.finding));
         recheck.gone_on.take_if(|_| !knew_all);
-        match &recheck.gone_on {
-            Some(build) => self.insert_fix(&history, build, &[])?,
+        match recheck.gone_on.as_ref().zip(extent(&history)) {
+            Some((build, (id, campaign, failures))) => self.change(
+                "INSERT OR REPLACE INTO fixes VALUES (?, ?, ?, ?, '[]', '{}')",
+                (id, campaign, failures, Json(build)),
+            )?,
             None => self.change("DELETE FROM fixes WHERE finding = ?", [Json(id)])?,
         }
         let listed = Vec::from_iter(self.findings(*campaign)?.into_iter().map(|it| it.finding));
@@ -74,4 +95,10 @@ impl State {
         let (status, why_stopped) = (CampaignStatus::Stopped, Some(why.into()));
         self.set_origin(campaign.id, &Origin { status, why_stopped, ..origin })
     }
+}
+
+/// A finding's name, latest campaign and number of failures, by which layout 4 told whether a fix counted.
+fn extent(history: &[StoredFinding]) -> Option<(Json<&FindingId>, CampaignId, Wide)> {
+    let (latest, failures) = (history.first()?, history.iter().map(|it| it.finding.seeds).sum());
+    Some((Json(&latest.finding.id), latest.campaign, Wide(failures)))
 }

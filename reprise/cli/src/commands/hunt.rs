@@ -265,7 +265,8 @@ fn corpus_directory(args: &Args, state: &State) -> PathBuf {
 fn hunt_here(cx: &Context, args: &Args, campaign: &Campaign, build: &Build) -> Result<CampaignId> {
     let (mut state, jobs) = (cx.state()?, args.jobs.count());
     let corpus = corpus_directory(args, &state);
-    let resources = Resources { jobs, corpus: &corpus, saves_corpus: true };
+    let builds = &|id: &_| cx.earlier_build(id);
+    let resources = Resources { jobs, corpus: &corpus, saves_corpus: true, builds };
 
     let interrupted = interrupted()?;
     state.heed(interrupted.clone());
@@ -309,6 +310,7 @@ fn submit<'a>(
     };
     submission.shorten_samples();
     submission.check().map_err(anyhow::Error::msg)?;
+    farm.upload_earlier_builds(cx, &submission);
     // From here on, Ctrl-C must not leave behind a campaign that nobody knows of.
     let follower = Follower::new(cx, farm, FollowerRole::Submitter)?;
     let status = farm.ask(|client| client.submit(&submission))?;

@@ -2,22 +2,25 @@
 
 use super::shrink::{add_plan, write_plan};
 use crate::build_choice::BuildChoice;
+use crate::evidence::AllEvidence;
 use crate::farm::{ALL_CORES, Farm, FarmChoice};
-use crate::recorded_failures::RecordedFailures;
 use crate::show::{self, Table, counted, grouped, note, quoted};
 use crate::subject::{Named, SubjectChoice, build_of_plan, own_build};
 use crate::triage::Effort;
 use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result, bail};
 use console::style;
-use reprise_campaign::{Profile, StoredFinding};
-use reprise_driver::runner::{Build, Input, Runner};
+use reprise_campaign::recheck::{Conclusion, FixCheck, PlanSource, RecordedPlans, nondeterminism};
+use reprise_campaign::{Finding, StoredFinding};
+use reprise_driver::runner::{Build, BuildId, Input, Runner};
 use reprise_driver::triage::{
-    BuildOracle, Counterexample, Difference, FailureType, Hardened, Oracle, OtherBug, Seeds,
-    Source, Tally, TriageError, Verdict, Verification, harden, verify,
+    BuildOracle, Counterexample, Difference, FailureType, Hardened, Oracle, OtherBug, Source,
+    Tally, TriageError, Verdict, Verification, harden,
 };
-use reprise_plan::{Failure, FailureKind, Plan, Seed};
+use reprise_plan::{Failure, FailureKind, Plan};
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::PathBuf;
 
 /// How many seeds are tried by default. The finding's recorded failures make up to half of them.
@@ -34,7 +37,7 @@ pub struct Args {
     #[arg(long, value_name = "ID")]
     before: Option<String>,
     /// The most variations to run; fewer are run once the answer is plain
-    #[arg(long, value_name = "N", default_value_t = 8192)]
+    #[arg(long, value_name = "N", default_value_t = FixCheck::VARIATIONS)]
     variations: usize,
     /// The most fresh seeds to try if the variations pass; fewer are run if they are long. The
     /// finding's recorded failures are all run [default: 1024 to 2048]
@@ -82,8 +85,10 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         || before
             .as_ref()
             .is_some_and(|build| matches!(nondeterminism(build, plan, None), Ok(Some(_))));
-    let borrow = |farm: Farm| farm.borrow(&after, before.as_ref(), args.effort.jobs, ALL_CORES);
-    let loan = args.farm.connect()?.and_then(borrow);
+    let (state, farm) = (cx.state()?, args.farm.connect()?);
+    let mut evidence = AllEvidence::read(&state, farm.as_ref(), stored.as_ref())?;
+    let borrow = |farm: &Farm| farm.borrow(&after, before.as_ref(), args.effort.jobs, ALL_CORES);
+    let loan = farm.as_ref().and_then(borrow);
     let triage = args.effort.begin("Verifying", named.to_string()).borrowing(loan);
     let oracle = |build: &Build| -> Result<BuildOracle> {
         let oracle = triage.oracle(build)?;
@@ -102,53 +107,49 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let first = builds.next().expect("there is a new build");
     builds.try_for_each(|build| named.check_package(first, build))?;
 
-    let state = cx.state()?;
-    let history = stored.as_ref().map_or(Ok(Vec::new()), |it| state.history(&it.finding.id))?;
-    let forerunners = |it: &StoredFinding| state.history_with_forerunners(&it.finding.id);
-    let all = stored.as_ref().map_or(Ok(Vec::new()), forerunners)?;
-    let mut recorded = RecordedFailures::read(cx, &state, &all, plan, &after)?;
-    let failures = recorded.total();
     // A recheck shows a finding even under a profile whose seeds cannot meet it.
-    let searched = stored.iter().chain(&all).find(|it| it.finding.seeds > 0);
-    let profile = searched.or(stored.as_ref()).and_then(|it| it.profile.clone());
-    let fresh = fresh_seeds(&after, plan, profile.clone());
-    let fresh = fresh.take(args.seeds.unwrap_or(SEEDS - failures.min(SEEDS / 2)));
-    let seeds = Seeds { recorded: &mut recorded, fresh };
-    let mut seen = verify(old, &new, plan, former, args.variations, seeds)
-        .with_context(|| named.to_string())?;
-    recorded.finish()?;
-    if let (Some(found), Some(former), Some(before)) = (&mut seen.counterexample, former, &before)
-        && !FailureType::of(former).covers(&FailureType::of(&found.failure))
-        && fails_only_outside(&profile, &found.plan, before, &after)?
-    {
-        (seen.verdict, found.source) = (Verdict::Inconclusive, Source::OutsideProfile);
-    }
-    if seen.verdict != Verdict::NotFixed {
-        // A failure may be too rare to show again, but a build that had it still has it.
-        let unchanged = history.iter().find(|it| it.build_id == *after.id()).cloned();
-        let unchanged = unchanged.map(|it| (it.finding.plan, it.finding.failure));
-        let differing = nondeterminism(&after, plan, former)?.map(|it| (plan.clone(), it));
-        if let Some((failing, failure)) = differing.or(unchanged) {
-            seen.verdict = Verdict::NotFixed;
-            seen.after.plan_failed |= failing == *plan;
-            let source = Source::Variation;
-            seen.counterexample = Some(Counterexample { plan: failing, failure, source });
-        }
-    }
+    let subject = stored.iter().map(|it| (&it.build_id, &it.profile, &it.finding));
+    let searched = subject.clone().chain(evidence.occurrences()).find(|it| it.2.seeds > 0);
+    let profile = &searched.into_iter().chain(subject).next().and_then(|it| it.1.clone());
+    let is_subject = |it: &Finding| stored.iter().any(|seen| it.is_called(&seen.finding.id));
+    let shown_after = evidence.occurrences().find(|it| it.0 == after.id() && is_subject(it.2));
+    let shown_after = shown_after.map(|(.., it)| (it.plan.clone(), it.failure.clone()));
+    let total = evidence.runs();
+    let check = FixCheck {
+        plan,
+        former,
+        profile,
+        before: before.as_ref().zip(old),
+        after: (&after, &new),
+        shown_after,
+        variations: args.variations,
+        fresh_seeds: fresh_seeds(plan, args.seeds.unwrap_or(SEEDS - total.min(SEEDS / 2))),
+    };
+    let mut unread = None;
+    let concluded = {
+        let source = PlanSource {
+            total,
+            pages: &mut evidence.pages().map_while(|it| it.map_err(|it| unread = Some(it)).ok()),
+            builds: &|id| build_that_failed(cx, farm.as_ref(), id),
+            optional: &BTreeSet::new(),
+        };
+        check.conclude(&mut RecordedPlans::new(source, (plan, former), &after))
+    };
+    let Conclusion { seen, not_rerun, is_incomplete, fresh_error } =
+        concluded.with_context(|| named.to_string())?;
+    unread.map_or(Ok(()), Err)?;
     let runs_on_farm = triage.runs_on_farm();
     drop(triage);
+    if let Some(error) = fresh_error {
+        note(format_args!("note: no more fresh seeds were tried: {error}"));
+    }
 
-    let not_rerun = (failures - seen.rerun) as u64;
-    // While a fix stands, only those that cannot be run are left out.
-    let refused = if seen.verdict == Verdict::Fixed { not_rerun } else { 0 };
-    if refused > 0 {
-        seen.verdict = Verdict::Inconclusive;
-    }
-    if seen.verdict == Verdict::Fixed {
+    if let Some(stored) = stored.as_ref().filter(|_| seen.verdict == Verdict::Fixed) {
         let others = Vec::from_iter(seen.others.values().map(|it| it.plan.clone()));
-        state.close_finding(&history, after.id(), &others)?;
+        state.close_finding(&stored.finding.id, after.id(), &evidence.covered(), &others)?;
     }
-    let mut answer = answer(&named, before.as_ref(), &after, &seen, refused);
+    let gap = is_incomplete.then(|| describe_gap(not_rerun, evidence.only_on_farm));
+    let mut answer = answer(&named, before.as_ref(), &after, &seen, gap);
     answer.json["runs_on_farm"] = runs_on_farm.into();
     answer.json["failures_not_rerun"] = not_rerun.into();
     let stem = format!("{name}-on-{}", after.id().short());
@@ -191,37 +192,19 @@ fn keep(cx: &Context, stem: &str, plan: &Plan, build: &Build, text: &mut String)
     Ok(path.display().to_string())
 }
 
-/// The plans of seeds that are far from those that people type, and the same each time.
-fn fresh_seeds(build: &Build, plan: &Plan, profile: Option<Profile>) -> impl Iterator<Item = Plan> {
-    let (mut runner, first) = (Runner::new(build), (1 << 62) + (plan.luck.0 << 32 >> 12));
-    let plans = (first..).map_while(move |seed| {
-        let plan = runner.expand(Seed(seed), Profile::text(&profile));
-        plan.inspect_err(|error| note(format_args!("note: no more fresh seeds are tried: {error}")))
-            .ok()
-    });
-    // The campaign may have ignored this very finding, but the finding's own plan does not.
-    plans.map(|fresh| Plan { report: plan.report.clone(), ..fresh }).fuse()
+/// Seeds that are far from those that people type, and the same each time.
+fn fresh_seeds(plan: &Plan, count: usize) -> Range<u64> {
+    let first = (1 << 62) + (plan.luck.0 << 32 >> 12);
+    first..first.saturating_add(count as u64)
 }
 
-/// Whether the edit has narrowed what a profile allows, and a plan passes once it is within that.
-fn fails_only_outside(
-    profile: &Option<Profile>,
-    plan: &Plan,
-    before: &Build,
-    after: &Build,
-) -> Result<bool> {
-    let fit = |build| Runner::new(build).fit(plan, Profile::text(profile));
-    // An older build cannot fit plans.
-    let (Ok(old), Ok(new)) = (fit(before), fit(after)) else { return Ok(false) };
-    let new = Plan { report: plan.report.clone(), calm_for: plan.calm_for, ..new };
-    let is_narrower =
-        (&old.faults, &old.settings, &old.workload) != (&new.faults, &new.settings, &new.workload);
-    Ok(is_narrower && Runner::new(after).check(&Input::Plan(&new))?.failure.is_none())
-}
-
-/// Checks a plan for nondeterminism, which a single run cannot show.
-fn nondeterminism(build: &Build, plan: &Plan, former: Option<&Failure>) -> Result<Option<Failure>> {
-    Ok(Runner::new(build).check_again(plan, former)?.failure.filter(is_nondeterminism))
+/// A build that has recorded failures, from the farm if need be.
+fn build_that_failed(cx: &Context, farm: Option<&Farm>, id: &BuildId) -> Option<Build> {
+    let fetched = farm.map_or(Ok(()), |farm| farm.fetch(cx, id));
+    let tell = |error: &anyhow::Error| {
+        note(format_args!("note: the seeds of build {} are not tried: {error:#}", id.short()));
+    };
+    fetched.and_then(|()| cx.find_build(id.as_str())).inspect_err(tell).ok()
 }
 
 fn is_nondeterminism(failure: &Failure) -> bool {
@@ -248,7 +231,7 @@ fn answer(
     before: Option<&Build>,
     after: &Build,
     seen: &Verification,
-    refused: u64,
+    gap: Option<String>,
 ) -> Answer {
     let mut table = Table::new(["", "build", "the plan", ">variations", ">failed", ">rate"]);
     let sides =
@@ -280,7 +263,7 @@ fn answer(
             show::percent(tally.failed as f64 / tally.variations.max(1) as f64),
         ]);
     }
-    let text = format!("{}\n{table}\n{}", style(named).bold(), conclusion(seen, refused));
+    let text = format!("{}\n{table}\n{}", style(named).bold(), conclusion(seen, gap));
     let exit = match seen.verdict {
         Verdict::Fixed => Exit::Clean,
         Verdict::NotFixed => Exit::for_failures(seen.counterexample.iter().map(|it| &it.failure)),
@@ -289,8 +272,25 @@ fn answer(
     Answer { exit, text, json }
 }
 
-/// `refused` counts the recorded failures that could not be run.
-fn conclusion(seen: &Verification, refused: u64) -> String {
+/// Why so many recorded failures were not run, though nothing else speaks against the fix.
+fn describe_gap(not_rerun: u64, only_on_farm: u64) -> String {
+    if only_on_farm > 0 {
+        return format!(
+            "The bug does not show, but this state directory lacks at least {} that its farm has. \
+             Verify again with --farm.",
+            counted(only_on_farm, "recorded failure")
+        );
+    }
+    format!(
+        "The bug does not show, but this build refuses the plan or the profile of {}, which may \
+         still fail, or the build that failed is missing. Verify the fix apart from the edit that \
+         makes it refuse them, or make that build again.",
+        counted(not_rerun, "recorded failure")
+    )
+}
+
+/// `gap` is given if only the recorded failures that were not run keep the verdict from being `fixed`.
+fn conclusion(seen: &Verification, gap: Option<String>) -> String {
     let verdict = match seen.verdict {
         Verdict::Fixed => style("Fixed.").green(),
         Verdict::NotFixed => style("Not fixed.").red(),
@@ -341,12 +341,7 @@ fn conclusion(seen: &Verification, refused: u64) -> String {
         (None, _) if seen.was_stopped => {
             "Nothing fails so far, but the budget is spent. Give a larger --budget, or none.".into()
         }
-        (None, _) if refused > 0 => format!(
-            "The bug does not show, but this build refuses the plan or the profile of {}, which \
-             may still fail, or the build that failed is missing. Verify the fix apart from the \
-             edit that makes it refuse them, or make that build again.",
-            counted(refused, "recorded failure")
-        ),
+        (None, _) if let Some(gap) = gap => gap,
         (None, Some(before)) if seen.verdict == Verdict::Fixed => format!(
             "The bug showed in {} on the old build, and in none on this one. Nor does it show in \
              {} or {}.",

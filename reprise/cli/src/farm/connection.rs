@@ -1,17 +1,19 @@
 //! Requests to a farm, which are retried while it is unreachable.
 
 use crate::Context;
+use crate::context::note_missing_build;
 use crate::jobs::{Jobs, interrupted};
 use crate::show::{note, spinner};
 use anyhow::{Context as _, Result, ensure};
 use indicatif::HumanDuration;
-use reprise_campaign::{Campaign, CampaignStatus, Origin, State};
+use reprise_campaign::{Campaign, CampaignStatus, Origin, RecheckTask, State};
 use reprise_driver::runner::{Build, BuildId, Provenance};
 use reprise_driver::triage::FindingId;
-use reprise_farm::api::{Client, Ending, Error, Key, LoanTerms, Status};
+use reprise_farm::api::{Client, Ending, Error, Key, LoanTerms, Status, Submission};
 use reprise_farm::{Cores, Loan};
 use reprise_plan::Seed;
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::io::Seek;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -91,6 +93,19 @@ impl Farm {
         let executable = std::fs::File::open(build.path()).context("cannot read the build")?;
         let _spinner = spinner("Uploading", format!("build {}", build.id().short()));
         Ok(self.ask(|client| client.upload_from(&executable))?.0)
+    }
+
+    /// Gives the farm the builds that failed the seeds in a submission's rechecks, since only those know
+    /// the seeds' plans. A full quota does not stop the hunt.
+    pub fn upload_earlier_builds(&self, cx: &Context, submission: &Submission) {
+        let ids = submission.rechecks.iter().flat_map(RecheckTask::builds_needed);
+        let ids = BTreeSet::from_iter(ids.filter(|&id| *id != submission.build_id));
+        let lacking = ids.into_iter().filter(|id| self.client.chunks_of(id).is_err());
+        for build in lacking.filter_map(|id| cx.earlier_build(id)) {
+            if let Err(error) = self.upload(&build) {
+                note_missing_build(build.id(), &error);
+            }
+        }
     }
 
     /// Borrows cores for the runs of one build or two. A command can do without, so it does not wait out

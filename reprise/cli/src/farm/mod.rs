@@ -4,9 +4,11 @@ mod choice;
 mod connection;
 pub mod corpus;
 mod follower;
+mod records;
 mod source;
 
 pub use choice::{FarmChoice, NetworkChoice};
 pub use connection::{ALL_CORES, Farm, SHRINKING_CORES, campaign_status, check_build};
 pub use follower::{Follower, FollowerRole};
+pub use records::FarmRecords;
 pub use source::SourceChoice;

@@ -131,31 +131,87 @@ fn verify_runs_the_plan_that_a_seed_had_when_it_failed() {
     assert!(verify(&workdir, &id, "clean"));
 }
 
+/// Makes a finding whose first plan a second hunt has replaced. Gives its ID, and the options for the
+/// build `rest`, which fails that plan and none of the finding's seeds.
+fn with_a_replaced_plan(workdir: &Workdir) -> (String, String) {
+    let old = workdir.plant("old", &[ALWAYS]);
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1")));
+    // Shrinking keeps a seed's lot, and nothing else tells plans apart here.
+    edit_results(
+        workdir,
+        "UPDATE findings SET finding = json_set(finding, '$.plan.settings.lot', 0)",
+    );
+    let first = ALWAYS.replace("0..10000", "0..1");
+    let both = workdir.plant("both", &[&first, &only(workdir, 1)]);
+    assert_eq!(first_id(&workdir.json(1, &format!("hunt {both} --seeds 1..2 -j1"))), id);
+    (id, workdir.plant("rest", &[&first]))
+}
+
 #[test]
 fn verify_runs_the_earlier_plans_of_a_finding() {
     let workdir = Workdir::new();
-    let old = workdir.plant("old", &[ALWAYS]);
-    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1")));
-    // Shrinking has set the lot to 0.
-    let first = ALWAYS.replace("0..10000", "0..1");
-    let both = workdir.plant("both", &[&first, &only(&workdir, 1)]);
-    assert_eq!(first_id(&workdir.json(1, &format!("hunt {both} --seeds 1..2 -j1"))), id);
-    workdir.plant("rest", &[&first]);
+    let (id, _) = with_a_replaced_plan(&workdir);
     assert!(!verify(&workdir, &id, "rest"));
     workdir.plant("clean", &[]);
     assert!(verify(&workdir, &id, "clean"));
 }
 
 #[test]
-#[should_panic(expected = "the hunt passed")]
-fn known_issue_a_recheck_runs_another_plan_for_a_recorded_seed() {
+fn a_recheck_runs_the_first_plan_of_a_finding() {
+    let workdir = Workdir::new();
+    let (id, rest) = with_a_replaced_plan(&workdir);
+    assert_eq!(first_id(&workdir.json(1, &format!("hunt {rest} --seeds 2..3 -j1"))), id);
+}
+
+#[test]
+fn a_recheck_runs_the_plan_that_a_seed_had_when_it_failed() {
     let workdir = Workdir::new();
     let old = workdir.plant("old", &[ALWAYS]);
     workdir.json(1, &format!("hunt {old} --seeds 0..20 -j2"));
     let shift = "# draws a spare setting, which shifts the lot";
     let rest = workdir.plant("rest", &[shift, &only(&workdir, 15)]);
-    let hunt = workdir.run(&format!("hunt {rest} --seeds 0..1 -j1"));
-    assert!(!hunt.succeeded(), "the hunt passed");
+    let hunt = workdir.json(1, &format!("hunt {rest} --seeds 0..1 -j1"));
+    // Seed 15 passes on this build, so it must not be given as the example.
+    workdir.json(1, &format!("replay {} {rest}", text(&hunt["findings"][0]["example_seed"])));
+}
+
+#[test]
+fn seeds_that_fail_on_many_builds_do_not_crowd_an_older_failure_out_of_a_recheck() {
+    let workdir = Workdir::new();
+    for (name, seeds) in [("a", "14..16"), ("b", "0..12"), ("c", "0..12"), ("d", "0..12")] {
+        workdir.json(1, &format!("hunt {} --seeds {seeds} -j2", workdir.plant(name, &[ALWAYS])));
+    }
+    let rest = workdir.plant("rest", &[&only(&workdir, 15)]);
+    assert_eq!(
+        workdir.json(1, &format!("hunt {rest} --seeds 0..1 -j1"))["rechecks"][0]["rerun"],
+        13
+    );
+}
+
+#[test]
+fn no_fix_is_accepted_while_a_build_that_failed_is_missing() {
+    let workdir = Workdir::new();
+    let [old, edited] = ["old", "edited"].map(|name| workdir.plant(name, &[ALWAYS]));
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..3 -j1")));
+    workdir.json(1, &format!("hunt {edited} --seeds 3..4 -j1"));
+    edit_results(
+        &workdir,
+        r#"UPDATE campaigns SET build = '"00000000' || substr(build, 10) WHERE id = 1"#,
+    );
+    workdir.plant("clean", &[]);
+    let verified = workdir.json(3, &format!("verify {id} --build ./clean -j2 --seeds 0"));
+    assert_eq!(verified["failures_not_rerun"], 3);
+}
+
+#[test]
+fn a_fix_of_layout_4_counts_as_it_did() {
+    let workdir = Workdir::new();
+    std::fs::create_dir(workdir.path(".reprise")).unwrap();
+    // Of its two findings that were verified, the one with the symptom `lost` has come back since.
+    edit_results(&workdir, include_str!("layout-4-fixes.sql"));
+    let findings = workdir.json(0, "findings")["findings"].take();
+    let labels = list(&findings).iter().map(|it| (text(&it["symptom"]), text(&it["label"])));
+    assert_eq!(Vec::from_iter(labels), [("lost", "known"), ("stale", "gone")]);
 }
 
 #[test]

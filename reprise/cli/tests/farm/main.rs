@@ -17,6 +17,7 @@ mod borrowing;
 mod branches;
 mod cluster;
 mod dashboard;
+mod evidence;
 mod hostile;
 mod hunting;
 mod ignoring;

@@ -4,6 +4,7 @@ use crate::api::FarmId;
 use reprise_campaign::RecheckTask;
 use reprise_driver::runner::BuildId;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::fmt;
 
 /// A commit. A farm has no repository, so it puts a branch's commits in order by their times.
@@ -84,6 +85,9 @@ pub struct Comparison {
     pub other_build: BuildId,
     /// A later build is judged as by `verify`, and an earlier one as the base of a change is.
     pub is_later: bool,
+    /// The occurrences that are of other branches. A build may have no way to run their failures.
+    #[serde(default)]
+    pub elsewhere: BTreeSet<String>,
 }
 
 /// Whether a build has a finding's bug.
@@ -94,6 +98,8 @@ pub enum Presence {
     Present,
     /// It has not.
     Absent,
+    /// It has not, by all that could be run. Some failures of other branches could not.
+    AbsentFromBranch,
     /// The runs do not tell.
     Undecided,
 }

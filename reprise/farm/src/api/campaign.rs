@@ -134,10 +134,15 @@ pub struct Status {
     pub shrinking: usize,
 }
 
+/// As [`Status::name`].
+pub(crate) fn whole_name(id: FarmId, nonce: u32) -> String {
+    format!("{id}-{nonce:08x}")
+}
+
 impl Status {
     /// The name that users are given, such as `farm-12-09f3a1c2`: its number, and its nonce.
     pub fn name(&self) -> String {
-        format!("{}-{:08x}", self.id, self.nonce)
+        whole_name(self.id, self.nonce)
     }
 
     /// Whether a user means it by this name. A number alone means whichever campaign has that now.

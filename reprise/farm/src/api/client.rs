@@ -152,6 +152,11 @@ impl Client {
         self.get(&format!("/findings/{id}/campaigns"), Load::Light)
     }
 
+    /// Every campaign that has had a finding, the latest first.
+    pub fn occurrences_of(&self, id: &FindingId) -> Result<Vec<FarmId>, Error> {
+        self.get(&format!("/findings/{id}/occurrences"), Load::Light)
+    }
+
     /// Changes a finding on every branch.
     pub fn change_finding(
         &self,

@@ -26,6 +26,7 @@
 //! | `GET /v1/findings?FILTER` | user | | a [`Listing`] of [`TrackedFinding`]s, by a [`Filter`] |
 //! | `POST /v1/findings/ID` | user | [`FindingChange`] | [`TrackedFinding`]s |
 //! | `GET /v1/findings/ID/campaigns` | user | | the campaigns that a copy of it needs |
+//! | `GET /v1/findings/ID/occurrences` | user | | every campaign that has had it |
 //! | `POST /v1/unfollow?FILTER` | its follower's | | |
 //! | `POST /v1/loans` | any | [`LoanTerms`] | |
 //! | `POST /v1/loan` | the loan's key | an order, or a run | the other |
@@ -61,6 +62,7 @@ pub(crate) use bounds::{
     FAILURE_BYTES_MAX, FAILURE_NAMES_MAX, FEATURES_MAX, PIECES_MAX, PLAN_BYTES_MAX,
 };
 pub use branch::{Commit, Comparison, FollowedBranch, Presence, Source};
+pub(crate) use campaign::whole_name;
 pub use campaign::{
     Audit, Confirmation, Ending, FindingView, Priority, Results, Status, Submission,
 };

@@ -63,7 +63,8 @@ impl Client {
         assemble(id, &self.chunks_of(id)?, |hash| Ok(self.chunk(hash)?.1), to)
     }
 
-    pub(crate) fn chunks_of(&self, id: &BuildId) -> Result<Vec<ChunkHash>, Error> {
+    /// The chunks of a build, if the farm has it.
+    pub fn chunks_of(&self, id: &BuildId) -> Result<Vec<ChunkHash>, Error> {
         self.get(&format!("/builds/{id}"), Load::Bulk)
     }
 

@@ -10,6 +10,7 @@
 
 use crate::api::{Comparison, FailureName, FarmId, Key, LeaseId, Presence, Version};
 use reprise_campaign::guided::Entry;
+use reprise_campaign::recheck::RecordedFailures;
 use reprise_campaign::{Batch, Finding, Goal, RecheckTask, SeedRange};
 use reprise_driver::runner::{BisectStep, BuildId, Limits};
 use reprise_driver::triage::FailureType;
@@ -234,6 +235,15 @@ impl Task {
             Task::Run { other_build, .. } => other_build.as_ref(),
             Task::Judge(comparison) => Some(&comparison.other_build),
             _ => None,
+        }
+    }
+
+    /// The recorded failures that it is to run again.
+    pub(crate) fn recorded_failures(&mut self) -> &mut [RecordedFailures] {
+        match self {
+            Task::Recheck(task) => &mut task.sample,
+            Task::Judge(comparison) => &mut comparison.finding.sample,
+            _ => &mut [],
         }
     }
 

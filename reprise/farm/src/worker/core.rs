@@ -1,7 +1,7 @@
 //! The thread for one core. It takes one lease after another, and gives each to an executor
 //! process.
 
-use crate::api::{Assignment, Client, End, Error, Key, LoanTerms};
+use crate::api::{Assignment, Client, DEPTH_MAX, End, Error, Key, LoanTerms, is_shallow};
 use crate::worker::builds::{Builds, Executable};
 use crate::worker::corpora::Corpora;
 use crate::worker::executor::{Equipment, Executor, ExecutorSpec, PieceStream};
@@ -9,6 +9,7 @@ use crate::worker::lease::Lease;
 use crate::worker::lease_table::LeaseTable;
 use crate::worker::spool::Spool;
 use reprise_driver::runner::BuildId;
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +18,8 @@ use std::time::Duration;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
 /// How long a build's processes are kept with nothing to do.
 const IDLE_MAX: Duration = Duration::from_secs(1);
+/// What earlier builds can make a core hold, as the plans of one task's seeds.
+const EXPANDED_BYTES_MAX: usize = 256 << 20;
 
 pub struct Core {
     pub client: Client,
@@ -95,14 +98,47 @@ impl Core {
         Ok(IdleExecutor { executor, pieces, build_id: spec.build_id, executable })
     }
 
+    /// Gives a task's recorded seeds the plans that they had on the builds that failed them. There may be
+    /// many of those, so it has one at a time. The seeds of a build that is lost stay without plans.
+    fn expand_seeds(&self, assignment: &mut Assignment) -> Result<(), End> {
+        let (recorded, mut bytes) = (assignment.task.recorded_failures(), 0);
+        let mut builds =
+            BTreeSet::from_iter(recorded.iter().flat_map(|it| it.build_needed().cloned()));
+        // The lease's own executor does that for its build.
+        builds.remove(&assignment.build_id);
+        for build in builds {
+            let mut origin = match self.prepare(&build) {
+                Err(End::Failed(why)) => {
+                    tracing::warn!(build = build.short(), why, "cannot expand recorded seeds");
+                    continue;
+                }
+                origin => origin?,
+            };
+            let IdleExecutor { executor, pieces, .. } = &mut origin;
+            let mut expand = |seed, profile: Option<&str>| {
+                let (plan, size) =
+                    executor.expand(pieces, seed, profile).ok_or("it gave no plan")?;
+                bytes += size;
+                let fits = bytes <= EXPANDED_BYTES_MAX && is_shallow(&plan, DEPTH_MAX);
+                fits.then_some(plan).ok_or("its plans are too large")
+            };
+            let mut its = recorded.iter_mut().filter(|it| it.build_needed() == Some(&build));
+            if let Err(why) = its.try_for_each(|it| it.expand(&mut expand)) {
+                tracing::warn!(build = build.short(), why, "cannot expand recorded seeds");
+            }
+        }
+        Ok(())
+    }
+
     /// Runs a lease, and returns the executor if it can be used again. Otherwise it returns how the
     /// lease should end, in case it has not ended yet.
     fn run(
         &self,
         idle: IdleExecutor,
-        assignment: Assignment,
+        mut assignment: Assignment,
         kills: &mut u32,
     ) -> Result<IdleExecutor, End> {
+        self.expand_seeds(&mut assignment)?;
         let (IdleExecutor { mut executor, mut pieces, build_id, executable }, id) =
             (idle, assignment.lease);
         let goal = assignment.goal.clone();

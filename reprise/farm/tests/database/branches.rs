@@ -27,6 +27,10 @@ on_both_databases!(
     a_branch_that_comes_to_be_followed_needs_a_fix_of_its_own,
     a_fix_goes_with_its_commit_when_a_branch_is_rewritten,
     a_reset_takes_a_branch_back_to_an_earlier_commit,
+    hunts_that_add_no_failure_make_the_farm_forget_none,
+    the_farms_verdict_does_not_become_a_users_own,
+    a_fix_is_verified_with_4096_failures_of_a_lone_campaign,
+    the_failures_behind_a_fix_of_layout_10_are_rechecked,
     the_first_hunt_of_a_branch_that_has_lost_its_fix_rechecks_the_finding_in_full,
     a_bug_that_has_got_a_second_name_is_not_announced_again,
     a_second_bug_with_the_same_symptom_is_announced,
@@ -61,6 +65,8 @@ struct Team {
     worker: FakeWorker,
     /// The commits that have been compared, in order.
     judged: Vec<i64>,
+    /// How many recorded failures the last of those was given.
+    failures_judged: usize,
 }
 
 impl Team {
@@ -72,7 +78,7 @@ impl Team {
         farm.db.expect_webhook().unwrap();
         let (second, mut worker) = (farm.db.clone(), FakeWorker::new("worker", never));
         worker.presence = presence;
-        Team { farm, second, worker, judged: Vec::new() }
+        Team { farm, second, worker, judged: Vec::new(), failures_judged: 0 }
     }
 
     fn submit(
@@ -126,6 +132,7 @@ impl Team {
                     if shows { |seed| sevenths(seed).filter(|_| seed.0 < 10) } else { never };
                 if let Task::Judge(comparison) = &lease.task {
                     self.judged.push(number_of(&comparison.other_build));
+                    self.failures_judged = comparison.finding.failures().count();
                 }
             }
             self.farm.round(std::slice::from_mut(&mut self.worker));
@@ -220,6 +227,64 @@ fn a_finding_is_bisected_and_its_verified_fix_closes_it_for_everyone(database: T
         team.work();
         assert_eq!(team.farm.db.results(id).unwrap().rechecks[0].label(), label);
     }
+}
+
+/// Ann's recheck of a build on which the bug hides, made on top of this commit.
+fn recheck_on_top_of(team: &mut Team, parent: i64) -> (Label, u64) {
+    let id = team.submit("ann", 6, |_, source| {
+        (source.commit, source.is_modified) = (commit(20), true);
+        source.ancestors = vec![commit(parent).id];
+    });
+    team.work();
+    let recheck = &team.farm.db.results(id).unwrap().rechecks[0];
+    (recheck.label(), recheck.rerun)
+}
+
+fn hunts_that_add_no_failure_make_the_farm_forget_none(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    for _ in 0..21 {
+        let id = team.submit("ann", 5, |_, _| {});
+        team.work();
+        assert_eq!((team.farm.status(id).findings, team.farm.status(id).seeds_failed), (1, 0));
+    }
+    assert_eq!(recheck_on_top_of(&mut team, 5), (Label::NotReproduced, 2));
+    team.push(8);
+    assert_eq!((team.judged.last(), team.failures_judged), (Some(&8), 2));
+}
+
+fn the_farms_verdict_does_not_become_a_users_own(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    team.push(8);
+    assert_eq!(recheck_on_top_of(&mut team, 8), (Label::Gone, 0));
+    assert_eq!(recheck_on_top_of(&mut team, 5), (Label::NotReproduced, 2));
+}
+
+fn a_fix_is_verified_with_4096_failures_of_a_lone_campaign(database: TestDatabase) {
+    let mut team = Team::new(database);
+    let id = team.submit("ann", 5, |it, _| it.goal.seeds = "0..5000".parse().unwrap());
+    let mut workers = fake_workers(4, |_| Some("stale read".into()));
+    workers.iter_mut().for_each(|it| it.seed_time = std::time::Duration::from_millis(1));
+    team.farm.finish(id, &mut workers);
+    team.farm.pass(2 * LEASE_LIFE);
+    team.follow(8);
+    team.work();
+    assert_eq!((team.judged.last(), team.failures_judged), (Some(&8), 4096));
+}
+
+fn the_failures_behind_a_fix_of_layout_10_are_rechecked(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    team.push(8);
+    recheck_on_top_of(&mut team, 8);
+    team.farm.database.execute(
+        r#"ALTER TABLE comparisons DROP COLUMN covered; UPDATE farm SET layout = 10;
+           UPDATE rechecks SET still_fails = 0,
+               recheck = replace(recheck, '"is_verified_by_user":false,"failures_on_farm":2,', '')
+           WHERE recheck NOT LIKE '%"gone_on":null%'"#,
+    );
+    Database::open(&team.farm.database.location()).unwrap();
+    assert!(team.on("main").fix.is_some());
+    assert_eq!(recheck_on_top_of(&mut team, 5), (Label::NotReproduced, 2));
+    assert_eq!(recheck_on_top_of(&mut team, 8), (Label::Gone, 2));
 }
 
 fn an_unpushed_commit_does_not_have_a_fix_by_being_later(database: TestDatabase) {

@@ -1,8 +1,8 @@
 //! From failures to findings.
 
 use crate::farm::*;
-use reprise_campaign::recheck::Occurrence;
-use reprise_campaign::{IgnoredFinding, Label, RecheckTask};
+use reprise_campaign::recheck::{Covered, Occurrence, occurrence_name};
+use reprise_campaign::{Finding, IgnoredFinding, Label, RecheckTask};
 use reprise_driver::triage::{FailureType, FindingId};
 use reprise_farm::api::{Ending, FarmId, Task};
 use reprise_farm::database::{Grouper, Settings};
@@ -137,11 +137,13 @@ fn hunt_for(
 /// The rechecks of a state directory that has copied this campaign, and has verified every fix.
 fn verified_tasks(farm: &Farm, campaign: FarmId) -> Vec<RecheckTask> {
     let copy = farm.db.export(campaign).unwrap();
-    let task = |(finding, _)| {
+    let task = |(finding, _): (Finding, _)| {
         let build_id = copy.build_id.clone();
-        let history = [Occurrence { campaign, build_id, profile: None, finding }];
-        let mut task = RecheckTask::of(&history, |_, _| Ok::<_, ()>(vec![])).unwrap().unwrap();
-        task.close(fake::build("new").0);
+        let name = occurrence_name(&farm.status(campaign).name(), &finding.id);
+        let history = [Occurrence { campaign, name, build_id, profile: None, finding }];
+        let (mut task, mut covered) = (RecheckTask::of(&history).unwrap(), Covered::default());
+        covered.add(&history);
+        task.close(fake::build("new").0, covered);
         task
     };
     copy.findings.into_iter().map(task).collect()

@@ -42,7 +42,12 @@ pub fn run(cx: &Context, args: &Args, bugs: &[&Bug]) -> Result<Answer> {
     let goal = Goal { first: true, shrink, profile, mode, isolated, budget, ..Goal::new(seeds) };
     // No bug's hunt may learn from another's, so the corpus is only read, and is empty by default.
     let corpus = args.search.corpus.clone().unwrap_or_else(|| state.directory().join("corpus"));
-    let resources = Resources { jobs: args.jobs.count(), corpus: &corpus, saves_corpus: false };
+    let resources = Resources {
+        jobs: args.jobs.count(),
+        corpus: &corpus,
+        saves_corpus: false,
+        builds: &|_| None,
+    };
     let mut rows = Vec::new();
     for &bug in bugs {
         let spinner = show::spinner("Hunting", format!("{}: compiling", bug.name));

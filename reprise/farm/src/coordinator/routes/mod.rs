@@ -51,6 +51,7 @@ pub(crate) fn router(app: Arc<App>) -> Router {
         .route("/v1/findings", get(tracked::findings))
         .route("/v1/findings/{id}", post(tracked::change_finding))
         .route("/v1/findings/{id}/campaigns", get(tracked::campaigns_of))
+        .route("/v1/findings/{id}/occurrences", get(tracked::occurrences_of))
         .route("/v1/unfollow", post(tracked::unfollow))
         .route("/v1/loan", post(loans::relay))
         .route("/v1/loans", post(loans::open))

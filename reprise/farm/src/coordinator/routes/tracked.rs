@@ -18,6 +18,14 @@ pub(super) async fn findings(State(app): Shared, User(user): User, uri: Uri) -> 
     app.answer(&user.name, Queue::Findings, move |db| db.findings(&filter(&uri)).map(Json)).await
 }
 
+pub(super) async fn occurrences_of(
+    State(app): Shared,
+    User(user): User,
+    Named(id): Named<FindingId>,
+) -> Answer {
+    app.answer(&user.name, Queue::Read, move |db| db.occurrences_of(&id).map(Json)).await
+}
+
 pub(super) async fn campaigns_of(
     State(app): Shared,
     User(user): User,

@@ -1,13 +1,14 @@
 //! Read-only queries. Each reads one snapshot of the database, and does not take the write lock.
 
 mod audit;
+mod evidence;
 mod overview;
 mod rechecks;
 mod results;
 
+pub(crate) use evidence::Case;
 pub(crate) use rechecks::{
-    DueRecheck, DueRechecks, RECHECKS_AT_ONCE, catalog, due_rechecks, finding_on_branch,
-    later_recheck,
+    DueRecheck, DueRechecks, RECHECKS_AT_ONCE, catalog, due_rechecks, later_recheck,
 };
 
 use crate::api::{FarmId, Status};

@@ -4,31 +4,22 @@
 //!
 //! This may read a long history, so it is done before the write lock is taken.
 
-use crate::api::{DAY, FarmId, Source, Submission, is_shallow};
-use crate::database::grouper::from_gaps;
-use crate::database::sql::{Json, Later, Packed, Sql, values};
+use super::evidence::{Brief, FarmRecords, TASK_DEPTH_MAX};
+use crate::api::{DAY, FarmId, FindingSummary, Source, Submission, digest, is_shallow};
+use crate::database::sql::{Json, Later, Sql, values};
 use crate::database::state::{Progress, millis};
 use crate::database::tracking::{lacking_their_fixes, verified_fix};
 use crate::database::{Error, Settings};
-use reprise_campaign::recheck::{Occurrence, RecordedFailures};
-use reprise_campaign::{Finding, Goal, Recheck, RecheckTask};
+use reprise_campaign::recheck::{Covered, Occurrence, Records};
+use reprise_campaign::{Profile, Recheck, RecheckTask};
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FindingId;
-use reprise_plan::{Catalog, Plan, Seed};
+use reprise_plan::Catalog;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The farm makes the tasks of so many findings at a time. A campaign's first may be of closed ones.
 pub(crate) const RECHECKS_AT_ONCE: usize = 64;
-/// A finding's plan and sample come from so many of its latest occurrences.
-const OCCURRENCES_MAX: usize = 20;
-/// Catalogs may be large, so only those of so many occurrences are read together.
-const CATALOGS_AT_ONCE: usize = 256;
-/// A deeper task could not be read within a worker's reply. Earlier versions stored such plans.
-const TASK_DEPTH_MAX: usize = 116;
-
-/// The farm verifies a fix with so many recorded failures, half of them the latest campaign's.
-const VERIFIED_FAILURES_MAX: usize = 4096;
-const VERIFIED_BYTES_MAX: usize = 8 << 20;
 
 pub(crate) struct DueRecheck {
     /// The owner's last campaign that had the finding, or 0.
@@ -48,17 +39,51 @@ pub(crate) struct DueRechecks {
 /// One of the owner's findings on this farm.
 struct OwnFinding {
     id: FindingId,
-    /// The campaigns that had it, the latest first.
-    campaigns: Vec<FarmId>,
-    /// The latest that has rechecked it since, if any has.
+    /// The latest first.
+    occurrences: Vec<Brief>,
+    /// The latest campaign that has rechecked it since, if any has.
     rechecked_in: Option<FarmId>,
-    /// As in that recheck.
+    /// The build on which the owner had verified a fix of all those by then.
     gone_on: Option<BuildId>,
 }
 
+/// Whose verdict of `fixed` holds for a hunt.
+enum Closing {
+    /// Its owner's, on this build, which covers all their failures.
+    ByOwner(BuildId),
+    /// The farm's.
+    ByFarm(BuildId, Covered),
+}
+
+impl Closing {
+    fn covers(&self, occurrence: &Brief) -> bool {
+        match self {
+            Closing::ByOwner(_) => true,
+            Closing::ByFarm(_, covered) => {
+                covered.includes(&occurrence.name, occurrence.summary.seeds)
+            }
+        }
+    }
+}
+
 impl OwnFinding {
-    fn new(id: FindingId, campaigns: Vec<FarmId>) -> OwnFinding {
-        OwnFinding { id, campaigns, rechecked_in: None, gone_on: None }
+    fn seen_in(&self) -> FarmId {
+        self.occurrences[0].summary.campaign
+    }
+
+    fn failures(&self) -> u64 {
+        self.occurrences.iter().map(|it| it.summary.seeds).sum()
+    }
+
+    /// The build on which the owner has verified a fix of all its failures. A state directory knows that
+    /// best, and one that is empty relies on what the last has told the farm.
+    fn verified_by_owner(&self, submitted: Option<&RecheckTask>) -> Option<BuildId> {
+        let Some(task) = submitted else { return self.gone_on.clone() };
+        let covered = task.verified.as_ref()?;
+        match self.occurrences.iter().all(|it| covered.includes(&it.name, it.summary.seeds)) {
+            true => task.gone_on.clone(),
+            false => self.gone_on.clone(),
+        }
     }
 }
 
@@ -70,61 +95,41 @@ pub(crate) fn due_rechecks(
 ) -> Result<DueRechecks, Error> {
     let Submission { goal, catalog, build_id, rechecks, source, .. } = submission;
     let mut submitted = BTreeMap::from_iter(rechecks.iter().map(|it| (it.finding.id.clone(), it)));
-    let query = "SELECT id FROM campaigns WHERE build = $1";
-    let of_this_build = sql.later::<FarmId>(query, values![build_id.as_str()]);
     let query =
         r#"SELECT campaign FROM progress WHERE open = 1 AND state LIKE '%"finished":null%'"#;
     let unfinished = sql.later::<FarmId>(query, values![]);
     let query = "SELECT id FROM tracked_findings JOIN followed USING (system, branch)
                  WHERE system = $1 AND closed > 0";
     let fixed = BTreeSet::<String>::from_iter(sql.rows(query, values![&*catalog.system])?);
-    let [of_this_build, unfinished] =
-        [of_this_build.rows()?, unfinished.rows()?].map(BTreeSet::from_iter);
+    let unfinished = BTreeSet::from_iter(unfinished.rows()?);
 
-    let mut findings =
+    let findings =
         if goal.recheck { own_findings(sql, owner, submission, settings)? } else { Vec::new() };
-    if let Some(Source { branch, is_standing: true, .. }) = source {
-        let mut of_branch = open_findings(sql, (&catalog.system, branch))?;
-        of_branch.retain(|it| findings.iter().all(|own| own.id != it.id));
-        for own in of_branch {
-            if self::catalog(sql, own.campaigns[0])?.is_of_same_system(catalog) {
-                findings.insert(0, own);
-            }
-        }
-    }
     let (mut due, mut added) = (DueRechecks::default(), 0);
     for own in findings {
-        let (seen_in, finding) = (own.campaigns[0], own.id.clone());
-        let verified_on = match source.as_ref().filter(|_| fixed.contains(&finding.0)) {
-            Some(source) => verified_fix(sql, (catalog, &finding), seen_in, source)?,
-            None => None,
-        };
-        // More failures may come, which `verify` has not run.
-        let may_grow = unfinished.contains(&seen_in);
-        let is_here = own.campaigns.iter().any(|it| of_this_build.contains(it));
-        let fixed_on = own.gone_on.clone().or(verified_on.clone()).filter(|_| !is_here);
+        let (seen_in, finding) = (own.seen_in(), own.id.clone());
         let submitted = submitted.remove(&finding);
+        // More failures may come, which `verify` has not run.
+        let may_grow = own.occurrences.iter().any(|it| unfinished.contains(&it.summary.campaign));
+        let is_here = own.occurrences.iter().any(|it| it.build_id == *build_id)
+            || submitted.iter().flat_map(|it| &it.seen_on).any(|(build, _)| build == build_id);
+        let closing = match (own.verified_by_owner(submitted), source) {
+            _ if may_grow || is_here => None,
+            (Some(build), _) => Some(Closing::ByOwner(build)),
+            (None, Some(source)) if fixed.contains(&finding.0) => {
+                let fix = verified_fix(sql, (catalog, &finding), seen_in, source)?;
+                fix.map(|(build, covered)| Closing::ByFarm(build, covered))
+            }
+            (None, _) => None,
+        };
         if submitted.is_none() && added >= RECHECKS_AT_ONCE {
-            due.later.extend((fixed_on.is_none() || may_grow).then_some((finding, seen_in)));
+            let is_covered =
+                closing.is_some_and(|by| own.occurrences.iter().all(|it| by.covers(it)));
+            due.later.extend((!is_covered).then_some((finding, seen_in)));
             continue;
         }
-        let (mut task, fixed_on) = match (submitted, task_for_workers(sql, &own)?) {
-            (Some(task), _) if task.gone_on.is_none() => {
-                let is_here = task.seen_on.iter().any(|(build, _)| build == build_id);
-                (Ok(task.clone()), verified_on.filter(|_| !is_here))
-            }
-            // A finding is closed only if `verify` knew of its latest failures.
-            (Some(task), Some(Ok(ours))) if task.seen_on.contains(&ours.seen_on[0]) => {
-                (Ok(task.clone()), None)
-            }
-            (_, Some(task)) => (task, fixed_on),
-            (_, None) => continue,
-        };
-        match (&mut task, fixed_on) {
-            (Ok(task), _) if may_grow => task.gone_on = None,
-            (Ok(task), Some(fixed_on)) => task.close(fixed_on),
-            _ => {}
-        }
+        let task = task(&mut FarmRecords { sql, catalog }, &own, closing, submitted);
+        let Some(task) = for_workers(task)? else { continue };
         added += usize::from(submitted.is_none());
         due.first.push(DueRecheck { seen_in, finding, task });
     }
@@ -146,15 +151,16 @@ pub(crate) fn later_recheck(
         let task = Err("the campaign that had it is being regrouped; hunt again");
         return Ok(Some(DueRecheck { seen_in, finding, task }));
     };
-    let query = "SELECT id, campaign FROM findings WHERE id = $1 AND campaign <= $2 AND (
+    let query = "SELECT campaign, summary FROM findings WHERE id = $1 AND campaign <= $2 AND (
                      SELECT owner = $3 OR (branch = $4 AND branch <> '') FROM campaigns
-                     WHERE campaigns.id = campaign)
-                 ORDER BY campaign DESC LIMIT $5";
+                     WHERE campaigns.id = campaign)";
     let branch = progress.source.as_ref().filter(|it| it.is_standing).map_or("", |it| &it.branch);
-    let values = values![&*name, seen_in, &*progress.owner, branch, OCCURRENCES_MAX];
-    let occurrences = sql.rows(query, values)?;
-    let Some(own) = of_system(sql, catalog, &occurrences)?.pop() else { return Ok(None) };
-    let Some(mut task) = task_for_workers(sql, &own)? else { return Ok(None) };
+    let rows = sql.rows(query, values![&*name, seen_in, &*progress.owner, branch])?;
+    let mut records = FarmRecords { sql, catalog };
+    let Some(own) = by_finding(&mut records, rows)?.pop() else { return Ok(None) };
+    let Some(mut task) = for_workers(task(&mut records, &own, None, None))? else {
+        return Ok(None);
+    };
     // The campaign may have another recheck under the present name, with only the earlier failures.
     if let Ok(task) = &mut task {
         task.finding.id = finding.clone();
@@ -194,69 +200,63 @@ fn own_findings(
     let branch = source.as_ref().map_or("", |it| &it.branch);
     let commits = sql.rows(query, values![&*catalog.system, owner, branch, last_old])?;
     let commits = BTreeMap::<FarmId, String>::from_iter(commits);
-    let query = "SELECT id, campaign FROM findings WHERE campaign = ANY($1) ORDER BY campaign DESC";
-    let mut rows: Vec<(String, FarmId)> = sql.rows(query, values![numbers(commits.keys())])?;
+    let query = "SELECT campaign, summary FROM findings WHERE campaign = ANY($1)";
+    let campaigns = Vec::from_iter(commits.keys().map(|id| i64::from(id.0)));
+    let mut rows: Rows = sql.rows(query, values![campaigns])?;
     let history =
         source.as_ref().map(|it| BTreeSet::from_iter(it.ancestors.iter().chain([&it.commit.id])));
     let is_here = |commit: &String| {
         commit.is_empty() || history.as_ref().is_none_or(|it| it.contains(commit))
     };
-    let here = rows.iter().filter(|(_, campaign)| is_here(&commits[campaign]));
-    let here = BTreeSet::from_iter(here.map(|(id, _)| id.clone()));
-    rows.retain(|(id, _)| here.contains(id));
+    let here = rows.iter().filter(|(campaign, _)| is_here(&commits[campaign]));
+    let here = BTreeSet::from_iter(here.map(|(_, Json(it))| it.id.clone()));
+    rows.retain(|(_, Json(it))| here.contains(&it.id));
+    if let Some(Source { branch, is_standing: true, .. }) = source {
+        rows.extend(open_findings(sql, (&catalog.system, branch))?);
+    }
 
-    let mut findings = of_system(sql, catalog, &rows)?;
+    let mut findings = by_finding(&mut FarmRecords { sql, catalog }, rows)?;
     let query = r#"SELECT campaign, CASE still_fails WHEN 0 THEN recheck ELSE '' END FROM rechecks
                    WHERE finding = $1 AND seen_in = $2 AND recheck LIKE '%"error":null}'
                        AND (SELECT owner FROM campaigns WHERE id = campaign) = $3
                    ORDER BY campaign DESC LIMIT 1"#;
-    let ask = |it: &OwnFinding| sql.later(query, values![&*it.id.0, it.campaigns[0], owner]);
+    let ask = |it: &OwnFinding| sql.later(query, values![&*it.id.0, it.seen_in(), owner]);
     let latest: Vec<Later<(FarmId, String)>> = findings.iter().map(ask).collect();
     sql.flush()?;
     for (own, latest) in findings.iter_mut().zip(latest) {
         if let Some((campaign, recheck)) = latest.rows()?.pop() {
             own.rechecked_in = Some(campaign);
-            own.gone_on = serde_json::from_str(&recheck).ok().and_then(|it: Recheck| it.gone_on);
+            let holds =
+                |it: &Recheck| it.is_closed_by_user() && it.failures_on_farm >= own.failures();
+            own.gone_on =
+                serde_json::from_str(&recheck).ok().filter(holds).and_then(|it| it.gone_on);
         }
     }
     findings.sort_by_key(|it| (it.gone_on.is_some(), it.rechecked_in));
     Ok(findings)
 }
 
-/// The findings that have these occurrences, the latest first, without those of other systems.
-fn of_system(
-    sql: &mut Sql,
-    catalog: &Catalog,
-    occurrences: &[(String, FarmId)],
-) -> Result<Vec<OwnFinding>, Error> {
-    let (mut findings, mut is_same_system) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
-    for some in occurrences.chunks(CATALOGS_AT_ONCE) {
-        let has_room = |id| findings.get(id).is_none_or(|it| it.len() < OCCURRENCES_MAX);
-        let unknown =
-            some.iter().filter(|(id, it)| has_room(id) && !is_same_system.contains_key(it));
-        let unknown = numbers(unknown.map(|(_, campaign)| campaign));
-        let query = "SELECT id, catalog FROM campaigns WHERE id = ANY($1)";
-        for (campaign, Json(other)) in sql.rows::<(FarmId, _)>(query, values![unknown])? {
-            is_same_system.insert(campaign, catalog.is_of_same_system(&other));
-        }
-        for (id, campaign) in some.iter().filter(|(_, it)| is_same_system.get(it) == Some(&true)) {
-            let campaigns = findings.entry(id).or_default();
-            campaigns.extend((campaigns.len() < OCCURRENCES_MAX).then_some(*campaign));
-        }
-    }
-    Ok(findings.into_iter().map(|(id, it)| OwnFinding::new(FindingId(id.clone()), it)).collect())
-}
+/// Occurrences, each with its campaign.
+type Rows = Vec<(FarmId, Json<FindingSummary>)>;
 
-fn numbers<'a>(campaigns: impl Iterator<Item = &'a FarmId>) -> Vec<i64> {
-    campaigns.map(|id| i64::from(id.0)).collect()
+/// The findings that have these occurrences, without those of other systems.
+fn by_finding(records: &mut FarmRecords<'_>, rows: Rows) -> Result<Vec<OwnFinding>, Error> {
+    let mut findings = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for brief in records.briefs(rows)? {
+        findings.entry(brief.summary.id.clone()).or_default().insert(brief.summary.campaign, brief);
+    }
+    let own = |(id, occurrences): (_, BTreeMap<_, _>)| {
+        let occurrences = occurrences.into_values().rev().collect();
+        OwnFinding { id, occurrences, rechecked_in: None, gone_on: None }
+    };
+    Ok(findings.into_iter().map(own).collect())
 }
 
 /// As in a [`DueRecheck`], if the finding is a bug.
-fn task_for_workers(
-    sql: &mut Sql,
-    own: &OwnFinding,
+fn for_workers(
+    task: Result<Option<RecheckTask>, Error>,
 ) -> Result<Option<Result<RecheckTask, &'static str>>, Error> {
-    match task(sql, own) {
+    match task {
         Ok(None) => Ok(None),
         Ok(Some(task)) if is_shallow(&task, TASK_DEPTH_MAX) => Ok(Some(Ok(task))),
         Ok(Some(_)) | Err(Error::Inconsistent(_)) => {
@@ -270,91 +270,81 @@ pub(crate) fn catalog(sql: &mut Sql, campaign: FarmId) -> Result<Catalog, Error>
     sql.one("SELECT catalog FROM campaigns WHERE id = $1", values![campaign]).map(|Json(it)| it)
 }
 
-/// Those of a branch, whoever has had them.
-fn open_findings(sql: &mut Sql, branch: (&str, &str)) -> Result<Vec<OwnFinding>, Error> {
+/// The occurrences on a branch of its open findings, whoever has had them.
+fn open_findings(sql: &mut Sql, (system, branch): (&str, &str)) -> Result<Rows, Error> {
     let query = "SELECT id FROM tracked_findings WHERE system = $1 AND branch = $2 AND closed = 0
                  ORDER BY recency DESC LIMIT $3";
-    let mut ids = sql.rows(query, values![branch.0, branch.1, Submission::RECHECKS_MAX])?;
+    let mut ids = sql.rows(query, values![system, branch, Submission::RECHECKS_MAX])?;
     // The tracker is about to open these again.
-    ids.extend(lacking_their_fixes(sql, branch)?.into_iter().map(|id| id.0));
-    let mut findings = Vec::new();
+    ids.extend(lacking_their_fixes(sql, (system, branch))?.into_iter().map(|id| id.0));
+    let query = "SELECT campaign, summary FROM findings JOIN campaigns ON campaigns.id = campaign
+                 WHERE findings.id = $1 AND campaigns.system = $2 AND branch = $3";
+    let mut rows = Rows::new();
     for id in ids {
-        findings.push(on_branch(sql, branch, FindingId(id))?);
+        rows.append(&mut sql.rows(query, values![&*id, system, branch])?);
     }
-    findings.retain(|it| !it.campaigns.is_empty());
-    Ok(findings)
+    Ok(rows)
 }
 
-fn on_branch(
-    sql: &mut Sql,
-    (system, branch): (&str, &str),
-    id: FindingId,
-) -> Result<OwnFinding, Error> {
-    let query = "SELECT campaign FROM findings JOIN campaigns ON campaigns.id = campaign
-                 WHERE findings.id = $1 AND campaigns.system = $2 AND branch = $3
-                 ORDER BY campaign DESC LIMIT $4";
-    let campaigns = sql.rows(query, values![&*id.0, system, branch, OCCURRENCES_MAX])?;
-    Ok(OwnFinding::new(id, campaigns))
-}
+/// The recheck of a finding, if it is a bug. Its sample is of the failures, here and in the state
+/// directory that has `submitted` a task, which no verdict covers.
+fn task(
+    records: &mut FarmRecords<'_>,
+    own: &OwnFinding,
+    closing: Option<Closing>,
+    submitted: Option<&RecheckTask>,
+) -> Result<Option<RecheckTask>, Error> {
+    let rank = |it: &&Brief| (it.summary.ignored, !it.summary.shrunk);
+    let searched = own.occurrences.iter().filter(|it| it.summary.seeds > 0).min_by_key(rank);
+    let best = own.occurrences.iter().min_by_key(rank).into_iter().chain(searched);
+    let Some(mut task) = RecheckTask::of(&records.in_full(best)?) else {
+        return Ok(submitted.cloned());
+    };
+    let seen_on = own.occurrences.iter().map(|it| (it.build_id.clone(), it.summary.seeds));
+    task.seen_on = seen_on.collect();
+    let is_open = |it: &&Brief| closing.as_ref().is_none_or(|closing| !closing.covers(it));
+    let history = enough_for_a_sample(records, own.occurrences.iter().filter(is_open).collect())?;
+    task.take_sample(&history, |campaign, seeds| records.with_plans(campaign, seeds))?;
 
-/// A finding as the campaign `example` had it, and that campaign's build. Its sample has as many of its
-/// failures on the branch as a task can carry, if they are wanted.
-pub(crate) fn finding_on_branch(
-    sql: &mut Sql,
-    branch: (&str, &str),
-    id: &FindingId,
-    example: FarmId,
-    with_failures: bool,
-) -> Result<Option<(BuildId, RecheckTask)>, Error> {
-    let own = OwnFinding::new(id.clone(), vec![example]);
-    let Some(mut task) = task(sql, &own)? else { return Ok(None) };
-    let (mut seeds_left, mut bytes_left) = (VERIFIED_FAILURES_MAX, VERIFIED_BYTES_MAX);
-    let campaigns = if with_failures { on_branch(sql, branch, own.id)?.campaigns } else { vec![] };
-    for campaign in campaigns {
-        let query =
-            "SELECT goal, finding, members FROM findings JOIN campaigns ON campaigns.id = campaign
-                     WHERE campaign = $1 AND findings.id = $2";
-        let (Json(Goal { profile, .. }), Json(Finding { sample, .. }), Packed(gaps)) =
-            sql.one(query, values![campaign, &*id.0])?;
-        let rest = from_gaps(gaps).into_iter().filter(|it| !sample.contains(it));
-        let seeds = Vec::from_iter(sample.iter().copied().chain(rest).take(seeds_left.div_ceil(2)));
-        let mut failures = Vec::new();
-        for seeds in seeds.chunks(16) {
-            if bytes_left > 0 {
-                let more = with_plans(sql, campaign, seeds)?;
-                let bytes = serde_json::to_vec(&more).expect("plans are plain data").len();
-                bytes_left = bytes_left.saturating_sub(bytes);
-                failures.extend(more);
+    let mut submitted = submitted.cloned();
+    (task.gone_on, task.verified) = match closing {
+        None => (None, None),
+        // A worker has no use for what it covers.
+        Some(Closing::ByOwner(build)) => (Some(build), Some(Covered::default())),
+        Some(Closing::ByFarm(build, Covered(covered))) => {
+            if let Some(RecheckTask { sample, .. }) = &mut submitted {
+                sample.retain(|it| !covered.contains_key(&it.occurrence));
             }
+            (Some(build), None)
         }
-        seeds_left -= failures.len();
-        task.sample.push(RecordedFailures { profile, failures });
-    }
-    Ok(is_shallow(&task, TASK_DEPTH_MAX).then(|| (task.seen_on[0].0.clone(), task)))
+    };
+    task.failures_on_farm = own.failures();
+    submitted.into_iter().for_each(|submitted| task.merge(submitted));
+    Ok(Some(task))
 }
 
-fn task(sql: &mut Sql, own: &OwnFinding) -> Result<Option<RecheckTask>, Error> {
-    let query =
-        "SELECT build, goal, finding FROM findings JOIN campaigns ON campaigns.id = campaign
-                 WHERE campaign = $1 AND findings.id = $2";
-    let ask = |&campaign| (campaign, sql.later(query, values![campaign, &*own.id.0]));
-    let (asked, mut history) = (Vec::from_iter(own.campaigns.iter().map(ask)), Vec::new());
-    sql.flush()?;
-    for (campaign, row) in asked {
-        let (build_id, Json(Goal { profile, .. }), Json(finding)) = row.one()?;
-        history.push(Occurrence { campaign, build_id, profile, finding });
+/// Reads the latest of these occurrences until they have a sample's worth of different failures, and
+/// the first that has a shrunk plan. There may be thousands, so those that add nothing are not read.
+fn enough_for_a_sample(
+    records: &mut FarmRecords<'_>,
+    occurrences: Vec<&Brief>,
+) -> Result<Vec<Occurrence<FarmId>>, Error> {
+    let failing = Vec::from_iter(occurrences.iter().copied().filter(|it| it.summary.seeds > 0));
+    let (mut history, mut failures) = (Vec::new(), BTreeSet::new());
+    for some in failing.chunks(RecheckTask::SAMPLE_MAX) {
+        if failures.len() >= RecheckTask::SAMPLE_MAX {
+            break;
+        }
+        for read in records.in_full(some.iter().copied())? {
+            let profile = digest(Profile::text(&read.profile).unwrap_or_default().as_bytes());
+            failures.extend(read.finding.sample.iter().map(|&seed| (profile, seed)));
+            history.push(read);
+        }
     }
-    RecheckTask::of(&history, |campaign, seeds| with_plans(sql, campaign, seeds))
-}
-
-fn with_plans(
-    sql: &mut Sql,
-    campaign: FarmId,
-    seeds: &[Seed],
-) -> Result<Vec<(Seed, Option<Plan>)>, Error> {
-    let query = "SELECT seed, plan FROM plans WHERE seed = ANY($1) AND campaign = $2";
-    let keys = Vec::from_iter(seeds.iter().map(|seed| seed.0.cast_signed()));
-    let rows: Vec<(Seed, Json<Plan>)> = sql.rows(query, values![keys, campaign])?;
-    let mut plans = BTreeMap::from_iter(rows.into_iter().map(|(seed, Json(it))| (seed, it)));
-    Ok(seeds.iter().map(|seed| (*seed, plans.remove(seed))).collect())
+    let shrunk =
+        occurrences.into_iter().rev().filter(|it| it.summary.shrunk && !it.summary.ignored);
+    history.extend(records.in_full(shrunk.take(1))?);
+    history.sort_by_key(|it| Reverse(it.campaign));
+    history.dedup_by_key(|it| it.campaign);
+    Ok(history)
 }

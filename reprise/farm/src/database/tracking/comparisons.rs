@@ -4,10 +4,14 @@ use super::bisection::{Step, next_step};
 use super::branches::{Branch, Head};
 use super::row::Row;
 use crate::api::{Cause, Commit, Comparison, FarmId, Fix, Presence, digest};
+use crate::database::read::{self, Case};
 use crate::database::sql::{Json, Sql, values};
 use crate::database::state::JobKind;
-use crate::database::{Database, Error, read};
+use crate::database::{Database, Error};
+use reprise_campaign::recheck::Covered;
 use reprise_driver::runner::BuildId;
+use reprise_driver::triage::FindingId;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 /// The most that are under way for one branch. Each may take some core-minutes.
@@ -22,11 +26,47 @@ struct Answer {
     presence: Option<Presence>,
 }
 
+/// The evidence that a job was given.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct Given {
+    on_branch: Covered,
+    elsewhere: Covered,
+}
+
+impl Given {
+    fn of(Case { covered, elsewhere, .. }: &Case) -> Given {
+        let (elsewhere, on_branch) =
+            covered.0.clone().into_iter().partition(|(name, _)| elsewhere.contains(name));
+        Given { on_branch: Covered(on_branch), elsewhere: Covered(elsewhere) }
+    }
+}
+
+/// The evidence that has passed on a commit which the farm has found to fix a finding.
+pub(super) fn covered_by(
+    sql: &mut Sql,
+    (system, branch): (&str, &str),
+    id: &FindingId,
+    fix: &Commit,
+) -> Result<Covered, Error> {
+    let query = "SELECT presence, covered FROM comparisons
+                 WHERE finding = $1 AND system = $2 AND branch = $3 AND revision = $4 AND is_later = 1";
+    Ok(match sql.maybe(query, values![&*id.0, system, branch, &*fix.id])? {
+        Some((Json(Some(Presence::Absent)), Json(Given { mut on_branch, elsewhere }))) => {
+            on_branch.0.extend(elsewhere.0);
+            on_branch
+        }
+        Some((Json(Some(Presence::AbsentFromBranch)), Json(given))) => given.on_branch,
+        _ => Covered::default(),
+    })
+}
+
 /// What is to be done about a finding.
 enum Action {
     Wait,
     Compare(Commit, BuildId, bool),
-    Close(Commit),
+    /// With whether that holds for other branches too.
+    Close(Commit, bool),
     NoteUnproven(Commit),
     NoteCause(Cause),
     /// There is nothing to ask, but there may be news.
@@ -71,7 +111,7 @@ impl Database {
             let own = others.extract_if(.., |it| it.finding.branch == read.finding.branch).next();
             let Some(mut row) = own else { return Ok(()) };
             match action {
-                Action::Close(commit)
+                Action::Close(commit, is_everywhere)
                     if row.may_be_fixed_by(commit)
                         && branch.commits().find(tracker.sql, commit)?.is_some() =>
                 {
@@ -82,7 +122,7 @@ impl Database {
                     // Another branch that is followed needs a fix of its own.
                     others
                         .retain(|it| it.finding.fix.is_none() && !tracker.is_followed(&it.finding));
-                    for mut other in others {
+                    for mut other in others.into_iter().filter(|_| *is_everywhere) {
                         other.finding.fix.clone_from(&row.finding.fix);
                         tracker.save(other)?;
                     }
@@ -108,36 +148,47 @@ impl Database {
     ) -> Result<(), Error> {
         let (Branch { system, name, .. }, id) = (branch, &row.finding.summary.id);
         let example = row.example.unwrap_or(row.finding.summary.campaign);
-        let task = self.pool.read(|sql| {
+        let case = self.pool.read(|sql| {
             let Some((.., other)) = branch.commits().find(sql, &commit)? else { return Ok(None) };
             // Another package may give its system the same name, and would pass every plan.
             match read::catalog(sql, example)?.is_of_same_system(&read::catalog(sql, other)?) {
-                true => read::finding_on_branch(sql, (system, name), id, example, is_later),
+                true if is_later => Case::with_evidence(sql, id, example, name),
+                true => Case::of(sql, id, example),
                 false => Ok(None),
             }
         });
-        let task = match task {
+        let case = match case {
             Err(Error::Inconsistent(_)) => None,
-            task => task?,
+            case => case?,
         };
         let key = format!(
             "compare/{:x}",
             digest(format!("{system}\n{name}\n{id}\n{}\n{is_later}", commit.id).as_bytes())
         );
         self.transaction(|tx| {
-            let build = task.as_ref().map_or(&other_build, |(build, _)| build);
+            let build = case.as_ref().map_or(&other_build, |it| &it.build_id);
+            let given = Json(case.as_ref().map(Given::of).unwrap_or_default());
             let campaign = tx.hidden_campaign(branch.owner(), &key, build)?;
             let is_new: Option<FarmId> = tx.sql.maybe(
-                "INSERT INTO comparisons VALUES ($1, $2, $3, $4, $5, $6, $7, 'null', '{}')
+                "INSERT INTO comparisons VALUES ($1, $2, $3, $4, $5, $6, $7, 'null', $8)
                  ON CONFLICT DO NOTHING RETURNING campaign",
-                values![campaign, &**system, &**name, &*id.0, &*commit.id, commit.time, is_later],
+                values![
+                    campaign,
+                    &**system,
+                    &**name,
+                    &*id.0,
+                    &*commit.id,
+                    commit.time,
+                    is_later,
+                    given
+                ],
             )?;
-            if let Some((_, finding)) = task.filter(|_| is_new.is_some()) {
+            if let Some(Case { task: finding, elsewhere, .. }) = case.filter(|_| is_new.is_some()) {
                 tx.add_job(
                     campaign,
                     JobKind::Judge,
                     None,
-                    &Comparison { finding, other_build, is_later },
+                    &Comparison { finding, other_build, is_later, elsewhere },
                 );
             }
             Ok(())
@@ -167,8 +218,12 @@ fn next_action(
     let later = answers.iter().filter(|it| it.is_later && row.may_be_fixed_by(&it.commit));
     let latest = later.filter(|it| it.presence.is_some()).max_by_key(|it| &it.commit);
     match latest {
-        Some(Answer { commit, presence: Some(Presence::Absent), .. }) => {
-            return Ok(Action::Close(commit.clone()));
+        Some(Answer {
+            commit,
+            presence: Some(it @ (Presence::Absent | Presence::AbsentFromBranch)),
+            ..
+        }) => {
+            return Ok(Action::Close(commit.clone(), *it == Presence::Absent));
         }
         Some(Answer { commit, .. }) if finding.unproven_on.as_ref() != Some(commit) => {
             return Ok(Action::NoteUnproven(commit.clone()));

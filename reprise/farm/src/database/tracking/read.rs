@@ -1,6 +1,7 @@
 //! Lists of findings and campaigns, and trends.
 
 use super::commits::Commits;
+use super::comparisons::covered_by;
 use super::row::Row;
 use crate::api::{
     Commit, DAY, Day, FarmId, Filter, FindingSummary, Fix, Listing, Source, Status, TrackedFinding,
@@ -9,6 +10,7 @@ use crate::database::sql::{Json, Later, Sql, values};
 use crate::database::state::Progress;
 use crate::database::{Database, Error, read};
 use reprise_campaign::Label;
+use reprise_campaign::recheck::Covered;
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FindingId;
 use reprise_plan::Catalog;
@@ -141,13 +143,13 @@ pub(in crate::database) fn latest_findings(sql: &mut Sql) -> Result<Vec<FindingS
 }
 
 /// The build on which the farm has verified a finding's fix, if it did so after the campaign `seen_in`,
-/// and if this source has that fix.
+/// and if this source has that fix. It comes with the evidence that was run.
 pub(in crate::database) fn verified_fix(
     sql: &mut Sql,
     (catalog, id): (&Catalog, &FindingId),
     seen_in: FarmId,
     source: &Source,
-) -> Result<Option<BuildId>, Error> {
+) -> Result<Option<(BuildId, Covered)>, Error> {
     let query = "SELECT state FROM tracked_findings JOIN followed USING (system, branch)
                  WHERE id = $1 AND system = $2 AND closed > 0";
     let has = |sql: &mut Sql, branch: &str, fix: &Commit| {
@@ -163,7 +165,9 @@ pub(in crate::database) fn verified_fix(
             && seen_in <= after
             && has(sql, &branch, &fix)?
         {
-            return Ok(Commits::of(catalog, &branch).find(sql, &fix)?.map(|(_, build, _)| build));
+            let covered = covered_by(sql, (&catalog.system, &branch), id, &fix)?;
+            let commit = Commits::of(catalog, &branch).find(sql, &fix)?;
+            return Ok(commit.map(|(_, build, _)| (build, covered)));
         }
     }
     Ok(None)

@@ -131,7 +131,7 @@ impl Transaction<'_> {
         progress.rechecks += 1;
         progress.reopen(self.now);
         tracking::note_change(self.sql, campaign, false);
-        let still_fails = merged.gone_on.is_none();
+        let still_fails = !merged.is_closed_by_user();
         self.sql.change(
             "INSERT INTO rechecks VALUES ($1, $2, $3, $4, $5)
              ON CONFLICT (campaign, finding) DO UPDATE SET still_fails = $4, recheck = $5",

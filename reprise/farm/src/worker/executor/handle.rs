@@ -3,6 +3,7 @@
 use super::{ARGUMENT, Equipment, ExecutorSpec, Instruction, PIECE_BYTES_MAX};
 use crate::api::{Assignment, End};
 use crate::worker::lease::SizedPiece;
+use reprise_plan::{Plan, Seed};
 use rustix::process::Signal;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
@@ -37,6 +38,17 @@ impl Executor {
     pub(in crate::worker) fn assign(&mut self, assignment: Assignment, equipment: Equipment) {
         self.is_draining = false;
         self.tell(&Instruction::Do(Box::new(assignment), equipment));
+    }
+
+    /// The plan that a seed has on its build, and the size of that. It must have no lease.
+    pub fn expand(
+        &self,
+        output: &mut PieceStream,
+        seed: Seed,
+        profile: Option<&str>,
+    ) -> Option<(Plan, usize)> {
+        self.tell(&Instruction::Expand(seed, profile.map(str::to_owned)));
+        output.read()
     }
 
     /// Has it start no further seed of its lease.
@@ -79,12 +91,19 @@ impl Drop for Executor {
     }
 }
 
+impl PieceStream {
+    /// The next message, and its size.
+    fn read<T: serde::de::DeserializeOwned>(&mut self) -> Option<(T, usize)> {
+        let mut line = Vec::new();
+        self.0.by_ref().take(PIECE_BYTES_MAX as u64 + 1).read_until(b'\n', &mut line).ok()?;
+        Some((serde_json::from_slice(&line).ok()?, line.len()))
+    }
+}
+
 impl Iterator for PieceStream {
     type Item = SizedPiece;
 
     fn next(&mut self) -> Option<SizedPiece> {
-        let mut line = Vec::new();
-        self.0.by_ref().take(PIECE_BYTES_MAX as u64 + 1).read_until(b'\n', &mut line).ok()?;
-        Some(SizedPiece::new(serde_json::from_slice(&line).ok()?, line.len()))
+        self.read().map(|(piece, bytes)| SizedPiece::new(piece, bytes))
     }
 }

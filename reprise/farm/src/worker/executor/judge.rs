@@ -4,23 +4,20 @@ use super::Equipment;
 use super::lending::{self, Limit};
 use super::process::{LeaseError, Report};
 use crate::api::{Comparison, End, Presence};
-use reprise_campaign::{Profile, RecheckTask};
-use reprise_driver::runner::{Build, RunError, Runner};
-use reprise_driver::triage::{
-    BugOrigin, BuildOracle, Change, FailureType, Seeds, TriageError, Verdict, verify,
-};
-use reprise_plan::{FailureKind, Plan, Seed};
+use reprise_campaign::RecheckTask;
+use reprise_campaign::recheck::{FixCheck, PlanSource, RecordedFailures, RecordedPlans};
+use reprise_driver::runner::{Build, RunError};
+use reprise_driver::triage::{BugOrigin, BuildOracle, Change, TriageError, Verdict};
+use reprise_plan::FailureKind;
 use std::time::Duration;
 
 const TIME_MAX: Duration = Duration::from_secs(3600);
-/// As `reprise verify` has by default.
-const VARIATIONS: usize = 8192;
-const FRESH_SEEDS: usize = 1024;
+const FRESH_SEEDS: u64 = 1024;
 
 /// `own` is the build that showed the finding.
 pub fn judge(
     [own, other]: [&Build; 2],
-    Comparison { finding: task, is_later, .. }: &Comparison,
+    comparison @ Comparison { finding: task, is_later, .. }: &Comparison,
     equipment: &Equipment,
     report: &mut Report,
 ) -> Result<End, LeaseError> {
@@ -28,9 +25,9 @@ pub fn judge(
         _ if own.id() == other.id() => Ok(Presence::Present),
         _ if !is_later => on_earlier(Change { head: &before, base: &after }, task),
         FailureKind::Nondeterminism => {
-            on_later([&before.running_twice(), &after.running_twice()], other, task)
+            on_later([&before.running_twice(), &after.running_twice()], [own, other], comparison)
         }
-        _ => on_later([&before, &after], other, task),
+        _ => on_later([&before, &after], [own, other], comparison),
     };
     let limit = Limit { time: TIME_MAX, cpu: None };
     Ok(End::Judged(match lending::triage([own, other], (equipment, limit), report, work)? {
@@ -49,29 +46,35 @@ fn on_earlier(change: Change<'_>, task: &RecheckTask) -> Result<Presence, Triage
 }
 
 fn on_later(
-    [before, after]: [&BuildOracle; 2],
-    build: &Build,
-    task: &RecheckTask,
+    [old, new]: [&BuildOracle; 2],
+    [before, after]: [&Build; 2],
+    Comparison { finding: task, elsewhere, .. }: &Comparison,
 ) -> Result<Presence, TriageError> {
-    let (finding, [mut expanding, mut freshening]) = (&task.finding, [build; 2].map(Runner::new));
-    let FailureType { property, symptom, .. } = &finding.failure_type;
-    let recorded = task.failures().filter_map(|(seed, plan, profile)| {
-        let mut plan =
-            plan.cloned().or_else(|| expanding.expand(seed, Profile::text(profile)).ok())?;
-        plan.report.stop_ignoring(property, symptom);
-        Some(plan)
-    });
-    let fresh = (fastrand::u64(..1 << 62)..).take(FRESH_SEEDS).map_while(|seed| {
-        let plan = freshening.expand(Seed(seed), Profile::text(&task.profile)).ok()?;
-        Some(Plan { report: finding.plan.report.clone(), ..plan })
-    });
-    let seeds = Seeds { recorded, fresh };
-    let seen =
-        verify(Some(before), after, &finding.plan, Some(&finding.failure), VARIATIONS, seeds)?;
-    Ok(match seen.verdict {
+    let RecheckTask { finding, profile, sample, seen_on, .. } = task;
+    let (plan, former, first) = (&finding.plan, Some(&finding.failure), fastrand::u64(..1 << 62));
+    let source = PlanSource {
+        total: sample.iter().map(RecordedFailures::runs).sum(),
+        pages: &mut sample.iter().cloned(),
+        // The worker has had every other build expand its own seeds.
+        builds: &|id| (id == before.id()).then(|| before.clone()),
+        optional: elsewhere,
+    };
+    let mut recorded = RecordedPlans::new(source, (plan, former), after);
+    let has_shown_it = seen_on.iter().any(|(build, _)| build == after.id());
+    let check = FixCheck {
+        plan,
+        former,
+        profile,
+        before: Some((before, old)),
+        after: (after, new),
+        shown_after: has_shown_it.then(|| (plan.clone(), finding.failure.clone())),
+        variations: FixCheck::VARIATIONS,
+        fresh_seeds: first..first + FRESH_SEEDS,
+    };
+    Ok(match check.conclude(&mut recorded)?.seen.verdict {
         Verdict::NotFixed => Presence::Present,
-        // A failure that the build refuses to run may still be there.
-        Verdict::Fixed if seen.rerun == task.failures().count() => Presence::Absent,
-        Verdict::Fixed | Verdict::Inconclusive => Presence::Undecided,
+        Verdict::Fixed if recorded.has_left_some_out() => Presence::AbsentFromBranch,
+        Verdict::Fixed => Presence::Absent,
+        Verdict::Inconclusive => Presence::Undecided,
     })
 }

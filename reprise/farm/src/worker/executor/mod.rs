@@ -17,6 +17,7 @@ pub use process::run_helper_if_asked;
 
 use crate::api::{Address, Assignment, Key};
 use reprise_driver::runner::BuildId;
+use reprise_plan::Seed;
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -53,4 +54,6 @@ enum Instruction {
     Do(Box<Assignment>, Equipment),
     /// Start no further seed of it.
     Drain,
+    /// Write the plan of this seed under this profile, or `null`. It has no lease meanwhile.
+    Expand(Seed, Option<String>),
 }

@@ -1,7 +1,7 @@
 //! An executor's `main`, and its way of reporting.
 
 use super::abridge::abridge_results;
-use super::{ARGUMENT, Equipment, ExecutorSpec, Instruction, PIECE_BYTES_MAX, tasks};
+use super::{ARGUMENT, ExecutorSpec, Instruction, PIECE_BYTES_MAX, tasks};
 use crate::api::{Assignment, End, Piece};
 use crate::sandbox::{Sandbox, Timeouts};
 use reprise_driver::runner::{Build, Runner};
@@ -36,7 +36,18 @@ pub fn run_helper_if_asked() {
     let mut runner =
         serde_json::from_str(&line).map_err(LeaseError::from).and_then(confined_runner);
     let mut search = None;
-    for (assignment, equipment) in listen() {
+    for instruction in listen() {
+        let (assignment, equipment) = match instruction {
+            Instruction::Do(assignment, equipment) => (assignment, equipment),
+            Instruction::Drain => continue,
+            Instruction::Expand(seed, profile) => {
+                let runner = runner.as_mut().ok();
+                let plan = runner.and_then(|(it, _)| it.expand(seed, profile.as_deref()).ok());
+                let line = serde_json::to_string(&plan).expect("a plan is plain data");
+                let _ = writeln!(io::stdout(), "{line}");
+                continue;
+            }
+        };
         let mut report = Report::new(&assignment);
         let done = runner.and_then(|(runner, sandbox)| {
             let mut runner = runner.with_limits(assignment.limits);
@@ -58,20 +69,18 @@ pub fn run_helper_if_asked() {
     std::process::exit(0)
 }
 
-/// The leases that the worker assigns. An instruction to drain one takes effect at once.
-fn listen() -> mpsc::Receiver<(Box<Assignment>, Equipment)> {
-    let (sender, assignments) = mpsc::channel();
+/// What the worker says. An instruction to drain a lease takes effect at once.
+fn listen() -> mpsc::Receiver<Instruction> {
+    let (sender, instructions) = mpsc::channel();
     std::thread::spawn(move || {
         for instruction in
             io::stdin().lines().map_while(|line| serde_json::from_str(&line.ok()?).ok())
         {
             DRAINING.store(matches!(instruction, Instruction::Drain), Relaxed);
-            if let Instruction::Do(assignment, equipment) = instruction {
-                let _ = sender.send((assignment, equipment));
-            }
+            let _ = sender.send(instruction);
         }
     });
-    assignments
+    instructions
 }
 
 fn confined_runner(spec: ExecutorSpec) -> Result<(Runner, Sandbox), LeaseError> {

@@ -1,0 +1,107 @@
+//! A finding's evidence, from the state directory and from the farm that the user has named.
+
+use crate::farm::{Farm, FarmRecords};
+use crate::show::note;
+use anyhow::{Result, ensure};
+use reprise_campaign::recheck::{
+    Covered, Evidence, Exhibit, Occurrence, RecordedFailures, Records,
+};
+use reprise_campaign::{CampaignId, Finding, Profile, State, StoredFinding};
+use reprise_driver::runner::BuildId;
+use reprise_farm::api::FarmId;
+use std::collections::BTreeSet;
+
+pub struct AllEvidence<'a> {
+    state: &'a State,
+    local: Evidence<CampaignId>,
+    farm: Option<FarmRecords<'a>>,
+    /// What the farm has beyond that.
+    remote: Evidence<FarmId>,
+    /// How many more failures a farm is known to have, if none was asked.
+    pub only_on_farm: u64,
+}
+
+impl<'a> AllEvidence<'a> {
+    /// A plan that is no finding's has none.
+    pub fn read(
+        mut state: &'a State,
+        farm: Option<&'a Farm>,
+        stored: Option<&StoredFinding>,
+    ) -> Result<Self> {
+        let (local, remote) = (Evidence(Vec::new()), Evidence(Vec::new()));
+        let mut all = AllEvidence { state, local, farm: None, remote, only_on_farm: 0 };
+        let Some(stored) = stored else { return Ok(all) };
+        all.local = Evidence::read(&mut state, &stored.finding.id)?;
+        all.local.0.iter().try_for_each(|exhibit| check_plans(state, exhibit))?;
+        all.only_on_farm = state.failures_only_on_farm(&all.local)?;
+        if let Some(farm) = farm.filter(|farm| all.should_ask(farm, stored)) {
+            all.add(FarmRecords::new(farm, state.campaign(stored.campaign)?.catalog))?;
+        }
+        Ok(all)
+    }
+
+    /// A finding that only local hunts have had does not wait out an outage.
+    fn should_ask(&self, farm: &Farm, stored: &StoredFinding) -> bool {
+        let tell = |error: &_| note(format_args!("note: the farm's failures are not run: {error}"));
+        self.local.occurrences().any(|it| self.state.origin(it.campaign).is_some())
+            || farm.client.occurrences_of(&stored.finding.id).inspect_err(tell).is_ok()
+    }
+
+    fn add(&mut self, mut farm: FarmRecords<'a>) -> Result<()> {
+        let (mut known, mut asked) = (self.covered(), BTreeSet::new());
+        for id in self.local.occurrences().map(|it| &it.finding.id) {
+            if !asked.insert(id.clone()) {
+                continue;
+            }
+            for exhibit in Evidence::read(&mut farm, id)?.0 {
+                let Occurrence { name, finding, .. } = &exhibit.occurrence;
+                asked.insert(finding.id.clone());
+                self.only_on_farm = 0;
+                if !known.includes(name, finding.seeds) {
+                    known.add([&exhibit.occurrence]);
+                    self.remote.0.push(exhibit);
+                }
+            }
+        }
+        self.farm = Some(farm);
+        Ok(())
+    }
+
+    /// The build, profile and finding of each occurrence.
+    pub fn occurrences(&self) -> impl Iterator<Item = (&BuildId, &Option<Profile>, &Finding)> {
+        let local = self.local.occurrences().map(|it| (&it.build_id, &it.profile, &it.finding));
+        local.chain(self.remote.occurrences().map(|it| (&it.build_id, &it.profile, &it.finding)))
+    }
+
+    /// What a verdict of `fixed` covers.
+    pub fn covered(&self) -> Covered {
+        let mut covered = Covered::default();
+        covered.add(self.local.occurrences());
+        covered.add(self.remote.occurrences());
+        covered
+    }
+
+    /// How many runs it takes, with those that are not at hand.
+    pub fn runs(&self) -> usize {
+        self.local.runs() + self.remote.runs() + self.only_on_farm as usize
+    }
+
+    /// Those that are at hand, a few at a time.
+    pub fn pages(&mut self) -> impl Iterator<Item = Result<RecordedFailures>> {
+        let local = self.local.pages(&mut self.state).map(|page| Ok(page?));
+        local.chain(self.farm.iter_mut().flat_map(|farm| self.remote.pages(farm)))
+    }
+}
+
+/// The copy of a farm's campaign may lack a short run's plan.
+fn check_plans(mut state: &State, exhibit: &Exhibit<CampaignId>) -> Result<()> {
+    let campaign = exhibit.occurrence.campaign;
+    for &seed in &exhibit.seeds {
+        ensure!(
+            !state.with_plans(campaign, &[seed])?.is_empty(),
+            "this copy of {campaign} lacks the plan of its failing short run {seed}; copy the \
+             campaign from its farm again with `report`"
+        );
+    }
+    Ok(())
+}

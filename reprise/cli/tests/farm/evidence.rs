@@ -1,0 +1,99 @@
+//! No failure that a farm has recorded is forgotten, whichever state directory asks.
+
+use crate::cluster::Cluster;
+use crate::workdir::{list, text, wait_until};
+use serde_json::Value;
+
+on_both_databases! {
+    verify_runs_the_failures_of_every_campaign_on_the_farm,
+    a_hunt_rechecks_the_failures_of_its_state_directory_and_those_of_the_farm,
+}
+
+const ALWAYS: &str = "0..10000/1/fresh_reads/stale/An old answer.";
+/// With this, every seed means another plan.
+const SHIFT: &str = "# draws a spare setting, which shifts the lot";
+
+/// A build on which nothing fails but the plan that this seed has on the others.
+fn partial_fix(cluster: &Cluster, seed: u64) -> String {
+    let lot = cluster.workdir.lot(seed);
+    let bug = ALWAYS.replace("0..10000", &format!("{lot}..{}", lot + 1));
+    cluster.workdir.plant("rest", &[SHIFT, &bug])
+}
+
+fn first_id(hunt: &Value) -> String {
+    text(&hunt["findings"][0]["id"]).into()
+}
+
+fn verify_runs_the_failures_of_every_campaign_on_the_farm(cluster: Cluster) {
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    let [old, edited] = ["old", "edited"].map(|name| workdir.plant(name, &[ALWAYS]));
+    let id = first_id(&cluster.json(1, &format!("hunt {old} --seeds 10..20 --state first")));
+    cluster.json(1, &format!("hunt {edited} --seeds 0..2 --state second"));
+    let (_, clean) = (partial_fix(&cluster, 15), workdir.plant("clean", &[]));
+    let verify =
+        |build, state| format!("verify {id} --build ./{build} --state {state} -j2 --seeds 0");
+
+    let partial = cluster.run(&verify("rest", "empty"));
+    assert_eq!(partial.json(3)["violation"]["symptom"], "stale");
+    assert_eq!(list(&workdir.json(0, "campaigns --state empty")["campaigns"]).len(), 1);
+    // A copy knows that it is not the whole history.
+    assert_eq!(workdir.json(3, &verify("clean", "second"))["failures_not_rerun"], 10);
+
+    cluster.json(0, &verify("clean", "second"));
+    for state in ["second", "third"] {
+        let hunt = cluster.json(0, &format!("hunt {clean} --seeds 0..1 --state {state}"));
+        assert_eq!(hunt["rechecks"][0]["label"], "gone");
+    }
+}
+
+fn a_hunt_rechecks_the_failures_of_its_state_directory_and_those_of_the_farm(cluster: Cluster) {
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    let [old, edited] = ["old", "edited"].map(|name| workdir.plant(name, &[ALWAYS]));
+    cluster.json(1, &format!("hunt {old} --seeds 0..3"));
+    cluster.json(1, &format!("hunt {old} --seeds 10..15 --state other"));
+    // The farm has never had this build.
+    workdir.json(1, &format!("hunt {edited} --seeds 20..22 -j1"));
+    for seed in [12, 21] {
+        let hunt = cluster.json(1, &format!("hunt {} --seeds 0..1", partial_fix(&cluster, seed)));
+        let has_all = |it: &Value| it["rerun"] == 10 && it["passed"] == 9;
+        assert!(list(&hunt["rechecks"]).iter().any(has_all), "{hunt:#}");
+    }
+}
+
+/// Has the farm judge a build as the fix on `main` of a bug whose failures are all a topic branch's.
+/// Gives the finding's labels on the two.
+fn judge(cluster: &Cluster, topic: &str, fix: &str) -> [Value; 2] {
+    let _worker = cluster.work("east");
+    let main =
+        format!("{} --branch main --commit bbbbbbb", cluster.workdir.plant("old", &[ALWAYS]));
+    cluster.json(1, &format!("hunt {topic} --seeds 10..20 --branch topic --commit aaaaaaa"));
+    cluster.json(1, &format!("hunt {main} --seeds 0..1"));
+    let lead = cluster.make_token("lead", "user");
+    let follow = format!(
+        "hunt {fix} --branch main --commit ccccccc --follow --blind --budget 0.01 --state lead"
+    );
+    cluster.start_as(&lead, &follow).finish().json(0);
+    let on = |branch| cluster.json(0, &format!("findings --branch {branch}"))["findings"][0].take();
+    wait_until(|| on("main").to_string().contains("ccccccc"));
+    ["main", "topic"].map(|branch| on(branch)["label"].take())
+}
+
+#[test]
+fn the_farm_closes_no_finding_while_a_plan_that_failed_on_another_branch_still_fails() {
+    let cluster = Cluster::on_sqlite();
+    let topic = cluster.workdir.plant("topic", &[ALWAYS]);
+    assert_eq!(judge(&cluster, &topic, &partial_fix(&cluster, 15)), ["known", "new"]);
+}
+
+#[test]
+fn failures_that_only_another_branch_can_run_stay_open_there_and_do_not_block_a_fix() {
+    let cluster = Cluster::on_sqlite();
+    cluster.workdir.plant("topic", &["# draws a spare setting", ALWAYS]);
+    cluster.workdir.write("spare.toml", "duration = '1s'\nsettings.spare = 7");
+    let (topic, clean) =
+        ("--build ./topic --profile spare.toml", cluster.workdir.plant("clean", &[]));
+    let _worker = cluster.work("west");
+    let old = cluster.workdir.plant("old", &[ALWAYS]);
+    cluster.json(1, &format!("hunt {old} --seeds 0..1"));
+    assert_eq!(judge(&cluster, topic, &clean), ["gone", "known"]);
+}
