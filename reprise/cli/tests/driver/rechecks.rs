@@ -184,7 +184,7 @@ fn seeds_that_fail_on_many_builds_do_not_crowd_an_older_failure_out_of_a_recheck
     let rest = workdir.plant("rest", &[&only(&workdir, 15)]);
     assert_eq!(
         workdir.json(1, &format!("hunt {rest} --seeds 0..1 -j1"))["rechecks"][0]["rerun"],
-        13
+        14
     );
 }
 

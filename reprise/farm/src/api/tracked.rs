@@ -4,6 +4,7 @@
 
 use crate::api::{Commit, FarmId, FindingSummary};
 use reprise_campaign::Label;
+use reprise_campaign::numbers::counted;
 use reprise_driver::triage::FindingId;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -97,11 +98,18 @@ pub struct Fix {
     pub verified_on: Option<(String, Commit)>,
     /// The farm's latest campaign at that time.
     pub after: FarmId,
+    /// How many recorded failures were beyond what the farm runs to verify a fix.
+    #[serde(default)]
+    pub failures_not_rerun: u64,
 }
 
 impl fmt::Display for Fix {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.verified_on {
+            Some((branch, commit)) if self.failures_not_rerun > 0 => {
+                let failures = counted(self.failures_not_rerun, "recorded failure");
+                write!(f, "fixed on {branch} by {commit}, with {failures} not run again")
+            }
             Some((branch, commit)) => write!(f, "fixed on {branch} by {commit}"),
             None => f.write_str("closed by those who had it"),
         }

@@ -107,6 +107,9 @@ impl Core {
         // The lease's own executor does that for its build.
         builds.remove(&assignment.build_id);
         for build in builds {
+            if self.lease_table.with(assignment.lease, |lease| lease.has_ended()) != Some(false) {
+                return Err(End::Done);
+            }
             let mut origin = match self.prepare(&build) {
                 Err(End::Failed(why)) => {
                     tracing::warn!(build = build.short(), why, "cannot expand recorded seeds");

@@ -269,6 +269,9 @@ fn a_fix_is_verified_with_4096_failures_of_a_lone_campaign(database: TestDatabas
     team.follow(8);
     team.work();
     assert_eq!((team.judged.last(), team.failures_judged), (Some(&8), 4096));
+    assert!(
+        team.on("main").fix.unwrap().to_string().ends_with("904 recorded failures not run again")
+    );
 }
 
 fn the_failures_behind_a_fix_of_layout_10_are_rechecked(database: TestDatabase) {

@@ -152,6 +152,8 @@ pub(crate) struct Case {
     pub covered: Covered,
     /// The occurrences in that which are not of the branch.
     pub elsewhere: BTreeSet<String>,
+    /// How many failures there was no room for.
+    pub left_out: u64,
 }
 
 impl Case {
@@ -163,8 +165,8 @@ impl Case {
         let briefs = records.briefs(rows)?;
         let task = RecheckTask::of(&records.in_full(&briefs)?);
         Ok(task.filter(|it| is_shallow(it, TASK_DEPTH_MAX)).map(|task| {
-            let (covered, elsewhere) = Default::default();
-            Case { build_id: briefs[0].build_id.clone(), task, covered, elsewhere }
+            let (covered, elsewhere, left_out) = Default::default();
+            Case { build_id: briefs[0].build_id.clone(), task, covered, elsewhere, left_out }
         }))
     }
 
@@ -189,6 +191,7 @@ impl Case {
 
         let sizes = Vec::from_iter(evidence.0.iter().map(|it| it.runs()));
         case.task.sample = as_much_as_fits(&mut evidence, &mut records)?;
+        case.left_out = (sizes.iter().sum::<usize>() - evidence.runs()) as u64;
         // Hunts go on rechecking an occurrence of which this runs less than they would.
         let is_covered =
             |(it, size): &(&Exhibit<_>, usize)| it.runs() >= RecheckTask::SAMPLE_MAX.min(*size);

@@ -2,16 +2,14 @@
 
 use super::bisection::{Step, next_step};
 use super::branches::{Branch, Head};
+use super::given::Given;
 use super::row::Row;
 use crate::api::{Cause, Commit, Comparison, FarmId, Fix, Presence, digest};
 use crate::database::read::{self, Case};
 use crate::database::sql::{Json, Sql, values};
 use crate::database::state::JobKind;
 use crate::database::{Database, Error};
-use reprise_campaign::recheck::Covered;
 use reprise_driver::runner::BuildId;
-use reprise_driver::triage::FindingId;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 /// The most that are under way for one branch. Each may take some core-minutes.
@@ -24,41 +22,6 @@ struct Answer {
     commit: Commit,
     is_later: bool,
     presence: Option<Presence>,
-}
-
-/// The evidence that a job was given.
-#[derive(Default, Serialize, Deserialize)]
-#[serde(default)]
-struct Given {
-    on_branch: Covered,
-    elsewhere: Covered,
-}
-
-impl Given {
-    fn of(Case { covered, elsewhere, .. }: &Case) -> Given {
-        let (elsewhere, on_branch) =
-            covered.0.clone().into_iter().partition(|(name, _)| elsewhere.contains(name));
-        Given { on_branch: Covered(on_branch), elsewhere: Covered(elsewhere) }
-    }
-}
-
-/// The evidence that has passed on a commit which the farm has found to fix a finding.
-pub(super) fn covered_by(
-    sql: &mut Sql,
-    (system, branch): (&str, &str),
-    id: &FindingId,
-    fix: &Commit,
-) -> Result<Covered, Error> {
-    let query = "SELECT presence, covered FROM comparisons
-                 WHERE finding = $1 AND system = $2 AND branch = $3 AND revision = $4 AND is_later = 1";
-    Ok(match sql.maybe(query, values![&*id.0, system, branch, &*fix.id])? {
-        Some((Json(Some(Presence::Absent)), Json(Given { mut on_branch, elsewhere }))) => {
-            on_branch.0.extend(elsewhere.0);
-            on_branch
-        }
-        Some((Json(Some(Presence::AbsentFromBranch)), Json(given))) => given.on_branch,
-        _ => Covered::default(),
-    })
 }
 
 /// What is to be done about a finding.
@@ -115,9 +78,16 @@ impl Database {
                     if row.may_be_fixed_by(commit)
                         && branch.commits().find(tracker.sql, commit)?.is_some() =>
                 {
+                    let (on, id) = ((&*branch.system, &*branch.name), &row.finding.summary.id);
+                    let failures_not_rerun =
+                        Given::passed_by(tracker.sql, on, id, commit)?.left_out;
                     let verified_on = Some((row.finding.branch.clone(), commit.clone()));
-                    row.finding.fix =
-                        Some(Fix { at: tracker.now, verified_on, after: tracker.latest });
+                    row.finding.fix = Some(Fix {
+                        at: tracker.now,
+                        verified_on,
+                        after: tracker.latest,
+                        failures_not_rerun,
+                    });
                     row.finding.unproven_on = None;
                     // Another branch that is followed needs a fix of its own.
                     others

@@ -9,6 +9,7 @@ mod bisection;
 mod branches;
 mod commits;
 mod comparisons;
+mod given;
 mod read;
 mod row;
 mod sightings;

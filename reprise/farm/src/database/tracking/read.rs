@@ -1,7 +1,7 @@
 //! Lists of findings and campaigns, and trends.
 
 use super::commits::Commits;
-use super::comparisons::covered_by;
+use super::given::Given;
 use super::row::Row;
 use crate::api::{
     Commit, DAY, Day, FarmId, Filter, FindingSummary, Fix, Listing, Source, Status, TrackedFinding,
@@ -165,7 +165,7 @@ pub(in crate::database) fn verified_fix(
             && seen_in <= after
             && has(sql, &branch, &fix)?
         {
-            let covered = covered_by(sql, (&catalog.system, &branch), id, &fix)?;
+            let covered = Given::passed_by(sql, (&catalog.system, &branch), id, &fix)?.covered();
             let commit = Commits::of(catalog, &branch).find(sql, &fix)?;
             return Ok(commit.map(|(_, build, _)| (build, covered)));
         }

@@ -112,6 +112,7 @@ impl Tracker<'_> {
                             at: seen.at,
                             verified_on: None,
                             after: self.latest,
+                            failures_not_rerun: 0,
                         });
                     }
                 }
